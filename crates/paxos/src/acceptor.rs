@@ -1,0 +1,241 @@
+//! The [`Acceptor`]'s rules. It keeps tags and ballots; shares only pass through, to the disk.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use crate::messages::{Accept, Confirm, Confirmed, Prepare, Probed, Promise};
+use crate::{AcceptorId, ClusterId, Incarnation, Ledger, Reply, Request, Session, ShardId};
+use crate::{Share, Slot};
+
+/// Whose shares an acceptor holds. It refuses all others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Seat {
+    pub cluster: ClusterId,
+    pub shard: ShardId,
+    pub number: AcceptorId,
+}
+
+/// What the driver knows about the disk.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct DiskHealth {
+    /// Ascending. If there are very many, the first few will do.
+    pub damaged: Vec<Range<Slot>>,
+    pub low_on_space: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Effect {
+    Send(Reply),
+    /// `reply` leaves only once `writes`, and every write before them, are on disk.
+    SyncThenSend {
+        writes: Vec<Write>,
+        reply: Reply,
+    },
+    /// Answer with [`Reply::Fetched`].
+    ReadThenSend {
+        session: Session,
+        slots: Range<Slot>,
+    },
+    /// Put these in place of damaged shares, where the ledger still has their dealing.
+    Mend(Vec<Share>),
+}
+
+/// Writes must reach the disk in order. Only consecutive appends may share a sync.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Write {
+    /// Drops the shares of this slot and all after it.
+    Truncate(Slot),
+    /// Replaces the ledger. Shares below the start of its chain can then be dropped, and the
+    /// next append may leave a gap up to there.
+    Ledger(Ledger),
+    /// `committed` is stored beside the shares, for [`Acceptor::new`].
+    Append { shares: Vec<Share>, committed: Slot },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Acceptor {
+    seat: Seat,
+    incarnation: Incarnation,
+    /// Never stored: a restored disk image would restore it too.
+    proven: bool,
+    ledger: Ledger,
+    /// The slots below this are known to be those of the promised ballot's leader.
+    matched: Slot,
+    committed: Slot,
+    leader_heard_at: Duration,
+    disk: DiskHealth,
+}
+
+impl Seat {
+    pub fn owns(&self, share: &Share) -> bool {
+        *self == Seat { cluster: share.tag.cluster, shard: share.tag.shard, number: share.number }
+    }
+}
+
+impl Acceptor {
+    /// `ledger` and `committed` are whatever the disk holds, however old that is.
+    pub fn new(
+        seat: Seat,
+        incarnation: Incarnation,
+        ledger: Ledger,
+        committed: Slot,
+        now: Duration,
+    ) -> Self {
+        let chain = ledger.chain();
+        Self {
+            seat,
+            incarnation,
+            proven: false,
+            matched: chain.start(),
+            committed: committed.clamp(chain.start(), chain.end()),
+            ledger,
+            leader_heard_at: now,
+            disk: DiskHealth::default(),
+        }
+    }
+
+    pub fn is_proven(&self) -> bool {
+        self.proven
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    pub fn set_disk_health(&mut self, disk: DiskHealth) {
+        self.disk = disk;
+    }
+
+    /// The driver must have checked that `request` comes from a keeper.
+    pub fn handle(&mut self, request: Request, now: Duration) -> Effect {
+        let promised = self.ledger.promised;
+        match request {
+            Request::Probe => {
+                let leaderless_for = now.saturating_sub(self.leader_heard_at);
+                Effect::Send(Reply::Probed(Probed { promised, leaderless_for }))
+            }
+            Request::Prepare(prepare) => self.handle_prepare(prepare, now),
+            Request::Confirm(session, _)
+            | Request::Accept(session, _)
+            | Request::Fetch(session, _)
+            | Request::Mend(session, _)
+                if session != self.session() =>
+            {
+                let outbid = session.ballot < promised;
+                Effect::Send(if outbid { Reply::Outbid { promised } } else { Reply::Lost(session) })
+            }
+            Request::Confirm(_, confirm) => self.handle_confirm(confirm, now),
+            Request::Accept(_, accept) => self.handle_accept(accept),
+            Request::Fetch(session, slots) => Effect::ReadThenSend { session, slots },
+            Request::Mend(_, shares) => self.handle_mend(shares),
+        }
+    }
+
+    fn session(&self) -> Session {
+        Session { ballot: self.ledger.promised, incarnation: self.incarnation }
+    }
+
+    fn handle_prepare(&mut self, prepare: Prepare, now: Duration) -> Effect {
+        if prepare.ballot < self.ledger.promised {
+            return Effect::Send(Reply::Outbid { promised: self.ledger.promised });
+        }
+        let mut writes = Vec::new();
+        // Ballots are never reused, so an equal one is the same leader asking again.
+        if prepare.ballot > self.ledger.promised {
+            self.ledger.promised = prepare.ballot;
+            self.matched = self.ledger.chain().start();
+            self.leader_heard_at = now;
+            writes.push(Write::Ledger(self.ledger.clone()));
+        }
+        let promise = Promise {
+            session: self.session(),
+            attempt: prepare.attempt,
+            proven: self.proven,
+            ledger: self.ledger.clone(),
+            committed: self.committed,
+            damaged: self.disk.damaged.clone(),
+        };
+        Effect::SyncThenSend { writes, reply: Reply::Promise(promise) }
+    }
+
+    fn handle_confirm(&mut self, confirm: Confirm, now: Duration) -> Effect {
+        self.proven |= confirm.admitted;
+        self.learn_committed(confirm.committed);
+        if confirm.healthy {
+            self.leader_heard_at = now;
+        }
+        let DiskHealth { damaged, low_on_space } = self.disk.clone();
+        let confirmed = Confirmed { round: confirm.round, damaged, low_on_space };
+        Effect::Send(Reply::Confirmed(self.session(), confirmed))
+    }
+
+    fn handle_accept(&mut self, accept: Accept) -> Effect {
+        if !self.fits(&accept) {
+            return Effect::Send(Reply::Lost(self.session()));
+        }
+        let end = accept.first + accept.shares.len() as u64;
+        let mut writes = Vec::new();
+        // Slots above the new trim point stay, matched or not: they may be votes that count.
+        let mut ledger_changed = accept.trim > self.ledger.chain().start();
+        self.ledger.trim(accept.trim);
+
+        let chain = self.ledger.chain();
+        let mut shares = accept.shares;
+        shares.retain(|Share { tag, .. }| {
+            tag.slot >= chain.start() && chain.dealing(tag.slot) != Some(tag.dealing)
+        });
+        // Only a different dealing displaces anything. What merely lies beyond this message may
+        // be the rest of what the leader is proposing again.
+        let first_new = shares.first().map_or(end, |share| share.tag.slot);
+        if !shares.is_empty() && first_new < chain.end() {
+            self.ledger.truncate(first_new);
+            writes.push(Write::Truncate(first_new));
+            ledger_changed = true;
+        }
+        ledger_changed |= self.ledger.restamp_below(first_new);
+        for share in &shares {
+            ledger_changed |= self.ledger.push(&share.tag);
+        }
+        self.matched = self.matched.max(end).max(self.ledger.chain().start());
+        self.learn_committed(accept.committed);
+
+        if ledger_changed {
+            writes.push(Write::Ledger(self.ledger.clone()));
+        }
+        if !shares.is_empty() {
+            writes.push(Write::Append { shares, committed: self.committed });
+        }
+        let reply = Reply::Accepted { session: self.session(), matched: self.matched };
+        Effect::SyncThenSend { writes, reply }
+    }
+
+    /// Whether `accept` is an unbroken chain of our own shares, which joins the log without a
+    /// gap and contradicts nothing known to be committed.
+    fn fits(&self, accept: &Accept) -> bool {
+        let chain = self.ledger.chain();
+        let start = chain.start().max(accept.trim);
+        let mut next = (accept.first, accept.previous);
+        let joins = accept.first <= start || chain.previous(accept.first) == Some(accept.previous);
+        joins
+            && accept.shares.iter().all(|share| {
+                let tag = &share.tag;
+                let follows = (tag.slot, tag.previous) == next;
+                next = (next.0 + 1, tag.dealing);
+                let settled = (start..self.committed).contains(&tag.slot);
+                let contradicts = settled && chain.dealing(tag.slot) != Some(tag.dealing);
+                follows && !contradicts && self.seat.owns(share) && share.is_intact()
+            })
+    }
+
+    fn handle_mend(&self, mut shares: Vec<Share>) -> Effect {
+        shares.retain(|share| {
+            let held = self.ledger.chain().dealing(share.tag.slot) == Some(share.tag.dealing);
+            held && self.seat.owns(share) && share.is_intact()
+        });
+        Effect::Mend(shares)
+    }
+
+    fn learn_committed(&mut self, leader_committed: Slot) {
+        self.committed = self.committed.max(leader_committed.min(self.matched));
+    }
+}

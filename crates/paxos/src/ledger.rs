@@ -1,0 +1,85 @@
+//! A [`Ledger`] is everything an acceptor remembers apart from the shares themselves.
+
+use serde::{Deserialize, Serialize};
+
+use crate::runs::Runs;
+use crate::{Ballot, Chain, Slot, Tag};
+
+/// Small, because it holds runs, and rarely written: a share that only lengthens the last run
+/// is its own record on disk (see [`Ledger::fit_to_log`]).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ledger {
+    pub(crate) promised: Ballot,
+    chain: Chain,
+    /// The ballot at which each slot of the chain was last accepted.
+    accepted: Runs<Ballot>,
+}
+
+impl wire::Message for Ledger {}
+
+impl Ledger {
+    pub fn promised(&self) -> Ballot {
+        self.promised
+    }
+
+    pub fn chain(&self) -> &Chain {
+        &self.chain
+    }
+
+    pub fn accepted(&self, slot: Slot) -> Option<Ballot> {
+        self.accepted.get(slot)
+    }
+
+    /// Reconciles a ledger read from disk with the last share found there, if any. The caller
+    /// must then cut its log of shares to the span of [`Ledger::chain`].
+    pub fn fit_to_log(&mut self, last: Option<&Tag>) {
+        let end = last.map_or(self.chain.start(), |tag| tag.slot + 1);
+        let last_dealing = self.chain.previous(self.chain.end());
+        match self.accepted.last() {
+            _ if end <= self.chain.end() => self.truncate(end),
+            Some(ballot) if last.map(|tag| tag.dealing) == last_dealing => {
+                self.chain.stretch(end);
+                self.accepted.extend(end, ballot);
+            }
+            // Shares that the ledger knows nothing about have no ballot, so they are no votes.
+            _ => {}
+        }
+    }
+
+    /// False only for a ledger that was decoded from bad bytes.
+    pub fn is_well_formed(&self) -> bool {
+        self.chain.is_well_formed()
+            && self.accepted.is_well_formed()
+            && self.accepted.start() == self.chain.start()
+            && self.accepted.end() == self.chain.end()
+    }
+
+    /// Accepts the next slot at the promised ballot. Returns whether that began a run.
+    pub(crate) fn push(&mut self, tag: &Tag) -> bool {
+        let begins_run = self.accepted.last() != Some(self.promised) || tag.dealing != tag.previous;
+        self.chain.push(tag);
+        self.accepted.extend(tag.slot + 1, self.promised);
+        begins_run
+    }
+
+    /// Accepts the slots below `end` again, at the promised ballot. Returns whether any changed.
+    pub(crate) fn restamp_below(&mut self, end: Slot) -> bool {
+        // Only prefixes are stamped, so ballots never rise along the log and one look is enough.
+        let stale =
+            end > self.chain.start() && self.accepted(Slot(end.0 - 1)) != Some(self.promised);
+        if stale {
+            self.accepted.overwrite_below(end, self.promised);
+        }
+        stale
+    }
+
+    pub(crate) fn truncate(&mut self, from: Slot) {
+        self.chain.truncate(from);
+        self.accepted.truncate(from);
+    }
+
+    pub(crate) fn trim(&mut self, to: Slot) {
+        self.chain.trim(to);
+        self.accepted.trim(to);
+    }
+}

@@ -1,0 +1,91 @@
+//! The arithmetic that everything else rests on.
+
+use crate::AcceptorId;
+
+/// Sizes that are known to be safe together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Quorums {
+    acceptors: usize,
+    threshold: usize,
+    prepare: usize,
+    accept: usize,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum QuorumError {
+    #[error("a threshold of {0} lets a single acceptor read records; it must be at least 2")]
+    ThresholdTooLow(usize),
+    #[error("{0} acceptors are too many; share numbers end at 255")]
+    TooManyAcceptors(usize),
+    #[error("a quorum of {quorum} can never be met by {acceptors} acceptors")]
+    QuorumTooLarge { quorum: usize, acceptors: usize },
+    #[error(
+        "quorums of {prepare} and {accept} among {acceptors} acceptors may overlap in fewer than \
+         the {threshold} shares that rebuild a record, so a new leader could lose an acknowledged \
+         write; their sum must be at least acceptors + threshold"
+    )]
+    OverlapTooSmall { acceptors: usize, threshold: usize, prepare: usize, accept: usize },
+}
+
+impl Quorums {
+    /// The paper's n, t, q1 and q2.
+    pub fn new(
+        acceptors: usize,
+        threshold: usize,
+        prepare: usize,
+        accept: usize,
+    ) -> Result<Self, QuorumError> {
+        let quorum = prepare.max(accept);
+        if threshold < 2 {
+            Err(QuorumError::ThresholdTooLow(threshold))
+        } else if acceptors > usize::from(u8::MAX) {
+            Err(QuorumError::TooManyAcceptors(acceptors))
+        } else if quorum > acceptors {
+            Err(QuorumError::QuorumTooLarge { quorum, acceptors })
+        } else if (prepare + accept).saturating_sub(acceptors) < threshold {
+            Err(QuorumError::OverlapTooSmall { acceptors, threshold, prepare, accept })
+        } else {
+            Ok(Self { acceptors, threshold, prepare, accept })
+        }
+    }
+
+    pub fn acceptors(&self) -> usize {
+        self.acceptors
+    }
+
+    pub fn acceptor_ids(&self) -> impl Iterator<Item = AcceptorId> + use<> {
+        (0..self.acceptors).map(AcceptorId::from_index)
+    }
+
+    /// Shares that rebuild a slot.
+    pub fn threshold(&self) -> usize {
+        self.threshold
+    }
+
+    /// Promises that make a leader.
+    pub fn prepare(&self) -> usize {
+        self.prepare
+    }
+
+    /// Votes that commit a slot.
+    pub fn accept(&self) -> usize {
+        self.accept
+    }
+
+    /// Acceptors enough to include one from every prepare quorum, and so to vouch that no later
+    /// leader exists.
+    pub fn confirm(&self) -> usize {
+        self.acceptors - self.prepare + 1
+    }
+
+    /// Acceptors that may be down while the log keeps running and can still change leader.
+    pub fn crashes_tolerated(&self) -> usize {
+        self.acceptors - self.prepare.max(self.accept)
+    }
+
+    /// Acceptors that may have lost what they voted for. A committed slot must keep a threshold
+    /// of shares, and every prepare quorum one voter that remembers it.
+    pub fn losses_tolerated(&self) -> usize {
+        (self.accept - self.threshold).min(self.prepare + self.accept - self.acceptors - 1)
+    }
+}

@@ -1,0 +1,83 @@
+//! [`Runs`] gives every slot of a contiguous span a value that rarely changes.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Slot;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Runs<T> {
+    /// The first slot of each run, ascending. Neighbours differ in value.
+    runs: Vec<(Slot, T)>,
+    end: Slot,
+}
+
+impl<T: Copy + PartialEq> Runs<T> {
+    pub fn empty_at(slot: Slot) -> Self {
+        Self { runs: Vec::new(), end: slot }
+    }
+
+    pub fn start(&self) -> Slot {
+        self.runs.first().map_or(self.end, |&(first, _)| first)
+    }
+
+    pub fn end(&self) -> Slot {
+        self.end
+    }
+
+    pub fn get(&self, slot: Slot) -> Option<T> {
+        let begun = self.runs.partition_point(|&(first, _)| first <= slot);
+        (begun > 0 && slot < self.end).then(|| self.runs[begun - 1].1)
+    }
+
+    pub fn last(&self) -> Option<T> {
+        self.runs.last().map(|&(_, value)| value)
+    }
+
+    /// Each run's end and value, the newest first.
+    pub fn ends(&self) -> impl Iterator<Item = (Slot, T)> {
+        self.runs
+            .iter()
+            .rev()
+            .scan(self.end, |end, &(first, value)| Some((std::mem::replace(end, first), value)))
+    }
+
+    /// Gives `value` to the slots from the present end up to `end`.
+    pub fn extend(&mut self, end: Slot, value: T) {
+        assert!(end > self.end);
+        if self.last() != Some(value) {
+            self.runs.push((self.end, value));
+        }
+        self.end = end;
+    }
+
+    /// Gives `value` to every slot below `end`.
+    pub fn overwrite_below(&mut self, end: Slot, value: T) {
+        let start = self.start();
+        assert!(start < end && end <= self.end);
+        self.trim(end);
+        self.runs.insert(0, (start, value));
+        self.runs.dedup_by_key(|&mut (_, value)| value);
+    }
+
+    /// Drops `from` and all slots after it.
+    pub fn truncate(&mut self, from: Slot) {
+        self.end = from.clamp(self.start(), self.end);
+        self.runs.retain(|&(first, _)| first < self.end);
+    }
+
+    /// Drops the slots below `to`, which may lie past the end.
+    pub fn trim(&mut self, to: Slot) {
+        if to >= self.end {
+            *self = Self::empty_at(to);
+        } else if let Some(value) = self.get(to) {
+            self.runs.retain(|&(first, _)| first > to);
+            self.runs.insert(0, (to, value));
+        }
+    }
+
+    /// False only for a value that was decoded from bad bytes.
+    pub fn is_well_formed(&self) -> bool {
+        let firsts = self.runs.iter().map(|&(first, _)| first);
+        firsts.chain([self.end]).is_sorted_by(|a, b| a < b) && self.end.0 < u64::MAX / 2
+    }
+}

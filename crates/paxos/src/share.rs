@@ -1,0 +1,75 @@
+//! A [`Share`] is all that an acceptor ever sees of a slot.
+
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{AcceptorId, ClusterId, DealingId, ShardId, Slot};
+
+/// Says which dealing a share belongs to. Only shares with equal tags are ever combined.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Tag {
+    pub cluster: ClusterId,
+    pub shard: ShardId,
+    pub slot: Slot,
+    pub dealing: DealingId,
+    /// The dealing of the slot before. A batch was executed on top of that one, and means
+    /// nothing after any other.
+    pub previous: DealingId,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Share {
+    pub tag: Tag,
+    pub number: AcceptorId,
+    /// Catches accidents only. Anyone can forge it; the seal inside the dealing catches that.
+    pub checksum: u32,
+    #[serde(skip)]
+    pub body: Bytes,
+}
+
+impl Tag {
+    /// A fixed encoding, for checksums and seals to cover.
+    pub fn to_bytes(&self) -> [u8; 34] {
+        let mut bytes = [0; 34];
+        bytes[..8].copy_from_slice(&self.cluster.0.to_be_bytes());
+        bytes[8..10].copy_from_slice(&self.shard.0.to_be_bytes());
+        bytes[10..18].copy_from_slice(&self.slot.0.to_be_bytes());
+        bytes[18..26].copy_from_slice(&self.dealing.0.to_be_bytes());
+        bytes[26..].copy_from_slice(&self.previous.0.to_be_bytes());
+        bytes
+    }
+}
+
+impl Share {
+    pub fn new(tag: Tag, number: AcceptorId, body: Bytes) -> Self {
+        Self { tag, number, checksum: checksum(&tag, number, &body), body }
+    }
+
+    pub fn is_intact(&self) -> bool {
+        self.checksum == checksum(&self.tag, self.number, &self.body)
+    }
+}
+
+impl wire::Message for Share {
+    fn visit_bulk(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
+        visit(&mut self.body);
+    }
+}
+
+/// Leaves the body out: a log that collected shares could be used to rebuild records.
+impl fmt::Debug for Share {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Tag { slot, dealing, .. } = self.tag;
+        write!(f, "share {} of {slot}/{dealing} ({} bytes)", self.number, self.body.len())
+    }
+}
+
+fn checksum(tag: &Tag, number: AcceptorId, body: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&tag.to_bytes());
+    hasher.update(&[number.0]);
+    hasher.update(body);
+    hasher.finalize()
+}

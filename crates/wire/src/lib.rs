@@ -1,0 +1,86 @@
+//! Turns a message into bytes and back, without copying its bulk.
+//!
+//! A message is a small head, which serde encodes, and any number of bulk byte strings, which
+//! travel beside it by reference:
+//!
+//! ```text
+//! head | length of each bulk string | bulk | bulk | ...
+//! ```
+//!
+//! Decoding trusts nothing: no length in the input causes an allocation larger than the input.
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// A value that can cross the network or rest on a disk.
+pub trait Message: Serialize + DeserializeOwned {
+    /// Visits every `#[serde(skip)]` byte string of the value, always in the same order.
+    fn visit_bulk(&mut self, _visit: &mut dyn FnMut(&mut Bytes)) {}
+}
+
+impl<M: Message> Message for Vec<M> {
+    fn visit_bulk(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
+        self.iter_mut().for_each(|message| message.visit_bulk(visit));
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed message")]
+pub struct Malformed;
+
+/// Returns the pieces whose concatenation [`decode`] accepts.
+pub fn encode(mut message: impl Message) -> Vec<Bytes> {
+    let mut pieces = vec![Bytes::new()];
+    message.visit_bulk(&mut |bulk| pieces.push(std::mem::take(bulk)));
+    let lengths: Vec<usize> = pieces[1..].iter().map(Bytes::len).collect();
+    pieces[0] = postcard::to_stdvec(&(message, lengths)).expect("a Vec has room").into();
+    pieces
+}
+
+/// The bulk strings of the result are slices of `bytes`, and keep all of it alive.
+pub fn decode<M: Message>(bytes: Bytes) -> Result<M, Malformed> {
+    let ((mut message, lengths), rest) =
+        postcard::take_from_bytes::<(M, Vec<usize>)>(&bytes).map_err(|_| Malformed)?;
+    let mut rest = bytes.slice_ref(rest);
+    let mut lengths = lengths.into_iter();
+    let mut fits = true;
+    message.visit_bulk(&mut |bulk| match lengths.next() {
+        Some(length) if length <= rest.len() => *bulk = rest.split_to(length),
+        _ => fits = false,
+    });
+    if fits && rest.is_empty() && lengths.next().is_none() { Ok(message) } else { Err(Malformed) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Clone, Debug, PartialEq, Serialize, serde::Deserialize)]
+    struct Parcel {
+        label: u32,
+        #[serde(skip)]
+        contents: Bytes,
+    }
+
+    impl Message for Parcel {
+        fn visit_bulk(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
+            visit(&mut self.contents);
+        }
+    }
+
+    #[test]
+    fn only_the_whole_encoding_decodes() {
+        let parcels = vec![
+            Parcel { label: 1, contents: "first".into() },
+            Parcel { label: 900, contents: Bytes::new() },
+            Parcel { label: 3, contents: "third".into() },
+        ];
+        let bytes = Bytes::from(encode(parcels.clone()).concat());
+        assert_eq!(decode(bytes.clone()), Ok(parcels));
+        for cut in 0..bytes.len() {
+            assert_eq!(decode::<Vec<Parcel>>(bytes.slice(..cut)), Err(Malformed));
+        }
+        assert_eq!(decode::<Vec<Parcel>>([&bytes[..], b"!"].concat().into()), Err(Malformed));
+    }
+}

@@ -1,0 +1,216 @@
+// Package cluster runs a real blindlog cluster on this machine and does harm to it. It knows only
+// what an operator knows: the command line, cluster.toml and the layout of a cluster's folder.
+package cluster
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// Patience bounds every wait for progress. It is long because no check here is about speed.
+const Patience = 90 * time.Second
+
+// Options say how a cluster differs from the one `blindlog dev` starts.
+type Options struct {
+	Sharing string         // "ssms" (also when empty) or "shamir"
+	Tuning  map[string]any // keys of cluster.toml's [tuning] table
+}
+
+// Cluster is ten processes, their folder, and a relay on each link between two of them.
+type Cluster struct {
+	Dir   string
+	Nodes Nodes
+
+	ports  *portBlock
+	relays []*relay
+}
+
+// Start creates a cluster in a new temporary folder and returns once every node is in service.
+// After an error the folder is kept, and the error names it.
+func Start(options Options) (*Cluster, error) {
+	ports, err := reservePorts()
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{ports: ports}
+	if err := c.boot(options); err != nil {
+		c.Stop()
+		return nil, fmt.Errorf("starting a cluster in %s: %w", c.Dir, err)
+	}
+	return c, nil
+}
+
+// ForTest starts a cluster that ends with the test. A failed test leaves the folder behind.
+func ForTest(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	c, err := Start(options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		c.Stop()
+		if t.Failed() {
+			t.Logf("logs and data are kept in %s", c.Dir)
+		} else if err := os.RemoveAll(c.Dir); err != nil {
+			t.Error(err)
+		}
+	})
+	return c
+}
+
+// Binary is the program under test: $BLINDLOG_BIN, or the release build of this checkout.
+func Binary() string {
+	if path := os.Getenv("BLINDLOG_BIN"); path != "" {
+		return path
+	}
+	const built = "target/release/blindlog"
+	for dir, _ := os.Getwd(); dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		if _, err := os.Stat(filepath.Join(dir, "Cargo.toml")); err == nil {
+			return filepath.Join(dir, built)
+		}
+	}
+	return filepath.Join("..", built)
+}
+
+// Stop ends every process and frees the ports. The folder stays.
+func (c *Cluster) Stop() {
+	c.Nodes.Kill()
+	for _, r := range c.relays {
+		r.close()
+	}
+	c.ports.release()
+}
+
+// Config is the path of the cluster.toml that reaches every node directly, past all cuts.
+func (c *Cluster) Config() string { return filepath.Join(c.Dir, "cluster.toml") }
+
+// PKI is the path of a file among the cluster's certificates, such as "ca.pem".
+func (c *Cluster) PKI(file string) string { return filepath.Join(c.Dir, "pki", file) }
+
+func (c *Cluster) boot(options Options) (err error) {
+	if c.Dir, err = os.MkdirTemp("", "blindlog-verify-"); err != nil {
+		return err
+	}
+	if err := c.generate(options.Sharing); err != nil {
+		return err
+	}
+	if err := c.configure(options.Tuning); err != nil {
+		return err
+	}
+	if err := errors.Join(c.Nodes.Wipe(), c.Nodes.Start()); err != nil {
+		return err
+	}
+	return c.AwaitHealthy()
+}
+
+// generate lets `blindlog dev` write the configuration and the certificates, and then ends it:
+// from there on each node is run by `blindlog serve`, as in production.
+func (c *Cluster) generate(sharing string) error {
+	dev := exec.Command(Binary(), "dev", "--dir", c.Dir, "--base-port", strconv.Itoa(c.ports.first))
+	if sharing != "" {
+		dev.Args = append(dev.Args, "--sharing", sharing)
+	}
+	var complaints strings.Builder
+	dev.Stderr = &complaints
+	dev.WaitDelay = time.Second
+	dev.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
+	output, err := dev.StdoutPipe()
+	if err != nil {
+		return err
+	}
+	if err := dev.Start(); err != nil {
+		return fmt.Errorf("%w (run `cargo build --release`, or set BLINDLOG_BIN)", err)
+	}
+	stop := func() { _ = dev.Process.Signal(syscall.SIGTERM) }
+	defer time.AfterFunc(Patience, stop).Stop()
+	ready := false
+	for lines := bufio.NewScanner(output); lines.Scan(); {
+		if !ready && strings.HasPrefix(lines.Text(), "ready") {
+			ready = true
+			stop()
+		}
+	}
+	if err := dev.Wait(); !ready {
+		return fmt.Errorf("`blindlog dev` never became ready (%v): %s", err, &complaints)
+	}
+	return nil
+}
+
+// configure adds the tuning, and gives each node a copy of cluster.toml in which every other
+// node's address is a relay's.
+func (c *Cluster) configure(tuning map[string]any) error {
+	text, err := os.ReadFile(c.Config())
+	if err != nil {
+		return err
+	}
+	var layout struct{ Node Nodes }
+	var config map[string]any
+	if err := errors.Join(toml.Unmarshal(text, &layout), toml.Unmarshal(text, &config)); err != nil {
+		return err
+	}
+	c.Nodes = layout.Node
+	if len(tuning) > 0 {
+		merged := map[string]any{}
+		generated, _ := config["tuning"].(map[string]any)
+		maps.Copy(merged, generated)
+		maps.Copy(merged, tuning)
+		config["tuning"] = merged
+	}
+	if err := writeTOML(c.Config(), config); err != nil {
+		return err
+	}
+	tables := config["node"].([]any)
+	for _, from := range c.Nodes {
+		from.dir = c.Dir
+		for i, to := range c.Nodes {
+			address := to.Address
+			if to != from {
+				listener, err := c.ports.listen(string(text))
+				if err != nil {
+					return err
+				}
+				c.relays = append(c.relays, startRelay(listener, from, to))
+				address = listener.Addr().String()
+			}
+			tables[i].(map[string]any)["address"] = address
+		}
+		if err := writeTOML(from.config(), config); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func writeTOML(path string, config map[string]any) error {
+	text, err := toml.Marshal(config)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, text, 0o644)
+}
+
+// Keepers are the trusted nodes, which serve clients.
+func (c *Cluster) Keepers() Nodes {
+	return c.Nodes.Where(func(n *Node) bool { return n.Role == "keeper" })
+}
+
+// Acceptors are the nodes that hold shares.
+func (c *Cluster) Acceptors() Nodes { return c.Nodes.Except(c.Keepers()...) }
+
+// Zones are the nodes in any of the named zones.
+func (c *Cluster) Zones(zones ...string) Nodes {
+	return c.Nodes.Where(func(n *Node) bool { return slices.Contains(zones, n.Zone) })
+}

@@ -1,0 +1,96 @@
+// Nodes as folders: emptying, copying, rolling back and searching them.
+
+package cluster
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// Wipe kills the nodes and leaves each an empty folder.
+func (nodes Nodes) Wipe() error {
+	nodes.Kill()
+	for _, n := range nodes {
+		if err := errors.Join(os.RemoveAll(n.Data()), os.MkdirAll(n.Data(), 0o700)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SaveImage copies each node's folder as it is at one instant, like a snapshot of a virtual disk.
+// A node is frozen for the length of its copy. An earlier image is replaced.
+func (nodes Nodes) SaveImage() error {
+	for _, n := range nodes {
+		Nodes{n}.Freeze()
+		err := replaceFolder(n.image(), n.Data())
+		Nodes{n}.Thaw()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// RollBack kills the nodes and puts back the folders that SaveImage copied.
+func (nodes Nodes) RollBack() error {
+	nodes.Kill()
+	for _, n := range nodes {
+		if err := replaceFolder(n.Data(), n.image()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *Node) image() string { return filepath.Join(n.dir, "images", n.Name) }
+
+func replaceFolder(target, source string) error {
+	if err := os.RemoveAll(target); err != nil {
+		return err
+	}
+	return os.CopyFS(target, os.DirFS(source))
+}
+
+// File is a regular file in a node's folder.
+type File struct {
+	Path string
+	Size int64
+}
+
+// Files lists the node's folder, in order of path. Files that vanish meanwhile are left out.
+func (n *Node) Files() []File {
+	var files []File
+	_ = filepath.WalkDir(n.Data(), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			if info, err := entry.Info(); err == nil {
+				files = append(files, File{path, info.Size()})
+			}
+		}
+		return nil
+	})
+	return files
+}
+
+// DiskBytes is the total length of the node's files.
+func (n *Node) DiskBytes() (total int64) {
+	for _, file := range n.Files() {
+		total += file.Size
+	}
+	return total
+}
+
+// FilesHolding names those of the nodes' files and logs in which the bytes occur.
+func (nodes Nodes) FilesHolding(needle []byte) (paths []string) {
+	for _, n := range nodes {
+		for _, file := range append(n.Files(), File{Path: n.Log()}) {
+			if content, _ := os.ReadFile(file.Path); bytes.Contains(content, needle) {
+				paths = append(paths, file.Path)
+			}
+		}
+	}
+	return paths
+}

@@ -1,0 +1,120 @@
+// Cutting links without privileges: every connection between two nodes runs through a relay.
+
+package cluster
+
+import (
+	"net"
+	"slices"
+	"sync"
+)
+
+// CutOneWay holds back all that `from` sends to `to`, whichever side opened the connection. As
+// with lost packets, nobody is told, and a connection that lasts delivers the bytes after Heal.
+func (c *Cluster) CutOneWay(from, to Nodes) {
+	for _, r := range c.relays {
+		if slices.Contains(from, r.dialer) && slices.Contains(to, r.target) {
+			r.forth.set(true)
+		}
+		if slices.Contains(from, r.target) && slices.Contains(to, r.dialer) {
+			r.back.set(true)
+		}
+	}
+}
+
+// Cut separates two groups in both directions. Clients still reach every keeper.
+func (c *Cluster) Cut(these, those Nodes) {
+	c.CutOneWay(these, those)
+	c.CutOneWay(those, these)
+}
+
+// Isolate cuts a group off from all other nodes.
+func (c *Cluster) Isolate(nodes Nodes) { c.Cut(nodes, c.Nodes.Except(nodes...)) }
+
+// Heal ends all cuts.
+func (c *Cluster) Heal() {
+	for _, r := range c.relays {
+		r.forth.set(false)
+		r.back.set(false)
+	}
+}
+
+// relay carries the connections that one node opens to another.
+type relay struct {
+	listener       net.Listener
+	dialer, target *Node
+	forth, back    gate
+}
+
+func startRelay(listener net.Listener, dialer, target *Node) *relay {
+	r := &relay{listener: listener, dialer: dialer, target: target}
+	go func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go r.carry(conn)
+		}
+	}()
+	return r
+}
+
+func (r *relay) close() {
+	r.listener.Close()
+	r.forth.set(false)
+	r.back.set(false)
+}
+
+func (r *relay) carry(near net.Conn) {
+	defer near.Close()
+	r.forth.pass()
+	far, err := net.Dial("tcp", r.target.Address)
+	if err != nil {
+		r.back.pass()
+		return
+	}
+	defer far.Close()
+	var directions sync.WaitGroup
+	directions.Go(func() { pump(near, far, &r.forth) })
+	pump(far, near, &r.back)
+	directions.Wait()
+}
+
+// pump copies one direction. The news that the source has closed waits at the gate like data.
+func pump(source, sink net.Conn, g *gate) {
+	defer sink.Close()
+	buffer := make([]byte, 64<<10)
+	for {
+		n, readErr := source.Read(buffer)
+		g.pass()
+		if _, err := sink.Write(buffer[:n]); err != nil || readErr != nil {
+			return
+		}
+	}
+}
+
+// gate holds up one direction of a link while it is cut.
+type gate struct {
+	mutex  sync.Mutex
+	healed chan struct{} // nil unless cut
+}
+
+func (g *gate) set(cut bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if cut && g.healed == nil {
+		g.healed = make(chan struct{})
+	} else if !cut && g.healed != nil {
+		close(g.healed)
+		g.healed = nil
+	}
+}
+
+func (g *gate) pass() {
+	g.mutex.Lock()
+	healed := g.healed
+	g.mutex.Unlock()
+	if healed != nil {
+		<-healed
+	}
+}

@@ -1,0 +1,138 @@
+// Nodes as processes: starting, killing and freezing them.
+
+package cluster
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// Node is one [[node]] table of cluster.toml, and its process. Only one goroutine may act on it.
+type Node struct {
+	Name, Role, Zone string
+	Address          string // where peers reach it
+	Client           string // where clients reach a keeper
+
+	dir     string
+	process *os.Process
+	exited  chan struct{}
+}
+
+// Nodes is a group that things happen to together.
+type Nodes []*Node
+
+// Data is the folder with all that the node stores.
+func (n *Node) Data() string { return filepath.Join(n.dir, "data", n.Name) }
+
+// Log is the file with the output of all of the node's runs.
+func (n *Node) Log() string { return filepath.Join(n.dir, "run", n.Name+".log") }
+
+func (n *Node) String() string { return n.Name }
+
+func (n *Node) config() string { return filepath.Join(n.dir, n.Name+".toml") }
+
+// Running says whether the node has a process, frozen or not.
+func (n *Node) Running() bool {
+	select {
+	case <-n.exited:
+		return false
+	default:
+		return n.process != nil
+	}
+}
+
+// Quit says whether the node's process ended without having been killed.
+func (n *Node) Quit() bool { return n.process != nil && !n.Running() }
+
+func (n *Node) start() error {
+	log, err := os.OpenFile(n.Log(), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	fmt.Fprintf(log, "--- started by verify at %s\n", time.Now().UTC().Format(time.RFC3339Nano))
+	serve := exec.Command(Binary(), "serve", "--config", n.config(), "--node", n.Name)
+	serve.Stdout, serve.Stderr = log, log
+	serve.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := serve.Start(); err != nil {
+		return err
+	}
+	exited := make(chan struct{})
+	n.process, n.exited = serve.Process, exited
+	go func() {
+		_ = serve.Wait()
+		close(exited)
+	}()
+	return nil
+}
+
+// Start runs `blindlog serve` for each node that is not running. It does not wait for service.
+func (nodes Nodes) Start() error {
+	for _, n := range nodes {
+		if !n.Running() {
+			if err := n.start(); err != nil {
+				return fmt.Errorf("starting %s: %w", n, err)
+			}
+		}
+	}
+	return nil
+}
+
+// Kill sends SIGKILL to all at once, and waits until they are gone.
+func (nodes Nodes) Kill() {
+	nodes.signal(syscall.SIGKILL)
+	for _, n := range nodes {
+		if n.process != nil {
+			<-n.exited
+			n.process = nil
+		}
+	}
+}
+
+// Freeze stops the processes with their connections left open, and waits until no thread runs.
+func (nodes Nodes) Freeze() {
+	nodes.signal(syscall.SIGSTOP)
+	for _, n := range nodes {
+		for n.Running() && !n.frozen() {
+			time.Sleep(time.Millisecond)
+		}
+	}
+}
+
+// Thaw lets frozen processes go on.
+func (nodes Nodes) Thaw() { nodes.signal(syscall.SIGCONT) }
+
+func (n *Node) frozen() bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", n.process.Pid))
+	return !slices.ContainsFunc(threads, func(path string) bool {
+		status, err := os.ReadFile(path)
+		return err == nil && !strings.Contains(string(status), "State:\tT")
+	})
+}
+
+func (nodes Nodes) signal(signal syscall.Signal) {
+	for _, n := range nodes {
+		if n.process != nil {
+			_ = n.process.Signal(signal) // fails only if it has ended already
+		}
+	}
+}
+
+// Where selects nodes.
+func (nodes Nodes) Where(wanted func(*Node) bool) Nodes {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return !wanted(n) })
+}
+
+// Except leaves nodes out.
+func (nodes Nodes) Except(others ...*Node) Nodes {
+	return nodes.Where(func(n *Node) bool { return !slices.Contains(others, n) })
+}
+
+// And adds nodes.
+func (nodes Nodes) And(others ...*Node) Nodes { return append(nodes.Except(others...), others...) }

@@ -16,4 +16,4 @@ pub use ids::{ShardId, Slot};
 pub use ledger::Ledger;
 pub use messages::{Reply, Request, Session};
 pub use quorums::{QuorumError, Quorums};
-pub use share::{Share, Tag};
+pub use share::{Share, Sharing, Tag};

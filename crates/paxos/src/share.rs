@@ -1,11 +1,22 @@
 //! A [`Share`] is all that an acceptor ever sees of a slot.
 
 use std::fmt;
+use std::str::FromStr;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{AcceptorId, ClusterId, DealingId, ShardId, Slot};
+
+/// How a sealed batch is spread over the acceptors. Fixed when a cluster is created.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Sharing {
+    /// Every share is as large as the batch, and fewer than t of them show no ciphertext.
+    Shamir,
+    /// Krawczyk's "secret sharing made short": every share is 1/t of the batch.
+    Ssms,
+}
 
 /// Says which dealing a share belongs to. Only shares with equal tags are ever combined.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -27,6 +38,27 @@ pub struct Share {
     pub checksum: u32,
     #[serde(skip)]
     pub body: Bytes,
+}
+
+impl FromStr for Sharing {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        match name {
+            "shamir" => Ok(Self::Shamir),
+            "ssms" => Ok(Self::Ssms),
+            _ => Err("expected `ssms` or `shamir`"),
+        }
+    }
+}
+
+impl fmt::Display for Sharing {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Shamir => "shamir",
+            Self::Ssms => "ssms",
+        })
+    }
 }
 
 impl Tag {

@@ -1,0 +1,132 @@
+//! The tables of `cluster.toml`, as written and before any rule is checked.
+
+use std::fmt;
+use std::time::Duration;
+
+use paxos::{AcceptorId, ClusterId, Sharing};
+use serde::{Deserialize, Serialize};
+
+use crate::{Tuning, units};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Layout {
+    #[serde(deserialize_with = "units::cluster_id")]
+    pub id: ClusterId,
+    pub sharing: Sharing,
+    pub quorums: QuorumSizes,
+    #[serde(rename = "zone")]
+    pub zones: Vec<Zone>,
+    #[serde(rename = "node")]
+    pub nodes: Vec<Node>,
+    #[serde(default)]
+    pub wan: Wan,
+    #[serde(default)]
+    pub tuning: Tuning,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct QuorumSizes {
+    pub acceptors: u8,
+    pub threshold: u8,
+    pub prepare: u8,
+    pub accept: u8,
+}
+
+/// A place whose machines may fail, or be read, all at once.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Zone {
+    #[serde(deserialize_with = "units::name")]
+    pub name: String,
+    pub trusted: bool,
+    provider: Option<String>,
+    /// Share numbers that have moved away. The provider is assumed to have kept copies, so they
+    /// count against it until every slot dealt before the move has been trimmed.
+    #[serde(default)]
+    pub former_shares: Vec<AcceptorId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Node {
+    #[serde(deserialize_with = "units::name")]
+    pub name: String,
+    pub role: Role,
+    pub zone: String,
+    /// The "host:port" that other nodes dial.
+    #[serde(deserialize_with = "units::address")]
+    pub address: String,
+    /// The "host:port" that clients dial. Every keeper has one, and no acceptor.
+    #[serde(default, deserialize_with = "units::some_address")]
+    pub client: Option<String>,
+    /// Every acceptor has one, and no keeper.
+    pub share: Option<AcceptorId>,
+    /// Counts the node's replacements. Raising it revokes the certificates of those before.
+    #[serde(default)]
+    pub generation: u32,
+    machine: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Keeper,
+    Acceptor,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Wan {
+    /// Whether nodes add these delays to their messages, or the network already has them.
+    pub inject: bool,
+    pub links: Vec<Link>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Link {
+    pub between: [String; 2],
+    #[serde(deserialize_with = "units::delay")]
+    pub round_trip: Duration,
+}
+
+impl Zone {
+    /// Who runs the zone. Unless the file says otherwise, someone who runs no other.
+    pub fn provider(&self) -> &str {
+        self.provider.as_deref().unwrap_or(&self.name)
+    }
+}
+
+impl Node {
+    pub fn host(&self) -> &str {
+        units::host_of(&self.address).expect("checked when read")
+    }
+
+    pub fn client_host(&self) -> Option<&str> {
+        units::host_of(self.client.as_deref()?)
+    }
+
+    /// What crashes together with this node. Unless the file says otherwise, its host.
+    pub fn machine(&self) -> &str {
+        self.machine.as_deref().unwrap_or_else(|| self.host())
+    }
+}
+
+impl Wan {
+    /// `None` if the file does not say. Within a zone, no time at all unless it does.
+    pub fn round_trip(&self, from: &str, to: &str) -> Option<Duration> {
+        let link = self.links.iter().find(|l| l.between == [from, to] || l.between == [to, from]);
+        link.map(|link| link.round_trip).or((from == to).then_some(Duration::ZERO))
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Keeper => "keeper",
+            Self::Acceptor => "acceptor",
+        })
+    }
+}

@@ -1,0 +1,18 @@
+//! Reads `cluster.toml`, and refuses a layout that would break a promise.
+//!
+//! The file is trusted to tell the truth about zones, providers and machines. Given that, a
+//! [`Cluster`] guarantees that the quorums are safe, that no untrusted party has ever been given
+//! enough shares to read a record, and that the crashes the quorums tolerate leave a keeper alive.
+
+mod cluster;
+mod dev;
+mod layout;
+mod rules;
+mod tuning;
+mod units;
+
+pub use cluster::{Cluster, Error};
+pub use dev::DevCluster;
+pub use layout::{Node, Role, Zone};
+pub use rules::Violation;
+pub use tuning::Tuning;

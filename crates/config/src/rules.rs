@@ -1,0 +1,202 @@
+//! The rules that a layout must keep. Each [`Violation`] names the offender and the fix.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use paxos::{AcceptorId, QuorumError, Quorums};
+
+use crate::layout::{Layout, QuorumSizes};
+use crate::{Node, Role, Zone};
+
+/// As many as a `KeeperId` can tell apart.
+const KEEPERS_MAX: usize = 256;
+
+/// A node's certificate is filed under its name, beside these.
+const RESERVED_NAMES: [&str; 2] = ["ca", "client"];
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Violation {
+    #[error("[quorums]: {0}")]
+    Arithmetic(QuorumError),
+    #[error("{what} {value} appears more than once; give each its own")]
+    Duplicate { what: &'static str, value: String },
+    #[error("the name {0} would clash with another certificate's file; choose a different one")]
+    ReservedName(String),
+    #[error("{user} names the zone {zone}, which no [[zone]] declares; add it or fix the name")]
+    UnknownZone { user: String, zone: String },
+    #[error("{node} lacks `{key}`, which every {role} needs; add it")]
+    MissingKey { node: String, role: Role, key: &'static str },
+    #[error("{node} has `{key}`, which no {role} may; remove it")]
+    StrayKey { node: String, role: Role, key: &'static str },
+    #[error("{user} names share {share}; use a number from 1 to {acceptors}")]
+    NoSuchShare { user: String, share: AcceptorId, acceptors: u8 },
+    #[error("no acceptor holds share {0}; add one with `share = {0}`")]
+    ShareUnheld(AcceptorId),
+    #[error(
+        "{provider} runs both trusted and untrusted zones; mark them alike, or correct `provider`"
+    )]
+    MixedTrust { provider: String },
+    #[error(
+        "{provider} is untrusted and could read records: any {threshold} shares do, and it has {}; \
+         leave it {} at most, counting former ones",
+        shares.join(", "), threshold - 1
+    )]
+    ProviderCanRead { provider: String, shares: Vec<String>, threshold: u8 },
+    #[error("{keeper} holds readable records, but {zone} is untrusted; move it to a trusted zone")]
+    KeeperUntrusted { keeper: String, zone: String },
+    #[error(
+        "too few keepers: with {keepers}, the {crashes} crashes that the quorums tolerate could \
+         leave none to lead; run at least {}", crashes + 1
+    )]
+    TooFewKeepers { keepers: usize, crashes: usize },
+    #[error("too many keepers: {0}; run at most {KEEPERS_MAX}")]
+    TooManyKeepers(usize),
+    #[error(
+        "{} share the machine {machine}, so one crash would count as several; move them apart, or \
+         if they are apart already, give each its own `machine`", nodes.join(" and ")
+    )]
+    SharedMachine { machine: String, nodes: Vec<String> },
+}
+
+/// Reports all that is wrong at once, so that a file can be fixed in one pass.
+pub fn check(layout: &Layout) -> Result<Quorums, Vec<Violation>> {
+    let QuorumSizes { acceptors, threshold, prepare, accept } = layout.quorums;
+    let quorums = Quorums::new(acceptors.into(), threshold.into(), prepare.into(), accept.into())
+        .map_err(|error| vec![Violation::Arithmetic(error)])?;
+    let mut found = Vec::new();
+    names_are_distinct(layout, &mut found);
+    zones_are_declared(layout, &mut found);
+    keys_fit_roles(layout, &mut found);
+    shares_are_one_to_n(layout, &mut found);
+    providers_are_blind(layout, &mut found);
+    keepers_are_trusted_and_enough(layout, quorums, &mut found);
+    machines_are_apart(layout, &mut found);
+    if found.is_empty() { Ok(quorums) } else { Err(found) }
+}
+
+fn names_are_distinct(layout: &Layout, found: &mut Vec<Violation>) {
+    let Layout { zones, nodes, wan, .. } = layout;
+    let addresses = nodes.iter().flat_map(|node| node.client.iter().chain([&node.address]));
+    let links = wan.links.iter().map(|link| {
+        let [one, other] = &link.between;
+        format!("{} and {}", one.min(other), one.max(other))
+    });
+    found.extend(duplicates("the zone name", zones.iter().map(|zone| &zone.name)));
+    found.extend(duplicates("the node name", nodes.iter().map(|node| &node.name)));
+    found.extend(duplicates("the address", addresses));
+    found.extend(duplicates("the share number", nodes.iter().filter_map(|node| node.share)));
+    found.extend(duplicates("the link between", links));
+    for node in nodes {
+        if RESERVED_NAMES.contains(&node.name.as_str()) || node.name.ends_with("-key") {
+            found.push(Violation::ReservedName(node.name.clone()));
+        }
+    }
+}
+
+fn zones_are_declared(layout: &Layout, found: &mut Vec<Violation>) {
+    let of_nodes = layout.nodes.iter().map(|node| (node.name.as_str(), &node.zone));
+    let of_links = layout.wan.links.iter().flat_map(|link| &link.between);
+    for (user, zone) in of_nodes.chain(of_links.map(|zone| ("[wan]", zone))) {
+        if !layout.zones.iter().any(|declared| declared.name == *zone) {
+            found.push(Violation::UnknownZone { user: user.into(), zone: zone.clone() });
+        }
+    }
+}
+
+fn keys_fit_roles(layout: &Layout, found: &mut Vec<Violation>) {
+    for node in &layout.nodes {
+        for (key, is_set, owner) in [
+            ("client", node.client.is_some(), Role::Keeper),
+            ("share", node.share.is_some(), Role::Acceptor),
+        ] {
+            let (node, role) = (node.name.clone(), node.role);
+            match (is_set, role == owner) {
+                (false, true) => found.push(Violation::MissingKey { node, role, key }),
+                (true, false) => found.push(Violation::StrayKey { node, role, key }),
+                _ => {}
+            }
+        }
+    }
+}
+
+fn shares_are_one_to_n(layout: &Layout, found: &mut Vec<Violation>) {
+    let acceptors = layout.quorums.acceptors;
+    let held = layout.nodes.iter().filter_map(|node| Some((&node.name, node.share?)));
+    let former = layout.zones.iter().flat_map(|z| z.former_shares.iter().map(|&s| (&z.name, s)));
+    for (user, share) in held.chain(former) {
+        if !(1..=acceptors).contains(&share.0) {
+            found.push(Violation::NoSuchShare { user: user.clone(), share, acceptors });
+        }
+    }
+    for share in (1..=acceptors).map(AcceptorId) {
+        if !layout.nodes.iter().any(|node| node.share == Some(share)) {
+            found.push(Violation::ShareUnheld(share));
+        }
+    }
+}
+
+/// A zone has one provider, so this covers each untrusted zone too.
+fn providers_are_blind(layout: &Layout, found: &mut Vec<Violation>) {
+    let threshold = layout.quorums.threshold;
+    for (provider, seen) in shares_seen_by_untrusted(&layout.zones, &layout.nodes) {
+        if layout.zones.iter().any(|zone| zone.trusted && zone.provider() == provider) {
+            found.push(Violation::MixedTrust { provider: provider.into() });
+        }
+        if seen.len() >= threshold.into() {
+            let shares = seen.iter().map(|(share, at)| format!("share {share} ({at})")).collect();
+            found.push(Violation::ProviderCanRead { provider: provider.into(), shares, threshold });
+        }
+    }
+}
+
+/// For each untrusted provider, every share number that it holds or has held, and where.
+pub fn shares_seen_by_untrusted<'a>(
+    zones: &'a [Zone],
+    nodes: &[Node],
+) -> BTreeMap<&'a str, BTreeMap<AcceptorId, String>> {
+    let mut providers = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for zone in zones.iter().filter(|zone| !zone.trusted) {
+        let seen = providers.entry(zone.provider()).or_default();
+        for &share in &zone.former_shares {
+            seen.entry(share).or_insert_with(|| format!("formerly in {}", zone.name));
+        }
+        for node in nodes.iter().filter(|node| node.zone == zone.name) {
+            seen.extend(node.share.map(|share| (share, format!("{} in {}", node.name, zone.name))));
+        }
+    }
+    providers
+}
+
+fn keepers_are_trusted_and_enough(layout: &Layout, quorums: Quorums, found: &mut Vec<Violation>) {
+    let keepers: Vec<_> = layout.nodes.iter().filter(|node| node.role == Role::Keeper).collect();
+    for keeper in &keepers {
+        if layout.zones.iter().any(|zone| zone.name == keeper.zone && !zone.trusted) {
+            let (keeper, zone) = (keeper.name.clone(), keeper.zone.clone());
+            found.push(Violation::KeeperUntrusted { keeper, zone });
+        }
+    }
+    let (keepers, crashes) = (keepers.len(), quorums.crashes_tolerated());
+    if keepers <= crashes {
+        found.push(Violation::TooFewKeepers { keepers, crashes });
+    } else if keepers > KEEPERS_MAX {
+        found.push(Violation::TooManyKeepers(keepers));
+    }
+}
+
+/// Failures are budgeted by node. Were the leader's machine also an acceptor's, losing "the
+/// leader and two acceptors" would take three of a write's five shares.
+fn machines_are_apart(layout: &Layout, found: &mut Vec<Violation>) {
+    let mut machines = BTreeMap::<_, Vec<_>>::new();
+    for node in &layout.nodes {
+        machines.entry(node.machine()).or_default().push(node.name.clone());
+    }
+    for (machine, nodes) in machines.into_iter().filter(|(_, nodes)| nodes.len() > 1) {
+        found.push(Violation::SharedMachine { machine: machine.into(), nodes });
+    }
+}
+
+fn duplicates(what: &'static str, values: impl Iterator<Item: ToString>) -> Vec<Violation> {
+    let mut seen = BTreeSet::new();
+    let repeated: BTreeSet<_> =
+        values.map(|value| value.to_string()).filter(|value| !seen.insert(value.clone())).collect();
+    repeated.into_iter().map(|value| Violation::Duplicate { what, value }).collect()
+}

@@ -1,0 +1,89 @@
+//! Reads single values of `cluster.toml`. What is refused here is reported with its line.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use paxos::ClusterId;
+use serde::de::{Deserialize, Deserializer, Error};
+
+/// A span of time such as "700ms", which may be zero.
+pub fn delay<'de, D: Deserializer<'de>>(input: D) -> Result<Duration, D::Error> {
+    humantime::parse_duration(&text(input)?)
+        .map_err(|_| Error::custom(r#"write a time with its unit, such as "700ms" or "5s""#))
+}
+
+/// A span of time above zero.
+pub fn duration<'de, D: Deserializer<'de>>(input: D) -> Result<Duration, D::Error> {
+    let time = delay(input)?;
+    if time.is_zero() { Err(Error::custom("write a time above zero")) } else { Ok(time) }
+}
+
+/// A number of bytes above zero, such as "64MiB".
+pub fn size<'de, D: Deserializer<'de>, T: TryFrom<u64>>(input: D) -> Result<T, D::Error> {
+    let size = text(input)?.parse().ok().filter(|&ByteSize(bytes)| bytes > 0);
+    size.and_then(|ByteSize(bytes)| bytes.try_into().ok())
+        .ok_or_else(|| Error::custom(r#"write a size above zero, such as "64MiB""#))
+}
+
+/// A whole number above zero.
+pub fn count<'de, D: Deserializer<'de>, T: TryFrom<u64>>(input: D) -> Result<T, D::Error> {
+    let count = Some(u32::deserialize(input)?).filter(|&count| count > 0);
+    count
+        .and_then(|count| u64::from(count).try_into().ok())
+        .ok_or_else(|| Error::custom("write a number above zero"))
+}
+
+/// Hexadecimal, because TOML's integers stop at 63 bits.
+pub fn cluster_id<'de, D: Deserializer<'de>>(input: D) -> Result<ClusterId, D::Error> {
+    let digits = String::deserialize(input)?;
+    match u64::from_str_radix(&digits, 16) {
+        Ok(id) if digits.len() == 16 => Ok(ClusterId(id)),
+        _ => Err(Error::custom("write the cluster's id as 16 hexadecimal digits")),
+    }
+}
+
+/// A name becomes a folder and the DNS name in a certificate, so it must be fit for both.
+pub fn name<'de, D: Deserializer<'de>>(input: D) -> Result<String, D::Error> {
+    let name = String::deserialize(input)?;
+    let is_fit = name.len() <= 63
+        && name.starts_with(|c: char| c.is_ascii_lowercase())
+        && !name.ends_with('-')
+        && name.chars().all(|c| c.is_ascii_lowercase() || c.is_ascii_digit() || c == '-');
+    if is_fit {
+        Ok(name)
+    } else {
+        Err(Error::custom(r#"use up to 63 of a-z, 0-9 and "-", such as "keeper-a1""#))
+    }
+}
+
+pub fn address<'de, D: Deserializer<'de>>(input: D) -> Result<String, D::Error> {
+    let address = String::deserialize(input)?.to_ascii_lowercase();
+    match host_of(&address) {
+        Some(_) => Ok(address),
+        None => Err(Error::custom(r#"write host:port, such as "10.0.0.7:2380" or "[::1]:2380""#)),
+    }
+}
+
+pub fn some_address<'de, D: Deserializer<'de>>(input: D) -> Result<Option<String>, D::Error> {
+    address(input).map(Some)
+}
+
+/// The host of a well-formed "host:port", without the brackets of an IPv6 address.
+pub fn host_of(address: &str) -> Option<&str> {
+    let (host, port) = address.rsplit_once(':')?;
+    port.parse::<std::num::NonZeroU16>().ok()?;
+    match host.strip_prefix('[') {
+        Some(rest) => rest.strip_suffix(']').filter(|ip| ip.parse::<std::net::Ipv6Addr>().is_ok()),
+        None => Some(host).filter(|host| {
+            !host.is_empty() && host.chars().all(|c| c.is_ascii_alphanumeric() || "-._".contains(c))
+        }),
+    }
+}
+
+/// Takes a bare number too, so that the complaint is about its missing unit, not its type.
+fn text<'de, D: Deserializer<'de>>(input: D) -> Result<String, D::Error> {
+    Ok(match toml::Value::deserialize(input)? {
+        toml::Value::String(text) => text,
+        other => other.to_string(),
+    })
+}

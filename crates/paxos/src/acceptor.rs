@@ -181,9 +181,10 @@ impl Acceptor {
 
         let chain = self.ledger.chain();
         let mut shares = accept.shares;
-        shares.retain(|Share { tag, .. }| {
-            tag.slot >= chain.start() && chain.dealing(tag.slot) != Some(tag.dealing)
-        });
+        let is_held = |Share { tag, .. }: &&Share| {
+            tag.slot < chain.start() || chain.dealing(tag.slot) == Some(tag.dealing)
+        };
+        shares.drain(..shares.iter().take_while(is_held).count());
         // Only a different dealing displaces anything. What merely lies beyond this message may
         // be the rest of what the leader is proposing again.
         let first_new = shares.first().map_or(end, |share| share.tag.slot);

@@ -1,19 +1,37 @@
-//! Oblivious Paxos as a pure core.
+//! Oblivious Paxos (Kurnia and Venkataramani, SoCC 2023) as a pure core.
+//!
+//! Keepers agree on a log whose slots rest, as secret shares, on acceptors that cannot read them.
+//! This crate decides which dealing each slot holds. It owns no socket, file, clock or source of
+//! randomness, and never looks inside a share; servers and the simulator drive the same code.
+//!
+//! It trusts keepers fully. It trusts acceptors to be honest about their votes, but not to return
+//! the right bytes, nor to come back from a restart with the disk they had.
+//!
+//! It guarantees that a committed slot keeps its dealing under every later leader, as long as no
+//! more than [`Quorums::losses_tolerated`] acceptors at a time lack something they voted for.
+//!
+//! Read [`messages`] first, then [`acceptor`], then [`leader`].
 
 pub mod acceptor;
 mod chain;
+mod election;
 mod ids;
+pub mod leader;
 mod ledger;
 pub mod messages;
+mod outflow;
 mod quorums;
 mod runs;
 mod share;
 
 pub use acceptor::Acceptor;
 pub use chain::Chain;
+pub use election::Election;
 pub use ids::{AcceptorId, Ballot, ClusterId, DealingId, Incarnation, KeeperId, Round};
 pub use ids::{ShardId, Slot};
+pub use leader::Leader;
 pub use ledger::Ledger;
 pub use messages::{Reply, Request, Session};
+pub use outflow::Outflow;
 pub use quorums::{QuorumError, Quorums};
 pub use share::{Share, Sharing, Tag};

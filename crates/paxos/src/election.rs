@@ -1,0 +1,61 @@
+//! [`Election`] tells a keeper when to campaign. Nothing here affects safety.
+//!
+//! Keepers do not watch the leader; they ask the acceptors, who hear its heartbeats. So a keeper
+//! that is cut off from the leader alone, or from everyone, never finds a reason to unseat it.
+
+use std::time::Duration;
+
+use crate::messages::Probed;
+use crate::{AcceptorId, Ballot, Quorums};
+
+#[derive(Clone, Debug)]
+pub struct Election {
+    quorums: Quorums,
+    /// An answer older than this says nothing about the present.
+    shelf_life: Duration,
+    /// Each acceptor's last answer to a probe, and when it came.
+    answers: Vec<Option<(Probed, Duration)>>,
+    highest: Ballot,
+}
+
+impl Election {
+    pub fn new(quorums: Quorums, shelf_life: Duration) -> Self {
+        let answers = vec![None; quorums.acceptors()];
+        Self { quorums, shelf_life, answers, highest: Ballot::default() }
+    }
+
+    pub fn handle_probed(&mut self, from: AcceptorId, probed: Probed, now: Duration) {
+        self.saw(probed.promised);
+        self.answers[from.index()] = Some((probed, now));
+    }
+
+    /// A new ballot means that someone has begun to campaign since the answers were given.
+    pub fn saw(&mut self, ballot: Ballot) {
+        if ballot > self.highest {
+            self.highest = ballot;
+            for (probed, _) in self.answers.iter_mut().flatten() {
+                probed.leaderless_for = Duration::ZERO;
+            }
+        }
+    }
+
+    pub fn is_answering(&self, acceptor: AcceptorId, now: Duration) -> bool {
+        self.answer(acceptor, now).is_some()
+    }
+
+    /// Whether a prepare quorum is in reach, and has had no leader for `patience`.
+    pub fn is_vacant(&self, patience: Duration, now: Duration) -> bool {
+        let answers = self.quorums.acceptor_ids().filter_map(|id| self.answer(id, now));
+        answers.filter(|probed| probed.leaderless_for >= patience).count() >= self.quorums.prepare()
+    }
+
+    pub fn next_ballot(&mut self, nonce: u64) -> Ballot {
+        self.saw(Ballot { number: self.highest.number + 1, nonce });
+        self.highest
+    }
+
+    fn answer(&self, acceptor: AcceptorId, now: Duration) -> Option<Probed> {
+        let (probed, at) = self.answers[acceptor.index()]?;
+        (now - at <= self.shelf_life).then_some(probed)
+    }
+}

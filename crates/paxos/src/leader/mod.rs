@@ -1,0 +1,262 @@
+//! A [`Leader`] is one keeper's term under one ballot, from its first Prepare until it is deposed.
+//!
+//! This file keeps the sessions with the acceptors. `admission` decides whose word counts,
+//! `recovery` finds what earlier leaders may have committed, and `replication` commits more.
+
+mod admission;
+mod link;
+mod recovery;
+mod replication;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use link::Link;
+pub use link::Standing;
+pub use recovery::{Recovery, Shortfall};
+
+use crate::messages::{Confirm, Prepare, Promise};
+use crate::{AcceptorId, Ballot, Chain, Quorums, Reply, Request, Round, Session, Slot, Tag};
+
+/// These decide how soon a failure is noticed, never whether an answer is right.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Timing {
+    pub heartbeat: Duration,
+    /// An acceptor that says nothing for this long is given up on, and asked for a new promise.
+    pub silence: Duration,
+    /// The same for one that answers heartbeats while its disk does not.
+    pub stall: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Leader {
+    quorums: Quorums,
+    timing: Timing,
+    ballot: Ballot,
+    phase: Phase,
+    /// What the keeper had committed, then what this term recovered, then what it proposed.
+    chain: Chain,
+    committed: Slot,
+    peers: Vec<Peer>,
+    round: Round,
+    round_begun_at: Duration,
+    /// False while the keeper reports that it cannot do a leader's work.
+    fit: bool,
+    /// When enough acceptors were last in touch to confirm a read.
+    in_touch_at: Duration,
+    outbid_by: Option<Ballot>,
+    outbox: Vec<(AcceptorId, Request)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Phase {
+    Recovering(recovery::Notes),
+    Replicating,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Peer {
+    /// Counts the sessions that have ended.
+    attempt: u64,
+    prepared_at: Option<Duration>,
+    link: Option<Link>,
+}
+
+/// One acceptor as its leader sees it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AcceptorView<'a> {
+    pub standing: Standing,
+    pub matched: Slot,
+    /// The first slot not yet sent to it.
+    pub next: Option<Slot>,
+    pub answered: Round,
+    pub damaged: &'a [Range<Slot>],
+}
+
+impl Timing {
+    pub fn for_election_timeout(timeout: Duration) -> Self {
+        Self { heartbeat: timeout / 14, silence: timeout * 3 / 2, stall: timeout * 5 }
+    }
+}
+
+impl Leader {
+    /// Begins phase 1. `committed` is the keeper's own log, which no acceptor can talk it out of.
+    pub fn new(
+        quorums: Quorums,
+        timing: Timing,
+        ballot: Ballot,
+        committed: Chain,
+        now: Duration,
+    ) -> Self {
+        Self {
+            quorums,
+            timing,
+            ballot,
+            phase: Phase::Recovering(recovery::Notes::default()),
+            committed: committed.end(),
+            chain: committed,
+            peers: vec![Peer::default(); quorums.acceptors()],
+            round: Round::default(),
+            round_begun_at: now,
+            fit: true,
+            in_touch_at: now,
+            outbid_by: None,
+            outbox: Vec::new(),
+        }
+    }
+
+    pub fn ballot(&self) -> Ballot {
+        self.ballot
+    }
+
+    pub fn chain(&self) -> &Chain {
+        &self.chain
+    }
+
+    pub fn committed(&self) -> Slot {
+        self.committed
+    }
+
+    pub fn outbid_by(&self) -> Option<Ballot> {
+        self.outbid_by
+    }
+
+    /// Whether so few acceptors have answered, for so long, that the term is useless.
+    pub fn is_cut_off(&self, now: Duration) -> bool {
+        now - self.in_touch_at > self.timing.stall
+    }
+
+    pub fn acceptor(&self, id: AcceptorId) -> Option<AcceptorView<'_>> {
+        self.peers[id.index()].link.as_ref().map(|link| AcceptorView {
+            standing: link.standing,
+            matched: link.matched,
+            next: link.outflow.as_ref().map(|outflow| outflow.next()),
+            answered: link.answered,
+            damaged: &link.damaged,
+        })
+    }
+
+    /// Appends a slot that was just rebuilt or, once recovery is over, just dealt.
+    pub fn extend(&mut self, tag: &Tag) {
+        self.chain.push(tag);
+    }
+
+    pub fn take_requests(&mut self) -> Vec<(AcceptorId, Request)> {
+        std::mem::take(&mut self.outbox)
+    }
+
+    pub fn handle(&mut self, from: AcceptorId, reply: Reply, now: Duration) {
+        match reply {
+            Reply::Promise(promise) => self.handle_promise(from, promise, now),
+            Reply::Confirmed(session, confirmed) => {
+                if let Some(link) = self.heard(from, session, now) {
+                    link.answered = link.answered.max(confirmed.round);
+                    link.damaged = confirmed.damaged;
+                    link.low_on_space = confirmed.low_on_space;
+                }
+            }
+            Reply::Accepted { session, matched } => {
+                let matched = matched.min(self.chain.end());
+                if let Some(link) = self.heard(from, session, now)
+                    && let Some(outflow) = &mut link.outflow
+                {
+                    outflow.acknowledge(matched, now);
+                    link.matched = link.matched.max(matched);
+                }
+            }
+            Reply::Fetched(session, fetched) => self.handle_fetched(from, session, fetched, now),
+            Reply::Lost(session) => {
+                if self.heard(from, session, now).is_some() {
+                    self.end_session(from);
+                }
+            }
+            Reply::Outbid { promised } if promised > self.ballot => self.outbid_by = Some(promised),
+            Reply::Outbid { .. } | Reply::Probed(_) => {}
+        }
+        self.establish();
+        self.admit();
+        self.count_votes();
+    }
+
+    /// Forgets the acceptor's incarnation and its votes, and asks for a new promise.
+    pub fn end_session(&mut self, id: AcceptorId) {
+        let peer = &mut self.peers[id.index()];
+        *peer = Peer { attempt: peer.attempt + 1, prepared_at: None, link: None };
+    }
+
+    /// Call after handling replies, and at least once a heartbeat.
+    pub fn tick(&mut self, fit: bool, now: Duration) {
+        self.fit = fit;
+        let Timing { heartbeat, silence, stall } = self.timing;
+        for id in self.quorums.acceptor_ids() {
+            let failing =
+                |link: &Link| now - link.heard_at > silence || link.stalled_for(now) > stall;
+            if self.peers[id.index()].link.as_ref().is_some_and(failing) {
+                self.end_session(id);
+            }
+            let peer = &mut self.peers[id.index()];
+            if peer.link.is_none() && peer.prepared_at.is_none_or(|at| now - at >= heartbeat * 4) {
+                peer.prepared_at = Some(now);
+                let prepare = Prepare { ballot: self.ballot, attempt: peer.attempt };
+                self.outbox.push((id, Request::Prepare(prepare)));
+            }
+        }
+        if self.links().count() >= self.quorums.confirm() {
+            self.in_touch_at = now;
+        }
+        let newcomer = self.links().any(|link| link.first_round > self.round);
+        if newcomer || now - self.round_begun_at >= heartbeat {
+            self.begin_round(now);
+        }
+    }
+
+    /// Asks every acceptor whether the ballot still stands. See [`Leader::confirmed_round`].
+    pub fn begin_round(&mut self, now: Duration) {
+        self.round = self.next_round();
+        self.round_begun_at = now;
+        let healthy = self.fit && self.links().count() >= self.quorums.accept();
+        for (id, peer) in self.quorums.acceptor_ids().zip(&self.peers) {
+            if let Some(link) = &peer.link {
+                let (round, committed, admitted) = (self.round, self.committed, link.is_voting());
+                let confirm = Confirm { round, committed, healthy, admitted };
+                self.outbox.push((id, Request::Confirm(link.promise.session, confirm)));
+            }
+        }
+    }
+
+    pub fn next_round(&self) -> Round {
+        Round(self.round.0 + 1)
+    }
+
+    fn handle_promise(&mut self, from: AcceptorId, promise: Promise, now: Duration) {
+        let first_round = self.next_round();
+        let peer = &mut self.peers[from.index()];
+        let awaited = promise.session.ballot == self.ballot && promise.attempt == peer.attempt;
+        if awaited && peer.link.is_none() && promise.ledger.is_well_formed() {
+            peer.link = Some(Link::new(promise, first_round, now));
+            if self.phase == Phase::Replicating {
+                self.start_replicating_to(from, now);
+            }
+        }
+    }
+
+    /// The link that a reply belongs to, unless its session has ended.
+    fn heard(&mut self, from: AcceptorId, session: Session, now: Duration) -> Option<&mut Link> {
+        let link = self.peers[from.index()].link.as_mut()?;
+        (link.promise.session == session).then(|| {
+            link.heard_at = now;
+            link
+        })
+    }
+
+    fn links(&self) -> impl Iterator<Item = &Link> + Clone {
+        self.peers.iter().filter_map(|peer| peer.link.as_ref())
+    }
+
+    /// The highest value that `count` of the voting acceptors have reached.
+    fn reached_by<T: Ord>(&self, count: usize, value: impl Fn(&Link) -> T) -> Option<T> {
+        let mut values: Vec<T> = self.links().filter(|link| link.is_voting()).map(value).collect();
+        values.sort_unstable();
+        values.into_iter().rev().nth(count - 1)
+    }
+}

@@ -1,0 +1,56 @@
+//! An [`Outflow`] streams consecutive slots to one peer, never too far ahead of its answers.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::Slot;
+
+/// Twice what a standby's feed, or a `shamir` acceptor 35 ms away, has in the air at 330 MB/s.
+const IN_FLIGHT_BYTES_MAX: usize = 32 << 20;
+/// Charged on top of each message, so that empty ones cannot pile up either.
+const MESSAGE_BYTES: usize = 256;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Outflow {
+    next: Slot,
+    /// The end and size of each message not yet acknowledged.
+    in_flight: VecDeque<(Slot, usize)>,
+    in_flight_bytes: usize,
+    progress_at: Duration,
+}
+
+impl Outflow {
+    pub fn new(next: Slot) -> Self {
+        Self { next, in_flight: VecDeque::new(), in_flight_bytes: 0, progress_at: Duration::ZERO }
+    }
+
+    pub fn next(&self) -> Slot {
+        self.next
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.in_flight_bytes < IN_FLIGHT_BYTES_MAX
+    }
+
+    pub fn sent(&mut self, end: Slot, bytes: usize, now: Duration) {
+        if self.in_flight.is_empty() {
+            self.progress_at = now;
+        }
+        self.next = end;
+        self.in_flight.push_back((end, bytes + MESSAGE_BYTES));
+        self.in_flight_bytes += bytes + MESSAGE_BYTES;
+    }
+
+    pub fn acknowledge(&mut self, end: Slot, now: Duration) {
+        self.next = self.next.max(end);
+        while let Some((_, bytes)) = self.in_flight.pop_front_if(|(sent, _)| *sent <= end) {
+            self.in_flight_bytes -= bytes;
+            self.progress_at = now;
+        }
+    }
+
+    /// How long the oldest message has waited since anything was last acknowledged.
+    pub fn stalled_for(&self, now: Duration) -> Duration {
+        if self.in_flight.is_empty() { Duration::ZERO } else { now - self.progress_at }
+    }
+}

@@ -1,0 +1,101 @@
+//! The calling end: a keeper's link to another node, and a client's question about status.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use config::{Cluster, Node};
+use rustls::ClientConfig;
+use rustls::pki_types::ServerName;
+use serde_json::Value;
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
+use tokio_rustls::TlsConnector;
+use wire::Message;
+
+use crate::badge::Badge;
+use crate::hello::{self, Purpose};
+use crate::link::{self, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Stream};
+use crate::outbox::Outbox;
+use crate::tls::Credentials;
+use crate::{Error, Identity, Result, Sender, pki};
+
+const REDIAL_PAUSE: Duration = Duration::from_millis(50);
+
+/// What happens on a link. Messages are lost only around a `Disconnected`.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Event<M> {
+    Connected,
+    Message(M),
+    Disconnected,
+}
+
+/// Keeps a connection to `peer` up, wherever it moves, until the last clone of the result is
+/// dropped. Call it within a tokio runtime, whose threads run `on_event`: that must not block.
+pub fn dial<Out: Message, In: Message + 'static>(
+    identity: &Identity,
+    peer: &Node,
+    on_event: impl FnMut(Event<In>) + Send + 'static,
+) -> Sender<Out> {
+    let outbox = Arc::new(Outbox::default());
+    let mut dialer = JoinSet::new();
+    dialer.spawn(redial(identity.clone(), peer.name.clone(), outbox.clone(), on_event));
+    Sender::new(outbox, dialer)
+}
+
+/// Asks a node how it is, with the cluster's client certificate. The answer is the node's own
+/// status, plus `generations`: the generation that it admits for each node, by name.
+pub async fn ask_status(cluster: &Cluster, node: &Node) -> Result<Value> {
+    let tls = Credentials::load(cluster, pki::CLIENT)?.for_dialing()?;
+    let (_, status) = call(tls, cluster, node, Purpose::Status).await?;
+    Ok(status)
+}
+
+async fn redial<In: Message>(
+    identity: Identity,
+    name: String,
+    outbox: Arc<Outbox>,
+    mut on_event: impl FnMut(Event<In>),
+) {
+    let mut last_complaint = String::new();
+    loop {
+        let cluster = identity.directory.now();
+        let peer = cluster.node(&name).expect("the set of nodes never changes");
+        match call(identity.dialing.clone(), &cluster, peer, Purpose::Link).await {
+            Ok((stream, _)) => {
+                tracing::info!("connected to {name}");
+                last_complaint.clear();
+                let link = Link::open(&identity, peer, &outbox);
+                on_event(Event::Connected);
+                let error = link.run(stream, |message| on_event(Event::Message(message))).await;
+                on_event(Event::Disconnected);
+                tracing::warn!("lost the connection to {name}: {error}");
+            }
+            Err(error) if error.to_string() != last_complaint => {
+                last_complaint = error.to_string();
+                tracing::warn!("cannot reach {name} at {}: {error}", peer.address);
+            }
+            Err(_) => {}
+        }
+        tokio::time::sleep(REDIAL_PAUSE).await;
+    }
+}
+
+async fn call(
+    tls: Arc<ClientConfig>,
+    cluster: &Cluster,
+    peer: &Node,
+    purpose: Purpose,
+) -> Result<(Stream, Value)> {
+    let handshake = async {
+        let socket = link::socket(TcpStream::connect(peer.address.as_str()).await?)?;
+        let host = ServerName::try_from(pki::ANY_NODE).expect("a valid host name");
+        let mut stream = TlsConnector::from(tls).connect(host, socket).await?;
+        let (_, session) = stream.get_mut();
+        session.set_buffer_limit(Some(SOCKET_CALL_BYTES));
+        Badge::of_peer(session)?.expect(cluster, &peer.name)?;
+        let mut stream = Stream::from(stream);
+        let answer = hello::greet(&mut stream, cluster, purpose).await?;
+        Ok((stream, answer))
+    };
+    tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await.unwrap_or(Err(Error::Silent))
+}

@@ -1,0 +1,67 @@
+//! Why a certificate could not be used, or a connection was refused or ended.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{}: {problem}", path.display())]
+    File { path: PathBuf, problem: String },
+    #[error("cannot make a certificate: {0}")]
+    Issue(#[from] rcgen::Error),
+    #[error("the configuration has no node named {0}")]
+    UnknownNode(String),
+    #[error("cannot listen on {address}: {problem}")]
+    Bind { address: String, problem: io::Error },
+    #[error("the certificate was not issued by blindlog")]
+    NoBadge,
+    #[error("expected the certificate of {expected}, found that of {found}")]
+    Impostor { expected: String, found: String },
+    #[error(
+        "the certificate of {name} is of generation {found}, but the configuration admits only \
+         generation {current}"
+    )]
+    Revoked { name: String, found: u32, current: u32 },
+    #[error("{who} may not {what}")]
+    Forbidden { who: String, what: &'static str },
+    #[error("the caller's {what} is {caller}, but the listener's is {listener}")]
+    Mismatch { what: &'static str, caller: String, listener: String },
+    /// The text is the peer's, so it is shown escaped.
+    #[error("refused: {}", .0.escape_debug())]
+    Refused(String),
+    #[error("the peer has moved to another address")]
+    Moved,
+    #[error("the peer does not answer")]
+    Silent,
+    #[error("the peer reads too slowly, and its queue is full")]
+    Overflow,
+    #[error("a message of {0} bytes is too large")]
+    TooLarge(usize),
+    #[error(transparent)]
+    Malformed(#[from] wire::Malformed),
+    #[error(transparent)]
+    Tls(#[from] rustls::Error),
+    #[error("the peer closed the connection")]
+    Closed,
+    #[error(transparent)]
+    Io(io::Error),
+}
+
+impl Error {
+    pub(crate) fn file(path: &Path, problem: impl ToString) -> Self {
+        Self::File { path: path.to_owned(), problem: problem.to_string() }
+    }
+
+    /// Whether the machine answered that no process listens at the address.
+    pub fn is_nobody_listening(&self) -> bool {
+        matches!(self, Self::Io(error) if error.kind() == io::ErrorKind::ConnectionRefused)
+    }
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        if error.kind() == io::ErrorKind::UnexpectedEof { Self::Closed } else { Self::Io(error) }
+    }
+}

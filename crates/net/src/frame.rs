@@ -1,0 +1,78 @@
+//! Frames on a byte stream: a length of four bytes, then that many bytes. An empty one is a ping.
+
+use std::io::IoSlice;
+
+use bytes::{BufMut, Bytes};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use crate::{Error, Result};
+
+/// A length is only a claim. Memory past this much is taken as the bytes really arrive.
+const TRUSTED_BYTES: usize = 2 << 20;
+
+pub struct Frame {
+    header: [u8; 4],
+    pieces: Vec<Bytes>,
+}
+
+impl Frame {
+    pub const BYTES_MAX: usize = 128 << 20;
+    pub const PING: Self = Self { header: [0; 4], pieces: Vec::new() };
+
+    pub fn new(pieces: Vec<Bytes>) -> Result<Self> {
+        match pieces.iter().map(Bytes::len).sum() {
+            length @ ..=Self::BYTES_MAX => {
+                Ok(Self { header: (length as u32).to_le_bytes(), pieces })
+            }
+            length => Err(Error::TooLarge(length)),
+        }
+    }
+
+    /// About how much memory the frame holds on to.
+    pub fn weight(&self) -> usize {
+        u32::from_le_bytes(self.header) as usize + size_of::<Self>() + size_of_val(&*self.pieces)
+    }
+}
+
+/// Writes by reference, so that small frames share a TLS record and large ones are not gathered.
+pub async fn write(stream: &mut (impl AsyncWrite + Unpin), frames: &[Frame]) -> Result<()> {
+    let mut slices = Vec::new();
+    for frame in frames {
+        slices.push(IoSlice::new(&frame.header));
+        slices.extend(frame.pieces.iter().map(|piece| IoSlice::new(piece)));
+    }
+    let mut rest = &mut slices[..];
+    while !rest.is_empty() {
+        // rustls walks all the slices that it is given, however few it takes.
+        match stream.write_vectored(&rest[..rest.len().min(1024)]).await? {
+            0 => return Err(Error::Closed),
+            written => IoSlice::advance_slices(&mut rest, written),
+        }
+    }
+    Ok(stream.flush().await?)
+}
+
+/// Reads one frame. Calls `on_progress` as bytes arrive, since a large one can take a while.
+pub async fn read(
+    stream: &mut (impl AsyncRead + Unpin),
+    bytes_max: usize,
+    on_progress: impl Fn(),
+) -> Result<Bytes> {
+    let length = stream.read_u32_le().await? as usize;
+    on_progress();
+    if length > bytes_max {
+        return Err(Error::TooLarge(length));
+    }
+    let mut body = Vec::new();
+    while body.len() < length {
+        let missing = length - body.len();
+        if body.len() == body.capacity() {
+            body.reserve_exact(missing.min(TRUSTED_BYTES.max(3 * body.len())));
+        }
+        if stream.read_buf(&mut (&mut body).limit(missing)).await? == 0 {
+            return Err(Error::Closed);
+        }
+        on_progress();
+    }
+    Ok(body.into())
+}

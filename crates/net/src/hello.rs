@@ -1,0 +1,72 @@
+//! The first exchange on a connection. It is JSON, so that any two versions can say why they differ.
+
+use bytes::Bytes;
+use config::Cluster;
+use paxos::ClusterId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::frame::{self, Frame};
+use crate::link::Stream;
+use crate::{Error, Result};
+
+/// Raised whenever the encoding of any message between nodes changes.
+const VERSION: u32 = 1;
+const BYTES_MAX: usize = 1 << 20;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Purpose {
+    /// Answered with the node's status, and nothing more.
+    Status,
+    /// Answered with null, and followed by messages both ways.
+    Link,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Hello {
+    version: u32,
+    cluster: ClusterId,
+    /// Its shape may depend on the version.
+    purpose: Value,
+}
+
+type Answer = std::result::Result<Value, String>;
+
+/// The caller's half.
+pub async fn greet(stream: &mut Stream, cluster: &Cluster, purpose: Purpose) -> Result<Value> {
+    let purpose = serde_json::json!(purpose);
+    write(stream, &Hello { version: VERSION, cluster: cluster.id, purpose }).await?;
+    read::<Answer>(stream).await?.map_err(Error::Refused)
+}
+
+/// The listener's first half.
+pub async fn hear(stream: &mut Stream, cluster: &Cluster) -> Result<Purpose> {
+    let hello: Hello = read(stream).await?;
+    agree("protocol version", hello.version, VERSION)?;
+    agree("cluster id", hello.cluster, cluster.id)?;
+    Ok(serde_json::from_value(hello.purpose).map_err(|_| wire::Malformed)?)
+}
+
+/// The listener's second half.
+pub async fn answer(stream: &mut Stream, answer: Answer) -> Result<()> {
+    write(stream, &answer).await
+}
+
+fn agree<T: PartialEq + ToString>(what: &'static str, caller: T, listener: T) -> Result<()> {
+    if caller == listener {
+        return Ok(());
+    }
+    Err(Error::Mismatch { what, caller: caller.to_string(), listener: listener.to_string() })
+}
+
+async fn write(stream: &mut Stream, value: &impl Serialize) -> Result<()> {
+    let json = Bytes::from(serde_json::to_vec(value).expect("all keys are strings"));
+    frame::write(stream, &[Frame::new(vec![json])?]).await
+}
+
+async fn read<T: DeserializeOwned>(stream: &mut Stream) -> Result<T> {
+    let json = frame::read(stream, BYTES_MAX, || ()).await?;
+    Ok(serde_json::from_slice(&json).map_err(|_| wire::Malformed)?)
+}

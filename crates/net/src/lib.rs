@@ -1,0 +1,30 @@
+//! Authenticated, ordered links between the nodes of a cluster.
+//!
+//! Keepers [`dial`]; every node [`listen`]s. Both ends prove who they are with mutual TLS, and
+//! each checks the other's certificate against the configuration as it stands *now*, so:
+//!
+//! - a message goes only to the very node that it was meant for, whoever answers at its address;
+//! - only a keeper can make a node hear a message, and a client can only [`ask_status`];
+//! - a node whose generation has been raised in `cluster.toml` is cut off within a second.
+//!
+//! A link loses messages when its connection breaks, and never duplicates or reorders them.
+
+mod badge;
+mod delay;
+mod dial;
+mod directory;
+mod error;
+mod frame;
+mod hello;
+mod identity;
+mod link;
+mod listen;
+mod outbox;
+pub mod pki;
+mod tls;
+
+pub use dial::{Event, ask_status, dial};
+pub use error::{Error, Result};
+pub use identity::Identity;
+pub use listen::{Listener, listen};
+pub use outbox::Sender;

@@ -1,0 +1,108 @@
+//! An established connection, the same at both ends: reads, writes, and watches for silence.
+
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+use config::{Cluster, Node};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader};
+use tokio::net::TcpStream;
+use wire::Message;
+
+use crate::badge::Badge;
+use crate::delay::FineTimer;
+use crate::frame::{self, Frame};
+use crate::outbox::{Opened, Outbox};
+use crate::{Error, Identity, Result};
+
+pub type Socket = BufReader<TcpStream>;
+pub type Stream = tokio_rustls::TlsStream<Socket>;
+
+/// From the first packet to the end of the hello.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// rustls would otherwise make a system call for every 16 KiB read, and every 64 KiB written.
+pub const SOCKET_CALL_BYTES: usize = 256 << 10;
+
+const PING_INTERVAL: Duration = Duration::from_millis(500);
+/// Counted rather than timed, so that a process that was itself frozen does not blame its peers.
+const SILENT_INTERVALS_MAX: u32 = 6;
+
+pub fn socket(tcp: TcpStream) -> Result<Socket> {
+    tcp.set_nodelay(true)?;
+    Ok(BufReader::with_capacity(SOCKET_CALL_BYTES, tcp))
+}
+
+pub struct Link<'a> {
+    identity: &'a Identity,
+    peer: &'a Node,
+    badges: [Badge; 2],
+    outbox: Opened<'a>,
+    silent_intervals: AtomicU32,
+}
+
+impl<'a> Link<'a> {
+    /// From here on, what is sent to `outbox` is kept for `peer`, whose badge has been checked.
+    pub fn open(identity: &'a Identity, peer: &'a Node, outbox: &'a Outbox) -> Self {
+        let delay = identity.directory.now().injected_delay(&identity.node, peer);
+        Self {
+            identity,
+            peer,
+            badges: [Badge::of(&identity.node), Badge::of(peer)],
+            outbox: outbox.open(delay),
+            silent_intervals: AtomicU32::new(0),
+        }
+    }
+
+    /// Carries messages both ways until something goes wrong, and returns what did.
+    pub async fn run<In: Message>(self, stream: Stream, deliver: impl FnMut(In)) -> Error {
+        let (reader, writer) = tokio::io::split(stream);
+        tokio::select! {
+            Err(error) = self.read(reader, deliver) => error,
+            Err(error) = self.write(writer) => error,
+            error = self.ping() => error,
+            error = self.outbox.failure() => error,
+            error = self.identity.directory.until_broken(|cluster| self.check(cluster)) => error,
+        }
+    }
+
+    async fn read<In: Message>(
+        &self,
+        mut reader: impl AsyncRead + Unpin,
+        mut deliver: impl FnMut(In),
+    ) -> Result<Infallible> {
+        loop {
+            let on_progress = || self.silent_intervals.store(0, Relaxed);
+            let frame = frame::read(&mut reader, Frame::BYTES_MAX, on_progress).await?;
+            // Once this node has reported a revocation, the peer's replacement may start. Nothing
+            // that arrives from then on may count, however late this task is told.
+            self.check(&self.identity.directory.now())?;
+            if !frame.is_empty() {
+                deliver(wire::decode(frame)?);
+            }
+            // Buffered frames are read without waiting, and must not starve the writer.
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+
+    async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> Result<Infallible> {
+        let mut timer = FineTimer::new()?;
+        loop {
+            timer.sleep_until(self.outbox.next_due().await).await?;
+            frame::write(&mut writer, &self.outbox.take_due()).await?;
+        }
+    }
+
+    async fn ping(&self) -> Error {
+        while self.silent_intervals.fetch_add(1, Relaxed) < SILENT_INTERVALS_MAX {
+            tokio::time::sleep(PING_INTERVAL).await;
+            self.outbox.ping();
+        }
+        Error::Silent
+    }
+
+    fn check(&self, cluster: &Cluster) -> Result<()> {
+        let [own, peer] = &self.badges;
+        own.holder(cluster)?;
+        if peer.holder(cluster)?.address == self.peer.address { Ok(()) } else { Err(Error::Moved) }
+    }
+}

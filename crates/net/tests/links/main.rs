@@ -1,0 +1,5 @@
+//! Links on real sockets.
+
+mod delivery;
+mod fixture;
+mod roles;

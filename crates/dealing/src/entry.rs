@@ -6,6 +6,8 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use zeroize::ZeroizeOnDrop;
 
+pub const SEED_BYTES: usize = 32;
+
 /// Cheap to clone. Lacks `Debug` on purpose, as do its secret parts.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Entry {
@@ -15,9 +17,10 @@ pub struct Entry {
     pub batch: Plaintext,
 }
 
-/// The secret from which a dealing's key and all its coefficients derive.
+/// The secret from which a dealing's key and all its polynomials derive. Draw one for each
+/// entry: two batches under one seed and one tag would reveal their difference.
 #[derive(Clone, Serialize, Deserialize, ZeroizeOnDrop)]
-pub struct Seed([u8; 32]);
+pub struct Seed(pub(crate) [u8; SEED_BYTES]);
 
 /// Client bytes, which must never reach an acceptor or a log line.
 #[derive(Clone, Default)]
@@ -25,7 +28,7 @@ pub struct Plaintext(Bytes);
 
 impl Seed {
     pub fn random(rng: &mut impl CryptoRng) -> Self {
-        let mut seed = Self([0; 32]);
+        let mut seed = Self([0; SEED_BYTES]);
         rng.fill_bytes(&mut seed.0);
         seed
     }

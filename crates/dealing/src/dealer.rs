@@ -1,0 +1,138 @@
+//! A [`Dealer`] turns an entry into its shares, the same ones every time.
+
+use std::cell::OnceCell;
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use paxos::{AcceptorId, Quorums, Share, Sharing, Tag};
+
+use crate::entry::SEED_BYTES;
+use crate::keys::{Keys, SEAL_BYTES};
+use crate::polynomial::{Point, interpolate};
+use crate::{Entry, Seed};
+
+/// Follows the batch, with as many zeros as fill the last stripe. There are at most 255 stripes.
+const PADDING: [u8; 255] = {
+    let mut padding = [0; 255];
+    padding[0] = 0x80;
+    padding
+};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Dealer {
+    sharing: Sharing,
+    pub(crate) quorums: Quorums,
+}
+
+/// One entry being dealt. It seals each anchor once, and only if some share needs it.
+pub struct Dealing<'a> {
+    dealer: &'a Dealer,
+    keys: Keys,
+    batch: &'a [u8],
+    /// By x. From 1 on, an anchor is also a share, and is kept as that share's whole body.
+    anchors: Vec<OnceCell<Bytes>>,
+}
+
+impl Dealer {
+    pub fn new(sharing: Sharing, quorums: Quorums) -> Self {
+        Self { sharing, quorums }
+    }
+
+    /// Every acceptor's share, by acceptor index. No share keeps another's memory alive.
+    pub fn deal(&self, entry: &Entry) -> Vec<Share> {
+        let dealing = Dealing::new(self, self.keys(&entry.seed, entry.tag), entry.batch.expose());
+        let share = |number| Share::new(entry.tag, number, dealing.body(number));
+        self.quorums.acceptor_ids().map(share).collect()
+    }
+
+    /// The share that [`deal`](Self::deal) gives this acceptor, without the work for the others.
+    pub fn deal_one(&self, entry: &Entry, number: AcceptorId) -> Share {
+        assert!(self.is_share_number(number), "there is no acceptor {number}");
+        let dealing = Dealing::new(self, self.keys(&entry.seed, entry.tag), entry.batch.expose());
+        Share::new(entry.tag, number, dealing.body(number))
+    }
+
+    pub(crate) fn keys(&self, seed: &Seed, tag: Tag) -> Keys {
+        Keys::derive(seed, tag, self.sharing, self.threshold())
+    }
+
+    pub(crate) fn is_share_number(&self, number: AcceptorId) -> bool {
+        (1..=self.quorums.acceptors()).contains(&number.0.into())
+    }
+
+    /// The anchors that hold the batch, a stripe each.
+    pub(crate) fn stripes(&self) -> RangeInclusive<u8> {
+        match self.sharing {
+            Sharing::Shamir => 0..=0,
+            Sharing::Ssms => 1..=self.threshold(),
+        }
+    }
+
+    /// The stripes, and after them as many anchors of noise as make t.
+    fn anchors(&self) -> RangeInclusive<u8> {
+        let first = *self.stripes().start();
+        first..=first + (self.threshold() - 1)
+    }
+
+    fn threshold(&self) -> u8 {
+        self.quorums.threshold().try_into().expect("at most 255 acceptors")
+    }
+}
+
+impl<'a> Dealing<'a> {
+    pub fn new(dealer: &'a Dealer, keys: Keys, batch: &'a [u8]) -> Self {
+        Self { dealer, keys, batch, anchors: vec![OnceCell::new(); dealer.quorums.threshold() + 1] }
+    }
+
+    pub fn body(&self, AcceptorId(x): AcceptorId) -> Bytes {
+        if self.dealer.anchors().contains(&x) {
+            return self.anchor(x).clone();
+        }
+        let sealed_bytes = self.stripe_bytes() + SEAL_BYTES;
+        let points: Vec<Point> =
+            self.dealer.anchors().map(|x| (x, &self.anchor(x)[..sealed_bytes])).collect();
+        let mut body = self.empty_body();
+        interpolate(&points, x, &mut body);
+        self.keys.share_seed(x, &mut body);
+        body.into()
+    }
+
+    fn anchor(&self, x: u8) -> &Bytes {
+        self.anchors[usize::from(x)].get_or_init(|| {
+            let mut body = self.empty_body();
+            match self.dealer.stripes().position(|stripe| stripe == x) {
+                Some(index) => {
+                    let (stripe, padding) = self.stripe(index);
+                    self.keys.seal(x, stripe, padding, &mut body);
+                }
+                None => self.keys.seal_zeros(x, self.stripe_bytes(), &mut body),
+            }
+            if x != 0 {
+                self.keys.share_seed(x, &mut body);
+            }
+            body.into()
+        })
+    }
+
+    /// The part of the batch, and of the padding after it, that falls into one stripe.
+    fn stripe(&self, index: usize) -> (&[u8], &[u8]) {
+        let (from, to) = (index * self.stripe_bytes(), (index + 1) * self.stripe_bytes());
+        let length = self.batch.len();
+        let padding = from.saturating_sub(length)..to.saturating_sub(length);
+        (&self.batch[from.min(length)..to.min(length)], &PADDING[padding])
+    }
+
+    /// Leaves room for at least one byte of padding, which marks where the batch ends.
+    fn stripe_bytes(&self) -> usize {
+        self.batch.len() / self.dealer.stripes().len() + 1
+    }
+
+    fn empty_body(&self) -> Vec<u8> {
+        Vec::with_capacity(self.stripe_bytes() + SEAL_BYTES + SEED_BYTES)
+    }
+}
+
+/// The length of a padded batch without its padding.
+pub fn unpadded_len(padded: &[u8]) -> Option<usize> {
+    padded.iter().rposition(|&byte| byte != 0).filter(|&at| padded[at] == PADDING[0])
+}

@@ -1,0 +1,33 @@
+//! Lagrange interpolation over GF(2^8), for many polynomials at once. Shamir's scheme and
+//! Reed-Solomon coding, forwards and backwards, are all this one operation.
+
+use fec_rs::galois::{div, mul, mul_slice_xor};
+
+/// Output is summed in blocks that stay in the processor's first cache while each point is added.
+const BLOCK_BYTES: usize = 8 << 10;
+
+/// An x, and each polynomial's value there.
+pub type Point<'a> = (u8, &'a [u8]);
+
+/// Appends to `out` the value at `x` of each polynomial through `points`, which must differ in
+/// their x and agree in their length.
+pub fn interpolate(points: &[Point], x: u8, out: &mut Vec<u8>) {
+    if let Some((_, values)) = points.iter().find(|(known, _)| *known == x) {
+        return out.extend_from_slice(values);
+    }
+    let length = points[0].1.len();
+    for from in (0..length).step_by(BLOCK_BYTES) {
+        let (block, start) = (from..length.min(from + BLOCK_BYTES), out.len());
+        out.resize(start + block.len(), 0);
+        for &(known, values) in points {
+            mul_slice_xor(weight(points, known, x), &values[block.clone()], &mut out[start..]);
+        }
+    }
+}
+
+/// The value at `x` of the polynomial that is 1 at `known` and 0 at the other points.
+fn weight(points: &[Point], known: u8, x: u8) -> u8 {
+    // In this field, subtraction is exclusive or.
+    let others = points.iter().filter(|(other, _)| *other != known);
+    others.fold(1, |product, (other, _)| mul(product, div(x ^ other, known ^ other)))
+}

@@ -1,0 +1,52 @@
+//! A [`Disk`] is one folder of files: all that storage code knows of the outside world.
+
+#[cfg(feature = "sim")]
+mod memory;
+mod real;
+
+use std::io;
+use std::sync::Arc;
+
+#[cfg(feature = "sim")]
+pub use memory::MemoryDisk;
+pub use real::RealDisk;
+
+/// A crash may undo any creation, renaming or removal since the last [`Disk::sync_names`].
+pub trait Disk: Send + Sync {
+    /// The unit of writing, a power of two. A torn write may garble any block that it touches.
+    fn block_bytes(&self) -> usize;
+
+    fn free_bytes(&self) -> io::Result<u64>;
+
+    /// Each file's name and length.
+    fn list(&self) -> io::Result<Vec<(String, u64)>>;
+
+    /// Opens a file for reading.
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+
+    /// Opens a file for reading and writing, and creates it if need be. What it already holds is
+    /// durable on return, even if a killed process had left it unsynced.
+    fn open_to_write(&self, name: &str) -> io::Result<Arc<dyn File>>;
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    /// Whoever has the file open can go on reading it.
+    fn remove(&self, name: &str) -> io::Result<()>;
+
+    fn sync_names(&self) -> io::Result<()>;
+}
+
+pub trait File: Send + Sync {
+    fn length(&self) -> io::Result<u64>;
+
+    /// Returns fewer than `length` bytes only if the file ends first.
+    fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>>;
+
+    /// Drops these bytes from any cache, so that the next read sees what the device holds.
+    fn uncache(&self, offset: u64, length: usize);
+
+    /// Writes whole blocks, fastest from memory that is aligned like them.
+    fn write_at(&self, offset: u64, blocks: &[u8]) -> io::Result<()>;
+
+    fn sync(&self) -> io::Result<()>;
+}

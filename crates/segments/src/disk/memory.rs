@@ -1,0 +1,300 @@
+//! [`MemoryDisk`] misbehaves in every way that the log claims to survive, repeatably from a seed.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rand::{Rng, RngExt};
+
+use super::{Disk, File};
+
+/// Smaller than an entry's header, so that tears fall everywhere.
+const BLOCK_BYTES: usize = 16;
+
+/// What [`Disk::free_bytes`] starts from, unless told otherwise.
+const CAPACITY_BYTES: u64 = 1 << 50;
+
+#[derive(Default)]
+pub struct MemoryDisk(Arc<Mutex<Folder>>);
+
+type Names = BTreeMap<String, Inode>;
+type Inode = Arc<Mutex<Contents>>;
+
+#[derive(Default)]
+struct Folder {
+    names: Names,
+    /// What would take back each unsynced change of names, oldest first.
+    undo: Vec<Undo>,
+    capacity_bytes: Option<u64>,
+    fail_next_sync: bool,
+    changes_until_power_cut: Option<u32>,
+}
+
+enum Undo {
+    Create { name: String, inode: Inode },
+    Rename { from: String, to: String, inode: Inode },
+    Remove { name: String, inode: Inode },
+}
+
+#[derive(Default)]
+struct Contents {
+    bytes: Vec<u8>,
+    synced_length: usize,
+    /// Where each unsynced write went, and the bytes that it replaced, oldest first.
+    unsynced: Vec<(Range<usize>, Vec<u8>)>,
+}
+
+struct MemoryFile {
+    folder: Arc<Mutex<Folder>>,
+    inode: Inode,
+}
+
+impl MemoryDisk {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Loses power and regains it. Each unsynced block and change of names may survive or not,
+    /// in any order, and a block may be garbled. Whatever had the disk open must not be used again.
+    pub fn crash(&self, rng: &mut impl Rng) {
+        let folder = &mut *self.0.lock();
+        folder.changes_until_power_cut = None;
+        let survival = [0.0, 0.5, 0.9, 1.0][rng.random_range(0..4)];
+        while let Some(undo) = folder.undo.pop() {
+            if !rng.random_bool(survival) {
+                undo.apply(&mut folder.names);
+            }
+        }
+        for inode in folder.names.values() {
+            inode.lock().tear(survival, rng);
+        }
+    }
+
+    /// A backup: a separate disk on which all that this one shows is durable.
+    pub fn fork(&self) -> Self {
+        let folder = self.0.lock();
+        let copy = |(name, inode): (&String, &Inode)| {
+            let bytes = inode.lock().bytes.clone();
+            let contents = Contents { synced_length: bytes.len(), bytes, unsynced: Vec::new() };
+            (name.clone(), Arc::new(Mutex::new(contents)))
+        };
+        let names = folder.names.iter().map(copy).collect();
+        let capacity_bytes = folder.capacity_bytes;
+        Self(Arc::new(Mutex::new(Folder { names, capacity_bytes, ..Folder::default() })))
+    }
+
+    /// Flips one stored bit, if there is one.
+    pub fn rot(&self, rng: &mut impl Rng) {
+        let folder = self.0.lock();
+        let mut offset = rng.random_range(0..folder.used_bytes().max(1)) as usize;
+        for inode in folder.names.values() {
+            let bytes = &mut inode.lock().bytes;
+            match bytes.get_mut(offset) {
+                Some(byte) => return *byte ^= 1 << rng.random_range(0..8),
+                None => offset -= bytes.len(),
+            }
+        }
+    }
+
+    /// Changes a file behind its owner's back.
+    pub fn edit(&self, name: &str, edit: impl FnOnce(&mut Vec<u8>)) {
+        let folder = self.0.lock();
+        let contents = &mut *folder.names[name].lock();
+        edit(&mut contents.bytes);
+        contents.mark_synced();
+    }
+
+    /// The next sync of a file fails, and loses the writes that it should have saved.
+    pub fn fail_next_sync(&self) {
+        self.0.lock().fail_next_sync = true;
+    }
+
+    /// Lets so many more writes, syncs and changes of names through, and fails the rest until
+    /// [`MemoryDisk::crash`]. This is how to crash in the middle of an operation.
+    pub fn cut_power_after(&self, changes: u32) {
+        self.0.lock().changes_until_power_cut = Some(changes);
+    }
+
+    pub fn set_capacity(&self, capacity_bytes: u64) {
+        self.0.lock().capacity_bytes = Some(capacity_bytes);
+    }
+
+    fn file(&self, inode: Inode) -> Arc<dyn File> {
+        Arc::new(MemoryFile { folder: self.0.clone(), inode })
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn block_bytes(&self) -> usize {
+        BLOCK_BYTES
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        Ok(self.0.lock().free_bytes())
+    }
+
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        let names = &self.0.lock().names;
+        Ok(names.iter().map(|(name, it)| (name.clone(), it.lock().bytes.len() as u64)).collect())
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(self.file(self.0.lock().names.get(name).ok_or(ErrorKind::NotFound)?.clone()))
+    }
+
+    fn open_to_write(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let mut folder = self.0.lock();
+        folder.spend_change()?;
+        if let Some(inode) = folder.names.get(name) {
+            inode.lock().mark_synced();
+            return Ok(self.file(inode.clone()));
+        }
+        let inode = Inode::default();
+        folder.names.insert(name.into(), inode.clone());
+        folder.undo.push(Undo::Create { name: name.into(), inode: inode.clone() });
+        Ok(self.file(inode))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut folder = self.0.lock();
+        folder.spend_change()?;
+        let inode = folder.names.remove(from).ok_or(ErrorKind::NotFound)?;
+        let replaced = folder.names.insert(to.into(), inode.clone());
+        assert!(replaced.is_none(), "renaming over a file is not modelled");
+        folder.undo.push(Undo::Rename { from: from.into(), to: to.into(), inode });
+        Ok(())
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let mut folder = self.0.lock();
+        folder.spend_change()?;
+        let inode = folder.names.remove(name).ok_or(ErrorKind::NotFound)?;
+        folder.undo.push(Undo::Remove { name: name.into(), inode });
+        Ok(())
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        let mut folder = self.0.lock();
+        folder.spend_change()?;
+        folder.undo.clear();
+        Ok(())
+    }
+}
+
+impl File for MemoryFile {
+    fn length(&self) -> io::Result<u64> {
+        Ok(self.inode.lock().bytes.len() as u64)
+    }
+
+    fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let contents = self.inode.lock();
+        let rest = contents.bytes.get(offset as usize..).unwrap_or_default();
+        Ok(rest[..length.min(rest.len())].to_vec())
+    }
+
+    fn uncache(&self, _offset: u64, _length: usize) {}
+
+    fn write_at(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
+        let place = offset as usize..offset as usize + blocks.len();
+        assert!(place.start.is_multiple_of(BLOCK_BYTES) && place.end.is_multiple_of(BLOCK_BYTES));
+        let mut folder = self.folder.lock();
+        folder.spend_change()?;
+        let growth = place.end.saturating_sub(self.inode.lock().bytes.len());
+        if folder.capacity_bytes.is_some() && growth as u64 > folder.free_bytes() {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        let contents = &mut *self.inode.lock();
+        let old_length = contents.bytes.len();
+        contents.bytes.resize(old_length + growth, 0);
+        let replaced = contents.bytes[place.start..old_length.clamp(place.start, place.end)].into();
+        contents.bytes[place.clone()].copy_from_slice(blocks);
+        contents.unsynced.push((place, replaced));
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut folder = self.folder.lock();
+        folder.spend_change()?;
+        let mut contents = self.inode.lock();
+        if std::mem::take(&mut folder.fail_next_sync) {
+            contents.lose_unsynced();
+            return Err(io::Error::other("simulated failure of a sync"));
+        }
+        contents.mark_synced();
+        Ok(())
+    }
+}
+
+impl Folder {
+    fn used_bytes(&self) -> u64 {
+        self.names.values().map(|inode| inode.lock().bytes.len() as u64).sum()
+    }
+
+    fn free_bytes(&self) -> u64 {
+        self.capacity_bytes.unwrap_or(CAPACITY_BYTES).saturating_sub(self.used_bytes())
+    }
+
+    fn spend_change(&mut self) -> io::Result<()> {
+        if let Some(changes) = &mut self.changes_until_power_cut {
+            *changes = changes.checked_sub(1).ok_or_else(|| io::Error::other("no power"))?;
+        }
+        Ok(())
+    }
+}
+
+impl Undo {
+    /// Does nothing if a later change, which survived, depends on this one.
+    fn apply(self, names: &mut Names) {
+        let is = |name: &str, inode| names.get(name).is_some_and(|it| Arc::ptr_eq(it, inode));
+        match self {
+            Self::Create { name, inode } if is(&name, &inode) => {
+                names.remove(&name);
+            }
+            Self::Rename { from, to, inode } if is(&to, &inode) && !names.contains_key(&from) => {
+                names.remove(&to);
+                names.insert(from, inode);
+            }
+            Self::Remove { name, inode } => {
+                names.entry(name).or_insert(inode);
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Contents {
+    fn mark_synced(&mut self) {
+        self.synced_length = self.bytes.len();
+        self.unsynced.clear();
+    }
+
+    fn lose_unsynced(&mut self) {
+        while let Some((place, replaced)) = self.unsynced.pop() {
+            self.bytes[place][..replaced.len()].copy_from_slice(&replaced);
+        }
+        self.bytes.truncate(self.synced_length);
+    }
+
+    fn tear(&mut self, survival: f64, rng: &mut impl Rng) {
+        if survival == 0.0 {
+            return self.lose_unsynced();
+        }
+        while let Some((place, mut replaced)) = self.unsynced.pop() {
+            replaced.resize(place.len(), 0);
+            let blocks = self.bytes[place].chunks_mut(BLOCK_BYTES);
+            for (block, old) in blocks.zip(replaced.chunks(BLOCK_BYTES)) {
+                match (rng.random_bool(survival), rng.random()) {
+                    (true, _) => {}
+                    (false, true) => block.copy_from_slice(old),
+                    (false, false) => rng.fill_bytes(block),
+                }
+            }
+        }
+        if self.bytes.len() > self.synced_length && !rng.random_bool(survival) {
+            self.bytes.truncate(rng.random_range(self.synced_length..self.bytes.len()));
+        }
+        self.mark_synced();
+    }
+}

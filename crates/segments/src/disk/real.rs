@@ -1,0 +1,201 @@
+//! [`RealDisk`] is a folder of the operating system's.
+//!
+//! Writes bypass the page cache where the file system allows it (see `journal/direct-io.md`).
+//! Reads go through it.
+
+use std::fs::{self, TryLockError};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+
+use aligned_vec::AVec;
+
+use super::{Disk, File};
+
+const BLOCK_BYTES: usize = 4096;
+
+pub struct RealDisk {
+    path: PathBuf,
+    /// Holds the lock.
+    folder: fs::File,
+    /// Takes removed files to a thread that closes them. `None` if the disk is read-only.
+    closer: Option<mpsc::SyncSender<fs::File>>,
+}
+
+struct RealFile {
+    cached: fs::File,
+    direct: Option<fs::File>,
+}
+
+impl RealDisk {
+    /// Creates the folder if need be, and locks it against other processes.
+    pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
+        let path = path.as_ref();
+        create_folder(&std::path::absolute(path)?).map_err(|error| naming(path, error))?;
+        let mut disk = Self::open_read_only(path)?;
+        disk.folder.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => io::Error::new(
+                ErrorKind::ResourceBusy,
+                format!("{} is in use: is this node already running?", path.display()),
+            ),
+            TryLockError::Error(error) => naming(path, error),
+        })?;
+        let (closer, removed) = mpsc::sync_channel(64);
+        std::thread::Builder::new()
+            .name("closer".into())
+            .spawn(move || removed.into_iter().for_each(drop))?;
+        disk.closer = Some(closer);
+        Ok(disk)
+    }
+
+    /// Takes no lock, and refuses every change.
+    pub fn open_read_only(path: impl AsRef<Path>) -> io::Result<Self> {
+        let path = path.as_ref();
+        let folder = fs::File::open(path).map_err(|error| naming(path, error))?;
+        Ok(Self { path: path.into(), folder, closer: None })
+    }
+
+    fn path_to_change(&self, name: &str) -> io::Result<PathBuf> {
+        self.closer.as_ref().ok_or(ErrorKind::ReadOnlyFilesystem)?;
+        Ok(self.path.join(name))
+    }
+}
+
+impl Disk for RealDisk {
+    fn block_bytes(&self) -> usize {
+        BLOCK_BYTES
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let space = rustix::fs::fstatvfs(&self.folder)?;
+        Ok(space.f_bavail.saturating_mul(space.f_frsize))
+    }
+
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            let metadata = entry.metadata()?;
+            if let (Ok(name), false) = (entry.file_name().into_string(), metadata.is_dir()) {
+                files.push((name, metadata.len()));
+            }
+        }
+        Ok(files)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let path = self.path.join(name);
+        let cached = fs::File::open(&path).map_err(|error| naming(&path, error))?;
+        Ok(Arc::new(RealFile { cached, direct: None }))
+    }
+
+    fn open_to_write(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let path = self.path_to_change(name)?;
+        let mut options = fs::OpenOptions::new();
+        options.read(true).write(true).create(true).mode(0o600);
+        let cached = options.open(&path).map_err(|error| naming(&path, error))?;
+        let file = RealFile { cached, direct: open_direct(&path)? };
+        let length = file.length()?;
+        if length > 0 {
+            file.sync()?;
+            // After a failed sync, Linux goes on serving pages that never reached the device.
+            file.uncache(0, length as usize);
+        }
+        Ok(Arc::new(file))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path_to_change(from)?, self.path.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let path = self.path_to_change(name)?;
+        // Blocks are freed by the last close, which is the slow part, so another thread does it.
+        let file = fs::File::open(&path)?;
+        fs::remove_file(&path)?;
+        if let Some(closer) = &self.closer {
+            closer.send(file).expect("the closer outlives the disk");
+        }
+        Ok(())
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        self.folder.sync_all()
+    }
+}
+
+impl File for RealFile {
+    fn length(&self) -> io::Result<u64> {
+        Ok(self.cached.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::with_capacity(length);
+        while bytes.len() < length {
+            let offset = offset + bytes.len() as u64;
+            let rest = rustix::buffer::spare_capacity(&mut bytes);
+            match rustix::io::pread(&self.cached, rest, offset) {
+                Ok(0) => break,
+                Ok(_) | Err(rustix::io::Errno::INTR) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        bytes.truncate(length);
+        Ok(bytes)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn uncache(&self, offset: u64, length: usize) {
+        let length = std::num::NonZeroU64::new(length as u64);
+        // Only advice: a file system without a cache to drop may refuse it.
+        let _ = rustix::fs::fadvise(&self.cached, offset, length, rustix::fs::Advice::DontNeed);
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn uncache(&self, _offset: u64, _length: usize) {}
+
+    fn write_at(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
+        match &self.direct {
+            None => self.cached.write_all_at(blocks, offset),
+            Some(direct) if blocks.as_ptr().addr().is_multiple_of(BLOCK_BYTES) => {
+                direct.write_all_at(blocks, offset)
+            }
+            Some(direct) => {
+                direct.write_all_at(&AVec::<u8>::from_slice(BLOCK_BYTES, blocks), offset)
+            }
+        }
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.cached.sync_data()
+    }
+}
+
+/// `None` where the file system has no direct I/O.
+#[cfg(target_os = "linux")]
+fn open_direct(path: &Path) -> io::Result<Option<fs::File>> {
+    use rustix::fs::{Mode, OFlags};
+    match rustix::fs::open(path, OFlags::WRONLY | OFlags::DIRECT | OFlags::CLOEXEC, Mode::empty()) {
+        Ok(file) => Ok(Some(file.into())),
+        Err(rustix::io::Errno::INVAL) => Ok(None),
+        Err(error) => Err(naming(path, error.into())),
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn open_direct(_path: &Path) -> io::Result<Option<fs::File>> {
+    Ok(None)
+}
+
+/// Like `create_dir_all`, but a power loss cannot take the new folders away again.
+fn create_folder(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_folder(parent)?;
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    fs::File::open(parent)?.sync_all()
+}
+
+fn naming(path: &Path, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}

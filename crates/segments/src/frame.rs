@@ -1,0 +1,101 @@
+//! How an entry lies in a file: a [`Header`], then the caller's bytes.
+//!
+//! ```text
+//! magic 4 | number 8 | unsynced before it 4 | length 4 | payload's checksum 4 | header's checksum 4
+//! ```
+//!
+//! The header's checksum also covers its offset in the file, so neither a misdirected write nor a
+//! payload that quotes a segment can pass for an entry.
+
+use aligned_vec::{AVec, RuntimeAlign};
+use bytes::{Buf, BufMut, Bytes};
+
+pub const HEADER_BYTES: usize = 28;
+const MAGIC: [u8; 4] = [0xb1, 0x1d, 0x10, 0x96];
+
+/// With as much again for the rest of the segment, offsets still fit in 32 bits.
+pub const PAYLOAD_BYTES_MAX: usize = 1 << 30;
+
+/// Bytes on their way to a file, aligned for direct I/O.
+pub type Blocks = AVec<u8, RuntimeAlign>;
+
+pub struct Header {
+    pub number: u64,
+    /// All entries below this were durable when this one was written. That is how a flipped bit
+    /// is told from a torn write.
+    pub synced: u64,
+    length: usize,
+    checksum: u32,
+}
+
+impl Header {
+    /// Reads the header that `bytes` starts with, which lay at `offset` in its file.
+    pub fn parse(bytes: &[u8], offset: usize) -> Option<Self> {
+        let (covered, mut stored) = bytes.get(..HEADER_BYTES)?.split_at(HEADER_BYTES - 4);
+        let mut fields = covered.strip_prefix(&MAGIC)?;
+        if stored.get_u32_le() != header_checksum(covered, offset) {
+            return None;
+        }
+        let number = fields.get_u64_le();
+        let synced = number.checked_sub(fields.get_u32_le().into())?;
+        Some(Self {
+            number,
+            synced,
+            length: fields.get_u32_le() as usize,
+            checksum: fields.get_u32_le(),
+        })
+    }
+
+    /// Each header at or after `from` in a whole file, with its offset.
+    pub fn search(file: &[u8], from: usize) -> impl Iterator<Item = (usize, Self)> {
+        let rest = file.get(from..).unwrap_or_default();
+        memchr::memchr_iter(MAGIC[0], rest)
+            .filter_map(move |at| Some((from + at, Self::parse(&rest[at..], from + at)?)))
+    }
+
+    pub fn frame_bytes(&self) -> usize {
+        HEADER_BYTES + self.length
+    }
+
+    /// The payload of the `frame` that starts with this header, if it is intact.
+    pub fn payload<'a>(&self, frame: &'a [u8]) -> Option<&'a [u8]> {
+        let payload = frame.get(HEADER_BYTES..self.frame_bytes())?;
+        (crc32fast::hash(payload) == self.checksum).then_some(payload)
+    }
+}
+
+/// Adds an entry to `blocks`, at what will be `offset` in the file.
+pub fn encode(
+    blocks: &mut Blocks,
+    offset: u32,
+    number: u64,
+    synced: u64,
+    pieces: &[impl AsRef<[u8]>],
+) {
+    let start = blocks.len();
+    blocks.extend_from_slice(&[0; HEADER_BYTES]);
+    pieces.iter().for_each(|piece| blocks.extend_from_slice(piece.as_ref()));
+    let (header, payload) = blocks[start..].split_at_mut(HEADER_BYTES);
+    assert!(payload.len() <= PAYLOAD_BYTES_MAX, "an entry of {} bytes", payload.len());
+
+    let (covered, mut stored) = header.split_at_mut(HEADER_BYTES - 4);
+    let mut fields = &mut *covered;
+    fields.put_slice(&MAGIC);
+    fields.put_u64_le(number);
+    fields.put_u32_le(u32::try_from(number - synced).expect("a new segment starts with a sync"));
+    fields.put_u32_le(payload.len() as u32);
+    fields.put_u32_le(crc32fast::hash(payload));
+    stored.put_u32_le(header_checksum(covered, offset as usize));
+}
+
+/// The payload of entry `number`, if `frame`, read at `offset`, holds it intact.
+pub fn decode(frame: &Bytes, offset: usize, number: u64) -> Option<Bytes> {
+    let header = Header::parse(frame, offset).filter(|header| header.number == number)?;
+    Some(frame.slice_ref(header.payload(frame)?))
+}
+
+fn header_checksum(covered: &[u8], offset: usize) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(offset as u32);
+    hasher.update(covered);
+    hasher.finalize()
+}

@@ -1,0 +1,86 @@
+//! A contiguous, checksummed [`Log`] of numbered entries, in a folder of segment files.
+//!
+//! Acceptors keep shares in it and keepers keep batches; it understands neither. It trusts the
+//! [`Disk`] to keep what a successful sync covered *most* of the time, and checks every read.
+//!
+//! No byte is ever overwritten, and every write starts on a fresh block, so a torn write cannot
+//! reach an entry that was synced before it. A file's name says which entries it is good for:
+//!
+//! ```text
+//! 0000-0600.1.v1.segment    entry | entry | padding | entry | ... | offset table
+//! 0217-0218.3.v1.segment    a second copy of entry 217, written by `mend`
+//! 0600-open.2.v1.segment    the tail: the only file that grows, and the only one read on opening
+//! ```
+//!
+//! # Recovery
+//!
+//! | What happened | How it shows | What the log does |
+//! |---|---|---|
+//! | Torn tail | A bad entry, and no later one says that it had been synced | Ends before it |
+//! | Flipped bit among the entries of the very last sync | The same: the two cannot be told apart | Ends before it |
+//! | Flipped bit earlier in the tail | A bad entry, but a later one says that it had been synced | That entry alone is [`Error::Damaged`] |
+//! | Flipped bit in an old segment | A checksum fails, or the disk reports a read error | That entry alone is damaged |
+//! | Damaged entry header | Its checksum fails | The table, or a search, finds the next; that entry alone is damaged |
+//! | Damaged or absent offset table | Its checksum fails | Rebuilds it from the entries' headers |
+//! | Missing first segment | The span starts later than the caller expects | Damaged, after [`Log::expect_from`] |
+//! | Missing middle segment | A gap between names | Its entries are damaged; see [`Log::damage_at_open`] |
+//! | Missing last segment | No tail | Ends earlier, like an old copy of the folder |
+//! | Segment of another format version | Its name | [`Error::Foreign`]; changes nothing |
+//! | Another file's contents under a segment's name | No entry has its number and place | Its entries are damaged |
+//! | Two copies of the folder, mixed | Two files with one serial number | [`Error::Mixed`]; changes nothing |
+//! | Any other file | Its name | Leaves it alone |
+//! | Crash during a truncation | Names reach past the start of the tail | Finishes it |
+//! | Crash during a trim | Trimmed entries are back, perhaps with gaps | The caller keeps the trim point, and trims again |
+//! | Failed sync or write | An error | Refuses all changes from then on: a retry would prove nothing |
+//! | Full disk | [`Error::Full`] | The same; but opening, reading, trimming and truncating need no space |
+//!
+//! [`Log::mend`] replaces whatever is damaged.
+
+mod catalog;
+mod disk;
+mod frame;
+mod log;
+mod name;
+mod reader;
+mod recover;
+mod table;
+
+use std::io;
+use std::ops::Range;
+
+#[cfg(feature = "sim")]
+pub use disk::MemoryDisk;
+pub use disk::{Disk, File, RealDisk};
+pub use log::{Log, Options};
+pub use reader::{Found, Reader, Scrubbed};
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the entry has been trimmed")]
+    Trimmed,
+    #[error("the entry lies past the end of the log")]
+    PastEnd,
+    #[error("entries {entries:?} of the log are damaged or missing")]
+    Damaged { entries: Range<u64> },
+    #[error("{name} is not in the format that this version of blindlog reads")]
+    Foreign { name: String },
+    #[error("{} and {} cannot belong to one log: was a copy restored on top of another?", names[0], names[1])]
+    Mixed { names: [String; 2] },
+    #[error("the disk is full")]
+    Full,
+    #[error("an earlier write or sync failed, so the log takes no more changes")]
+    Stopped,
+    #[error("the disk failed: {0}")]
+    Io(io::Error),
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
+            _ => Self::Io(error),
+        }
+    }
+}

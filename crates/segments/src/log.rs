@@ -1,0 +1,384 @@
+//! The [`Log`] is the one writer of a folder.
+
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::catalog::{Opened, Segment, Tail};
+use crate::frame::{self, Blocks, PAYLOAD_BYTES_MAX};
+use crate::name::Name;
+use crate::table::Table;
+use crate::{Disk, Error, File, Found, Reader, Result, recover};
+
+/// Appends are written out once so many bytes wait, which is enough to run a disk at full speed.
+const BUFFER_BYTES: usize = 2 << 20;
+
+/// How much one call of [`Log::purge`] copies: a few milliseconds' worth.
+const PURGE_STEP_BYTES: usize = 2 << 20;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// A new segment is begun once the last has this many bytes, or 1 GiB.
+    pub segment_bytes: u64,
+}
+
+pub struct Log {
+    reader: Reader,
+    segment_bytes: u64,
+    tail: Name,
+    file: Arc<dyn File>,
+    written_bytes: u32,
+    buffer: Blocks,
+    /// Where each entry lies that readers cannot see yet.
+    unsynced: Vec<Range<u32>>,
+    /// The synced entries.
+    span: Range<u64>,
+    next_serial: u64,
+    /// The serial of the segment that is being purged, and the first entry not yet copied from it.
+    purging: Option<(u64, u64)>,
+    damage_at_open: Vec<Range<u64>>,
+    stopped: bool,
+}
+
+impl Log {
+    /// Recovers the log, reading only its tail. All that it then holds is durable.
+    pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
+        // A killed process may have left names and bytes that a power loss would still take back.
+        disk.sync_names()?;
+        let files = recover::list(&*disk)?;
+        for (name, _) in files.iter().filter(|(name, _)| name.end.is_none()) {
+            disk.open_to_write(&name.to_string())?;
+        }
+        let mut recovered = recover::recover(&*disk, &files)?;
+        let span = recovered.catalog.span.clone();
+
+        // Every start begins a new tail, so that what a torn write left is never written over.
+        let tail = Name { first: span.end, end: None, serial: recovered.next_serial };
+        let mut misnamed = recovered.catalog.extract(span.end, |it| it.name.end != Some(it.end));
+        if let Some((name, table)) = &recovered.old_tail
+            && let Some(segment) = misnamed.iter_mut().find(|segment| segment.name == *name)
+        {
+            segment.bytes = add_table(&*disk, segment, table)?;
+        }
+        // The old tail goes last: until then, it is what marks the end of the others.
+        let is_old_tail = |name: Name| recovered.old_tail.as_ref().is_some_and(|it| it.0 == name);
+        let useless = recovered.useless.iter().map(|&name| Segment { name, end: 0, bytes: 0 });
+        let (last, others): (Vec<_>, Vec<_>) =
+            useless.chain(misnamed).partition(|segment| is_old_tail(segment.name));
+        for segment in others {
+            settle(&*disk, segment)?.into_iter().for_each(|it| recovered.catalog.insert(it));
+        }
+        disk.sync_names()?;
+        let file = disk.open_to_write(&tail.to_string())?;
+        disk.sync_names()?;
+        for segment in last {
+            settle(&*disk, segment)?.into_iter().for_each(|it| recovered.catalog.insert(it));
+        }
+        disk.sync_names()?;
+
+        recovered.catalog.tail = Some(empty_tail(tail.first, file.clone()));
+        Ok(Self {
+            buffer: Blocks::new(disk.block_bytes()),
+            reader: Reader { disk, catalog: Arc::new(Mutex::new(recovered.catalog)) },
+            segment_bytes: options.segment_bytes.min(PAYLOAD_BYTES_MAX as u64),
+            tail,
+            file,
+            written_bytes: 0,
+            unsynced: Vec::new(),
+            span,
+            next_serial: tail.serial + 1,
+            purging: None,
+            damage_at_open: recovered.damaged,
+            stopped: false,
+        })
+    }
+
+    /// Includes entries that are not synced yet. The next one appended gets the number `end`.
+    pub fn span(&self) -> Range<u64> {
+        self.span.start..self.span.end + self.unsynced.len() as u64
+    }
+
+    pub fn reader(&self) -> Reader {
+        self.reader.clone()
+    }
+
+    /// Missing segments, and damage in the tail, ascending. Only a scrub finds the rest.
+    pub fn damage_at_open(&self) -> &[Range<u64>] {
+        &self.damage_at_open
+    }
+
+    /// Adds one entry, of at most 1 GiB: the concatenation of `pieces`.
+    pub fn append(&mut self, pieces: &[impl AsRef<[u8]>]) -> Result<()> {
+        self.change(|log| {
+            if u64::from(log.tail_bytes()) >= log.segment_bytes {
+                log.roll()?;
+            } else if log.buffer.len() >= BUFFER_BYTES {
+                log.write_buffer()?;
+            }
+            let (offset, number) = (log.tail_bytes(), log.span().end);
+            frame::encode(&mut log.buffer, offset, number, log.span.end, pieces);
+            log.unsynced.push(offset..log.tail_bytes());
+            Ok(())
+        })
+    }
+
+    /// Makes all entries durable, and then visible to readers.
+    pub fn sync(&mut self) -> Result<()> {
+        self.change(Self::sync_tail)
+    }
+
+    /// Drops entry `from` and all after it, durably and in one step.
+    pub fn truncate(&mut self, from: u64) -> Result<()> {
+        self.change(|log| {
+            let from = from.max(log.span.start);
+            if from >= log.span().end {
+                return Ok(());
+            }
+            log.move_tail(from)?;
+            log.purging = None;
+            // Holding the lock keeps readers from missing a file between its two names.
+            let mut catalog = log.reader.catalog.lock();
+            for segment in catalog.extract(u64::MAX, |segment| segment.end > from) {
+                let kept = settle(&*log.reader.disk, Segment { end: from, ..segment })?;
+                kept.into_iter().for_each(|segment| catalog.insert(segment));
+            }
+            drop(catalog);
+            Ok(log.reader.disk.sync_names()?)
+        })
+    }
+
+    /// Drops the entries below `below`, which may lie past the end, and deletes the segments that
+    /// hold nothing else. The caller keeps the trim point, and trims again after each opening.
+    pub fn trim(&mut self, below: u64) -> Result<()> {
+        self.change(|log| {
+            if below <= log.span.start {
+                return Ok(());
+            }
+            if below >= log.span().end {
+                log.move_tail(below)?;
+            } else if below > log.span.end {
+                log.sync_tail()?;
+            }
+            log.set_start(below);
+            log.remove(|segment| segment.end <= below)
+        })
+    }
+
+    /// Declares that the log should reach back to `start`. What it lacks of that is damaged.
+    pub fn expect_from(&mut self, start: u64) {
+        self.set_start(start.min(self.span.start));
+    }
+
+    /// Durably stores consecutive entries again, from `first` on, in place of damaged ones.
+    pub fn mend(&mut self, first: u64, entries: &[Vec<Bytes>]) -> Result<()> {
+        let (span, end) = (self.span(), first + entries.len() as u64);
+        assert!(span.start <= first && end <= span.end, "mending {first}..{end} of {span:?}");
+        self.change(|log| {
+            if end > log.tail.first {
+                log.roll()?;
+            }
+            log.write_copy(first, entries)
+        })
+    }
+
+    /// Trimmed entries linger in a segment that also holds live ones. This takes one short step
+    /// toward deleting them, by copying the live ones out, and returns whether there was any to
+    /// take. It is wasted while the trim point moves, so call it once that has come to rest.
+    pub fn purge(&mut self) -> Result<bool> {
+        self.change(|log| {
+            let start = log.span.start;
+            if log.tail.first < start {
+                log.roll()?;
+            }
+            let oldest = log.reader.catalog.lock().sealed().first().copied();
+            let Some(oldest) = oldest.filter(|it| it.name.first < start) else { return Ok(false) };
+            let serial = oldest.name.serial;
+            let next = log.purging.filter(|it| it.0 == serial).map_or(start, |it| it.1.max(start));
+            if next >= oldest.end {
+                log.remove(|segment| segment.name.serial == serial)?;
+                log.reader.disk.sync_names()?;
+            }
+            let found = log.reader.salvage(next..oldest.end, PURGE_STEP_BYTES)?;
+            for run in found.split(|found| matches!(found, Found::Damaged(_))) {
+                let entries = run.iter().filter_map(|found| match found {
+                    Found::Intact(_, payload) => Some(vec![payload.clone()]),
+                    Found::Damaged(_) => None,
+                });
+                if let Some(first) = run.first() {
+                    log.write_copy(first.entries().start, &entries.collect::<Vec<_>>())?;
+                }
+            }
+            log.purging = found.last().map(|found| (serial, found.entries().end));
+            Ok(true)
+        })
+    }
+
+    /// After a failure nobody knows what the files hold, until they are opened and read again.
+    fn change<T>(&mut self, change: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        if self.stopped {
+            return Err(Error::Stopped);
+        }
+        let result = change(self);
+        self.stopped = result.is_err();
+        result
+    }
+
+    fn tail_bytes(&self) -> u32 {
+        self.written_bytes + self.buffer.len() as u32
+    }
+
+    fn write_buffer(&mut self) -> Result<()> {
+        let block_bytes = self.reader.disk.block_bytes();
+        self.buffer.resize(self.buffer.len().next_multiple_of(block_bytes), 0);
+        self.file.write_at(self.written_bytes.into(), &self.buffer)?;
+        self.written_bytes = self.tail_bytes();
+        self.buffer.clear();
+        self.buffer.shrink_to(4 * BUFFER_BYTES);
+        Ok(())
+    }
+
+    fn sync_tail(&mut self) -> Result<()> {
+        if self.unsynced.is_empty() {
+            return Ok(());
+        }
+        self.write_buffer()?;
+        self.file.sync()?;
+        self.span = self.span();
+        let mut catalog = self.reader.catalog.lock();
+        catalog.span.end = self.span.end;
+        let tail = catalog.tail.as_mut().expect("a log has a tail");
+        tail.bytes = self.written_bytes.into();
+        self.unsynced.drain(..).for_each(|place| tail.opened.table.push(place));
+        Ok(())
+    }
+
+    /// Seals the tail, unless it is empty, and begins the next.
+    fn roll(&mut self) -> Result<()> {
+        self.sync_tail()?;
+        if self.written_bytes == 0 {
+            return Ok(());
+        }
+        let (disk, end) = (self.reader.disk.clone(), self.span.end);
+        let table = self
+            .reader
+            .catalog
+            .lock()
+            .tail
+            .as_ref()
+            .expect("a log has a tail")
+            .opened
+            .table
+            .clone();
+        let mut segment = Segment { name: self.tail, end, bytes: self.written_bytes.into() };
+        segment.bytes = add_table(&*disk, &segment, &table)?;
+        let segment = settle(&*disk, segment)?.expect("the tail has entries");
+
+        self.tail = Name { first: end, end: None, serial: self.take_serial() };
+        self.file = disk.open_to_write(&self.tail.to_string())?;
+        self.written_bytes = 0;
+        disk.sync_names()?;
+        let mut catalog = self.reader.catalog.lock();
+        catalog.insert(segment);
+        catalog.tail = Some(empty_tail(end, self.file.clone()));
+        Ok(())
+    }
+
+    /// Makes `end` the end of the log. Renaming an empty tail does that in one atomic step.
+    fn move_tail(&mut self, end: u64) -> Result<()> {
+        self.roll()?;
+        if end != self.tail.first {
+            let moved = Name { first: end, ..self.tail };
+            self.reader.disk.rename(&self.tail.to_string(), &moved.to_string())?;
+            self.reader.disk.sync_names()?;
+            self.tail = moved;
+        }
+        let mut catalog = self.reader.catalog.lock();
+        catalog.tail = Some(empty_tail(end, self.file.clone()));
+        // A jump ahead must not show readers the entries that it skips as damaged.
+        self.span = if end > self.span.end { end..end } else { self.span.start..end };
+        catalog.span = self.span.clone();
+        Ok(())
+    }
+
+    fn set_start(&mut self, start: u64) {
+        self.span.start = start;
+        self.reader.catalog.lock().span.start = start;
+    }
+
+    /// Deletes the `unwanted` among the segments that start below the span.
+    fn remove(&mut self, unwanted: impl Fn(&Segment) -> bool) -> Result<()> {
+        let segments = self.reader.catalog.lock().extract(self.span.start, unwanted);
+        for segment in segments {
+            unless_missing(self.reader.disk.remove(&segment.name.to_string()))?;
+        }
+        Ok(())
+    }
+
+    /// Writes a sealed segment. Until it is whole, its name claims no entries.
+    fn write_copy(&mut self, first: u64, entries: &[Vec<Bytes>]) -> Result<()> {
+        if entries.is_empty() {
+            return Ok(());
+        }
+        let disk = self.reader.disk.clone();
+        let (mut blocks, mut table) = (Blocks::new(disk.block_bytes()), Table::empty_at(first));
+        let length = |blocks: &Blocks| u32::try_from(blocks.len()).expect("a copy is a few MB");
+        for (number, pieces) in (first..).zip(entries) {
+            let offset = length(&blocks);
+            frame::encode(&mut blocks, offset, number, first, pieces);
+            table.push(offset..length(&blocks));
+        }
+        table.encode(&mut blocks, disk.block_bytes());
+        let name = Name { first, end: Some(first), serial: self.take_serial() };
+        let file = disk.open_to_write(&name.to_string())?;
+        file.write_at(0, &blocks)?;
+        file.sync()?;
+        let segment = Segment { name, end: table.end(), bytes: blocks.len() as u64 };
+        let segment = settle(&*disk, segment)?.expect("the copy has entries");
+        disk.sync_names()?;
+        self.reader.catalog.lock().insert(segment);
+        Ok(())
+    }
+
+    fn take_serial(&mut self) -> u64 {
+        self.next_serial += 1;
+        self.next_serial - 1
+    }
+}
+
+fn empty_tail(first: u64, file: Arc<dyn File>) -> Tail {
+    Tail { first, opened: Opened { file, table: Table::empty_at(first) }, bytes: 0 }
+}
+
+/// Ends a segment's file with its table, if there is room for one. Returns the file's length.
+fn add_table(disk: &dyn Disk, segment: &Segment, table: &Table) -> Result<u64> {
+    let mut blocks = Blocks::new(disk.block_bytes());
+    table.encode(&mut blocks, disk.block_bytes());
+    let offset = segment.bytes.next_multiple_of(disk.block_bytes() as u64);
+    let file = disk.open_to_write(&segment.name.to_string())?;
+    match file.write_at(offset, &blocks).map_err(Error::from) {
+        Ok(()) => file.sync()?,
+        Err(Error::Full) => {}
+        Err(error) => return Err(error),
+    }
+    Ok(file.length()?)
+}
+
+/// Makes a segment's name say where it ends, or deletes it if that leaves it no entry.
+fn settle(disk: &dyn Disk, segment: Segment) -> Result<Option<Segment>> {
+    let old = segment.name.to_string();
+    if segment.end <= segment.name.first {
+        unless_missing(disk.remove(&old))?;
+        return Ok(None);
+    }
+    let name = Name { end: Some(segment.end), ..segment.name };
+    unless_missing(disk.rename(&old, &name.to_string()))?;
+    Ok(Some(Segment { name, ..segment }))
+}
+
+/// A file that someone else deleted is damage for readers to find, not a reason to stop.
+fn unless_missing(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}

@@ -1,0 +1,53 @@
+//! A segment's [`Name`] says which entries it holds, so a listing of the folder describes the log.
+
+use std::fmt;
+
+use crate::{Error, Result};
+
+const EXTENSION: &str = ".segment";
+
+/// Kept in the name, where a flipped bit cannot pass for another version.
+const VERSION: &str = "v1";
+
+/// Far beyond any real log, and far enough from overflow.
+const NUMBER_MAX: u64 = u64::MAX / 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Name {
+    pub first: u64,
+    /// `None` for the tail. The file may hold later entries, which were truncated or never synced.
+    pub end: Option<u64>,
+    /// Counts the files of the log, and stays the same when one is renamed.
+    pub serial: u64,
+}
+
+impl Name {
+    /// `None` if the file is no segment at all.
+    pub fn parse(text: &str) -> Result<Option<Self>> {
+        let Some(stem) = text.strip_suffix(EXTENSION) else { return Ok(None) };
+        let number = |digits: &str| digits.parse().ok().filter(|&number| number <= NUMBER_MAX);
+        let name = || {
+            let (first, rest) = stem.split_once('-')?;
+            let mut rest = rest.split('.');
+            let end = match rest.next()? {
+                "open" => None,
+                digits => Some(number(digits)?),
+            };
+            Some(Self { first: number(first)?, end, serial: number(rest.next()?)? })
+        };
+        match name() {
+            Some(name) if name.to_string() == text => Ok(Some(name)),
+            _ => Err(Error::Foreign { name: text.into() }),
+        }
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { first, end, serial } = self;
+        match end {
+            Some(end) => write!(f, "{first:016}-{end:016}.{serial}.{VERSION}{EXTENSION}"),
+            None => write!(f, "{first:016}-open.{serial}.{VERSION}{EXTENSION}"),
+        }
+    }
+}

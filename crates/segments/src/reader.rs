@@ -1,0 +1,267 @@
+//! A [`Reader`] reads a log's synced entries from any thread, and never holds up its writer.
+
+use std::io::ErrorKind;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::catalog::{Catalog, Opened, Segment};
+use crate::frame::{self, HEADER_BYTES};
+use crate::table::Table;
+use crate::{Disk, Error, File, Result, recover};
+
+#[derive(Clone)]
+pub struct Reader {
+    pub(crate) disk: Arc<dyn Disk>,
+    pub(crate) catalog: Arc<Mutex<Catalog>>,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub enum Found {
+    Intact(u64, Bytes),
+    Damaged(Range<u64>),
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Scrubbed {
+    /// Where to go on from. The pass is over once this is the end of the span.
+    pub next: u64,
+    pub damaged: Vec<Range<u64>>,
+}
+
+/// Whether a read may be answered from memory, and stay there.
+#[derive(Clone, Copy, PartialEq)]
+enum Cache {
+    Use,
+    Avoid,
+}
+
+/// Where one file holds some consecutive entries.
+struct Place {
+    file: Arc<dyn File>,
+    first: u64,
+    bounds: Vec<u32>,
+}
+
+impl Found {
+    pub fn entries(&self) -> Range<u64> {
+        match self {
+            Self::Intact(number, _) => *number..number + 1,
+            Self::Damaged(entries) => entries.clone(),
+        }
+    }
+}
+
+impl Reader {
+    /// Reads a folder as [`Log::open`](crate::Log::open) would find it, and changes nothing.
+    pub fn open(disk: Arc<dyn Disk>) -> Result<Self> {
+        let recovered = recover::recover(&*disk, &recover::list(&*disk)?)?;
+        Ok(Self { disk, catalog: Arc::new(Mutex::new(recovered.catalog)) })
+    }
+
+    pub fn span(&self) -> Range<u64> {
+        self.catalog.lock().span.clone()
+    }
+
+    pub fn bytes_on_disk(&self) -> u64 {
+        self.catalog.lock().bytes_on_disk()
+    }
+
+    pub fn read(&self, number: u64) -> Result<Bytes> {
+        self.read_run(number..number.saturating_add(1), 0)?.pop().ok_or(Error::PastEnd)
+    }
+
+    /// Reads the first of `entries`, and as many after it as are intact and fit in about
+    /// `bytes_max`. They share buffers, so keeping one keeps its neighbours in memory.
+    pub fn read_run(&self, entries: Range<u64>, bytes_max: usize) -> Result<Vec<Bytes>> {
+        let mut run = Vec::new();
+        for found in self.salvage(entries, bytes_max)? {
+            match found {
+                Found::Intact(_, payload) => run.push(payload),
+                Found::Damaged(entries) if run.is_empty() => {
+                    return Err(Error::Damaged { entries });
+                }
+                Found::Damaged(_) => break,
+            }
+        }
+        Ok(run)
+    }
+
+    /// Like [`Reader::read_run`], but goes on past damage.
+    pub fn salvage(&self, entries: Range<u64>, bytes_max: usize) -> Result<Vec<Found>> {
+        self.gather(entries, bytes_max, Cache::Use)
+    }
+
+    /// Reads part of an entry, unchecked: the caller must have a checksum of its own.
+    pub fn read_part(&self, number: u64, offset: usize, length: usize) -> Result<Bytes> {
+        let read = || {
+            let place = self.places(number..number.saturating_add(1), 0).next().transpose()?;
+            let part = place.and_then(|Place { file, bounds, .. }| {
+                let start = (bounds[0] as usize + HEADER_BYTES).checked_add(offset)?;
+                (start.checked_add(length)? <= bounds[1] as usize).then_some(())?;
+                file.read_at(start as u64, length).ok().filter(|part| part.len() == length)
+            });
+            Ok(part.map(Bytes::from))
+        };
+        let part = self.patiently(read, Option::is_some)?;
+        part.ok_or(Error::Damaged { entries: number..number + 1 })
+    }
+
+    /// Checks about `bytes_max` of what the device holds, from entry `from` or the start on.
+    pub fn scrub(&self, from: u64, bytes_max: usize) -> Result<Scrubbed> {
+        loop {
+            let span = self.span();
+            let from = from.clamp(span.start, span.end);
+            let found = match self.gather(from..span.end, bytes_max, Cache::Avoid) {
+                Err(Error::Trimmed | Error::PastEnd) => continue,
+                found => found?,
+            };
+            let next = found.last().map_or(from, |found| found.entries().end);
+            let damaged = found.iter().filter(|found| matches!(found, Found::Damaged(_)));
+            return Ok(Scrubbed { next, damaged: damaged.map(Found::entries).collect() });
+        }
+    }
+
+    fn gather(&self, entries: Range<u64>, bytes_max: usize, cache: Cache) -> Result<Vec<Found>> {
+        let (mut all, mut next, mut bytes_left) = (Vec::new(), entries.start, bytes_max);
+        while next < entries.end && (all.is_empty() || bytes_left > 0) {
+            let read = || self.read_one_file(next..entries.end, bytes_left, cache);
+            let intact = |(found, _): &(Vec<_>, _)| {
+                found.iter().all(|found| matches!(found, Found::Intact(..)))
+            };
+            let (found, bytes) = match self.patiently(read, intact) {
+                Err(Error::Trimmed | Error::PastEnd) if !all.is_empty() => break,
+                read => read?,
+            };
+            next = found.last().expect("every read makes progress").entries().end;
+            bytes_left = bytes_left.saturating_sub(bytes);
+            for found in found {
+                match (all.last_mut(), found) {
+                    (Some(Found::Damaged(run)), Found::Damaged(more)) => run.end = more.end,
+                    (_, found) => all.push(found),
+                }
+            }
+        }
+        Ok(all)
+    }
+
+    /// Believes a bad result only if no file was renamed or removed in the meantime.
+    fn patiently<T>(&self, read: impl Fn() -> Result<T>, good: impl Fn(&T) -> bool) -> Result<T> {
+        loop {
+            let generation = self.catalog.lock().generation;
+            let result = read()?;
+            if good(&result) || self.catalog.lock().generation == generation {
+                return Ok(result);
+            }
+        }
+    }
+
+    /// Reads a prefix of `entries` in one piece. Also returns how many bytes that was.
+    fn read_one_file(
+        &self,
+        entries: Range<u64>,
+        bytes_max: usize,
+        cache: Cache,
+    ) -> Result<(Vec<Found>, usize)> {
+        if cache == Cache::Avoid {
+            self.close_segment_starting_at(entries.start);
+        }
+        let Some(place) = self.places(entries.clone(), bytes_max).next().transpose()? else {
+            let end = self.catalog.lock().next_start(entries.start);
+            let end = end.clamp(entries.start + 1, entries.end);
+            return Ok((vec![Found::Damaged(entries.start..end)], 0));
+        };
+        let mut found = Vec::with_capacity(place.bounds.len() - 1);
+        for (number, payload) in (entries.start..).zip(place.read(cache)) {
+            let payload = if payload.is_some() { payload } else { self.read_any_copy(number)? };
+            found.push(match payload {
+                Some(payload) => Found::Intact(number, payload),
+                None => Found::Damaged(number..number + 1),
+            });
+        }
+        Ok((found, place.length()))
+    }
+
+    fn read_any_copy(&self, number: u64) -> Result<Option<Bytes>> {
+        for place in self.places(number..number + 1, 0) {
+            if let Some(payload) = place?.read(Cache::Use).pop().flatten() {
+                return Ok(Some(payload));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Each place that holds a prefix of `entries`, the likeliest to be intact first.
+    fn places(&self, entries: Range<u64>, bytes_max: usize) -> impl Iterator<Item = Result<Place>> {
+        let first = entries.start;
+        let place = move |opened: &Opened, end: u64| {
+            let bounds = opened.table.bounds(first..entries.end.min(end), bytes_max)?.to_vec();
+            Some(Place { file: opened.file.clone(), first, bounds })
+        };
+        let mut tried = 0;
+        let mut next = move || loop {
+            let mut catalog = self.catalog.lock();
+            catalog.check_holds(first)?;
+            tried += 1;
+            if let Some(tail) = catalog.tail.as_ref().filter(|tail| tail.first <= first) {
+                return Ok(place(&tail.opened, catalog.span.end).filter(|_| tried == 1));
+            }
+            let Some(&segment) = catalog.holders(first).nth(tried - 1) else { return Ok(None) };
+            let (cached, generation) = (catalog.opened(&segment), catalog.generation);
+            drop(catalog);
+            let opened = if cached.is_some() { cached } else { self.load(&segment, generation)? };
+            if let Some(place) = opened.and_then(|opened| place(&opened, segment.end)) {
+                return Ok(Some(place));
+            }
+        };
+        std::iter::from_fn(move || next().transpose())
+    }
+
+    /// `None` if the file is gone.
+    fn load(&self, segment: &Segment, generation: u64) -> Result<Option<Arc<Opened>>> {
+        let file = match self.disk.open(&segment.name.to_string()) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            file => file?,
+        };
+        let table = Table::load(&*file, segment.name.first, self.disk.block_bytes())?;
+        let opened = Arc::new(Opened { file, table });
+        let mut catalog = self.catalog.lock();
+        // Keeping a file open that was just trimmed would keep its bytes on the disk.
+        if catalog.generation == generation {
+            catalog.keep_open(segment, opened.clone());
+        }
+        Ok(Some(opened))
+    }
+
+    /// An open file goes on reading well after someone has deleted it.
+    fn close_segment_starting_at(&self, number: u64) {
+        let mut catalog = self.catalog.lock();
+        let holder = catalog.holders(number).next().copied();
+        if let Some(segment) = holder.filter(|it| it.name.first.max(catalog.span.start) == number) {
+            catalog.close(&segment);
+        }
+    }
+}
+
+impl Place {
+    fn length(&self) -> usize {
+        (self.bounds[self.bounds.len() - 1] - self.bounds[0]) as usize
+    }
+
+    /// Each entry's payload, if it is intact. A read that the device fails counts as damage.
+    fn read(&self, cache: Cache) -> Vec<Option<Bytes>> {
+        let start = self.bounds[0];
+        let bytes = Bytes::from(self.file.read_at(start.into(), self.length()).unwrap_or_default());
+        if cache == Cache::Avoid {
+            self.file.uncache(start.into(), self.length());
+        }
+        let within = |bound: u32| bytes.len().min((bound - start) as usize);
+        let decode = |(number, bounds): (u64, &[u32])| {
+            let frame = bytes.slice(within(bounds[0])..within(bounds[1]));
+            frame::decode(&frame, bounds[0] as usize, number)
+        };
+        (self.first..).zip(self.bounds.windows(2)).map(decode).collect()
+    }
+}

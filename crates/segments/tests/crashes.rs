@@ -1,0 +1,116 @@
+//! Random operations, cut short by power loss or a kill, checked against a model in memory.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rand::rngs::SmallRng;
+use rand::{Rng, RngExt, SeedableRng};
+use segments::{Disk, Log, MemoryDisk, Options, Reader, Result};
+
+struct World {
+    rng: SmallRng,
+    disk: Arc<MemoryDisk>,
+    options: Options,
+    log: Log,
+    /// Every entry that may be in the log.
+    entries: BTreeMap<u64, Bytes>,
+    trimmed: u64,
+    /// The log must reach at least this far, whatever happens.
+    durable: u64,
+}
+
+#[test]
+fn what_was_synced_survives_and_nothing_else_appears() {
+    for seed in 0..3000 {
+        println!("seed {seed}");
+        let mut world = World::new(seed);
+        for _ in 0..150 {
+            if world.rng.random_ratio(1, 10) {
+                world.disk.cut_power_after(world.rng.random_range(0..12));
+            }
+            if world.step().is_err() || world.rng.random_ratio(1, 30) {
+                world.restart();
+            }
+            world.check(&world.log.reader());
+        }
+    }
+}
+
+impl World {
+    fn new(seed: u64) -> Self {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let disk = Arc::new(MemoryDisk::new());
+        let options = Options { segment_bytes: rng.random_range(1..1500) };
+        let log = Log::open(disk.clone(), options).unwrap();
+        Self { rng, disk, options, log, entries: BTreeMap::new(), trimmed: 0, durable: 0 }
+    }
+
+    fn step(&mut self) -> Result<()> {
+        let span = self.log.span();
+        let within = self.rng.random_range(span.start..=span.end);
+        match self.rng.random_range(0..20) {
+            0 => {
+                self.durable = self.durable.min(within);
+                self.log.truncate(within)?;
+                self.entries.split_off(&within);
+            }
+            1 => {
+                self.trimmed = within + self.rng.random_range(0..3);
+                self.log.trim(self.trimmed)?;
+            }
+            2 => {
+                let copies = self.entries.range(within..span.end).take(3);
+                let copies: Vec<_> = copies.map(|(_, entry)| vec![entry.clone()]).collect();
+                self.log.mend(within, &copies)?;
+            }
+            3 => drop(self.log.purge()?),
+            4..9 => {
+                self.log.sync()?;
+                self.durable = span.end;
+            }
+            _ => {
+                let mut entry = vec![0; self.rng.random_range(0..100)];
+                self.rng.fill_bytes(&mut entry);
+                self.entries.insert(span.end, entry.clone().into());
+                let (head, rest) = entry.split_at(entry.len() / 3);
+                self.log.append(&[head, rest])?;
+            }
+        }
+        // Whatever a reader was shown must be durable too.
+        self.durable = self.durable.max(self.log.reader().span().end);
+        Ok(())
+    }
+
+    /// Restarts, perhaps losing power during recovery, until that succeeds.
+    fn restart(&mut self) {
+        loop {
+            // A kill leaves unsynced writes in place, for a later power loss to take.
+            if self.rng.random() {
+                self.disk.crash(&mut self.rng);
+            }
+            self.disk.cut_power_after(self.rng.random_range(0..30));
+            let files = self.disk.list().unwrap();
+            let read_only = Reader::open(self.disk.clone()).unwrap();
+            assert_eq!(self.disk.list().unwrap(), files);
+            self.check(&read_only);
+
+            let Ok(log) = Log::open(self.disk.clone(), self.options) else { continue };
+            self.log = log;
+            assert_eq!(self.log.span(), read_only.span());
+            self.durable = self.log.span().end;
+            self.entries.split_off(&self.durable);
+            if self.log.trim(self.trimmed).is_ok() {
+                return;
+            }
+        }
+    }
+
+    fn check(&self, reader: &Reader) {
+        let span = reader.span();
+        assert!(span.start <= self.trimmed && span.end >= self.durable, "{span:?}");
+        let live = self.trimmed..span.end.max(self.trimmed);
+        let expected: Vec<_> = live.clone().map(|number| self.entries[&number].clone()).collect();
+        assert_eq!(reader.read_run(live, usize::MAX).unwrap(), expected);
+    }
+}

@@ -7,6 +7,7 @@
 mod cluster;
 mod dev;
 mod layout;
+mod plan;
 mod rules;
 mod tuning;
 mod units;
@@ -14,5 +15,6 @@ mod units;
 pub use cluster::{Cluster, Error};
 pub use dev::DevCluster;
 pub use layout::{Node, Role, Zone};
+pub use plan::{Load, Plan};
 pub use rules::Violation;
 pub use tuning::Tuning;

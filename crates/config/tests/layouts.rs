@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use config::{Cluster, DevCluster, Tuning};
+use config::{Cluster, DevCluster, Load, Plan, Tuning};
 use paxos::{AcceptorId, ClusterId, KeeperId, Quorums, Sharing};
 
 const DEV: DevCluster =
@@ -11,6 +11,36 @@ const DEV: DevCluster =
 
 fn parse(text: &str) -> Cluster {
     Cluster::parse(text, "here/cluster.toml").unwrap_or_else(|error| panic!("{error}"))
+}
+
+/// The `dev` file, with the first occurrence of each text replaced. Comments are left out, so
+/// that their examples match nothing.
+fn edited(edits: &[(&str, &str)]) -> String {
+    let text = DEV.to_toml();
+    let mut text =
+        text.lines().filter(|line| !line.starts_with('#')).collect::<Vec<_>>().join("\n");
+    for (old, new) in edits {
+        assert!(text.contains(old), "{old}");
+        text = text.replacen(old, new, 1);
+    }
+    text
+}
+
+#[track_caller]
+fn assert_refused(edits: &[(&str, &str)], phrases: &[&str]) {
+    let error = Cluster::parse(&edited(edits), "cluster.toml").expect_err("accepted").to_string();
+    assert_says(&error, phrases);
+}
+
+#[track_caller]
+fn assert_says(text: &str, phrases: &[&str]) {
+    for phrase in phrases {
+        assert!(text.contains(phrase), "{phrase:?} is not in:\n{text}");
+    }
+}
+
+fn plan(edits: &[(&str, &str)]) -> String {
+    Plan::new(&parse(&edited(edits)), Load::default()).to_string()
 }
 
 #[test]
@@ -31,4 +61,167 @@ fn the_dev_cluster_is_larkspur() {
     let delays = cluster.acceptors().map(|(_, to)| cluster.injected_delay(leader, to));
     let expected = [1000, 0, 5000, 5000, 10_000, 10_000, 17_500].map(Duration::from_micros);
     assert_eq!(delays.collect::<Vec<_>>(), expected);
+}
+
+#[test]
+fn nothing_is_delayed_unless_asked_for() {
+    for text in
+        [DevCluster { wan: false, ..DEV }.to_toml(), edited(&[("inject = true", "inject = false")])]
+    {
+        let cluster = parse(&text);
+        let [from, to] = ["keeper-a1", "acceptor-7"].map(|name| cluster.node(name).unwrap());
+        assert_eq!(cluster.injected_delay(from, to), Duration::ZERO);
+    }
+}
+
+#[test]
+fn the_defaults_that_the_dev_file_shows_are_the_real_ones() {
+    let text = DEV.to_toml();
+    let (head, tuning) = text.split_once("\n[tuning]\n").unwrap();
+    let shown = tuning.lines().filter_map(|line| line.strip_prefix("# "));
+    let shown: Vec<_> = shown.filter(|line| line.contains(" = ")).collect();
+    assert!(!shown.is_empty());
+    assert_eq!(parse(&format!("{head}\n[tuning]\n{}", shown.join("\n"))).tuning, Tuning::default());
+}
+
+#[test]
+fn tuning_takes_human_units() {
+    let knobs =
+        "[tuning]\nelection_timeout = '1s 500ms'\nbatch_interval = '0ms'\nwindow_bytes = '1.5GiB'";
+    let tuning = parse(&edited(&[("[tuning]", knobs)])).tuning;
+    assert_eq!(tuning.election_timeout, Duration::from_millis(1500));
+    assert_eq!((tuning.batch_interval, tuning.window_bytes), (Duration::ZERO, 3 << 29));
+}
+
+#[test]
+fn a_share_number_is_what_the_file_says_not_a_position() {
+    let cluster = parse(&edited(&[("share = 2", "share = 1"), ("share = 1", "share = 2")]));
+    let (id, node) = cluster.acceptors().next().unwrap();
+    assert_eq!((id, node.name.as_str()), (AcceptorId(1), "acceptor-2"));
+}
+
+#[test]
+fn a_bad_value_or_unknown_key_is_refused_with_its_line() {
+    for (old, new, fix) in [
+        ("[tuning]", "[tuning]\nelection_timeout = 700", "with its unit"),
+        ("[tuning]", "[tuning]\nrequest_timeout = '0s'", "above zero"),
+        ("[tuning]", "[tuning]\nwindow_bytes = 'lots'", "64MiB"),
+        ("[tuning]", "[tuning]\nwindow_slots = 0", "above zero"),
+        ("[tuning]", "[tuning]\nwindow_slot = 9", "`window_slots`"),
+        ("[tuning]", "[tunning]", "`tuning`"),
+        ("trusted = false", "trustd = false", "`trusted`"),
+        ("share = 3", "shares = 3", "`share`"),
+        ("\"ssms\"", "\"rot13\"", "`shamir` or `ssms`"),
+        ("fffffffffffffffe", "larkspur", "16 hexadecimal digits"),
+        ("\"acceptor-1\"", "\"../acceptor-1\"", "a-z, 0-9"),
+        ("127.0.0.1:4013", "nowhere", "host:port"),
+        ("127.0.0.1:4013", "127.0.0.1:65536", "host:port"),
+    ] {
+        let culprit = new.lines().last().unwrap();
+        let line = 1 + edited(&[(old, new)]).lines().position(|l| l.contains(culprit)).unwrap();
+        assert_refused(&[(old, new)], &[&format!("line {line},"), fix]);
+    }
+}
+
+#[test]
+fn broken_arithmetic_is_refused() {
+    assert_refused(
+        &[("accept = 5", "accept = 4")],
+        &["[quorums]", "at least acceptors + threshold"],
+    );
+    assert_refused(&[("threshold = 3", "threshold = 1")], &["at least 2"]);
+    assert_refused(&[("prepare = 5", "prepare = 8")], &["can never be met"]);
+}
+
+#[test]
+fn no_untrusted_party_may_ever_have_three_shares() {
+    let moved = ("zone = \"provider-c\"", "zone = \"provider-a\"");
+    assert_refused(&[moved], &["provider-a is untrusted", "share 7 (acceptor-7 in provider-a)"]);
+
+    let (a, b, c) = ("name = \"provider-a\"", "name = \"provider-b\"", "name = \"provider-c\"");
+    let owned = |zone| format!("{zone}\nprovider = 'nimbus'");
+    assert_refused(&[(b, &owned(b)), (c, &owned(c))], &["nimbus is untrusted", "2 at most"]);
+
+    let had = |shares| format!("{a}\nformer_shares = {shares}");
+    assert_refused(&[(a, &had("[7]"))], &["share 7 (formerly in provider-a)"]);
+    // A number that left and came back is still one number.
+    parse(&edited(&[(a, &had("[3, 4]"))]));
+
+    let site = "name = \"site-a\"";
+    assert_refused(&[(site, &owned(site)), (c, &owned(c))], &["nimbus runs both"]);
+    // A trusted zone holds the records anyway.
+    parse(&edited(&[("zone = \"provider-a\"", "zone = \"site-a\""); 2]));
+}
+
+#[test]
+fn keepers_must_be_trusted_and_outnumber_the_crashes() {
+    let moved = ("zone = \"site-b\"", "zone = \"provider-c\"");
+    assert_refused(&[moved], &["keeper-b1 holds readable records", "move it to a trusted zone"]);
+
+    let text = edited(&[]);
+    let keeper = text.split("[[node]]").find(|table| table.contains("keeper-a2")).unwrap();
+    let removed = (&*format!("[[node]]{keeper}"), "");
+    assert_refused(&[removed], &["too few keepers: with 2", "run at least 3"]);
+    parse(&edited(&[removed, ("accept = 5", "accept = 6")]));
+}
+
+#[test]
+fn every_node_needs_its_own_machine() {
+    let shared = ("pretend-acceptor-1", "pretend-keeper-a1");
+    assert_refused(&[shared], &["keeper-a1 and acceptor-1 share the machine pretend-keeper-a1"]);
+
+    let unsaid =
+        [("machine = \"pretend-acceptor-3\"", ""), ("machine = \"pretend-acceptor-4\"", "")];
+    assert_refused(&unsaid, &["acceptor-3 and acceptor-4 share the machine 127.0.0.1"]);
+    let apart = parse(&edited(&[unsaid[0], unsaid[1], ("127.0.0.1:4015", "[::1]:4015")]));
+    assert_eq!(apart.node("acceptor-3").unwrap().machine(), "::1");
+}
+
+#[test]
+fn duplicates_gaps_and_dangling_names_are_refused() {
+    for (old, new, phrase) in [
+        ("\"acceptor-2\"", "\"acceptor-1\"", "the node name acceptor-1 appears more than once"),
+        ("name = \"site-b\"", "name = \"site-a\"", "the zone name site-a appears"),
+        (":4013", ":4000", "the address 127.0.0.1:4000 appears"),
+        ("share = 2", "share = 1", "the share number 1 appears"),
+        ("share = 2", "share = 1", "no acceptor holds share 2"),
+        ("share = 2", "share = 0", "acceptor-2 names share 0; use a number from 1 to 7"),
+        ("trusted = false", "trusted = false\nformer_shares = [8]", "provider-a names share 8"),
+        ("share = 2", "", "acceptor-2 lacks `share`"),
+        ("share = 2", "share = 2\nclient = 'host:1'", "acceptor-2 has `client`"),
+        ("client = \"127.0.0.1:4000\"", "", "keeper-a1 lacks `client`"),
+        ("zone = \"provider-c\"", "zone = \"mars\"", "acceptor-7 names the zone mars"),
+        ("[\"site-a\", \"site-b\"]", "[\"site-a\", \"mars\"]", "[wan] names the zone mars"),
+        (
+            "[\"site-a\", \"site-b\"]",
+            "[\"provider-a\", \"site-a\"]",
+            "provider-a and site-a appears",
+        ),
+        ("\"acceptor-2\"", "\"ca\"", "the name ca would clash"),
+    ] {
+        assert_refused(&[(old, new)], &[phrase]);
+    }
+}
+
+#[test]
+fn the_plan_for_larkspur() {
+    assert_eq!(plan(&[]), include_str!("larkspur-plan.txt"));
+}
+
+#[test]
+fn a_plan_follows_the_layout() {
+    assert_says(&plan(&[("\"ssms\"", "\"shamir\"")]), &["acceptors 2.3 GB/s", "4.0 TB of disk."]);
+
+    let one_site = plan(&[("zone = \"site-b\"", "zone = \"site-a\"")]);
+    assert_says(&one_site, &["Without site-a it WAITS: no keeper is left"]);
+
+    let mostly_home = plan(&[
+        ("zone = \"provider-a\"", "zone = \"site-b\""),
+        ("zone = \"provider-a\"", "zone = \"site-b\""),
+        ("zone = \"provider-c\"", "zone = \"site-a\""),
+    ]);
+    assert_says(&mostly_home, &["Without site-b it WAITS: too few", "together can read nothing"]);
+
+    let unmeasured = plan(&[("[\"site-b\", \"provider-c\"]", "[\"provider-b\", \"provider-c\"]")]);
+    assert_says(&unmeasured, &["Led from site-a: reads 10ms", "Led from site-b: unknown"]);
 }

@@ -40,6 +40,26 @@ pub struct Tuning {
     /// The size of a log's files, and so the step in which trimming frees space.
     #[serde(deserialize_with = "units::size")]
     pub segment_bytes: u64,
+    /// A log may grow to this size however little of it is alive,
+    #[serde(deserialize_with = "units::size")]
+    pub log_bytes_floor: u64,
+    /// or to this many times its live records. Less room means more rewriting.
+    pub log_to_live_ratio: f64,
+    /// How many bytes of past revisions are kept, at most.
+    #[serde(deserialize_with = "units::size")]
+    pub history_bytes: u64,
+    /// Memory for the parts of a keeper's index that were read last.
+    #[serde(deserialize_with = "units::size")]
+    pub index_cache_bytes: u64,
+    /// The pace at which a node reads its log over and over, to find rot.
+    #[serde(deserialize_with = "units::size")]
+    pub scrub_bytes_per_second: u64,
+    /// With less than this free on a disk, writes are refused; deletes and cleaning go on.
+    #[serde(deserialize_with = "units::size")]
+    pub reserve_bytes: u64,
+    /// The same happens once a keeper's log takes more than this.
+    #[serde(deserialize_with = "units::some_size")]
+    pub quota_bytes: Option<u64>,
 }
 
 impl Default for Tuning {
@@ -55,6 +75,13 @@ impl Default for Tuning {
             queue_bytes: 64 * MIB,
             catch_up_bytes_per_second: 200 * MIB as u64,
             segment_bytes: 64 * MIB as u64,
+            log_bytes_floor: 2_000_000_000,
+            log_to_live_ratio: 2.0,
+            history_bytes: 128 * MIB as u64,
+            index_cache_bytes: 512 * MIB as u64,
+            scrub_bytes_per_second: 8 * MIB as u64,
+            reserve_bytes: 1024 * MIB as u64,
+            quota_bytes: None,
         }
     }
 }

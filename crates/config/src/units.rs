@@ -25,6 +25,10 @@ pub fn size<'de, D: Deserializer<'de>, T: TryFrom<u64>>(input: D) -> Result<T, D
         .ok_or_else(|| Error::custom(r#"write a size above zero, such as "64MiB""#))
 }
 
+pub fn some_size<'de, D: Deserializer<'de>>(input: D) -> Result<Option<u64>, D::Error> {
+    size(input).map(Some)
+}
+
 /// A whole number above zero.
 pub fn count<'de, D: Deserializer<'de>, T: TryFrom<u64>>(input: D) -> Result<T, D::Error> {
     let count = Some(u32::deserialize(input)?).filter(|&count| count > 0);

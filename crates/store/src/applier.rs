@@ -1,0 +1,62 @@
+//! The [`Applier`] makes committed entries visible, and leaves the disk to the scribe.
+
+use std::sync::Arc;
+
+use dealing::Entry;
+
+use crate::batch::{self, Put};
+use crate::reader::Shared;
+use crate::row::{Body, Place};
+use crate::snapshot::State;
+use crate::{Error, Result, Row};
+
+/// Replaying a row takes about as long as reading and checking this many bytes.
+const ROW_REPLAY_COST: u64 = 1024;
+
+pub struct Applier {
+    pub(crate) shared: Arc<Shared>,
+}
+
+impl Applier {
+    /// `entries` must be committed, and follow the last one applied. Readers see all or none.
+    pub fn apply(&mut self, entries: Vec<Entry>) -> Result<()> {
+        self.shared.check()?;
+        let updated = self.shared.update(|state| {
+            entries.iter().try_for_each(|entry| apply(state, entry))?;
+            self.shared.entries.extend(entries);
+            Ok(())
+        });
+        self.shared.watch(updated).map(drop)
+    }
+}
+
+pub(crate) fn apply(state: &mut State, entry: &Entry) -> Result<()> {
+    let (tag, mark) = (&entry.tag, &mut state.mark);
+    if (tag.cluster, tag.shard) != (mark.cluster, mark.shard) || !mark.chain.is_continued_by(tag) {
+        let (slot, end) = (tag.slot, mark.chain.end());
+        return Err(Error::damaged(format!("slot {slot} does not follow the log ending at {end}")));
+    }
+    let batch = batch::decode(tag.slot, entry.batch.expose())?;
+    mark.chain.push(tag);
+    if let Some(totals) = batch.totals {
+        mark.totals = totals;
+        mark.chain.trim(totals.trim);
+    }
+    mark.totals.count_entry(entry.batch.len());
+    state.replay_cost +=
+        batch::entry_bytes(entry.batch.len()) + ROW_REPLAY_COST * (1 + batch.writes.len() as u64);
+
+    for write in batch.writes {
+        let row = write.put.map(|Put { head, body, body_offset }| Row {
+            head: head.into(),
+            body: Body::Logged(Place {
+                slot: tag.slot,
+                offset: body_offset as u32,
+                len: body.len() as u32,
+                checksum: crc32fast::hash(body),
+            }),
+        });
+        state.recent.insert(write.key.into(), row);
+    }
+    Ok(())
+}

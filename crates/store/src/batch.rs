@@ -1,0 +1,140 @@
+//! The format of a batch: the rows that one slot writes.
+//!
+//! ```text
+//! format | totals | lengths key head body | lengths key | ...
+//!                   a put                   a delete
+//! ```
+//!
+//! A key appears at most once, so a key and a slot name one write. No bytes at all are a valid
+//! batch too, which changes nothing.
+
+use paxos::Slot;
+use serde::{Deserialize, Serialize};
+
+use crate::entries::ENTRY_OVERHEAD_BYTES;
+use crate::row::{Body, Short};
+use crate::{Error, Result, Row};
+
+const FORMAT: u8 = 1;
+
+/// The leader's account of the log, as it stands after a batch. Stating the totals spares every
+/// applier a lookup per row, and keeps them exact on one that began at the trim point.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Totals {
+    pub trim: Slot,
+    /// The bytes of all entries from `trim` on, not counting this batch's own.
+    pub log_bytes: u64,
+    /// The bytes that the rows of the map take up in their batches.
+    pub live_bytes: u64,
+}
+
+pub(crate) struct Batch<'a> {
+    /// None in the empty batch.
+    pub totals: Option<Totals>,
+    pub writes: Vec<Write<'a>>,
+}
+
+pub(crate) struct Write<'a> {
+    pub key: &'a [u8],
+    /// None for a delete.
+    pub put: Option<Put<'a>>,
+}
+
+pub(crate) struct Put<'a> {
+    pub head: &'a [u8],
+    pub body: &'a [u8],
+    pub body_offset: usize,
+}
+
+/// Of the key, and of the head and the body if there are any.
+type Lengths = (usize, Option<(usize, usize)>);
+
+impl Totals {
+    pub fn count_entry(&mut self, batch_bytes: usize) {
+        self.log_bytes += entry_bytes(batch_bytes);
+    }
+}
+
+pub(crate) fn entry_bytes(batch_bytes: usize) -> u64 {
+    (ENTRY_OVERHEAD_BYTES + batch_bytes) as u64
+}
+
+/// What writing `row`, or deleting `key` if there is none, adds to a batch.
+pub(crate) fn write_bytes(key: &[u8], row: Option<&Row>) -> usize {
+    let prefix = postcard::experimental::serialized_size(&lengths(key, row));
+    prefix.expect("lengths serialize")
+        + key.len()
+        + row.map_or(0, |row| row.head.len() + row.body_len())
+}
+
+/// `writes_bytes` is the sum of [`write_bytes`], so that each body is copied only once.
+pub(crate) fn encode<'a>(
+    totals: Totals,
+    writes: impl Iterator<Item = (&'a Short, &'a Option<Row>)>,
+    writes_bytes: usize,
+) -> Vec<u8> {
+    let mut batch = postcard::to_stdvec(&(FORMAT, totals)).expect("a Vec has room");
+    batch.reserve_exact(writes_bytes);
+    for (key, row) in writes {
+        batch = postcard::to_extend(&lengths(key, row.as_ref()), batch).expect("a Vec has room");
+        batch.extend_from_slice(key);
+        if let Some(Row { head, body }) = row {
+            let Body::Drafted(body) = body else { unreachable!("a draft holds its bodies") };
+            batch.extend_from_slice(head);
+            batch.extend_from_slice(body);
+        }
+    }
+    batch
+}
+
+pub(crate) fn decode(slot: Slot, bytes: &[u8]) -> Result<Batch<'_>> {
+    if bytes.is_empty() {
+        return Ok(Batch { totals: None, writes: Vec::new() });
+    }
+    parse(slot, bytes).ok_or(Error::UnknownFormat(slot))
+}
+
+fn parse(slot: Slot, bytes: &[u8]) -> Option<Batch<'_>> {
+    let ((format, totals), mut rest) = postcard::take_from_bytes::<(u8, Totals)>(bytes).ok()?;
+    if format != FORMAT || totals.trim > slot || u32::try_from(bytes.len()).is_err() {
+        return None;
+    }
+    let mut writes = Vec::new();
+    while !rest.is_empty() {
+        let (key_len, put_lens);
+        ((key_len, put_lens), rest) = postcard::take_from_bytes::<Lengths>(rest).ok()?;
+        let key = rest.split_off(..key_len)?;
+        let mut put = None;
+        if let Some((head_len, body_len)) = put_lens {
+            let head = rest.split_off(..head_len)?;
+            let body_offset = bytes.len() - rest.len();
+            put = Some(Put { head, body: rest.split_off(..body_len)?, body_offset });
+        }
+        writes.push(Write { key, put });
+    }
+    Some(Batch { totals: Some(totals), writes })
+}
+
+fn lengths(key: &[u8], row: Option<&Row>) -> Lengths {
+    (key.len(), row.map(|row| (row.head.len(), row.body_len())))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_cut_inside_a_write_is_refused() {
+        let key = Short::from(&b"key"[..]);
+        let row = Some(Row { head: b"head"[..].into(), body: Body::Drafted(vec![7; 8192].into()) });
+        let bytes = write_bytes(&key, row.as_ref());
+        assert_eq!(bytes, 3 + 4 + 8192 + 5, "a row costs five bytes beyond its own");
+
+        let batch = encode(Totals::default(), [(&key, &row)].into_iter(), bytes);
+        let put = decode(Slot(0), &batch).unwrap().writes.remove(0).put.unwrap();
+        assert_eq!((put.head, &batch[put.body_offset..]), (&b"head"[..], &[7; 8192][..]));
+        for cut in batch.len() - bytes + 1..batch.len() {
+            assert!(matches!(decode(Slot(0), &batch[..cut]), Err(Error::UnknownFormat(_))));
+        }
+    }
+}

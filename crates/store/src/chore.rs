@@ -1,0 +1,72 @@
+//! A [`Chore`] is the slow half of cleaning: reading the oldest entries, and dropping the rows
+//! that are already dead. It runs apart from the executor, which has clients to serve.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use paxos::Slot;
+
+use crate::batch::{self, entry_bytes};
+use crate::row::Short;
+use crate::{Reader, Result, View};
+
+/// The executor looks at each row of a slice once more; this keeps that to a few milliseconds.
+const SLICE_ROWS_MAX: usize = 2048;
+
+pub struct Chore {
+    pub(crate) reader: Reader,
+    pub(crate) from: Slot,
+    pub(crate) bytes_max: usize,
+    /// Lets the cleaner see whether this chore, or its slice, is still around.
+    pub(crate) ticket: Arc<()>,
+}
+
+/// The rows of some old slots that were alive a moment ago. Hand it to [`crate::Executor::run`].
+pub struct Slice {
+    pub(crate) slots: Range<Slot>,
+    /// The size of the entries in `slots`.
+    pub(crate) bytes: u64,
+    pub(crate) rows: Vec<OldRow>,
+    _ticket: Arc<()>,
+}
+
+pub(crate) struct OldRow {
+    pub slot: Slot,
+    pub key: Short,
+    pub head: Short,
+    pub body: Bytes,
+}
+
+impl Chore {
+    pub fn run(self) -> Result<Slice> {
+        let entries = self.reader.entries(self.from, self.bytes_max)?;
+        // Taken second, so that it shows every entry that was read.
+        let committed = self.reader.snapshot();
+        let slots = self.from..self.from;
+        let mut slice = Slice { slots, bytes: 0, rows: Vec::new(), _ticket: self.ticket };
+        for entry in entries {
+            let (slot, bytes) = (entry.tag.slot, entry.batch.expose());
+            for write in batch::decode(slot, bytes)?.writes {
+                // A delete is never rewritten: the put that it undid is trimmed no later than it.
+                if let Some(put) = write.put
+                    && is_alive(&committed, write.key, slot)?
+                {
+                    let (key, head) = (write.key.into(), put.head.into());
+                    slice.rows.push(OldRow { slot, key, head, body: bytes.slice_ref(put.body) });
+                }
+            }
+            slice.slots.end = slot + 1;
+            slice.bytes += entry_bytes(bytes.len());
+            if slice.rows.len() >= SLICE_ROWS_MAX {
+                break;
+            }
+        }
+        Ok(slice)
+    }
+}
+
+/// Whether the row that the committed `slot` wrote to `key` is still the one in `view`.
+pub(crate) fn is_alive(view: &impl View, key: &[u8], slot: Slot) -> Result<bool> {
+    Ok(view.get(key)?.and_then(|row| row.place()).is_some_and(|place| place.slot == slot))
+}

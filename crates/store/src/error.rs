@@ -1,0 +1,57 @@
+//! What can go wrong, sorted by what the keeper should do about it.
+
+use std::io;
+use std::sync::Arc;
+
+use paxos::{ClusterId, ShardId, Slot};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// The folder does not hold what was written to it. Start over.
+    #[error("the store is damaged: {0}")]
+    Damaged(String),
+    /// The disk refused. Stop: a retry proves nothing.
+    #[error("the store's disk failed: {0}")]
+    Io(Arc<io::Error>),
+    #[error("another process is using the store's folder")]
+    Locked,
+    /// Probably an operator's slip, so nothing is erased.
+    #[error("the store's folder belongs to shard {shard} of cluster {cluster}")]
+    Foreign { cluster: ClusterId, shard: ShardId },
+    /// Starting over would only fetch the same batch again.
+    #[error("the batch in slot {0} is not in a format that this version knows")]
+    UnknownFormat(Slot),
+    /// Not a fault: the slot that was asked for lies below the trim point.
+    #[error("the slot has been trimmed")]
+    Trimmed,
+    /// This handle outlived its store, which was opened again or started over.
+    #[error("the store has been replaced")]
+    Replaced,
+}
+
+impl Error {
+    pub fn damaged(what: impl ToString) -> Self {
+        Self::Damaged(what.to_string())
+    }
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        Self::Io(Arc::new(error))
+    }
+}
+
+impl From<segments::Error> for Error {
+    fn from(error: segments::Error) -> Self {
+        use segments::Error::{Damaged, Foreign, Full, Io, Mixed, PastEnd, Stopped, Trimmed};
+        match error {
+            Trimmed => Self::Trimmed,
+            Damaged { .. } | Mixed { .. } | PastEnd => Self::damaged(error),
+            Io(error) => error.into(),
+            Full => io::Error::from(io::ErrorKind::StorageFull).into(),
+            Foreign { .. } | Stopped => io::Error::other(error).into(),
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! The [`Executor`] runs the state machine ahead of commit, and cuts what it writes into batches.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use dealing::Plaintext;
+
+use crate::chore::is_alive;
+use crate::cleaner::Cleaner;
+use crate::{Chore, Draft, Options, Reader, Result, Slice, StateMachine};
+
+/// In smaller batches the entries' own overhead would be garbage enough to clean for ever.
+const SLICE_BATCH_BYTES_MIN: usize = 4096;
+
+/// Lives for one term of leadership. Its batches must take consecutive slots, starting with the
+/// first one that was not applied when it was made; if one of them is lost, so is the executor.
+///
+/// It holds a snapshot from one run to the next, so run it several times a second even if idle.
+pub struct Executor {
+    reader: Reader,
+    machine: Arc<dyn StateMachine>,
+    options: Options,
+    draft: Draft,
+    cleaner: Cleaner,
+}
+
+pub struct Work {
+    pub commands: Vec<Bytes>,
+    pub slice: Option<Slice>,
+    pub now: SystemTime,
+    /// Whether any disk that the log depends on is nearly full.
+    pub low_on_space: bool,
+}
+
+/// One slot's batch, and the replies that may leave once it is committed.
+pub struct Executed {
+    pub batch: Plaintext,
+    pub replies: Vec<Bytes>,
+}
+
+impl Executor {
+    pub fn new(reader: Reader, machine: Arc<dyn StateMachine>, options: Options) -> Self {
+        let draft = Draft::new(reader.snapshot());
+        let cleaner = Cleaner::new(options.clone(), draft.totals());
+        Self { reader, machine, options, draft, cleaner }
+    }
+
+    /// Every command gets a slot, even if it wrote nothing: it may have read what is not yet
+    /// committed. After an error the store is at fault, and runs nothing more.
+    pub fn run(&mut self, work: Work) -> Result<Vec<Executed>> {
+        self.reader.shared.check()?;
+        let executed = self.try_run(work);
+        self.reader.shared.watch(executed)
+    }
+
+    /// The next piece of cleaning, if one is due and the last one is done with.
+    pub fn next_chore(&mut self) -> Option<Chore> {
+        self.cleaner.next_chore(&self.reader, self.draft.totals())
+    }
+
+    /// Whether the log is at its limit, so that commands must wait for the next slice.
+    pub fn clients_must_wait(&self) -> bool {
+        self.cleaner.clients_must_wait(self.draft.totals())
+    }
+
+    fn try_run(&mut self, work: Work) -> Result<Vec<Executed>> {
+        self.draft.refresh(self.reader.snapshot(), work.now, work.low_on_space);
+        let before = self.draft.totals();
+        let mut executed = self.execute(work.commands)?;
+        self.cleaner.count(work.now, before, self.draft.totals());
+        // In slots after the commands', so that no reply waits for a slice's bytes.
+        if let Some(slice) = work.slice.filter(|slice| self.cleaner.expects(slice)) {
+            self.rewrite(slice, &mut executed)?;
+        }
+        self.cleaner.squeeze(work.low_on_space, self.draft.totals(), self.draft.slot());
+        Ok(executed)
+    }
+
+    fn execute(&mut self, commands: Vec<Bytes>) -> Result<Vec<Executed>> {
+        let mut executed = Vec::new();
+        let mut replies = Vec::new();
+        for command in commands {
+            if replies.len() >= self.options.batch_commands_max
+                || self.draft.open_bytes() >= self.options.batch_bytes_max
+            {
+                self.housekeep()?;
+                executed.push(self.seal(std::mem::take(&mut replies))?);
+            }
+            replies.push(self.machine.execute(command, &mut self.draft)?);
+            self.draft.end_command();
+        }
+        self.housekeep()?;
+        if !replies.is_empty() || self.draft.open_bytes() > 0 {
+            executed.push(self.seal(replies)?);
+        }
+        Ok(executed)
+    }
+
+    fn housekeep(&mut self) -> Result<()> {
+        self.machine.housekeep(&mut self.draft)
+    }
+
+    fn rewrite(&mut self, slice: Slice, executed: &mut Vec<Executed>) -> Result<()> {
+        let trim = self.cleaner.advance(&slice);
+        for row in slice.rows {
+            if self.draft.open_bytes() >= self.options.batch_bytes_max.max(SLICE_BATCH_BYTES_MIN) {
+                executed.push(self.seal(Vec::new())?);
+            }
+            // The chore saw only what was committed. A delete in flight must not be undone.
+            if is_alive(&self.draft, &row.key, row.slot)? {
+                self.draft.put(&row.key, &row.head, row.body);
+            }
+        }
+        if let Some((to, bytes)) = trim {
+            self.draft.trim(to, bytes);
+        }
+        if trim.is_some() || self.draft.open_bytes() > 0 {
+            executed.push(self.seal(Vec::new())?);
+        }
+        Ok(())
+    }
+
+    fn seal(&mut self, replies: Vec<Bytes>) -> Result<Executed> {
+        Ok(Executed { batch: self.draft.seal()?, replies })
+    }
+}

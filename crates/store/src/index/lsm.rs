@@ -1,0 +1,281 @@
+//! The real index: two merge trees, a young one on top of an old one.
+//!
+//! Checkpoints go into the young tree. Cleaning rewrites every live row, so once the trim point
+//! passes the slot where the young tree began, the old one holds nothing of use. It is deleted
+//! whole, the young one grows old, and a new one begins. With nothing beneath it and nobody
+//! adding to it, the old tree can be merged into one run at leisure. That is how a deleted key
+//! leaves the index within one pass, and no checkpoint ever waits for so long a merge.
+
+use std::fs::{self, File};
+use std::mem;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::mpsc::{self, Sender};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use lsm_tree::Cache;
+use parking_lot::Mutex;
+
+use super::tables::{Label, Tables, read_label};
+use super::tree::{self, Tree};
+use super::{Changes, Checkpoint, Index, Mark};
+use crate::{Error, Result};
+
+/// Every lookup visits every run, so past this many, checkpoints wait for merges.
+const UNMERGED_RUNS_MAX: usize = 24;
+
+pub struct LsmIndex {
+    // First, so that dropping the index stops its threads before anything else.
+    saver: Mutex<Option<Worker<(Changes, Mark)>>>,
+    common: Arc<Common>,
+}
+
+/// What the index's threads share.
+struct Common {
+    path: PathBuf,
+    cache: Arc<Cache>,
+    /// No number is used twice: a table that outlives its tree may still delete its own path.
+    next_number: AtomicU64,
+    /// Young first.
+    trees: Mutex<Vec<Tree>>,
+    /// An error stays until the index is loaded or created again.
+    latest: Mutex<Result<Arc<Tables>>>,
+}
+
+/// The state of the thread that saves checkpoints.
+struct Saver {
+    common: Arc<Common>,
+    label: Label,
+    /// Kept until the next save, so that it is this thread that spends time freeing them.
+    last_changes: Changes,
+    young: Tended,
+    old: Option<Tended>,
+}
+
+/// A tree, and the thread that merges it.
+struct Tended {
+    tree: Tree,
+    merger: Worker<Merge>,
+}
+
+enum Merge {
+    WhatIsDue,
+    All,
+}
+
+/// A thread that takes jobs in order. Dropping it waits for the present job only.
+struct Worker<J> {
+    running: Option<(Sender<J>, JoinHandle<()>)>,
+    stop: Arc<AtomicBool>,
+}
+
+impl LsmIndex {
+    pub fn new(path: PathBuf, cache_bytes: u64) -> Result<Self> {
+        fs::create_dir_all(&path)?;
+        let common = Common {
+            path,
+            cache: Arc::new(Cache::with_capacity_bytes(cache_bytes)),
+            next_number: AtomicU64::new(0),
+            trees: Mutex::default(),
+            latest: Mutex::new(Err(Error::Replaced)),
+        };
+        let next_number = common.numbers()?.last().map_or(0, |last| last + 1);
+        common.next_number.store(next_number, Ordering::Relaxed);
+        Ok(Self { saver: Mutex::default(), common: Arc::new(common) })
+    }
+
+    fn start(&self, young: Tree, old: Option<Tree>) -> Result<Arc<dyn Checkpoint>> {
+        let common = self.common.clone();
+        let trees: Vec<Tree> = [young.clone()].into_iter().chain(old.clone()).collect();
+        let tables = Arc::new(Tables::new(trees.iter().flat_map(Tree::runs).collect())?);
+        common.remove_all_but(&trees)?;
+        *common.trees.lock() = trees;
+        *common.latest.lock() = Ok(tables.clone());
+
+        let mut saver = Saver {
+            label: tables.label.clone(),
+            last_changes: Changes::new(),
+            young: Tended::new(&common, young, Merge::WhatIsDue)?,
+            old: old.map(|old| Tended::new(&common, old, Merge::All)).transpose()?,
+            common: common.clone(),
+        };
+        let worker = Worker::spawn("index-save", common, move |(changes, mark), _| {
+            saver.save(changes, mark)
+        })?;
+        *self.saver.lock() = Some(worker);
+        Ok(tables)
+    }
+
+    fn stop(&self) {
+        self.saver.lock().take();
+        self.common.trees.lock().clear();
+        *self.common.latest.lock() = Err(Error::Replaced);
+    }
+}
+
+impl Index for LsmIndex {
+    fn load(&self) -> Result<Option<Arc<dyn Checkpoint>>> {
+        self.stop();
+        let numbers = self.common.numbers()?;
+        // A tree without a label is one whose birth a crash cut short.
+        for &number in numbers.iter().rev() {
+            let young = self.common.open(number)?;
+            let Some(label) = read_label(&young.runs())? else { continue };
+            let old = label.old_tree.map(|old| self.common.open(old)).transpose()?;
+            if let Some(old) = &old
+                && read_label(&old.runs())?.map(|old| old.mark.chain.end())
+                    != Some(label.young_since)
+            {
+                return Err(Error::damaged("the older half of the index is missing"));
+            }
+            return self.start(young, old).map(Some);
+        }
+        Ok(None)
+    }
+
+    fn erase(&self) -> Result<()> {
+        self.stop();
+        self.common.remove_all_but(&[])
+    }
+
+    fn create(&self, mark: Mark) -> Result<Arc<dyn Checkpoint>> {
+        let label = Label { young_since: mark.chain.end(), old_tree: None, mark };
+        self.start(self.common.plant(&label)?, None)
+    }
+
+    fn save(&self, changes: Changes, mark: Mark) {
+        self.saver.lock().as_ref().expect("the index is open").send((changes, mark));
+    }
+
+    fn latest(&self) -> Result<Arc<dyn Checkpoint>> {
+        self.common.latest.lock().clone().map(|tables| tables as _)
+    }
+}
+
+impl Saver {
+    fn save(&mut self, changes: Changes, mark: Mark) -> Result<()> {
+        while self.young.tree.unmerged_runs() >= UNMERGED_RUNS_MAX {
+            self.common.latest.lock().clone()?;
+            thread::sleep(Duration::from_millis(10));
+        }
+        self.label.mark = mark;
+        self.young.tree.add(&changes, &self.label)?;
+        self.last_changes = changes;
+        if self.label.mark.chain.start() > self.label.young_since {
+            return self.grow_old();
+        }
+        self.young.merger.send(Merge::WhatIsDue);
+        self.common.publish()
+    }
+
+    fn grow_old(&mut self) -> Result<()> {
+        self.label.young_since = self.label.mark.chain.end();
+        self.label.old_tree = Some(self.young.tree.number);
+        let tree = self.common.plant(&self.label)?;
+        let trees = vec![tree.clone(), self.young.tree.clone()];
+        *self.common.trees.lock() = trees.clone();
+        self.common.publish()?;
+
+        let young = Tended::new(&self.common, tree, Merge::WhatIsDue)?;
+        let old = self.old.insert(mem::replace(&mut self.young, young));
+        // Only with nothing beneath it may a tree forget its deletes.
+        self.common.remove_all_but(&trees)?;
+        old.merger.send(Merge::All);
+        Ok(())
+    }
+}
+
+impl Tended {
+    fn new(common: &Arc<Common>, tree: Tree, first: Merge) -> Result<Self> {
+        let (publisher, merged) = (common.clone(), tree.clone());
+        let merger =
+            Worker::spawn("index-merge", common.clone(), move |merge, stop| match merge {
+                Merge::WhatIsDue => {
+                    while !stop.load(Ordering::Relaxed) && merged.merge_some()? {
+                        publisher.publish()?;
+                    }
+                    Ok(())
+                }
+                Merge::All => merged.merge_all().and_then(|()| publisher.publish()),
+            })?;
+        merger.send(first);
+        Ok(Self { tree, merger })
+    }
+}
+
+impl Common {
+    /// The trees that have a folder, oldest first.
+    fn numbers(&self) -> Result<Vec<u64>> {
+        let mut numbers = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            numbers.extend(entry?.file_name().to_str().and_then(|name| name.parse::<u64>().ok()));
+        }
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    fn open(&self, number: u64) -> Result<Tree> {
+        Tree::open(&self.path, number, self.cache.clone())
+    }
+
+    /// Makes a tree that holds nothing but its label.
+    fn plant(&self, label: &Label) -> Result<Tree> {
+        let tree = self.open(self.next_number.fetch_add(1, Ordering::Relaxed))?;
+        tree.add(&Changes::new(), label)?;
+        File::open(&self.path)?.sync_all()?;
+        Ok(tree)
+    }
+
+    fn remove_all_but(&self, trees: &[Tree]) -> Result<()> {
+        for number in self.numbers()? {
+            if trees.iter().all(|tree| tree.number != number) {
+                fs::remove_dir_all(tree::path(&self.path, number))?;
+            }
+        }
+        Ok(File::open(&self.path)?.sync_all()?)
+    }
+
+    fn publish(&self) -> Result<()> {
+        // Held throughout, so that an older view cannot overtake a newer one.
+        let trees = self.trees.lock();
+        let tables = Arc::new(Tables::new(trees.iter().flat_map(Tree::runs).collect())?);
+        let _replaced = self.latest.lock().as_mut().map(|latest| mem::replace(latest, tables)).ok();
+        Ok(())
+    }
+}
+
+impl<J: Send + 'static> Worker<J> {
+    fn spawn(
+        name: &str,
+        common: Arc<Common>,
+        mut run: impl FnMut(J, &AtomicBool) -> Result<()> + Send + 'static,
+    ) -> Result<Self> {
+        let (sender, jobs) = mpsc::channel();
+        let stop = Arc::new(AtomicBool::new(false));
+        let stopped = stop.clone();
+        let thread = thread::Builder::new().name(name.into()).spawn(move || {
+            let mut jobs = jobs.iter().take_while(|_| !stopped.load(Ordering::Relaxed));
+            if let Err(error) = jobs.try_for_each(|job| run(job, &stopped)) {
+                *common.latest.lock() = Err(error);
+            }
+        })?;
+        Ok(Self { running: Some((sender, thread)), stop })
+    }
+
+    fn send(&self, job: J) {
+        // A thread that has ended has left its error in `latest`.
+        let _ = self.running.as_ref().map(|(sender, _)| sender.send(job));
+    }
+}
+
+impl<J> Drop for Worker<J> {
+    fn drop(&mut self) {
+        self.stop.store(true, Ordering::Relaxed);
+        if let Some((sender, thread)) = self.running.take() {
+            drop(sender);
+            thread.join().expect("the index's threads do not panic");
+        }
+    }
+}

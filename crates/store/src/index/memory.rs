@@ -1,0 +1,82 @@
+//! An index without files or threads, for the simulator and for tests.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use paxos::Slot;
+
+use super::{Changes, Checkpoint, Index, Mark};
+use crate::merge::{KeyRange, Layer};
+use crate::{Error, Result, Row};
+
+/// Holds nothing but its last checkpoint, so opening the store again is all that a crash takes.
+#[derive(Default)]
+pub struct MemoryIndex {
+    last: Mutex<Option<Arc<Saved>>>,
+}
+
+struct Saved {
+    rows: Changes,
+    mark: Mark,
+}
+
+impl MemoryIndex {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// A copy that goes its own way from here.
+    pub fn fork(&self) -> Self {
+        Self { last: Mutex::new(self.last.lock().clone()) }
+    }
+}
+
+impl Index for MemoryIndex {
+    fn load(&self) -> Result<Option<Arc<dyn Checkpoint>>> {
+        Ok(self.last.lock().clone().map(|saved| saved as _))
+    }
+
+    fn erase(&self) -> Result<()> {
+        *self.last.lock() = None;
+        Ok(())
+    }
+
+    fn create(&self, mark: Mark) -> Result<Arc<dyn Checkpoint>> {
+        self.save(Changes::new(), mark);
+        self.latest()
+    }
+
+    fn save(&self, changes: Changes, mark: Mark) {
+        let mut last = self.last.lock();
+        let mut rows = last.as_ref().map(|saved| saved.rows.clone()).unwrap_or_default();
+        for (key, row) in changes {
+            match row {
+                Some(_) => rows.insert(key, row),
+                None => rows.remove(&key),
+            };
+        }
+        *last = Some(Arc::new(Saved { rows, mark }));
+    }
+
+    fn latest(&self) -> Result<Arc<dyn Checkpoint>> {
+        self.load()?.ok_or(Error::Replaced)
+    }
+}
+
+impl Checkpoint for Saved {
+    fn mark(&self) -> &Mark {
+        &self.mark
+    }
+
+    fn forgotten_below(&self) -> Slot {
+        self.mark.chain.end()
+    }
+
+    fn get(&self, key: &[u8]) -> Result<Option<Row>> {
+        Ok(self.rows.get(key).cloned().flatten())
+    }
+
+    fn layers(&self, range: KeyRange<'_>) -> Vec<Layer<'_>> {
+        vec![super::layer_of(&self.rows, range)]
+    }
+}

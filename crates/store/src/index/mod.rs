@@ -1,0 +1,71 @@
+//! The [`Index`] keeps the map as it stood at some slot, so that a restart replays little.
+//!
+//! Rows written since then live in memory, above the index, and reach it in sorted heaps. So an
+//! index needs no journal, no transactions and no versions of a key: only whole checkpoints.
+
+mod lsm;
+#[cfg(feature = "sim")]
+mod memory;
+mod tables;
+mod tree;
+
+use std::sync::Arc;
+
+use paxos::{Chain, ClusterId, ShardId, Slot};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use lsm::LsmIndex;
+#[cfg(feature = "sim")]
+pub use memory::MemoryIndex;
+
+use crate::batch::Totals;
+use crate::merge::{KeyRange, Layer};
+use crate::row::Short;
+use crate::{Result, Row};
+
+/// The last write to each key over some slots; None is a delete. Clones share their nodes.
+pub type Changes = imbl::OrdMap<Short, Option<Row>>;
+
+pub trait Index: Send + Sync {
+    /// The last checkpoint that reached the disk, if any did.
+    fn load(&self) -> Result<Option<Arc<dyn Checkpoint>>>;
+
+    /// Forgets everything. If that is cut short, `load` finds nothing, or damage.
+    fn erase(&self) -> Result<()>;
+
+    /// Makes an empty first checkpoint, in an index that has none.
+    fn create(&self, mark: Mark) -> Result<Arc<dyn Checkpoint>>;
+
+    /// Begins the next checkpoint, which is the last one plus `changes`. Does not wait for it.
+    fn save(&self, changes: Changes, mark: Mark);
+
+    /// The last durable checkpoint. It may be a tidier copy of one that was returned before.
+    fn latest(&self) -> Result<Arc<dyn Checkpoint>>;
+}
+
+/// The map at one slot. It never changes.
+pub trait Checkpoint: Send + Sync {
+    fn mark(&self) -> &Mark;
+
+    /// The index keeps no trace of rows that were deleted below this slot. Saving a checkpoint
+    /// whose trim point lies higher moves it up to that checkpoint's end.
+    fn forgotten_below(&self) -> Slot;
+
+    fn get(&self, key: &[u8]) -> Result<Option<Row>>;
+
+    /// Newest first.
+    fn layers(&self, range: KeyRange<'_>) -> Vec<Layer<'_>>;
+}
+
+/// Says which state a map is: all that the store knows besides its rows.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Mark {
+    pub(crate) cluster: ClusterId,
+    pub(crate) shard: ShardId,
+    pub(crate) chain: Chain,
+    pub(crate) totals: Totals,
+}
+
+pub(crate) fn layer_of<'a>(changes: &'a Changes, range: KeyRange<'_>) -> Layer<'a> {
+    crate::merge::layer(changes.range::<_, [u8]>(range))
+}

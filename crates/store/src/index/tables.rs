@@ -1,0 +1,150 @@
+//! A checkpoint on disk: sorted runs of immutable tables, and how rows are spelled in them.
+//!
+//! The tables are read directly, not through their tree. A tree makes its readers wait while it
+//! syncs its manifest, and these readers include the executor.
+
+use std::io::ErrorKind;
+use std::ops::Bound;
+
+use lsm_tree::table::filter::standard_bloom::Builder as Bloom;
+use lsm_tree::{InternalValue, SeqNo, Slice, Table};
+use paxos::Slot;
+use serde::{Deserialize, Serialize};
+
+use super::{Checkpoint, Mark};
+use crate::merge::{KeyRange, Layer};
+use crate::row::Body;
+use crate::{Error, Result, Row};
+
+/// Rows' keys are stored after this byte, which also allows for the empty key.
+const ROW: u8 = 0;
+
+/// Sorts after every row.
+pub const LABEL_KEY: &[u8] = &[ROW + 1];
+
+/// Tables whose keys do not overlap, in order.
+pub type Run = Vec<Table>;
+
+/// Saved in the same table as each checkpoint's rows, so the two never disagree.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Label {
+    pub mark: Mark,
+    /// The first slot that the young tree covers.
+    pub young_since: Slot,
+    /// The number of the tree that covers the slots before that.
+    pub old_tree: Option<u64>,
+}
+
+pub struct Tables {
+    /// Newest first.
+    runs: Vec<Run>,
+    pub label: Label,
+}
+
+impl Tables {
+    pub fn new(runs: Vec<Run>) -> Result<Self> {
+        let label = read_label(&runs)?.ok_or(Error::damaged("the index has lost its label"))?;
+        Ok(Self { runs, label })
+    }
+}
+
+impl Checkpoint for Tables {
+    fn mark(&self) -> &Mark {
+        &self.label.mark
+    }
+
+    fn forgotten_below(&self) -> Slot {
+        self.label.young_since
+    }
+
+    fn get(&self, key: &[u8]) -> Result<Option<Row>> {
+        find(&self.runs, &encode_key(key))?.map_or(Ok(None), |item| decode_row(&item))
+    }
+
+    fn layers(&self, (from, to): KeyRange<'_>) -> Vec<Layer<'_>> {
+        let to = match to {
+            Bound::Unbounded => Bound::Excluded(LABEL_KEY.into()),
+            bounded => bounded.map(encode_key),
+        };
+        let from = from.map(encode_key);
+        self.runs.iter().map(|run| layer(run, from.clone(), to.clone())).collect()
+    }
+}
+
+pub fn read_label(runs: &[Run]) -> Result<Option<Label>> {
+    let decode = |item: InternalValue| postcard::from_bytes(&item.value).map_err(unreadable);
+    find(runs, LABEL_KEY)?.map(decode).transpose()
+}
+
+pub fn encode_key(key: &[u8]) -> Slice {
+    [&[ROW], key].concat().into()
+}
+
+pub fn encode_row(row: &Row) -> Slice {
+    let place = row.place().expect("an applied row is in the log");
+    let mut bytes = postcard::to_extend(&place, Vec::with_capacity(64)).expect("a Vec has room");
+    bytes.extend_from_slice(&row.head);
+    bytes.into()
+}
+
+fn decode_row(item: &InternalValue) -> Result<Option<Row>> {
+    if item.is_tombstone() {
+        return Ok(None);
+    }
+    let (place, head) = postcard::take_from_bytes(&item.value).map_err(unreadable)?;
+    Ok(Some(Row { head: head.into(), body: Body::Logged(place) }))
+}
+
+fn unreadable(_: postcard::Error) -> Error {
+    Error::damaged("the index is not in a format that this version knows")
+}
+
+fn find(runs: &[Run], key: &[u8]) -> Result<Option<InternalValue>> {
+    let hash = Bloom::get_hash(key);
+    for run in runs {
+        if let Some(table) = tables_from(run, key).first()
+            && **table.metadata.key_range.min() <= *key
+            && let Some(item) = table.get(key, SeqNo::MAX, hash)?
+        {
+            return Ok(Some(item));
+        }
+    }
+    Ok(None)
+}
+
+fn tables_from<'a>(run: &'a [Table], key: &[u8]) -> &'a [Table] {
+    &run[run.partition_point(|table| **table.metadata.key_range.max() < *key)..]
+}
+
+fn layer(run: &[Table], from: Bound<Slice>, to: Bound<Slice>) -> Layer<'_> {
+    let mut tables = run;
+    if let Bound::Included(from) | Bound::Excluded(from) = &from {
+        tables = tables_from(tables, from);
+    }
+    if let Bound::Included(to) | Bound::Excluded(to) = &to {
+        tables = &tables[..tables.partition_point(|table| table.metadata.key_range.min() <= to)];
+    }
+    let items = tables.iter().flat_map(move |table| table.range((from.clone(), to.clone())));
+    Box::new(items.map(|item| {
+        let item = item?;
+        Ok((item.key.user_key[1..].into(), decode_row(&item)?))
+    }))
+}
+
+impl From<lsm_tree::Error> for Error {
+    fn from(error: lsm_tree::Error) -> Self {
+        use ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
+        match error {
+            // A file that is gone, short or senseless is damage; anything else is the disk's.
+            lsm_tree::Error::Io(error)
+                if !matches!(
+                    error.kind(),
+                    NotFound | UnexpectedEof | InvalidData | InvalidInput
+                ) =>
+            {
+                error.into()
+            }
+            other => Self::damaged(format!("the index is unreadable: {other}")),
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! One log-structured merge tree, in a numbered folder of its own.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use lsm_tree::compaction::Leveled;
+use lsm_tree::config::PinningPolicy;
+use lsm_tree::{AbstractTree, AnyTree, Cache, Config, SeqNo, SequenceNumberCounter};
+
+use super::Changes;
+use super::tables::{LABEL_KEY, Label, Run, encode_key, encode_row};
+use crate::{Error, Result};
+
+/// Each table holds a file open: 500 million rows of 50 bytes make about 200.
+const TABLE_BYTES: u64 = 128 << 20;
+
+/// Readers keep hold of whole tables, so a merge may drop every version of a key but the last.
+const KEEP_NO_VERSIONS: SeqNo = SeqNo::MAX;
+
+#[derive(Clone)]
+pub struct Tree {
+    pub number: u64,
+    tree: AnyTree,
+}
+
+impl Tree {
+    /// Creates the tree if it is not there.
+    pub fn open(parent: &Path, number: u64, cache: Arc<Cache>) -> Result<Self> {
+        let path = path(parent, number);
+        check_manifest(&path)?;
+        let seqno = SequenceNumberCounter::default();
+        let tree = Config::new(path, seqno.clone(), SequenceNumberCounter::default())
+            .use_cache(cache)
+            // With its file kept open, a table outlives the removal of its tree.
+            .use_descriptor_table(None)
+            // Filters and block indexes take about two bytes a row, and every lookup needs them.
+            .filter_block_pinning_policy(PinningPolicy::all(true))
+            .index_block_pinning_policy(PinningPolicy::all(true))
+            .filter_block_partitioning_policy(PinningPolicy::all(false))
+            .index_block_partitioning_policy(PinningPolicy::all(false))
+            .open()?;
+        seqno.set(tree.get_highest_seqno().map_or(0, |highest| highest + 1));
+        Ok(Self { number, tree })
+    }
+
+    /// Newest first.
+    pub fn runs(&self) -> Vec<Run> {
+        let version = self.tree.current_version();
+        version.iter_levels().flat_map(|level| level.iter()).map(|run| run.to_vec()).collect()
+    }
+
+    pub fn unmerged_runs(&self) -> usize {
+        self.tree.l0_run_count()
+    }
+
+    /// Adds one run, durably, and all or nothing.
+    pub fn add(&self, changes: &Changes, label: &Label) -> Result<()> {
+        let mut run = self.tree.ingestion()?;
+        for (key, row) in changes {
+            match row {
+                Some(row) => run.write(encode_key(key), encode_row(row))?,
+                None => run.write_tombstone(encode_key(key))?,
+            }
+        }
+        run.write(LABEL_KEY, postcard::to_stdvec(label).expect("a Vec has room"))?;
+        Ok(run.finish()?)
+    }
+
+    /// Does one merge, if any is due, and says whether it did.
+    pub fn merge_some(&self) -> Result<bool> {
+        let before = self.tree.current_version().id();
+        let strategy = Leveled::default().with_table_target_size(TABLE_BYTES / 2);
+        self.tree.compact(Arc::new(strategy), KEEP_NO_VERSIONS)?;
+        Ok(self.tree.current_version().id() != before)
+    }
+
+    /// Leaves one run, without a trace of the rows that were deleted.
+    pub fn merge_all(&self) -> Result<()> {
+        if self.runs().len() > 1 || self.tree.tombstone_count() > 0 {
+            self.tree.major_compact(TABLE_BYTES, KEEP_NO_VERSIONS)?;
+        }
+        Ok(())
+    }
+}
+
+pub fn path(parent: &Path, number: u64) -> PathBuf {
+    parent.join(number.to_string())
+}
+
+/// The library writes a checksum of its list of tables, but never checks it, and a flipped bit
+/// there can hide a table or reorder two. `current` holds the list's number, then the checksum.
+fn check_manifest(path: &Path) -> Result<()> {
+    let read = |name: &str| fs::read(path.join(name)).map_err(lsm_tree::Error::Io);
+    if !path.join("current").try_exists()? {
+        return Ok(());
+    }
+    let current = read("current")?;
+    if let Some((number, rest)) = current.split_first_chunk()
+        && let Some(checksum) = rest.first_chunk()
+        && let manifest = read(&format!("v{}", u64::from_le_bytes(*number)))?
+        && xxhash_rust::xxh3::xxh3_128(&manifest) == u128::from_le_bytes(*checksum)
+    {
+        return Ok(());
+    }
+    Err(Error::damaged("the index's list of tables fails its checksum"))
+}

@@ -1,0 +1,76 @@
+//! A keeper's state: the committed log, and the ordered map that replaying it yields.
+//!
+//! ```text
+//! commands -> Executor -> batches -> (Paxos) -> Applier -> Scribe -> segments, index
+//!                ^                                 |
+//!                +------- Reader, Snapshot <-------+
+//! ```
+//!
+//! Only the leader runs a [`StateMachine`]. Its [`Executor`] turns what that writes into batches
+//! of rows, so every other keeper needs nothing but an [`Applier`]. A row's body is written once,
+//! inside its batch; the [`Index`] says where. The executor also rewrites the oldest rows that
+//! still live, so that the log can be trimmed: replaying from the trim point yields the state.
+//!
+//! The store is told only of committed entries, and trusts them. It does not trust its disk:
+//! what is damaged there yields an [`Error`], never a wrong answer, and the keeper then starts
+//! over from the others. Apart from the real index, nothing here has a thread or a clock.
+
+mod applier;
+mod batch;
+mod chore;
+mod cleaner;
+mod draft;
+mod entries;
+mod error;
+mod executor;
+mod folder;
+pub mod index;
+mod merge;
+mod options;
+mod reader;
+mod row;
+mod scribe;
+mod snapshot;
+
+use bytes::Bytes;
+
+pub use applier::Applier;
+pub use chore::{Chore, Slice};
+pub use draft::Draft;
+pub use error::{Error, Result};
+pub use executor::{Executed, Executor, Work};
+pub use folder::Folder;
+pub use index::Index;
+pub use options::Options;
+pub use reader::{Reader, Usage};
+pub use row::Row;
+pub use scribe::Scribe;
+pub use snapshot::Snapshot;
+
+/// Code that reads and writes the map. It runs only on the leader, and only what it writes is
+/// replicated, so it is free to use clocks and randomness.
+pub trait StateMachine: Send + Sync + 'static {
+    /// Runs one command after all earlier ones, committed or not, and returns its reply.
+    /// An error means a fault of this keeper; a command that is rejected gets a reply.
+    fn execute(&self, command: Bytes, draft: &mut Draft) -> Result<Bytes>;
+
+    /// A bounded piece of background work, offered with every batch and several times a second
+    /// when idle.
+    fn housekeep(&self, _draft: &mut Draft) -> Result<()> {
+        Ok(())
+    }
+}
+
+/// One state of the ordered map.
+pub trait View {
+    fn get(&self, key: &[u8]) -> Result<Option<Row>>;
+
+    /// The rows from `from` up to but not including `to`, in the order of their keys.
+    fn scan(&self, from: &[u8], to: Option<&[u8]>) -> Scan<'_>;
+
+    /// The body of a row that this view returned. May read the disk.
+    fn body(&self, row: &Row) -> Result<Bytes>;
+}
+
+/// Keys and their rows. Ends after the first error.
+pub type Scan<'a> = Box<dyn Iterator<Item = Result<(Bytes, Row)>> + 'a>;

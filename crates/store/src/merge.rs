@@ -1,0 +1,84 @@
+//! Reads several sorted layers as one, in which a newer layer hides what older ones say of a key.
+
+use std::ops::Bound;
+
+use bytes::Bytes;
+
+use crate::row::Short;
+use crate::{Result, Row, Scan};
+
+/// A key and its row, or None where the layer records that the row was deleted.
+pub type Change = (Short, Option<Row>);
+
+/// Changes in the order of their keys, each key at most once.
+pub type Layer<'a> = Box<dyn Iterator<Item = Result<Change>> + 'a>;
+
+pub type KeyRange<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);
+
+/// A range that is backwards becomes an empty one; ordered maps would panic on it.
+pub(crate) fn key_range<'a>(from: &'a [u8], to: Option<&'a [u8]>) -> KeyRange<'a> {
+    (Bound::Included(from), to.map_or(Bound::Unbounded, |to| Bound::Excluded(to.max(from))))
+}
+
+pub(crate) fn layer<'a>(
+    changes: impl Iterator<Item = (&'a Short, &'a Option<Row>)> + 'a,
+) -> Layer<'a> {
+    Box::new(changes.map(|(key, row)| Ok((key.clone(), row.clone()))))
+}
+
+/// The rows that are not deleted. `layers` come newest first.
+pub(crate) fn merge(layers: Vec<Layer<'_>>) -> Scan<'_> {
+    Box::new(Merge {
+        cursors: layers.into_iter().map(|rest| Cursor { next: None, rest }).collect(),
+    })
+}
+
+/// A layer leaves when it runs out. There are about ten, too few for a heap to pay.
+struct Merge<'a> {
+    cursors: Vec<Cursor<'a>>,
+}
+
+struct Cursor<'a> {
+    next: Option<Change>,
+    rest: Layer<'a>,
+}
+
+impl Merge<'_> {
+    fn next_change(&mut self) -> Result<Option<Change>> {
+        for cursor in self.cursors.iter_mut().filter(|cursor| cursor.next.is_none()) {
+            cursor.next = cursor.rest.next().transpose()?;
+        }
+        self.cursors.retain(|cursor| cursor.next.is_some());
+        // Of equal keys `min_by` picks the first, which is the newest.
+        let least = self.cursors.iter_mut().min_by(|a, b| a.key().cmp(&b.key()));
+        let Some(change) = least.and_then(|cursor| cursor.next.take()) else { return Ok(None) };
+        for cursor in &mut self.cursors {
+            cursor.next.take_if(|hidden| hidden.0 == change.0);
+        }
+        Ok(Some(change))
+    }
+}
+
+impl Cursor<'_> {
+    fn key(&self) -> Option<&Short> {
+        self.next.as_ref().map(|(key, _)| key)
+    }
+}
+
+impl Iterator for Merge<'_> {
+    type Item = Result<(Bytes, Row)>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        loop {
+            match self.next_change().transpose()? {
+                Ok((key, Some(row))) => return Some(Ok((Bytes::copy_from_slice(&key), row))),
+                Ok((_, None)) => {}
+                Err(error) => {
+                    // Without the layer that failed, the others would show rows that it hides.
+                    self.cursors.clear();
+                    return Some(Err(error));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! The store's knobs. None bears on what it answers, and keepers need not agree on them.
+
+use config::Tuning;
+use paxos::{ClusterId, ShardId};
+
+const MIB: u64 = 1 << 20;
+
+/// The fields without a comment are explained in [`Tuning`].
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// A folder of another cluster or shard is refused.
+    pub cluster: ClusterId,
+    pub shard: ShardId,
+    pub batch_bytes_max: usize,
+    pub batch_commands_max: usize,
+    pub segment_bytes: u64,
+    pub log_bytes_floor: u64,
+    pub log_to_live_ratio: f64,
+    /// How many of the live bytes are the state machine's history, which earns the log no room.
+    pub history_bytes: u64,
+    /// How much of the log one chore reads.
+    pub chore_bytes: usize,
+    /// How fast cleaning goes on top of the pace that clients set.
+    pub idle_cleaning_bytes_per_second: u64,
+    /// How much log gathers before the index saves it. A restart replays up to three times this.
+    pub checkpoint_bytes: u64,
+    /// How much of the log's end stays in memory, for standbys, catch-up and hot rows.
+    pub recent_bytes: u64,
+    pub index_cache_bytes: u64,
+    pub scrub_bytes_per_second: u64,
+    pub reserve_bytes: u64,
+    pub quota_bytes: Option<u64>,
+}
+
+impl Options {
+    /// What `tuning` leaves unsaid follows from the size of a segment, so that a small one makes
+    /// a small store.
+    pub fn new(cluster: ClusterId, shard: ShardId, tuning: &Tuning) -> Self {
+        Self {
+            cluster,
+            shard,
+            batch_bytes_max: tuning.batch_bytes_max,
+            batch_commands_max: tuning.batch_commands_max,
+            segment_bytes: tuning.segment_bytes,
+            log_bytes_floor: tuning.log_bytes_floor,
+            log_to_live_ratio: tuning.log_to_live_ratio,
+            history_bytes: tuning.history_bytes,
+            chore_bytes: (tuning.segment_bytes / 16).clamp(4096, 2 * MIB) as usize,
+            idle_cleaning_bytes_per_second: 64 * MIB,
+            checkpoint_bytes: (8 * tuning.segment_bytes).min(512 * MIB),
+            recent_bytes: (2 * tuning.segment_bytes).min(128 * MIB),
+            index_cache_bytes: tuning.index_cache_bytes,
+            scrub_bytes_per_second: tuning.scrub_bytes_per_second,
+            reserve_bytes: tuning.reserve_bytes,
+            quota_bytes: tuning.quota_bytes,
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! A [`Snapshot`] is the committed map at one slot.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use paxos::Slot;
+
+use crate::index::{Changes, Checkpoint, Mark, layer_of};
+use crate::merge::{KeyRange, Layer, key_range, merge};
+use crate::reader::Shared;
+use crate::row::Body;
+use crate::{Result, Row, Scan, View};
+
+/// Cheap to take and to clone. While it lives, the segments that it may read stay on disk.
+#[derive(Clone)]
+pub struct Snapshot {
+    pub(crate) state: Arc<State>,
+    pub(crate) shared: Arc<Shared>,
+}
+
+/// Three layers, newest first. A published state never changes, so reading it takes no lock.
+#[derive(Clone)]
+pub(crate) struct State {
+    pub recent: Changes,
+    /// On their way into the index.
+    pub saving: Changes,
+    pub checkpoint: Arc<dyn Checkpoint>,
+    pub mark: Mark,
+    /// What it would take to replay `recent`, in bytes of log or their worth in rows.
+    pub replay_cost: u64,
+    /// The trim point, below which no row of this state has its body. The scribe watches it.
+    pub pin: Arc<Slot>,
+}
+
+impl Snapshot {
+    /// The first slot whose writes this snapshot does not show.
+    pub fn applied(&self) -> Slot {
+        self.state.mark.chain.end()
+    }
+
+    /// Scans with `layers`, newest first, on top of the snapshot's own.
+    pub(crate) fn scan_under<'a>(
+        &'a self,
+        mut layers: Vec<Layer<'a>>,
+        range: KeyRange,
+    ) -> Scan<'a> {
+        layers.push(layer_of(&self.state.recent, range));
+        layers.push(layer_of(&self.state.saving, range));
+        layers.extend(self.state.checkpoint.layers(range));
+        Box::new(merge(layers).map(|row| self.shared.watch(row)))
+    }
+}
+
+impl View for Snapshot {
+    fn get(&self, key: &[u8]) -> Result<Option<Row>> {
+        match self.state.recent.get(key).or_else(|| self.state.saving.get(key)) {
+            Some(row) => Ok(row.clone()),
+            None => self.shared.watch(self.state.checkpoint.get(key)),
+        }
+    }
+
+    fn scan(&self, from: &[u8], to: Option<&[u8]>) -> Scan<'_> {
+        self.scan_under(Vec::new(), key_range(from, to))
+    }
+
+    fn body(&self, row: &Row) -> Result<Bytes> {
+        match &row.body {
+            Body::Drafted(bytes) => Ok(bytes.clone()),
+            Body::Logged(place) => self.shared.watch(self.shared.entries.body(*place)),
+        }
+    }
+}

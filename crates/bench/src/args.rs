@@ -1,0 +1,131 @@
+//! The command line of `blindlog bench`.
+
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::ensure;
+use bytesize::ByteSize;
+use humantime::parse_duration;
+
+use crate::mix::Mix;
+use crate::record::{ValueSize, patients_for};
+
+/// Offers load to any etcd endpoint at a fixed rate, checks every answer, and reports latency.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Where")]
+pub struct Args {
+    /// A blindlog cluster.toml, which names the keepers and the certificates
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["endpoints", "cacert", "cert", "key"])]
+    pub(crate) config: Option<PathBuf>,
+    /// Any etcd endpoints, separated by commas; plain HTTP unless --cacert is given
+    #[arg(
+        long,
+        value_name = "HOST:PORT",
+        value_delimiter = ',',
+        required_unless_present = "config"
+    )]
+    pub(crate) endpoints: Vec<String>,
+    /// The authority that signed the endpoints' certificates
+    #[arg(long, value_name = "FILE")]
+    pub(crate) cacert: Option<PathBuf>,
+    /// The client's certificate
+    #[arg(long, value_name = "FILE", requires_all = ["cacert", "key"])]
+    pub(crate) cert: Option<PathBuf>,
+    /// The client's private key
+    #[arg(long, value_name = "FILE", requires = "cert")]
+    pub(crate) key: Option<PathBuf>,
+    /// Connections, spread over the endpoints that answer
+    #[arg(long, default_value = "300")]
+    pub(crate) connections: NonZero<usize>,
+    /// How long a request may take before it counts as timed out
+    #[arg(long, default_value = "10s", value_parser = parse_duration)]
+    pub(crate) timeout: Duration,
+    /// How long an endpoint may be silent before its connections move elsewhere
+    #[arg(long, default_value = "1s", value_parser = parse_duration)]
+    pub(crate) keepalive: Duration,
+
+    /// Requests a second, reads and writes together
+    #[arg(long, default_value = "1000", help_heading = "When")]
+    pub(crate) rate: NonZero<u32>,
+    /// How long to measure; 0s leaves only --load or --verify
+    #[arg(long, default_value = "30s", value_parser = parse_duration, help_heading = "When")]
+    pub(crate) duration: Duration,
+    /// How long to run first, checked but not measured
+    #[arg(long, default_value = "3s", value_parser = parse_duration, help_heading = "When")]
+    pub(crate) warm_up: Duration,
+    /// Requests a second during bursts
+    #[arg(long, value_name = "RATE", help_heading = "When")]
+    pub(crate) burst_rate: Option<NonZero<u32>>,
+    /// The time from one burst's start to the next
+    #[arg(long, default_value = "10s", value_parser = parse_duration, help_heading = "When")]
+    pub(crate) burst_every: Duration,
+    /// How long a burst lasts
+    #[arg(long, default_value = "1s", value_parser = parse_duration, help_heading = "When")]
+    pub(crate) burst_for: Duration,
+
+    /// Weights of overwrite, insert, cas, txn, delete, read and patient (all of one's records)
+    #[arg(long, default_value = "overwrite=56,insert=8,cas=3,read=33", help_heading = "What")]
+    pub(crate) mix: Mix,
+    /// One size, or a range such as 16..1MiB, in which each doubling is equally likely
+    #[arg(long, value_name = "SIZE", default_value = "8KiB", help_heading = "What")]
+    pub(crate) value_size: ValueSize,
+    /// Records to choose from, ten to a patient [default: as --load or --verify, else 100000]
+    #[arg(long, value_name = "N", help_heading = "What")]
+    records: Option<NonZero<u64>>,
+    /// The Zipf exponent by which patients are chosen; 0 is uniform
+    #[arg(long, default_value_t = 0.99, help_heading = "What")]
+    pub(crate) skew: f64,
+    /// Keys that compare-and-swap competes for
+    #[arg(long, value_name = "N", default_value = "100", help_heading = "What")]
+    pub(crate) hot_keys: NonZero<usize>,
+    /// Keys are PREFIX/<patient>/<record>; runs that overlap in time need a prefix each
+    #[arg(long, default_value = "patient", help_heading = "What")]
+    pub(crate) prefix: String,
+
+    /// First write N records, as fast as the store takes them
+    #[arg(long, value_name = "N", help_heading = "Before and after")]
+    pub(crate) load: Option<NonZero<u64>>,
+    /// First check that the N records of a --load are all there and intact (so delete none between)
+    #[arg(long, value_name = "N", help_heading = "Before and after")]
+    pub(crate) verify: Option<NonZero<u64>>,
+    /// At the end, read back every record that the timed run wrote
+    #[arg(long, help_heading = "Before and after")]
+    pub(crate) read_back: bool,
+
+    /// Print the report as JSON, with a timeline by the second
+    #[arg(long, help_heading = "The generator")]
+    pub(crate) json: bool,
+    /// Memory for unanswered requests; past it, new ones count as failed and are not sent
+    #[arg(long, value_name = "SIZE", default_value = "1GiB", help_heading = "The generator")]
+    pub(crate) memory: ByteSize,
+    /// Threads that send requests [default: one for each 20000 a second, at least 2]
+    #[arg(long, help_heading = "The generator")]
+    threads: Option<NonZero<usize>>,
+}
+
+impl Args {
+    pub(crate) fn validate(&self) -> anyhow::Result<()> {
+        ensure!(self.skew >= 0.0 && self.skew.is_finite(), "--skew must be 0 or more");
+        ensure!(self.burst_for < self.burst_every, "--burst-for must be less than --burst-every");
+        ensure!(!self.timeout.is_zero(), "--timeout must be more than 0s");
+        ensure!(!self.keepalive.is_zero(), "--keepalive must be more than 0s");
+        ensure!(
+            !self.duration.is_zero() || self.load.or(self.verify).is_some(),
+            "nothing to do: --duration is 0s, and there is no --load or --verify"
+        );
+        Ok(())
+    }
+
+    pub(crate) fn patients(&self) -> u64 {
+        self.records.or(self.load).or(self.verify).map_or(10_000, patients_for)
+    }
+
+    pub(crate) fn peak_rate(&self) -> u32 {
+        self.rate.max(self.burst_rate.unwrap_or(self.rate)).get()
+    }
+
+    pub(crate) fn threads(&self) -> usize {
+        self.threads.map_or(self.peak_rate().div_ceil(20_000).max(2) as usize, NonZero::get)
+    }
+}

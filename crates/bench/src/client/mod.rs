@@ -1,0 +1,40 @@
+//! An etcd client with many connections, which sends each request once at most.
+
+mod call;
+mod endpoint;
+mod etcd;
+mod pool;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, timeout_at};
+
+use crate::Args;
+use crate::operation::{Failure, Operation, Outcome};
+use crate::record::OperationId;
+use pool::Pool;
+
+pub struct Client {
+    pool: Pool,
+    prefix: String,
+    timeout: Duration,
+}
+
+impl Client {
+    pub async fn connect(args: &Args) -> anyhow::Result<Arc<Self>> {
+        let pool = Pool::open(endpoint::from_args(args)?, args).await?;
+        Ok(Arc::new(Self { pool, prefix: args.prefix.clone(), timeout: args.timeout }))
+    }
+
+    pub async fn perform(&self, id: OperationId, operation: Operation) -> Outcome {
+        let deadline = Instant::now() + self.timeout;
+        let connection = timeout_at(deadline, self.pool.connection(id))
+            .await
+            .map_err(|_| Failure::Refused("not sent: no endpoint answers".into()))?;
+        let exchange = etcd::Exchange { connection: &connection, prefix: &self.prefix, id };
+        timeout_at(deadline, exchange.perform(operation))
+            .await
+            .map_err(|_| Failure::Unknown("timed out".into()))?
+    }
+}

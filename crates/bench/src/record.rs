@@ -1,0 +1,159 @@
+//! Keys, and values that prove themselves.
+//!
+//! A value is the id of the write that made it, then noise derived from that id, the key and the
+//! length. So any reader, in this run or a later one, can tell a true value from one that is
+//! damaged, cut short or another key's, without having stored anything.
+
+use std::fmt;
+use std::num::NonZero;
+use std::str::FromStr;
+
+use anyhow::{anyhow, ensure};
+use bytes::Bytes;
+use bytesize::ByteSize;
+use rand::{Rng, RngExt};
+
+pub const RECORDS_PER_PATIENT: u8 = 10;
+
+/// Eight bytes of id, and eight that check it.
+const VALUE_BYTES_MIN: usize = 16;
+/// Past etcd's limit of 1.5 MiB, so that refusals can be measured too.
+const VALUE_BYTES_MAX: usize = 2 << 20;
+
+/// Names one operation, and so the values that it writes. No two runs share one.
+pub type OperationId = u64;
+
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub struct Key {
+    pub patient: u64,
+    pub record: u8,
+}
+
+impl Key {
+    /// The `index`th of all keys, counting patient by patient.
+    pub fn nth(index: u64) -> Self {
+        let per_patient = u64::from(RECORDS_PER_PATIENT);
+        Self { patient: index / per_patient, record: (index % per_patient) as u8 }
+    }
+
+    pub fn all_of(patient: u64) -> impl Iterator<Item = Self> {
+        (0..RECORDS_PER_PATIENT).map(move |record| Self { patient, record })
+    }
+
+    /// The same patient's record `steps` further on, wrapping around.
+    pub fn sibling(self, steps: u8) -> Self {
+        Self { record: (self.record + steps) % RECORDS_PER_PATIENT, ..self }
+    }
+
+    /// Patients are scattered, so that neither hot nor new ones sit together in the store's index.
+    pub fn name(self, prefix: &str) -> Bytes {
+        format!("{prefix}/{:016x}/{}", scramble(self.patient), self.record).into()
+    }
+
+    pub fn value(self, writer: OperationId, bytes: usize) -> Bytes {
+        let mut value = vec![0; bytes.next_multiple_of(8)];
+        let (words, _) = value.as_chunks_mut();
+        words[0] = writer.to_le_bytes();
+        for (word, noise) in words[1..].iter_mut().zip(self.noise(writer, bytes)) {
+            *word = noise;
+        }
+        value.truncate(bytes);
+        value.into()
+    }
+
+    /// The operation that made `value` for this key, or `None` if none could have.
+    pub fn writer_of(self, value: &[u8]) -> Option<OperationId> {
+        if value.len() < VALUE_BYTES_MIN {
+            return None;
+        }
+        let (words, tail) = value.as_chunks();
+        let writer = u64::from_le_bytes(words[0]);
+        let mut noise = self.noise(writer, value.len());
+        let intact = words[1..].iter().zip(&mut noise).all(|(word, noise)| *word == noise);
+        (intact && noise.next()?.starts_with(tail)).then_some(writer)
+    }
+
+    /// Ours rather than a library's generator, because stored values must outlive any upgrade.
+    fn noise(self, writer: OperationId, bytes: usize) -> impl Iterator<Item = [u8; 8]> {
+        let inputs = [self.patient, self.record.into(), writer, bytes as u64];
+        let mut counter = inputs.into_iter().fold(0, |seed, input| scramble(seed ^ input));
+        std::iter::repeat_with(move || {
+            counter = counter.wrapping_add(0x9e37_79b9_7f4a_7c15);
+            scramble(counter).to_le_bytes()
+        })
+    }
+}
+
+impl fmt::Display for Key {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "record {} of patient {:016x}", self.record, scramble(self.patient))
+    }
+}
+
+/// The output function of SplitMix64. It is one to one.
+fn scramble(mut word: u64) -> u64 {
+    word = (word ^ (word >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    word = (word ^ (word >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    word ^ (word >> 31)
+}
+
+/// How many patients it takes to hold `records`.
+pub fn patients_for(records: NonZero<u64>) -> u64 {
+    records.get().div_ceil(RECORDS_PER_PATIENT.into())
+}
+
+/// One size, or a range in which each doubling is equally likely.
+#[derive(Clone, Copy)]
+pub struct ValueSize {
+    pub bytes_min: usize,
+    pub bytes_max: usize,
+}
+
+impl ValueSize {
+    pub fn draw(self, rng: &mut impl Rng) -> usize {
+        let ratio = self.bytes_max as f64 / self.bytes_min as f64;
+        (self.bytes_min as f64 * ratio.powf(rng.random())).round() as usize
+    }
+
+    pub fn bytes_mean(self) -> usize {
+        let (min, max) = (self.bytes_min as f64, self.bytes_max as f64);
+        if min == max { self.bytes_min } else { ((max - min) / (max / min).ln()) as usize }
+    }
+}
+
+impl FromStr for ValueSize {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let parse = |size: &str| size.parse::<ByteSize>().map_err(|error| anyhow!(error));
+        let (min, max) = text.split_once("..").unwrap_or((text, text));
+        let (bytes_min, bytes_max) = (parse(min)?.0 as usize, parse(max)?.0 as usize);
+        ensure!(
+            [VALUE_BYTES_MIN, bytes_min, bytes_max, VALUE_BYTES_MAX].is_sorted(),
+            "sizes run from 16 bytes to 2 MiB, the smaller first"
+        );
+        Ok(Self { bytes_min, bytes_max })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_change_to_a_value_is_noticed() {
+        let key = Key::nth(123);
+        for bytes in [16, 17, 23, 24, 200] {
+            let value = key.value(77, bytes);
+            assert_eq!((value.len(), key.writer_of(&value)), (bytes, Some(77)));
+            assert_eq!(key.sibling(1).writer_of(&value), None);
+            assert_eq!(Key::nth(133).writer_of(&value), None);
+            for at in 0..bytes {
+                let mut damaged = value.to_vec();
+                damaged[at] ^= 1;
+                assert_eq!(key.writer_of(&damaged), None);
+                assert_eq!(key.writer_of(&value[..at]), None);
+            }
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! Chooses each operation: its kind, its keys and its size.
+
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+
+use rand::RngExt;
+use rand::rngs::SmallRng;
+use rand_distr::Zipf;
+
+use crate::Args;
+use crate::mix::{Kind, Mix};
+use crate::operation::{Answer, Operation};
+use crate::record::{Key, RECORDS_PER_PATIENT, ValueSize};
+
+/// Two values of this size fit within etcd's 1.5 MiB a request.
+const TXN_VALUE_BYTES_MAX: usize = 512 << 10;
+
+/// Ordinary patients are numbered up from 0, those with a hot key down from the top, and new ones
+/// from a random point far from both.
+pub struct Workload<'a> {
+    rng: SmallRng,
+    mix: Mix,
+    value_size: ValueSize,
+    popularity: Zipf<f64>,
+    next_insert: u64,
+    hot_keys: &'a HotKeys,
+}
+
+impl<'a> Workload<'a> {
+    pub fn new(args: &Args, hot_keys: &'a HotKeys) -> anyhow::Result<Self> {
+        let mut rng: SmallRng = rand::make_rng();
+        Ok(Self {
+            mix: args.mix.clone(),
+            value_size: args.value_size,
+            popularity: Zipf::new(args.patients() as f64, args.skew)?,
+            next_insert: rng.random_range(1 << 62..1 << 63),
+            hot_keys,
+            rng,
+        })
+    }
+
+    pub fn draw(&mut self) -> Operation {
+        let bytes = self.value_size.draw(&mut self.rng);
+        let key = Key {
+            patient: self.rng.sample(self.popularity) as u64 - 1,
+            record: self.rng.random_range(0..RECORDS_PER_PATIENT),
+        };
+        match self.mix.draw(&mut self.rng) {
+            Kind::Overwrite => Operation::Put { key, bytes },
+            Kind::Insert => {
+                self.next_insert += 1;
+                Operation::Put { key: Key::nth(self.next_insert), bytes }
+            }
+            Kind::Cas => self.hot_keys.swap(&mut self.rng, bytes),
+            Kind::Txn => {
+                Operation::Txn { first: key, count: 2, bytes: bytes.min(TXN_VALUE_BYTES_MAX) }
+            }
+            Kind::Delete => Operation::Delete(key),
+            Kind::Read => Operation::Get(key),
+            Kind::Patient => Operation::Scan { patient: key.patient },
+        }
+    }
+}
+
+/// The newest revision heard of for each key that compare-and-swap competes for.
+pub struct HotKeys(Vec<AtomicI64>);
+
+impl HotKeys {
+    pub fn new(count: usize) -> Self {
+        Self((0..count).map(|_| AtomicI64::new(0)).collect())
+    }
+
+    fn swap(&self, rng: &mut SmallRng, bytes: usize) -> Operation {
+        let index = rng.random_range(0..self.0.len());
+        let key = Key { patient: u64::MAX - index as u64, record: 0 };
+        Operation::Swap { key, expected: self.0[index].load(Relaxed), bytes }
+    }
+
+    pub fn learn(&self, operation: Operation, answer: &Answer) {
+        let Operation::Swap { key, .. } = operation else { return };
+        let newest = match answer.seen.first() {
+            Some((_, version)) => version.map_or(0, |version| version.written_at),
+            None => answer.revision,
+        };
+        self.0[(u64::MAX - key.patient) as usize].fetch_max(newest, Relaxed);
+    }
+}

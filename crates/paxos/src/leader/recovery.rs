@@ -109,7 +109,7 @@ impl Leader {
     }
 
     /// Slots below this need no new vote, so a whole log can be rebuilt in bounded memory.
-    pub(super) fn known_committed(&self) -> Slot {
+    pub fn known_committed(&self) -> Slot {
         let Phase::Recovering(notes) = &self.phase else { return self.committed };
         let reported = self.links().map(|link| link.promise.committed);
         reported.fold(self.committed.max(notes.committed_elsewhere), Slot::max)

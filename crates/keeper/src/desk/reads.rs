@@ -1,0 +1,88 @@
+//! Clients' [`Reads`], which wait for two things: a read point that the leader confirmed after
+//! they arrived, and this keeper's store reaching it. No clock decides either.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use paxos::{Ballot, KeeperId};
+
+use crate::Settings;
+use crate::log::Log;
+use crate::messages::{Message, ReadPoint, Refusal, Ticket};
+use crate::outbox::{Outbox, Output};
+
+/// Five seconds of Larkspur's peak, in about 8 MB.
+const WAITING_MAX: usize = 100_000;
+
+pub(crate) struct Reads {
+    /// Oldest first. Those with a read point come before those without.
+    waiting: VecDeque<Read>,
+    /// Starts at random, so that an answer meant for an earlier run matches no ask of this one.
+    next_ask: u64,
+    last_ask: Option<(Ballot, Duration)>,
+}
+
+struct Read {
+    ticket: Ticket,
+    deadline: Duration,
+    /// The first ask made after it arrived. The answer to that, or to any later one, will do.
+    ask: u64,
+    point: Option<ReadPoint>,
+}
+
+impl Reads {
+    pub fn new(random: u64) -> Self {
+        Self { waiting: VecDeque::new(), next_ask: random >> 1, last_ask: None }
+    }
+
+    pub fn arrive(&mut self, ticket: Ticket, settings: &Settings, now: Duration, out: &mut Outbox) {
+        if self.waiting.len() >= WAITING_MAX {
+            return out.push(Output::MayRead(ticket, Err(Refusal::Busy)));
+        }
+        let deadline = now + settings.tuning.request_timeout;
+        self.waiting.push_back(Read { ticket, deadline, ask: self.next_ask, point: None });
+    }
+
+    pub fn handle_read_point(&mut self, point: ReadPoint) {
+        let first = self.waiting.partition_point(|read| read.point.is_some());
+        let covered = |read: &&mut Read| (read.ask..self.next_ask).contains(&point.ask);
+        for read in self.waiting.range_mut(first..).take_while(covered) {
+            read.point = Some(point);
+        }
+    }
+
+    pub fn poll(
+        &mut self,
+        leader: Option<(KeeperId, Ballot)>,
+        log: &Log,
+        settings: &Settings,
+        now: Duration,
+        out: &mut Outbox,
+    ) {
+        while let Some(read) = self.waiting.front() {
+            let result = match read.point {
+                Some(point) if has_reached(log, &point) => Ok(()),
+                _ if read.deadline > now => break,
+                None if leader.is_none() => Err(Refusal::NoLeader),
+                _ => Err(Refusal::TimedOut),
+            };
+            out.push(Output::MayRead(read.ticket, result));
+            self.waiting.pop_front();
+        }
+
+        let newest = self.waiting.back().filter(|read| read.point.is_none());
+        let (Some((leader, ballot)), Some(newest)) = (leader, newest) else { return };
+        let patience = settings.timing().heartbeat * 4;
+        let unanswered = self.last_ask.is_none_or(|(to, at)| to != ballot || now - at > patience);
+        if newest.ask == self.next_ask || unanswered {
+            out.send(leader, Message::AskReadPoint { ask: self.next_ask });
+            self.next_ask += 1;
+            self.last_ask = Some((ballot, now));
+        }
+    }
+}
+
+fn has_reached(log: &Log, point: &ReadPoint) -> bool {
+    let previous = log.committed().previous(point.committed);
+    log.applied() >= point.committed && (previous.is_none() || previous == point.previous)
+}

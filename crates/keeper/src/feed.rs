@@ -1,0 +1,204 @@
+//! Committed entries flow from keeper to keeper: [`Followers`] sends, [`Subscription`] receives.
+//!
+//! A committed entry is the same everywhere and for ever, so any keeper may feed any other and
+//! no ballot is involved.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use dealing::Entry;
+use paxos::{KeeperId, Outflow, Slot};
+
+use crate::Settings;
+use crate::log::{Excerpt, Log, weight};
+use crate::messages::{Feed, Follow, Message};
+use crate::outbox::{Finished, Outbox, Output};
+use crate::pace::{Allowance, Pace};
+use crate::peers::Peers;
+
+#[derive(Default)]
+pub(crate) struct Followers(BTreeMap<KeeperId, Follower>);
+
+struct Follower {
+    subscription: u64,
+    outflow: Outflow,
+    heard_at: Duration,
+    loading: bool,
+    pace: Pace,
+}
+
+pub(crate) struct Loaded {
+    follower: KeeperId,
+    subscription: u64,
+    entries: Vec<Entry>,
+}
+
+pub(crate) struct Subscription {
+    id: u64,
+    upstream: Option<KeeperId>,
+    acknowledged: Slot,
+    acknowledged_at: Duration,
+    /// When an entry last came, or none was missing.
+    satisfied_at: Duration,
+    /// A relay that we can hear, but that feeds us nothing, is bypassed for a while.
+    bypass_until: Duration,
+}
+
+impl Followers {
+    pub fn handle_follow(&mut self, from: KeeperId, follow: Follow, now: Duration) {
+        match self.0.get_mut(&from) {
+            Some(follower) if follower.subscription == follow.subscription => {
+                follower.outflow.acknowledge(follow.applied, now);
+                follower.heard_at = now;
+            }
+            _ => {
+                let follower = Follower {
+                    subscription: follow.subscription,
+                    outflow: Outflow::new(follow.received),
+                    heard_at: now,
+                    loading: false,
+                    pace: Pace::default(),
+                };
+                self.0.insert(from, follower);
+            }
+        }
+    }
+
+    pub fn poll(&mut self, log: &Log, settings: &Settings, now: Duration, out: &mut Outbox) {
+        let (trim, committed) = (log.committed().start(), log.committed().end());
+        let silence = settings.timing().silence;
+        let allowance = allowance(log, settings, now);
+        // One that is dropped here starts again from wherever its next `Follow` says it is.
+        self.0.retain(|&id, follower| {
+            let subscription = follower.subscription;
+            if follower.outflow.next() < trim {
+                out.send(id, Message::Feed(Feed { subscription, trim, entries: Vec::new() }));
+                return false;
+            }
+            while !follower.loading
+                && follower.outflow.has_room()
+                && follower.outflow.next() < committed
+            {
+                match log.excerpt(follower.outflow.next(), committed) {
+                    Excerpt::InMemory(entries) => follower.send(id, entries, trim, now, out),
+                    _ if !follower.pace.permits(allowance) => break,
+                    stored => {
+                        follower.loading = true;
+                        out.run(move || {
+                            let entries = stored.load()?;
+                            Ok(Finished::Feed(Loaded { follower: id, subscription, entries }))
+                        });
+                    }
+                }
+            }
+            now - follower.heard_at <= silence && follower.outflow.stalled_for(now) <= silence
+        });
+    }
+
+    pub fn finish(
+        &mut self,
+        loaded: Loaded,
+        log: &Log,
+        settings: &Settings,
+        now: Duration,
+        out: &mut Outbox,
+    ) {
+        let Loaded { follower: id, subscription, entries } = loaded;
+        let Some(follower) = self.0.get_mut(&id).filter(|it| it.subscription == subscription)
+        else {
+            return;
+        };
+        follower.loading = false;
+        follower.pace.spend(entries.iter().map(weight).sum(), allowance(log, settings, now));
+        if entries.first().is_some_and(|entry| entry.tag.slot == follower.outflow.next()) {
+            follower.send(id, entries, log.committed().start(), now, out);
+        }
+    }
+}
+
+impl Follower {
+    fn send(
+        &mut self,
+        id: KeeperId,
+        entries: Vec<Entry>,
+        trim: Slot,
+        now: Duration,
+        out: &mut Outbox,
+    ) {
+        let end = self.outflow.next() + entries.len() as u64;
+        self.outflow.sent(end, entries.iter().map(weight).sum(), now);
+        out.send(id, Message::Feed(Feed { subscription: self.subscription, trim, entries }));
+    }
+}
+
+impl Subscription {
+    /// `id` is random, so that an upstream does not take this for a subscription of an earlier run.
+    pub fn new(id: u64, now: Duration) -> Self {
+        Self {
+            id,
+            upstream: None,
+            acknowledged: Slot::default(),
+            acknowledged_at: now,
+            satisfied_at: now,
+            bypass_until: Duration::ZERO,
+        }
+    }
+
+    pub fn poll(
+        &mut self,
+        log: &Log,
+        peers: &Peers,
+        settings: &Settings,
+        now: Duration,
+        out: &mut Outbox,
+    ) {
+        let timing = settings.timing();
+        let received = log.committed().end();
+        let leader = peers.leader(now).map(|(id, _)| id).filter(|&id| id != settings.id);
+        // With a full backlog we stop asking, and the upstream soon stops sending.
+        let leader = leader.filter(|_| log.backlog_bytes() < settings.tuning.window_bytes);
+        if leader.is_none() || received >= peers.committed() {
+            self.satisfied_at = now;
+        } else if now - self.satisfied_at > timing.silence {
+            (self.satisfied_at, self.bypass_until) = (now, now + timing.stall * 3);
+        }
+        let relay = peers.relay(now).filter(|_| now >= self.bypass_until);
+        let upstream = leader.map(|leader| relay.unwrap_or(leader));
+
+        let moved = std::mem::replace(&mut self.upstream, upstream) != upstream;
+        if moved {
+            self.id = self.id.wrapping_add(1);
+        }
+        let news = moved || log.applied() > self.acknowledged;
+        if let Some(upstream) = upstream
+            && (news || now - self.acknowledged_at >= timing.heartbeat)
+        {
+            (self.acknowledged, self.acknowledged_at) = (log.applied(), now);
+            let follow = Follow { subscription: self.id, received, applied: log.applied() };
+            out.send(upstream, Message::Follow(follow));
+        }
+    }
+
+    pub fn handle_feed(&mut self, feed: Feed, log: &mut Log, now: Duration, out: &mut Outbox) {
+        if feed.trim > log.end() {
+            return out.push(Output::StartOver(feed.trim));
+        }
+        for entry in feed.entries {
+            let slot = entry.tag.slot;
+            if log.committed().is_continued_by(&entry.tag) {
+                log.append(entry);
+                log.commit(slot + 1);
+                self.satisfied_at = now;
+            } else if slot == log.end() {
+                return tracing::error!(%slot, "another keeper's log contradicts ours; ignoring it");
+            } else if slot > log.end() && feed.subscription == self.id {
+                // Something was lost on the way: subscribe again.
+                self.upstream = None;
+            }
+        }
+    }
+}
+
+pub(crate) fn allowance(log: &Log, settings: &Settings, now: Duration) -> Allowance {
+    Allowance::new(log.committed_bytes(), settings.tuning.catch_up_bytes_per_second, now)
+}

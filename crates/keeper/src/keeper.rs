@@ -1,0 +1,342 @@
+//! The [`Keeper`] routes inputs to its parts, and decides when to begin and end a term.
+
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use paxos::leader::Shortfall;
+use paxos::{AcceptorId, Election, KeeperId, Reply, Request, Slot};
+use rand::Rng;
+use rand::rngs::StdRng;
+use store::{Applier, Reader, Scribe};
+
+use crate::Settings;
+use crate::desk::{Reads, Writes};
+use crate::feed::{Followers, Subscription};
+use crate::log::Log;
+use crate::messages::{Beacon, Message, Ticket, Write};
+use crate::outbox::{Done, Finished, Outbox, Output};
+use crate::peers::Peers;
+use crate::progress::Progress;
+use crate::status::{AcceptorState, State, Status};
+use crate::term::{self, Context, Term};
+
+pub enum Input {
+    /// Tickets must rise, from a random start.
+    Write(Ticket, Bytes),
+    Read(Ticket),
+    FromAcceptor(AcceptorId, Reply),
+    /// The connection to an acceptor broke, or was made anew.
+    AcceptorReconnected(AcceptorId),
+    FromKeeper(KeeperId, Message),
+    Done(Done),
+}
+
+pub struct Keeper {
+    settings: Settings,
+    rng: StdRng,
+    out: Outbox,
+    log: Log,
+    writes: Writes,
+    reads: Reads,
+    peers: Peers,
+    followers: Followers,
+    subscription: Subscription,
+    progress: Progress,
+    election: Election,
+    probe_at: Duration,
+    /// A keeper that gave up leading lets the others try first.
+    abstain_until: Duration,
+    term: Option<Term>,
+    job_failure: Option<store::Error>,
+}
+
+/// Borrows all that a term works on, and not the term itself.
+macro_rules! context {
+    ($keeper:ident, $now:ident) => {
+        &mut Context {
+            settings: &$keeper.settings,
+            log: &mut $keeper.log,
+            rng: &mut $keeper.rng,
+            out: &mut $keeper.out,
+            now: $now,
+        }
+    };
+}
+
+impl Keeper {
+    /// `now`, here and below, is any clock that never runs backwards. `rng` draws the seeds of
+    /// dealings, so outside tests it must be seeded by the operating system.
+    pub fn new(
+        settings: Settings,
+        store: (Applier, Scribe, Reader),
+        mut rng: StdRng,
+        now: Duration,
+    ) -> Self {
+        Self {
+            out: Outbox::new(settings.id),
+            log: Log::new(store, now),
+            writes: Writes::default(),
+            reads: Reads::new(rng.next_u64()),
+            peers: Peers::new(&settings),
+            followers: Followers::default(),
+            subscription: Subscription::new(rng.next_u64(), now),
+            progress: Progress::default(),
+            election: Election::new(settings.quorums, settings.tuning.election_timeout / 2),
+            probe_at: now,
+            abstain_until: now,
+            term: None,
+            job_failure: None,
+            settings,
+            rng,
+        }
+    }
+
+    pub fn handle(&mut self, input: Input, now: Duration) {
+        match input {
+            Input::Write(ticket, command) => {
+                self.writes.arrive(Write { ticket, command }, &self.settings, now, &mut self.out);
+            }
+            Input::Read(ticket) => self.reads.arrive(ticket, &self.settings, now, &mut self.out),
+            Input::FromAcceptor(from, Reply::Probed(probed)) => {
+                self.election.handle_probed(from, probed, now);
+            }
+            Input::FromAcceptor(from, reply) => {
+                if let Some(term) = &mut self.term {
+                    term.handle_reply(from, reply, now);
+                }
+            }
+            Input::AcceptorReconnected(id) => {
+                if let Some(term) = &mut self.term {
+                    term.handle_reconnection(id);
+                }
+            }
+            Input::FromKeeper(from, message) => self.handle_message(from, message, now),
+            Input::Done(Done(Ok(finished))) => self.finish(finished, now),
+            Input::Done(Done(Err(error))) => self.job_failure = Some(error),
+        }
+    }
+
+    /// Acts on the inputs so far. Call it again after more, or at [`Keeper::wake_at`].
+    pub fn poll(&mut self, now: Duration, wall_clock: SystemTime) -> Vec<Output> {
+        self.out.wake_at = now + self.settings.timing().heartbeat / 2;
+        loop {
+            self.advance(now, wall_clock);
+            if self.out.loopback.is_empty() {
+                return std::mem::take(&mut self.out.outputs);
+            }
+            for message in std::mem::take(&mut self.out.loopback) {
+                self.handle_message(self.settings.id, message, now);
+            }
+        }
+    }
+
+    pub fn wake_at(&self) -> Duration {
+        self.out.wake_at
+    }
+
+    pub fn status(&self, now: Duration) -> Status {
+        let leader = self.peers.leader(now);
+        let usage = self.log.reader().usage();
+        let state = match &self.term {
+            Some(term) if term.lead().serving => State::Leader,
+            None if self.progress.is_keeping_up() => State::Standby,
+            _ => State::CatchingUp,
+        };
+        Status {
+            state,
+            leader: leader.map(|(id, _)| id),
+            ballot: leader.map_or(0, |(_, lead)| lead.ballot.number),
+            trim: self.log.committed().start(),
+            committed: self.log.committed().end(),
+            applied: self.log.applied(),
+            in_flight: self.log.end() - self.log.committed().end(),
+            lag: self.progress.lag(),
+            log_bytes: usage.log_bytes,
+            live_bytes: usage.live_bytes,
+            waiting_for: self.waiting_for(now),
+            acceptors: self.term.as_ref().map(Term::acceptors).unwrap_or_default(),
+        }
+    }
+
+    fn handle_message(&mut self, from: KeeperId, message: Message, now: Duration) {
+        match (message, &mut self.term) {
+            (Message::Beacon(beacon), _) => self.peers.hear(from, beacon, now),
+            (Message::Submit { ballot, writes }, Some(term)) if term.lead().ballot == ballot => {
+                term.handle_submit(from, writes, context!(self, now));
+            }
+            (Message::Submit { ballot, writes }, _) => {
+                term::hand_back(from, ballot, writes, &mut self.out);
+            }
+            (Message::Outcomes(outcomes), _) => {
+                for (ticket, outcome) in outcomes {
+                    self.writes.handle_outcome(ticket, outcome, &mut self.out);
+                }
+            }
+            (Message::AskReadPoint { ask }, Some(term)) => term.handle_ask(from, ask),
+            (Message::ReadPoint(point), _) => self.reads.handle_read_point(point),
+            (Message::Follow(follow), _) => self.followers.handle_follow(from, follow, now),
+            (Message::Feed(feed), None) => {
+                self.subscription.handle_feed(feed, &mut self.log, now, &mut self.out);
+            }
+            (Message::AskReadPoint { .. }, None) | (Message::Feed(_), Some(_)) => {}
+        }
+    }
+
+    fn finish(&mut self, finished: Finished, now: Duration) {
+        match (finished, &mut self.term) {
+            (Finished::Log(finished), _) => self.log.finish(finished, now),
+            (Finished::Feed(loaded), _) => {
+                self.followers.finish(loaded, &self.log, &self.settings, now, &mut self.out);
+            }
+            (Finished::Term(ballot, finished), Some(term)) if term.lead().ballot == ballot => {
+                term.finish(finished, context!(self, now));
+            }
+            (Finished::Term(..), _) => {}
+        }
+    }
+
+    fn advance(&mut self, now: Duration, wall_clock: SystemTime) {
+        if let Some(fault) = self.log.reader().fault().or_else(|| self.job_failure.clone()) {
+            return self.out.push(match fault {
+                store::Error::Damaged(_) => {
+                    tracing::error!(%fault, "the store is only a cache, and will be refilled");
+                    Output::StartOver(Slot(0))
+                }
+                fault => Output::Stop(fault),
+            });
+        }
+        self.resign_if_due(now);
+        self.campaign_if_due(now);
+        if let Some(term) = &mut self.term {
+            term.hear_of_commit(self.peers.committed());
+            term.poll(wall_clock, context!(self, now));
+        }
+
+        let leader = self.peers.leader(now);
+        if leader.is_some() {
+            let goal = self.term.as_ref().map(|term| term.leader().known_committed());
+            self.progress.observe(self.log.applied(), goal.unwrap_or(self.peers.committed()), now);
+        }
+        let serving = leader.filter(|(_, lead)| lead.serving).map(|(id, lead)| (id, lead.ballot));
+        let Self { log, peers, settings, out, .. } = self;
+        self.writes.poll(serving, now, out);
+        self.reads.poll(serving, log, settings, now, out);
+        self.followers.poll(log, settings, now, out);
+        self.subscription.poll(log, peers, settings, now, out);
+        log.poll(now, out);
+        self.announce(now);
+    }
+
+    fn campaign_if_due(&mut self, now: Duration) {
+        if self.term.is_some() {
+            return;
+        }
+        if self.out.is_due(self.probe_at, now) {
+            self.probe_at = now + self.settings.timing().heartbeat;
+            for id in self.settings.quorums.acceptor_ids() {
+                self.out.push(Output::ToAcceptor(id, Request::Probe));
+            }
+        }
+        // Keepers take turns, the best informed first, so that they rarely duel.
+        let turn = self.peers.better_candidates(self.log.committed().end(), now) as u32;
+        let patience = self.settings.tuning.election_timeout * (2 + turn) / 2;
+        if self.is_eligible(now) && self.election.is_vacant(patience, now) {
+            let ballot = self.election.next_ballot(self.rng.next_u64());
+            tracing::info!(%ballot, committed = %self.log.committed().end(), "campaigning");
+            self.term = Some(Term::new(ballot, &self.log, &self.settings, now));
+        }
+    }
+
+    fn resign_if_due(&mut self, now: Duration) {
+        let Some(term) = &self.term else { return };
+        let (leader, stall) = (term.leader(), self.settings.timing().stall);
+        let rival = leader.outbid_by().max(self.peers.leader(now).map(|(_, lead)| lead.ballot));
+        let far_ahead = self.log.end() + self.settings.tuning.window_slots as u64;
+        let reason = if let Some(rival) = rival.filter(|&rival| rival > leader.ballot()) {
+            self.election.saw(rival);
+            "another keeper has a higher ballot"
+        } else if leader.is_cut_off(now) {
+            "too few acceptors answer"
+        } else if term.stuck().is_some_and(|(_, since)| now - since > stall * 3) {
+            "recovery is stuck"
+        } else if term.is_recovering() && self.peers.better_candidates(far_ahead, now) > 0 {
+            "another keeper has far less to recover"
+        } else {
+            return;
+        };
+        tracing::warn!(ballot = %leader.ballot(), reason, "stepping down");
+        self.abstain_until = now + self.settings.tuning.election_timeout;
+        self.term.take().expect("checked above").end(context!(self, now));
+    }
+
+    fn is_eligible(&self, now: Duration) -> bool {
+        now >= self.abstain_until
+            && self.log.jammed_for(now) < self.settings.timing().stall
+            && self.election.is_vacant(Duration::ZERO, now)
+    }
+
+    fn announce(&mut self, now: Duration) {
+        let lead = self.term.as_ref().map(Term::lead);
+        let heartbeat = self.settings.timing().heartbeat;
+        if self
+            .peers
+            .own_beacon()
+            .is_none_or(|(last, at)| last.lead != lead || now - at >= heartbeat)
+        {
+            let beacon = Beacon {
+                lead,
+                committed: self.log.committed().end(),
+                eligible: self.is_eligible(now),
+                current: self.progress.is_keeping_up() && self.peers.leader(now).is_some(),
+            };
+            for id in self.settings.keeper_ids() {
+                self.out.send(id, Message::Beacon(beacon));
+            }
+        }
+    }
+
+    fn waiting_for(&self, now: Duration) -> Option<String> {
+        let quorums = self.settings.quorums;
+        let name = |ids: Vec<AcceptorId>| {
+            ids.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ")
+        };
+        let Some(term) = &self.term else {
+            let silent = quorums.acceptor_ids().filter(|&id| !self.election.is_answering(id, now));
+            return match self.peers.leader(now) {
+                Some((_, lead)) if lead.serving => None,
+                Some(_) => Some("the new leader to recover the log".into()),
+                None if self.election.is_vacant(Duration::ZERO, now) => Some("a leader".into()),
+                None => Some(format!(
+                    "{} acceptors to elect a leader; no answer from {}",
+                    quorums.prepare(),
+                    name(silent.collect())
+                )),
+            };
+        };
+        let acceptors = term.acceptors();
+        let those =
+            |state| name(acceptors.iter().filter(|it| it.state == state).map(|it| it.id).collect());
+        let down = those(AcceptorState::Down);
+        Some(match term.stuck() {
+            Some((Shortfall::Promises, _)) => {
+                format!("promises from {} acceptors; no answer from [{down}]", quorums.prepare())
+            }
+            Some((Shortfall::Shares(slot), _)) if down.is_empty() => format!(
+                "slot {slot}, which may have been acknowledged but has too few shares left; \
+                 restore a lost disk, or salvage with `blindlog recover`"
+            ),
+            Some((Shortfall::Shares(slot), _)) => format!(
+                "one of acceptors [{down}]: slot {slot} may have been acknowledged, and those in \
+                 reach can neither rebuild it nor rule that out"
+            ),
+            None if term.is_recovering() => "the log to be rebuilt from the acceptors".into(),
+            None if !term.leader().has_quorum() => format!(
+                "{} voting acceptors; down: [{down}], catching up: [{}]",
+                quorums.accept(),
+                those(AcceptorState::CatchingUp)
+            ),
+            None if !term.lead().serving => "the recovered slots to commit".into(),
+            None => return None,
+        })
+    }
+}

@@ -1,0 +1,37 @@
+//! A keeper: the trusted node that holds the records, serves clients, and may lead.
+//!
+//! It trusts the other keepers, and its own disk only as a cache. It guarantees that a write is
+//! acknowledged only once a quorum of acceptors has it on disk, and that a read sees every write
+//! acknowledged before it began.
+//!
+//! [`Keeper`] is the whole behaviour, without sockets, clocks or threads: inputs go in, and
+//! [`Output`]s come out. [`start`] drives it on a real machine; the simulator drives it too.
+//!
+//! ```text
+//!  client ─▶ desk ─▶ (to the leader, which may be this keeper)
+//!                      term::intake ─▶ log ─▶ term::courier ─▶ acceptors
+//!                                       │ committed
+//!                                       ├─▶ store
+//!                                       └─▶ feed ─▶ standby ─▶ standby
+//! ```
+
+mod desk;
+mod feed;
+mod keeper;
+mod log;
+pub mod messages;
+mod outbox;
+mod pace;
+mod peers;
+mod progress;
+mod server;
+mod settings;
+mod status;
+mod term;
+
+pub use keeper::{Input, Keeper};
+pub use messages::{Refusal, Ticket};
+pub use outbox::{Done, Job, Output};
+pub use server::{Handle, start};
+pub use settings::Settings;
+pub use status::{AcceptorState, AcceptorStatus, Lag, State, Status};

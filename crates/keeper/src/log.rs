@@ -1,0 +1,197 @@
+//! The keeper's [`Log`]: the store, and the entries that have not reached it yet.
+//!
+//! ```text
+//!   trim          applied       committed        end
+//!    │── store ─────│── backlog ───│── in flight ──│
+//! ```
+//!
+//! Only a leader has entries in flight, and they never touch its disk. So the store holds nothing
+//! that could be taken back, and a standby needs no rule for truncating.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use dealing::Entry;
+use paxos::{Chain, Slot};
+use store::{Applier, Reader, Scribe};
+
+use crate::messages::{MESSAGE_BYTES, fill};
+use crate::outbox::{self, Outbox};
+
+/// Applying pauses while the disk is this far behind: most of a second at peak.
+const UNWRITTEN_BYTES_MAX: u64 = 256 << 20;
+/// How often the scribe is told the time, by which it scrubs and checks for free space.
+const SCRIBE_TICK: Duration = Duration::from_millis(100);
+/// What an entry costs besides its batch.
+const ENTRY_BYTES: usize = 128;
+
+pub(crate) struct Log {
+    reader: Reader,
+    /// None while a job has it.
+    applier: Option<Applier>,
+    scribe: Option<Scribe>,
+    ticked_at: Duration,
+    applied: Slot,
+    /// When the backlog last shrank, or was empty.
+    applied_at: Duration,
+    committed: Chain,
+    /// The backlog, then the entries in flight.
+    tail: VecDeque<Entry>,
+    tail_bytes: usize,
+    backlog_bytes: usize,
+    /// All that was committed since this keeper started, which measures the live load.
+    committed_bytes: u64,
+}
+
+pub(crate) enum Finished {
+    Applied { applier: Applier, chain: Chain },
+    Written(Scribe),
+}
+
+/// Some consecutive entries, which may have to be read from disk.
+pub(crate) enum Excerpt {
+    InMemory(Vec<Entry>),
+    Stored { reader: Reader, first: Slot },
+}
+
+impl Log {
+    pub fn new((applier, scribe, reader): (Applier, Scribe, Reader), now: Duration) -> Self {
+        let committed = reader.chain();
+        Self {
+            reader,
+            applier: Some(applier),
+            scribe: Some(scribe),
+            ticked_at: now,
+            applied: committed.end(),
+            applied_at: now,
+            committed,
+            tail: VecDeque::new(),
+            tail_bytes: 0,
+            backlog_bytes: 0,
+            committed_bytes: 0,
+        }
+    }
+
+    pub fn reader(&self) -> &Reader {
+        &self.reader
+    }
+
+    pub fn applied(&self) -> Slot {
+        self.applied
+    }
+
+    pub fn committed(&self) -> &Chain {
+        &self.committed
+    }
+
+    pub fn committed_bytes(&self) -> u64 {
+        self.committed_bytes
+    }
+
+    pub fn end(&self) -> Slot {
+        self.applied + self.tail.len() as u64
+    }
+
+    pub fn tail_bytes(&self) -> usize {
+        self.tail_bytes
+    }
+
+    pub fn backlog_bytes(&self) -> usize {
+        self.backlog_bytes
+    }
+
+    /// How long the store has taken nothing from the backlog.
+    pub fn jammed_for(&self, now: Duration) -> Duration {
+        now - self.applied_at
+    }
+
+    pub fn append(&mut self, entry: Entry) {
+        assert_eq!(entry.tag.slot, self.end());
+        self.tail_bytes += weight(&entry);
+        self.tail.push_back(entry);
+    }
+
+    pub fn commit(&mut self, end: Slot) {
+        while self.committed.end() < end {
+            let entry = &self.tail[(self.committed.end() - self.applied) as usize];
+            self.committed.push(&entry.tag);
+            self.backlog_bytes += weight(entry);
+            self.committed_bytes += weight(entry) as u64;
+        }
+    }
+
+    pub fn abandon_in_flight(&mut self) {
+        self.tail.truncate((self.committed.end() - self.applied) as usize);
+        self.tail_bytes = self.backlog_bytes;
+    }
+
+    /// About a message's worth of entries from `first` on, all below `end`, which must not lie
+    /// below the commit point.
+    pub fn excerpt(&self, first: Slot, end: Slot) -> Excerpt {
+        if first < self.applied {
+            return Excerpt::Stored { reader: self.reader.clone(), first };
+        }
+        let entries =
+            self.tail.range((first - self.applied) as usize..(end - self.applied) as usize);
+        let count = fill(entries.clone().map(weight), MESSAGE_BYTES);
+        Excerpt::InMemory(entries.take(count).cloned().collect())
+    }
+
+    pub fn poll(&mut self, now: Duration, out: &mut Outbox) {
+        if self.applied == self.committed.end() {
+            self.applied_at = now;
+        } else if self.reader.usage().unwritten_bytes < UNWRITTEN_BYTES_MAX
+            && let Some(mut applier) = self.applier.take()
+        {
+            let (reader, backlog) =
+                (self.reader.clone(), self.excerpt(self.applied, self.committed.end()));
+            out.run(move || {
+                applier.apply(backlog.load()?)?;
+                Ok(outbox::Finished::Log(Finished::Applied { applier, chain: reader.chain() }))
+            });
+        }
+        if let Some(scribe) = &mut self.scribe
+            && now - self.ticked_at >= SCRIBE_TICK
+        {
+            scribe.tick(now - std::mem::replace(&mut self.ticked_at, now));
+        }
+        if let Some(mut scribe) = self.scribe.take_if(|scribe| scribe.has_work()) {
+            out.run(move || {
+                scribe.work()?;
+                Ok(outbox::Finished::Log(Finished::Written(scribe)))
+            });
+        }
+    }
+
+    pub fn finish(&mut self, finished: Finished, now: Duration) {
+        match finished {
+            Finished::Applied { applier, chain } => {
+                let applied = self.tail.drain(..(chain.end() - self.applied) as usize);
+                let bytes: usize = applied.map(|entry| weight(&entry)).sum();
+                self.tail_bytes -= bytes;
+                self.backlog_bytes -= bytes;
+                (self.applied, self.applied_at) = (chain.end(), now);
+                self.committed.trim(chain.start());
+                self.applier = Some(applier);
+            }
+            Finished::Written(scribe) => self.scribe = Some(scribe),
+        }
+    }
+}
+
+impl Excerpt {
+    /// Gives nothing if the entries have been trimmed in the meantime.
+    pub fn load(self) -> Result<Vec<Entry>, store::Error> {
+        match self {
+            Self::InMemory(entries) => Ok(entries),
+            Self::Stored { reader, first } => match reader.entries(first, MESSAGE_BYTES) {
+                Err(store::Error::Trimmed) => Ok(Vec::new()),
+                entries => entries,
+            },
+        }
+    }
+}
+
+pub(crate) fn weight(entry: &Entry) -> usize {
+    entry.batch.len() + ENTRY_BYTES
+}

@@ -1,0 +1,139 @@
+//! What keepers say to each other. A keeper also says these to itself, so that a client of the
+//! leader and a client of a standby take the same path.
+//!
+//! Any message may be lost, delayed or overtaken, but none is delivered twice. They carry
+//! plaintext, so none has `Debug`.
+
+use bytes::Bytes;
+use dealing::Entry;
+use paxos::{Ballot, DealingId, Slot};
+use serde::{Deserialize, Serialize};
+
+/// A message that carries bulk is closed once it holds this much.
+pub(crate) const MESSAGE_BYTES: usize = 4 << 20;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Message {
+    Beacon(Beacon),
+    /// Writes for the leader of `ballot` to execute.
+    Submit {
+        ballot: Ballot,
+        writes: Vec<Write>,
+    },
+    Outcomes(Vec<(Ticket, Outcome)>),
+    /// Asks the leader how far a read that has already arrived must see.
+    AskReadPoint {
+        ask: u64,
+    },
+    ReadPoint(ReadPoint),
+    Follow(Follow),
+    Feed(Feed),
+}
+
+/// Names one request of a client. A keeper never repeats one, even across restarts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Ticket(pub u64);
+
+/// Why a client's request got no answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("no leader with a quorum was in reach; the request had no effect")]
+    NoLeader,
+    #[error("too many requests are waiting; the request had no effect")]
+    Busy,
+    #[error("the request timed out; a write may still take effect")]
+    TimedOut,
+}
+
+/// Sent to every keeper at each heartbeat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Beacon {
+    pub lead: Option<Lead>,
+    pub committed: Slot,
+    /// It reaches enough acceptors to lead, and its disk keeps up.
+    pub eligible: bool,
+    /// It is keeping up with a leader, and so can relay the feed.
+    pub current: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lead {
+    pub ballot: Ballot,
+    /// False until every recovered slot is committed and applied.
+    pub serving: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Write {
+    pub ticket: Ticket,
+    #[serde(skip)]
+    pub command: Bytes,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Outcome {
+    /// Committed, with the state machine's reply.
+    Done(#[serde(skip)] Bytes),
+    Refused(Refusal),
+    /// The term of this ballot ended without executing the write, so another leader may.
+    Returned(Ballot),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReadPoint {
+    pub ask: u64,
+    pub committed: Slot,
+    /// The dealing just before `committed`, which proves that both keepers mean the same log.
+    pub previous: Option<DealingId>,
+}
+
+/// Asks for committed entries, and acknowledges those that came.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Follow {
+    /// A new value asks to start again from `received`.
+    pub subscription: u64,
+    pub received: Slot,
+    pub applied: Slot,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Feed {
+    pub subscription: u64,
+    pub trim: Slot,
+    pub entries: Vec<Entry>,
+}
+
+impl Write {
+    /// What holding this write costs, so that a flood of tiny ones is bounded too.
+    pub(crate) fn weight(&self) -> usize {
+        self.command.len() + 512
+    }
+}
+
+impl wire::Message for Message {
+    fn visit_bulk(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
+        match self {
+            Self::Submit { writes, .. } => {
+                writes.iter_mut().for_each(|write| visit(&mut write.command));
+            }
+            Self::Outcomes(outcomes) => {
+                for (_, outcome) in outcomes {
+                    if let Outcome::Done(reply) = outcome {
+                        visit(reply);
+                    }
+                }
+            }
+            Self::Feed(feed) => feed.entries.visit_bulk(visit),
+            Self::Beacon(_) | Self::AskReadPoint { .. } | Self::ReadPoint(_) | Self::Follow(_) => {}
+        }
+    }
+}
+
+/// How many of `sizes` to take for about `bytes_max`: at least one, and the one that passes it.
+pub(crate) fn fill(sizes: impl Iterator<Item = usize>, bytes_max: usize) -> usize {
+    let totals = sizes.scan(0, |total, size| {
+        *total += size;
+        Some(*total - size)
+    });
+    totals.take_while(|&before| before == 0 || before < bytes_max).count()
+}

@@ -1,0 +1,79 @@
+//! What a keeper asks of its driver.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use paxos::{AcceptorId, Ballot, KeeperId, Request, Slot};
+
+use crate::messages::{Message, Refusal, Ticket};
+use crate::{feed, log, term};
+
+pub enum Output {
+    ToAcceptor(AcceptorId, Request),
+    ToKeeper(KeeperId, Message),
+    Run(Job),
+    Wrote(Ticket, Result<Bytes, Refusal>),
+    /// On success, any snapshot of the store taken from now on is fresh enough for the read.
+    MayRead(Ticket, Result<(), Refusal>),
+    /// Drop this keeper, empty its store, and make a new one whose log begins at this slot.
+    StartOver(Slot),
+    /// The store failed in a way that starting over would not mend.
+    Stop(store::Error),
+}
+
+/// Work that is too slow for the keeper's own thread. Jobs may run at once and end in any order:
+/// one that needs something exclusively owns it, and hands it back in its result.
+pub struct Job(Box<dyn FnOnce() -> Result<Finished, store::Error> + Send>);
+
+/// A job's result, to be given back as [`Input::Done`](crate::Input::Done).
+pub struct Done(pub(crate) Result<Finished, store::Error>);
+
+pub(crate) enum Finished {
+    Log(log::Finished),
+    Feed(feed::Loaded),
+    Term(Ballot, term::Finished),
+}
+
+pub(crate) struct Outbox {
+    id: KeeperId,
+    pub outputs: Vec<Output>,
+    /// Messages to this very keeper.
+    pub loopback: Vec<Message>,
+    pub wake_at: Duration,
+}
+
+impl Job {
+    pub fn run(self) -> Done {
+        Done((self.0)())
+    }
+}
+
+impl Outbox {
+    pub fn new(id: KeeperId) -> Self {
+        Self { id, outputs: Vec::new(), loopback: Vec::new(), wake_at: Duration::ZERO }
+    }
+
+    pub fn push(&mut self, output: Output) {
+        self.outputs.push(output);
+    }
+
+    pub fn send(&mut self, to: KeeperId, message: Message) {
+        if to == self.id {
+            self.loopback.push(message);
+        } else {
+            self.push(Output::ToKeeper(to, message));
+        }
+    }
+
+    pub fn run(&mut self, job: impl FnOnce() -> Result<Finished, store::Error> + Send + 'static) {
+        self.push(Output::Run(Job(Box::new(job))));
+    }
+
+    /// Whether `at` has come. If not, the keeper will be polled again when it does.
+    pub fn is_due(&mut self, at: Duration, now: Duration) -> bool {
+        if at > now {
+            self.wake_at = self.wake_at.min(at);
+        }
+        at <= now
+    }
+}

@@ -1,0 +1,34 @@
+//! [`Pace`] lets a node catch up at the live load plus a fixed rate: so it always gains, and
+//! never by taking the whole link or disk from clients.
+
+use std::time::Duration;
+
+/// How much may be sent at once after a quiet spell.
+const BURST_BYTES: u64 = 32 << 20;
+
+#[derive(Default)]
+pub(crate) struct Pace {
+    spent: u64,
+}
+
+/// The bytes that one peer could have been sent since this keeper started.
+#[derive(Clone, Copy)]
+pub(crate) struct Allowance(u64);
+
+impl Allowance {
+    pub fn new(committed_bytes: u64, extra_bytes_per_second: u64, now: Duration) -> Self {
+        let extra = now.as_secs_f64() * extra_bytes_per_second as f64;
+        Self(committed_bytes.saturating_add(extra as u64).saturating_add(BURST_BYTES))
+    }
+}
+
+impl Pace {
+    pub fn permits(&self, allowance: Allowance) -> bool {
+        self.spent < allowance.0
+    }
+
+    /// What was sent in an emergency, without permission, is not held against the peer for long.
+    pub fn spend(&mut self, bytes: usize, allowance: Allowance) {
+        self.spent = self.spent.clamp(allowance.0 - BURST_BYTES, allowance.0) + bytes as u64;
+    }
+}

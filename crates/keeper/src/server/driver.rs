@@ -1,0 +1,168 @@
+//! The keeper's thread: takes in mail, polls the keeper, and carries out its outputs.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant, SystemTime};
+
+use bytes::Bytes;
+use paxos::{AcceptorId, KeeperId, Request, Slot};
+use store::{Applier, Folder, Reader, Scribe};
+use tokio::sync::{oneshot, watch};
+
+use super::{ReadResult, WriteResult};
+use crate::messages::Message;
+use crate::{Input, Job, Keeper, Output, Settings, Status, Ticket};
+
+/// Mail to take in between two polls, so that a flood of it cannot delay heartbeats.
+const MAIL_PER_POLL: usize = 1024;
+
+pub(super) type Store = (Applier, Scribe, Reader);
+
+pub(super) enum Mail {
+    Write(Bytes, oneshot::Sender<WriteResult>),
+    Read(oneshot::Sender<ReadResult>),
+    Input(Input),
+}
+
+pub(super) struct Links {
+    pub acceptors: BTreeMap<AcceptorId, net::Sender<Request>>,
+    pub keepers: BTreeMap<KeeperId, net::Sender<Message>>,
+    pub _listener: net::Listener,
+}
+
+pub(super) struct Driver {
+    keeper: Keeper,
+    settings: Settings,
+    folder: Folder,
+    reader: Reader,
+    links: Links,
+    runtime: tokio::runtime::Handle,
+    mailbox: mpsc::Sender<Mail>,
+    jobs_running: usize,
+    started: Instant,
+    last_ticket: Ticket,
+    writers: HashMap<Ticket, oneshot::Sender<WriteResult>>,
+    readers: HashMap<Ticket, oneshot::Sender<ReadResult>>,
+    status: watch::Sender<Arc<Status>>,
+    status_at: Duration,
+}
+
+impl Driver {
+    pub fn new(
+        settings: Settings,
+        folder: Folder,
+        store: Store,
+        links: Links,
+        mailbox: mpsc::Sender<Mail>,
+        status: watch::Sender<Arc<Status>>,
+    ) -> Self {
+        Self {
+            reader: store.2.clone(),
+            keeper: Keeper::new(settings.clone(), store, rand::make_rng(), Duration::ZERO),
+            settings,
+            folder,
+            links,
+            runtime: tokio::runtime::Handle::current(),
+            mailbox,
+            jobs_running: 0,
+            started: Instant::now(),
+            last_ticket: Ticket(rand::random::<u64>() >> 1),
+            writers: HashMap::new(),
+            readers: HashMap::new(),
+            status,
+            status_at: Duration::ZERO,
+        }
+    }
+
+    /// Returns only when the store has failed.
+    pub fn run(mut self, inbox: &mpsc::Receiver<Mail>) -> store::Error {
+        loop {
+            let timeout = self.keeper.wake_at().saturating_sub(self.started.elapsed());
+            let first = inbox.recv_timeout(timeout).ok();
+            let now = self.started.elapsed();
+            for mail in first.into_iter().chain(inbox.try_iter()).take(MAIL_PER_POLL) {
+                self.take_in(mail, now);
+            }
+            let outputs = self.keeper.poll(now, SystemTime::now());
+            if now >= self.status_at {
+                self.status_at = now + self.settings.timing().heartbeat / 2;
+                self.status.send_replace(Arc::new(self.keeper.status(now)));
+            }
+            if let Err(error) = self.carry_out(outputs, inbox) {
+                return error;
+            }
+        }
+    }
+
+    fn take_in(&mut self, mail: Mail, now: Duration) {
+        let input = match mail {
+            Mail::Write(command, answer) => {
+                let ticket = self.next_ticket();
+                self.writers.insert(ticket, answer);
+                Input::Write(ticket, command)
+            }
+            Mail::Read(answer) => {
+                let ticket = self.next_ticket();
+                self.readers.insert(ticket, answer);
+                Input::Read(ticket)
+            }
+            Mail::Input(input) => input,
+        };
+        self.jobs_running -= usize::from(matches!(input, Input::Done(_)));
+        self.keeper.handle(input, now);
+    }
+
+    /// Answers to clients that have hung up are dropped.
+    fn carry_out(
+        &mut self,
+        outputs: Vec<Output>,
+        inbox: &mpsc::Receiver<Mail>,
+    ) -> store::Result<()> {
+        for output in outputs {
+            match output {
+                Output::ToAcceptor(id, request) => self.links.acceptors[&id].send(request),
+                Output::ToKeeper(id, message) => self.links.keepers[&id].send(message),
+                Output::Run(job) => self.spawn(job),
+                Output::Wrote(ticket, result) => {
+                    _ = self.writers.remove(&ticket).expect("one answer each").send(result);
+                }
+                Output::MayRead(ticket, result) => {
+                    let reader = result.map(|()| self.reader.clone());
+                    _ = self.readers.remove(&ticket).expect("one answer each").send(reader);
+                }
+                Output::StartOver(slot) => return self.start_over(slot, inbox),
+                Output::Stop(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    fn spawn(&mut self, job: Job) {
+        self.jobs_running += 1;
+        let mailbox = self.mailbox.clone();
+        self.runtime.spawn_blocking(move || _ = mailbox.send(Mail::Input(Input::Done(job.run()))));
+    }
+
+    fn start_over(&mut self, slot: Slot, inbox: &mpsc::Receiver<Mail>) -> store::Result<()> {
+        tracing::warn!(%slot, "starting over with an empty store");
+        self.status.send_replace(Arc::default());
+        // The old keeper's jobs must be out of the folder, and their results must not reach the
+        // new one. Whatever else comes meanwhile is lost, as it may always be.
+        while self.jobs_running > 0 {
+            let is_done = matches!(inbox.recv(), Ok(Mail::Input(Input::Done(_))));
+            self.jobs_running -= usize::from(is_done);
+        }
+        self.writers.clear();
+        self.readers.clear();
+        let store = self.folder.start_over(slot)?;
+        self.reader = store.2.clone();
+        let now = self.started.elapsed();
+        self.keeper = Keeper::new(self.settings.clone(), store, rand::make_rng(), now);
+        Ok(())
+    }
+
+    fn next_ticket(&mut self) -> Ticket {
+        self.last_ticket.0 += 1;
+        self.last_ticket
+    }
+}

@@ -1,0 +1,32 @@
+//! What a keeper is told once, at its start.
+
+use std::sync::Arc;
+
+use config::Tuning;
+use dealing::Dealer;
+use paxos::leader::Timing;
+use paxos::{ClusterId, KeeperId, Quorums, ShardId};
+use store::StateMachine;
+
+#[derive(Clone)]
+pub struct Settings {
+    pub id: KeeperId,
+    pub keepers: usize,
+    pub cluster: ClusterId,
+    pub shard: ShardId,
+    pub quorums: Quorums,
+    pub dealer: Arc<Dealer>,
+    pub machine: Arc<dyn StateMachine>,
+    pub tuning: Tuning,
+    pub store: store::Options,
+}
+
+impl Settings {
+    pub(crate) fn timing(&self) -> Timing {
+        Timing::for_election_timeout(self.tuning.election_timeout)
+    }
+
+    pub(crate) fn keeper_ids(&self) -> impl Iterator<Item = KeeperId> + use<> {
+        (0..self.keepers).map(|index| KeeperId(index as u8))
+    }
+}

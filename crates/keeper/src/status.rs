@@ -1,0 +1,57 @@
+//! What a keeper tells operators. It holds counts and positions, never anything from a record.
+
+use paxos::{AcceptorId, KeeperId, Slot};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Status {
+    pub state: State,
+    pub leader: Option<KeeperId>,
+    /// The number of the leader's ballot, or 0.
+    pub ballot: u64,
+    pub trim: Slot,
+    pub committed: Slot,
+    pub applied: Slot,
+    /// Slots proposed or recovered here, and not yet committed.
+    pub in_flight: u64,
+    pub lag: Lag,
+    pub log_bytes: u64,
+    pub live_bytes: u64,
+    /// Why a write sent here would not succeed just now.
+    pub waiting_for: Option<String>,
+    /// Empty unless this keeper leads, or is about to.
+    pub acceptors: Vec<AcceptorStatus>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum State {
+    Leader,
+    Standby,
+    #[default]
+    CatchingUp,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AcceptorStatus {
+    pub id: AcceptorId,
+    pub state: AcceptorState,
+    pub lag: Lag,
+    pub damaged_slots: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum AcceptorState {
+    Voting,
+    CatchingUp,
+    Down,
+}
+
+/// How far a node is behind the commit point.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Lag {
+    pub slots: u64,
+    /// Present while it is catching up and gaining.
+    pub seconds_left: Option<u64>,
+}

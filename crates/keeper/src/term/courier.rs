@@ -1,0 +1,194 @@
+//! The [`Courier`] gets each acceptor the shares it needs next.
+//!
+//! A new slot is dealt once for everyone, and its shares are kept for a moment. An acceptor that
+//! needs anything older gets its share dealt again from the entry, which yields the same bytes.
+//! So a slow acceptor costs the leader no memory, only work, and that work is paced.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use dealing::Entry;
+use paxos::leader::{AcceptorView, Standing};
+use paxos::{AcceptorId, Ballot, Leader, Quorums, Round, Share, Slot};
+
+use super::Context;
+use crate::feed::allowance;
+use crate::log::weight;
+use crate::messages::{MESSAGE_BYTES, fill};
+use crate::pace::Pace;
+use crate::progress::Progress;
+use crate::status::{AcceptorState, AcceptorStatus};
+
+/// Shares kept for acceptors that lag: about 80 ms of the peak in `ssms`.
+const DEALT_BYTES_MAX: usize = 64 << 20;
+
+pub(super) struct Courier {
+    /// Recent slots' shares, by acceptor. Empty while the slot is being dealt.
+    dealt: BTreeMap<Slot, Vec<Share>>,
+    dealt_bytes: usize,
+    routes: Vec<Route>,
+}
+
+#[derive(Default)]
+struct Route {
+    redealing: bool,
+    pace: Pace,
+    progress: Progress,
+    /// Damage below this slot has been sent a mend, perhaps not yet written.
+    mended_to: Slot,
+    mended_at: Duration,
+    /// Mends are not acknowledged, so the next waits for this round to come back instead.
+    mend_round: Round,
+}
+
+pub(crate) enum Finished {
+    Dealt(Vec<Vec<Share>>),
+    Redealt { to: AcceptorId, purpose: Purpose, shares: Vec<Share>, bytes_read: usize },
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose {
+    CatchUp,
+    Mend,
+}
+
+impl Courier {
+    pub fn new(quorums: Quorums) -> Self {
+        let routes = quorums.acceptor_ids().map(|_| Route::default()).collect();
+        Self { dealt: BTreeMap::new(), dealt_bytes: 0, routes }
+    }
+
+    pub fn deal(&mut self, entries: Vec<Entry>, ballot: Ballot, cx: &mut Context) {
+        if entries.is_empty() {
+            return;
+        }
+        self.dealt.extend(entries.iter().map(|entry| (entry.tag.slot, Vec::new())));
+        let dealer = cx.settings.dealer.clone();
+        cx.run(ballot, move || {
+            let slots = entries.iter().map(|entry| dealer.deal(entry)).collect();
+            Ok(super::Finished::Courier(Finished::Dealt(slots)))
+        });
+    }
+
+    pub fn poll(&mut self, leader: &mut Leader, cx: &mut Context) {
+        let mut needed_from = leader.chain().end();
+        for id in cx.settings.quorums.acceptor_ids() {
+            self.send_dealt(id, leader, cx.now);
+            let route = &mut self.routes[id.index()];
+            let Some(view) = leader.acceptor(id) else {
+                route.progress = Progress::default();
+                continue;
+            };
+            route.progress.observe(view.matched, leader.committed(), cx.now);
+            needed_from = needed_from.min(view.next.unwrap_or(needed_from));
+            let wanted = leader.wanted_by(id).filter(|slot| !self.dealt.contains_key(slot));
+            let errand = route
+                .next_mend(&view, leader.chain().start(), cx)
+                .map(|slots| (Purpose::Mend, slots))
+                .or(wanted.map(|first| (Purpose::CatchUp, first..leader.chain().end())));
+            // Pacing protects clients, so it is off when they are waiting for this very work.
+            if let Some((purpose, slots)) = errand
+                && !route.redealing
+                && (route.pace.permits(allowance(cx.log, cx.settings, cx.now))
+                    || slots.start >= leader.committed()
+                    || !leader.has_current_quorum())
+            {
+                route.redealing = true;
+                redeal(id, purpose, slots, leader.ballot(), cx);
+            }
+        }
+
+        while let Some(oldest) = self.dealt.first_entry()
+            && !oldest.get().is_empty()
+            && (*oldest.key() < needed_from || self.dealt_bytes > DEALT_BYTES_MAX)
+        {
+            self.dealt_bytes -= size(&oldest.remove());
+        }
+    }
+
+    pub fn finish(&mut self, finished: Finished, leader: &mut Leader, cx: &mut Context) {
+        match finished {
+            Finished::Dealt(slots) => {
+                for shares in slots {
+                    self.dealt_bytes += size(&shares);
+                    self.dealt.insert(shares[0].tag.slot, shares);
+                }
+            }
+            Finished::Redealt { to, purpose, shares, bytes_read } => {
+                let route = &mut self.routes[to.index()];
+                route.redealing = false;
+                route.pace.spend(bytes_read, allowance(cx.log, cx.settings, cx.now));
+                match (purpose, shares.last()) {
+                    (_, None) => {}
+                    (Purpose::CatchUp, _) => leader.send_shares(to, shares, cx.now),
+                    (Purpose::Mend, Some(last)) => {
+                        tracing::info!(acceptor = %to, first = %shares[0].tag.slot, slots = shares.len(), "mending");
+                        (route.mended_to, route.mended_at) = (last.tag.slot + 1, cx.now);
+                        route.mend_round = leader.next_round();
+                        leader.send_mend(to, shares);
+                    }
+                }
+            }
+        }
+    }
+
+    pub fn statuses(&self, leader: &Leader) -> Vec<AcceptorStatus> {
+        let status = |(index, route): (usize, &Route)| {
+            let id = AcceptorId::from_index(index);
+            let view = leader.acceptor(id);
+            let state = match &view {
+                None => AcceptorState::Down,
+                Some(view)
+                    if view.standing == Standing::Voting && route.progress.is_keeping_up() =>
+                {
+                    AcceptorState::Voting
+                }
+                Some(_) => AcceptorState::CatchingUp,
+            };
+            let damage = view.iter().flat_map(|view| view.damaged);
+            let damaged_slots =
+                damage.map(|slots| slots.end - slots.start).fold(0, u64::saturating_add);
+            AcceptorStatus { id, state, lag: route.progress.lag(), damaged_slots }
+        };
+        self.routes.iter().enumerate().map(status).collect()
+    }
+
+    fn send_dealt(&self, id: AcceptorId, leader: &mut Leader, now: Duration) {
+        while let Some(first) = leader.wanted_by(id)
+            && self.dealt.get(&first).is_some_and(|shares| !shares.is_empty())
+        {
+            let ready = self.dealt.range(first..).map_while(|(_, shares)| shares.get(id.index()));
+            let count = fill(ready.clone().map(|share| share.body.len()), MESSAGE_BYTES);
+            leader.send_shares(id, ready.take(count).cloned().collect(), now);
+        }
+    }
+}
+
+impl Route {
+    fn next_mend(&mut self, view: &AcceptorView, trim: Slot, cx: &Context) -> Option<Range<Slot>> {
+        if cx.now - self.mended_at > cx.settings.timing().silence {
+            // Whatever is still reported by now did not arrive, or has rotted anew.
+            self.mended_to = Slot::default();
+        }
+        let first = self.mended_to.max(trim);
+        let mut damage =
+            view.damaged.iter().map(|slots| slots.start.max(first)..slots.end.min(view.matched));
+        damage.find(|slots| !slots.is_empty()).filter(|_| view.answered >= self.mend_round)
+    }
+}
+
+fn redeal(to: AcceptorId, purpose: Purpose, slots: Range<Slot>, ballot: Ballot, cx: &mut Context) {
+    let (dealer, excerpt) = (cx.settings.dealer.clone(), cx.log.excerpt(slots.start, cx.log.end()));
+    cx.run(ballot, move || {
+        let entries = excerpt.load()?;
+        let bytes_read = entries.iter().map(weight).sum();
+        let wanted = entries.iter().take_while(|entry| entry.tag.slot < slots.end);
+        let shares = wanted.map(|entry| dealer.deal_one(entry, to)).collect();
+        Ok(super::Finished::Courier(Finished::Redealt { to, purpose, shares, bytes_read }))
+    });
+}
+
+fn size(shares: &[Share]) -> usize {
+    shares.iter().map(|share| share.body.len()).sum()
+}

@@ -1,0 +1,225 @@
+//! The leader's [`Intake`]: commands queue, are executed in batches ahead of commit, and are
+//! answered in slot order once their slot commits.
+
+use std::collections::VecDeque;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use dealing::Plaintext;
+use paxos::{Ballot, KeeperId, Leader, Slot};
+use store::{Executed, Executor, Slice, Work};
+
+use super::{Context, Finished};
+use crate::messages::{MESSAGE_BYTES, Message, Outcome, Refusal, Ticket, Write, fill};
+use crate::outbox::Outbox;
+
+/// How often an idle leader offers the state machine a turn at housekeeping.
+const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The keeper where a client waits, and its ticket there.
+type Client = (KeeperId, Ticket);
+
+pub(super) struct Intake {
+    queue: VecDeque<Queued>,
+    queue_bytes: usize,
+    /// None while a job has it.
+    executor: Option<Box<Executor>>,
+    executing: Vec<Client>,
+    executed_at: Duration,
+    /// The last run made slots, so housekeeping may have more to do.
+    was_productive: bool,
+    cleaning: Cleaning,
+    /// Even a failed compare waits here, since it has read uncommitted state.
+    replies: VecDeque<(Slot, Client, Bytes)>,
+}
+
+struct Queued {
+    from: KeeperId,
+    write: Write,
+    deadline: Duration,
+}
+
+enum Cleaning {
+    Idle,
+    Sifting,
+    Sifted(Slice),
+}
+
+impl Intake {
+    pub fn new(cx: &Context) -> Self {
+        let (machine, options) = (cx.settings.machine.clone(), cx.settings.store.clone());
+        Self {
+            queue: VecDeque::new(),
+            queue_bytes: 0,
+            executor: Some(Box::new(Executor::new(cx.log.reader().clone(), machine, options))),
+            executing: Vec::new(),
+            executed_at: Duration::ZERO,
+            was_productive: false,
+            cleaning: Cleaning::Idle,
+            replies: VecDeque::new(),
+        }
+    }
+
+    pub fn enqueue(&mut self, from: KeeperId, writes: Vec<Write>, cx: &mut Context) {
+        // Early enough that the client hears "certainly not done", not "unknown".
+        let deadline = cx.now + cx.settings.tuning.request_timeout / 2;
+        let mut refused = Vec::new();
+        for write in writes {
+            if self.queue_bytes < cx.settings.tuning.queue_bytes {
+                self.queue_bytes += write.weight();
+                self.queue.push_back(Queued { from, write, deadline });
+            } else {
+                refused.push(((from, write.ticket), Outcome::Refused(Refusal::Busy)));
+            }
+        }
+        tell(refused, cx.out);
+    }
+
+    pub fn poll(&mut self, leader: &Leader, wall_clock: SystemTime, cx: &mut Context) {
+        let mut outcomes = self.take_committed(leader.committed());
+        while self.queue.front().is_some_and(|queued| queued.deadline <= cx.now) {
+            let refusal = if leader.has_quorum() { Refusal::Busy } else { Refusal::NoLeader };
+            outcomes.push((self.dequeue().0, Outcome::Refused(refusal)));
+        }
+        tell(outcomes, cx.out);
+
+        // Without a quorum, executing would only turn a clean refusal into an unknown outcome.
+        if leader.has_quorum() {
+            self.sift(leader.ballot(), cx);
+            self.execute(leader, wall_clock, cx);
+        }
+    }
+
+    /// Returns the batches to propose, from slot `first` on.
+    pub fn finish_executing(
+        &mut self,
+        executor: Box<Executor>,
+        batches: Vec<Executed>,
+        first: Slot,
+    ) -> Vec<Plaintext> {
+        self.executor = Some(executor);
+        self.was_productive = !batches.is_empty();
+        let mut clients = self.executing.drain(..);
+        let mut proposals = Vec::with_capacity(batches.len());
+        for Executed { batch, replies } in batches {
+            let slot = first + proposals.len() as u64;
+            for reply in replies {
+                self.replies.push_back((slot, clients.next().expect("one reply each"), reply));
+            }
+            proposals.push(batch);
+        }
+        assert!(clients.next().is_none(), "a command got no reply");
+        proposals
+    }
+
+    pub fn finish_sifting(&mut self, slice: Slice) {
+        self.cleaning = Cleaning::Sifted(slice);
+    }
+
+    pub fn end(mut self, leader: &Leader, cx: &mut Context) {
+        let mut outcomes = self.take_committed(leader.committed());
+        let unknown = self.replies.iter().map(|&(_, client, _)| client).chain(self.executing);
+        outcomes.extend(unknown.map(|client| (client, Outcome::Refused(Refusal::TimedOut))));
+        let untouched = self.queue.iter().map(|queued| (queued.from, queued.write.ticket));
+        outcomes.extend(untouched.map(|client| (client, Outcome::Returned(leader.ballot()))));
+        tell(outcomes, cx.out);
+    }
+
+    fn take_committed(&mut self, committed: Slot) -> Vec<(Client, Outcome)> {
+        let count = self.replies.partition_point(|&(slot, ..)| slot < committed);
+        self.replies
+            .drain(..count)
+            .map(|(_, client, reply)| (client, Outcome::Done(reply)))
+            .collect()
+    }
+
+    fn dequeue(&mut self) -> (Client, Bytes) {
+        let Queued { from, write, .. } = self.queue.pop_front().expect("the caller counted");
+        self.queue_bytes -= write.weight();
+        ((from, write.ticket), write.command)
+    }
+
+    fn sift(&mut self, ballot: Ballot, cx: &mut Context) {
+        if let (Cleaning::Idle, Some(executor)) = (&self.cleaning, &mut self.executor)
+            && let Some(chore) = executor.next_chore()
+        {
+            self.cleaning = Cleaning::Sifting;
+            cx.run(ballot, move || Ok(Finished::Sifted(chore.run()?)));
+        }
+    }
+
+    fn execute(&mut self, leader: &Leader, wall_clock: SystemTime, cx: &mut Context) {
+        let tuning = &cx.settings.tuning;
+        let Some(executor) = &self.executor else { return };
+        let slots_free =
+            tuning.window_slots.saturating_sub((cx.log.end() - leader.committed()) as usize);
+        let bytes_free = tuning.window_bytes.saturating_sub(cx.log.tail_bytes());
+        if slots_free == 0 || bytes_free == 0 {
+            return;
+        }
+        let admissible = if executor.clients_must_wait() {
+            0
+        } else {
+            slots_free.saturating_mul(tuning.batch_commands_max)
+        };
+
+        // A lone write goes at once. Under load, a batch gathers for one interval or until full.
+        let has_work = admissible > 0 && !self.queue.is_empty();
+        let pause = if matches!(self.cleaning, Cleaning::Sifted(_))
+            || has_work && self.queue_bytes >= tuning.batch_bytes_max
+        {
+            Duration::ZERO
+        } else if has_work {
+            tuning.batch_interval
+        } else if self.was_productive {
+            tuning.batch_interval * 10
+        } else {
+            HOUSEKEEPING_INTERVAL
+        };
+        if !cx.out.is_due(self.executed_at + pause, cx.now) {
+            return;
+        }
+
+        let weights = self.queue.iter().take(admissible).map(|queued| queued.write.weight());
+        let count = fill(weights, bytes_free.min(MESSAGE_BYTES));
+        let (clients, commands) = (0..count).map(|_| self.dequeue()).unzip();
+        self.executing = clients;
+        self.executed_at = cx.now;
+        let slice = match std::mem::replace(&mut self.cleaning, Cleaning::Idle) {
+            Cleaning::Sifted(slice) => Some(slice),
+            unfinished => {
+                self.cleaning = unfinished;
+                None
+            }
+        };
+        let low_on_space = leader.is_low_on_space() || cx.log.reader().usage().low_on_space;
+        let work = Work { commands, slice, now: wall_clock, low_on_space };
+        let mut executor = self.executor.take().expect("checked above");
+        cx.run(leader.ballot(), move || {
+            let batches = executor.run(work)?;
+            Ok(Finished::Executed { executor, batches })
+        });
+    }
+}
+
+/// Answers writes that were submitted to a term that is over.
+pub(crate) fn hand_back(from: KeeperId, ballot: Ballot, writes: Vec<Write>, out: &mut Outbox) {
+    let outcomes = writes.iter().map(|write| (write.ticket, Outcome::Returned(ballot)));
+    out.send(from, Message::Outcomes(outcomes.collect()));
+}
+
+fn tell(mut outcomes: Vec<(Client, Outcome)>, out: &mut Outbox) {
+    outcomes.sort_by_key(|&((keeper, _), _)| keeper);
+    let mut rest = &outcomes[..];
+    while let Some(&((keeper, _), _)) = rest.first() {
+        let own = rest.iter().take_while(|((to, _), _)| *to == keeper);
+        let sizes = own.map(|(_, outcome)| match outcome {
+            Outcome::Done(reply) => reply.len() + 16,
+            _ => 16,
+        });
+        let now;
+        (now, rest) = rest.split_at(fill(sizes, MESSAGE_BYTES));
+        let message = now.iter().map(|((_, ticket), outcome)| (*ticket, outcome.clone()));
+        out.send(keeper, Message::Outcomes(message.collect()));
+    }
+}

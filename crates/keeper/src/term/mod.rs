@@ -1,0 +1,260 @@
+//! A [`Term`] is this keeper leading under one ballot. [`paxos::Leader`] decides; the term does
+//! what that takes with real bytes. Dropping it drops all that was executed ahead of commit.
+
+mod courier;
+mod intake;
+mod read_points;
+
+use std::time::{Duration, SystemTime};
+
+use dealing::{Entry, Plaintext, Seed};
+use paxos::leader::{Recovery, Shortfall};
+use paxos::{AcceptorId, Ballot, KeeperId, Leader, Reply, Share, Slot, Tag};
+use rand::rngs::StdRng;
+use store::{Executed, Executor, Slice};
+
+use crate::Settings;
+use crate::log::Log;
+use crate::messages::{Lead, Write};
+use crate::outbox::{self, Outbox, Output};
+use crate::status::AcceptorStatus;
+use courier::Courier;
+use intake::Intake;
+pub(crate) use intake::hand_back;
+use read_points::ReadPoints;
+
+/// Slots to rebuild in one job. Their bytes are bounded by what recovery may have fetched.
+const REBUILD_SLOTS_MAX: usize = 4096;
+
+pub(crate) struct Term {
+    leader: Leader,
+    stage: Stage,
+    courier: Courier,
+}
+
+enum Stage {
+    Recovering {
+        rebuilding: bool,
+        stuck: Option<(Shortfall, Duration)>,
+    },
+    /// Waiting until all that was recovered is committed and applied.
+    Settling,
+    Serving {
+        intake: Box<Intake>,
+        read_points: ReadPoints,
+    },
+}
+
+pub(crate) enum Finished {
+    /// The slots that rebuilt, and the shares of the next one if those did not.
+    Rebuilt {
+        entries: Vec<Entry>,
+        failed: Option<Vec<Share>>,
+    },
+    Executed {
+        executor: Box<Executor>,
+        batches: Vec<Executed>,
+    },
+    Sifted(Slice),
+    Courier(courier::Finished),
+}
+
+/// The parts of the keeper that a term works on.
+pub(crate) struct Context<'a> {
+    pub settings: &'a Settings,
+    pub log: &'a mut Log,
+    pub rng: &'a mut StdRng,
+    pub out: &'a mut Outbox,
+    pub now: Duration,
+}
+
+impl Context<'_> {
+    fn run(
+        &mut self,
+        ballot: Ballot,
+        job: impl FnOnce() -> Result<Finished, store::Error> + Send + 'static,
+    ) {
+        self.out.run(move || Ok(outbox::Finished::Term(ballot, job()?)));
+    }
+}
+
+impl Term {
+    pub fn new(ballot: Ballot, log: &Log, settings: &Settings, now: Duration) -> Self {
+        let committed = log.committed().clone();
+        Self {
+            leader: Leader::new(settings.quorums, settings.timing(), ballot, committed, now),
+            stage: Stage::Recovering { rebuilding: false, stuck: None },
+            courier: Courier::new(settings.quorums),
+        }
+    }
+
+    pub fn leader(&self) -> &Leader {
+        &self.leader
+    }
+
+    pub fn lead(&self) -> Lead {
+        Lead { ballot: self.leader.ballot(), serving: matches!(self.stage, Stage::Serving { .. }) }
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        matches!(self.stage, Stage::Recovering { .. })
+    }
+
+    /// What recovery lacks, and since when.
+    pub fn stuck(&self) -> Option<(Shortfall, Duration)> {
+        match self.stage {
+            Stage::Recovering { stuck, .. } => stuck,
+            _ => None,
+        }
+    }
+
+    pub fn acceptors(&self) -> Vec<AcceptorStatus> {
+        self.courier.statuses(&self.leader)
+    }
+
+    pub fn handle_reply(&mut self, from: AcceptorId, reply: Reply, now: Duration) {
+        self.leader.handle(from, reply, now);
+    }
+
+    /// Whatever was on its way over the old connection is lost.
+    pub fn handle_reconnection(&mut self, id: AcceptorId) {
+        self.leader.end_session(id);
+    }
+
+    pub fn hear_of_commit(&mut self, committed: Slot) {
+        self.leader.hear_of_commit(committed);
+    }
+
+    pub fn handle_submit(&mut self, from: KeeperId, writes: Vec<Write>, cx: &mut Context) {
+        match &mut self.stage {
+            Stage::Serving { intake, .. } => intake.enqueue(from, writes, cx),
+            _ => unreachable!("writes are submitted only to a ballot that has said it serves"),
+        }
+    }
+
+    pub fn handle_ask(&mut self, from: KeeperId, ask: u64) {
+        if let Stage::Serving { read_points, .. } = &mut self.stage {
+            read_points.ask(from, ask, &self.leader);
+        }
+    }
+
+    pub fn poll(&mut self, wall_clock: SystemTime, cx: &mut Context) {
+        self.recover(cx);
+        cx.log.commit(self.leader.committed());
+        if !self.is_recovering() {
+            self.leader.trim(cx.log.committed().start(), cx.now);
+            self.courier.poll(&mut self.leader, cx);
+        }
+        if matches!(self.stage, Stage::Settling) && cx.log.applied() == cx.log.end() {
+            tracing::info!(ballot = %self.leader.ballot(), slot = %cx.log.end(), "leading");
+            let intake = Box::new(Intake::new(cx));
+            self.stage = Stage::Serving { intake, read_points: ReadPoints::default() };
+        }
+        if let Stage::Serving { intake, read_points } = &mut self.stage {
+            intake.poll(&self.leader, wall_clock, cx);
+            read_points.poll(&mut self.leader, cx);
+        }
+
+        let fit = self.stuck().is_none() && cx.log.jammed_for(cx.now) < cx.settings.timing().stall;
+        self.leader.tick(fit, cx.now);
+        for (id, request) in self.leader.take_requests() {
+            cx.out.push(Output::ToAcceptor(id, request));
+        }
+    }
+
+    pub fn finish(&mut self, finished: Finished, cx: &mut Context) {
+        match (finished, &mut self.stage) {
+            (Finished::Rebuilt { entries, failed }, Stage::Recovering { rebuilding, .. }) => {
+                *rebuilding = false;
+                for entry in entries {
+                    self.leader.extend(&entry.tag);
+                    cx.log.append(entry);
+                }
+                self.leader.rebuild_failed(failed.unwrap_or_default());
+            }
+            (Finished::Executed { executor, batches }, Stage::Serving { intake, .. }) => {
+                let batches = intake.finish_executing(executor, batches, cx.log.end());
+                self.propose(batches, cx);
+            }
+            (Finished::Sifted(slice), Stage::Serving { intake, .. }) => {
+                intake.finish_sifting(slice)
+            }
+            (Finished::Courier(finished), _) => self.courier.finish(finished, &mut self.leader, cx),
+            _ => unreachable!("a stage outlasts its jobs"),
+        }
+    }
+
+    pub fn end(self, cx: &mut Context) {
+        cx.log.commit(self.leader.committed());
+        cx.log.abandon_in_flight();
+        if let Stage::Serving { intake, .. } = self.stage {
+            intake.end(&self.leader, cx);
+        }
+    }
+
+    fn recover(&mut self, cx: &mut Context) {
+        let Stage::Recovering { rebuilding: rebuilding @ false, stuck } = &mut self.stage else {
+            return;
+        };
+        if cx.log.backlog_bytes() >= cx.settings.tuning.window_bytes {
+            return;
+        }
+        let since = stuck.take().map_or(cx.now, |(_, since)| since);
+        match self.leader.recover(REBUILD_SLOTS_MAX, cx.now) {
+            Recovery::Rebuild(slots) => {
+                *rebuilding = true;
+                let dealer = cx.settings.dealer.clone();
+                cx.run(self.leader.ballot(), move || Ok(rebuild(&dealer, slots)));
+            }
+            Recovery::Fetching => {}
+            Recovery::Wait(shortfall) => *stuck = Some((shortfall, since)),
+            Recovery::StartOver(trim) => cx.out.push(Output::StartOver(trim)),
+            Recovery::Done => {
+                let in_flight = cx.log.end() - self.leader.committed();
+                tracing::info!(end = %cx.log.end(), in_flight, "recovered the log");
+                self.stage = Stage::Settling;
+                // Once this commits, nothing that an older leader left behind can come back.
+                self.propose(vec![Plaintext::default()], cx);
+            }
+        }
+    }
+
+    fn propose(&mut self, batches: Vec<Plaintext>, cx: &mut Context) {
+        let mut entries = Vec::with_capacity(batches.len());
+        for batch in batches {
+            let slot = cx.log.end();
+            let tag = Tag {
+                cluster: cx.settings.cluster,
+                shard: cx.settings.shard,
+                slot,
+                dealing: self.leader.ballot().dealing(),
+                previous: self.leader.chain().previous(slot).unwrap_or_default(),
+            };
+            let entry = Entry { tag, seed: Seed::random(cx.rng), batch };
+            self.leader.extend(&tag);
+            cx.log.append(entry.clone());
+            entries.push(entry);
+        }
+        self.courier.deal(entries, self.leader.ballot(), cx);
+    }
+}
+
+fn rebuild(dealer: &dealing::Dealer, slots: Vec<Vec<Share>>) -> Finished {
+    let mut entries = Vec::with_capacity(slots.len());
+    for shares in slots {
+        let slot = shares[0].tag.slot;
+        match dealer.rebuild(&shares) {
+            Ok(rebuilt) => {
+                for acceptor in rebuilt.forged {
+                    tracing::error!(%acceptor, %slot, "an acceptor returned a forged share");
+                }
+                entries.push(rebuilt.entry);
+            }
+            Err(error) => {
+                tracing::warn!(%slot, %error, "the shares fetched so far do not rebuild");
+                return Finished::Rebuilt { entries, failed: Some(shares) };
+            }
+        }
+    }
+    Finished::Rebuilt { entries, failed: None }
+}

@@ -1,0 +1,60 @@
+//! The leader's side of a read: note the commit point, then make sure it still leads.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use paxos::{KeeperId, Leader, Round};
+
+use super::Context;
+use crate::messages::{Message, ReadPoint};
+
+#[derive(Default)]
+pub(super) struct ReadPoints {
+    /// Oldest first.
+    asks: VecDeque<Ask>,
+    next_round_at: Duration,
+}
+
+struct Ask {
+    from: KeeperId,
+    point: ReadPoint,
+    /// The first round to begin after the ask arrived.
+    round: Round,
+}
+
+/// Several seconds of rounds. Past that the askers have given up, or will ask again.
+const ASKS_MAX: usize = 20_000;
+
+impl ReadPoints {
+    pub fn ask(&mut self, from: KeeperId, ask: u64, leader: &Leader) {
+        let committed = leader.committed();
+        let point = ReadPoint { ask, committed, previous: leader.chain().previous(committed) };
+        if self.asks.len() >= ASKS_MAX {
+            self.asks.pop_front();
+        }
+        self.asks.push_back(Ask { from, point, round: leader.next_round() });
+    }
+
+    pub fn poll(&mut self, leader: &mut Leader, cx: &mut Context) {
+        if self.asks.is_empty() {
+            return;
+        }
+        let confirmed = leader.confirmed_round();
+        let ready = self.asks.partition_point(|ask| ask.round <= confirmed);
+        // The answer to a keeper's latest ask serves its earlier ones too.
+        for keeper in cx.settings.keeper_ids() {
+            if let Some(ask) = self.asks.range(..ready).rfind(|ask| ask.from == keeper) {
+                cx.out.send(keeper, Message::ReadPoint(ask.point));
+            }
+        }
+        self.asks.drain(..ready);
+
+        // Rounds overlap, so a read waits for one round trip, not for the end of the last as well.
+        if self.asks.back().is_some_and(|ask| ask.round == leader.next_round())
+            && cx.out.is_due(self.next_round_at, cx.now)
+        {
+            self.next_round_at = cx.now + cx.settings.tuning.batch_interval;
+            leader.begin_round(cx.now);
+        }
+    }
+}

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use paxos::{AcceptorId, ClusterId, Sharing};
+use paxos::{AcceptorId, ClusterId, Sharing, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::{Tuning, units};
@@ -46,6 +46,8 @@ pub struct Zone {
     /// count against it until every slot dealt before the move has been trimmed.
     #[serde(default)]
     pub former_shares: Vec<AcceptorId>,
+    /// The trim point at which `former_shares` stop counting. `blindlog replace` keeps it.
+    pub former_until: Option<Slot>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]

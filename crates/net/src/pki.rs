@@ -32,7 +32,8 @@ pub const CLIENT: &str = "client";
 
 /// The host name in every node's certificate. Nodes tell each other apart by badge.
 pub(crate) const ANY_NODE: &str = "node.blindlog.invalid";
-const LOOPBACK: [&str; 3] = ["localhost", "127.0.0.1", "::1"];
+/// The names by which a machine knows itself.
+pub const LOOPBACK: [&str; 3] = ["localhost", "127.0.0.1", "::1"];
 
 const LIFETIME: Duration = Duration::days(10 * 365);
 /// A new certificate must work on a machine whose clock is behind.

@@ -1,0 +1,120 @@
+//! Creates a development cluster's folder, or checks that an existing one can be resumed.
+
+use std::fs::{self, File, TryLockError};
+use std::net::TcpListener;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use config::{Cluster, DevCluster};
+use net::pki;
+use paxos::{ClusterId, Sharing};
+use toml_edit::DocumentMut;
+
+use super::Args;
+use crate::file::{self, ClusterFile};
+
+const DEFAULT_BASE_PORT: u16 = 23790;
+
+pub struct Folder {
+    pub cluster: Cluster,
+    /// Keeps a second `dev` out. The kernel releases it however this process ends.
+    _lock: File,
+}
+
+impl Folder {
+    pub fn open(args: &Args) -> Result<Self> {
+        let dir = std::path::absolute(&args.dir)?;
+        let run = dir.join("run");
+        fs::create_dir_all(&run).with_context(|| format!("cannot create {}", run.display()))?;
+        let lock = File::create(run.join("dev.lock"))?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => {
+                bail!("the cluster in {} is already running under `blindlog dev`", dir.display())
+            }
+            other => other?,
+        }
+
+        let path = dir.join("cluster.toml");
+        let cluster = if path.exists() { resume(args, path)? } else { create(args, path)? };
+        if !pki::certificate_path(&cluster, pki::AUTHORITY).exists() {
+            pki::create(&cluster)?;
+        }
+        Ok(Self { cluster, _lock: lock })
+    }
+
+    pub fn run_dir(&self) -> PathBuf {
+        self.cluster.path().with_file_name("run")
+    }
+
+    pub fn log_path(&self, name: &str) -> PathBuf {
+        self.run_dir().join(format!("{name}.log"))
+    }
+
+    pub fn pid_path(&self, name: &str) -> PathBuf {
+        self.run_dir().join(format!("{name}.pid"))
+    }
+}
+
+fn create(args: &Args, path: PathBuf) -> Result<Cluster> {
+    let data = path.with_file_name("data");
+    let holds_files =
+        |node: fs::DirEntry| node.path().read_dir().is_ok_and(|mut d| d.next().is_some());
+    ensure!(
+        !data.read_dir().is_ok_and(|nodes| nodes.flatten().any(holds_files)),
+        "{} holds a cluster's data, but its cluster.toml is missing; put that back, or choose \
+         another --dir",
+        data.display()
+    );
+    let text = template(args, ClusterId(rand::random()));
+    let cluster = Cluster::parse(&text, &path)?;
+    check_ports(&cluster, "choose other ports with --base-port")?;
+    pki::write_whole(&path, &text, 0o644)?;
+    Ok(cluster)
+}
+
+fn resume(args: &Args, path: PathBuf) -> Result<Cluster> {
+    const ADVICE: &str = "leave the flag out to resume it, or choose another --dir for a new one";
+    let cluster = Cluster::load(&path)?;
+    if let Some(sharing) = args.sharing.filter(|&sharing| sharing != cluster.sharing) {
+        bail!("--sharing {sharing}: this cluster uses {} for life; {ADVICE}", cluster.sharing);
+    }
+    let first = super::client_addresses(&cluster).next().expect("there are keepers");
+    if let Some(port) = args.base_port.filter(|port| !first.ends_with(&format!(":{port}"))) {
+        bail!("--base-port {port}: this cluster's ports start at {first}; {ADVICE}");
+    }
+    check_ports(&cluster, "if that node is still running, stop it first")?;
+    switch_wan(args, cluster)
+}
+
+fn switch_wan(args: &Args, cluster: Cluster) -> Result<Cluster> {
+    let mut file = ClusterFile::read(cluster.path())?;
+    let wanted = args.wan.is_some();
+    match file.document.get_mut("wan").and_then(|wan| wan.as_table_mut()) {
+        Some(wan) if wan["inject"].as_bool() != Some(wanted) => file::set(wan, "inject", wanted),
+        None if wanted => {
+            let mut template: DocumentMut = template(args, cluster.id).parse()?;
+            let mut wan = template.remove("wan").expect("it was asked for");
+            wan.as_table_mut().expect("it is a table").set_position(Some(isize::MAX));
+            file.document.insert("wan", wan);
+        }
+        _ => return Ok(cluster),
+    }
+    file.save()
+}
+
+fn template(args: &Args, id: ClusterId) -> String {
+    let base_port = args.base_port.unwrap_or(DEFAULT_BASE_PORT);
+    let sharing = args.sharing.unwrap_or(Sharing::Ssms);
+    DevCluster { id, base_port, sharing, wan: args.wan.is_some() }.to_toml()
+}
+
+fn check_ports(cluster: &Cluster, advice: &str) -> Result<()> {
+    for node in cluster.nodes() {
+        for address in node.client.iter().chain([&node.address]) {
+            if let Err(error) = TcpListener::bind(address) {
+                bail!("{} cannot listen on {address}: {error}; {advice}", node.name);
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,158 @@
+//! `blindlog dev`: a whole cluster on this machine, each node a process of its own.
+
+mod folder;
+mod processes;
+
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use config::{Cluster, Role};
+use net::pki;
+use paxos::Sharing;
+use tokio::net::TcpStream;
+use tokio::signal::unix::{SignalKind, signal};
+
+use self::folder::Folder;
+use self::processes::Processes;
+use crate::output::{say, table};
+use crate::survey::{State, Survey};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const REMINDER_INTERVAL: Duration = Duration::from_secs(5);
+/// Whoever waits for `ready` may kill nodes at once, so stragglers get this long to join first.
+const STRAGGLER_GRACE: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where the cluster lives. It is created if needed, and otherwise resumed
+    #[arg(long, default_value = "blindlog-dev")]
+    dir: PathBuf,
+    /// The first of the 20 ports that a new cluster uses [default: 23790]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=65516))]
+    base_port: Option<u16>,
+    /// How a new cluster splits records: ssms shares are a third the size of shamir's [default: ssms]
+    #[arg(long, value_name = "ssms|shamir")]
+    sharing: Option<Sharing>,
+    /// Delay messages, for this run, as if the zones were far apart
+    #[arg(long, value_name = "PROFILE")]
+    wan: Option<WanProfile>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum WanProfile {
+    /// Round trips of 2 ms between the sites, and of 10, 20 and 35 ms to the providers
+    Larkspur,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    // Caught from before the first child exists, so that none is ever left behind.
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let folder = Folder::open(&args)?;
+    let mut processes = Processes::default();
+    let outcome = tokio::select! {
+        biased;
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+        Err(error) = start_and_watch(&args, &folder, &mut processes) => Err(error),
+    };
+    processes.stop().await;
+    outcome
+}
+
+async fn start_and_watch(
+    args: &Args,
+    folder: &Folder,
+    processes: &mut Processes,
+) -> Result<Infallible> {
+    for node in folder.cluster.nodes() {
+        processes.start(folder, &node.name)?;
+    }
+    describe(args, folder);
+    let announce = async {
+        let leader = until_ready(&folder.cluster).await;
+        say(format!("ready: {leader} leads. Ctrl-C stops the cluster, and keeps its data."));
+    };
+    let ((), never) = tokio::join!(announce, processes.report_deaths(folder));
+    Ok(never)
+}
+
+fn describe(args: &Args, folder: &Folder) {
+    let cluster = &folder.cluster;
+    let quorums = cluster.quorums();
+    say(format!(
+        "Cluster {} in {}: {} sharing, {}.\nAny {} of the {} shares rebuild a record, and a write \
+         needs {} votes.\n",
+        cluster.id,
+        args.dir.display(),
+        cluster.sharing,
+        if args.wan.is_some() { "larkspur WAN delays" } else { "no WAN delays" },
+        quorums.threshold(),
+        quorums.acceptors(),
+        quorums.accept(),
+    ));
+    let rows = cluster.nodes().iter().map(|node| {
+        let is_trusted = cluster.zones().iter().any(|zone| zone.name == node.zone && zone.trusted);
+        [
+            node.name.clone(),
+            format!("{} ({})", node.zone, if is_trusted { "trusted" } else { "untrusted" }),
+            node.share.map_or("records".to_owned(), |share| format!("share {share}")),
+            node.client.clone().unwrap_or_default(),
+        ]
+    });
+    say(table(["NODE", "ZONE", "HOLDS", "CLIENTS"], rows));
+
+    let endpoints: Vec<_> = client_addresses(cluster).map(|at| format!("https://{at}")).collect();
+    say(format!(
+        "\nLogs are in {:?}. Save a record, from another terminal:\n\n  etcdctl --endpoints {} \
+         --cacert {:?} --cert {:?} --key {:?} put patient/7/allergy penicillin\n\nSee how the \
+         nodes are:\n\n  {:?} status --config {:?}\n",
+        folder.run_dir(),
+        endpoints.join(","),
+        pki::certificate_path(cluster, pki::AUTHORITY),
+        pki::certificate_path(cluster, pki::CLIENT),
+        pki::key_path(cluster, pki::CLIENT),
+        std::env::current_exe().unwrap_or_else(|_| "blindlog".into()),
+        cluster.path(),
+    ));
+}
+
+fn client_addresses(cluster: &Cluster) -> impl Iterator<Item = &str> {
+    cluster.nodes().iter().filter_map(|node| node.client.as_deref())
+}
+
+/// Returns the leader's name once a write would succeed, without making one.
+async fn until_ready(cluster: &Cluster) -> String {
+    let mut remind_at = Instant::now() + REMINDER_INTERVAL;
+    let mut writable_since = None;
+    loop {
+        let survey = Survey::take(cluster).await;
+        if let Some(leader) = survey.serving_leader()
+            && keepers_take_requests(&survey).await
+        {
+            let is_whole = survey.nodes.iter().all(|seen| seen.state.is_sound());
+            if is_whole
+                || writable_since.get_or_insert_with(Instant::now).elapsed() > STRAGGLER_GRACE
+            {
+                return leader.node.name.clone();
+            }
+        } else if Instant::now() > remind_at {
+            remind_at += REMINDER_INTERVAL;
+            say(format!("starting: {}", survey.verdict()));
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Whether each keeper that is up listens to clients, and knows where to forward their writes.
+async fn keepers_take_requests(survey: &Survey<'_>) -> bool {
+    for keeper in survey.of_role(Role::Keeper).filter(|keeper| keeper.state != State::Down) {
+        let address = keeper.node.client.as_deref().expect("every keeper has one");
+        if keeper.report.leader.is_none() || TcpStream::connect(address).await.is_err() {
+            return false;
+        }
+    }
+    true
+}

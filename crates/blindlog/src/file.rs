@@ -1,0 +1,49 @@
+//! Edits `cluster.toml` in place, keeping its comments and its order.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use config::Cluster;
+use toml_edit::{DocumentMut, Table, Value};
+
+pub struct ClusterFile {
+    pub document: DocumentMut,
+    path: PathBuf,
+}
+
+impl ClusterFile {
+    pub fn read(path: &Path) -> Result<Self> {
+        let text = fs::read_to_string(path).with_context(|| path.display().to_string())?;
+        Ok(Self { document: text.parse()?, path: path.to_owned() })
+    }
+
+    /// The `[[node]]` or `[[zone]]` of this name.
+    pub fn entry(&mut self, kind: &str, name: &str) -> Result<&mut Table> {
+        let tables = self.document.get_mut(kind).and_then(|item| item.as_array_of_tables_mut());
+        let is_named =
+            |table: &&mut Table| table.get("name").and_then(|n| n.as_str()) == Some(name);
+        tables
+            .and_then(|tables| tables.iter_mut().find(is_named))
+            .with_context(|| format!("{} has no [[{kind}]] named {name}", self.path.display()))
+    }
+
+    /// Leaves the file as it was if the edits break a rule.
+    pub fn save(&self) -> Result<Cluster> {
+        let text = self.document.to_string();
+        let cluster = Cluster::parse(&text, &self.path)?;
+        let mode = fs::metadata(&self.path)?.permissions().mode();
+        net::pki::write_whole(&self.path.canonicalize()?, &text, mode)?;
+        Ok(cluster)
+    }
+}
+
+/// Sets a key, and keeps the comments around it.
+pub fn set(table: &mut Table, key: &str, value: impl Into<Value>) {
+    let mut value = value.into();
+    if let Some(old) = table.get(key).and_then(|item| item.as_value()) {
+        *value.decor_mut() = old.decor().clone();
+    }
+    table[key] = value.into();
+}

@@ -1,0 +1,88 @@
+//! The `blindlog` program. Each command has a module of its own.
+
+mod dev;
+mod file;
+mod output;
+mod plan;
+mod replace;
+mod serve;
+mod status;
+mod survey;
+
+use std::io::IsTerminal;
+use std::process::ExitCode;
+
+use clap::Parser;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tracing_subscriber::EnvFilter;
+
+/// A replicated record store whose log lives as secret shares on machines that cannot read it.
+///
+/// Trusted keepers hold the records and speak etcd's API. Acceptors, which may run anywhere, each
+/// store one share of every write. To try it, run `blindlog dev`.
+#[derive(Parser)]
+#[command(version, after_help = "Logs go to stderr. Set RUST_LOG=debug for more of them.")]
+enum Command {
+    /// Run a whole cluster on this machine, to try blindlog or to develop against it
+    Dev(dev::Args),
+    /// Run one node of a cluster
+    Serve(serve::Args),
+    /// Show how each node is, and how many more failures the cluster can take
+    Status(status::Args),
+    /// Check a layout, and explain what it survives and what it costs
+    Plan(plan::Args),
+    /// Replace or move a node while the cluster runs, and revoke its old certificate
+    Replace(replace::Args),
+}
+
+fn main() -> ExitCode {
+    let command = Command::parse();
+    log_to_stderr();
+    allow_many_open_files();
+    let outcome = match command {
+        Command::Dev(args) => run_on(1, dev::run(args)),
+        Command::Serve(args) => serve::run(args),
+        Command::Status(args) => run_on(1, status::run(args)),
+        Command::Plan(args) => plan::run(args),
+        Command::Replace(args) => run_on(1, replace::run(args)),
+    };
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+/// Runs `work` with no more than `threads_max` worker threads, nor more than there are cores.
+fn run_on(
+    threads_max: usize,
+    work: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    let threads = std::thread::available_parallelism()?.get().min(threads_max);
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    let outcome = runtime.block_on(work);
+    // A thread stuck on a failed disk, or on a name lookup, must not keep the process alive.
+    runtime.shutdown_background();
+    outcome
+}
+
+fn log_to_stderr() {
+    tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into()))
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        // Reporting that stderr is full or closed would go to stderr, and panic.
+        .log_internal_errors(false)
+        .init();
+}
+
+/// The usual soft limit of 1024 is too few for hundreds of clients and a log's many files.
+fn allow_many_open_files() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!("cannot raise the limit on open files: {error}");
+    }
+}

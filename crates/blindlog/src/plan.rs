@@ -1,0 +1,36 @@
+//! `blindlog plan`: explains a layout. One that breaks a promise fails to load, with the reasons.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use config::{Cluster, Load, Plan};
+
+use crate::output::say;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cluster.toml to check. No node need be running
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The peak rate to size links for
+    #[arg(long, value_name = "N", default_value_t = Load::default().writes_per_second)]
+    writes_per_second: u64,
+    /// The size of a typical record
+    #[arg(long, value_name = "SIZE", default_value_t = ByteSize(Load::default().record_bytes))]
+    record_size: ByteSize,
+    /// The size of all current records together, to size disks for [default: 2TB]
+    #[arg(long, value_name = "SIZE")]
+    live_size: Option<ByteSize>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let cluster = Cluster::load(&args.config)?;
+    let load = Load {
+        writes_per_second: args.writes_per_second,
+        record_bytes: args.record_size.0,
+        live_bytes: args.live_size.map_or(Load::default().live_bytes, |size| size.0),
+    };
+    say(Plan::new(&cluster, load).to_string().trim_end());
+    Ok(())
+}

@@ -1,0 +1,179 @@
+//! `blindlog replace`: hands a node's place to a new machine, while the cluster runs.
+//!
+//! Two live processes for one acceptor could each vote, unaware of the other. So the old
+//! certificate is revoked first, and the new one does not exist until every keeper has confirmed
+//! that. If the command is interrupted, running it again starts over with a later generation.
+
+mod former_shares;
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use config::{Cluster, Node, Role};
+use net::pki::{self, Authority};
+
+use crate::file::{self, ClusterFile};
+use crate::output::say;
+use crate::serve::find_node;
+use crate::survey::{Seen, State, Survey};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(300);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cluster's cluster.toml, with the authority's key in pki/ beside it
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The keeper or acceptor to replace
+    #[arg(long, value_name = "NAME")]
+    node: String,
+    /// Where other nodes will find the replacement
+    #[arg(long, value_name = "HOST:PORT")]
+    address: Option<String>,
+    /// Where clients will find the replacement, if it is a keeper
+    #[arg(long, value_name = "HOST:PORT")]
+    client: Option<String>,
+    /// The zone to move it to, which cluster.toml must declare
+    #[arg(long, value_name = "NAME")]
+    zone: Option<String>,
+    /// The machine it will run on, if its address does not tell
+    #[arg(long, value_name = "NAME")]
+    machine: Option<String>,
+    /// How long to wait for every keeper to revoke the old certificate
+    #[arg(long, value_name = "TIME", default_value = "10min")]
+    timeout: humantime::Duration,
+    /// Do not wait for keepers: you vouch that the old process can never run again
+    #[arg(long)]
+    old_is_dead: bool,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    // Two of these at once could issue two certificates of one generation.
+    let pki_dir = Cluster::load(&args.config)?.pki_dir();
+    let lock = File::open(&pki_dir).with_context(|| pki_dir.display().to_string())?;
+    lock.try_lock().context("another `blindlog replace` is running")?;
+
+    let before = Cluster::load(&args.config)?;
+    let old = find_node(&before, &args.node)?;
+    let authority = Authority::load(&before)?;
+    let survey = Survey::take(&before).await;
+    check_file_is_current(&survey)?;
+
+    let mut file = ClusterFile::read(&args.config)?;
+    former_shares::review(&mut file, &survey)?;
+    move_node(&mut file, &args, old)?;
+    if args.zone.as_ref().is_some_and(|zone| *zone != old.zone) {
+        former_shares::record(&mut file, &before, old)?;
+    }
+    let cluster = file.save().context("nothing was changed")?;
+    let new = find_node(&cluster, &args.node)?;
+    say(format!(
+        "{:?} now revokes generation {} of {}.\nIf other machines have copies of that file, \
+         replace each with it now. Nodes notice within a second.",
+        args.config, old.generation, old.name
+    ));
+
+    if !args.old_is_dead {
+        wait_for_revocation(&cluster, new, *args.timeout).await?;
+    }
+    authority.issue(&cluster, new)?;
+    explain_start(&cluster, new);
+
+    let mut file = ClusterFile::read(&args.config)?;
+    former_shares::review(&mut file, &Survey::take(&cluster).await)?;
+    file.save().map(drop)
+}
+
+/// A stale copy would reuse a generation, and forget where shares have been.
+fn check_file_is_current(survey: &Survey) -> Result<()> {
+    for keeper in survey.of_role(Role::Keeper) {
+        for node in survey.cluster.nodes() {
+            ensure!(
+                keeper.report.generations.get(&node.name) <= Some(&node.generation),
+                "{} knows of a later {} than this cluster.toml does; use its copy of the file",
+                keeper.node.name,
+                node.name
+            );
+        }
+    }
+    Ok(())
+}
+
+fn move_node(file: &mut ClusterFile, args: &Args, old: &Node) -> Result<()> {
+    let entry = file.entry("node", &old.name)?;
+    file::set(entry, "generation", i64::from(old.generation) + 1);
+    let Args { address, client, zone, machine, .. } = args;
+    for (key, value) in
+        [("address", address), ("client", client), ("zone", zone), ("machine", machine)]
+    {
+        if let Some(value) = value {
+            file::set(entry, key, value);
+        }
+    }
+    Ok(())
+}
+
+async fn wait_for_revocation(cluster: &Cluster, new: &Node, timeout: Duration) -> Result<()> {
+    let began = Instant::now();
+    let mut announced = String::new();
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let survey = Survey::take(cluster).await;
+        let unaware = |role| {
+            let others = survey.of_role(role).filter(|seen| seen.node.name != new.name);
+            let unaware = others.filter(|seen| !has_revoked(seen, new));
+            unaware.map(|seen| seen.node.name.as_str()).collect::<Vec<_>>().join(", ")
+        };
+        let (keepers, acceptors) = (unaware(Role::Keeper), unaware(Role::Acceptor));
+        if keepers.is_empty() {
+            say("Every keeper has revoked the old certificate.");
+            if new.role == Role::Keeper && !acceptors.is_empty() {
+                say(format!("Until they get the file, the old keeper can still use {acceptors}."));
+            }
+            return Ok(());
+        }
+        if began.elapsed() > timeout {
+            bail!(
+                "{keepers} did not confirm, so {} has no new certificate yet. Run this command \
+                 again once they can, or with --old-is-dead if the old process can never run again",
+                new.name
+            );
+        }
+        if keepers != announced {
+            say(format!("Waiting for {keepers} to confirm..."));
+            announced = keepers;
+        }
+    }
+}
+
+/// Whether `seen` will have nothing more to do with the generations before `node`'s.
+fn has_revoked(seen: &Seen, node: &Node) -> bool {
+    // A node of this machine that is not running will read this very file when it starts.
+    let is_stopped_here = seen.answer.as_ref().is_err_and(net::Error::is_nobody_listening)
+        && pki::LOOPBACK.contains(&seen.node.host());
+    match seen.state {
+        State::Down => is_stopped_here,
+        _ => seen.report.generations.get(&node.name) >= Some(&node.generation),
+    }
+}
+
+fn explain_start(cluster: &Cluster, new: &Node) {
+    say(format!(
+        "\n{} generation {} may now start, at {} in {}. On another machine it needs these \
+         files and no others, laid out alike:\n\n  {}\n  {}\n  {}\n  {}\n\nThere, or here, run:\n\n  \
+         blindlog serve --config {:?} --node {}\n\nIt catches up by itself; `blindlog status` shows \
+         how far it has come.",
+        new.name,
+        new.generation,
+        new.address,
+        new.zone,
+        cluster.path().display(),
+        pki::certificate_path(cluster, pki::AUTHORITY).display(),
+        pki::certificate_path(cluster, &new.name).display(),
+        pki::key_path(cluster, &new.name).display(),
+        cluster.path(),
+        new.name,
+    ));
+}

@@ -1,0 +1,50 @@
+//! `blindlog serve`: runs one node until it is stopped, replaced, or meets a fault it cannot mend.
+//!
+//! All that a node has acknowledged is already on disk, so a signal simply ends the process.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use config::{Cluster, Node, Role};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cluster's cluster.toml. Certificates are in pki/ beside it, and data in data/NAME/
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The name of the node to run. Its data folder may be missing, empty or out of date
+    #[arg(long, value_name = "NAME")]
+    node: String,
+    /// Threads for network traffic, at most one per core [default: 8 for a keeper, else 2]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let cluster = Cluster::load(&args.config)?;
+    let node = find_node(&cluster, &args.node)?.clone();
+    let threads = args.threads.map(NonZeroUsize::get).unwrap_or(match node.role {
+        Role::Keeper => 8,
+        Role::Acceptor => 2,
+    });
+    crate::run_on(threads, async {
+        let identity = net::Identity::load(&cluster, &node.name)?;
+        tracing::info!("{} of cluster {} is starting on {}", node.name, cluster.id, node.address);
+        tokio::select! {
+            outcome = play_role(cluster, &node) => outcome,
+            why = identity.revoked() => bail!("{} has been replaced: {why}", node.name),
+        }
+    })
+}
+
+pub fn find_node<'a>(cluster: &'a Cluster, name: &str) -> Result<&'a Node> {
+    cluster.node(name).with_context(|| {
+        let names: Vec<_> = cluster.nodes().iter().map(|node| node.name.as_str()).collect();
+        format!("there is no node named {name}; choose one of {}", names.join(", "))
+    })
+}
+
+async fn play_role(_cluster: Cluster, node: &Node) -> Result<()> {
+    bail!("this build cannot run the {} role", node.role)
+}

@@ -40,6 +40,9 @@ pub struct Tuning {
     /// The size of a log's files, and so the step in which trimming frees space.
     #[serde(deserialize_with = "units::size")]
     pub segment_bytes: u64,
+    /// TCP connections from a keeper to each peer, for networks that cap each one's speed.
+    #[serde(deserialize_with = "units::count")]
+    pub streams_per_link: u8,
     /// A log may grow to this size however little of it is alive,
     #[serde(deserialize_with = "units::size")]
     pub log_bytes_floor: u64,
@@ -75,6 +78,7 @@ impl Default for Tuning {
             queue_bytes: 64 * MIB,
             catch_up_bytes_per_second: 200 * MIB as u64,
             segment_bytes: 64 * MIB as u64,
+            streams_per_link: 1,
             log_bytes_floor: 2_000_000_000,
             log_to_live_ratio: 2.0,
             history_bytes: 128 * MIB as u64,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use config::{Cluster, Node};
+use futures_util::future::{TryFutureExt, try_join_all};
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
 use serde_json::Value;
@@ -13,7 +14,7 @@ use tokio_rustls::TlsConnector;
 use wire::Message;
 
 use crate::badge::Badge;
-use crate::hello::{self, Purpose};
+use crate::hello::{self, Part, Purpose};
 use crate::link::{self, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Stream};
 use crate::outbox::Outbox;
 use crate::tls::Credentials;
@@ -60,13 +61,13 @@ async fn redial<In: Message>(
     loop {
         let cluster = identity.directory.now();
         let peer = cluster.node(&name).expect("the set of nodes never changes");
-        match call(identity.dialing.clone(), &cluster, peer, Purpose::Link).await {
-            Ok((stream, _)) => {
+        match connect(&identity, &cluster, peer).await {
+            Ok(streams) => {
                 tracing::info!("connected to {name}");
                 last_complaint.clear();
                 let link = Link::open(&identity, peer, &outbox);
                 on_event(Event::Connected);
-                let error = link.run(stream, |message| on_event(Event::Message(message))).await;
+                let error = link.run(streams, |message| on_event(Event::Message(message))).await;
                 on_event(Event::Disconnected);
                 tracing::warn!("lost the connection to {name}: {error}");
             }
@@ -78,6 +79,15 @@ async fn redial<In: Message>(
         }
         tokio::time::sleep(REDIAL_PAUSE).await;
     }
+}
+
+async fn connect(identity: &Identity, cluster: &Cluster, peer: &Node) -> Result<Vec<Stream>> {
+    let (link, count) = (rand::random(), cluster.tuning.streams_per_link);
+    let calls = (0..count).map(|index| {
+        let purpose = Purpose::Link(Part { link, index, count });
+        call(identity.dialing.clone(), cluster, peer, purpose).map_ok(|(stream, _)| stream)
+    });
+    try_join_all(calls).await
 }
 
 async fn call(

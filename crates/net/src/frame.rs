@@ -43,8 +43,7 @@ pub async fn write(stream: &mut (impl AsyncWrite + Unpin), frames: &[Frame]) -> 
     }
     let mut rest = &mut slices[..];
     while !rest.is_empty() {
-        // rustls walks all the slices that it is given, however few it takes.
-        match stream.write_vectored(&rest[..rest.len().min(1024)]).await? {
+        match stream.write_vectored(rest).await? {
             0 => return Err(Error::Closed),
             written => IoSlice::advance_slices(&mut rest, written),
         }

@@ -21,7 +21,16 @@ pub enum Purpose {
     /// Answered with the node's status, and nothing more.
     Status,
     /// Answered with null, and followed by messages both ways.
-    Link,
+    Link(Part),
+}
+
+/// One of the connections that make up a link.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Part {
+    /// Random, and the same on all of them.
+    pub link: u64,
+    pub index: u8,
+    pub count: u8,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -21,6 +21,7 @@ mod link;
 mod listen;
 mod outbox;
 pub mod pki;
+mod stripes;
 mod tls;
 
 pub use dial::{Event, ask_status, dial};

@@ -13,6 +13,7 @@ use crate::badge::Badge;
 use crate::delay::FineTimer;
 use crate::frame::{self, Frame};
 use crate::outbox::{Opened, Outbox};
+use crate::stripes::Stripes;
 use crate::{Error, Identity, Result};
 
 pub type Socket = BufReader<TcpStream>;
@@ -54,8 +55,8 @@ impl<'a> Link<'a> {
     }
 
     /// Carries messages both ways until something goes wrong, and returns what did.
-    pub async fn run<In: Message>(self, stream: Stream, deliver: impl FnMut(In)) -> Error {
-        let (reader, writer) = tokio::io::split(stream);
+    pub async fn run<In: Message>(self, streams: Vec<Stream>, deliver: impl FnMut(In)) -> Error {
+        let (reader, writer) = tokio::io::split(Stripes::new(streams));
         tokio::select! {
             Err(error) = self.read(reader, deliver) => error,
             Err(error) = self.write(writer) => error,

@@ -1,9 +1,11 @@
 //! The answering end: decides what each caller's certificate entitles it to.
 
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use config::{Cluster, Node};
+use parking_lot::Mutex;
 use paxos::KeeperId;
 use serde_json::Value;
 use tokio::net::{TcpListener, TcpStream};
@@ -12,7 +14,7 @@ use tokio_rustls::TlsAcceptor;
 use wire::Message;
 
 use crate::badge::Badge;
-use crate::hello::{self, Purpose};
+use crate::hello::{self, Part, Purpose};
 use crate::link::{self, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Stream};
 use crate::outbox::Outbox;
 use crate::{Error, Identity, Result, Sender};
@@ -43,6 +45,7 @@ pub async fn listen<In: Message + 'static, Out: Message + 'static>(
         identity: identity.clone(),
         status: Box::new(status),
         on_message: Box::new(on_message),
+        gatherings: Mutex::default(),
     };
     let mut task = JoinSet::new();
     task.spawn(Arc::new(server).accept(port));
@@ -55,11 +58,19 @@ struct Server<In, Out> {
     identity: Identity,
     status: Box<dyn Fn() -> Value + Send + Sync>,
     on_message: Box<OnMessage<In, Out>>,
+    gatherings: Mutex<HashMap<KeeperId, Gathering>>,
+}
+
+/// The connections so far of a keeper's latest attempt at a link.
+#[derive(Default)]
+struct Gathering {
+    link: u64,
+    streams: BTreeMap<u8, Stream>,
 }
 
 enum Caller {
     Client,
-    Keeper(KeeperId, Node),
+    Keeper(KeeperId, Node, Part),
 }
 
 impl<In: Message + 'static, Out: Message + 'static> Server<In, Out> {
@@ -94,14 +105,28 @@ impl<In: Message + 'static, Out: Message + 'static> Server<In, Out> {
     async fn serve(self: Arc<Self>, tcp: TcpStream) -> Result<()> {
         let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, self.handshake(tcp));
         let (stream, caller) = handshake.await.unwrap_or(Err(Error::Silent))?;
-        if let Caller::Keeper(id, node) = caller {
+        if let Caller::Keeper(id, node, part) = caller
+            && let Some(streams) = self.gather(id, part, stream)
+        {
             let outbox = Arc::new(Outbox::default());
             let replies = Sender::new(outbox.clone(), JoinSet::new());
             let link = Link::open(&self.identity, &node, &outbox);
-            let error = link.run(stream, |message| (self.on_message)(id, message, &replies)).await;
+            let error = link.run(streams, |message| (self.on_message)(id, message, &replies)).await;
             tracing::info!("the connection from {} ended: {error}", node.name);
         }
         Ok(())
+    }
+
+    /// Returns all of a link's connections, in order, once this one completes them.
+    fn gather(&self, keeper: KeeperId, part: Part, stream: Stream) -> Option<Vec<Stream>> {
+        let mut gatherings = self.gatherings.lock();
+        let Gathering { link, streams } = gatherings.entry(keeper).or_default();
+        if std::mem::replace(link, part.link) != part.link {
+            streams.clear();
+        }
+        streams.insert(part.index, stream);
+        (streams.len() == usize::from(part.count))
+            .then(|| std::mem::take(streams).into_values().collect())
     }
 
     async fn handshake(&self, tcp: TcpStream) -> Result<(Stream, Caller)> {
@@ -139,10 +164,10 @@ fn admit(cluster: &Cluster, badge: &Badge, purpose: Purpose) -> Result<Caller> {
     match purpose {
         Purpose::Status if *badge == Badge::Client => Ok(Caller::Client),
         Purpose::Status => Err(forbidden("ask for status")),
-        Purpose::Link => {
+        Purpose::Link(part) => {
             let holder = badge.holder(cluster)?;
             let id = cluster.keeper_id(&holder.name).ok_or_else(|| forbidden("send messages"))?;
-            Ok(Caller::Keeper(id, holder.clone()))
+            Ok(Caller::Keeper(id, holder.clone(), part))
         }
     }
 }

@@ -1,13 +1,25 @@
 //! Messages arrive whole and in order, and a link outlives its connections.
 
+use std::time::{Duration, Instant};
+
 use net::Event;
 use paxos::KeeperId;
+use tokio::net::TcpStream;
 
 use crate::fixture::{Fixture, parcel};
+use crate::raw::{self, LINK};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn messages_of_every_size_come_back_in_order() {
-    let fixture = Fixture::new();
+    exchange_many(Fixture::new()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn order_holds_over_several_streams() {
+    exchange_many(Fixture::with(|text| text + "streams_per_link = 5")).await;
+}
+
+async fn exchange_many(fixture: Fixture) {
     let (_listener, mut heard) = fixture.echo("acceptor-3").await;
     let (sender, mut events) = fixture.connect("keeper-b1", "acceptor-3").await;
     let lengths = (0..3000).chain([80 << 20, 0, 16384, 1 << 20]);
@@ -35,4 +47,68 @@ async fn a_link_comes_back_without_what_was_sent_while_it_was_down() {
 
     drop(sender);
     assert_eq!(events.recv().await, None);
+}
+
+#[tokio::test]
+async fn a_peer_that_falls_silent_is_dropped_but_an_idle_one_is_not() {
+    let fixture = Fixture::new();
+    let _echo = fixture.echo("acceptor-1").await;
+    let (idle, mut idle_events) = fixture.connect("keeper-a1", "acceptor-1").await;
+
+    let ((_sender, mut events), _frozen) = tokio::join!(
+        fixture.connect("keeper-a1", "acceptor-2"),
+        raw::answer(&fixture, "acceptor-2")
+    );
+    assert_eq!(events.recv().await, Some(Event::Disconnected));
+
+    idle.send(parcel(1, 10));
+    assert_eq!(idle_events.recv().await, Some(Event::Message(parcel(1, 10))));
+}
+
+#[tokio::test]
+async fn a_queue_never_passes_its_bound() {
+    let fixture = Fixture::new();
+    let _echo = fixture.echo("acceptor-1").await;
+    let (sender, mut events) = fixture.connect("keeper-a1", "acceptor-1").await;
+    // The runtime has one thread, so nothing is written meanwhile.
+    let large = parcel(1, 1 << 20);
+    for _ in 0..1000 {
+        sender.send(large.clone());
+        assert!(sender.queued_bytes() <= 256 << 20);
+    }
+    assert_eq!(events.recv().await, Some(Event::Disconnected));
+    assert_eq!(events.recv().await, Some(Event::Connected));
+    sender.send(parcel(2, 10));
+    assert!(events.recv().await == Some(Event::Message(parcel(2, 10))));
+}
+
+#[tokio::test]
+async fn stalled_and_garbled_callers_hold_up_nobody() {
+    let fixture = Fixture::new();
+    let (_listener, mut heard) = fixture.echo("acceptor-1").await;
+    let _stalled = TcpStream::connect(&fixture.node("acceptor-1").address).await.unwrap();
+    for garbage in [&[0xff; 4][..], &[1, 0, 0, 0, 0xff]] {
+        let (mut stream, _) = raw::call(&fixture, "keeper-a1", "acceptor-1", LINK).await.unwrap();
+        raw::write_then_await_close(&mut stream, garbage).await;
+    }
+    let (sender, _events) = fixture.connect("keeper-a2", "acceptor-1").await;
+    sender.send(parcel(5, 10));
+    assert_eq!(heard.recv().await, Some((KeeperId(1), 5)));
+}
+
+#[tokio::test]
+async fn injected_delay_applies_each_way() {
+    let wan = r#"[wan]
+        inject = true
+        links = [{ between = ["site-a", "provider-c"], round_trip = "200ms" }]"#;
+    let fixture = Fixture::with(|text| text + wan);
+    let (_listener, mut heard) = fixture.echo("acceptor-7").await;
+    let (sender, mut events) = fixture.connect("keeper-a1", "acceptor-7").await;
+    let sent = Instant::now();
+    sender.send(parcel(1, 10));
+    // Lower bounds only, which a busy machine cannot break.
+    heard.recv().await;
+    assert!(sent.elapsed() >= Duration::from_millis(100));
+    events.recv().await;
+    assert!(sent.elapsed() >= Duration::from_millis(200));
 }

@@ -1,8 +1,14 @@
 //! Who may say what to whom.
 
+use std::os::unix::fs::PermissionsExt;
+
 use net::{Error, Event, Identity, pki};
+use rustls::version::{TLS12, TLS13};
+use tokio::net::TcpListener;
+use tokio_rustls::TlsAcceptor;
 
 use crate::fixture::{Fixture, parcel};
+use crate::raw::{self, LINK, STATUS};
 
 #[tokio::test]
 async fn a_client_is_told_the_status_by_the_node_it_asked_and_no_other() {
@@ -37,4 +43,125 @@ async fn a_replaced_acceptor_is_dropped_and_its_successor_found() {
     assert_eq!(events.recv().await, Some(Event::Connected));
     sender.send(parcel(1, 10));
     assert_eq!(heard.recv().await.unwrap().1, 1);
+}
+
+#[tokio::test]
+async fn each_certificate_opens_only_its_own_doors() {
+    let fixture = Fixture::new();
+    raw::issue_acceptor_that_may_call(&fixture, "acceptor-4");
+    let _echoes = (fixture.echo("acceptor-1").await, fixture.echo("keeper-b1").await);
+    for (holder, may_link, may_ask) in [
+        ("keeper-a1", true, false),
+        ("client", false, true),
+        ("acceptor-3", false, false),
+        ("acceptor-4", false, false),
+    ] {
+        for target in ["acceptor-1", "keeper-b1"] {
+            for (hello, may) in [(LINK, may_link), (STATUS, may_ask)] {
+                let answer = raw::call(&fixture, holder, target, hello).await.map(|(_, a)| a);
+                assert_eq!(answer.is_ok(), may, "{holder} to {target}, {hello}: {answer:?}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_caller_that_is_not_a_keeper_is_not_heard_even_if_it_carries_on() {
+    let fixture = Fixture::new();
+    raw::issue_acceptor_that_may_call(&fixture, "acceptor-4");
+    let (_listener, heard) = fixture.echo("acceptor-1").await;
+    for (holder, hello) in [("client", STATUS), ("client", LINK), ("acceptor-4", LINK)] {
+        let address = &fixture.node("acceptor-1").address;
+        let mut stream =
+            raw::connect(&fixture, holder, address, raw::ANY_NODE, &TLS13).await.unwrap();
+        let message = wire::encode(parcel(1, 10)).concat();
+        let bytes = [raw::frame(hello.as_bytes()), raw::frame(&message)].concat();
+        raw::write_then_await_close(&mut stream, &bytes).await;
+    }
+    assert!(heard.is_empty());
+}
+
+#[tokio::test]
+async fn an_acceptor_that_answers_at_anothers_address_is_sent_nothing() {
+    let fixture = Fixture::new();
+    let squatter =
+        fixture.copy(|text| text.replace(":22015", ":22020").replace(":22016", ":22015"));
+    let (_sender, events) = fixture.dial("keeper-a1", "acceptor-3");
+    assert!(raw::answer(&squatter, "acceptor-4").await.is_none(), "not even a hello");
+    assert!(events.is_empty());
+}
+
+#[tokio::test]
+async fn another_clusters_keeper_is_a_stranger() {
+    let (ours, theirs) = (Fixture::new(), Fixture::new());
+    let _echo = ours.echo("acceptor-1").await;
+    for path in [pki::certificate_path, pki::key_path] {
+        std::fs::copy(path(&theirs.cluster, "keeper-a1"), path(&ours.cluster, "keeper-a1"))
+            .unwrap();
+    }
+    assert!(raw::call(&ours, "keeper-a1", "acceptor-1", LINK).await.is_err());
+}
+
+#[tokio::test]
+async fn a_mismatch_is_explained() {
+    let fixture = Fixture::new();
+    let _echo = fixture.echo("acceptor-1").await;
+    for (field, other, expected) in [
+        (r#""version":1"#, r#""version":99"#, "protocol version is 99, but the listener's is 1"),
+        (r#""cluster":7"#, r#""cluster":8"#, "cluster id is 0000000000000008"),
+    ] {
+        let answer =
+            raw::call(&fixture, "keeper-a1", "acceptor-1", &LINK.replace(field, other)).await;
+        assert!(answer.unwrap_err().contains(expected));
+    }
+}
+
+#[tokio::test]
+async fn a_replaced_keeper_is_cut_off() {
+    let mut fixture = Fixture::new();
+    let old_machine = fixture.copy(|text| text);
+    let _echo = fixture.echo("acceptor-1").await;
+    let (_sender, mut events) = old_machine.connect("keeper-a2", "acceptor-1").await;
+
+    fixture.rewrite(|text| text.replace("\"keeper-a2\"", "\"keeper-a2\"\ngeneration = 1"));
+    assert_eq!(events.recv().await, Some(Event::Disconnected));
+    let answer = raw::call(&old_machine, "keeper-a2", "acceptor-1", LINK).await;
+    assert!(answer.unwrap_err().contains("admits only generation 1"));
+    let status = net::ask_status(&fixture.cluster, fixture.node("acceptor-1")).await.unwrap();
+    assert_eq!(status["generations"]["keeper-a2"], 1);
+}
+
+#[tokio::test]
+async fn the_client_port_joins_only_clients_to_keepers() {
+    let fixture = Fixture::new();
+    raw::issue_acceptor_that_may_call(&fixture, "acceptor-4");
+    let keeper = fixture.node("keeper-a1");
+    let (address, host) = (keeper.client.as_deref().unwrap(), keeper.client_host().unwrap());
+    let port = TcpListener::bind(address).await.unwrap();
+    for (client, server, may) in [
+        ("client", "keeper-a1", true),
+        ("keeper-a2", "keeper-a1", false),
+        ("acceptor-3", "keeper-a1", false),
+        ("acceptor-4", "keeper-a1", false),
+        ("client", "acceptor-3", false),
+    ] {
+        for version in [&TLS12, &TLS13] {
+            let tls = TlsAcceptor::from(fixture.identity(server).client_port_tls());
+            let (_stream, accepted) =
+                tokio::join!(raw::connect(&fixture, client, address, host, version), async {
+                    tls.accept(port.accept().await?.0).await
+                });
+            assert_eq!(accepted.is_ok(), may, "{client} to {server}, {version:?}");
+        }
+    }
+}
+
+#[test]
+fn keys_are_private_and_an_authority_is_never_overwritten() {
+    let fixture = Fixture::new();
+    for holder in ["ca", "client", "keeper-a1", "acceptor-7"] {
+        let key = pki::key_path(&fixture.cluster, holder).metadata().unwrap();
+        assert_eq!(key.permissions().mode() & 0o777, 0o600);
+    }
+    assert!(pki::create(&fixture.cluster).is_err());
 }

@@ -31,3 +31,25 @@ fn weight(points: &[Point], known: u8, x: u8) -> u8 {
     let others = points.iter().filter(|(other, _)| *other != known);
     others.fold(1, |product, (other, _)| mul(product, div(x ^ other, known ^ other)))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The library picks its instructions by processor, and shares must not depend on which.
+    #[test]
+    fn this_processor_multiplies_as_the_field_is_defined() {
+        let by_definition = |a: u8, b: u8| {
+            (0..8)
+                .rev()
+                .fold(0_u8, |sum, bit| (sum << 1) ^ ((sum >> 7) * 0x1d) ^ (((b >> bit) & 1) * a))
+        };
+        // An odd length reaches the code for what is left after the last whole vector.
+        let values: Vec<u8> = (0..=255).chain(0..63).collect();
+        for a in 0..=255 {
+            let mut sums = vec![0x5a; values.len()];
+            mul_slice_xor(a, &values, &mut sums);
+            assert!(values.iter().zip(sums).all(|(&b, sum)| sum == 0x5a ^ by_definition(a, b)));
+        }
+    }
+}

@@ -1,0 +1,68 @@
+"""Prints golden.txt: the format of src/lib.rs, written again in the plainest way.
+
+Needs the `cryptography` package. The tests read the output, and do not run this.
+"""
+
+import hashlib
+import struct
+import zlib
+
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.kdf.hkdf import HKDF
+
+SEED = bytes(range(32))
+TAG = struct.pack(">QHQQQ", 0x0102030405060708, 9, 10, 11, 12)
+
+
+def times(a, b):
+    product = 0
+    for bit in range(7, -1, -1):
+        product <<= 1
+        if product & 0x100:
+            product ^= 0x11D
+        if b >> bit & 1:
+            product ^= a
+    return product
+
+
+def value_at(x, anchors):
+    """The polynomials through `anchors`, a dict from x to bytes, at `x`."""
+    total = bytes(len(anchors[1]))
+    for known, values in anchors.items():
+        weight = 1
+        for other in anchors.keys() - {known}:
+            quotient = next(q for q in range(256) if times(q, known ^ other) == x ^ other)
+            weight = times(weight, quotient)
+        total = bytes(a ^ times(weight, b) for a, b in zip(total, values))
+    return total
+
+
+def deal(mode, n, t, batch):
+    def derive(label, length):
+        info = label + bytes([{"shamir": 1, "ssms": 2}[mode], t]) + TAG
+        return HKDF(SHA256(), length, b"blindlog dealing 1", info).derive(SEED)
+
+    def seal(x, plain):
+        return AESGCM(derive(b"seal", 32)).encrypt(x.to_bytes(12, "big"), plain, TAG)
+
+    def cut(whole):
+        size = len(whole) // t
+        return [whole[i * size : (i + 1) * size] for i in range(t)]
+
+    padded = batch + b"\x80"
+    if mode == "shamir":
+        pieces = enumerate([padded] + [bytes(len(padded))] * (t - 1))
+    else:
+        pieces = enumerate(cut(padded + bytes(-len(padded) % t)), start=1)
+    of_batch = {x: seal(x, piece) for x, piece in pieces}
+    of_seed = dict(enumerate(cut(SEED + derive(b"mask", 32 * (t - 1)))))
+    return {x: value_at(x, of_batch) + value_at(x, of_seed) for x in range(1, n + 1)}
+
+
+for mode in ["shamir", "ssms"]:
+    for n, t, size in [(7, 3, 0), (7, 3, 2), (7, 3, 99), (7, 3, 30001), (3, 2, 99), (12, 5, 99)]:
+        stored = hashlib.sha256()
+        for x, body in deal(mode, n, t, bytes(i % 251 for i in range(size))).items():
+            stored.update(struct.pack(">I", zlib.crc32(TAG + bytes([x]) + body)) + body)
+        print(mode, n, t, size, stored.hexdigest())

@@ -20,6 +20,9 @@ use crate::{Error, Result};
 /// The scrub reads this much at a time, so that appends never wait long for it.
 const SCRUB_STEP_BYTES: u64 = 1 << 20;
 
+/// Trimmed entries are copied out of their segment once the trim point has rested this long.
+const REST_BEFORE_PURGE: Duration = Duration::from_secs(30);
+
 /// The log, until the folder is opened again and takes it away.
 pub(crate) type Lease = Arc<Mutex<Option<Log>>>;
 
@@ -33,6 +36,8 @@ pub struct Scribe {
     /// The trim point, as far as the entries that are synced tell it.
     synced_trim: Slot,
     trimmed: Slot,
+    /// How long ago that was, unless no trimmed entry lingers on the disk.
+    rested: Option<Duration>,
     scrubbed: Slot,
     scrub_credit_bytes: u64,
     ticked: bool,
@@ -50,6 +55,7 @@ impl Scribe {
             saving_to: state.checkpoint.mark().chain.end(),
             synced_trim: state.mark.chain.start(),
             trimmed: Slot(0),
+            rested: None,
             scrubbed: Slot(0),
             scrub_credit_bytes: 0,
             ticked: true,
@@ -65,6 +71,7 @@ impl Scribe {
         let earned = self.shared.options.scrub_bytes_per_second as f64 * elapsed.as_secs_f64();
         self.scrub_credit_bytes =
             self.scrub_credit_bytes.saturating_add(earned as u64).min(8 * SCRUB_STEP_BYTES);
+        self.rested = self.rested.map(|rested| rested + elapsed);
         self.ticked = true;
     }
 
@@ -144,7 +151,9 @@ impl Scribe {
         let below = self.trimmable(&self.shared.state());
         if below > self.trimmed {
             log.trim(below.0)?;
-            self.trimmed = below;
+            (self.trimmed, self.rested) = (below, Some(Duration::ZERO));
+        } else if self.ticked && self.rested >= Some(REST_BEFORE_PURGE) && !log.purge()? {
+            self.rested = None;
         }
         Ok(())
     }

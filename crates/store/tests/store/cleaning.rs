@@ -1,0 +1,169 @@
+//! When the log is cleaned, how far, and at what cost.
+
+use std::time::Duration;
+
+use paxos::Slot;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use segments::Disk;
+use store::{Folder, Options, View};
+
+use crate::rig::{Rig, files, in_memory, options};
+use crate::script::{delete, put};
+
+const SEGMENT: u64 = 64 << 10;
+
+/// The same proportion as the defaults: 2 GB in segments of 64 MiB.
+fn scaled() -> Options {
+    options(SEGMENT, 30)
+}
+
+fn rig() -> Rig {
+    Rig::new(in_memory(&scaled()).0, scaled())
+}
+
+fn fill(rig: &mut Rig, rows: usize) {
+    for row in 0..rows {
+        assert_eq!(rig.write(vec![put(row, 8000)]), 0, "inserts leave nothing to clean");
+    }
+}
+
+#[test]
+fn inserts_and_idleness_cause_no_cleaning() {
+    let mut rig = rig();
+    fill(&mut rig, 1000);
+    rig.idle();
+    assert_eq!((rig.log.len(), rig.reader.chain().start()), (1000, Slot(0)));
+}
+
+/// The floor and twice the live bytes meet at 120 rows, which is where the bound is tightest.
+#[test]
+fn the_disk_levels_off_within_the_bound_and_clients_never_wait() {
+    for (rows, hot) in [(20, 20), (120, 120), (120, 2), (500, 500), (500, 2)] {
+        let (folder, disk, _) = in_memory(&scaled());
+        let (mut rig, mut rng) = (Rig::new(folder, scaled()), StdRng::seed_from_u64(1));
+        fill(&mut rig, rows);
+        let bound = scaled().log_bytes_floor.max(2 * 8000 * rows as u64);
+        let (mut peak, mut most_chores) = (0, 0);
+        for _ in 0..4000 {
+            most_chores = most_chores.max(rig.write(vec![put(rng.random_range(0..hot), 8000)]));
+            assert!(!rig.executor.clients_must_wait());
+            peak = peak.max(disk.list().unwrap().iter().map(|(_, bytes)| bytes).sum());
+        }
+        let logged: usize = rig.log[rows..].iter().map(|entry| entry.batch.len()).sum();
+        let cost = logged as f64 / (4000.0 * 8000.0);
+        println!("{hot} hot of {rows}: peak {peak} of {bound}, {cost:.2} bytes logged per byte");
+        assert!(peak <= bound && most_chores <= 16 && cost < 4.0);
+        rig.check();
+    }
+}
+
+#[test]
+fn clients_wait_at_the_limit_until_cleaning_catches_up() {
+    let mut rig = rig();
+    while !rig.executor.clients_must_wait() {
+        rig.execute(vec![vec![put("hot", 8000)]], None);
+        rig.commit(1);
+        assert!(rig.reader.usage().log_bytes < scaled().log_bytes_floor);
+    }
+    rig.write(Vec::new());
+    assert!(!rig.executor.clients_must_wait());
+}
+
+#[test]
+fn an_idle_store_cleans_up_after_deletes_and_then_rests() {
+    let mut rig = rig();
+    fill(&mut rig, 1000);
+    rig.write((50..1000).map(delete).collect());
+    rig.idle();
+    assert!(rig.reader.usage().log_bytes < scaled().log_bytes_floor);
+    rig.check();
+}
+
+#[test]
+fn a_delete_in_flight_is_not_undone_by_a_slice() {
+    let mut rig = rig();
+    rig.write(vec![put("doomed", 100)]);
+    let slice = loop {
+        rig.execute(vec![vec![put("hot", 8000)]], None);
+        rig.commit(1);
+        if let Some(chore) = rig.executor.next_chore() {
+            break chore.run().unwrap();
+        }
+    };
+    rig.execute(vec![vec![delete("doomed")]], None);
+    rig.execute(Vec::new(), Some(slice));
+    rig.commit(usize::MAX);
+    assert!(rig.reader.snapshot().get(b"doomed").unwrap().is_none());
+}
+
+#[test]
+fn low_space_is_won_back_by_deletes_and_nothing_spins() {
+    let options = Options { quota_bytes: Some(20 * SEGMENT), ..scaled() };
+    let mut rig = Rig::new(in_memory(&options).0, options);
+    fill(&mut rig, 180);
+    assert!(rig.reader.usage().low_on_space);
+    rig.low_on_space = true;
+    rig.idle();
+    assert_eq!(rig.log.len(), 180, "with no garbage there is nothing to gain");
+
+    rig.write((120..180).map(delete).collect());
+    rig.idle();
+    assert!(!rig.reader.usage().low_on_space);
+    rig.check();
+}
+
+#[test]
+fn a_snapshot_keeps_its_segments_until_it_is_dropped() {
+    let (folder, disk, _) = in_memory(&scaled());
+    let mut rig = Rig::new(folder, scaled());
+    rig.write(vec![put("old", 8000)]);
+    let snapshot = rig.reader.snapshot();
+    for _ in 0..1000 {
+        rig.write(vec![put("old", 7000)]);
+    }
+    let row = snapshot.get(b"old").unwrap().unwrap();
+    assert_eq!(snapshot.body(&row).unwrap().len(), 8000);
+
+    drop(snapshot);
+    rig.settle();
+    assert!(disk.list().unwrap().len() <= 30);
+}
+
+#[test]
+fn one_pass_erases_a_deleted_row_from_every_file() {
+    const SECRET: &str = "zq-patient-jane-roe";
+    let path = tempfile::tempdir().unwrap();
+    let holders = |part: &str| {
+        let holds = |file: &_| {
+            let bytes = std::fs::read::<&std::path::PathBuf>(file).unwrap_or_default();
+            bytes.windows(SECRET.len()).any(|window| window == SECRET.as_bytes())
+        };
+        files(&path.path().join(part)).iter().filter(|file| holds(file)).count()
+    };
+    let mut rig = Rig::new(Folder::lock(path.path(), scaled()).unwrap(), scaled());
+    let churn = |rig: &mut Rig| rig.write((0..4).map(|row| put(row, 8000)).collect());
+    rig.write(vec![put(SECRET, 8000)]);
+    while rig.reader.chain().start() == Slot(0) {
+        churn(&mut rig);
+    }
+    // Opening again waits for the index's threads to put down their files.
+    rig.resume(rig.folder.open().unwrap());
+    assert!(holders("log") > 0 && holders("index") > 0);
+
+    rig.write(vec![delete(SECRET)]);
+    let deleted = rig.reader.applied();
+    while rig.reader.chain().start() < deleted {
+        churn(&mut rig);
+    }
+    // What is left to do happens in the background.
+    for _ in 0..600 {
+        rig.pass(Duration::from_secs(1));
+        rig.idle();
+        if holders("") == 0 {
+            return rig.check();
+        }
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    panic!("{} segments and {} index files hold the row", holders("log"), holders("index"));
+}

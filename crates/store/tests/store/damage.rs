@@ -1,0 +1,179 @@
+//! Disks that misbehave, and folders that are not what they should be.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dealing::Plaintext;
+use paxos::{ClusterId, Slot};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use segments::{Disk, MemoryDisk};
+use store::index::MemoryIndex;
+use store::{Error, Folder, Options, Result};
+use tempfile::TempDir;
+
+use crate::rig::{Rig, files, in_memory, options};
+use crate::script::{Map, contents, delete, put};
+
+fn small() -> Options {
+    Options { recent_bytes: 0, checkpoint_bytes: 64 << 10, ..options(32 << 10, 12) }
+}
+
+/// Leaves overwritten rows, deleted ones, and a trim point that has moved.
+fn used(folder: Folder) -> Rig {
+    let mut rig = Rig::new(folder, small());
+    for round in 0..60 {
+        let rows = (0..8).map(|row| put((round * 8 + row) % 70, 1000 + round));
+        rig.write(rows.chain([delete(round)]).collect());
+    }
+    assert!(rig.reader.chain().start() > Slot(0));
+    rig
+}
+
+/// The entries that the folder lacks may come from other keepers; the rest must be right.
+fn read_back(folder: &Folder, log: &[dealing::Entry]) -> Result<Map> {
+    let (mut applier, _, reader) = folder.open()?;
+    applier.apply(log[reader.applied().0 as usize..].to_vec())?;
+    contents(&reader.snapshot()).inspect_err(|_| assert!(reader.fault().is_some()))
+}
+
+fn copy(from: &Path) -> TempDir {
+    let to = tempfile::tempdir().unwrap();
+    for file in files(from) {
+        let copy = to.path().join(file.strip_prefix(from).unwrap());
+        fs::create_dir_all(copy.parent().unwrap()).unwrap();
+        fs::copy(file, copy).unwrap();
+    }
+    to
+}
+
+#[test]
+fn a_flipped_bit_or_a_lost_file_never_gives_a_wrong_answer() {
+    let original = tempfile::tempdir().unwrap();
+    let (log, committed) = {
+        let rig = used(Folder::lock(original.path(), small()).unwrap());
+        (rig.log.clone(), rig.committed.clone())
+    };
+    let (mut rng, mut noticed) = (StdRng::seed_from_u64(1), 0);
+    for file in files(original.path()) {
+        let name = file.strip_prefix(original.path()).unwrap();
+        for round in 0..if name.starts_with("index") { 12 } else { 2 } {
+            let path = copy(original.path());
+            let mut bytes = fs::read(&file).unwrap();
+            fs::remove_file(path.path().join(name)).unwrap();
+            if round > 0 && !bytes.is_empty() {
+                let at = rng.random_range(0..bytes.len());
+                bytes[at] ^= 1 << rng.random_range(0..8);
+                fs::write(path.path().join(name), bytes).unwrap();
+            }
+            match read_back(&Folder::lock(path.path(), small()).unwrap(), &log) {
+                Ok(map) => assert!(map == committed, "wrong after harming {name:?}"),
+                Err(Error::Damaged(_)) => noticed += 1,
+                Err(other) => panic!("harming {name:?} gave: {other}"),
+            }
+        }
+    }
+    assert!(noticed > 10);
+}
+
+#[test]
+fn the_scrub_finds_rot_that_no_client_has_read() {
+    let (folder, disk, _) = in_memory(&small());
+    let mut rig = used(folder);
+    rig.pass(Duration::from_secs(1));
+    rig.settle();
+
+    let mut names = disk.list().unwrap();
+    names.sort();
+    disk.edit(&names[names.len() / 2].0, |bytes| bytes[5000] ^= 1);
+    assert!(!rig.scribe.has_work(), "the scrub is paced");
+    rig.pass(Duration::from_secs(1));
+    assert!(matches!(rig.scribe.work(), Err(Error::Damaged(_))));
+    assert!(rig.reader.fault().is_some() && rig.applier.apply(Vec::new()).is_err());
+
+    rig.resume(rig.folder.start_over(rig.reader.chain().start()).unwrap());
+    rig.check();
+}
+
+#[test]
+fn an_index_that_does_not_fit_its_log_is_damage() {
+    let (folder, disk, index) = in_memory(&small());
+    let mut rig = used(folder);
+    let (old_disk, old_index) = (disk.fork(), index.fork());
+    for _ in 0..200 {
+        rig.write(vec![put("more", 8000)]);
+    }
+
+    let (other, other_disk, _) = in_memory(&small());
+    let mut other = Rig::new(other, small());
+    (0..rig.log.len()).for_each(|_| other.change_leader());
+    other.settle();
+
+    for (disk, index) in [
+        (old_disk, index.fork()),
+        (disk.fork(), old_index),
+        (disk.fork(), MemoryIndex::new()),
+        (MemoryDisk::new(), index.fork()),
+        (other_disk.fork(), index.fork()),
+    ] {
+        let folder = Folder::new(Arc::new(disk), Arc::new(index), small());
+        assert!(matches!(folder.open(), Err(Error::Damaged(_))));
+    }
+}
+
+#[test]
+fn starting_over_may_be_cut_short_anywhere() {
+    let (folder, disk, index) = in_memory(&small());
+    let rig = used(folder);
+    let mut rng = StdRng::seed_from_u64(1);
+    for changes in 0..40 {
+        let disk = Arc::new(disk.fork());
+        let folder = Folder::new(disk.clone(), Arc::new(index.fork()), small());
+        disk.cut_power_after(changes);
+        let finished = folder.start_over(rig.reader.chain().start()).is_ok();
+        disk.crash(&mut rng);
+        match read_back(&folder, &rig.log) {
+            Ok(map) => assert!(map == rig.committed),
+            Err(error) => assert!(!finished && matches!(error, Error::Damaged(_))),
+        }
+    }
+}
+
+#[test]
+fn a_folder_that_is_in_use_or_another_clusters_is_left_alone() {
+    let path = tempfile::tempdir().unwrap();
+    let mut rig = Rig::new(Folder::lock(path.path(), small()).unwrap(), small());
+    rig.write(vec![put("kept", 10)]);
+    assert!(matches!(Folder::lock(path.path(), small()), Err(Error::Locked)));
+    drop(rig);
+
+    let stranger = Options { cluster: ClusterId(8), ..small() };
+    let opened = Folder::lock(path.path(), stranger).unwrap().open();
+    assert!(matches!(opened, Err(Error::Foreign { cluster: ClusterId(7), .. })));
+    let (_, _, reader) = Folder::lock(path.path(), small()).unwrap().open().unwrap();
+    assert_eq!(contents(&reader.snapshot()).unwrap().len(), 1);
+}
+
+#[test]
+fn a_failed_sync_stops_the_store() {
+    let (folder, disk, _) = in_memory(&small());
+    let mut rig = used(folder);
+    rig.execute(vec![vec![put("unlucky", 10)]], None);
+    rig.commit(1);
+    disk.fail_next_sync();
+    assert!(matches!(rig.scribe.work(), Err(Error::Io(_))));
+    assert!(matches!(rig.scribe.work(), Err(Error::Io(_))), "a retry proves nothing");
+    assert!(matches!(rig.reader.fault(), Some(Error::Io(_))));
+}
+
+#[test]
+fn a_batch_of_an_unknown_format_changes_nothing() {
+    let mut rig = used(in_memory(&small()).0);
+    let mut entry = rig.log.last().unwrap().clone();
+    (entry.tag.slot, entry.tag.previous) = (entry.tag.slot + 1, entry.tag.dealing);
+    entry.batch = Plaintext::new(vec![2, 0, 0, 0]);
+    assert!(matches!(rig.applier.apply(vec![entry]), Err(Error::UnknownFormat(_))));
+    assert_eq!(rig.reader.applied(), Slot(rig.log.len() as u64));
+}

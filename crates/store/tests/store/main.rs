@@ -1,0 +1,7 @@
+//! The store from outside, with a stand-in for the keeper around it.
+
+mod cleaning;
+mod damage;
+mod model;
+mod rig;
+mod script;

@@ -1,0 +1,162 @@
+//! Random commands, cleaning, leader changes and crashes, checked against a plain map.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use paxos::{Chain, Slot};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use segments::MemoryDisk;
+use store::{Error, Folder, Options, Slice, Snapshot};
+
+use crate::rig::{Rig, in_memory, options};
+use crate::script::{Map, Step, contents};
+
+#[test]
+fn the_memory_index_follows_the_model() {
+    for seed in 0..60 {
+        let (folder, disk, _) = in_memory(&small());
+        Run::new(seed, folder, Some(disk)).go(1500);
+    }
+}
+
+#[test]
+fn the_real_index_follows_the_model() {
+    for seed in 0..2 {
+        let path = tempfile::tempdir().unwrap();
+        Run::new(seed, Folder::lock(path.path(), small()).unwrap(), None).go(1500);
+    }
+}
+
+fn small() -> Options {
+    let checkpoint_bytes = 24 << 10;
+    Options { batch_commands_max: 3, batch_bytes_max: 900, checkpoint_bytes, ..options(4096, 8) }
+}
+
+struct Run {
+    rng: StdRng,
+    rig: Rig,
+    disk: Option<Arc<MemoryDisk>>,
+    slice: Option<Slice>,
+    /// An earlier snapshot, what it showed, and whether its store has been replaced since.
+    held: Option<(Snapshot, Map, bool)>,
+}
+
+impl Run {
+    fn new(seed: u64, folder: Folder, disk: Option<Arc<MemoryDisk>>) -> Self {
+        println!("seed {seed}");
+        let rig = Rig::new(folder, small());
+        Self { rng: StdRng::seed_from_u64(seed), rig, disk, slice: None, held: None }
+    }
+
+    fn go(mut self, steps: usize) {
+        for _ in 0..steps {
+            self.step();
+        }
+        self.check();
+        assert!(self.rig.reader.chain().start() > Slot(0), "the run never trimmed");
+    }
+
+    fn step(&mut self) {
+        match self.rng.random_range(0..1000) {
+            0..350 => {
+                let commands = (0..self.rng.random_range(0..5)).map(|_| self.command()).collect();
+                self.rig.pass(Duration::from_millis(1));
+                self.rig.execute(commands, self.slice.take());
+            }
+            350..550 => self.rig.commit(self.rng.random_range(0..8)),
+            550..800 => {
+                if let Some(chore) = self.rig.executor.next_chore() {
+                    self.slice = Some(chore.run().unwrap());
+                }
+            }
+            800..920 => self.rig.scribe.work().unwrap(),
+            920..970 => self.check(),
+            970..985 => self.check_held(),
+            985..992 => self.rig.change_leader(),
+            992..998 => self.crash(),
+            _ => self.start_over(),
+        }
+    }
+
+    fn command(&mut self) -> Vec<Step> {
+        let steps = self.rng.random_range(0..4);
+        let mut step = || match self.rng.random_range(0..20) {
+            0..10 => {
+                let head = (0..self.rng.random_range(0..70)).map(|_| self.rng.random()).collect();
+                Step::Put { key: self.key(), head, body_len: self.rng.random_range(0..4) * 100 }
+            }
+            10..14 => Step::Delete(self.key()),
+            14..17 => Step::Get(self.key()),
+            17..19 => Step::Scan(self.key(), self.rng.random_bool(0.8).then(|| self.key())),
+            _ => Step::Discard,
+        };
+        (0..steps).map(|_| step()).collect()
+    }
+
+    /// Skewed, so that some rows grow old; the empty key and long ones included.
+    fn key(&mut self) -> Vec<u8> {
+        let number = self.rng.random_range(0..=255u8).min(self.rng.random_range(0..=255));
+        vec![number; [0, 1, 2, 80][usize::from(number % 4)]]
+    }
+
+    fn check(&self) {
+        let Rig { reader, log, committed, .. } = &self.rig;
+        self.rig.check();
+
+        let length = |len: usize| len as u64 + if len < 128 { 1 } else { 2 };
+        let rows = committed.iter().map(|(key, (head, body))| [key, head, body]);
+        let live: u64 =
+            rows.map(|row| 1 + row.map(|part| length(part.len())).iter().sum::<u64>()).sum();
+        assert_eq!(reader.usage().live_bytes, live);
+
+        let start = reader.chain().start();
+        let mut chain = Chain::empty_at(start);
+        let mut log_bytes = 0;
+        while chain.end() < Slot(log.len() as u64) {
+            for entry in reader.entries(chain.end(), 3000).unwrap() {
+                assert!(entry.batch.expose() == log[chain.end().0 as usize].batch.expose());
+                chain.push(&entry.tag);
+                log_bytes += 112 + entry.batch.len() as u64;
+            }
+        }
+        assert_eq!((chain, log_bytes), (reader.chain(), reader.usage().log_bytes));
+    }
+
+    fn check_held(&mut self) {
+        let next = (self.rig.reader.snapshot(), self.rig.committed.clone(), false);
+        if let Some((snapshot, expected, replaced)) = self.held.replace(next) {
+            match contents(&snapshot) {
+                Ok(map) => assert!(map == expected, "an old snapshot changed"),
+                Err(error) => assert!(replaced, "an old snapshot failed: {error}"),
+            }
+        }
+    }
+
+    /// A crash loses entries, which the other keepers still have, but never leaves damage.
+    fn crash(&mut self) {
+        if let Some(disk) = &self.disk {
+            disk.cut_power_after(self.rng.random_range(0..8));
+            let _ = self.rig.scribe.work();
+            disk.crash(&mut self.rng);
+        }
+        self.replace(|folder| folder.open().unwrap());
+    }
+
+    fn start_over(&mut self) {
+        let (trim, usage) = (self.rig.reader.chain().start(), self.rig.reader.usage());
+        let old_reader = self.rig.reader.clone();
+        self.replace(|folder| folder.start_over(trim).unwrap());
+        assert!(matches!(old_reader.fault(), Some(Error::Replaced)));
+        assert_eq!(self.rig.reader.usage().live_bytes, usage.live_bytes);
+    }
+
+    fn replace(
+        &mut self,
+        open: impl Fn(&Folder) -> (store::Applier, store::Scribe, store::Reader),
+    ) {
+        self.rig.resume(open(&self.rig.folder));
+        self.held.iter_mut().for_each(|held| held.2 = true);
+        self.check();
+    }
+}

@@ -1,0 +1,182 @@
+//! Plays the keeper: gives batches their slots, commits them, and tracks what the map should be.
+
+use std::collections::VecDeque;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use config::Tuning;
+use dealing::{Entry, Plaintext, Seed};
+use paxos::{ClusterId, DealingId, ShardId, Slot, Tag};
+use segments::MemoryDisk;
+use store::index::MemoryIndex;
+use store::{Applier, Executor, Folder, Options, Reader, Scribe, Slice, Work};
+
+use crate::script::{Map, Script, Step, contents, encode, follow};
+
+pub struct Rig {
+    pub options: Options,
+    pub applier: Applier,
+    pub scribe: Scribe,
+    pub reader: Reader,
+    pub executor: Executor,
+    pub folder: Folder,
+    /// Every committed entry, trimmed or not.
+    pub log: Vec<Entry>,
+    pub committed: Map,
+    pub low_on_space: bool,
+    in_flight: VecDeque<(Entry, Vec<Vec<Step>>)>,
+    ahead: Map,
+    term: u64,
+    now: SystemTime,
+}
+
+/// A store that levels off at `segments` segments of `segment_bytes`.
+pub fn options(segment_bytes: u64, segments: u64) -> Options {
+    let tuning = Tuning {
+        segment_bytes,
+        log_bytes_floor: segments * segment_bytes,
+        history_bytes: 0,
+        reserve_bytes: 0,
+        ..Tuning::default()
+    };
+    Options::new(ClusterId(7), ShardId(0), &tuning)
+}
+
+pub fn in_memory(options: &Options) -> (Folder, Arc<MemoryDisk>, Arc<MemoryIndex>) {
+    let (disk, index) = (Arc::new(MemoryDisk::new()), Arc::new(MemoryIndex::new()));
+    (Folder::new(disk.clone(), index.clone(), options.clone()), disk, index)
+}
+
+pub fn files(folder: &Path) -> Vec<PathBuf> {
+    let paths = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+impl Rig {
+    pub fn new(folder: Folder, options: Options) -> Self {
+        let (applier, scribe, reader) = folder.open().unwrap();
+        Self {
+            executor: Executor::new(reader.clone(), Arc::new(Script), options.clone()),
+            options,
+            applier,
+            scribe,
+            reader,
+            folder,
+            log: Vec::new(),
+            committed: Map::new(),
+            low_on_space: false,
+            in_flight: VecDeque::new(),
+            ahead: Map::new(),
+            term: 1,
+            now: SystemTime::UNIX_EPOCH,
+        }
+    }
+
+    /// Takes over a store that was just opened, and feeds it the committed entries that it lacks.
+    pub fn resume(&mut self, opened: (Applier, Scribe, Reader)) {
+        (self.applier, self.scribe, self.reader) = opened;
+        self.applier.apply(self.log[self.reader.applied().0 as usize..].to_vec()).unwrap();
+        self.change_leader();
+    }
+
+    /// Loses the batches in flight.
+    pub fn change_leader(&mut self) {
+        self.in_flight.clear();
+        self.ahead = self.committed.clone();
+        self.term += 1;
+        self.propose(Plaintext::default(), Vec::new());
+        self.commit(1);
+        self.executor = Executor::new(self.reader.clone(), Arc::new(Script), self.options.clone());
+    }
+
+    /// Checks each reply, and leaves the batches in flight.
+    pub fn execute(&mut self, commands: Vec<Vec<Step>>, slice: Option<Slice>) {
+        let work = Work {
+            commands: commands.iter().map(encode).collect(),
+            slice,
+            now: self.now,
+            low_on_space: self.low_on_space,
+        };
+        let mut commands = commands.into_iter();
+        for executed in self.executor.run(work).unwrap() {
+            assert!(executed.replies.len() <= self.options.batch_commands_max);
+            let batched: Vec<_> = commands.by_ref().take(executed.replies.len()).collect();
+            for (steps, reply) in batched.iter().zip(executed.replies) {
+                assert!(reply == follow(&mut self.ahead, steps), "a command read wrongly");
+            }
+            self.propose(executed.batch, batched);
+        }
+        assert!(commands.next().is_none(), "a command got no slot");
+    }
+
+    pub fn commit(&mut self, batches: usize) {
+        let first = self.log.len();
+        for (entry, commands) in self.in_flight.drain(..batches.min(self.in_flight.len())) {
+            commands.iter().for_each(|steps| drop(follow(&mut self.committed, steps)));
+            self.log.push(entry);
+        }
+        self.applier.apply(self.log[first..].to_vec()).unwrap();
+    }
+
+    /// Takes one command all the way to the disk, after the chores that are due. Returns how
+    /// many those were.
+    pub fn write(&mut self, steps: Vec<Step>) -> usize {
+        let chores = self.do_chores();
+        self.execute(vec![steps], None);
+        self.commit(usize::MAX);
+        self.settle();
+        chores
+    }
+
+    /// Lets time pass until nothing more happens.
+    pub fn idle(&mut self) {
+        for _ in 0..1000 {
+            let slots = self.log.len();
+            self.pass(Duration::from_millis(200));
+            self.execute(Vec::new(), None);
+            if self.do_chores() == 0 && self.log.len() == slots {
+                return self.settle();
+            }
+        }
+        panic!("an idle store goes on working");
+    }
+
+    pub fn pass(&mut self, time: Duration) {
+        self.now += time;
+        self.scribe.tick(time);
+    }
+
+    pub fn settle(&mut self) {
+        while self.scribe.has_work() {
+            self.scribe.work().unwrap();
+        }
+    }
+
+    pub fn check(&self) {
+        assert!(contents(&self.reader.snapshot()).unwrap() == self.committed, "the map is wrong");
+    }
+
+    fn do_chores(&mut self) -> usize {
+        let mut chores = 0;
+        while let Some(chore) = self.executor.next_chore() {
+            self.execute(Vec::new(), Some(chore.run().unwrap()));
+            self.commit(usize::MAX);
+            chores += 1;
+        }
+        chores
+    }
+
+    fn propose(&mut self, batch: Plaintext, commands: Vec<Vec<Step>>) {
+        let last = self.in_flight.back().map(|(entry, _)| entry).or(self.log.last());
+        let tag = Tag {
+            cluster: self.options.cluster,
+            shard: self.options.shard,
+            slot: last.map_or(Slot(0), |last| last.tag.slot + 1),
+            dealing: DealingId(self.term),
+            previous: last.map_or(DealingId(0), |last| last.tag.dealing),
+        };
+        let entry = Entry { tag, seed: Seed::random(&mut rand::rng()), batch };
+        self.in_flight.push_back((entry, commands));
+    }
+}

@@ -96,6 +96,11 @@ impl Cluster {
         self.node(name)?.share
     }
 
+    /// `[tuning]`, with what `node` sets for itself.
+    pub fn tuning_of(&self, node: &Node) -> Tuning {
+        Tuning { quota_bytes: node.quota_bytes.or(self.tuning.quota_bytes), ..self.tuning.clone() }
+    }
+
     /// The file that this was read from.
     pub fn path(&self) -> &Path {
         &self.path

@@ -68,6 +68,9 @@ pub struct Node {
     /// Counts the node's replacements. Raising it revokes the certificates of those before.
     #[serde(default)]
     pub generation: u32,
+    /// Takes the place of the one in `[tuning]`.
+    #[serde(default, deserialize_with = "units::some_size")]
+    pub(crate) quota_bytes: Option<u64>,
     machine: Option<String>,
 }
 

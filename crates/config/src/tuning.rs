@@ -57,10 +57,13 @@ pub struct Tuning {
     /// The pace at which a node reads its log over and over, to find rot.
     #[serde(deserialize_with = "units::size")]
     pub scrub_bytes_per_second: u64,
+    /// The pause between two such passes of an acceptor.
+    #[serde(deserialize_with = "units::duration")]
+    pub scrub_interval: Duration,
     /// With less than this free on a disk, writes are refused; deletes and cleaning go on.
     #[serde(deserialize_with = "units::size")]
     pub reserve_bytes: u64,
-    /// The same happens once a keeper's log takes more than this.
+    /// The same happens once a node's log takes more than this. A `[[node]]` may set its own.
     #[serde(deserialize_with = "units::some_size")]
     pub quota_bytes: Option<u64>,
 }
@@ -84,6 +87,7 @@ impl Default for Tuning {
             history_bytes: 128 * MIB as u64,
             index_cache_bytes: 512 * MIB as u64,
             scrub_bytes_per_second: 8 * MIB as u64,
+            scrub_interval: Duration::from_secs(30),
             reserve_bytes: 1024 * MIB as u64,
             quota_bytes: None,
         }

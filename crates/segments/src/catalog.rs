@@ -98,7 +98,7 @@ impl Catalog {
             gaps.push(covered..segment.name.first);
             covered = covered.max(segment.end);
         }
-        gaps.push(covered..self.span.end);
+        gaps.push(covered..self.tail.as_ref().map_or(self.span.end, |tail| tail.first));
         gaps.retain(|gap| !gap.is_empty());
         gaps
     }

@@ -23,7 +23,7 @@
 //! | Damaged entry header | Its checksum fails | The table, or a search, finds the next; that entry alone is damaged |
 //! | Damaged or absent offset table | Its checksum fails | Rebuilds it from the entries' headers |
 //! | Missing first segment | The span starts later than the caller expects | Damaged, after [`Log::expect_from`] |
-//! | Missing middle segment | A gap between names | Its entries are damaged; see [`Log::damage_at_open`] |
+//! | Missing middle segment | A gap between names | Its entries are damaged; see [`Reader::gaps`] |
 //! | Missing last segment | No tail | Ends earlier, like an old copy of the folder |
 //! | Segment of another format version | Its name | [`Error::Foreign`]; changes nothing |
 //! | Another file's contents under a segment's name | No entry has its number and place | Its entries are damaged |
@@ -52,7 +52,7 @@ use std::ops::Range;
 pub use disk::MemoryDisk;
 pub use disk::{Disk, File, RealDisk};
 pub use log::{Log, Options};
-pub use reader::{Found, Reader, Scrubbed};
+pub use reader::{Found, Reader};
 
 pub type Result<T> = std::result::Result<T, Error>;
 

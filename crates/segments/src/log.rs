@@ -39,7 +39,7 @@ pub struct Log {
     next_serial: u64,
     /// The serial of the segment that is being purged, and the first entry not yet copied from it.
     purging: Option<(u64, u64)>,
-    damage_at_open: Vec<Range<u64>>,
+    damage_in_tail: Vec<Range<u64>>,
     stopped: bool,
 }
 
@@ -91,7 +91,7 @@ impl Log {
             span,
             next_serial: tail.serial + 1,
             purging: None,
-            damage_at_open: recovered.damaged,
+            damage_in_tail: recovered.damaged,
             stopped: false,
         })
     }
@@ -105,9 +105,9 @@ impl Log {
         self.reader.clone()
     }
 
-    /// Missing segments, and damage in the tail, ascending. Only a scrub finds the rest.
-    pub fn damage_at_open(&self) -> &[Range<u64>] {
-        &self.damage_at_open
+    /// Missing segments, and what was damaged in the tail. Only a scrub finds the rest.
+    pub fn damage_at_open(&self) -> Vec<Range<u64>> {
+        [self.reader.gaps(), self.damage_in_tail.clone()].concat()
     }
 
     /// Adds one entry, of at most 1 GiB: the concatenation of `pieces`.

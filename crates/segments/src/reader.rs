@@ -24,13 +24,6 @@ pub enum Found {
     Damaged(Range<u64>),
 }
 
-#[derive(Debug, PartialEq, Eq)]
-pub struct Scrubbed {
-    /// Where to go on from. The pass is over once this is the end of the span.
-    pub next: u64,
-    pub damaged: Vec<Range<u64>>,
-}
-
 /// Whether a read may be answered from memory, and stay there.
 #[derive(Clone, Copy, PartialEq)]
 enum Cache {
@@ -67,6 +60,11 @@ impl Reader {
 
     pub fn bytes_on_disk(&self) -> u64 {
         self.catalog.lock().bytes_on_disk()
+    }
+
+    /// The entries of missing segments, ascending. This reads nothing.
+    pub fn gaps(&self) -> Vec<Range<u64>> {
+        self.catalog.lock().gaps()
     }
 
     pub fn read(&self, number: u64) -> Result<Bytes> {
@@ -109,19 +107,9 @@ impl Reader {
         part.ok_or(Error::Damaged { entries: number..number + 1 })
     }
 
-    /// Checks about `bytes_max` of what the device holds, from entry `from` or the start on.
-    pub fn scrub(&self, from: u64, bytes_max: usize) -> Result<Scrubbed> {
-        loop {
-            let span = self.span();
-            let from = from.clamp(span.start, span.end);
-            let found = match self.gather(from..span.end, bytes_max, Cache::Avoid) {
-                Err(Error::Trimmed | Error::PastEnd) => continue,
-                found => found?,
-            };
-            let next = found.last().map_or(from, |found| found.entries().end);
-            let damaged = found.iter().filter(|found| matches!(found, Found::Damaged(_)));
-            return Ok(Scrubbed { next, damaged: damaged.map(Found::entries).collect() });
-        }
+    /// Like [`Reader::salvage`], but checks what the device holds and leaves no trace in the cache.
+    pub fn scrub(&self, entries: Range<u64>, bytes_max: usize) -> Result<Vec<Found>> {
+        self.gather(entries, bytes_max, Cache::Avoid)
     }
 
     fn gather(&self, entries: Range<u64>, bytes_max: usize, cache: Cache) -> Result<Vec<Found>> {
@@ -168,10 +156,11 @@ impl Reader {
         if cache == Cache::Avoid {
             self.close_segment_starting_at(entries.start);
         }
+        // Stop where another file starts: it may be a replacement.
+        let end = self.catalog.lock().next_start(entries.start);
+        let entries = entries.start..end.clamp(entries.start + 1, entries.end);
         let Some(place) = self.places(entries.clone(), bytes_max).next().transpose()? else {
-            let end = self.catalog.lock().next_start(entries.start);
-            let end = end.clamp(entries.start + 1, entries.end);
-            return Ok((vec![Found::Damaged(entries.start..end)], 0));
+            return Ok((vec![Found::Damaged(entries)], 0));
         };
         let mut found = Vec::with_capacity(place.bounds.len() - 1);
         for (number, payload) in (entries.start..).zip(place.read(cache)) {

@@ -56,7 +56,7 @@ pub fn recover(disk: &dyn Disk, files: &[(Name, u64)]) -> Result<Recovered> {
     let (useful, useless): (Vec<_>, Vec<_>) = segments.partition(|it| it.name.first < it.end);
     let catalog = Catalog::new(useful, end);
     Ok(Recovered {
-        damaged: [catalog.gaps(), damaged].concat(),
+        damaged,
         catalog,
         useless: useless.iter().map(|segment| segment.name).collect(),
         old_tail,

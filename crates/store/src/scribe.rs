@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use paxos::Slot;
-use segments::{Disk, Log, Scrubbed};
+use segments::{Disk, Found, Log};
 
 use crate::index::{Changes, Index};
 use crate::reader::Shared;
@@ -164,12 +164,15 @@ impl Scribe {
             return Ok(());
         }
         self.scrub_credit_bytes -= SCRUB_STEP_BYTES;
-        let from = self.scrubbed.max(self.synced_trim);
-        let Scrubbed { next, damaged } = log.reader().scrub(from.0, SCRUB_STEP_BYTES as usize)?;
-        if let Some(entries) = damaged.into_iter().next() {
-            return Err(segments::Error::Damaged { entries }.into());
+        let reader = log.reader();
+        let (mut next, end) = (self.scrubbed.max(self.synced_trim).0, reader.span().end);
+        for found in reader.scrub(next..end, SCRUB_STEP_BYTES as usize)? {
+            match found {
+                Found::Intact(number, _) => next = number + 1,
+                Found::Damaged(entries) => return Err(segments::Error::Damaged { entries }.into()),
+            }
         }
-        self.scrubbed = Slot(if next < log.span().end { next } else { 0 });
+        self.scrubbed = Slot(if next < end { next } else { 0 });
         Ok(())
     }
 

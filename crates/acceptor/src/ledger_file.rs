@@ -1,0 +1,112 @@
+//! The [`LedgerFile`] keeps the ledger, and the seat that it belongs to, in two copies:
+//!
+//! ```text
+//! checksum 4 | length 4 | format version 4 | seat and ledger | padding
+//! ```
+//!
+//! They are overwritten one after the other, so a crash tears at most one, and rot in one loses
+//! nothing. They are overwritten in place, so a full disk can still take a promise.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut, Bytes};
+use paxos::acceptor::Seat;
+use paxos::{AcceptorId, ClusterId, Ledger, ShardId};
+use segments::{Disk, File};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result};
+
+const NAMES: [&str; 2] = ["ledger.a", "ledger.b"];
+
+/// Also the version of the entries in the log.
+const VERSION: u32 = 1;
+
+/// 64 KiB on a real disk: room for the runs of more than a thousand leaders.
+const RESERVED_BLOCKS: usize = 16;
+
+pub struct LedgerFile {
+    seat: Seat,
+    copies: [Arc<dyn File>; 2],
+    block_bytes: usize,
+}
+
+/// The two copies as they were found. `None` stands for one that is missing or damaged.
+pub struct Copies([Option<(Seat, Ledger)>; 2]);
+
+#[derive(Serialize, Deserialize)]
+struct Stored(ClusterId, ShardId, AcceptorId, Ledger);
+
+impl wire::Message for Stored {}
+
+impl Copies {
+    pub fn read(disk: &dyn Disk) -> Result<Self> {
+        Ok(Self([read_copy(disk, NAMES[0])?, read_copy(disk, NAMES[1])?]))
+    }
+
+    /// The first copy is written first, so it is never the older.
+    pub fn newest(&self) -> Option<&(Seat, Ledger)> {
+        self.0.iter().flatten().next()
+    }
+
+    pub fn intact(&self) -> usize {
+        self.0.iter().flatten().count()
+    }
+}
+
+impl LedgerFile {
+    /// Makes both copies say `ledger`, which must be as good as the newest of those `found`.
+    pub fn create(disk: &dyn Disk, found: &Copies, seat: Seat, ledger: &Ledger) -> Result<Self> {
+        let copies = [disk.open_to_write(NAMES[0])?, disk.open_to_write(NAMES[1])?];
+        disk.sync_names()?;
+        let file = Self { seat, copies, block_bytes: disk.block_bytes() };
+        // The copy that was believed must not be at risk until the other is whole.
+        let order = if found.0[0].is_some() { [1, 0] } else { [0, 1] };
+        file.write(ledger, order, RESERVED_BLOCKS)?;
+        Ok(file)
+    }
+
+    pub fn save(&self, ledger: &Ledger) -> Result<()> {
+        self.write(ledger, [0, 1], 1)
+    }
+
+    fn write(&self, ledger: &Ledger, order: [usize; 2], blocks_min: usize) -> Result<()> {
+        let Seat { cluster, shard, number } = self.seat;
+        let stored = wire::encode(Stored(cluster, shard, number, ledger.clone())).concat();
+        let covered = [&VERSION.to_le_bytes()[..], &stored].concat();
+        let mut bytes = Vec::new();
+        bytes.put_u32_le(crc32fast::hash(&covered));
+        bytes.put_u32_le(u32::try_from(covered.len()).expect("a ledger is small"));
+        bytes.put_slice(&covered);
+        bytes.resize(bytes.len().div_ceil(self.block_bytes).max(blocks_min) * self.block_bytes, 0);
+        for copy in order {
+            self.copies[copy].write_at(0, &bytes)?;
+            self.copies[copy].sync()?;
+        }
+        Ok(())
+    }
+}
+
+fn read_copy(disk: &dyn Disk, name: &str) -> Result<Option<(Seat, Ledger)>> {
+    let file = match disk.open(name) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        file => file?,
+    };
+    // A read that the device fails is damage like any other.
+    let bytes = file.read_at(0, file.length()? as usize).unwrap_or_default();
+    let Some((version, stored)) = unwrap(bytes.into()) else { return Ok(None) };
+    if version != VERSION {
+        return Err(Error::Version(version));
+    }
+    let Ok(Stored(cluster, shard, number, ledger)) = wire::decode(stored) else { return Ok(None) };
+    Ok(ledger.is_well_formed().then_some((Seat { cluster, shard, number }, ledger)))
+}
+
+/// The version and what follows it, if the checksum holds.
+fn unwrap(mut bytes: Bytes) -> Option<(u32, Bytes)> {
+    let (checksum, length) = (bytes.try_get_u32_le().ok()?, bytes.try_get_u32_le().ok()?);
+    bytes.truncate(length as usize);
+    (crc32fast::hash(&bytes) == checksum).then_some(())?;
+    Some((bytes.try_get_u32_le().ok()?, bytes))
+}

@@ -1,0 +1,57 @@
+//! An acceptor: it keeps one share of each slot, and can read none of them.
+//!
+//! The rules are in [`paxos::acceptor`]. [`Storage`] carries out what they decide, on any
+//! [`segments::Disk`], and [`serve`] puts both behind a port. Nothing here links the code that
+//! rebuilds records.
+//!
+//! No reply leaves before the writes that it depends on are synced. The disk is not trusted
+//! beyond that: a share is handed out only if it is intact, ours, and the one that the ledger
+//! names. Any other is reported as damaged, for the leader to deal again.
+
+mod contents;
+mod entry;
+mod ledger_file;
+mod server;
+mod shelf;
+mod storage;
+mod workers;
+
+use std::io;
+use std::path::PathBuf;
+
+use paxos::ShardId;
+use paxos::acceptor::Seat;
+
+pub use contents::Contents;
+pub use server::serve;
+pub use shelf::Shelf;
+pub use storage::{Options, Storage};
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the folder holds {}, but this node keeps {}", describe(found), describe(expected))]
+    WrongSeat { found: Seat, expected: Seat },
+    #[error("the ledger has format version {0}, which this version of blindlog does not read")]
+    Version(u32),
+    #[error("the folder holds no readable ledger")]
+    NoLedger,
+    #[error(transparent)]
+    Disk(#[from] segments::Error),
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        Self::Disk(error.into())
+    }
+}
+
+/// Where, within all that a node stores, one shard's ledger and shares are.
+pub fn shard_folder(data_dir: PathBuf, shard: ShardId) -> PathBuf {
+    data_dir.join(format!("shard-{shard}"))
+}
+
+fn describe(Seat { cluster, shard, number }: &Seat) -> String {
+    format!("share {number} of shard {shard} of cluster {cluster}")
+}

@@ -1,0 +1,177 @@
+//! [`Storage`] carries out an acceptor's effects on a disk. It is synchronous, and the same in
+//! the server and the simulator.
+
+use std::sync::Arc;
+
+use paxos::acceptor::{Effect, Seat, Write};
+use paxos::{Ledger, Reply, Share, Slot};
+use segments::{Disk, Log, Reader};
+
+use crate::contents::{self, Contents};
+use crate::entry::Entry;
+use crate::ledger_file::{Copies, LedgerFile};
+use crate::shelf::Space;
+use crate::{Error, Result, Shelf};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    pub segment_bytes: u64,
+    /// With less free space than this the disk is reported as low, and with an eighth of it, full.
+    pub reserve_bytes: u64,
+    /// Pretends that the disk has room for no more than this, and the reserve.
+    pub quota_bytes: Option<u64>,
+}
+
+/// After any error it must be dropped: nobody knows what the disk holds until it is opened again.
+pub struct Storage {
+    disk: Arc<dyn Disk>,
+    options: Options,
+    ledger_file: LedgerFile,
+    log: Log,
+    shelf: Shelf,
+}
+
+impl Storage {
+    /// Also returns the ledger and the commit point for [`paxos::Acceptor::new`], both durable.
+    pub fn open(disk: Arc<dyn Disk>, seat: Seat, options: Options) -> Result<(Self, Ledger, Slot)> {
+        let copies = Copies::read(&*disk)?;
+        let ledger = match copies.newest() {
+            Some((found, ledger)) => check_seat(*found, seat).map(|()| ledger.clone())?,
+            None => check_orphans(&disk, seat).map(|()| Ledger::default())?,
+        };
+        if copies.intact() == 1 {
+            tracing::warn!("one copy of the ledger is damaged, and is restored from the other");
+        }
+        let segment_bytes = options.segment_bytes;
+        let mut log = Log::open(disk.clone(), segments::Options { segment_bytes })?;
+        let Contents { ledger, committed, shelf, .. } =
+            Contents::reconcile(seat, ledger, log.reader())?;
+
+        // The log is cut first: the ledger must never be found with shares that it has disowned.
+        let chain = ledger.chain();
+        log.expect_from(chain.start().0);
+        log.truncate(chain.end().0)?;
+        let ledger_file = LedgerFile::create(&*disk, &copies, seat, &ledger)?;
+        log.trim(chain.start().0)?;
+        log.damage_at_open().into_iter().for_each(|entries| shelf.note_damaged(entries));
+        let storage = Self { disk, options, ledger_file, log, shelf };
+        storage.measure_space()?;
+        Ok((storage, ledger, committed))
+    }
+
+    pub fn shelf(&self) -> &Shelf {
+        &self.shelf
+    }
+
+    /// Carries out `effects` in order, with as few syncs as they allow, and returns the replies
+    /// that may now leave. `To` is whatever the caller needs to address one.
+    pub fn carry_out<To>(
+        &mut self,
+        effects: impl IntoIterator<Item = (To, Effect)>,
+    ) -> Result<Vec<(To, Reply)>> {
+        let mut replies = Vec::new();
+        for (to, effect) in effects {
+            let reply = match effect {
+                Effect::Send(reply) => reply,
+                Effect::SyncThenSend { writes, reply } => {
+                    writes.into_iter().try_for_each(|write| self.write(write))?;
+                    reply
+                }
+                Effect::ReadThenSend { session, slots } => {
+                    self.log.sync()?;
+                    Reply::Fetched(session, self.shelf.fetch(slots)?)
+                }
+                Effect::Mend(shares) => {
+                    self.mend(shares)?;
+                    continue;
+                }
+            };
+            replies.pop_if(|(_, earlier)| supersedes(&reply, earlier));
+            replies.push((to, reply));
+        }
+        self.log.sync()?;
+        self.measure_space()?;
+        Ok(replies)
+    }
+
+    /// One step of [`Log::purge`], if there is room for it. Returns whether it took one.
+    pub fn purge(&mut self) -> Result<bool> {
+        Ok(!self.shelf.health().low_on_space && self.log.purge()?)
+    }
+
+    fn write(&mut self, write: Write) -> Result<()> {
+        match write {
+            Write::Truncate(from) => {
+                self.shelf.change_chain(|chain| chain.truncate(from));
+                self.log.truncate(from.0)?;
+            }
+            Write::Ledger(ledger) => {
+                self.log.sync()?;
+                self.ledger_file.save(&ledger)?;
+                self.shelf.change_chain(|chain| chain.clone_from(ledger.chain()));
+                self.log.trim(ledger.chain().start().0)?;
+            }
+            Write::Append { shares, committed } => {
+                self.shelf.change_chain(|chain| {
+                    let end = chain.end();
+                    let tags = shares.iter().map(|share| &share.tag);
+                    tags.filter(|tag| tag.slot >= end).for_each(|tag| chain.push(tag));
+                });
+                for share in shares {
+                    assert_eq!(share.tag.slot.0, self.log.span().end, "the log is contiguous");
+                    self.log.append(&wire::encode(Entry { share, committed }))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn mend(&mut self, mut shares: Vec<Share>) -> Result<()> {
+        shares.retain(|share| self.shelf.is_mended_by(share));
+        for run in shares.chunk_by(|a, b| a.tag.slot + 1 == b.tag.slot) {
+            let first = run[0].tag.slot;
+            let encode =
+                |share: &Share| wire::encode(Entry { share: share.clone(), committed: Slot(0) });
+            self.log.mend(first.0, &run.iter().map(encode).collect::<Vec<_>>())?;
+            self.shelf.note_mended(first..first + run.len() as u64);
+        }
+        Ok(())
+    }
+
+    fn measure_space(&self) -> Result<()> {
+        let Options { reserve_bytes, quota_bytes, .. } = self.options;
+        let size_bytes = quota_bytes.unwrap_or(u64::MAX).saturating_add(reserve_bytes);
+        let unused_bytes = size_bytes.saturating_sub(self.shelf.bytes_on_disk());
+        let free_bytes = self.disk.free_bytes()?.min(unused_bytes);
+        let is_low = free_bytes < reserve_bytes;
+        let room_bytes = free_bytes.saturating_sub(reserve_bytes / 8);
+        match (self.shelf.set_space(Space { is_low, room_bytes }).is_low, is_low) {
+            (false, true) => tracing::warn!("low on space: {free_bytes} bytes are left"),
+            (true, false) => tracing::info!("no longer low on space"),
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+/// Within a session the matched prefix only grows, so the last word on it is enough.
+fn supersedes(reply: &Reply, earlier: &Reply) -> bool {
+    matches!((reply, earlier), (Reply::Accepted { session: a, .. }, Reply::Accepted { session: b, .. }) if a == b)
+}
+
+fn check_seat(found: Seat, expected: Seat) -> Result<()> {
+    if found == expected { Ok(()) } else { Err(Error::WrongSeat { found, expected }) }
+}
+
+/// Shares without a ledger are about to be dropped, so they had better be ours.
+fn check_orphans(disk: &Arc<dyn Disk>, seat: Seat) -> Result<()> {
+    let last = contents::last_entry(&Reader::open(disk.clone())?, Slot(0))?;
+    if let Some(Entry { share: Share { tag, number, .. }, .. }) = last {
+        check_seat(Seat { cluster: tag.cluster, shard: tag.shard, number }, seat)?;
+        tracing::error!(
+            "both copies of the ledger are lost, and shares without it are no votes: \
+             starting empty, to be caught up by the leader"
+        );
+    }
+    Ok(())
+}

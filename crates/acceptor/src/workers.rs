@@ -1,0 +1,157 @@
+//! The server's three threads that wait for the disk. Each ends when its channel closes.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender};
+use std::time::{Duration, Instant};
+
+use config::Tuning;
+use paxos::acceptor::{Effect, Write};
+use paxos::{Reply, Session, Slot};
+
+use crate::shelf::stored_bytes;
+use crate::{Result, Shelf, Storage};
+
+/// A backlog is acknowledged in steps of this size, which a disk writes in a few milliseconds.
+const GROUP_BYTES_MAX: u64 = 8 << 20;
+
+/// What a job counts for apart from its shares, so that the bound on bytes also bounds jobs.
+const JOB_BYTES: u64 = 1 << 10;
+
+/// How often an idle writer looks at the free space, and any writer takes a step of purging.
+const TICK: Duration = Duration::from_millis(100);
+
+/// How long the trim point must have stood still before trimmed shares are purged.
+const PURGE_AFTER: Duration = Duration::from_secs(10);
+
+const SCRUB_STEP_BYTES: usize = 1 << 20;
+
+pub struct Job {
+    effect: Effect,
+    replies: net::Sender<Reply>,
+    weight: Weight,
+}
+
+/// A job's part of the queued bytes, for as long as it lives.
+struct Weight {
+    bytes: u64,
+    queued_bytes: Arc<AtomicU64>,
+}
+
+pub struct Fetch {
+    session: Session,
+    slots: Range<Slot>,
+    replies: net::Sender<Reply>,
+}
+
+impl Job {
+    pub fn new(effect: Effect, replies: net::Sender<Reply>, queued_bytes: &Arc<AtomicU64>) -> Self {
+        let appended = |write: &Write| match write {
+            Write::Append { shares, .. } => stored_bytes(shares),
+            Write::Truncate(_) | Write::Ledger(_) => 0,
+        };
+        let bytes = JOB_BYTES
+            + match &effect {
+                Effect::SyncThenSend { writes, .. } => writes.iter().map(appended).sum(),
+                Effect::Mend(shares) => stored_bytes(shares),
+                Effect::Send(_) | Effect::ReadThenSend { .. } => 0,
+            };
+        queued_bytes.fetch_add(bytes, Ordering::Relaxed);
+        Self { effect, replies, weight: Weight { bytes, queued_bytes: queued_bytes.clone() } }
+    }
+}
+
+impl Drop for Weight {
+    fn drop(&mut self) {
+        self.queued_bytes.fetch_sub(self.bytes, Ordering::Relaxed);
+    }
+}
+
+/// Group commit: whatever arrived during one sync shares the next.
+pub fn write(mut storage: Storage, jobs: Receiver<Job>, fetcher: SyncSender<Fetch>) -> Result<()> {
+    let mut trim_point = storage.shelf().span().start;
+    let mut purge_at = Instant::now() + PURGE_AFTER;
+    while let Some(group) = next_group(&jobs) {
+        let (mut effects, mut fetches, mut weights) = (Vec::new(), Vec::new(), Vec::new());
+        for Job { effect, replies, weight } in group {
+            weights.push(weight);
+            match effect {
+                Effect::ReadThenSend { session, slots } => {
+                    fetches.push(Fetch { session, slots, replies });
+                }
+                effect => effects.push((replies, effect)),
+            }
+        }
+        let answers = storage.carry_out(effects)?;
+        drop(weights);
+        answers.into_iter().for_each(|(replies, reply)| replies.send(reply));
+        // One too many is lost, like any message.
+        fetches.into_iter().for_each(|fetch| drop(fetcher.try_send(fetch)));
+
+        let (now, start) = (Instant::now(), storage.shelf().span().start);
+        if start != trim_point {
+            (trim_point, purge_at) = (start, now + PURGE_AFTER);
+        } else if now >= purge_at {
+            storage.purge()?;
+            purge_at = now + TICK;
+        }
+    }
+    Ok(())
+}
+
+pub fn fetch(shelf: Shelf, fetches: Receiver<Fetch>) -> Result<()> {
+    for Fetch { session, slots, replies } in fetches {
+        let damaged_before = shelf.damaged_slots();
+        replies.send(Reply::Fetched(session, shelf.fetch(slots)?));
+        report_damage(&shelf, damaged_before);
+    }
+    Ok(())
+}
+
+/// Reads the whole log back, again and again. The first pass starts at once.
+pub fn scrub(shelf: Shelf, tuning: &Tuning, stopped: Receiver<()>) -> Result<()> {
+    let pace = SCRUB_STEP_BYTES as f64 / tuning.scrub_bytes_per_second as f64;
+    let mut pass = shelf.span();
+    report_damage(&shelf, 0);
+    loop {
+        let damaged_before = shelf.damaged_slots();
+        pass.start = shelf.scrub(pass.clone(), SCRUB_STEP_BYTES)?;
+        report_damage(&shelf, damaged_before);
+        let pause =
+            if pass.is_empty() { tuning.scrub_interval } else { Duration::from_secs_f64(pace) };
+        if stopped.recv_timeout(pause) != Err(RecvTimeoutError::Timeout) {
+            return Ok(());
+        }
+        if pass.is_empty() {
+            pass = shelf.span();
+        }
+    }
+}
+
+/// Empty if a tick passed without a job, and `None` once there can be no more.
+fn next_group(jobs: &Receiver<Job>) -> Option<Vec<Job>> {
+    let first = match jobs.recv_timeout(TICK) {
+        Ok(job) => job,
+        Err(RecvTimeoutError::Timeout) => return Some(Vec::new()),
+        Err(RecvTimeoutError::Disconnected) => return None,
+    };
+    let mut bytes = first.weight.bytes;
+    let mut group = vec![first];
+    while bytes < GROUP_BYTES_MAX
+        && let Ok(job) = jobs.try_recv()
+    {
+        bytes += job.weight.bytes;
+        group.push(job);
+    }
+    Some(group)
+}
+
+fn report_damage(shelf: &Shelf, damaged_before: u64) {
+    let damaged = shelf.damaged_slots();
+    if damaged > damaged_before {
+        tracing::warn!(
+            "the shares of {damaged} slots are damaged; the leader will send them again"
+        );
+    }
+}

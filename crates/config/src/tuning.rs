@@ -51,6 +51,9 @@ pub struct Tuning {
     /// How many bytes of past revisions are kept, at most.
     #[serde(deserialize_with = "units::size")]
     pub history_bytes: u64,
+    /// How long a revision stays readable after the next one is written, at most.
+    #[serde(deserialize_with = "units::duration")]
+    pub history_age: Duration,
     /// Memory for the parts of a keeper's index that were read last.
     #[serde(deserialize_with = "units::size")]
     pub index_cache_bytes: u64,
@@ -84,7 +87,8 @@ impl Default for Tuning {
             streams_per_link: 1,
             log_bytes_floor: 2_000_000_000,
             log_to_live_ratio: 2.0,
-            history_bytes: 128 * MIB as u64,
+            history_bytes: 4096 * MIB as u64,
+            history_age: Duration::from_hours(7 * 24),
             index_cache_bytes: 512 * MIB as u64,
             scrub_bytes_per_second: 8 * MIB as u64,
             scrub_interval: Duration::from_secs(30),

@@ -153,6 +153,8 @@ impl Keeper {
             lag: self.progress.lag(),
             log_bytes: usage.log_bytes,
             live_bytes: usage.live_bytes,
+            low_on_space: usage.low_on_space
+                || self.term.as_ref().is_some_and(|term| term.leader().is_low_on_space()),
             waiting_for: self.waiting_for(now),
             acceptors: self.term.as_ref().map(Term::acceptors).unwrap_or_default(),
         }

@@ -17,6 +17,8 @@ pub struct Status {
     pub lag: Lag,
     pub log_bytes: u64,
     pub live_bytes: u64,
+    /// Whether this keeper's disk is nearly full or, if it leads, too many acceptors' are.
+    pub low_on_space: bool,
     /// Why a write sent here would not succeed just now.
     pub waiting_for: Option<String>,
     /// Empty unless this keeper leads, or is about to.

@@ -1,0 +1,126 @@
+//! One client's connection: the handshakes, then a task for each call.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use bytes::Bytes;
+use h2::RecvStream;
+use records::Request::{Compact, DeleteRange, Put, Range, Txn};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+use tonic::Status;
+
+use crate::grpc::{self, Incoming, Responder, decode};
+use crate::kv::Answer;
+use crate::quota::ConnectionQuota;
+use crate::{Api, errors};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A client that leaves a ping unanswered this long has vanished without closing its connection.
+const PING_INTERVAL: Duration = Duration::from_secs(120);
+
+/// Further calls wait in the client. At 20 ms each, this is 12,800 a second on one connection.
+const CALLS_MAX: u32 = 256;
+const CALL_WINDOW_BYTES: u32 = 128 << 10;
+/// Room for every call's window, so that those waiting for memory cannot hold up those that have it.
+const CONNECTION_WINDOW_BYTES: u32 = 2 * CALLS_MAX * CALL_WINDOW_BYTES;
+const HEADER_BYTES_MAX: u32 = 16 << 10;
+
+struct Connection {
+    api: Arc<Api>,
+    quota: ConnectionQuota,
+}
+
+enum Method {
+    Kv(fn(Bytes) -> Result<records::Request, Status>),
+    MemberList,
+    Alarm,
+    Status,
+}
+
+pub async fn serve(api: Arc<Api>, tls: TlsAcceptor, tcp: TcpStream) -> anyhow::Result<()> {
+    tcp.set_nodelay(true)?;
+    let handshakes = async {
+        let http = h2::server::Builder::new()
+            .max_concurrent_streams(CALLS_MAX)
+            .initial_window_size(CALL_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .max_send_buffer_size(CALL_WINDOW_BYTES as usize)
+            .max_header_list_size(HEADER_BYTES_MAX)
+            // After a stall, a client may give up all its calls before we have seen them.
+            .max_pending_accept_reset_streams(16 * CALLS_MAX as usize)
+            .handshake(tls.accept(tcp).await?);
+        anyhow::Ok(http.await?)
+    };
+    let mut http = timeout(HANDSHAKE_TIMEOUT, handshakes).await.context("no handshake")??;
+    let pings = http.ping_pong().expect("taken once");
+    let connection = Arc::new(Connection { api, quota: ConnectionQuota::new() });
+    let calls = async {
+        while let Some(call) = http.accept().await {
+            let (request, responder) = call?;
+            tokio::spawn(connection.clone().serve_call(request, responder));
+        }
+        Ok(())
+    };
+    tokio::select! {
+        closed = calls => closed,
+        vanished = watch_for_silence(pings) => vanished,
+    }
+}
+
+async fn watch_for_silence(mut pings: h2::PingPong) -> anyhow::Result<()> {
+    loop {
+        tokio::time::sleep(PING_INTERVAL).await;
+        timeout(PING_INTERVAL, pings.ping(h2::Ping::opaque())).await.context("no pong")??;
+    }
+}
+
+impl Connection {
+    async fn serve_call(self: Arc<Self>, call: http::Request<RecvStream>, mut to: Responder) {
+        let answer = tokio::select! {
+            biased;
+            answer = self.answer(call) => answer,
+            _ = poll_fn(|context| to.poll_reset(context)) => return,
+        };
+        match answer {
+            Ok(Answer { response, lanes }) => {
+                grpc::respond(to, &self.api.header(), response).await;
+                drop(lanes);
+            }
+            Err(status) => grpc::fail(to, status),
+        }
+    }
+
+    async fn answer(&self, call: http::Request<RecvStream>) -> Result<Answer, Status> {
+        let Self { api, quota } = self;
+        let method = Method::at(call.uri().path())?;
+        let incoming = Incoming::begin(call.into_body()).await?;
+        let _memory = quota.memory(&api.quota, incoming.length()).await?;
+        let message = incoming.finish().await?;
+        match method {
+            Method::Kv(decode) => api.kv(decode(message)?, quota).await,
+            Method::MemberList => Ok(Answer::of(&api.member_list())),
+            Method::Alarm => Ok(Answer::of(&api.alarm(decode(message)?).await?)),
+            Method::Status => Ok(Answer::of(&api.status().await)),
+        }
+    }
+}
+
+impl Method {
+    fn at(path: &str) -> Result<Self, Status> {
+        Ok(match path.strip_prefix("/etcdserverpb.").unwrap_or_default() {
+            "KV/Range" => Self::Kv(|message| decode(message).map(Range)),
+            "KV/Put" => Self::Kv(|message| decode(message).map(Put)),
+            "KV/DeleteRange" => Self::Kv(|message| decode(message).map(DeleteRange)),
+            "KV/Txn" => Self::Kv(|message| decode(message).map(Txn)),
+            "KV/Compact" => Self::Kv(|message| decode(message).map(Compact)),
+            "Cluster/MemberList" => Self::MemberList,
+            "Maintenance/Alarm" => Self::Alarm,
+            "Maintenance/Status" => Self::Status,
+            _ => return Err(errors::unsupported(path)),
+        })
+    }
+}

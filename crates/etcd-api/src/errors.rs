@@ -1,0 +1,53 @@
+//! Turns what went wrong into gRPC statuses. Stock clients match etcd's codes and texts exactly.
+
+use keeper::Refusal;
+use records::{Failure, Rejection};
+use tonic::{Code, Status};
+
+pub fn refused(refusal: Refusal) -> Status {
+    match refusal {
+        Refusal::NoLeader => Status::unavailable("etcdserver: no leader"),
+        Refusal::Busy => busy(),
+        Refusal::TimedOut => unknown_outcome(),
+    }
+}
+
+/// The request certainly had no effect.
+pub fn busy() -> Status {
+    Status::resource_exhausted("etcdserver: too many requests")
+}
+
+/// A write may have taken effect, or may yet.
+pub fn unknown_outcome() -> Status {
+    Status::unavailable("etcdserver: request timed out")
+}
+
+pub fn rejected(rejection: Rejection) -> Status {
+    use Rejection::*;
+    let code = match rejection {
+        EmptyKey | KeyNotFound | ValueProvided | LeaseProvided | InvalidSort
+        | TooManyOperations | DuplicateKey | RequestTooLarge | KeyTooLong => Code::InvalidArgument,
+        Compacted | FutureRevision => Code::OutOfRange,
+        NoSpace | ResponseTooLarge | TooManyKeys => Code::ResourceExhausted,
+        LeaseNotFound => Code::NotFound,
+        Malformed => Code::Internal,
+    };
+    Status::new(code, rejection.to_string())
+}
+
+/// For reads. A keeper whose store is at fault rebuilds it, and the client tries another.
+pub fn failed(failure: Failure) -> Status {
+    match failure {
+        Failure::Rejected(rejection) => rejected(rejection),
+        Failure::Fault(fault) => {
+            Status::unavailable(format!("blindlog: this keeper cannot read its store: {fault}"))
+        }
+    }
+}
+
+pub fn unsupported(what: &str) -> Status {
+    Status::unimplemented(format!(
+        "blindlog does not support {what}; it supports KV (Range, Put, DeleteRange, Txn, Compact), \
+         Status, MemberList and listing alarms"
+    ))
+}

@@ -1,0 +1,97 @@
+//! etcd's KV service. A request that may write goes through the log. Any other is answered from a
+//! confirmed snapshot, on a thread that may wait for the disk.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use records::{Budget, Failure, Rejection, Request};
+use store::Snapshot;
+use tonic::Status;
+
+use crate::quota::{ConnectionQuota, Lane};
+use crate::{Api, errors};
+
+/// Every read is tried as a short one. The few that exceed this start over in lanes of their own,
+/// where they hold up only each other. Sizes are known before values are read, so little is lost.
+const SHORT_READ: Budget = Budget { keys: 10_000, response_bytes: 4 << 20 };
+const LONG_READ: Budget = Budget { keys: usize::MAX, response_bytes: 256 << 20 };
+
+/// A write that returns no more than this, such as a compare-and-swap, needs no lane.
+const FEW_RECORDS: usize = 2;
+
+pub struct Answer {
+    pub response: Bytes,
+    /// Held until the response is sent, so that unread responses cannot pile up.
+    pub lanes: Vec<Lane>,
+}
+
+impl Answer {
+    pub fn of(response: &impl prost::Message) -> Self {
+        Self { response: response.encode_to_vec().into(), lanes: Vec::new() }
+    }
+}
+
+impl Api {
+    pub async fn kv(&self, request: Request, quota: &ConnectionQuota) -> Result<Answer, Status> {
+        request.validate().map_err(errors::rejected)?;
+        if request.is_read_only() {
+            self.read(request, quota).await
+        } else {
+            self.write(request, quota).await
+        }
+    }
+
+    async fn write(&self, request: Request, quota: &ConnectionQuota) -> Result<Answer, Status> {
+        let mut lanes = Vec::new();
+        if request.returned_records_max() > FEW_RECORDS {
+            lanes.push(quota.short_calls.enter().await?);
+        }
+        let command = request.encode();
+        drop(request);
+        let reply = self.keeper.write(command).await.map_err(errors::refused)?;
+        let outcome = records::decode_reply(reply).ok_or_else(errors::unknown_outcome)?;
+        Ok(Answer { response: outcome.map_err(errors::rejected)?, lanes })
+    }
+
+    async fn read(&self, request: Request, quota: &ConnectionQuota) -> Result<Answer, Status> {
+        let snapshot = self.keeper.read().await.map_err(errors::refused)?;
+        let read = Arc::new(Read { snapshot, request });
+
+        let (ours, thread) =
+            (quota.short_calls.enter().await?, self.quota.short_reads.enter().await?);
+        let short = read.clone();
+        let outcome = off_thread(move || {
+            let _thread = thread;
+            short.run(SHORT_READ, vec![ours])
+        });
+        match outcome.await {
+            Err(Failure::Rejected(Rejection::TooManyKeys | Rejection::ResponseTooLarge)) => {}
+            outcome => return outcome.map_err(errors::failed),
+        }
+
+        let lanes = vec![quota.long_reads.enter().await?, self.quota.long_reads.enter().await?];
+        off_thread(move || read.run(LONG_READ, lanes)).await.map_err(errors::failed)
+    }
+}
+
+struct Read {
+    snapshot: Snapshot,
+    request: Request,
+}
+
+impl Read {
+    /// Takes the lanes along, because a read runs on even if its client gives up.
+    fn run(&self, budget: Budget, lanes: Vec<Lane>) -> Result<Answer, Failure> {
+        Ok(Answer { response: records::read(&self.snapshot, &self.request, budget)?, lanes })
+    }
+}
+
+/// Keeps work that may wait for the disk away from the threads that serve connections.
+pub async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(result) => result,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and this task with it.
+        Err(_) => std::future::pending().await,
+    }
+}

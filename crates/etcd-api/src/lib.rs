@@ -1,0 +1,67 @@
+//! etcd's v3 gRPC API on a keeper's client port: KV, and what tools ask about a cluster.
+//!
+//! It trusts the keeper, and a client only as far as its certificate: every request is checked,
+//! and each connection gets a bounded share of memory and threads. Every read is linearizable.
+//! A write is never answered with DEADLINE_EXCEEDED or CANCELLED, which would make a stock client
+//! send it again.
+
+mod cluster;
+mod connection;
+mod errors;
+mod grpc;
+mod kv;
+mod quota;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use config::Cluster;
+use paxos::KeeperId;
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+use tokio_rustls::TlsAcceptor;
+
+use quota::KeeperQuota;
+
+/// Accepting fails when file descriptors run out, which only waiting can cure.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+/// What all connections share.
+struct Api {
+    cluster: Cluster,
+    id: KeeperId,
+    keeper: keeper::Handle,
+    quota: KeeperQuota,
+}
+
+/// Serves the clients of the keeper called `name`. Returns only if it cannot open the port.
+pub async fn serve(cluster: Cluster, name: &str, keeper: keeper::Handle) -> anyhow::Result<()> {
+    let tls = TlsAcceptor::from(net::Identity::load(&cluster, name)?.client_port_tls());
+    let (id, address) = cluster
+        .keepers()
+        .find_map(|(id, node)| Some((id, node.client.as_ref().filter(|_| node.name == name)?)))
+        .with_context(|| format!("{name} is not a keeper"))?;
+    let port = TcpListener::bind(address)
+        .await
+        .with_context(|| format!("cannot listen for clients on {address}"))?;
+    let api = Arc::new(Api { cluster, id, keeper, quota: KeeperQuota::new() });
+
+    let mut connections = JoinSet::new();
+    loop {
+        tokio::select! {
+            accepted = port.accept() => match accepted {
+                Ok((tcp, _)) => {
+                    connections.spawn(connection::serve(api.clone(), tls.clone(), tcp));
+                }
+                Err(error) => {
+                    tracing::warn!("cannot accept a client: {error}");
+                    tokio::time::sleep(ACCEPT_PAUSE).await;
+                }
+            },
+            Some(ended) = connections.join_next() => if let Ok(Err(error)) = ended {
+                tracing::debug!("a client's connection ended: {error:#}");
+            },
+        }
+    }
+}

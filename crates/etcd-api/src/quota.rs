@@ -1,0 +1,90 @@
+//! Shares a keeper's memory and threads among its clients.
+//!
+//! A call first waits for its connection's quota, behind that connection's own calls. So a greedy
+//! client queues behind itself, and holds only a small part of the keeper's quota at any time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tonic::Status;
+
+use crate::errors;
+
+const KEEPER_REQUEST_BYTES: usize = 512 << 20;
+const CONNECTION_REQUEST_BYTES: usize = 8 << 20;
+/// About what a call takes besides its message.
+const CALL_BYTES: usize = 2 << 10;
+
+/// Threads that may wait for the disk on behalf of short reads.
+const KEEPER_SHORT_READS: usize = 64;
+const CONNECTION_SHORT_CALLS: usize = 16;
+const KEEPER_LONG_READS: usize = 4;
+
+/// A call that finds no room for this long is refused.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// A place among the calls that may hold a response, or a thread to prepare one.
+pub type Lane = OwnedSemaphorePermit;
+
+pub struct KeeperQuota {
+    request_bytes: Semaphore,
+    pub short_reads: Lanes,
+    pub long_reads: Lanes,
+}
+
+pub struct ConnectionQuota {
+    request_bytes: Semaphore,
+    /// For short reads, and for writes that may return many records.
+    pub short_calls: Lanes,
+    pub long_reads: Lanes,
+}
+
+pub struct Lanes(Arc<Semaphore>);
+
+impl KeeperQuota {
+    pub fn new() -> Self {
+        Self {
+            request_bytes: Semaphore::new(KEEPER_REQUEST_BYTES),
+            short_reads: Lanes::new(KEEPER_SHORT_READS),
+            long_reads: Lanes::new(KEEPER_LONG_READS),
+        }
+    }
+}
+
+impl ConnectionQuota {
+    pub fn new() -> Self {
+        Self {
+            request_bytes: Semaphore::new(CONNECTION_REQUEST_BYTES),
+            short_calls: Lanes::new(CONNECTION_SHORT_CALLS),
+            long_reads: Lanes::new(1),
+        }
+    }
+
+    /// Room for a request's message, until the result is dropped. If all connections together
+    /// have used up the keeper's, it is overloaded and waiting would only add to that.
+    pub async fn memory<'a>(
+        &'a self,
+        keeper: &'a KeeperQuota,
+        message_bytes: usize,
+    ) -> Result<[SemaphorePermit<'a>; 2], Status> {
+        let bytes = u32::try_from(CALL_BYTES + message_bytes).expect("messages are bounded");
+        let ours = patiently(self.request_bytes.acquire_many(bytes)).await?;
+        let shared = keeper.request_bytes.try_acquire_many(bytes).map_err(|_| errors::busy())?;
+        Ok([ours, shared])
+    }
+}
+
+impl Lanes {
+    fn new(count: usize) -> Self {
+        Self(Arc::new(Semaphore::new(count)))
+    }
+
+    pub async fn enter(&self) -> Result<Lane, Status> {
+        patiently(self.0.clone().acquire_owned()).await
+    }
+}
+
+async fn patiently<T, E>(permit: impl Future<Output = Result<T, E>>) -> Result<T, Status> {
+    tokio::time::timeout(PATIENCE, permit).await.ok().and_then(Result::ok).ok_or_else(errors::busy)
+}

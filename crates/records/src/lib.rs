@@ -1,0 +1,93 @@
+//! etcd's versioned key-value store, as one state machine over the replicated map.
+//!
+//! A [`Request`] that may write is encoded as a command and executed on the leader by
+//! [`Records`]. One that cannot is answered by [`read`] from a snapshot, outside the log. Both
+//! give etcd's answers, revisions and errors, and a rejected request changes nothing.
+//!
+//! This is trusted code: it sees keys and values. It trusts the store, and no request.
+
+mod range;
+mod rejection;
+mod request;
+mod rows;
+mod sweep;
+mod txn;
+mod validate;
+mod write;
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use bytes::Bytes;
+use prost::Message;
+use store::{Draft, StateMachine, View};
+
+pub use range::Budget;
+pub use rejection::{Failure, Rejection, decode_reply};
+pub use request::Request;
+pub use rows::KEY_BYTES_MAX;
+pub use sweep::Retention;
+
+use range::Reading;
+use rows::Counters;
+use write::Writing;
+
+/// The record store's state machine. All of its state is in the store's rows.
+pub struct Records {
+    retention: Retention,
+    /// Versions written since the last sweep. It only paces sweeping, so it need not be shared.
+    fresh_versions: AtomicUsize,
+}
+
+impl Records {
+    pub fn new(retention: Retention) -> Self {
+        Self { retention, fresh_versions: AtomicUsize::new(0) }
+    }
+
+    fn try_execute(&self, command: Bytes, draft: &mut Draft) -> Result<Bytes, Failure> {
+        let request = Request::decode(command)?;
+        let mut writing = Writing::begin(draft)?;
+        let reply = match &request {
+            Request::Range(range) => rejection::accept(&writing.range(range)?),
+            Request::Put(put) => rejection::accept(&writing.put(put)?),
+            Request::DeleteRange(delete) => rejection::accept(&writing.delete_range(delete)?),
+            Request::Txn(txn) => rejection::accept(&writing.txn(txn)?),
+            Request::Compact(compact) => rejection::accept(&writing.compact(compact)?),
+        };
+        self.fresh_versions.fetch_add(writing.finish(), Relaxed);
+        Ok(reply)
+    }
+}
+
+impl StateMachine for Records {
+    /// `command` comes from [`Request::encode`], and the reply goes to [`decode_reply`].
+    fn execute(&self, command: Bytes, draft: &mut Draft) -> Result<Bytes, store::Error> {
+        match self.try_execute(command, draft) {
+            Ok(reply) => Ok(reply),
+            Err(Failure::Rejected(rejection)) => {
+                draft.discard();
+                Ok(rejection::reject(rejection))
+            }
+            Err(Failure::Fault(fault)) => Err(fault),
+        }
+    }
+
+    fn housekeep(&self, draft: &mut Draft) -> Result<(), store::Error> {
+        sweep::sweep(draft, self.retention, self.fresh_versions.swap(0, Relaxed))
+    }
+}
+
+/// Answers a request that [is read-only](Request::is_read_only) with etcd's encoded response.
+pub fn read(view: &impl View, request: &Request, mut budget: Budget) -> Result<Bytes, Failure> {
+    let mut reading = Reading { view, counters: Counters::load(view)?, budget: &mut budget };
+    let response = match request {
+        Request::Range(range) => reading.range(range)?.encode_to_vec(),
+        Request::Txn(txn) if request.is_read_only() => reading.txn(txn)?.encode_to_vec(),
+        _ => return Err(Rejection::Malformed.into()),
+    };
+    Ok(response.into())
+}
+
+/// The revision of the last change in `view`.
+pub fn revision(view: &impl View) -> Result<i64, store::Error> {
+    Ok(Counters::load(view)?.revision)
+}

@@ -1,0 +1,208 @@
+//! Reads records: etcd's Range, with its filters, orders and limit, within a [`Budget`].
+//!
+//! Records are chosen by their heads, and only the values that are returned come from the disk.
+
+use std::cmp::Ordering;
+
+use bytes::Bytes;
+use etcd_proto::range_request::{SortOrder, SortTarget};
+use etcd_proto::{KeyValue, RangeRequest, RangeResponse, ResponseHeader};
+use store::View;
+
+use crate::rows::{Counters, Latest, Record};
+use crate::{Failure, Rejection};
+
+/// What a returned record takes in memory besides its key and value.
+const RECORD_BYTES: usize = size_of::<Chosen>() + size_of::<KeyValue>();
+
+/// What one request may still spend.
+#[derive(Clone, Copy, Debug)]
+pub struct Budget {
+    /// Keys visited and, for each KiB of value that is read but not returned, one more.
+    pub keys: usize,
+    pub response_bytes: usize,
+}
+
+/// One request's access to the records.
+pub struct Reading<'a, V> {
+    pub view: &'a V,
+    pub counters: Counters,
+    pub budget: &'a mut Budget,
+}
+
+impl Budget {
+    pub(crate) fn visit(&mut self, keys: usize) -> Result<(), Rejection> {
+        self.keys = self.keys.checked_sub(keys).ok_or(Rejection::TooManyKeys)?;
+        Ok(())
+    }
+
+    fn respond(&mut self, bytes: usize) -> Result<(), Rejection> {
+        let left = self.response_bytes.checked_sub(bytes);
+        self.response_bytes = left.ok_or(Rejection::ResponseTooLarge)?;
+        Ok(())
+    }
+}
+
+impl<V: View> Reading<'_, V> {
+    pub fn range(&mut self, request: &RangeRequest) -> Result<RangeResponse, Failure> {
+        let revision = if request.revision > 0 { request.revision } else { self.counters.revision };
+        self.check_revision(revision)?;
+        let mut choice = Choice::new(request);
+        let mut count = 0;
+        for found in Latest::scan(self.view, &request.key, &request.range_end) {
+            let (key, latest) = found?;
+            self.budget.visit(1)?;
+            let Some(record) = latest.record_at(self.view, revision)? else { continue };
+            count += 1;
+            if choice.considers(&record) {
+                let value = choice.needs_values().then(|| self.inspect(&record)).transpose()?;
+                choice.add(Chosen { key, record, value }, self.budget.response_bytes)?;
+            }
+        }
+        choice.settle();
+        self.budget.respond(choice.bytes)?;
+        let more = choice.considered > choice.limit;
+        let kvs = choice.chosen.into_iter().map(|Chosen { key, record, value }| {
+            let value = match value {
+                _ if request.keys_only => Bytes::new(),
+                Some(value) => value,
+                None => record.value(self.view)?,
+            };
+            Ok(key_value(key, &record, value))
+        });
+        let kvs = kvs.collect::<Result<_, Failure>>()?;
+        Ok(RangeResponse { header: header(self.counters.revision), kvs, more, count })
+    }
+
+    pub fn check_revision(&self, revision: i64) -> Result<(), Rejection> {
+        if revision > self.counters.revision {
+            Err(Rejection::FutureRevision)
+        } else if revision < self.counters.compacted {
+            Err(Rejection::Compacted)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Reads a value that need not end up in the response.
+    pub fn inspect(&mut self, record: &Record) -> Result<Bytes, Failure> {
+        self.budget.visit(record.facts.value_bytes >> 10)?;
+        Ok(record.value(self.view)?)
+    }
+
+    /// Reads a whole record for the response.
+    pub fn fetch(&mut self, key: Bytes, record: &Record) -> Result<KeyValue, Failure> {
+        self.budget.respond(RECORD_BYTES + key.len() + record.facts.value_bytes)?;
+        Ok(key_value(key, record, record.value(self.view)?))
+    }
+}
+
+pub fn header(revision: i64) -> Option<ResponseHeader> {
+    Some(ResponseHeader { revision, ..Default::default() })
+}
+
+fn key_value(key: Bytes, record: &Record, value: Bytes) -> KeyValue {
+    KeyValue {
+        key,
+        create_revision: record.facts.create_revision,
+        mod_revision: record.stamp.revision,
+        version: record.facts.version,
+        value,
+    }
+}
+
+/// The best records so far for one request. With a limit, it holds little more than that many.
+struct Choice<'a> {
+    request: &'a RangeRequest,
+    limit: usize,
+    considered: usize,
+    considered_max: usize,
+    chosen: Vec<Chosen>,
+    /// What `chosen` takes once its values are read.
+    bytes: usize,
+}
+
+struct Chosen {
+    key: Bytes,
+    record: Record,
+    /// Read early only to sort by it.
+    value: Option<Bytes>,
+}
+
+impl<'a> Choice<'a> {
+    fn new(request: &'a RangeRequest) -> Self {
+        let limit = usize::try_from(request.limit).ok().filter(|&limit| limit > 0);
+        let limit = limit.unwrap_or(usize::MAX);
+        let is_filtered = filters(request) != [(0, 0); 2];
+        let considered_max = match (request.sort_order(), request.sort_target()) {
+            _ if request.count_only => 0,
+            (SortOrder::None | SortOrder::Ascend, SortTarget::Key) => limit.saturating_add(1),
+            // Given a target but no order, etcd sorts only the first keys. So do we.
+            (SortOrder::None, _) if !is_filtered => limit.saturating_add(1),
+            _ => usize::MAX,
+        };
+        Self { request, limit, considered: 0, considered_max, chosen: Vec::new(), bytes: 0 }
+    }
+
+    fn considers(&self, record: &Record) -> bool {
+        let revisions = [record.stamp.revision, record.facts.create_revision];
+        let mut bounds = filters(self.request).into_iter().zip(revisions);
+        self.considered < self.considered_max
+            && bounds.all(|((min, max), revision)| min <= revision && (max == 0 || revision <= max))
+    }
+
+    fn needs_values(&self) -> bool {
+        self.request.sort_target() == SortTarget::Value
+    }
+
+    /// Sorts only when it holds twice what it may keep, so that each sort pays for itself.
+    fn add(&mut self, chosen: Chosen, bytes_max: usize) -> Result<(), Rejection> {
+        self.considered += 1;
+        self.bytes += self.bytes_of(&chosen);
+        self.chosen.push(chosen);
+        if self.chosen.len() / 2 > self.limit || self.bytes / 2 > bytes_max {
+            self.settle();
+            if self.bytes > bytes_max {
+                return Err(Rejection::ResponseTooLarge);
+            }
+        }
+        Ok(())
+    }
+
+    /// The sort is stable, so ties stay in the order of their keys.
+    fn settle(&mut self) {
+        let target = self.request.sort_target();
+        match self.request.sort_order() {
+            SortOrder::Descend => self.chosen.sort_by(|a, b| b.compare(a, target)),
+            SortOrder::None | SortOrder::Ascend => self.chosen.sort_by(|a, b| a.compare(b, target)),
+        }
+        self.chosen.truncate(self.limit);
+        self.bytes = self.chosen.iter().map(|chosen| self.bytes_of(chosen)).sum();
+    }
+
+    fn bytes_of(&self, chosen: &Chosen) -> usize {
+        let has_value = self.needs_values() || !self.request.keys_only;
+        RECORD_BYTES + chosen.key.len() + usize::from(has_value) * chosen.record.facts.value_bytes
+    }
+}
+
+impl Chosen {
+    fn compare(&self, other: &Self, target: SortTarget) -> Ordering {
+        let (ours, theirs) = (&self.record, &other.record);
+        match target {
+            SortTarget::Key => self.key.cmp(&other.key),
+            SortTarget::Version => ours.facts.version.cmp(&theirs.facts.version),
+            SortTarget::Create => ours.facts.create_revision.cmp(&theirs.facts.create_revision),
+            SortTarget::Mod => ours.stamp.revision.cmp(&theirs.stamp.revision),
+            SortTarget::Value => self.value.cmp(&other.value),
+        }
+    }
+}
+
+/// Bounds on the revisions of the last change and of the creation. Zero is no bound.
+fn filters(request: &RangeRequest) -> [(i64, i64); 2] {
+    [
+        (request.min_mod_revision, request.max_mod_revision),
+        (request.min_create_revision, request.max_create_revision),
+    ]
+}

@@ -1,0 +1,76 @@
+//! Why a request was turned down, and how a reply carries that back from the leader.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::KEY_BYTES_MAX;
+
+/// The request changed nothing. Clients match the texts that start with `etcdserver` exactly.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    #[error("etcdserver: key is not provided")]
+    EmptyKey,
+    #[error("etcdserver: key not found")]
+    KeyNotFound,
+    #[error("etcdserver: value is provided")]
+    ValueProvided,
+    #[error("etcdserver: lease is provided")]
+    LeaseProvided,
+    #[error("etcdserver: requested lease not found")]
+    LeaseNotFound,
+    #[error("etcdserver: invalid sort option")]
+    InvalidSort,
+    #[error("etcdserver: too many operations in txn request")]
+    TooManyOperations,
+    #[error("etcdserver: duplicate key given in txn request")]
+    DuplicateKey,
+    #[error("etcdserver: request is too large")]
+    RequestTooLarge,
+    #[error("etcdserver: mvcc: required revision has been compacted")]
+    Compacted,
+    #[error("etcdserver: mvcc: required revision is a future revision")]
+    FutureRevision,
+    #[error("etcdserver: mvcc: database space exceeded")]
+    NoSpace,
+    #[error("blindlog: a key may have at most {KEY_BYTES_MAX} bytes")]
+    KeyTooLong,
+    #[error("blindlog: the response would be too large; use a limit or a narrower range")]
+    ResponseTooLarge,
+    #[error("blindlog: too many keys for one write; split it into narrower ranges")]
+    TooManyKeys,
+    #[error("blindlog: malformed request")]
+    Malformed,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    /// This keeper's store is at fault, and the request is not.
+    #[error(transparent)]
+    Fault(#[from] store::Error),
+}
+
+/// A reply opens with one of these. After `Ok` comes etcd's response.
+type Verdict = Result<(), Rejection>;
+
+/// Turns the reply to a command into etcd's encoded response, without copying it. `None` if it
+/// is no reply of ours.
+pub fn decode_reply(reply: Bytes) -> Option<Result<Bytes, Rejection>> {
+    let (verdict, response) = postcard::take_from_bytes::<Verdict>(&reply).ok()?;
+    Some(verdict.map(|()| reply.slice_ref(response)))
+}
+
+pub(crate) fn accept(response: &impl prost::Message) -> Bytes {
+    let mut reply = open_reply(Ok(()), response.encoded_len());
+    response.encode_raw(&mut reply);
+    reply.into()
+}
+
+pub(crate) fn reject(rejection: Rejection) -> Bytes {
+    open_reply(Err(rejection), 0).into()
+}
+
+fn open_reply(verdict: Verdict, response_bytes: usize) -> Vec<u8> {
+    postcard::to_extend(&verdict, Vec::with_capacity(1 + response_bytes)).expect("a Vec has room")
+}

@@ -1,0 +1,99 @@
+//! A [`Request`] is one call of etcd's KV service. As a command it is a byte for its kind,
+//! followed by etcd's own encoding.
+
+use bytes::{Buf, Bytes};
+use etcd_proto::request_op::Request as Operation;
+use etcd_proto::{CompactionRequest, DeleteRangeRequest, PutRequest, RangeRequest, TxnRequest};
+use prost::Message;
+
+use crate::Rejection;
+
+#[derive(Clone)]
+pub enum Request {
+    Range(RangeRequest),
+    Put(PutRequest),
+    DeleteRange(DeleteRangeRequest),
+    Txn(TxnRequest),
+    Compact(CompactionRequest),
+}
+
+impl Request {
+    /// Whether it leaves the records alone, whichever way its comparisons go.
+    pub fn is_read_only(&self) -> bool {
+        match self {
+            Self::Range(_) => true,
+            Self::Txn(txn) => leaves(txn).all(|leaf| matches!(leaf, Operation::RequestRange(_))),
+            Self::Put(_) | Self::DeleteRange(_) | Self::Compact(_) => false,
+        }
+    }
+
+    /// The most records that the response can hold.
+    pub fn returned_records_max(&self) -> usize {
+        match self {
+            Self::Range(range) => returned(!range.count_only, &range.range_end),
+            Self::Put(put) => usize::from(put.prev_kv),
+            Self::DeleteRange(delete) => returned(delete.prev_kv, &delete.range_end),
+            Self::Txn(txn) => leaves(txn).map(returned_by).fold(0, usize::saturating_add),
+            Self::Compact(_) => 0,
+        }
+    }
+
+    pub fn encode(&self) -> Bytes {
+        match self {
+            Self::Range(range) => command(b'r', range),
+            Self::Put(put) => command(b'p', put),
+            Self::DeleteRange(delete) => command(b'd', delete),
+            Self::Txn(txn) => command(b't', txn),
+            Self::Compact(compact) => command(b'c', compact),
+        }
+    }
+
+    /// Keys and values are slices of `command`.
+    pub(crate) fn decode(mut command: Bytes) -> Result<Self, Rejection> {
+        let request = match command.try_get_u8() {
+            Ok(b'r') => Message::decode(command).map(Self::Range),
+            Ok(b'p') => Message::decode(command).map(Self::Put),
+            Ok(b'd') => Message::decode(command).map(Self::DeleteRange),
+            Ok(b't') => Message::decode(command).map(Self::Txn),
+            Ok(b'c') => Message::decode(command).map(Self::Compact),
+            _ => return Err(Rejection::Malformed),
+        };
+        request.map_err(|_| Rejection::Malformed)
+    }
+}
+
+fn command(kind: u8, request: &impl Message) -> Bytes {
+    let mut command = Vec::with_capacity(1 + request.encoded_len());
+    command.push(kind);
+    request.encode_raw(&mut command);
+    command.into()
+}
+
+/// The ranges, puts and deletes of both branches, at any depth.
+fn leaves(txn: &TxnRequest) -> impl Iterator<Item = &Operation> {
+    let mut pending: Vec<_> = txn.success.iter().chain(&txn.failure).collect();
+    std::iter::from_fn(move || {
+        loop {
+            match &pending.pop()?.request {
+                Some(Operation::RequestTxn(inner)) => {
+                    pending.extend(inner.success.iter().chain(&inner.failure));
+                }
+                Some(leaf) => return Some(leaf),
+                None => {}
+            }
+        }
+    })
+}
+
+fn returned_by(leaf: &Operation) -> usize {
+    match leaf {
+        Operation::RequestRange(range) => returned(!range.count_only, &range.range_end),
+        Operation::RequestPut(put) => usize::from(put.prev_kv),
+        Operation::RequestDeleteRange(delete) => returned(delete.prev_kv, &delete.range_end),
+        Operation::RequestTxn(_) => 0,
+    }
+}
+
+fn returned(wants_records: bool, range_end: &[u8]) -> usize {
+    if wants_records && !range_end.is_empty() { usize::MAX } else { usize::from(wants_records) }
+}

@@ -1,0 +1,245 @@
+//! How records and their history lie in the store's ordered map.
+//!
+//! | row key     | head         | body      |
+//! |-------------|--------------|-----------|
+//! | `c`         | [`Counters`] |           |
+//! | `k` + key   | [`Latest`]   |           |
+//! | `v` + stamp | [`Version`]  | the value |
+//!
+//! Writing or reading a present record takes point lookups only, and a range walks small heads,
+//! one for each key however long its history. Versions lie in the order they were written, so
+//! history is dropped by one forward sweep that reads no value.
+
+use bytes::{Buf, Bytes};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use store::{Draft, Error, Row, View};
+
+/// Keys live in the index, which cannot hold long ones.
+pub const KEY_BYTES_MAX: usize = 32 << 10;
+
+const COUNTERS: &[u8] = b"c";
+const LATEST: u8 = b'k';
+const VERSION: u8 = b'v';
+
+/// Every eighth version of a key reaches one level higher in its [`Trail`].
+const LEVEL_BITS: u32 = 3;
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Counters {
+    pub revision: i64,
+    /// Revisions below this cannot be read.
+    pub compacted: i64,
+    /// All that the versions below this one made obsolete is deleted.
+    pub swept: Stamp,
+    /// What sweeping to the end would free.
+    pub history_bytes: u64,
+}
+
+/// Names a version: its revision, and its place among that revision's changes.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub revision: i64,
+    pub change: u32,
+}
+
+/// What etcd tells about a record besides its key, value and revision.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Facts {
+    pub create_revision: i64,
+    pub version: i64,
+    pub value_bytes: usize,
+}
+
+/// A key's newest version. It outlasts a delete for as long as the history before that does.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Latest {
+    /// `None` once deleted.
+    pub facts: Option<Facts>,
+    /// Puts and deletes of this key so far.
+    pub writes: u64,
+    pub trail: Trail,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Version {
+    pub key: Bytes,
+    /// `None` marks a delete.
+    pub facts: Option<Facts>,
+    pub earlier: Trail,
+    /// This version's part of [`Counters::history_bytes`].
+    pub obsoleted_bytes: u64,
+    /// Since 1970, by the leader's clock.
+    pub written_at_seconds: u64,
+}
+
+/// The back links of a skip list through one key's versions: level `n` names the last version
+/// whose count of writes is a multiple of `8^n`. Finding any one of a million versions takes under
+/// 50 lookups, and adding one takes none.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Trail(SmallVec<[Stamp; 4]>);
+
+/// A key's value as of some revision, not yet read from the disk.
+#[derive(Clone, Copy, Default)]
+pub struct Record {
+    pub stamp: Stamp,
+    pub facts: Facts,
+}
+
+impl Counters {
+    pub fn load(view: &impl View) -> Result<Self, Error> {
+        let first = Self { revision: 1, compacted: -1, swept: Stamp::default(), history_bytes: 0 };
+        view.get(COUNTERS)?.map_or(Ok(first), |row| decode(&row))
+    }
+
+    pub fn save(&self, draft: &mut Draft) {
+        draft.put(COUNTERS, &encode(self), Bytes::new());
+    }
+}
+
+impl Stamp {
+    pub fn next(self) -> Self {
+        Self { change: self.change + 1, ..self }
+    }
+
+    fn row_key(self) -> [u8; 13] {
+        let mut row_key = [VERSION; 13];
+        row_key[1..9].copy_from_slice(&self.revision.to_be_bytes());
+        row_key[9..].copy_from_slice(&self.change.to_be_bytes());
+        row_key
+    }
+
+    fn from_row_key(mut row_key: &[u8]) -> Option<Self> {
+        row_key.try_get_u8().ok()?;
+        Some(Self { revision: row_key.try_get_i64().ok()?, change: row_key.try_get_u32().ok()? })
+    }
+}
+
+impl Trail {
+    pub fn newest(&self) -> Option<Stamp> {
+        self.0.first().copied()
+    }
+
+    /// The longest jump back that still lands after `revision`.
+    fn furthest_after(&self, revision: i64) -> Option<Stamp> {
+        self.0.iter().copied().rfind(|stamp| stamp.revision > revision)
+    }
+}
+
+impl Latest {
+    pub fn load(view: &impl View, key: &[u8]) -> Result<Option<Self>, Error> {
+        if key.len() > KEY_BYTES_MAX {
+            return Ok(None);
+        }
+        view.get(&latest_key(key))?.map(|row| decode(&row)).transpose()
+    }
+
+    /// In the order of their keys. `range_end` is as in etcd: empty for `key` alone, and a zero
+    /// byte for no end.
+    pub fn scan<'a>(
+        view: &'a impl View,
+        key: &Bytes,
+        range_end: &[u8],
+    ) -> impl Iterator<Item = Result<(Bytes, Self), Error>> + 'a {
+        let start = latest_key(key);
+        let (one, end) = match range_end {
+            [] => (Self::load(view, key).transpose(), None),
+            [0] => (None, Some(vec![LATEST + 1])),
+            end => (None, Some(latest_key(end)).filter(|end| start < *end)),
+        };
+        let one = one.map(|latest| Ok((key.clone(), latest?)));
+        let many = end.map(|end| view.scan(&start, Some(&end)));
+        one.into_iter().chain(many.into_iter().flatten().map(|found| {
+            let (row_key, row) = found?;
+            Ok((row_key.slice(1..), decode(&row)?))
+        }))
+    }
+
+    pub fn save(&self, draft: &mut Draft, key: &[u8]) {
+        draft.put(&latest_key(key), &encode(self), Bytes::new());
+    }
+
+    pub fn delete(draft: &mut Draft, key: &[u8]) {
+        draft.delete(&latest_key(key));
+    }
+
+    /// Makes `stamp` the newest version, and returns the links that it must keep.
+    pub fn advance(&mut self, stamp: Stamp, facts: Option<Facts>) -> Trail {
+        self.facts = facts;
+        self.writes += 1;
+        let levels = 1 + (self.writes.trailing_zeros() / LEVEL_BITS) as usize;
+        let links = &mut self.trail.0;
+        let earlier = links.iter().copied().take(levels).collect();
+        links.resize(links.len().max(levels), stamp);
+        links[..levels].fill(stamp);
+        Trail(earlier)
+    }
+
+    pub fn record(&self) -> Option<Record> {
+        Some(Record { stamp: self.trail.newest()?, facts: self.facts? })
+    }
+
+    /// `revision` must not be compacted. Then every version after it is still there, and so is
+    /// the last one up to it, unless that is a delete.
+    pub fn record_at(self, view: &impl View, revision: i64) -> Result<Option<Record>, Error> {
+        if self.trail.furthest_after(revision).is_none() {
+            return Ok(self.record());
+        }
+        let mut trail = self.trail;
+        while let Some(later) = trail.furthest_after(revision) {
+            trail = Version::load(view, later)?.ok_or_else(inconsistent)?.earlier;
+        }
+        let Some(stamp) = trail.newest() else { return Ok(None) };
+        let facts = Version::load(view, stamp)?.and_then(|version| version.facts);
+        Ok(facts.map(|facts| Record { stamp, facts }))
+    }
+}
+
+impl Version {
+    fn load(view: &impl View, stamp: Stamp) -> Result<Option<Self>, Error> {
+        view.get(&stamp.row_key())?.map(|row| decode(&row)).transpose()
+    }
+
+    /// In the order they were written.
+    pub fn scan(
+        view: &impl View,
+        from: Stamp,
+    ) -> impl Iterator<Item = Result<(Stamp, Self), Error>> {
+        view.scan(&from.row_key(), Some(&[VERSION + 1])).map(|found| {
+            let (row_key, row) = found?;
+            Ok((Stamp::from_row_key(&row_key).ok_or_else(inconsistent)?, decode(&row)?))
+        })
+    }
+
+    pub fn save(&self, draft: &mut Draft, stamp: Stamp, value: Bytes) {
+        draft.put(&stamp.row_key(), &encode(self), value);
+    }
+
+    pub fn delete(draft: &mut Draft, stamp: Stamp) {
+        draft.delete(&stamp.row_key());
+    }
+}
+
+impl Record {
+    pub fn value(&self, view: &impl View) -> Result<Bytes, Error> {
+        view.body(&view.get(&self.stamp.row_key())?.ok_or_else(inconsistent)?)
+    }
+}
+
+/// A bound longer than any key is cut short, which leaves it between the same two keys.
+fn latest_key(key: &[u8]) -> Vec<u8> {
+    [&[LATEST], &key[..key.len().min(KEY_BYTES_MAX + 1)]].concat()
+}
+
+fn encode(head: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(head, Vec::with_capacity(96)).expect("a Vec has room")
+}
+
+fn decode<T: DeserializeOwned>(row: &Row) -> Result<T, Error> {
+    postcard::from_bytes(row.head()).map_err(|_| inconsistent())
+}
+
+fn inconsistent() -> Error {
+    Error::damaged("a row of the record store is missing or malformed")
+}

@@ -1,0 +1,90 @@
+//! Drops history. The sweep passes over versions in the order they were written, and deletes what
+//! each one made obsolete. It follows Compact, and goes further when [`Retention`] says so, which
+//! compacts as it goes.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use config::Tuning;
+use store::{Draft, Error};
+
+use crate::rows::{Counters, Latest, Stamp, Version};
+
+/// A piece passes twice the versions written since the last one, so the sweep gains on any load,
+/// plus this many. At a few microseconds each, they delay a batch by about a millisecond.
+const PIECE_BESIDE_WRITES: usize = 256;
+/// Without writes, pieces come only a few times a second.
+const PIECE_WHEN_IDLE: usize = 8192;
+const PIECE_MAX: usize = 32_768;
+/// Bounds a piece when keys are long.
+const PIECE_KEY_BYTES_MAX: usize = 4 << 20;
+
+/// How much history is kept if no client compacts it sooner.
+#[derive(Clone, Copy, Debug)]
+pub struct Retention {
+    /// For how long a revision stays readable after the next one is written.
+    pub age: Duration,
+    /// The most that overwritten and deleted records may take.
+    pub bytes: u64,
+}
+
+impl From<&Tuning> for Retention {
+    fn from(tuning: &Tuning) -> Self {
+        Self { age: tuning.history_age, bytes: tuning.history_bytes }
+    }
+}
+
+/// Sweeps one bounded piece, and writes nothing if nothing is due.
+pub fn sweep(draft: &mut Draft, retention: Retention, fresh_versions: usize) -> Result<(), Error> {
+    let mut counters = Counters::load(draft)?;
+    let bytes_max = if draft.low_on_space() { 0 } else { retention.bytes };
+    let expiry = draft.now().checked_sub(retention.age).map_or(0, seconds);
+    let piece = match fresh_versions {
+        0 => PIECE_WHEN_IDLE,
+        fresh => PIECE_MAX.min(PIECE_BESIDE_WRITES + 2 * fresh),
+    };
+
+    let mut passed = Vec::new();
+    let mut key_bytes = 0;
+    for found in Version::scan(draft, counters.swept).take(piece) {
+        let (stamp, version) = found?;
+        let is_due = stamp.revision <= counters.compacted
+            || counters.history_bytes > bytes_max
+            || version.written_at_seconds < expiry;
+        if !is_due || key_bytes > PIECE_KEY_BYTES_MAX {
+            break;
+        }
+        counters.compacted = counters.compacted.max(stamp.revision);
+        counters.swept = stamp.next();
+        counters.history_bytes -= version.obsoleted_bytes;
+        key_bytes += version.key.len();
+        passed.push((stamp, version));
+    }
+    if passed.is_empty() {
+        return Ok(());
+    }
+    for (stamp, version) in &passed {
+        delete_obsolete(draft, *stamp, version)?;
+    }
+    counters.save(draft);
+    Ok(())
+}
+
+pub fn seconds(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
+}
+
+/// A version makes the one before it obsolete. A delete leaves no trace of itself either.
+fn delete_obsolete(draft: &mut Draft, stamp: Stamp, version: &Version) -> Result<(), Error> {
+    let follows_delete = version.facts.is_some_and(|facts| facts.version == 1);
+    if let Some(previous) = version.earlier.newest().filter(|_| !follows_delete) {
+        Version::delete(draft, previous);
+    }
+    if version.facts.is_none() {
+        Version::delete(draft, stamp);
+        let latest = Latest::load(draft, &version.key)?;
+        if latest.is_some_and(|latest| latest.trail.newest() == Some(stamp)) {
+            Latest::delete(draft, &version.key);
+        }
+    }
+    Ok(())
+}

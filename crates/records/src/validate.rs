@@ -1,0 +1,127 @@
+//! The checks that need no records, made before a request takes up room in the log.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Included, Unbounded};
+
+use etcd_proto::range_request::{SortOrder, SortTarget};
+use etcd_proto::request_op::Request as Operation;
+use etcd_proto::{PutRequest, RangeRequest, RequestOp, TxnRequest};
+use prost::Message;
+
+use crate::{Rejection, Request};
+
+const WRITE_BYTES_MAX: usize = 1536 << 10;
+const OPERATIONS_MAX: usize = 128;
+
+impl Request {
+    /// Of several faults, this names the one that etcd would.
+    pub fn validate(&self) -> Result<(), Rejection> {
+        let bytes = match self {
+            Self::Range(range) => return check_range(range),
+            Self::Compact(_) => return Ok(()),
+            Self::Put(put) => check_put(put).map(|()| put.encoded_len())?,
+            Self::DeleteRange(delete) => check_key(&delete.key).map(|()| delete.encoded_len())?,
+            Self::Txn(txn) => {
+                check_txn(txn, OPERATIONS_MAX)?;
+                Footprint::of(&txn.success)?;
+                Footprint::of(&txn.failure)?;
+                txn.encoded_len()
+            }
+        };
+        require(bytes <= WRITE_BYTES_MAX || self.is_read_only(), Rejection::RequestTooLarge)
+    }
+}
+
+fn require(holds: bool, otherwise: Rejection) -> Result<(), Rejection> {
+    if holds { Ok(()) } else { Err(otherwise) }
+}
+
+fn check_key(key: &[u8]) -> Result<(), Rejection> {
+    require(!key.is_empty(), Rejection::EmptyKey)
+}
+
+fn check_range(range: &RangeRequest) -> Result<(), Rejection> {
+    check_key(&range.key)?;
+    require(SortOrder::try_from(range.sort_order).is_ok(), Rejection::InvalidSort)?;
+    require(SortTarget::try_from(range.sort_target).is_ok(), Rejection::InvalidSort)
+}
+
+fn check_put(put: &PutRequest) -> Result<(), Rejection> {
+    check_key(&put.key)?;
+    require(!put.ignore_value || put.value.is_empty(), Rejection::ValueProvided)?;
+    require(!put.ignore_lease || put.lease == 0, Rejection::LeaseProvided)
+}
+
+/// A nested transaction may have as many operations as its parent left unused.
+fn check_txn(txn: &TxnRequest, operations_max: usize) -> Result<(), Rejection> {
+    let operations = txn.compare.len().max(txn.success.len()).max(txn.failure.len());
+    let unused = operations_max.checked_sub(operations).ok_or(Rejection::TooManyOperations)?;
+    txn.compare.iter().try_for_each(|compare| check_key(&compare.key))?;
+    txn.success.iter().chain(&txn.failure).try_for_each(|operation| match &operation.request {
+        Some(Operation::RequestRange(range)) => check_range(range),
+        Some(Operation::RequestPut(put)) => check_put(put),
+        Some(Operation::RequestDeleteRange(delete)) => check_key(&delete.key),
+        Some(Operation::RequestTxn(inner)) => check_txn(inner, unused),
+        None => Err(Rejection::KeyNotFound),
+    })
+}
+
+/// What one branch of a transaction may write.
+#[derive(Default)]
+struct Footprint<'a> {
+    puts: BTreeSet<&'a [u8]>,
+    /// From the start to the end of each deleted span. No two overlap.
+    deletes: BTreeMap<Vec<u8>, Vec<u8>>,
+}
+
+impl<'a> Footprint<'a> {
+    /// Refuses a key that is put twice, or put and deleted. Like etcd, it overlooks a delete that
+    /// is open-ended or comes in a later nested transaction, so execution must allow for both.
+    fn of(branch: &'a [RequestOp]) -> Result<Self, Rejection> {
+        let operations = || branch.iter().filter_map(|operation| operation.request.as_ref());
+        let mut all = Self::default();
+        for operation in operations() {
+            if let Operation::RequestDeleteRange(delete) = operation {
+                let end = match &delete.range_end[..] {
+                    [] => [&delete.key[..], &[0]].concat(),
+                    end => end.to_vec(),
+                };
+                all.add_delete(delete.key.to_vec(), end);
+            }
+        }
+        for operation in operations() {
+            if let Operation::RequestTxn(inner) = operation {
+                let (success, failure) = (Self::of(&inner.success)?, Self::of(&inner.failure)?);
+                success.puts.union(&failure.puts).try_for_each(|key| all.add_put(key))?;
+                for (start, end) in success.deletes.into_iter().chain(failure.deletes) {
+                    all.add_delete(start, end);
+                }
+            }
+        }
+        for operation in operations() {
+            if let Operation::RequestPut(put) = operation {
+                all.add_put(&put.key)?;
+            }
+        }
+        Ok(all)
+    }
+
+    fn add_delete(&mut self, mut start: Vec<u8>, mut end: Vec<u8>) {
+        if start >= end {
+            return;
+        }
+        while let Some((other, _)) =
+            self.deletes.range::<Vec<u8>, _>(..&end).next_back().filter(|(_, end)| start < **end)
+        {
+            let (other, other_end) = self.deletes.remove_entry(&other.clone()).expect("just seen");
+            (start, end) = (start.min(other), end.max(other_end));
+        }
+        self.deletes.insert(start, end);
+    }
+
+    fn add_put(&mut self, key: &'a [u8]) -> Result<(), Rejection> {
+        let nearest = self.deletes.range::<[u8], _>((Unbounded, Included(key))).next_back();
+        let is_deleted = nearest.is_some_and(|(_, end)| key < &end[..]);
+        require(!is_deleted && self.puts.insert(key), Rejection::DuplicateKey)
+    }
+}

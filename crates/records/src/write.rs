@@ -1,0 +1,175 @@
+//! Changes records. A [`Writing`] is one command, and all that it changes gets one revision.
+
+use bytes::Bytes;
+use etcd_proto::response_op::Response;
+use etcd_proto::{CompactionRequest, CompactionResponse, DeleteRangeRequest, DeleteRangeResponse};
+use etcd_proto::{PutRequest, PutResponse, RangeRequest, RangeResponse, TxnRequest, TxnResponse};
+use store::Draft;
+
+use crate::range::{Budget, Reading, header};
+use crate::rows::{Counters, Facts, KEY_BYTES_MAX, Latest, Stamp, Version};
+use crate::sweep::seconds;
+use crate::txn::Action;
+use crate::{Failure, Rejection};
+
+/// Every other write waits while one runs, and its changes must fit in one slot.
+const BUDGET: Budget = Budget { keys: 1_000_000, response_bytes: 32 << 20 };
+const WRITTEN_BYTES_MAX: usize = 32 << 20;
+
+/// About what a version takes in the log besides its key and value.
+const VERSION_BYTES: usize = 48;
+
+pub struct Writing<'a> {
+    draft: &'a mut Draft,
+    before: Counters,
+    counters: Counters,
+    /// For the next change.
+    stamp: Stamp,
+    budget: Budget,
+}
+
+impl<'a> Writing<'a> {
+    pub fn begin(draft: &'a mut Draft) -> Result<Self, Failure> {
+        let counters = Counters::load(draft)?;
+        let stamp = Stamp { revision: counters.revision + 1, change: 0 };
+        Ok(Self { draft, before: counters, counters, stamp, budget: BUDGET })
+    }
+
+    /// Returns how many versions were written.
+    pub fn finish(self) -> usize {
+        if self.counters != self.before {
+            self.counters.save(self.draft);
+        }
+        self.stamp.change as usize
+    }
+
+    pub fn range(&mut self, range: &RangeRequest) -> Result<RangeResponse, Failure> {
+        self.reading().range(range)
+    }
+
+    pub fn put(&mut self, put: &PutRequest) -> Result<PutResponse, Failure> {
+        self.check_put(put)?;
+        let latest = Latest::load(self.draft, &put.key)?.unwrap_or_default();
+        let previous = latest.record();
+        let value = match previous {
+            None if needs_record(put) => return Err(Rejection::KeyNotFound.into()),
+            Some(record) if put.ignore_value => self.reading().inspect(&record)?,
+            _ => put.value.clone(),
+        };
+        let prev_kv = previous.filter(|_| put.prev_kv);
+        let prev_kv = prev_kv.map(|record| self.reading().fetch(put.key.clone(), &record));
+        let prev_kv = prev_kv.transpose()?;
+        let unborn = Facts { create_revision: self.stamp.revision, ..Facts::default() };
+        let old = latest.facts.unwrap_or(unborn);
+        let facts = Facts { version: old.version + 1, value_bytes: value.len(), ..old };
+        self.add_version(put.key.clone(), latest, Some(facts), value)?;
+        Ok(PutResponse { header: header(self.counters.revision), prev_kv })
+    }
+
+    pub fn delete_range(
+        &mut self,
+        delete: &DeleteRangeRequest,
+    ) -> Result<DeleteRangeResponse, Failure> {
+        let mut doomed = Vec::new();
+        let mut key_bytes = 0;
+        for found in Latest::scan(self.draft, &delete.key, &delete.range_end) {
+            let (key, latest) = found?;
+            self.budget.visit(1)?;
+            let Some(record) = latest.record() else { continue };
+            // Each key is written twice. Giving up now spares the work of finding that out.
+            key_bytes += key.len();
+            if 2 * key_bytes + doomed.len() * VERSION_BYTES > WRITTEN_BYTES_MAX {
+                return Err(Rejection::TooManyKeys.into());
+            }
+            doomed.push((key, latest, record));
+        }
+        let deleted = doomed.len() as i64;
+        let mut prev_kvs = Vec::new();
+        for (key, latest, record) in doomed {
+            if delete.prev_kv {
+                prev_kvs.push(self.reading().fetch(key.clone(), &record)?);
+            }
+            self.add_version(key, latest, None, Bytes::new())?;
+        }
+        Ok(DeleteRangeResponse { header: header(self.counters.revision), deleted, prev_kvs })
+    }
+
+    pub fn txn(&mut self, txn: &TxnRequest) -> Result<TxnResponse, Failure> {
+        let plan = self.reading().plan(txn)?;
+        // These come first only so that, of several faults, we name the one that etcd would.
+        plan.check(&mut |action| match action {
+            Action::Put(put) if needs_record(put) && !self.exists(&put.key)? => {
+                Err(Rejection::KeyNotFound.into())
+            }
+            Action::Put(put) => Ok(self.check_put(put)?),
+            _ => Ok(()),
+        })?;
+        self.reading().check_revisions(&plan)?;
+        let response = plan.run(&mut |action| match action {
+            Action::Range(range) => self.range(range).map(Response::ResponseRange),
+            Action::Put(put) => self.put(put).map(Response::ResponsePut),
+            Action::DeleteRange(delete) => {
+                self.delete_range(delete).map(Response::ResponseDeleteRange)
+            }
+        })?;
+        Ok(TxnResponse { header: header(self.counters.revision), ..response })
+    }
+
+    /// Takes effect at once. The sweep frees the space later.
+    pub fn compact(&mut self, compact: &CompactionRequest) -> Result<CompactionResponse, Failure> {
+        if compact.revision == self.counters.compacted {
+            return Err(Rejection::Compacted.into());
+        }
+        self.reading().check_revision(compact.revision)?;
+        self.counters.compacted = compact.revision;
+        Ok(CompactionResponse { header: header(self.counters.revision) })
+    }
+
+    fn reading(&mut self) -> Reading<'_, Draft> {
+        Reading { view: self.draft, counters: self.counters, budget: &mut self.budget }
+    }
+
+    fn exists(&self, key: &[u8]) -> Result<bool, Failure> {
+        Ok(Latest::load(self.draft, key)?.is_some_and(|latest| latest.facts.is_some()))
+    }
+
+    fn check_put(&self, put: &PutRequest) -> Result<(), Rejection> {
+        if self.draft.low_on_space() {
+            Err(Rejection::NoSpace)
+        } else if put.lease != 0 {
+            Err(Rejection::LeaseNotFound)
+        } else if put.key.len() > KEY_BYTES_MAX {
+            Err(Rejection::KeyTooLong)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn add_version(
+        &mut self,
+        key: Bytes,
+        mut latest: Latest,
+        facts: Option<Facts>,
+        value: Bytes,
+    ) -> Result<(), Failure> {
+        let replaced = latest.facts.map_or(0, |old| VERSION_BYTES + key.len() + old.value_bytes);
+        let tombstone = if facts.is_none() { 2 * (VERSION_BYTES + key.len()) } else { 0 };
+        let obsoleted_bytes = (replaced + tombstone) as u64;
+        let earlier = latest.advance(self.stamp, facts);
+        latest.save(self.draft, &key);
+        let written_at_seconds = seconds(self.draft.now());
+        let version = Version { key, facts, earlier, obsoleted_bytes, written_at_seconds };
+        version.save(self.draft, self.stamp, value);
+        self.counters.revision = self.stamp.revision;
+        self.counters.history_bytes += obsoleted_bytes;
+        self.stamp = self.stamp.next();
+        if self.draft.written_bytes() > WRITTEN_BYTES_MAX {
+            return Err(Rejection::TooManyKeys.into());
+        }
+        Ok(())
+    }
+}
+
+fn needs_record(put: &PutRequest) -> bool {
+    put.ignore_value || put.ignore_lease
+}

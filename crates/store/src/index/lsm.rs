@@ -94,11 +94,13 @@ impl LsmIndex {
         *common.trees.lock() = trees;
         *common.latest.lock() = Ok(tables.clone());
 
+        let is_merged = old.as_ref().is_some_and(|old| old.runs().len() == 1);
+        let unfinished = if is_merged { Merge::WhatIsDue } else { Merge::All };
         let mut saver = Saver {
             label: tables.label.clone(),
             last_changes: Changes::new(),
             young: Tended::new(&common, young, Merge::WhatIsDue)?,
-            old: old.map(|old| Tended::new(&common, old, Merge::All)).transpose()?,
+            old: old.map(|old| Tended::new(&common, old, unfinished)).transpose()?,
             common: common.clone(),
         };
         let worker = Worker::spawn("index-save", common, move |(changes, mark), _| {

@@ -22,6 +22,10 @@ const ROW: u8 = 0;
 /// Sorts after every row.
 pub const LABEL_KEY: &[u8] = &[ROW + 1];
 
+/// The value of a deleted row. The library's own tombstones will not do: a tree drops them at its
+/// lowest level, not knowing that they still hide rows in the old tree beneath.
+pub const DELETED: &[u8] = &[];
+
 /// Tables whose keys do not overlap, in order.
 pub type Run = Vec<Table>;
 
@@ -88,7 +92,7 @@ pub fn encode_row(row: &Row) -> Slice {
 }
 
 fn decode_row(item: &InternalValue) -> Result<Option<Row>> {
-    if item.is_tombstone() {
+    if item.value == DELETED {
         return Ok(None);
     }
     let (place, head) = postcard::take_from_bytes(&item.value).map_err(unreadable)?;

@@ -3,13 +3,15 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use lsm_tree::compaction::Leveled;
+use lsm_tree::compaction::filter::Context;
+use lsm_tree::compaction::{CompactionFilter, Factory, ItemAccessor, Leveled, Verdict};
 use lsm_tree::config::PinningPolicy;
 use lsm_tree::{AbstractTree, AnyTree, Cache, Config, SeqNo, SequenceNumberCounter};
 
 use super::Changes;
-use super::tables::{LABEL_KEY, Label, Run, encode_key, encode_row};
+use super::tables::{DELETED, LABEL_KEY, Label, Run, encode_key, encode_row};
 use crate::{Error, Result};
 
 /// Each table holds a file open: 500 million rows of 50 bytes make about 200.
@@ -22,7 +24,12 @@ const KEEP_NO_VERSIONS: SeqNo = SeqNo::MAX;
 pub struct Tree {
     pub number: u64,
     tree: AnyTree,
+    forgetter: Forgetter,
 }
+
+/// Once switched on, turns the marks of deleted rows into tombstones, for a merge to drop.
+#[derive(Clone, Default)]
+struct Forgetter(Arc<AtomicBool>);
 
 impl Tree {
     /// Creates the tree if it is not there.
@@ -30,8 +37,10 @@ impl Tree {
         let path = path(parent, number);
         check_manifest(&path)?;
         let seqno = SequenceNumberCounter::default();
+        let forgetter = Forgetter::default();
         let tree = Config::new(path, seqno.clone(), SequenceNumberCounter::default())
             .use_cache(cache)
+            .with_compaction_filter_factory(Some(Arc::new(forgetter.clone())))
             // With its file kept open, a table outlives the removal of its tree.
             .use_descriptor_table(None)
             // Filters and block indexes take about two bytes a row, and every lookup needs them.
@@ -41,7 +50,7 @@ impl Tree {
             .index_block_partitioning_policy(PinningPolicy::all(false))
             .open()?;
         seqno.set(tree.get_highest_seqno().map_or(0, |highest| highest + 1));
-        Ok(Self { number, tree })
+        Ok(Self { number, tree, forgetter })
     }
 
     /// Newest first.
@@ -60,7 +69,7 @@ impl Tree {
         for (key, row) in changes {
             match row {
                 Some(row) => run.write(encode_key(key), encode_row(row))?,
-                None => run.write_tombstone(encode_key(key))?,
+                None => run.write(encode_key(key), DELETED)?,
             }
         }
         run.write(LABEL_KEY, postcard::to_stdvec(label).expect("a Vec has room"))?;
@@ -75,12 +84,27 @@ impl Tree {
         Ok(self.tree.current_version().id() != before)
     }
 
-    /// Leaves one run, without a trace of the rows that were deleted.
+    /// Leaves one run, without a trace of the rows that were deleted. No tree may lie beneath.
     pub fn merge_all(&self) -> Result<()> {
-        if self.runs().len() > 1 || self.tree.tombstone_count() > 0 {
-            self.tree.major_compact(TABLE_BYTES, KEEP_NO_VERSIONS)?;
-        }
-        Ok(())
+        self.forgetter.0.store(true, Ordering::Relaxed);
+        Ok(self.tree.major_compact(TABLE_BYTES, KEEP_NO_VERSIONS)?)
+    }
+}
+
+impl Factory for Forgetter {
+    fn name(&self) -> &str {
+        "forgetter"
+    }
+
+    fn make_filter(&self, _: &Context) -> Box<dyn CompactionFilter> {
+        Box::new(self.clone())
+    }
+}
+
+impl CompactionFilter for Forgetter {
+    fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> lsm_tree::Result<Verdict> {
+        let forget = self.0.load(Ordering::Relaxed) && item.value()? == DELETED;
+        Ok(if forget { Verdict::Remove } else { Verdict::Keep })
     }
 }
 

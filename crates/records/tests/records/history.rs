@@ -1,0 +1,99 @@
+//! History is kept as long as it is promised, and no longer.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use bytes::Bytes;
+use etcd_proto::{RangeRequest, RangeResponse};
+use prost::Message;
+use records::{Rejection, Request, Retention};
+use store::{Row, Scan, Snapshot, View};
+
+use crate::rig::*;
+
+#[test]
+fn history_expires_by_age_and_an_idle_store_writes_nothing() {
+    let hour = Duration::from_secs(3600);
+    let mut rig = Rig::new(Retention { age: hour, ..FOREVER });
+    rig.write_all([put("k", "first")]);
+    rig.now += 10 * hour;
+    rig.write_all([put("k", "second")]);
+
+    rig.now += hour;
+    rig.settle();
+    assert_eq!(rig.value_at("k", 2), Ok(Some("first".into())));
+
+    rig.now += Duration::from_secs(1);
+    rig.settle();
+    assert_eq!(rig.value_at("k", 2), Err(Rejection::Compacted));
+    assert_eq!(rig.value_at("k", 3), Ok(Some("second".into())));
+
+    let logged_bytes = rig.logged_bytes;
+    rig.now += 100 * hour;
+    rig.settle();
+    assert_eq!((rig.logged_bytes, rig.rows()), (logged_bytes, 3));
+}
+
+#[test]
+fn history_stays_at_its_size_under_full_batches() {
+    let mut rig = Rig::new(Retention { bytes: 100_000, ..FOREVER });
+    for _ in 0..20 {
+        rig.write_all((0..4000).map(|n| put(n % 50, vec![0; 50])));
+        let versions = rig.rows() - 1 - 2 * 50;
+        assert!((900..=1100).contains(&versions), "{versions} past versions of 100 bytes");
+    }
+    assert_eq!(rig.value_at("7", rig.revision() - 1100), Err(Rejection::Compacted));
+    assert!(rig.value_at("7", rig.revision() - 900).unwrap().is_some());
+}
+
+#[test]
+fn inserts_alone_leave_no_history_to_drop() {
+    let mut rig = Rig::new(Retention { bytes: 1, ..FOREVER });
+    rig.write_all((0..100).map(|n| put(n, "value")));
+    rig.settle();
+    assert_eq!(rig.value_at("0", 1), Ok(None));
+}
+
+#[test]
+fn a_full_disk_refuses_puts_and_is_freed_by_deletes() {
+    let mut rig = Rig::new(FOREVER);
+    rig.write_all([put("a", "old"), put("a", "new"), put("b", "kept")]);
+    rig.low_on_space = true;
+    assert_eq!(rig.write(put("c", "")), Err(Rejection::NoSpace));
+    assert_eq!(rig.write(txn([delete("b", ""), put("c", "")])), Err(Rejection::NoSpace));
+    rig.write_all([delete("a", "")]);
+    rig.settle();
+    assert_eq!(rig.value_at("b", 0), Ok(Some("kept".into())));
+    assert_eq!(rig.rows(), 3);
+}
+
+struct Counting(Snapshot, Cell<usize>);
+
+impl View for Counting {
+    fn get(&self, key: &[u8]) -> store::Result<Option<Row>> {
+        self.1.update(|lookups| lookups + 1);
+        self.0.get(key)
+    }
+
+    fn scan(&self, from: &[u8], to: Option<&[u8]>) -> Scan<'_> {
+        Box::new(self.0.scan(from, to).inspect(|_| self.1.update(|lookups| lookups + 1)))
+    }
+
+    fn body(&self, row: &Row) -> store::Result<Bytes> {
+        self.0.body(row)
+    }
+}
+
+#[test]
+fn any_version_of_a_hot_key_is_a_few_lookups_away() {
+    let mut rig = Rig::new(FOREVER);
+    rig.write_all((2..40_000).map(|revision| put("hot", bytes(revision))));
+    let view = Counting(rig.reader.snapshot(), Cell::new(0));
+    for revision in 2..40_000 {
+        let range = RangeRequest { key: bytes("hot"), revision, ..Default::default() };
+        let response = records::read(&view, &Request::Range(range), UNLIMITED).unwrap();
+        assert_eq!(RangeResponse::decode(response).unwrap().kvs[0].value, bytes(revision));
+        let lookups = view.1.take();
+        assert!(lookups <= 50, "{lookups} lookups for revision {revision}");
+    }
+}

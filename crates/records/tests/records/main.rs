@@ -1,0 +1,7 @@
+//! The record store on the real store: its index, segments, executor and cleaning.
+
+mod costs;
+mod history;
+mod limits;
+mod model;
+mod rig;

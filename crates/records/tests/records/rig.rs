@@ -1,0 +1,169 @@
+//! A keeper with no one to agree with: batches commit when the test says so.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use config::Tuning;
+use dealing::{Entry, Seed};
+use etcd_proto::request_op::Request as Operation;
+use etcd_proto::*;
+use paxos::{ClusterId, DealingId, ShardId, Slot, Tag};
+use prost::Message;
+use records::{Budget, Failure, Records, Rejection, Request, Retention};
+use store::{Applier, Executor, Folder, Options, Reader, Scribe, View, Work};
+use tempfile::TempDir;
+
+pub const FOREVER: Retention = Retention { age: Duration::MAX, bytes: u64::MAX };
+pub const UNLIMITED: Budget = Budget { keys: usize::MAX, response_bytes: usize::MAX };
+
+pub type Outcome = Result<Bytes, Rejection>;
+
+pub struct Rig {
+    pub now: SystemTime,
+    pub low_on_space: bool,
+    pub reader: Reader,
+    /// The bytes of all batches so far.
+    pub logged_bytes: usize,
+    executor: Executor,
+    applier: Applier,
+    scribe: Scribe,
+    in_flight: VecDeque<Entry>,
+    next_slot: Slot,
+    _folder: TempDir,
+}
+
+impl Rig {
+    pub fn new(retention: Retention) -> Self {
+        Self::tuned(retention, Tuning::default())
+    }
+
+    pub fn tuned(retention: Retention, tuning: Tuning) -> Self {
+        let tuning = Tuning { reserve_bytes: 1, ..tuning };
+        let options = Options::new(ClusterId(1), ShardId(0), &tuning);
+        let folder = TempDir::new().unwrap();
+        let (applier, scribe, reader) =
+            Folder::lock(folder.path(), options.clone()).unwrap().open().unwrap();
+        Self {
+            now: SystemTime::UNIX_EPOCH + Duration::from_secs(1_800_000_000),
+            low_on_space: false,
+            executor: Executor::new(reader.clone(), Arc::new(Records::new(retention)), options),
+            reader,
+            logged_bytes: 0,
+            applier,
+            scribe,
+            in_flight: VecDeque::new(),
+            next_slot: Slot(0),
+            _folder: folder,
+        }
+    }
+
+    /// Executes, along with any housekeeping and cleaning that is due, but commits nothing.
+    pub fn execute(&mut self, commands: Vec<Bytes>) -> Vec<Outcome> {
+        let slice = self.executor.next_chore().map(|chore| chore.run().unwrap());
+        let work = Work { commands, slice, now: self.now, low_on_space: self.low_on_space };
+        let mut replies = Vec::new();
+        for executed in self.executor.run(work).unwrap() {
+            let (slot, dealing) = (self.next_slot, DealingId::default());
+            let tag =
+                Tag { cluster: ClusterId(1), shard: ShardId(0), slot, dealing, previous: dealing };
+            self.next_slot = slot + 1;
+            self.logged_bytes += executed.batch.len();
+            let seed = Seed::random(&mut rand::rng());
+            self.in_flight.push_back(Entry { tag, seed, batch: executed.batch });
+            replies.extend(executed.replies);
+        }
+        replies.into_iter().map(|reply| records::decode_reply(reply).unwrap()).collect()
+    }
+
+    pub fn commit(&mut self) {
+        self.applier.apply(self.in_flight.drain(..).collect()).unwrap();
+    }
+
+    pub fn save(&mut self) {
+        self.scribe.work().unwrap();
+    }
+
+    pub fn write(&mut self, request: Request) -> Outcome {
+        let outcome = self.execute(vec![request.encode()]).remove(0);
+        self.commit();
+        outcome
+    }
+
+    pub fn write_all(&mut self, requests: impl IntoIterator<Item = Request>) {
+        let outcomes = self.execute(requests.into_iter().map(|request| request.encode()).collect());
+        assert!(outcomes.iter().all(Result::is_ok));
+        self.commit();
+    }
+
+    /// Idles until nothing more is written.
+    pub fn settle(&mut self) {
+        for _ in 0..10_000 {
+            self.commit();
+            self.execute(Vec::new());
+            if self.in_flight.is_empty() {
+                return;
+            }
+        }
+        panic!("an idle store keeps writing");
+    }
+
+    pub fn read(&self, request: &Request, budget: Budget) -> Outcome {
+        records::read(&self.reader.snapshot(), request, budget).map_err(|failure| match failure {
+            Failure::Rejected(rejection) => rejection,
+            Failure::Fault(fault) => panic!("{fault}"),
+        })
+    }
+
+    pub fn value_at(&self, key: &str, revision: i64) -> Result<Option<Bytes>, Rejection> {
+        let range = RangeRequest { key: bytes(key), revision, ..Default::default() };
+        let response = RangeResponse::decode(self.read(&Request::Range(range), UNLIMITED)?);
+        Ok(response.unwrap().kvs.pop().map(|record| record.value))
+    }
+
+    pub fn revision(&self) -> i64 {
+        records::revision(&self.reader.snapshot()).unwrap()
+    }
+
+    pub fn rows(&self) -> usize {
+        self.reader.snapshot().scan(&[], None).map(Result::unwrap).count()
+    }
+}
+
+pub fn bytes(text: impl ToString) -> Bytes {
+    text.to_string().into()
+}
+
+pub fn put(key: impl ToString, value: impl Into<Bytes>) -> Request {
+    Request::Put(PutRequest { key: bytes(key), value: value.into(), ..Default::default() })
+}
+
+pub fn delete(key: impl ToString, range_end: &str) -> Request {
+    let (key, range_end) = (bytes(key), bytes(range_end));
+    Request::DeleteRange(DeleteRangeRequest { key, range_end, prev_kv: false })
+}
+
+pub fn compact(revision: i64) -> Request {
+    Request::Compact(CompactionRequest { revision })
+}
+
+pub fn everything() -> RangeRequest {
+    RangeRequest { key: bytes("\0"), range_end: bytes("\0"), ..Default::default() }
+}
+
+pub fn txn(requests: impl IntoIterator<Item = Request>) -> Request {
+    let success = requests.into_iter().map(operation).collect();
+    Request::Txn(TxnRequest { success, ..Default::default() })
+}
+
+pub fn operation(request: Request) -> RequestOp {
+    let request = match request {
+        Request::Range(range) => Operation::RequestRange(range),
+        Request::Put(put) => Operation::RequestPut(put),
+        Request::DeleteRange(delete) => Operation::RequestDeleteRange(delete),
+        Request::Txn(txn) => Operation::RequestTxn(txn),
+        Request::Compact(_) => panic!("not an operation"),
+    };
+    RequestOp { request: Some(request) }
+}

@@ -38,8 +38,8 @@ async fn latency(round_trip_ms: u64) {
         excess.push(sent.elapsed() - Duration::from_millis(round_trip_ms));
     }
     excess.sort();
-    let [median, p99] = [50, 99].map(|percent| excess[excess.len() * percent / 100]);
-    println!("a round trip of {round_trip_ms} ms takes {median:.0?} more (p99 {p99:.0?})");
+    let [median, p99] = [50, 99].map(|percent| excess[excess.len() * percent / 100].as_micros());
+    println!("a round trip of {round_trip_ms} ms takes {median} µs more (p99 {p99})");
 }
 
 /// Each message is answered with an empty one, as an acceptor would.

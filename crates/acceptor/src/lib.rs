@@ -13,6 +13,7 @@ mod entry;
 mod ledger_file;
 mod server;
 mod shelf;
+mod status;
 mod storage;
 mod workers;
 
@@ -25,6 +26,7 @@ use paxos::acceptor::Seat;
 pub use contents::Contents;
 pub use server::serve;
 pub use shelf::Shelf;
+pub use status::{State, Status};
 pub use storage::{Options, Storage};
 
 pub type Result<T> = std::result::Result<T, Error>;

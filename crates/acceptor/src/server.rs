@@ -22,6 +22,7 @@ use paxos::{Acceptor, Incarnation, Reply, Request, ShardId};
 use segments::RealDisk;
 use serde_json::json;
 
+use crate::status::{State, Status};
 use crate::workers::{self, Job};
 use crate::{Options, Shelf, Storage, shard_folder};
 
@@ -124,14 +125,14 @@ impl Server {
     fn status(&self) -> serde_json::Value {
         let rules = self.rules.lock();
         let span = self.shelf.span();
-        json!({
-            "state": if rules.is_proven() { "voting" } else { "catching-up" },
-            "start": span.start,
-            "end": span.end,
-            "promised": rules.ledger().promised().number,
-            "damaged_slots": self.shelf.damaged_slots(),
-            "disk_bytes": self.shelf.bytes_on_disk(),
-            "low_on_space": self.shelf.health().low_on_space,
+        json!(Status {
+            state: if rules.is_proven() { State::Voting } else { State::CatchingUp },
+            start: span.start,
+            end: span.end,
+            promised: rules.ledger().promised().number,
+            damaged_slots: self.shelf.damaged_slots(),
+            disk_bytes: self.shelf.bytes_on_disk(),
+            low_on_space: self.shelf.health().low_on_space,
         })
     }
 }

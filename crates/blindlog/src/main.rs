@@ -31,6 +31,8 @@ enum Command {
     Status(status::Args),
     /// Check a layout, and explain what it survives and what it costs
     Plan(plan::Args),
+    /// Offer load to a cluster, or to etcd, check every answer, and report latency
+    Bench(Box<bench::Args>),
     /// Replace or move a node while the cluster runs, and revoke its old certificate
     Replace(replace::Args),
 }
@@ -44,6 +46,7 @@ fn main() -> ExitCode {
         Command::Serve(args) => serve::run(args),
         Command::Status(args) => run_on(1, status::run(args)),
         Command::Plan(args) => plan::run(args),
+        Command::Bench(args) => run_on(1, bench::run(*args)),
         Command::Replace(args) => run_on(1, replace::run(args)),
     };
     match outcome {

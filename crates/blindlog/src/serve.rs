@@ -4,9 +4,11 @@
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use config::{Cluster, Node, Role};
+use records::{Records, Retention};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -45,6 +47,16 @@ pub fn find_node<'a>(cluster: &'a Cluster, name: &str) -> Result<&'a Node> {
     })
 }
 
-async fn play_role(_cluster: Cluster, node: &Node) -> Result<()> {
-    bail!("this build cannot run the {} role", node.role)
+async fn play_role(cluster: Cluster, node: &Node) -> Result<()> {
+    match node.role {
+        Role::Acceptor => acceptor::serve(cluster, &node.name).await,
+        Role::Keeper => {
+            let records = Records::new(Retention::from(&cluster.tuning));
+            let keeper = keeper::start(cluster.clone(), &node.name, Arc::new(records)).await?;
+            tokio::select! {
+                outcome = etcd_api::serve(cluster, &node.name, keeper.clone()) => outcome,
+                fault = keeper.stopped() => Err(fault),
+            }
+        }
+    }
 }

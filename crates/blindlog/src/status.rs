@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use bytesize::ByteSize;
 use config::Cluster;
+use keeper::{AcceptorState, Lag};
 use serde_json::{Value, json};
 
 use crate::output::{counted, say, table};
@@ -49,7 +50,7 @@ fn to_json(survey: &Survey) -> Value {
             "role": seen.node.role,
             "zone": seen.node.zone,
             "state": seen.state,
-            "slots_behind": slots_behind(survey, seen),
+            "slots_behind": lag(survey, seen).map(|lag| lag.slots),
             key: value,
         })
     });
@@ -63,60 +64,60 @@ fn to_json(survey: &Survey) -> Value {
 }
 
 fn row(survey: &Survey, seen: &Seen) -> [String; 6] {
-    let is_up = seen.state != State::Down;
+    let log_bytes = seen.keeper.as_ref().map(|status| status.log_bytes);
+    let log_bytes = log_bytes.or(seen.acceptor.as_ref().map(|status| status.disk_bytes));
     [
         seen.node.name.clone(),
         seen.node.zone.clone(),
         seen.state.to_string(),
-        slots_behind(survey, seen).map_or(String::new(), |slots| slots.to_string()),
-        if is_up { ByteSize(seen.report.disk_bytes).to_string() } else { String::new() },
+        lag(survey, seen).map(|lag| lag.slots.to_string()).unwrap_or_default(),
+        log_bytes.map(|bytes| ByteSize(bytes).to_string()).unwrap_or_default(),
         remarks(survey, seen).join("; "),
     ]
 }
 
-fn slots_behind(survey: &Survey, seen: &Seen) -> Option<u64> {
-    let leader = &survey.leader().filter(|_| seen.state != State::Down)?.report;
-    Some(match survey.leaders_view(seen.node) {
-        Some(view) => view.lag,
-        None => leader.committed - seen.report.end.max(leader.trim),
-    })
+fn lag(survey: &Survey, seen: &Seen) -> Option<Lag> {
+    match seen.state {
+        State::Down | State::Leader => None,
+        _ => survey
+            .leaders_view(seen.node)
+            .map(|view| view.lag)
+            .or(seen.keeper.as_ref().map(|k| k.lag)),
+    }
 }
 
 fn remarks(survey: &Survey, seen: &Seen) -> Vec<String> {
-    let report = &seen.report;
     let mut remarks = Vec::new();
-    match (&seen.answer, seen.state) {
-        (Err(error), _) if error.is_nobody_listening() => remarks.push("not running".to_owned()),
-        (Err(error), _) => remarks.push(error.to_string()),
-        (_, State::Leader) => remarks
-            .push(format!("ballot {}, slots {}..{}", report.ballot, report.trim, report.committed)),
-        (_, State::CatchingUp) => remarks.extend(progress(survey, seen)),
-        _ => {}
+    match &seen.answer {
+        Err(error) if error.is_nobody_listening() => remarks.push("not running".to_owned()),
+        Err(error) => remarks.push(error.to_string()),
+        Ok(_) if seen.state == State::CatchingUp => remarks.extend(progress(survey, seen)),
+        Ok(_) => {}
     }
-    remarks.extend(report.waiting_for.iter().map(|what| format!("waiting for {what}")));
-    if report.damaged_slots > 0 {
-        remarks.push(counted(report.damaged_slots as usize, "damaged slot"));
+    if let Some(keeper::Status { ballot, trim, committed, waiting_for, .. }) = &seen.keeper {
+        if seen.state == State::Leader {
+            remarks.push(format!("ballot {ballot}, slots {trim}..{committed}"));
+        }
+        remarks.extend(waiting_for.iter().map(|what| format!("waiting for {what}")));
     }
-    if report.low_on_space {
+    if seen.damaged_slots() > 0 {
+        remarks.push(counted(seen.damaged_slots() as usize, "damaged slot"));
+    }
+    if seen.acceptor.as_ref().is_some_and(|status| status.low_on_space) {
         remarks.push("low on space".to_owned());
     }
     remarks
 }
 
 fn progress(survey: &Survey, seen: &Seen) -> Option<String> {
-    let view = survey.leaders_view(seen.node);
-    if view.is_some_and(|view| view.state == State::Down) {
+    if survey.leaders_view(seen.node).is_some_and(|view| view.state == AcceptorState::Down) {
         return Some("the leader cannot reach it".to_owned());
     }
-    let leader = &survey.leader()?.report;
+    let ((_, leader), lag) = (survey.leader()?, lag(survey, seen)?);
     let whole = leader.committed - leader.trim;
-    let done = whole.saturating_sub(slots_behind(survey, seen)?);
-    let percent = done.saturating_mul(100).checked_div(whole)?;
-    Some(match view.map_or(seen.report.seconds_left, |view| view.seconds_left) {
-        Some(seconds) => {
-            let left = humantime::format_duration(Duration::from_secs(seconds.ceil() as u64));
-            format!("{percent}% done, about {left} left")
-        }
+    let percent = (whole.saturating_sub(lag.slots) * 100).checked_div(whole)?;
+    Some(match lag.seconds_left.map(Duration::from_secs) {
+        Some(left) => format!("{percent}% done, about {} left", humantime::format_duration(left)),
         None => format!("{percent}% done"),
     })
 }

@@ -1,12 +1,11 @@
 //! Asks every node how it is, and reconciles their answers. It needs no leader and no quorum.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
 use config::{Cluster, Node, Role};
 use futures_util::future::join_all;
-use paxos::{KeeperId, Slot};
+use keeper::{AcceptorState, AcceptorStatus};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -23,54 +22,22 @@ pub struct Seen<'a> {
     pub node: &'a Node,
     /// What the node says, unless the leader knows better.
     pub state: State,
-    /// Empty if the node is down.
-    pub report: Report,
+    /// Set if it is a keeper, and answered.
+    pub keeper: Option<keeper::Status>,
+    /// Set if it is an acceptor, and answered.
+    pub acceptor: Option<acceptor::Status>,
     /// All that the node said, or why it said nothing.
     pub answer: net::Result<Value>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum State {
     Leader,
     Standby,
     Voting,
     CatchingUp,
-    #[default]
     Down,
-}
-
-/// The parts of a keeper's or an acceptor's status that commands act on.
-#[derive(Default, Deserialize)]
-#[serde(default)]
-pub struct Report {
-    pub state: State,
-    pub generations: BTreeMap<String, u32>,
-    /// The bound of the slots that the node holds.
-    #[serde(alias = "applied")]
-    pub end: Slot,
-    #[serde(alias = "log_bytes")]
-    pub disk_bytes: u64,
-    pub low_on_space: bool,
-    pub damaged_slots: u64,
-
-    // From keepers only.
-    pub leader: Option<KeeperId>,
-    pub ballot: u64,
-    pub trim: Slot,
-    pub committed: Slot,
-    pub waiting_for: Option<String>,
-    pub seconds_left: Option<f64>,
-    /// From a leader only, by share number.
-    pub acceptors: Vec<AcceptorView>,
-}
-
-#[derive(Default, Deserialize)]
-#[serde(default)]
-pub struct AcceptorView {
-    pub state: State,
-    pub lag: u64,
-    pub seconds_left: Option<f64>,
 }
 
 impl<'a> Survey<'a> {
@@ -94,19 +61,24 @@ impl<'a> Survey<'a> {
         self.nodes.iter().filter(move |seen| seen.node.role == role)
     }
 
+    /// What the keepers that answered said.
+    pub fn keepers(&self) -> impl Iterator<Item = (&'a Node, &keeper::Status)> {
+        self.nodes.iter().filter_map(|seen| Some((seen.node, seen.keeper.as_ref()?)))
+    }
+
     /// Of the keepers that claim to lead, the one with the highest ballot.
-    pub fn leader(&self) -> Option<&Seen<'a>> {
-        let claimants = self.of_role(Role::Keeper).filter(|seen| seen.state == State::Leader);
-        claimants.max_by_key(|seen| seen.report.ballot)
+    pub fn leader(&self) -> Option<(&'a Node, &keeper::Status)> {
+        let claimants = self.keepers().filter(|(_, status)| status.state == keeper::State::Leader);
+        claimants.max_by_key(|(_, status)| status.ballot)
     }
 
     /// The leader, if it can commit writes.
-    pub fn serving_leader(&self) -> Option<&Seen<'a>> {
-        self.leader().filter(|leader| leader.report.waiting_for.is_none())
+    pub fn serving_leader(&self) -> Option<(&'a Node, &keeper::Status)> {
+        self.leader().filter(|(_, status)| status.waiting_for.is_none())
     }
 
-    pub fn leaders_view(&self, acceptor: &Node) -> Option<&AcceptorView> {
-        self.leader()?.report.acceptors.get(acceptor.share?.index())
+    pub fn leaders_view(&self, acceptor: &Node) -> Option<&AcceptorStatus> {
+        self.leader()?.1.acceptors.iter().find(|view| Some(view.id) == acceptor.share)
     }
 
     /// How many more machines, whichever they are, may fail. `None` if too many already have.
@@ -128,8 +100,9 @@ impl<'a> Survey<'a> {
     }
 
     fn judge(&self, seen: &Seen) -> State {
-        let is_deposed = || self.leader().is_some_and(|leader| leader.node != seen.node);
-        let is_doubted = || self.leaders_view(seen.node).is_some_and(|v| v.state != State::Voting);
+        let is_deposed = || self.leader().is_some_and(|(leader, _)| leader != seen.node);
+        let is_doubted =
+            || self.leaders_view(seen.node).is_some_and(|v| v.state != AcceptorState::Voting);
         match seen.state {
             State::Leader if is_deposed() => State::Standby,
             State::Voting if is_doubted() => State::CatchingUp,
@@ -138,14 +111,11 @@ impl<'a> Survey<'a> {
     }
 
     fn spares(&self) -> Option<(usize, usize)> {
-        let voters = self.of_role(Role::Acceptor).filter(|seen| seen.state == State::Voting);
-        let (voting, damaged) = voters.fold((0, 0), |(voting, damaged), seen| {
-            (voting + 1, damaged + usize::from(seen.report.damaged_slots > 0))
-        });
-        let keepers = self.of_role(Role::Keeper).filter(|seen| seen.state != State::Down).count();
+        let voters = || self.nodes.iter().filter(|seen| seen.state == State::Voting);
+        let damaged = voters().filter(|seen| seen.damaged_slots() > 0).count();
         // A damaged acceptor still votes, but may be no help in recovering a slot.
-        let acceptors = usize::checked_sub(voting, self.votes_needed())?.saturating_sub(damaged);
-        Some((acceptors, keepers.checked_sub(1)?))
+        let acceptors = voters().count().checked_sub(self.votes_needed())?.saturating_sub(damaged);
+        Some((acceptors, self.keepers().count().checked_sub(1)?))
     }
 
     fn votes_needed(&self) -> usize {
@@ -160,12 +130,12 @@ impl<'a> Survey<'a> {
         };
         let (keepers, acceptors) = (down(Role::Keeper), down(Role::Acceptor));
         let missing = acceptors.len().saturating_sub(self.cluster.quorums().crashes_tolerated());
-        let mut by_authority = self.leader().into_iter().chain(self.of_role(Role::Keeper));
+        let mut by_authority = self.leader().into_iter().chain(self.keepers());
         if keepers.len() == self.cluster.keepers().count() {
             format!("a keeper: {} are all down", keepers.join(", "))
         } else if missing > 0 {
             format!("{missing} of {} to come back", acceptors.join(", "))
-        } else if let Some(reason) = by_authority.find_map(|seen| seen.report.waiting_for.clone()) {
+        } else if let Some(reason) = by_authority.find_map(|(_, said)| said.waiting_for.clone()) {
             reason
         } else if self.leader().is_some() {
             format!("{} acceptors to be fit to vote", self.votes_needed())
@@ -176,32 +146,37 @@ impl<'a> Survey<'a> {
 }
 
 impl<'a> Seen<'a> {
-    fn new((node, answer): (&'a Node, net::Result<Value>)) -> Self {
-        let read = |value: Value| match Report::deserialize(&value) {
-            Ok(report) if report.state.fits(node.role) => Ok((report, value)),
-            _ => Err(net::Error::Malformed(wire::Malformed)),
-        };
-        match answer.and_then(read) {
-            Ok((report, value)) => Self { node, state: report.state, report, answer: Ok(value) },
-            Err(error) => {
-                Self { node, state: State::Down, report: Report::default(), answer: Err(error) }
+    /// The generation of `node` that this one admits.
+    pub fn generation_of(&self, node: &Node) -> Option<u64> {
+        self.answer.as_ref().ok()?["generations"][&node.name].as_u64()
+    }
+
+    pub fn damaged_slots(&self) -> u64 {
+        self.acceptor.as_ref().map_or(0, |status| status.damaged_slots)
+    }
+
+    fn new((node, mut answer): (&'a Node, net::Result<Value>)) -> Self {
+        let said = |role| answer.as_ref().ok().filter(|_| node.role == role);
+        let keeper = said(Role::Keeper).and_then(|said| keeper::Status::deserialize(said).ok());
+        let acceptor =
+            said(Role::Acceptor).and_then(|said| acceptor::Status::deserialize(said).ok());
+        let state = match (keeper.as_ref().map(|k| k.state), acceptor.as_ref().map(|a| a.state)) {
+            (Some(keeper::State::Leader), _) => State::Leader,
+            (Some(keeper::State::Standby), _) => State::Standby,
+            (_, Some(acceptor::State::Voting)) => State::Voting,
+            (None, None) => {
+                answer = answer.and(Err(wire::Malformed.into()));
+                State::Down
             }
-        }
+            _ => State::CatchingUp,
+        };
+        Self { node, state, keeper, acceptor, answer }
     }
 }
 
 impl State {
     pub fn is_sound(self) -> bool {
         !matches!(self, Self::CatchingUp | Self::Down)
-    }
-
-    fn fits(self, role: Role) -> bool {
-        match self {
-            Self::Leader | Self::Standby => role == Role::Keeper,
-            Self::Voting => role == Role::Acceptor,
-            Self::CatchingUp => true,
-            Self::Down => false,
-        }
     }
 }
 
@@ -214,7 +189,7 @@ impl fmt::Display for State {
 #[cfg(test)]
 mod tests {
     use config::DevCluster;
-    use paxos::{ClusterId, Sharing};
+    use paxos::{AcceptorId, ClusterId, Sharing};
     use serde_json::json;
 
     use super::*;
@@ -223,9 +198,18 @@ mod tests {
     fn survey(change: impl FnOnce(&mut [Value])) -> (Vec<State>, String) {
         let dev = DevCluster { id: ClusterId(1), base_port: 1, sharing: Sharing::Ssms, wan: false };
         let cluster = Cluster::parse(&dev.to_toml(), "cluster.toml").unwrap();
-        let mut answers = vec![json!({ "state": "voting" }); 10];
-        answers[0] = json!({ "state": "leader", "ballot": 4, "acceptors": answers[3..] });
-        answers[1..3].fill(json!({ "state": "standby" }));
+        let voter = acceptor::Status { state: acceptor::State::Voting, ..Default::default() };
+        let standby = keeper::Status { state: keeper::State::Standby, ..Default::default() };
+        let views = (1..=7).map(|id| AcceptorStatus {
+            id: AcceptorId(id),
+            state: AcceptorState::Voting,
+            lag: Default::default(),
+            damaged_slots: 0,
+        });
+        let (state, acceptors) = (keeper::State::Leader, views.collect());
+        let leader = keeper::Status { state, ballot: 4, acceptors, ..Default::default() };
+        let mut answers = vec![json!(leader), json!(standby), json!(standby)];
+        answers.resize(10, json!(voter));
         change(&mut answers);
         let heard =
             |answer: Value| if answer.is_null() { Err(net::Error::Silent) } else { Ok(answer) };
@@ -241,7 +225,7 @@ mod tests {
             answers[1]["acceptors"][0]["state"] = json!("down");
             answers[0]["acceptors"][1]["state"] = json!("catching-up");
             answers[5]["state"] = json!("catching-up");
-            answers[6] = json!({ "state": "leader", "ballot": 9 });
+            answers[6] = answers[0].clone();
         });
         use State::*;
         assert_eq!(states[..7], [Leader, Standby, Standby, Voting, CatchingUp, CatchingUp, Down]);

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use config::{Cluster, Role};
+use config::Cluster;
 use net::pki;
 use paxos::Sharing;
 use tokio::net::TcpStream;
@@ -17,7 +17,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use self::folder::Folder;
 use self::processes::Processes;
 use crate::output::{say, table};
-use crate::survey::{State, Survey};
+use crate::survey::Survey;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(5);
@@ -129,14 +129,14 @@ async fn until_ready(cluster: &Cluster) -> String {
     let mut writable_since = None;
     loop {
         let survey = Survey::take(cluster).await;
-        if let Some(leader) = survey.serving_leader()
+        if let Some((leader, _)) = survey.serving_leader()
             && keepers_take_requests(&survey).await
         {
             let is_whole = survey.nodes.iter().all(|seen| seen.state.is_sound());
             if is_whole
                 || writable_since.get_or_insert_with(Instant::now).elapsed() > STRAGGLER_GRACE
             {
-                return leader.node.name.clone();
+                return leader.name.clone();
             }
         } else if Instant::now() > remind_at {
             remind_at += REMINDER_INTERVAL;
@@ -148,9 +148,9 @@ async fn until_ready(cluster: &Cluster) -> String {
 
 /// Whether each keeper that is up listens to clients, and knows where to forward their writes.
 async fn keepers_take_requests(survey: &Survey<'_>) -> bool {
-    for keeper in survey.of_role(Role::Keeper).filter(|keeper| keeper.state != State::Down) {
-        let address = keeper.node.client.as_deref().expect("every keeper has one");
-        if keeper.report.leader.is_none() || TcpStream::connect(address).await.is_err() {
+    for (node, status) in survey.keepers() {
+        let address = node.client.as_deref().expect("every keeper has one");
+        if status.leader.is_none() || TcpStream::connect(address).await.is_err() {
             return false;
         }
     }

@@ -61,8 +61,7 @@ pub fn review(file: &mut ClusterFile, survey: &Survey) -> Result<()> {
 /// No keeper will send a share of any slot below this.
 fn trim_point(survey: &Survey) -> Option<Slot> {
     survey.serving_leader()?;
-    let keepers = survey.of_role(Role::Keeper).filter(|seen| seen.state.is_sound());
-    keepers.map(|seen| seen.report.trim).min()
+    survey.keepers().map(|(_, status)| status.trim).min()
 }
 
 /// No replaced machine has been, or will be, sent a slot at or above this. Unknown while a keeper
@@ -73,7 +72,7 @@ fn bound_of_slots_sent(survey: &Survey) -> Option<Slot> {
     if !keepers.all(|keeper| nodes.iter().all(|node| super::has_revoked(keeper, node))) {
         return None;
     }
-    // A leader proposes at most a window past what it has committed.
-    let leader = survey.serving_leader()?;
-    Some(leader.report.committed + survey.cluster.tuning.window_slots as u64)
+    // A window of slack covers what an earlier leader had proposed, and this one never saw.
+    let (_, leader) = survey.serving_leader()?;
+    Some(leader.committed + leader.in_flight + survey.cluster.tuning.window_slots as u64)
 }

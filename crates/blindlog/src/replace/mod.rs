@@ -17,7 +17,7 @@ use net::pki::{self, Authority};
 use crate::file::{self, ClusterFile};
 use crate::output::say;
 use crate::serve::find_node;
-use crate::survey::{Seen, State, Survey};
+use crate::survey::{Seen, Survey};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
 
@@ -81,6 +81,8 @@ pub async fn run(args: Args) -> Result<()> {
     authority.issue(&cluster, new)?;
     explain_start(&cluster, new);
 
+    // A keeper's status can be a heartbeat old, and this one must postdate the revocation.
+    tokio::time::sleep(POLL_INTERVAL).await;
     let mut file = ClusterFile::read(&args.config)?;
     former_shares::review(&mut file, &Survey::take(&cluster).await)?;
     file.save().map(drop)
@@ -91,7 +93,7 @@ fn check_file_is_current(survey: &Survey) -> Result<()> {
     for keeper in survey.of_role(Role::Keeper) {
         for node in survey.cluster.nodes() {
             ensure!(
-                keeper.report.generations.get(&node.name) <= Some(&node.generation),
+                keeper.generation_of(node) <= Some(node.generation.into()),
                 "{} knows of a later {} than this cluster.toml does; use its copy of the file",
                 keeper.node.name,
                 node.name
@@ -153,10 +155,7 @@ fn has_revoked(seen: &Seen, node: &Node) -> bool {
     // A node of this machine that is not running will read this very file when it starts.
     let is_stopped_here = seen.answer.as_ref().is_err_and(net::Error::is_nobody_listening)
         && pki::LOOPBACK.contains(&seen.node.host());
-    match seen.state {
-        State::Down => is_stopped_here,
-        _ => seen.report.generations.get(&node.name) >= Some(&node.generation),
-    }
+    is_stopped_here || seen.generation_of(node) >= Some(node.generation.into())
 }
 
 fn explain_start(cluster: &Cluster, new: &Node) {

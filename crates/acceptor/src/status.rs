@@ -1,0 +1,25 @@
+//! What an acceptor tells operators.
+
+use paxos::Slot;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Status {
+    pub state: State,
+    pub start: Slot,
+    pub end: Slot,
+    /// The number of the highest ballot promised.
+    pub promised: u64,
+    pub damaged_slots: u64,
+    pub disk_bytes: u64,
+    pub low_on_space: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum State {
+    Voting,
+    /// No leader has admitted this incarnation yet.
+    #[default]
+    CatchingUp,
+}

@@ -15,8 +15,6 @@ mod txn;
 mod validate;
 mod write;
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-
 use bytes::Bytes;
 use prost::Message;
 use store::{Draft, StateMachine, View};
@@ -29,18 +27,18 @@ pub use sweep::Retention;
 
 use range::Reading;
 use rows::Counters;
+use sweep::Pace;
 use write::Writing;
 
-/// The record store's state machine. All of its state is in the store's rows.
+/// The record store's state machine. All that bears on its answers is in the store's rows.
 pub struct Records {
     retention: Retention,
-    /// Versions written since the last sweep. It only paces sweeping, so it need not be shared.
-    fresh_versions: AtomicUsize,
+    pace: Pace,
 }
 
 impl Records {
     pub fn new(retention: Retention) -> Self {
-        Self { retention, fresh_versions: AtomicUsize::new(0) }
+        Self { retention, pace: Pace::default() }
     }
 
     fn try_execute(&self, command: Bytes, draft: &mut Draft) -> Result<Bytes, Failure> {
@@ -53,7 +51,7 @@ impl Records {
             Request::Txn(txn) => rejection::accept(&writing.txn(txn)?),
             Request::Compact(compact) => rejection::accept(&writing.compact(compact)?),
         };
-        self.fresh_versions.fetch_add(writing.finish(), Relaxed);
+        self.pace.count(writing.finish());
         Ok(reply)
     }
 }
@@ -72,7 +70,7 @@ impl StateMachine for Records {
     }
 
     fn housekeep(&self, draft: &mut Draft) -> Result<(), store::Error> {
-        sweep::sweep(draft, self.retention, self.fresh_versions.swap(0, Relaxed))
+        self.pace.next_piece().map_or(Ok(()), |piece| sweep::sweep(draft, self.retention, piece))
     }
 }
 

@@ -2,6 +2,7 @@
 //! each one made obsolete. It follows Compact, and goes further when [`Retention`] says so, which
 //! compacts as it goes.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use config::Tuning;
@@ -12,6 +13,8 @@ use crate::rows::{Counters, Latest, Stamp, Version};
 /// A piece passes twice the versions written since the last one, so the sweep gains on any load,
 /// plus this many. At a few microseconds each, they delay a batch by about a millisecond.
 const PIECE_BESIDE_WRITES: usize = 256;
+/// Starting a piece costs as much as a write, so under load one waits for this many of them.
+const WRITES_BETWEEN_PIECES: usize = 32;
 /// Without writes, pieces come only a few times a second.
 const PIECE_WHEN_IDLE: usize = 8192;
 const PIECE_MAX: usize = 32_768;
@@ -33,15 +36,37 @@ impl From<&Tuning> for Retention {
     }
 }
 
-/// Sweeps one bounded piece, and writes nothing if nothing is due.
-pub fn sweep(draft: &mut Draft, retention: Retention, fresh_versions: usize) -> Result<(), Error> {
+/// Sizes the sweep's pieces by the versions that this keeper has lately written.
+#[derive(Default)]
+pub struct Pace {
+    since_offer: AtomicUsize,
+    since_piece: AtomicUsize,
+}
+
+impl Pace {
+    pub fn count(&self, versions: usize) {
+        self.since_offer.fetch_add(versions, Relaxed);
+    }
+
+    pub fn next_piece(&self) -> Option<usize> {
+        let fresh = self.since_offer.swap(0, Relaxed);
+        let owed = fresh + self.since_piece.swap(0, Relaxed);
+        if fresh == 0 {
+            Some(PIECE_WHEN_IDLE)
+        } else if owed < WRITES_BETWEEN_PIECES {
+            self.since_piece.store(owed, Relaxed);
+            None
+        } else {
+            Some(PIECE_MAX.min(PIECE_BESIDE_WRITES + 2 * owed))
+        }
+    }
+}
+
+/// Passes at most `piece` versions, and writes nothing if nothing is due.
+pub fn sweep(draft: &mut Draft, retention: Retention, piece: usize) -> Result<(), Error> {
     let mut counters = Counters::load(draft)?;
     let bytes_max = if draft.low_on_space() { 0 } else { retention.bytes };
     let expiry = draft.now().checked_sub(retention.age).map_or(0, seconds);
-    let piece = match fresh_versions {
-        0 => PIECE_WHEN_IDLE,
-        fresh => PIECE_MAX.min(PIECE_BESIDE_WRITES + 2 * fresh),
-    };
 
     let mut passed = Vec::new();
     let mut key_bytes = 0;

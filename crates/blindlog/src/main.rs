@@ -16,6 +16,8 @@ use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
 
+const DEFAULT_LOG_FILTER: &str = "info,fjall=warn,lsm_tree=warn";
+
 /// A replicated record store whose log lives as secret shares on machines that cannot read it.
 ///
 /// Trusted keepers hold the records and speak etcd's API. Acceptors, which may run anywhere, each
@@ -74,7 +76,9 @@ fn run_on(
 
 fn log_to_stderr() {
     tracing_subscriber::fmt()
-        .with_env_filter(EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into()))
+        .with_env_filter(
+            EnvFilter::try_from_default_env().unwrap_or_else(|_| DEFAULT_LOG_FILTER.into()),
+        )
         .with_writer(std::io::stderr)
         .with_ansi(std::io::stderr().is_terminal())
         // Reporting that stderr is full or closed would go to stderr, and panic.

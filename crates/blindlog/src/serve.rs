@@ -6,7 +6,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use config::{Cluster, Node, Role};
 use records::{Records, Retention};
 
@@ -30,14 +30,8 @@ pub fn run(args: Args) -> Result<()> {
         Role::Keeper => 8,
         Role::Acceptor => 2,
     });
-    crate::run_on(threads, async {
-        let identity = net::Identity::load(&cluster, &node.name)?;
-        tracing::info!("{} of cluster {} is starting on {}", node.name, cluster.id, node.address);
-        tokio::select! {
-            outcome = play_role(cluster, &node) => outcome,
-            why = identity.revoked() => bail!("{} has been replaced: {why}", node.name),
-        }
-    })
+    tracing::info!("{} of cluster {} is starting on {}", node.name, cluster.id, node.address);
+    crate::run_on(threads, play_role(cluster, &node))
 }
 
 pub fn find_node<'a>(cluster: &'a Cluster, name: &str) -> Result<&'a Node> {

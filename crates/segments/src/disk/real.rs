@@ -9,7 +9,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 
-use aligned_vec::AVec;
+use aligned_vec::{AVec, RuntimeAlign};
 
 use super::{Disk, File};
 
@@ -161,9 +161,8 @@ impl File for RealFile {
             Some(direct) if blocks.as_ptr().addr().is_multiple_of(BLOCK_BYTES) => {
                 direct.write_all_at(blocks, offset)
             }
-            Some(direct) => {
-                direct.write_all_at(&AVec::<u8>::from_slice(BLOCK_BYTES, blocks), offset)
-            }
+            Some(direct) => direct
+                .write_all_at(&AVec::<u8, RuntimeAlign>::from_slice(BLOCK_BYTES, blocks), offset),
         }
     }
 

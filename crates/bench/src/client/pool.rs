@@ -7,21 +7,29 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::call::Connection;
 use super::endpoint::Endpoint;
 use super::etcd;
+use super::lanes::Lanes;
 use crate::Args;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(5);
 
-type Seat = Option<Arc<Connection>>;
+type Occupant = Option<Arc<Connection>>;
 
 pub struct Pool {
-    seats: Vec<watch::Receiver<Seat>>,
+    seats: Vec<Seat>,
+}
+
+/// The place of one connection, which is empty while it moves.
+pub struct Seat {
+    pub lane: Handle,
+    occupant: watch::Receiver<Occupant>,
 }
 
 struct Endpoints {
@@ -31,8 +39,8 @@ struct Endpoints {
 }
 
 impl Pool {
-    /// Its tasks last as long as the runtime.
-    pub async fn open(all: Vec<Endpoint>, args: &Args) -> anyhow::Result<Self> {
+    /// Its tasks last as long as the lanes.
+    pub async fn open(all: Vec<Endpoint>, args: &Args, lanes: &Lanes) -> anyhow::Result<Self> {
         let alive = watch::Sender::new(first_contact(&all).await?);
         let endpoints = Arc::new(Endpoints { all, alive, keepalive: args.keepalive });
         for index in 0..endpoints.all.len() {
@@ -40,14 +48,15 @@ impl Pool {
         }
         let seats = (0..args.connections.get()).map(|number| {
             let (seat, occupant) = watch::channel(None);
-            tokio::spawn(Arc::clone(&endpoints).keep_connected(number, seat));
-            occupant
+            let lane = lanes.of(number).clone();
+            lane.spawn(Arc::clone(&endpoints).keep_connected(number, seat));
+            Seat { lane, occupant }
         });
         let pool = Self { seats: seats.collect() };
 
         let all_connected = async {
-            for number in 0..pool.seats.len() {
-                pool.connection(number as u64).await;
+            for seat in &pool.seats {
+                seat.connection().await;
             }
         };
         timeout(args.timeout + FIRST_CONTACT_TIMEOUT, all_connected)
@@ -56,14 +65,19 @@ impl Pool {
         Ok(pool)
     }
 
-    /// Takes the connections in turn, waiting for one that is on the move.
-    pub async fn connection(&self, turn: u64) -> Arc<Connection> {
-        let mut seat = self.seats[(turn % self.seats.len() as u64) as usize].clone();
+    pub fn seat(&self, turn: u64) -> &Seat {
+        &self.seats[(turn % self.seats.len() as u64) as usize]
+    }
+}
+
+impl Seat {
+    pub async fn connection(&self) -> Arc<Connection> {
+        let mut occupant = self.occupant.clone();
         loop {
-            if let Some(connection) = &*seat.borrow_and_update() {
+            if let Some(connection) = &*occupant.borrow_and_update() {
                 return Arc::clone(connection);
             }
-            seat.changed().await.expect("a seat's task never ends");
+            occupant.changed().await.expect("a seat's task never ends");
         }
     }
 }
@@ -102,7 +116,7 @@ impl Endpoints {
         }
     }
 
-    async fn keep_connected(self: Arc<Self>, number: usize, seat: watch::Sender<Seat>) {
+    async fn keep_connected(self: Arc<Self>, number: usize, seat: watch::Sender<Occupant>) {
         let mut alive = self.alive.subscribe();
         loop {
             let place = place_of(number, &alive.borrow_and_update());

@@ -41,7 +41,7 @@ pub struct Args {
     /// How long a request may take before it counts as timed out
     #[arg(long, default_value = "10s", value_parser = parse_duration)]
     pub(crate) timeout: Duration,
-    /// How long an endpoint may be silent before its connections move elsewhere
+    /// How long an endpoint may be silent before its connections move; keep it below --timeout
     #[arg(long, default_value = "1s", value_parser = parse_duration)]
     pub(crate) keepalive: Duration,
 
@@ -99,7 +99,7 @@ pub struct Args {
     /// Memory for unanswered requests; past it, new ones count as failed and are not sent
     #[arg(long, value_name = "SIZE", default_value = "1GiB", help_heading = "The generator")]
     pub(crate) memory: ByteSize,
-    /// Threads that send requests [default: one for each 20000 a second, at least 2]
+    /// Threads that send requests [default: one for each 12000 a second, at least 4]
     #[arg(long, help_heading = "The generator")]
     threads: Option<NonZero<usize>>,
 }
@@ -126,6 +126,6 @@ impl Args {
     }
 
     pub(crate) fn threads(&self) -> usize {
-        self.threads.map_or(self.peak_rate().div_ceil(20_000).max(2) as usize, NonZero::get)
+        self.threads.map_or(self.peak_rate().div_ceil(12_000).max(4) as usize, NonZero::get)
     }
 }

@@ -30,7 +30,7 @@ pub use args::Args;
 pub use report::Report;
 
 use checker::Checker;
-use client::{Client, Lanes};
+use client::Client;
 use sweep::Sweeper;
 
 /// Runs the benchmark and prints its report. Any wrong answer makes it an error.
@@ -56,9 +56,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 /// Runs the benchmark on threads of its own, blocking the caller's.
 pub fn measure(args: &Args) -> anyhow::Result<Report> {
     args.validate()?;
-    let lanes = Lanes::start(args.threads())?;
-    let runtime = lanes.of(0);
-    let client = runtime.block_on(Client::connect(args, &lanes))?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(args.threads())
+        .thread_name("bench")
+        .enable_all()
+        .build()?;
+    let client = runtime.block_on(Client::connect(args))?;
     let mut checker = Checker::default();
     let mut sweeps = Vec::new();
     let value_size = args.value_size;
@@ -73,7 +76,7 @@ pub fn measure(args: &Args) -> anyhow::Result<Report> {
     }
     let mut run = None;
     if !args.duration.is_zero() {
-        run = Some(pacer::run(args, &client, &mut checker)?);
+        run = Some(pacer::run(args, runtime.handle(), &client, &mut checker)?);
     }
     if args.read_back {
         let sweeper = Sweeper { client: &client, checker: &mut checker, value_size };

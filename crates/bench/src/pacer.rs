@@ -5,6 +5,7 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use crate::Args;
@@ -23,11 +24,16 @@ const REQUEST_OVERHEAD_BYTES: usize = 4096;
 /// About half a second of events at 120,000 requests a second.
 const EVENTS_MAX: usize = 1 << 17;
 
-pub fn run(args: &Args, client: &Arc<Client>, checker: &mut Checker) -> anyhow::Result<Run> {
+pub fn run(
+    args: &Args,
+    runtime: &Handle,
+    client: &Arc<Client>,
+    checker: &mut Checker,
+) -> anyhow::Result<Run> {
     let hot_keys = HotKeys::new(args.hot_keys.get());
     let workload = Workload::new(args, &hot_keys)?;
     let (events, inbox) = sync_channel(EVENTS_MAX);
-    let pacer = Pacer { args, client, workload, events, start: Instant::now() };
+    let pacer = Pacer { args, runtime, client, workload, events, start: Instant::now() };
     let first_id = checker.next_id();
     let mut tally = Tally::new(args.warm_up, args.duration);
     let start = pacer.start;
@@ -40,6 +46,7 @@ pub fn run(args: &Args, client: &Arc<Client>, checker: &mut Checker) -> anyhow::
 
 struct Pacer<'a> {
     args: &'a Args,
+    runtime: &'a Handle,
     client: &'a Arc<Client>,
     workload: Workload<'a>,
     events: SyncSender<Event>,
@@ -70,7 +77,7 @@ impl Pacer<'_> {
         let room = Arc::clone(memory).try_acquire_many_owned(bytes as u32);
         let (client, events, start) = (Arc::clone(self.client), self.events.clone(), self.start);
         events.send(Event::Began(operation)).expect("the referee outlives every sender");
-        self.client.lane(id).spawn(async move {
+        self.runtime.spawn(async move {
             let began = start.elapsed();
             let outcome = match &room {
                 Ok(_) => client.perform(id, operation).await,

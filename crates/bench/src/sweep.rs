@@ -88,8 +88,8 @@ impl Sweeper<'_> {
                     Purpose::ReadBack => self.checker.begin(operation),
                 };
                 let client = Arc::clone(self.client);
-                let request = async move { (id, operation, insist(&client, id, operation).await) };
-                in_flight.spawn_on(request, self.client.lane(id));
+                in_flight
+                    .spawn(async move { (id, operation, insist(&client, id, operation).await) });
             }
             let next = tokio::time::timeout(Duration::from_secs(1), in_flight.join_next()).await;
             match next.map(|ended| ended.map(|task| task.expect("a request never panics"))) {

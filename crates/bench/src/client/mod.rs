@@ -3,19 +3,16 @@
 mod call;
 mod endpoint;
 mod etcd;
-mod lanes;
 mod pool;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout_at};
 
 use crate::Args;
 use crate::operation::{Failure, Operation, Outcome};
 use crate::record::OperationId;
-pub use lanes::Lanes;
 use pool::Pool;
 
 pub struct Client {
@@ -25,19 +22,14 @@ pub struct Client {
 }
 
 impl Client {
-    pub async fn connect(args: &Args, lanes: &Lanes) -> anyhow::Result<Arc<Self>> {
-        let pool = Pool::open(endpoint::from_args(args)?, args, lanes).await?;
+    pub async fn connect(args: &Args) -> anyhow::Result<Arc<Self>> {
+        let pool = Pool::open(endpoint::from_args(args)?, args).await?;
         Ok(Arc::new(Self { pool, prefix: args.prefix.clone(), timeout: args.timeout }))
-    }
-
-    /// Where operation `id` is cheapest to perform: on the thread of its connection.
-    pub fn lane(&self, id: OperationId) -> &Handle {
-        &self.pool.seat(id).lane
     }
 
     pub async fn perform(&self, id: OperationId, operation: Operation) -> Outcome {
         let deadline = Instant::now() + self.timeout;
-        let connection = timeout_at(deadline, self.pool.seat(id).connection())
+        let connection = timeout_at(deadline, self.pool.connection(id))
             .await
             .map_err(|_| Failure::Refused("not sent: no endpoint answers".into()))?;
         let exchange = etcd::Exchange { connection: &connection, prefix: &self.prefix, id };

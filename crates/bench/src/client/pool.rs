@@ -7,29 +7,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::call::Connection;
 use super::endpoint::Endpoint;
 use super::etcd;
-use super::lanes::Lanes;
 use crate::Args;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(5);
 
-type Occupant = Option<Arc<Connection>>;
+type Seat = Option<Arc<Connection>>;
 
 pub struct Pool {
-    seats: Vec<Seat>,
-}
-
-/// The place of one connection, which is empty while it moves.
-pub struct Seat {
-    pub lane: Handle,
-    occupant: watch::Receiver<Occupant>,
+    seats: Vec<watch::Receiver<Seat>>,
 }
 
 struct Endpoints {
@@ -39,8 +31,8 @@ struct Endpoints {
 }
 
 impl Pool {
-    /// Its tasks last as long as the lanes.
-    pub async fn open(all: Vec<Endpoint>, args: &Args, lanes: &Lanes) -> anyhow::Result<Self> {
+    /// Its tasks last as long as the runtime.
+    pub async fn open(all: Vec<Endpoint>, args: &Args) -> anyhow::Result<Self> {
         let alive = watch::Sender::new(first_contact(&all).await?);
         let endpoints = Arc::new(Endpoints { all, alive, keepalive: args.keepalive });
         for index in 0..endpoints.all.len() {
@@ -48,15 +40,14 @@ impl Pool {
         }
         let seats = (0..args.connections.get()).map(|number| {
             let (seat, occupant) = watch::channel(None);
-            let lane = lanes.of(number).clone();
-            lane.spawn(Arc::clone(&endpoints).keep_connected(number, seat));
-            Seat { lane, occupant }
+            tokio::spawn(Arc::clone(&endpoints).keep_connected(number, seat));
+            occupant
         });
         let pool = Self { seats: seats.collect() };
 
         let all_connected = async {
-            for seat in &pool.seats {
-                seat.connection().await;
+            for number in 0..pool.seats.len() {
+                pool.connection(number as u64).await;
             }
         };
         timeout(args.timeout + FIRST_CONTACT_TIMEOUT, all_connected)
@@ -65,19 +56,14 @@ impl Pool {
         Ok(pool)
     }
 
-    pub fn seat(&self, turn: u64) -> &Seat {
-        &self.seats[(turn % self.seats.len() as u64) as usize]
-    }
-}
-
-impl Seat {
-    pub async fn connection(&self) -> Arc<Connection> {
-        let mut occupant = self.occupant.clone();
+    /// Takes the connections in turn, waiting for one that is on the move.
+    pub async fn connection(&self, turn: u64) -> Arc<Connection> {
+        let mut seat = self.seats[(turn % self.seats.len() as u64) as usize].clone();
         loop {
-            if let Some(connection) = &*occupant.borrow_and_update() {
+            if let Some(connection) = &*seat.borrow_and_update() {
                 return Arc::clone(connection);
             }
-            occupant.changed().await.expect("a seat's task never ends");
+            seat.changed().await.expect("a seat's task never ends");
         }
     }
 }
@@ -116,7 +102,7 @@ impl Endpoints {
         }
     }
 
-    async fn keep_connected(self: Arc<Self>, number: usize, seat: watch::Sender<Occupant>) {
+    async fn keep_connected(self: Arc<Self>, number: usize, seat: watch::Sender<Seat>) {
         let mut alive = self.alive.subscribe();
         loop {
             let place = place_of(number, &alive.borrow_and_update());

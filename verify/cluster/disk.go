@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 )
 
 // Wipe kills the nodes and leaves each an empty folder.
@@ -57,8 +58,9 @@ func replaceFolder(target, source string) error {
 
 // File is a regular file in a node's folder.
 type File struct {
-	Path string
-	Size int64
+	Path    string
+	Size    int64
+	Changed time.Time
 }
 
 // Files lists the node's folder, in order of path. Files that vanish meanwhile are left out.
@@ -67,7 +69,7 @@ func (n *Node) Files() []File {
 	_ = filepath.WalkDir(n.Data(), func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
 			if info, err := entry.Info(); err == nil {
-				files = append(files, File{path, info.Size()})
+				files = append(files, File{path, info.Size(), info.ModTime()})
 			}
 		}
 		return nil

@@ -1,0 +1,113 @@
+// Campaign is the long black-box test: every combination of failures that the promises cover,
+// failures beyond them, and a random soak, all under recorded load.
+//
+//	go run ./campaign -soak 1000 -parallel 4
+package main
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"sync"
+	"text/tabwriter"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"blindlog/verify/load"
+	"blindlog/verify/trial"
+)
+
+type result struct {
+	part   string
+	report trial.Report
+	failed bool
+}
+
+func main() {
+	soakFaults := flag.Int("soak", 100, "random faults at the least, after the fixed combinations")
+	seed := flag.Uint64("seed", 1, "decides the faults and the requests")
+	heavy := flag.Bool("heavy", false, "300 clients that never pause, instead of about 1,000 requests a second")
+	parallel := flag.Int("parallel", 1, "clusters at a time")
+	only := flag.String("only", "", "run only the rounds whose names match this regular expression")
+	flag.Parse()
+	wanted, err := regexp.Compile(*only)
+	if err != nil || *parallel < 1 || flag.NArg() > 0 {
+		flag.Usage()
+		os.Exit(2)
+	}
+	weight := load.Light
+	if *heavy {
+		weight = load.Heavy
+	}
+
+	var results []result
+	var mutex sync.Mutex
+	var clusters errgroup.Group
+	clusters.SetLimit(*parallel)
+	began := time.Now()
+	for number, r := range plan(*soakFaults) {
+		// Modes alternate, so two runs with consecutive seeds put every round through both.
+		sharing := []string{"ssms", "shamir"}[(*seed+uint64(number))%2]
+		options := trial.Options{Sharing: sharing, Load: weight, Seed: *seed<<16 + uint64(number)}
+		if !wanted.MatchString(r.name()) {
+			continue
+		}
+		clusters.Go(func() error {
+			report, err := trial.Run(options, r.script)
+			mutex.Lock()
+			defer mutex.Unlock()
+			results = append(results, result{r.part, report, err != nil})
+			fmt.Printf("%6.0fs  %-22s %-6s %3d faults %8d requests  ",
+				time.Since(began).Seconds(), r.name(), sharing, report.Faults, report.Requests)
+			if err != nil {
+				fmt.Printf("FAILED (again: -seed %d -soak %d -heavy=%t -only '^%s$')\n%v\n", *seed, *soakFaults, *heavy, r.name(), err)
+			} else {
+				fmt.Println("ok")
+			}
+			return err
+		})
+	}
+	failure := clusters.Wait()
+	if len(results) == 0 {
+		fmt.Fprintf(os.Stderr, "no round matches %q\n", *only)
+		os.Exit(2)
+	}
+	summarize(results)
+	if failure != nil {
+		os.Exit(1)
+	}
+}
+
+func summarize(results []result) {
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "\n\trounds\tfailed\tfaults\trequests\twrites saved\trefused\tunknown\tresumed: median\tslowest\t")
+	var parts []string
+	for _, r := range results {
+		if !slices.Contains(parts, r.part) {
+			parts = append(parts, r.part)
+		}
+	}
+	for _, part := range append(parts, "all") {
+		var sum trial.Report
+		var rounds, failed int
+		for _, r := range results {
+			if part == r.part || part == "all" {
+				sum.Add(r.report)
+				if rounds++; r.failed {
+					failed++
+				}
+			}
+		}
+		median, slowest := "-", "-"
+		if times := slices.Sorted(slices.Values(sum.Resumptions)); len(times) > 0 {
+			median = times[len(times)/2].Round(time.Millisecond).String()
+			slowest = times[len(times)-1].Round(time.Millisecond).String()
+		}
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%s\t%s\t\n",
+			part, rounds, failed, sum.Faults, sum.Requests, sum.Saved, sum.Refused, sum.Unknown, median, slowest)
+	}
+	table.Flush()
+}

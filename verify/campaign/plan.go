@@ -1,0 +1,172 @@
+// What the campaign does: episodes of one fault each, grouped in rounds of one fresh cluster each.
+
+package main
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"blindlog/verify/cluster"
+	"blindlog/verify/trial"
+)
+
+// episode starts and ends with a healthy cluster.
+type episode func(*trial.Trial)
+
+// round is short enough for its history to stay small, and for a failure to be repeated alone.
+type round struct {
+	part     string
+	number   int
+	episodes []episode
+}
+
+const episodesPerRound = 15
+
+func (r round) name() string { return fmt.Sprintf("%s/%d", r.part, r.number) }
+
+func (r round) script(t *trial.Trial) {
+	for _, play := range r.episodes {
+		play(t)
+	}
+}
+
+func plan(soakFaults int) (rounds []round) {
+	add := func(part string, episodes []episode) {
+		for number, some := range slices.Collect(slices.Chunk(episodes, episodesPerRound)) {
+			rounds = append(rounds, round{part, number, some})
+		}
+	}
+	add("pairs", pairsOfMachines())
+	add("leader+2", leaderAndPairsOfAcceptors())
+	add("zones", zones())
+	add("beyond-budget", beyondBudget())
+	add("soak", slices.Repeat([]episode{randomEpisode}, soakFaults))
+	return rounds
+}
+
+// Each of the 45 pairs is killed, and then suffers one of the other harms.
+func pairsOfMachines() []episode {
+	return forPairs(10, func(t *trial.Trial, i, j int) cluster.Nodes { return cluster.Nodes{t.Nodes[i], t.Nodes[j]} })
+}
+
+// Likewise the leader with each of the 21 pairs of acceptors.
+func leaderAndPairsOfAcceptors() []episode {
+	return forPairs(7, func(t *trial.Trial, i, j int) cluster.Nodes {
+		return cluster.Nodes{t.Leader(), t.Acceptors()[i], t.Acceptors()[j]}
+	})
+}
+
+func forPairs(size int, victims func(t *trial.Trial, i, j int) cluster.Nodes) (episodes []episode) {
+	others := slices.DeleteFunc(slices.Clone(trial.Harms), func(harm trial.Harm) bool { return harm == trial.Kill })
+	for i := range size {
+		for j := range i {
+			episodes = append(episodes,
+				func(t *trial.Trial) { survive(t, trial.Kill, victims(t, i, j)) },
+				func(t *trial.Trial) { survive(t, oneOf(t, others), victims(t, i, j)) })
+		}
+	}
+	return episodes
+}
+
+// Each site and each provider suffers each harm.
+func zones() (episodes []episode) {
+	for _, zone := range []string{"site-a", "site-b", "provider-a", "provider-b", "provider-c"} {
+		for _, harm := range trial.Harms {
+			episodes = append(episodes, func(t *trial.Trial) { survive(t, harm, t.Zones(zone)) })
+		}
+	}
+	return episodes
+}
+
+func beyondBudget() (episodes []episode) {
+	for _, victims := range []func(*trial.Trial) cluster.Nodes{
+		func(t *trial.Trial) cluster.Nodes { return t.Pick(3, t.Acceptors()) },
+		func(t *trial.Trial) cluster.Nodes { return t.Pick(3, t.Acceptors()).And(t.Leader()) },
+		func(t *trial.Trial) cluster.Nodes { return t.Zones("provider-a", "provider-b") },
+		func(t *trial.Trial) cluster.Nodes { return t.Zones("site-a", "site-b") },
+		func(t *trial.Trial) cluster.Nodes { return t.Acceptors() },
+	} {
+		for _, harm := range trial.Outages {
+			episodes = append(episodes, func(t *trial.Trial) { t.Outlast(harm, victims(t)) })
+		}
+	}
+	for _, harm := range []trial.Harm{trial.Kill, trial.Freeze} {
+		episodes = append(episodes, func(t *trial.Trial) { t.Outlast(harm, t.Nodes) })
+	}
+	return append(episodes, func(t *trial.Trial) { t.Outlast(trial.Wipe, t.Keepers()) })
+}
+
+func randomEpisode(t *trial.Trial) {
+	oneOf(t, []episode{mixedHarms, mixedHarms, mixedHarms, flurry, flurry, cutLinks, coldStart, damagedDisks})(t)
+}
+
+// Up to two keepers and two acceptors each suffer their own harm, one shortly after another.
+func mixedHarms(t *trial.Trial) {
+	victims := t.Pick(1+t.Random.IntN(2), t.Acceptors()).And(t.Pick(t.Random.IntN(3), t.Keepers())...)
+	t.Prepare(victims)
+	for _, victim := range t.Pick(len(victims), victims) {
+		t.Inflict(oneOf(t, trial.Harms), cluster.Nodes{victim})
+		pause(t, 400*time.Millisecond)
+	}
+	t.ExpectService(t.Keepers().Except(victims...))
+	t.Restore()
+}
+
+// Faults strike while the cluster is still recovering from the last, whatever the budget. Only two
+// acceptors ever forget, since with more no promise is left to check.
+func flurry(t *trial.Trial) {
+	mayForget := t.Pick(2, t.Acceptors()).And(t.Keepers()...)
+	t.Prepare(mayForget)
+	for range 2 + t.Random.IntN(4) {
+		if t.Random.IntN(3) == 0 {
+			t.Inflict(oneOf(t, trial.Harms), t.Pick(1+t.Random.IntN(3), mayForget))
+		} else {
+			t.Inflict(oneOf(t, trial.Outages), t.Pick(1+t.Random.IntN(5), t.Nodes))
+		}
+		pause(t, 1500*time.Millisecond)
+		t.Release()
+		pause(t, 500*time.Millisecond)
+	}
+	t.Restore()
+}
+
+// Each keeper loses its own links, so that no two agree on who is up.
+func cutLinks(t *trial.Trial) {
+	for _, keeper := range t.Keepers() {
+		t.Sever(cluster.Nodes{keeper}, t.Pick(1+t.Random.IntN(4), t.Nodes.Except(keeper)))
+	}
+	time.Sleep(trial.SeveralElections)
+	t.Restore()
+}
+
+func coldStart(t *trial.Trial) {
+	victims := t.Pick(t.Random.IntN(3), t.Acceptors()).And(t.Pick(1+t.Random.IntN(3), t.Keepers())...)
+	t.Prepare(victims)
+	t.Inflict(trial.Kill, t.Nodes)
+	t.Inflict(oneOf(t, []trial.Harm{trial.Wipe, trial.RollBack}), victims)
+	for _, node := range t.Pick(len(t.Nodes), t.Nodes) {
+		t.Revive(cluster.Nodes{node})
+		pause(t, 400*time.Millisecond)
+	}
+	t.Restore()
+}
+
+func damagedDisks(t *trial.Trial) {
+	victims := t.Pick(1+t.Random.IntN(2), t.Acceptors()).And(t.Pick(t.Random.IntN(4), t.Keepers())...)
+	t.Spoil(oneOf(t, trial.Damages), victims)
+	t.Recuperate(victims)
+}
+
+func survive(t *trial.Trial, harm trial.Harm, victims cluster.Nodes) {
+	if harm == trial.RollBack {
+		t.Prepare(victims)
+	}
+	t.Survive(harm, victims)
+}
+
+func oneOf[T any](t *trial.Trial, choices []T) T { return choices[t.Random.IntN(len(choices))] }
+
+func pause(t *trial.Trial, longest time.Duration) {
+	time.Sleep(time.Duration(t.Random.Int64N(int64(longest))))
+}

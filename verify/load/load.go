@@ -1,0 +1,234 @@
+// Package load sends a mix of requests through stock etcd clients and records every one.
+//
+// Clients work in teams, one member for each server, and a team contends for one folder of keys
+// at a time. It moves on after some hundred requests, or sooner if several are in doubt. That
+// keeps the search for a linearization short, and leaves cold records that must survive cleaning.
+package load
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"blindlog/verify/history"
+)
+
+const (
+	requestsPerFolder = 300
+	doubtsPerFolder   = 3
+
+	// A request stays open long enough to be answered by a server that thaws. Its sender goes on
+	// sooner, so that a stuck server keeps getting questions whose answers have since changed.
+	requestTimeout = 10 * time.Second
+	senderPatience = 500 * time.Millisecond
+
+	pauseAfterFailure = 20 * time.Millisecond
+)
+
+// Options set the weight of a load.
+type Options struct {
+	Teams int
+	Pause time.Duration // between one client's requests
+	Seed  uint64
+}
+
+// Light is about a thousand requests a second. Heavy is whatever 300 clients can get.
+var (
+	Light = Options{Teams: 4, Pause: 8 * time.Millisecond}
+	Heavy = Options{Teams: 100}
+)
+
+// Load is the running clients and their record. Servers are named by their index.
+type Load struct {
+	servers []clientv3.KV
+	began   time.Time
+	stop    context.CancelFunc
+	running sync.WaitGroup
+	values  atomic.Uint64
+	folders atomic.Int64
+
+	mutex      sync.Mutex
+	operations []history.Operation
+	lastError  []error // by server
+}
+
+type team struct {
+	mutex                    sync.Mutex
+	folder, requests, doubts int
+	lastSeen                 [history.FolderKeys]history.Record
+}
+
+// Start begins sending. Each of the clients must reach exactly one server.
+func Start(servers []clientv3.KV, options Options) *Load {
+	ctx, stop := context.WithCancel(context.Background())
+	l := &Load{servers: servers, began: time.Now(), stop: stop, lastError: make([]error, len(servers))}
+	for number := range options.Teams {
+		t := &team{folder: l.newFolder()}
+		for server := range servers {
+			random := rand.New(rand.NewPCG(options.Seed, uint64(number*len(servers)+server)))
+			l.running.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(options.Pause) {
+					l.takeTurn(ctx, t, server, random)
+				}
+			})
+		}
+	}
+	return l
+}
+
+// Stop ends the teams' requests. ReadBack and History still work.
+func (l *Load) Stop() {
+	l.stop()
+	l.running.Wait()
+}
+
+// Now reads the clock that the history uses.
+func (l *Load) Now() time.Duration { return time.Since(l.began) }
+
+// History is all that has returned so far, in that order. It is complete only after Stop.
+func (l *Load) History() []history.Operation {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.operations[:len(l.operations):len(l.operations)]
+}
+
+// AwaitSaves waits until `count` changes sent from now on are acknowledged by each of the servers.
+func (l *Load) AwaitSaves(servers []int, count int, patience time.Duration) error {
+	since, next := l.Now(), len(l.History())
+	saves := make([]int, len(l.servers))
+	for _, server := range servers {
+		for saves[server] < count {
+			if l.Now() > since+patience {
+				l.mutex.Lock()
+				defer l.mutex.Unlock()
+				return fmt.Errorf("server %d saved %d of %d writes in %v; its last error: %v",
+					server, saves[server], count, patience, l.lastError[server])
+			}
+			time.Sleep(5 * time.Millisecond)
+			for _, o := range l.History()[next:] {
+				if next++; o.Sent > since && o.Saved() {
+					saves[o.Server]++
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// Fill writes cold records, of about 10 KB each, that nothing will overwrite.
+func (l *Load) Fill(records int, patience time.Duration) error {
+	return inParallel(records/history.FolderKeys, func(i int) error {
+		return l.insist(i%len(l.servers), patience, func() history.Request {
+			r := history.Request{Folder: l.newFolder(), Looks: wholeFolder, Guard: &history.Guard{}}
+			for key := range r.Puts {
+				r.Puts[key] = l.newValue()
+			}
+			return r
+		})
+	})
+}
+
+// ReadBack reads every folder ever used from each of the servers, into the history.
+func (l *Load) ReadBack(servers []int, patience time.Duration) error {
+	return inParallel(int(l.folders.Load())*len(servers), func(i int) error {
+		return l.insist(servers[i%len(servers)], patience, func() history.Request {
+			return history.Request{Folder: i / len(servers), Looks: wholeFolder}
+		})
+	})
+}
+
+func (l *Load) takeTurn(ctx context.Context, t *team, server int, random *rand.Rand) {
+	t.mutex.Lock()
+	if t.requests >= requestsPerFolder || t.doubts >= doubtsPerFolder {
+		t.folder, t.requests, t.doubts = l.newFolder(), 0, 0
+		clear(t.lastSeen[:])
+	}
+	t.requests++
+	request := l.draw(random, t.folder, t.lastSeen)
+	t.mutex.Unlock()
+	if random.IntN(50) == 0 {
+		request = history.Request{Folder: random.IntN(int(l.folders.Load())), Looks: wholeFolder}
+	}
+
+	done := make(chan history.Answer, 1)
+	l.running.Go(func() { done <- l.record(ctx, server, request) })
+	answer := history.Answer{Outcome: history.Unknown}
+	select {
+	case answer = <-done:
+	case <-time.After(senderPatience):
+	}
+	t.learn(request, answer)
+	if answer.Outcome != history.Answered {
+		time.Sleep(pauseAfterFailure)
+	}
+}
+
+func (t *team) learn(request history.Request, answer history.Answer) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if request.Folder != t.folder || answer.Outcome == history.Refused {
+		return
+	}
+	if answer.Outcome == history.Unknown {
+		t.doubts++
+		return
+	}
+	for key := range t.lastSeen {
+		switch {
+		case !answer.GuardFailed && (request.Puts[key] != 0 || request.Deletes[key]):
+			t.lastSeen[key] = history.Record{}
+			if request.Puts[key] != 0 {
+				t.lastSeen[key] = history.Record{Value: request.Puts[key], Revision: answer.Revision}
+			}
+		case request.Looks[key]:
+			t.lastSeen[key] = answer.Saw[key]
+		}
+	}
+}
+
+func (l *Load) record(ctx context.Context, server int, request history.Request) history.Answer {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	sent := l.Now()
+	answer, err := send(ctx, l.servers[server], request)
+	operation := history.Operation{Server: server, Sent: sent, Returned: l.Now(), Request: request, Answer: answer}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.operations = append(l.operations, operation)
+	if err != nil {
+		l.lastError[server] = err
+	}
+	return answer
+}
+
+// insist sends requests until one is answered.
+func (l *Load) insist(server int, patience time.Duration, next func() history.Request) error {
+	for deadline := l.Now() + patience; l.Now() < deadline; time.Sleep(pauseAfterFailure) {
+		if l.record(context.Background(), server, next()).Outcome == history.Answered {
+			return nil
+		}
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return fmt.Errorf("server %d gave no answer in %v; its last error: %v", server, patience, l.lastError[server])
+}
+
+func (l *Load) newValue() history.Value { return history.Value(l.values.Add(1)) }
+
+func (l *Load) newFolder() int { return int(l.folders.Add(1) - 1) }
+
+// inParallel runs the jobs, a few at a time, and stops at the first error.
+func inParallel(jobs int, job func(int) error) error {
+	group, failed := errgroup.WithContext(context.Background())
+	group.SetLimit(16)
+	for i := 0; i < jobs && failed.Err() == nil; i++ {
+		group.Go(func() error { return job(i) })
+	}
+	return group.Wait()
+}

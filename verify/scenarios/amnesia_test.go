@@ -1,0 +1,123 @@
+// Nodes that come back with an old disk, an empty one, or one that the log has left behind.
+
+package scenarios
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"blindlog/verify/cluster"
+	"blindlog/verify/trial"
+)
+
+var forgetting = []trial.Harm{trial.Wipe, trial.RollBack}
+
+func TestTwoAcceptorsForgetAsTheLeaderDies(t *testing.T) {
+	inBothModes(t, nil, func(t *trial.Trial) {
+		for _, harm := range forgetting {
+			victims := t.Pick(2, t.Acceptors())
+			t.Prepare(victims)
+			leader := t.Leader()
+			t.Inflict(trial.Kill, victims.And(leader))
+			t.Inflict(harm, victims)
+			t.Revive(victims)
+			t.ExpectService(t.Keepers().Except(leader))
+			t.Restore()
+		}
+	})
+}
+
+// The keepers forget too, so that only the acceptors' shares can bring the records back.
+func TestTwoAcceptorsForgetInAColdStart(t *testing.T) {
+	inBothModes(t, nil, func(t *trial.Trial) {
+		for _, harm := range forgetting {
+			victims := t.Pick(2, t.Acceptors()).And(t.Keepers()...)
+			t.Prepare(victims)
+			t.Inflict(trial.Kill, t.Nodes)
+			t.Inflict(harm, victims)
+			t.Restore()
+		}
+	})
+}
+
+// Writes are saved by exactly five acceptors. Two of those forget them, as do all keepers, and two
+// more are cut off. The five that can be reached look like a quorum but hold one share of those
+// writes: a keeper that believes them starts a second history.
+func TestForgetfulAcceptorsDoNotMakeAQuorum(t *testing.T) {
+	inBothModes(t, nil, func(t *trial.Trial) {
+		for _, harm := range forgetting {
+			acceptors := t.Pick(6, t.Acceptors())
+			forgetful, behind, witnesses := acceptors[:2].And(t.Keepers()...), acceptors[2:4], acceptors[4:]
+			t.Prepare(forgetful)
+			t.Inflict(trial.Isolate, behind)
+			t.ExpectService(t.Keepers())
+			t.Inflict(harm, forgetful)
+			t.Heal()
+			t.Inflict(trial.Isolate, witnesses)
+			t.Revive(forgetful)
+			t.ExpectNoSaves(trial.SeveralElections)
+			t.Restore()
+		}
+	})
+}
+
+// The forgetful keeper is left as the only one, so it has to lead.
+func TestKeeperForgets(t *testing.T) {
+	inBothModes(t, nil, func(t *trial.Trial) {
+		for _, harm := range forgetting {
+			victim := cluster.Nodes{t.Leader()}
+			t.Prepare(victim)
+			t.Survive(harm, victim)
+			t.Inflict(trial.Kill, t.Keepers())
+			t.Inflict(harm, victim)
+			t.Revive(victim)
+			t.ExpectService(victim)
+			t.Restore()
+		}
+	})
+}
+
+// In the end the latecomer is one of only five acceptors, so no keeper can recover without it.
+func TestAcceptorFarBehindTheTrimPointCatchesUp(t *testing.T) {
+	inBothModes(t, slowCatchUp, func(t *trial.Trial) {
+		late := t.Pick(1, t.Acceptors())
+		t.Inflict(trial.Kill, late)
+		t.Must(t.Load.Fill(1000, cluster.Patience))
+		t.AwaitFullPass(t.Keepers())
+
+		leader, before := t.Leader(), late[0].Files()
+		t.Revive(late)
+		t.Eventually(func() error {
+			var received int64
+			for _, file := range late[0].Files() {
+				if !slices.ContainsFunc(before, func(old cluster.File) bool { return old.Path == file.Path }) {
+					received += file.Size
+				}
+			}
+			if received < 512<<10 {
+				return errors.New("catching up has not begun")
+			}
+			return nil
+		})
+		t.Inflict(trial.Kill, late.And(leader))
+		t.Restore()
+
+		destroyed := t.Pick(2, t.Acceptors().Except(late...))
+		t.Inflict(trial.Wipe, destroyed.And(t.Keepers()...))
+		t.Revive(t.Keepers())
+		t.ExpectService(t.Keepers())
+		t.ReadBack(t.Keepers())
+	})
+}
+
+func TestBothSitesLost(t *testing.T) {
+	inBothModes(t, nil, func(t *trial.Trial) {
+		t.Must(t.Load.Fill(400, cluster.Patience))
+		t.AwaitFullPass(t.Keepers())
+		t.Inflict(trial.Wipe, t.Zones("site-a", "site-b"))
+		t.Revive(t.Keepers())
+		t.ExpectService(t.Keepers())
+		t.ReadBack(t.Keepers())
+	})
+}

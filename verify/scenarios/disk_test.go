@@ -1,0 +1,118 @@
+// Disks over time: cleaning, and damage.
+
+package scenarios
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+
+	"blindlog/verify/cluster"
+	"blindlog/verify/load"
+	"blindlog/verify/trial"
+)
+
+// An acceptor in ssms mode is sent a third of what is written, which is still twice the bound.
+func TestDiskUseLevelsOff(t *testing.T) {
+	const written, bound = 192 << 20, 32 << 20
+	inBothModes(t, nil, func(t *trial.Trial) {
+		for range 4 {
+			t.Churn(t.Leader(), written/4)
+			t.Eventually(func() error {
+				for _, node := range t.Nodes {
+					if used := node.DiskBytes(); used > bound {
+						return fmt.Errorf("%s holds %d MiB", node, used>>20)
+					}
+				}
+				return nil
+			})
+		}
+	})
+}
+
+func TestDeletedRecordsLeaveAllFilesAndNeverReturn(t *testing.T) {
+	inBothModes(t, nil, func(t *trial.Trial) {
+		key, value := load.KeyMark+"erased/"+rand.Text(), rand.Text()
+		leader := t.Leader()
+		t.Put(leader, key, value)
+		t.AwaitFullPass(t.Keepers()) // so that cleaning has copied it at least once
+		t.Require(len(t.Keepers().FilesHolding([]byte(value))) > 0, "a live value is in no keeper's files")
+		var shares [][]byte
+		for _, acceptor := range t.Acceptors() {
+			_, sample := sampleOfShares(t, acceptor)
+			shares = append(shares, sample)
+		}
+		// This keeper still has the record when it returns, and the delete will have been trimmed.
+		sleeper := t.Pick(1, t.Keepers().Except(leader))
+		t.Inflict(trial.Kill, sleeper)
+		t.Insist(func(ctx context.Context) error {
+			_, err := t.ClientOf(leader).Delete(ctx, key)
+			return err
+		})
+		t.AwaitFullPass(t.Keepers().Except(sleeper...))
+		t.Inflict(trial.Kill, t.Keepers())
+		t.Revive(sleeper)
+		t.ExpectService(sleeper)
+		t.Restore()
+
+		for _, keeper := range t.Keepers() {
+			t.Insist(func(ctx context.Context) error {
+				answer, err := t.ClientOf(keeper).Get(ctx, key)
+				t.Require(err != nil || answer.Count == 0, "%s has the deleted record again", keeper)
+				return err
+			})
+		}
+		for i, acceptor := range t.Acceptors() {
+			t.AwaitErased(leader, cluster.Nodes{acceptor}, shares[i])
+		}
+		t.AwaitErased(leader, t.Nodes, []byte(value))
+		t.AwaitErased(leader, t.Nodes, []byte(key))
+	})
+}
+
+// With the keepers' disks gone, the damaged acceptors are asked for their shares.
+func TestDamagedAcceptorsRepairOrStop(t *testing.T) {
+	inBothModes(t, nil, func(t *trial.Trial) {
+		for _, damage := range trial.Damages {
+			victims := t.Pick(2, t.Acceptors())
+			t.Spoil(damage, victims)
+			t.Inflict(trial.Wipe, t.Keepers())
+			t.Recuperate(victims.And(t.Keepers()...))
+		}
+	})
+}
+
+// All keepers are damaged at once, so that a damaged one has to lead.
+func TestDamagedKeepersRepairOrStop(t *testing.T) {
+	inBothModes(t, nil, func(t *trial.Trial) {
+		t.Must(t.Load.Fill(100, cluster.Patience))
+		for _, damage := range trial.Damages {
+			t.Spoil(damage, t.Keepers())
+			t.Recuperate(t.Keepers())
+		}
+	})
+}
+
+// sampleOfShares picks bytes from the middle of the acceptor's oldest large file.
+func sampleOfShares(t *trial.Trial, acceptor *cluster.Node) (file cluster.File, sample []byte) {
+	t.Eventually(func() error {
+		files := slices.DeleteFunc(acceptor.Files(), func(file cluster.File) bool { return file.Size < 128<<10 })
+		if len(files) == 0 {
+			return errors.New(acceptor.Name + " has no large file")
+		}
+		file = slices.MinFunc(files, func(a, b cluster.File) int { return a.Changed.Compare(b.Changed) })
+		content, err := os.ReadFile(file.Path)
+		// Runs of zeros are padding, which would be found again anywhere.
+		for at := len(content) / 2; at+32 < len(content); at += 32 {
+			if sample = content[at : at+32]; !slices.Contains(sample, 0) {
+				return nil
+			}
+		}
+		return errors.Join(err, errors.New("no shares in "+file.Path))
+	})
+	return file, sample
+}

@@ -1,0 +1,3 @@
+package scenarios
+
+var smallQueues, slowCatchUp map[string]any

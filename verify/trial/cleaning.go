@@ -1,0 +1,73 @@
+// Making the log turn over, and seeing from outside that it has.
+
+package trial
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"time"
+
+	"blindlog/verify/cluster"
+	"blindlog/verify/load"
+)
+
+// eagerCleaning makes compaction run all through a trial, so that faults land in the middle of it.
+var eagerCleaning = map[string]any{}
+
+// Churn overwrites one record, through the keeper, until that many bytes have been saved.
+func (t *Trial) Churn(keeper *cluster.Node, bytes int) {
+	value := make([]byte, 128<<10)
+	for ; bytes > 0; bytes -= len(value) {
+		_, _ = rand.Read(value) // never fails
+		t.Put(keeper, load.KeyMark+"churn", string(value))
+	}
+}
+
+// Put saves a record outside the history, trying until it is acknowledged.
+func (t *Trial) Put(keeper *cluster.Node, key, value string) {
+	t.Insist(func(ctx context.Context) error {
+		_, err := t.ClientOf(keeper).Put(ctx, key, value)
+		return err
+	})
+}
+
+// Insist repeats a request until it succeeds, or patience runs out.
+func (t *Trial) Insist(request func(context.Context) error) {
+	t.Eventually(func() error {
+		ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+		defer cancel()
+		return request(ctx)
+	})
+}
+
+// AwaitFullPass saves and deletes a record, and makes garbage until the record's bytes have left
+// the keepers' files. By then all that was in the log before has been trimmed.
+func (t *Trial) AwaitFullPass(keepers cluster.Nodes) {
+	t.Note("waiting for a full pass of cleaning")
+	key, tracer := load.KeyMark+"tracer", rand.Text()
+	t.Put(keepers[0], key, tracer)
+	t.Eventually(func() error {
+		if len(keepers.FilesHolding([]byte(tracer))) == 0 {
+			t.Put(keepers[0], key, tracer)
+			return fmt.Errorf("a saved value is in no file of %v, so its absence would prove nothing", keepers)
+		}
+		return nil
+	})
+	t.Insist(func(ctx context.Context) error {
+		_, err := t.ClientOf(keepers[0]).Delete(ctx, key)
+		return err
+	})
+	t.AwaitErased(keepers[0], keepers, []byte(tracer))
+}
+
+// AwaitErased makes garbage through a keeper until the bytes are in none of the nodes' files.
+func (t *Trial) AwaitErased(keeper *cluster.Node, nodes cluster.Nodes, bytes []byte) {
+	t.Eventually(func() error {
+		if paths := nodes.FilesHolding(bytes); len(paths) > 0 {
+			t.Churn(keeper, 1<<20)
+			return fmt.Errorf("bytes that cleaning should have erased are still in %v", paths)
+		}
+		return nil
+	})
+}

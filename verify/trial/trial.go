@@ -1,0 +1,263 @@
+// Package trial is one cluster, under recorded load, put through a script of faults and then
+// judged. The scenarios and the campaign are such scripts.
+package trial
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"blindlog/verify/cluster"
+	"blindlog/verify/history"
+	"blindlog/verify/load"
+)
+
+// Options describe the cluster and its load.
+type Options struct {
+	Sharing string
+	Tuning  map[string]any // on top of eagerCleaning
+	Load    load.Options
+	Seed    uint64 // decides the requests and the faults, though not how they interleave
+}
+
+// Trial is what a script acts on. Its methods end the script at the first broken promise.
+type Trial struct {
+	*cluster.Cluster
+	Load   *load.Load
+	Random *rand.Rand
+
+	clients  []*clientv3.Client // one for each keeper
+	timeline []string
+	report   Report
+}
+
+// Report counts what a trial did.
+type Report struct {
+	Requests, Saved, Refused, Unknown int
+	Faults                            int
+	Resumptions                       []time.Duration // from a fault within the budget to saved writes
+}
+
+// Add sums up reports.
+func (r *Report) Add(other Report) {
+	r.Requests += other.Requests
+	r.Saved += other.Saved
+	r.Refused += other.Refused
+	r.Unknown += other.Unknown
+	r.Faults += other.Faults
+	r.Resumptions = append(r.Resumptions, other.Resumptions...)
+}
+
+// Run plays the script, restores every node, reads everything back from every keeper and checks
+// the record. After a failure the cluster's folder is kept, and the error names it.
+func Run(options Options, script func(*Trial)) (Report, error) {
+	tuning := maps.Clone(eagerCleaning)
+	maps.Copy(tuning, options.Tuning)
+	c, err := cluster.Start(cluster.Options{Sharing: options.Sharing, Tuning: tuning})
+	if err != nil {
+		return Report{}, err
+	}
+	t := &Trial{Cluster: c, Random: rand.New(rand.NewPCG(options.Seed, 0))}
+	var servers []clientv3.KV
+	for _, keeper := range c.Keepers() {
+		client, err := c.Client(keeper)
+		if err != nil {
+			c.Stop()
+			return Report{}, err
+		}
+		defer client.Close()
+		t.clients, servers = append(t.clients, client), append(servers, client)
+	}
+	options.Load.Seed = options.Seed
+	t.Load = load.Start(servers, options.Load)
+
+	failure := t.play(script)
+	t.Load.Stop()
+	failure = errors.Join(failure, t.unexpectedExits())
+	c.Stop()
+	failure = errors.Join(failure, history.Check(t.Load.History(), c.Dir), t.panics(), t.leaks())
+	t.count()
+	if failure == nil {
+		return t.report, os.RemoveAll(c.Dir)
+	}
+	timeline := strings.Join(t.timeline, "\n") + "\n"
+	return t.report, errors.Join(failure,
+		fmt.Errorf("%s, seed %d; the last steps:\n%s\nlogs, data and timeline.txt are kept in %s", options.Sharing,
+			options.Seed, strings.Join(t.timeline[max(0, len(t.timeline)-8):], "\n"), c.Dir),
+		os.WriteFile(filepath.Join(c.Dir, "timeline.txt"), []byte(timeline), 0o644))
+}
+
+type brokenPromise struct{ error }
+
+func (t *Trial) play(script func(*Trial)) (failure error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case brokenPromise:
+			failure = cause.error
+		default:
+			panic(cause)
+		}
+	}()
+	t.Work(t.Keepers())
+	script(t)
+	t.Restore()
+	t.Load.Stop()
+	t.ReadBack(t.Keepers())
+	return nil
+}
+
+// Must ends the script if there is an error.
+func (t *Trial) Must(err error) {
+	if err != nil {
+		panic(brokenPromise{err})
+	}
+}
+
+// Require ends the script unless the condition holds.
+func (t *Trial) Require(holds bool, format string, args ...any) {
+	if !holds {
+		t.Must(fmt.Errorf(format, args...))
+	}
+}
+
+// Eventually repeats the attempt until it reports no error, or patience runs out.
+func (t *Trial) Eventually(attempt func() error) {
+	deadline := time.Now().Add(cluster.Patience)
+	for err := attempt(); err != nil; err = attempt() {
+		t.Require(time.Now().Before(deadline), "after %v: %w", cluster.Patience, err)
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+// Note adds a line to the timeline, with the time of the nodes' logs and that of the history.
+func (t *Trial) Note(format string, args ...any) {
+	t.timeline = append(t.timeline, fmt.Sprintf("%s %8.3fs %s",
+		time.Now().UTC().Format("15:04:05.000"), t.Load.Now().Seconds(), fmt.Sprintf(format, args...)))
+}
+
+// Leader is the one keeper that leads.
+func (t *Trial) Leader() *cluster.Node {
+	leader, err := t.Cluster.Leader()
+	t.Must(err)
+	return leader
+}
+
+// ClientOf reaches one keeper, outside the recorded history.
+func (t *Trial) ClientOf(keeper *cluster.Node) *clientv3.Client {
+	return t.clients[slices.Index(t.Keepers(), keeper)]
+}
+
+// Pick draws some of the nodes at random.
+func (t *Trial) Pick(count int, from cluster.Nodes) cluster.Nodes {
+	from = slices.Clone(from)
+	t.Random.Shuffle(len(from), func(i, j int) { from[i], from[j] = from[j], from[i] })
+	return from[:count]
+}
+
+// Work waits until each of the keepers has saved a few dozen more writes.
+func (t *Trial) Work(keepers cluster.Nodes) {
+	t.Note("waiting for writes through %v", keepers)
+	t.Must(t.Load.AwaitSaves(t.indexes(keepers), 30, cluster.Patience))
+}
+
+// ExpectService requires writes to resume through each of the keepers, and to go on.
+func (t *Trial) ExpectService(keepers cluster.Nodes) {
+	t.Note("expecting writes to resume through %v", keepers)
+	since := time.Now()
+	t.Must(t.Load.AwaitSaves(t.indexes(keepers), 1, cluster.Patience))
+	t.report.Resumptions = append(t.report.Resumptions, time.Since(since))
+	t.Work(keepers)
+}
+
+// ExpectNoSaves lets the load run on, and requires that no write sent from now is acknowledged.
+// Reads may be answered; the history decides whether rightly.
+func (t *Trial) ExpectNoSaves(span time.Duration) {
+	t.Note("expecting only waiting or refusal for %v", span)
+	since, before := t.Load.Now(), len(t.Load.History())
+	time.Sleep(span)
+	for _, o := range t.Load.History()[before:] {
+		t.Require(o.Sent <= since || !o.Saved(), "acknowledged without a quorum: %v", o)
+	}
+}
+
+// Restore ends all faults, and requires every node to return to service.
+func (t *Trial) Restore() {
+	t.Release()
+	t.Must(t.AwaitHealthy())
+	t.Work(t.Keepers())
+}
+
+// Release heals, thaws and starts everything, without waiting for the result.
+func (t *Trial) Release() {
+	t.Must(t.unexpectedExits())
+	t.Note("heal, thaw and start all")
+	t.Heal()
+	t.Nodes.Thaw()
+	t.Must(t.Nodes.Start())
+}
+
+// ReadBack reads all records from each of the keepers, into the history.
+func (t *Trial) ReadBack(keepers cluster.Nodes) {
+	t.Note("reading everything back from %v", keepers)
+	t.Must(t.Load.ReadBack(t.indexes(keepers), cluster.Patience))
+}
+
+func (t *Trial) indexes(keepers cluster.Nodes) (indexes []int) {
+	for _, keeper := range keepers {
+		indexes = append(indexes, slices.Index(t.Keepers(), keeper))
+	}
+	return indexes
+}
+
+func (t *Trial) unexpectedExits() error {
+	if quit := t.Nodes.Where((*cluster.Node).Quit); len(quit) > 0 {
+		return fmt.Errorf("%v stopped without cause", quit)
+	}
+	return nil
+}
+
+func (t *Trial) panics() error {
+	if logs := t.Nodes.FilesHolding([]byte("panicked at")); len(logs) > 0 {
+		return fmt.Errorf("a panic in %v", logs)
+	}
+	return nil
+}
+
+// leaks looks for keys and values in the acceptors' files and in every node's log.
+func (t *Trial) leaks() error {
+	for _, mark := range []string{load.KeyMark, load.ValueMark} {
+		paths := t.Acceptors().FilesHolding([]byte(mark))
+		for _, keeper := range t.Keepers() {
+			if log, _ := os.ReadFile(keeper.Log()); strings.Contains(string(log), mark) {
+				paths = append(paths, keeper.Log())
+			}
+		}
+		if len(paths) > 0 {
+			return fmt.Errorf("%q can be read in %v", mark, paths)
+		}
+	}
+	return nil
+}
+
+func (t *Trial) count() {
+	for _, o := range t.Load.History() {
+		t.report.Requests++
+		switch {
+		case o.Saved():
+			t.report.Saved++
+		case o.Outcome == history.Refused && o.Writes():
+			t.report.Refused++
+		case o.Outcome == history.Unknown && o.Writes():
+			t.report.Unknown++
+		}
+	}
+}

@@ -40,7 +40,7 @@ type Options struct {
 
 // Light is about a thousand requests a second. Heavy is whatever 300 clients can get.
 var (
-	Light = Options{Teams: 4, Pause: 8 * time.Millisecond}
+	Light = Options{Teams: 5, Pause: 8 * time.Millisecond}
 	Heavy = Options{Teams: 100}
 )
 

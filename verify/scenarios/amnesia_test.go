@@ -80,6 +80,7 @@ func TestKeeperForgets(t *testing.T) {
 
 // In the end the latecomer is one of only five acceptors, so no keeper can recover without it.
 func TestAcceptorFarBehindTheTrimPointCatchesUp(t *testing.T) {
+	slowCatchUp := map[string]any{"catch_up_bytes_per_second": "20MiB"}
 	inBothModes(t, slowCatchUp, func(t *trial.Trial) {
 		late := t.Pick(1, t.Acceptors())
 		t.Inflict(trial.Kill, late)

@@ -43,7 +43,7 @@ func TestDeletedRecordsLeaveAllFilesAndNeverReturn(t *testing.T) {
 		t.Require(len(t.Keepers().FilesHolding([]byte(value))) > 0, "a live value is in no keeper's files")
 		var shares [][]byte
 		for _, acceptor := range t.Acceptors() {
-			_, sample := sampleOfShares(t, acceptor)
+			_, _, sample := sampleOfShares(t, acceptor)
 			shares = append(shares, sample)
 		}
 		// This keeper still has the record when it returns, and the delete will have been trimmed.
@@ -97,22 +97,43 @@ func TestDamagedKeepersRepairOrStop(t *testing.T) {
 	})
 }
 
-// sampleOfShares picks bytes from the middle of the acceptor's oldest large file.
-func sampleOfShares(t *trial.Trial, acceptor *cluster.Node) (file cluster.File, sample []byte) {
+// Nobody asks for the rotten shares and cleaning is held off, so only a scrub can bring them back.
+// Repair must give the very bytes that were lost. In the end, more acceptors have had rot in their
+// oldest shares than could be tolerated at once, and the keepers must recover from them.
+func TestScrubRestoresRottenShares(t *testing.T) {
+	scrubOnly := map[string]any{"scrub_interval": "1s", "log_bytes_floor": "1GiB"}
+	inBothModes(t, scrubOnly, func(t *trial.Trial) {
+		t.Must(t.Load.Fill(400, cluster.Patience))
+		for _, acceptor := range t.Pick(3, t.Acceptors()) {
+			file, at, sample := sampleOfShares(t, acceptor)
+			t.FlipBit(file, int64(at))
+			t.Eventually(func() error {
+				if len(cluster.Nodes{acceptor}.FilesHolding(sample)) == 0 {
+					return fmt.Errorf("the share at %d of %s is still rotten", at, file.Path)
+				}
+				return nil
+			})
+		}
+		t.Inflict(trial.Wipe, t.Keepers())
+	})
+}
+
+// sampleOfShares picks bytes from the middle of the acceptor's oldest large segment.
+func sampleOfShares(t *trial.Trial, acceptor *cluster.Node) (file cluster.File, at int, sample []byte) {
 	t.Eventually(func() error {
-		files := slices.DeleteFunc(acceptor.Files(), func(file cluster.File) bool { return file.Size < 128<<10 })
+		files := slices.DeleteFunc(acceptor.Files(), func(file cluster.File) bool { return !file.IsSegment() || file.Size < 128<<10 })
 		if len(files) == 0 {
-			return errors.New(acceptor.Name + " has no large file")
+			return errors.New(acceptor.Name + " has no large segment")
 		}
 		file = slices.MinFunc(files, func(a, b cluster.File) int { return a.Changed.Compare(b.Changed) })
 		content, err := os.ReadFile(file.Path)
 		// Runs of zeros are padding, which would be found again anywhere.
-		for at := len(content) / 2; at+32 < len(content); at += 32 {
+		for at = len(content) / 2; at+32 < len(content); at += 32 {
 			if sample = content[at : at+32]; !slices.Contains(sample, 0) {
 				return nil
 			}
 		}
 		return errors.Join(err, errors.New("no shares in "+file.Path))
 	})
-	return file, sample
+	return file, at, sample
 }

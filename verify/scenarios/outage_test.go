@@ -154,6 +154,7 @@ func TestCutOffLeaderIsReplaced(t *testing.T) {
 
 // Far more is written than the queues and sockets that lead to the frozen nodes can hold.
 func TestFrozenAcceptorsAndStandbyStallNobody(t *testing.T) {
+	smallQueues := map[string]any{"window_bytes": "4MiB", "queue_bytes": "8MiB"}
 	inBothModes(t, smallQueues, func(t *trial.Trial) {
 		leader := t.Leader()
 		victims := t.Pick(2, t.Acceptors()).And(t.Pick(1, t.Keepers().Except(leader))...)

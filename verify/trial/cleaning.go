@@ -13,7 +13,11 @@ import (
 )
 
 // eagerCleaning makes compaction run all through a trial, so that faults land in the middle of it.
-var eagerCleaning = map[string]any{}
+var eagerCleaning = map[string]any{
+	"segment_bytes":   "512KiB",
+	"log_bytes_floor": "4MiB",
+	"history_bytes":   "256KiB",
+}
 
 // Churn overwrites one record, through the keeper, until that many bytes have been saved.
 func (t *Trial) Churn(keeper *cluster.Node, bytes int) {

@@ -17,17 +17,17 @@ type Damage string
 
 const (
 	FlipBits     Damage = "flipped-bits"     // one bit in each of a few files
-	FlipBulk     Damage = "flipped-bulk"     // one bit in each large file, so that the node may start unaware
-	FlipMetadata Damage = "flipped-metadata" // one bit in each small file
-	TearTail     Damage = "torn-tail"        // the large file written last loses its end
-	LoseFile     Damage = "missing-file"     // a large file
-	LoseMetadata Damage = "missing-metadata" // a small file
+	FlipSegments Damage = "flipped-segments" // one bit in each segment, so that the node may start unaware
+	FlipMetadata Damage = "flipped-metadata" // one bit in each other file
+	TearTail     Damage = "torn-tail"        // the segment written last loses its end
+	LoseFile     Damage = "missing-file"     // a segment
+	LoseMetadata Damage = "missing-metadata" // any other file
 )
 
 // Damages are all of them.
-var Damages = []Damage{FlipBits, FlipBulk, FlipMetadata, TearTail, LoseFile, LoseMetadata}
+var Damages = []Damage{FlipBits, FlipSegments, FlipMetadata, TearTail, LoseFile, LoseMetadata}
 
-const largeFileBytes = 16 << 10
+const tornBytesMax = 16 << 10
 
 // Spoil kills the victims and damages their folders, as one fault.
 func (t *Trial) Spoil(damage Damage, victims cluster.Nodes) {
@@ -38,7 +38,7 @@ func (t *Trial) Spoil(damage Damage, victims cluster.Nodes) {
 			if damage == LoseFile || damage == LoseMetadata {
 				t.Must(os.Remove(file.Path))
 			} else if damage == TearTail {
-				t.Must(os.Truncate(file.Path, max(0, int64(len(t.written(file)))-1-t.Random.Int64N(largeFileBytes))))
+				t.Must(os.Truncate(file.Path, max(0, int64(len(t.written(file)))-1-t.Random.Int64N(tornBytesMax))))
 			} else {
 				t.FlipBit(file, t.Random.Int64N(int64(max(1, len(t.written(file))))))
 			}
@@ -48,8 +48,8 @@ func (t *Trial) Spoil(damage Damage, victims cluster.Nodes) {
 
 func (t *Trial) targets(damage Damage, victim *cluster.Node) []cluster.File {
 	files := slices.DeleteFunc(victim.Files(), func(file cluster.File) bool {
-		wantSmall := damage == FlipMetadata || damage == LoseMetadata
-		return file.Size == 0 || damage != FlipBits && wantSmall != (file.Size < largeFileBytes)
+		wantSegment := damage != FlipMetadata && damage != LoseMetadata
+		return file.Size == 0 || damage != FlipBits && wantSegment != file.IsSegment()
 	})
 	t.Require(len(files) > 0, "%s has no file to suffer %s", victim, damage)
 	t.Random.Shuffle(len(files), func(i, j int) { files[i], files[j] = files[j], files[i] })

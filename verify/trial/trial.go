@@ -166,7 +166,7 @@ func (t *Trial) Pick(count int, from cluster.Nodes) cluster.Nodes {
 // Work waits until each of the keepers has saved a few dozen more writes.
 func (t *Trial) Work(keepers cluster.Nodes) {
 	t.Note("waiting for writes through %v", keepers)
-	t.Must(t.Load.AwaitSaves(t.indexes(keepers), 30, cluster.Patience))
+	t.Must(t.Load.AwaitSaves(t.indexes(keepers), 60, cluster.Patience))
 }
 
 // ExpectService requires writes to resume through each of the keepers, and to go on.

@@ -1,3 +1,0 @@
-package scenarios
-
-var smallQueues, slowCatchUp map[string]any

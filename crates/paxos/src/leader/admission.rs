@@ -19,7 +19,7 @@ impl Leader {
         for index in 0..self.peers.len() {
             let Some(link) = &self.peers[index].link else { continue };
             let mut standing = link.standing;
-            if standing == Standing::Unconfirmed && self.still_stood_at(link.first_round) {
+            if standing == Standing::Unconfirmed && self.has_stood_since(link.first_round) {
                 standing = Standing::CatchingUp;
             }
             let caught_up = link.outflow.is_some() && link.matched >= link.admission_end;
@@ -32,28 +32,41 @@ impl Leader {
         }
     }
 
-    /// Whether the ballot is known to have been the highest in force when `round` began.
+    /// The incarnations that held this ballot's promise at the moment when `round` began: each
+    /// had given it before, and answered for it after.
+    ///
+    /// The budget of lost disks holds for a moment, not for all time. Answers gathered at
+    /// different moments could come from any number of disks that were rolled back in turn.
+    pub(super) fn present_at(&self, round: Round) -> impl Iterator<Item = &Link> + Clone {
+        self.links().filter(move |link| (link.first_round..=link.answered).contains(&round))
+    }
+
+    /// How many of `suspects` must be assumed to have lost something, if `certain` of them have.
+    ///
+    /// Ordinarily that is the budget. But more certain losses than the budget allows are proof
+    /// that it was exceeded, and then we would rather wait.
+    pub(super) fn presumed_forgetful(&self, suspects: usize, certain: usize) -> usize {
+        suspects.min(self.quorums.losses_tolerated()).max(certain)
+    }
+
+    /// An empty disk is a loss only once anything has been committed.
+    pub(super) fn wiped<'a>(&self, among: impl IntoIterator<Item = &'a Link>) -> usize {
+        let in_use = self.known_committed() > Slot(0);
+        among.into_iter().filter(|link| in_use && link.came_empty()).count()
+    }
+
+    /// Whether the ballot is known to have been the highest in force when `since`, or any later
+    /// round, began.
     ///
     /// Proven acceptors count in full. The others count too, less as many as may have lost their
     /// memory, which is what lets a cluster start cold with nobody proven.
-    fn still_stood_at(&self, round: Round) -> bool {
-        let answers = self.links().filter(|link| link.answered >= round);
-        let unproven = answers.clone().filter(|link| !link.is_voting()).count();
-        let forgetful = self.presumed_forgetful(unproven, answers.clone());
-        answers.count() - forgetful >= self.quorums.confirm()
-    }
-
-    /// How many of `suspects` must be assumed to have lost something.
-    ///
-    /// Ordinarily that is the budget. But once anything has been committed, more empty disks
-    /// than the budget allows are proof that it was exceeded, and then we would rather wait.
-    pub(super) fn presumed_forgetful<'a>(
-        &self,
-        suspects: usize,
-        among: impl Iterator<Item = &'a Link>,
-    ) -> usize {
-        let in_use = self.known_committed() > Slot(0);
-        let wiped = among.filter(|link| in_use && link.came_empty()).count();
-        suspects.min(self.quorums.losses_tolerated()).max(wiped)
+    fn has_stood_since(&self, since: Round) -> bool {
+        let mut rounds = self.links().map(|link| link.first_round).filter(|&round| round >= since);
+        rounds.any(|round| {
+            let present = self.present_at(round);
+            let unproven = present.clone().filter(|link| !link.is_voting()).count();
+            let forgetful = self.presumed_forgetful(unproven, self.wiped(present.clone()));
+            present.count() - forgetful >= self.quorums.confirm()
+        })
     }
 }

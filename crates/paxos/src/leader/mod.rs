@@ -173,7 +173,6 @@ impl Leader {
             Reply::Outbid { promised } if promised > self.ballot => self.outbid_by = Some(promised),
             Reply::Outbid { .. } | Reply::Probed(_) => {}
         }
-        self.establish();
         self.admit();
         self.count_votes();
     }

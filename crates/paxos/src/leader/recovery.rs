@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::link::{Inflow, Link};
 use super::{Leader, Phase};
 use crate::messages::Fetched;
-use crate::{AcceptorId, DealingId, Request, Round, Session, Share, Slot};
+use crate::{AcceptorId, DealingId, Request, Session, Share, Slot};
 
 /// Fetching from an acceptor pauses once this much of what it sent is waiting to be rebuilt.
 const FETCHED_BYTES_MAX: usize = 16 << 20;
@@ -38,8 +38,6 @@ pub enum Shortfall {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Notes {
-    /// A round at whose start a whole prepare quorum of promises was in force at once.
-    established: Option<Round>,
     /// How far other keepers know the log to be committed.
     committed_elsewhere: Slot,
     /// Shares of the next slot that did not combine.
@@ -59,9 +57,9 @@ impl Leader {
         if self.phase == Phase::Replicating {
             return Recovery::Done;
         }
-        self.committed = self.known_committed().min(self.chain.end());
+        self.committed = self.committed_by_predecessors().min(self.chain.end());
         self.fetch(now);
-        let witnesses: Vec<&Link> = self.witnesses().collect();
+        let witnesses = self.witnesses();
         if witnesses.len() < self.quorums.prepare() {
             return Recovery::Wait(Shortfall::Promises);
         }
@@ -102,44 +100,36 @@ impl Leader {
     }
 
     /// Another keeper holds the log up to `committed`, so recovery must not end before there.
+    ///
+    /// That commits nothing here: it may be a *later* leader's work, with other dealings in the
+    /// slots that this one has rebuilt.
     pub fn hear_of_commit(&mut self, committed: Slot) {
         if let Phase::Recovering(notes) = &mut self.phase {
             notes.committed_elsewhere = notes.committed_elsewhere.max(committed);
         }
     }
 
-    /// Slots below this need no new vote, so a whole log can be rebuilt in bounded memory.
+    /// How far anyone at all has said that the log is committed.
     pub fn known_committed(&self) -> Slot {
         let Phase::Recovering(notes) = &self.phase else { return self.committed };
-        let reported = self.links().map(|link| link.promise.committed);
-        reported.fold(self.committed.max(notes.committed_elsewhere), Slot::max)
+        self.committed_by_predecessors().max(notes.committed_elsewhere)
     }
 
-    /// A promise alone is not enough: its acceptor could roll back before the quorum is complete,
-    /// and help the old leader. One that also answers a later round held it when that round began.
-    pub(super) fn establish(&mut self) {
-        let held_at = |round: Round| {
-            self.links().filter(|link| (link.first_round..=link.answered).contains(&round)).count()
-        };
-        if let Phase::Recovering(Notes { established: None, .. }) = self.phase {
-            let mut rounds = self.links().map(|link| link.first_round);
-            let established = rounds.find(|&round| held_at(round) >= self.quorums.prepare());
-            drop(rounds);
-            if let Phase::Recovering(notes) = &mut self.phase {
-                notes.established = established;
-            }
-        }
+    /// An acceptor that promised this ballot has heard only from earlier ones, and what they
+    /// committed is what recovery finds. Those slots need no new vote, so a whole log can be
+    /// rebuilt in bounded memory.
+    fn committed_by_predecessors(&self) -> Slot {
+        self.links().map(|link| link.promise.committed).fold(self.committed, Slot::max)
     }
 
-    /// The acceptors whose promises count as evidence.
-    fn witnesses(&self) -> impl Iterator<Item = &Link> {
-        let established = match &self.phase {
-            Phase::Recovering(notes) => notes.established,
-            Phase::Replicating => None,
-        };
-        self.links().filter(move |link| {
-            established.is_some_and(|round| link.answered >= round.max(link.first_round))
-        })
+    /// The acceptors whose promises count as evidence: the most that were in force at once.
+    ///
+    /// A promise alone is not enough. Its acceptor could roll back before the quorum is complete,
+    /// and help the old leader.
+    fn witnesses(&self) -> Vec<&Link> {
+        let rounds = self.links().map(|link| link.first_round);
+        let fullest = rounds.max_by_key(|&round| (self.present_at(round).count(), round));
+        fullest.into_iter().flat_map(|round| self.present_at(round)).collect()
     }
 
     fn judge(&self, slot: Slot, previous: Option<DealingId>, witnesses: &[&Link]) -> Verdict {
@@ -179,7 +169,7 @@ impl Leader {
         let silent = self.quorums.acceptors() - witnesses.len();
         let damaged = holders.len() - sound;
         let unproven = others.iter().filter(|link| !link.promise.proven).count();
-        let lost = self.presumed_forgetful(damaged + unproven, others.into_iter());
+        let lost = self.presumed_forgetful(damaged + unproven, damaged + self.wiped(others));
         if sound + silent + lost < self.quorums.accept() {
             Verdict::Free
         } else {

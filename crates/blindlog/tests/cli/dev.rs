@@ -1,0 +1,71 @@
+//! `dev`, `serve`, `status` and `plan`.
+
+use std::net::TcpListener;
+
+use rustix::process::{Signal, kill_process};
+
+use crate::harness::{Site, assert_refused, eventually, is_gone};
+
+#[test]
+fn a_cluster_is_created_stopped_and_resumed_with_its_records() {
+    let site = Site::new();
+    let mut dev = site.dev("--sharing shamir");
+    site.etcdctl("put patient/7 penicillin").unwrap();
+    assert_refused(site.run("dev"), "already running");
+
+    let status = site.status();
+    let names = status["nodes"].as_array().unwrap().iter().map(|node| node["name"].as_str());
+    let pids: Vec<_> = names.map(|name| site.pid(name.unwrap())).collect();
+    assert_eq!(pids.len(), 10);
+    kill_process(site.pid("acceptor-2"), Signal::STOP).unwrap();
+    site.await_state("acceptor-2", &["down"]);
+    assert!(dev.stop(Signal::INT).success());
+    assert!(pids.into_iter().all(is_gone));
+    assert!(site.run("status").unwrap().contains("Waiting for a keeper"));
+
+    assert_refused(site.run("dev --sharing ssms"), "uses shamir for life");
+    assert_refused(site.run("dev --base-port 9"), "this cluster's ports start at");
+    for (flags, inject) in [("--wan larkspur", "inject = true\n"), ("", "inject = false\n")] {
+        let _dev = site.dev(flags);
+        assert!(site.config().contains(inject));
+        assert_eq!(site.etcdctl("get patient/7").unwrap(), "patient/7\npenicillin\n");
+    }
+}
+
+#[test]
+fn a_dead_node_stays_dead_until_served_and_then_outlives_dev() {
+    let site = Site::new();
+    let dev = site.dev("");
+    site.etcdctl("put patient/7 penicillin").unwrap();
+    let pid = site.pid("acceptor-5");
+    kill_process(pid, Signal::KILL).unwrap();
+    eventually("the node to be reaped", || is_gone(pid));
+    site.await_state("acceptor-5", &["down"]);
+
+    std::fs::remove_dir_all(site.path("data/acceptor-5")).unwrap();
+    let _revived = site.serve("acceptor-5");
+    site.await_state("acceptor-5", &["voting"]);
+    drop(dev);
+    site.await_state("acceptor-5", &["voting"]);
+    assert_refused(site.run("dev"), "acceptor-5 cannot listen");
+}
+
+#[test]
+fn a_taken_port_is_reported_before_a_cluster_is_made() {
+    let site = Site::new();
+    let _squatter = TcpListener::bind(("127.0.0.1", site.base_port + 1)).unwrap();
+    assert_refused(site.run(&format!("dev --base-port {}", site.base_port)), "--base-port");
+    assert!(!site.path("cluster.toml").exists());
+}
+
+#[test]
+fn plan_fails_on_a_layout_that_breaks_a_promise() {
+    let site = Site::new();
+    site.configure(|text| text);
+    site.run("plan").unwrap();
+    assert_refused(site.run("serve --node keeper-z"), "choose one of keeper-a1");
+    assert_refused(site.run("status"), "ca.pem");
+
+    site.configure(|text| text.replace("zone = \"provider-c\"", "zone = \"provider-a\""));
+    assert_refused(site.run("plan"), "provider-a is untrusted and could read records");
+}

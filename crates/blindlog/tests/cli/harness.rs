@@ -1,0 +1,146 @@
+//! A folder and ports for one cluster, and the processes that a test starts in it.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::{Duration, Instant};
+
+use config::DevCluster;
+use paxos::{ClusterId, Sharing};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+/// Only so that a hang fails: nothing here should take a tenth as long.
+const PATIENCE: Duration = Duration::from_secs(120);
+const PORTS_EACH: u16 = 25;
+
+pub struct Site {
+    pub base_port: u16,
+    folder: tempfile::TempDir,
+    /// The range's last port, held to tell other tests that the range is taken.
+    _claim: TcpListener,
+}
+
+/// A process that is stopped when the test ends, however it ends.
+pub struct Running(Child);
+
+impl Site {
+    pub fn new() -> Self {
+        let claim =
+            |base| Some((base, TcpListener::bind(("127.0.0.1", base + PORTS_EACH - 1)).ok()?));
+        let (base_port, _claim) =
+            (22200..22500).step_by(PORTS_EACH.into()).find_map(claim).unwrap();
+        let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        Self { base_port, folder, _claim }
+    }
+
+    pub fn path(&self, file: &str) -> PathBuf {
+        self.folder.path().join(file)
+    }
+
+    pub fn config(&self) -> String {
+        fs::read_to_string(self.path("cluster.toml")).unwrap()
+    }
+
+    /// Writes the configuration that `dev` would, after `edit` has changed it.
+    pub fn configure(&self, edit: impl FnOnce(String) -> String) {
+        let (id, sharing) = (ClusterId(7), Sharing::Ssms);
+        let dev = DevCluster { id, base_port: self.base_port, sharing, wan: false };
+        fs::write(self.path("cluster.toml"), edit(dev.to_toml())).unwrap();
+    }
+
+    /// Runs `blindlog` to its end, and returns what it printed, or what it complained of.
+    pub fn run(&self, words: &str) -> Result<String, String> {
+        finish(self.command(words))
+    }
+
+    /// Starts `blindlog dev`, and returns once it is ready.
+    pub fn dev(&self, flags: &str) -> Running {
+        let mut command = self.command(&format!("dev --base-port {} {flags}", self.base_port));
+        let mut dev = Running(command.stdout(Stdio::piped()).spawn().unwrap());
+        let mut lines = BufReader::new(dev.0.stdout.take().unwrap()).lines();
+        assert!(lines.any(|line| line.unwrap().starts_with("ready")));
+        dev
+    }
+
+    pub fn serve(&self, name: &str) -> Running {
+        Running(self.command(&format!("serve --node {name}")).spawn().unwrap())
+    }
+
+    pub fn etcdctl(&self, words: &str) -> Result<String, String> {
+        let endpoints =
+            [0, 1, 2].map(|keeper| format!("https://localhost:{}", self.base_port + keeper));
+        let mut command = Command::new("etcdctl");
+        command.current_dir(self.path("pki")).args(["--endpoints", &endpoints.join(",")]);
+        command.args(["--cacert=ca.pem", "--cert=client.pem", "--key=client-key.pem"]);
+        command.args(words.split(' '));
+        finish(command)
+    }
+
+    pub fn status(&self) -> Value {
+        serde_json::from_str(&self.run("status --json").unwrap()).unwrap()
+    }
+
+    pub fn await_state(&self, name: &str, states: &[&str]) {
+        eventually(&format!("{name} to be one of {states:?}"), || {
+            let is_it =
+                |node: &Value| node["name"] == name && states.iter().any(|&s| node["state"] == s);
+            self.status()["nodes"].as_array().unwrap().iter().any(is_it)
+        });
+    }
+
+    /// The process that `dev` started for this node.
+    pub fn pid(&self, name: &str) -> Pid {
+        let text = fs::read_to_string(self.path(&format!("run/{name}.pid"))).unwrap();
+        Pid::from_raw(text.trim().parse().unwrap()).unwrap()
+    }
+
+    fn command(&self, words: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_blindlog"));
+        let place = if words.starts_with("dev") { "--dir=." } else { "--config=cluster.toml" };
+        command.current_dir(self.folder.path()).args(words.split_whitespace()).arg(place);
+        command.env("RUST_LOG", "error");
+        command
+    }
+}
+
+impl Running {
+    pub fn stop(&mut self, signal: Signal) -> ExitStatus {
+        if self.0.try_wait().unwrap().is_none() {
+            kill_process(Pid::from_child(&self.0), signal).unwrap();
+        }
+        self.0.wait().unwrap()
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.stop(Signal::TERM);
+    }
+}
+
+pub fn is_gone(pid: Pid) -> bool {
+    rustix::process::test_kill_process(pid).is_err()
+}
+
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < PATIENCE, "gave up waiting for {what}");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+#[track_caller]
+pub fn assert_refused(outcome: Result<String, String>, reason: &str) {
+    let complaint = outcome.unwrap_err();
+    assert!(complaint.contains(reason), "{complaint}");
+}
+
+fn finish(mut command: Command) -> Result<String, String> {
+    let output = command.output().unwrap();
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+}

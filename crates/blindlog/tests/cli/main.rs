@@ -1,0 +1,5 @@
+//! The commands, run as a user would run them, on real processes. Needs `etcdctl`.
+
+mod dev;
+mod harness;
+mod replace;

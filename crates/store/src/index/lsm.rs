@@ -94,13 +94,11 @@ impl LsmIndex {
         *common.trees.lock() = trees;
         *common.latest.lock() = Ok(tables.clone());
 
-        let is_merged = old.as_ref().is_some_and(|old| old.runs().len() == 1);
-        let unfinished = if is_merged { Merge::WhatIsDue } else { Merge::All };
         let mut saver = Saver {
             label: tables.label.clone(),
             last_changes: Changes::new(),
             young: Tended::new(&common, young, Merge::WhatIsDue)?,
-            old: old.map(|old| Tended::new(&common, old, unfinished)).transpose()?,
+            old: old.map(|old| Tended::new(&common, old, Merge::All)).transpose()?,
             common: common.clone(),
         };
         let worker = Worker::spawn("index-save", common, move |(changes, mark), _| {
@@ -163,7 +161,8 @@ impl Saver {
             thread::sleep(Duration::from_millis(10));
         }
         self.label.mark = mark;
-        self.young.tree.add(&changes, &self.label)?;
+        let beneath = self.old.as_ref().map(|old| old.tree.runs()).unwrap_or_default();
+        self.young.tree.add(&changes, &self.label, &beneath)?;
         self.last_changes = changes;
         if self.label.mark.chain.start() > self.label.young_since {
             return self.grow_old();
@@ -225,7 +224,7 @@ impl Common {
     /// Makes a tree that holds nothing but its label.
     fn plant(&self, label: &Label) -> Result<Tree> {
         let tree = self.open(self.next_number.fetch_add(1, Ordering::Relaxed))?;
-        tree.add(&Changes::new(), label)?;
+        tree.add(&Changes::new(), label, &[])?;
         File::open(&self.path)?.sync_all()?;
         Ok(tree)
     }

@@ -22,8 +22,11 @@ const ROW: u8 = 0;
 /// Sorts after every row.
 pub const LABEL_KEY: &[u8] = &[ROW + 1];
 
-/// The value of a deleted row. The library's own tombstones will not do: a tree drops them at its
-/// lowest level, not knowing that they still hide rows in the old tree beneath.
+/// Saved as [`DELETED`] with every run, so a tree that lacks it has forgotten all its deletes.
+pub const CANARY_KEY: &[u8] = &[ROW + 2];
+
+/// The value of a deleted row that the old tree still holds. The library's own tombstones will
+/// not do for those: a tree drops them at its lowest level, not knowing what lies beneath.
 pub const DELETED: &[u8] = &[];
 
 /// Tables whose keys do not overlap, in order.
@@ -92,7 +95,7 @@ pub fn encode_row(row: &Row) -> Slice {
 }
 
 fn decode_row(item: &InternalValue) -> Result<Option<Row>> {
-    if item.value == DELETED {
+    if item.is_tombstone() || item.value == DELETED {
         return Ok(None);
     }
     let (place, head) = postcard::take_from_bytes(&item.value).map_err(unreadable)?;
@@ -103,7 +106,7 @@ fn unreadable(_: postcard::Error) -> Error {
     Error::damaged("the index is not in a format that this version knows")
 }
 
-fn find(runs: &[Run], key: &[u8]) -> Result<Option<InternalValue>> {
+pub fn find(runs: &[Run], key: &[u8]) -> Result<Option<InternalValue>> {
     let hash = Bloom::get_hash(key);
     for run in runs {
         if let Some(table) = tables_from(run, key).first()

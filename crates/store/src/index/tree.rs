@@ -11,7 +11,7 @@ use lsm_tree::config::PinningPolicy;
 use lsm_tree::{AbstractTree, AnyTree, Cache, Config, SeqNo, SequenceNumberCounter};
 
 use super::Changes;
-use super::tables::{DELETED, LABEL_KEY, Label, Run, encode_key, encode_row};
+use super::tables::{CANARY_KEY, DELETED, LABEL_KEY, Label, Run, encode_key, encode_row, find};
 use crate::{Error, Result};
 
 /// Each table holds a file open: 500 million rows of 50 bytes make about 200.
@@ -63,16 +63,19 @@ impl Tree {
         self.tree.l0_run_count()
     }
 
-    /// Adds one run, durably, and all or nothing.
-    pub fn add(&self, changes: &Changes, label: &Label) -> Result<()> {
+    /// Adds one run, durably, and all or nothing. `beneath` is the old tree, if any.
+    pub fn add(&self, changes: &Changes, label: &Label, beneath: &[Run]) -> Result<()> {
         let mut run = self.tree.ingestion()?;
         for (key, row) in changes {
+            let key = encode_key(key);
             match row {
-                Some(row) => run.write(encode_key(key), encode_row(row))?,
-                None => run.write(encode_key(key), DELETED)?,
+                Some(row) => run.write(key, encode_row(row))?,
+                None if find(beneath, &key)?.is_some() => run.write(key, DELETED)?,
+                None => run.write_tombstone(key)?,
             }
         }
         run.write(LABEL_KEY, postcard::to_stdvec(label).expect("a Vec has room"))?;
+        run.write(CANARY_KEY, DELETED)?;
         Ok(run.finish()?)
     }
 
@@ -86,8 +89,11 @@ impl Tree {
 
     /// Leaves one run, without a trace of the rows that were deleted. No tree may lie beneath.
     pub fn merge_all(&self) -> Result<()> {
-        self.forgetter.0.store(true, Ordering::Relaxed);
-        Ok(self.tree.major_compact(TABLE_BYTES, KEEP_NO_VERSIONS)?)
+        if find(&self.runs(), CANARY_KEY)?.is_some() {
+            self.forgetter.0.store(true, Ordering::Relaxed);
+            self.tree.major_compact(TABLE_BYTES, KEEP_NO_VERSIONS)?;
+        }
+        Ok(())
     }
 }
 

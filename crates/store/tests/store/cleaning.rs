@@ -167,3 +167,26 @@ fn one_pass_erases_a_deleted_row_from_every_file() {
     }
     panic!("{} segments and {} index files hold the row", holders("log"), holders("index"));
 }
+
+/// A merge tree drops deletes that reach its bottom, which is wrong while another lies beneath.
+#[test]
+fn a_delete_outlasts_the_merges_of_the_index() {
+    let options = Options { checkpoint_bytes: 1, ..scaled() };
+    let path = tempfile::tempdir().unwrap();
+    let mut rig = Rig::new(Folder::lock(path.path(), options.clone()).unwrap(), options);
+    // Gives the index's threads a turn.
+    let write_slowly = |rig: &mut Rig, step| {
+        rig.write(vec![step]);
+        std::thread::sleep(Duration::from_millis(10));
+    };
+    rig.write(vec![put("doomed", 100)]);
+    while rig.reader.chain().start() == Slot(0) {
+        rig.write(vec![put("hot", 8000)]);
+    }
+    (0..30).for_each(|_| write_slowly(&mut rig, put("hot", 0)));
+    rig.write(vec![delete("doomed")]);
+    for _ in 0..100 {
+        write_slowly(&mut rig, put("hot", 0));
+        rig.check();
+    }
+}

@@ -24,7 +24,9 @@ fn the_memory_index_follows_the_model() {
 fn the_real_index_follows_the_model() {
     for seed in 0..2 {
         let path = tempfile::tempdir().unwrap();
-        Run::new(seed, Folder::lock(path.path(), small()).unwrap(), None).go(1500);
+        // Checkpoints as often as can be, so that merges happen between one pass and the next.
+        let options = Options { checkpoint_bytes: 1, ..small() };
+        Run::new(seed, Folder::lock(path.path(), options).unwrap(), None).go(3000);
     }
 }
 
@@ -58,6 +60,10 @@ impl Run {
     }
 
     fn step(&mut self) {
+        if self.disk.is_none() {
+            // Gives the real index's threads a turn.
+            std::thread::sleep(Duration::from_micros(300));
+        }
         match self.rng.random_range(0..1000) {
             0..350 => {
                 let commands = (0..self.rng.random_range(0..5)).map(|_| self.command()).collect();

@@ -3,6 +3,7 @@
 package scenarios
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -127,9 +128,11 @@ func sampleOfShares(t *trial.Trial, acceptor *cluster.Node) (file cluster.File, 
 		}
 		file = slices.MinFunc(files, func(a, b cluster.File) int { return a.Changed.Compare(b.Changed) })
 		content, err := os.ReadFile(file.Path)
-		// Runs of zeros are padding, which would be found again anywhere.
-		for at = len(content) / 2; at+32 < len(content); at += 32 {
-			if sample = content[at : at+32]; !slices.Contains(sample, 0) {
+		// Runs of zeros mark padding and the headers of entries, which are no part of a share.
+		const margin = 256
+		for at = len(content) / 2; at+margin < len(content); at += margin {
+			if !bytes.Contains(content[at-margin:at+margin], make([]byte, 4)) {
+				sample = content[at : at+32]
 				return nil
 			}
 		}

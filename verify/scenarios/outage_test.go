@@ -1,6 +1,5 @@
-// Package scenarios puts real clusters through the faults that the documents name. Whatever a
-// scenario checks itself, trial.Run then also reads everything back, checks the whole history,
-// and searches for leaked records and for panics. This file has crashes, freezes and cuts.
+// Crashes, freezes and cuts.
+
 package scenarios
 
 import (
@@ -13,20 +12,6 @@ import (
 	"blindlog/verify/load"
 	"blindlog/verify/trial"
 )
-
-func inBothModes(t *testing.T, tuning map[string]any, script func(*trial.Trial)) {
-	t.Parallel()
-	for seed, sharing := range []string{"ssms", "shamir"} {
-		t.Run(sharing, func(t *testing.T) {
-			t.Parallel()
-			report, err := trial.Run(trial.Options{Sharing: sharing, Tuning: tuning, Load: load.Light, Seed: uint64(seed)}, script)
-			t.Logf("%+v", report)
-			if err != nil {
-				t.Error(err)
-			}
-		})
-	}
-}
 
 func TestLeaderAndTwoAcceptorsKilledTogether(t *testing.T) {
 	inBothModes(t, nil, func(t *trial.Trial) {

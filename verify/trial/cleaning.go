@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"blindlog/verify/cluster"
 	"blindlog/verify/load"
 )
@@ -21,10 +23,20 @@ var eagerCleaning = map[string]any{
 
 // Churn overwrites one record, through the keeper, until that many bytes have been saved.
 func (t *Trial) Churn(keeper *cluster.Node, bytes int) {
-	value := make([]byte, 128<<10)
-	for ; bytes > 0; bytes -= len(value) {
-		_, _ = rand.Read(value) // never fails
-		t.Put(keeper, load.KeyMark+"churn", string(value))
+	const valueBytes, atOnce = 128 << 10, 8
+	for ; bytes > 0; bytes -= atOnce * valueBytes {
+		t.Insist(func(ctx context.Context) error {
+			var puts errgroup.Group
+			for range atOnce {
+				puts.Go(func() error {
+					value := make([]byte, valueBytes)
+					_, _ = rand.Read(value) // never fails
+					_, err := t.ClientOf(keeper).Put(ctx, load.KeyMark+"churn", string(value))
+					return err
+				})
+			}
+			return puts.Wait()
+		})
 	}
 }
 

@@ -1,0 +1,45 @@
+// Package scenarios puts real clusters through the faults that the documents name. Whatever a
+// scenario checks itself, trial.Run then also reads everything back, checks the whole history,
+// and searches for leaked records and for panics.
+package scenarios
+
+import (
+	"flag"
+	"os"
+	"runtime"
+	"strconv"
+	"strings"
+	"testing"
+
+	"blindlog/verify/load"
+	"blindlog/verify/trial"
+)
+
+// A scenario mostly waits, so even two cores run four. More than eight would queue for ports.
+func TestMain(m *testing.M) {
+	_ = flag.Set("test.parallel", strconv.Itoa(min(8, 2*runtime.NumCPU()))) // only a default
+	os.Exit(m.Run())
+}
+
+func inBothModes(t *testing.T, tuning map[string]any, script func(*trial.Trial)) {
+	t.Parallel()
+	for seed, sharing := range []string{"ssms", "shamir"} {
+		t.Run(sharing, func(t *testing.T) {
+			t.Parallel()
+			report, err := trial.Run(trial.Options{Sharing: sharing, Tuning: tuning, Load: load.Light, Seed: uint64(seed)}, script)
+			t.Logf("%+v", report)
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+// The control: when every disk is wiped the records really are lost, and a trial must say so.
+func TestLossOfEveryDiskIsCaught(t *testing.T) {
+	t.Setenv("TMPDIR", t.TempDir())
+	_, err := trial.Run(trial.Options{Load: load.Light}, func(t *trial.Trial) { t.Inflict(trial.Wipe, t.Nodes) })
+	if err == nil || !strings.Contains(err.Error(), "not linearizable") {
+		t.Fatalf("the verdict was: %v", err)
+	}
+}

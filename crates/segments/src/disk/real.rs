@@ -95,16 +95,8 @@ impl Disk for RealDisk {
         let mut options = fs::OpenOptions::new();
         options.read(true).write(true).create(true).mode(0o600);
         let cached = options.open(&path).map_err(|error| naming(&path, error))?;
-        let direct = if trying("buffered") { None } else { open_direct(&path)? };
-        let file = RealFile { cached, direct };
+        let file = RealFile { cached, direct: open_direct(&path)? };
         let length = file.length()?;
-        if length == 0 && trying("preallocate") {
-            let flags = rustix::fs::FallocateFlags::KEEP_SIZE;
-            rustix::fs::fallocate(&file.cached, flags, 0, 66 << 20)?;
-        }
-        if length == 0 && trying("presize") {
-            rustix::fs::fallocate(&file.cached, rustix::fs::FallocateFlags::empty(), 0, 66 << 20)?;
-        }
         if length > 0 {
             file.sync()?;
             // After a failed sync, Linux goes on serving pages that never reached the device.
@@ -122,7 +114,7 @@ impl Disk for RealDisk {
         // Blocks are freed by the last close, which is the slow part, so another thread does it.
         let file = fs::File::open(&path)?;
         fs::remove_file(&path)?;
-        if let Some(closer) = self.closer.as_ref().filter(|_| !trying("close-inline")) {
+        if let Some(closer) = &self.closer {
             closer.send(file).expect("the closer outlives the disk");
         }
         Ok(())
@@ -175,7 +167,7 @@ impl File for RealFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        if trying("dsync") { Ok(()) } else { self.cached.sync_data() }
+        self.cached.sync_data()
     }
 }
 
@@ -183,12 +175,7 @@ impl File for RealFile {
 #[cfg(target_os = "linux")]
 fn open_direct(path: &Path) -> io::Result<Option<fs::File>> {
     use rustix::fs::{Mode, OFlags};
-    let sync = if trying("dsync") { OFlags::DSYNC } else { OFlags::empty() };
-    match rustix::fs::open(
-        path,
-        OFlags::WRONLY | OFlags::DIRECT | OFlags::CLOEXEC | sync,
-        Mode::empty(),
-    ) {
+    match rustix::fs::open(path, OFlags::WRONLY | OFlags::DIRECT | OFlags::CLOEXEC, Mode::empty()) {
         Ok(file) => Ok(Some(file.into())),
         Err(rustix::io::Errno::INVAL) => Ok(None),
         Err(error) => Err(naming(path, error.into())),
@@ -206,11 +193,6 @@ fn create_folder(path: &Path) -> io::Result<()> {
     create_folder(parent)?;
     fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
     fs::File::open(parent)?.sync_all()
-}
-
-/// Switches on one of the variants that are being measured.
-fn trying(variant: &str) -> bool {
-    std::env::var("BLINDLOG_TRY").is_ok_and(|variants| variants.contains(variant))
 }
 
 fn naming(path: &Path, error: io::Error) -> io::Error {

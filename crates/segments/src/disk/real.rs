@@ -9,9 +9,8 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 
-use aligned_vec::{AVec, RuntimeAlign};
-
 use super::{Disk, File};
+use crate::frame::Blocks;
 
 const BLOCK_BYTES: usize = 4096;
 
@@ -161,8 +160,7 @@ impl File for RealFile {
             Some(direct) if blocks.as_ptr().addr().is_multiple_of(BLOCK_BYTES) => {
                 direct.write_all_at(blocks, offset)
             }
-            Some(direct) => direct
-                .write_all_at(&AVec::<u8, RuntimeAlign>::from_slice(BLOCK_BYTES, blocks), offset),
+            Some(direct) => direct.write_all_at(&Blocks::from_slice(BLOCK_BYTES, blocks), offset),
         }
     }
 

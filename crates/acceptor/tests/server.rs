@@ -1,0 +1,88 @@
+//! A real acceptor, spoken to over TLS as a keeper would.
+
+use std::time::Duration;
+
+use config::{Cluster, DevCluster};
+use net::{Event, Identity};
+use paxos::messages::{Accept, Confirm, Prepare};
+use paxos::{AcceptorId, Ballot, ClusterId, DealingId, Reply, Request, Round, ShardId, Share};
+use paxos::{Sharing, Slot, Tag};
+
+const NAME: &str = "acceptor-3";
+const BALLOT: Ballot = Ballot { number: 1, nonce: 9 };
+const SLOTS: u64 = 100;
+
+fn share(slot: u64) -> Share {
+    let previous = if slot == 0 { DealingId::default() } else { BALLOT.dealing() };
+    let (cluster, shard, dealing) = (ClusterId(5), ShardId(0), BALLOT.dealing());
+    let tag = Tag { cluster, shard, slot: Slot(slot), dealing, previous };
+    Share::new(tag, AcceptorId(3), vec![slot as u8; 100_000].into())
+}
+
+#[tokio::test]
+async fn an_acceptor_votes_serves_its_shares_and_has_rot_mended() {
+    let folder = tempfile::tempdir().unwrap();
+    let dev = DevCluster { id: ClusterId(5), base_port: 21000, sharing: Sharing::Ssms, wan: false };
+    let tuning = "scrub_interval = \"10ms\"\nscrub_bytes_per_second = \"1GiB\"\n";
+    std::fs::write(folder.path().join("cluster.toml"), dev.to_toml() + tuning).unwrap();
+    let cluster = Cluster::load(folder.path().join("cluster.toml")).unwrap();
+    net::pki::create(&cluster).unwrap();
+    tokio::select! {
+        stopped = acceptor::serve(cluster.clone(), NAME) => panic!("{stopped:?}"),
+        () = lead(&cluster) => {}
+        () = tokio::time::sleep(Duration::from_secs(120)) => panic!("the acceptor hangs"),
+    }
+}
+
+async fn lead(cluster: &Cluster) {
+    let node = cluster.node(NAME).unwrap();
+    let (events, mut inbox) = tokio::sync::mpsc::unbounded_channel();
+    let identity = Identity::load(cluster, "keeper-a1").unwrap();
+    let link = net::dial(&identity, node, move |event| drop(events.send(event)));
+    assert!(matches!(inbox.recv().await, Some(Event::Connected)));
+    let mut reply = async || match inbox.recv().await {
+        Some(Event::Message(reply)) => reply,
+        _ => panic!("the connection broke"),
+    };
+    let status = async || net::ask_status(cluster, node).await.unwrap();
+
+    link.send(Request::Prepare(Prepare { ballot: BALLOT, attempt: 0 }));
+    let Reply::Promise(promise) = reply().await else { panic!("no promise") };
+    let session = promise.session;
+    assert_eq!(status().await["state"], "catching-up");
+
+    for share in (0..SLOTS).map(share) {
+        let Tag { slot: first, previous, .. } = share.tag;
+        let accept =
+            Accept { first, previous, shares: vec![share], committed: first, trim: Slot(0) };
+        link.send(Request::Accept(session, accept));
+    }
+    while reply().await != (Reply::Accepted { session, matched: Slot(SLOTS) }) {}
+
+    let files = std::fs::read_dir(cluster.data_dir(NAME).join("shard-0")).unwrap();
+    let mut paths = files.map(|file| file.unwrap().path());
+    let tail = paths.find(|path| path.extension().unwrap() == "segment").unwrap();
+    let tail = std::fs::OpenOptions::new().write(true).open(tail).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&tail, b"rot", 150_000).unwrap();
+    let confirm =
+        Confirm { round: Round(1), committed: Slot(SLOTS), healthy: true, admitted: true };
+    loop {
+        link.send(Request::Confirm(session, confirm));
+        let Reply::Confirmed(_, confirmed) = reply().await else { panic!("no confirmation") };
+        if let Some(slots) = confirmed.damaged.first() {
+            break assert_eq!(*slots, Slot(1)..Slot(2));
+        }
+    }
+    link.send(Request::Mend(session, vec![share(1)]));
+
+    let mut next = Slot(0);
+    while next < Slot(SLOTS) {
+        link.send(Request::Fetch(session, next..Slot(SLOTS)));
+        let Reply::Fetched(_, fetched) = reply().await else { panic!("nothing fetched") };
+        assert!((1..=43).contains(&fetched.shares.len()));
+        assert_eq!(fetched.shares, Vec::from_iter((next.0..fetched.slots.end.0).map(share)));
+        next = fetched.slots.end;
+    }
+    let status = status().await;
+    assert_eq!((status["state"].as_str(), status["end"].as_u64()), (Some("voting"), Some(SLOTS)));
+}

@@ -1,0 +1,176 @@
+//! Disks that rot, lose files, fill up, or belong to someone else.
+
+use std::sync::Arc;
+
+use acceptor::{Contents, Error, Options};
+use paxos::acceptor::Seat;
+use paxos::{AcceptorId, ClusterId, Ledger, Reply, Request, Slot};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use segments::{Disk, MemoryDisk};
+
+use crate::node::{Leader, Node, OPTIONS, SEAT};
+
+/// A disk that has taken 40 slots, one at a time, and their leader.
+fn filled() -> (Arc<MemoryDisk>, Leader) {
+    let (disk, mut leader) = (Arc::new(MemoryDisk::new()), Leader::default());
+    leader.succeed(0);
+    fill(&disk, &mut leader);
+    (disk, leader)
+}
+
+fn fill(disk: &Arc<MemoryDisk>, leader: &mut Leader) {
+    let mut node = Node::start(disk);
+    leader.deal(40);
+    for slot in 0..40 {
+        leader.committed = Slot(slot as u64);
+        node.handle([leader.prepare(), leader.accept(slot..slot + 1)]).unwrap();
+    }
+}
+
+fn segments(disk: &MemoryDisk) -> Vec<String> {
+    let names = disk.list().unwrap().into_iter().map(|(name, _)| name);
+    names.filter(|name| name.ends_with(".segment")).collect()
+}
+
+/// Sends the shares that the node reports as damaged, and checks that it then has all for good.
+fn mend(disk: &Arc<MemoryDisk>, mut node: Node, leader: &Leader) {
+    let shares = node.damaged().into_iter().map(|slot| leader.shares[slot as usize].clone());
+    node.handle([Request::Mend(leader.session(), shares.collect())]).unwrap();
+    let end = node.rules.ledger().chain().end().0 as usize;
+    for node in [node, Node::start(disk)] {
+        assert_eq!(node.shares(), leader.shares[..end]);
+        assert!(node.damaged().is_empty());
+    }
+}
+
+#[test]
+fn any_flipped_bit_is_harmless_or_found_by_the_scrub_and_mended() {
+    let (original, leader) = filled();
+    let mut found = 0;
+    for seed in 0..2000 {
+        let disk = Arc::new(original.fork());
+        disk.rot(&mut SmallRng::seed_from_u64(seed));
+        let node = Node::start(&disk);
+        let mut pass = node.storage.shelf().span();
+        assert!(pass.end >= Slot(39) && node.rules.ledger().promised() == leader.ballot);
+        while !pass.is_empty() {
+            pass.start = node.storage.shelf().scrub(pass.clone(), 200).unwrap();
+        }
+        assert!(node.damaged().len() <= 1);
+        found += node.damaged().len();
+        mend(&disk, node, &leader);
+    }
+    assert!(found > 1000);
+}
+
+#[test]
+fn a_missing_segment_is_reported_at_once_and_keeps_its_votes() {
+    let (original, leader) = filled();
+    let names = segments(&original);
+    for name in &names[..names.len() - 1] {
+        let disk = Arc::new(original.fork());
+        disk.remove(name).unwrap();
+        let node = Node::start(&disk);
+        assert_eq!(node.rules.ledger().chain().end(), Slot(40));
+        assert!(!node.damaged().is_empty());
+        assert_eq!(node.damaged().len() + node.shares().len(), 40);
+        mend(&disk, node, &leader);
+    }
+}
+
+#[test]
+fn shares_of_another_dealing_are_never_served() {
+    let (disk, leader) = filled();
+    let (other_disk, mut other) = (Arc::new(MemoryDisk::new()), leader.clone());
+    other.succeed(0);
+    fill(&other_disk, &mut other);
+    let name = &segments(&disk)[1];
+    disk.edit(name, |bytes| *bytes = other_disk.open(name).unwrap().read_at(0, 1 << 20).unwrap());
+
+    let node = Node::start(&disk);
+    assert!(node.shares().iter().all(|share| leader.shares.contains(share)));
+    assert!(!node.damaged().is_empty());
+    mend(&disk, node, &leader);
+}
+
+#[test]
+fn either_copy_of_the_ledger_is_enough_and_without_both_the_node_starts_empty() {
+    let (disk, mut leader) = filled();
+    let whole = Contents::read(disk.clone()).unwrap();
+    assert_eq!((whole.seat, whole.committed), (SEAT, Slot(39)));
+    for name in ["ledger.a", "ledger.b", "ledger.a"] {
+        disk.edit(name, |bytes| bytes[20] ^= 1);
+        assert_eq!(Node::start(&disk).rules.ledger(), &whole.ledger);
+    }
+
+    leader.trim = Slot(30);
+    Node::start(&disk).handle([leader.accept(40..40)]).unwrap();
+    disk.edit("ledger.a", Vec::clear);
+    disk.remove("ledger.b").unwrap();
+    assert!(matches!(Contents::read(disk.clone()), Err(Error::NoLedger)));
+    let node = Node::start(&disk);
+    assert_eq!((node.rules.ledger(), node.shares()), (&Ledger::default(), vec![]));
+    assert_eq!(node.storage.shelf().bytes_on_disk(), 0);
+}
+
+#[test]
+fn the_folder_of_another_seat_is_refused_and_left_as_it_was() {
+    let (disk, _) = filled();
+    for lost in ["ledger.a", "ledger.b", &segments(&disk)[0]] {
+        for seat in [Seat { number: AcceptorId(4), ..SEAT }, Seat { cluster: ClusterId(8), ..SEAT }]
+        {
+            let before = disk.list().unwrap();
+            let refusal = Node::start_with(&disk, seat, OPTIONS).err().unwrap().to_string();
+            assert!(refusal.starts_with("the folder holds share 3 of shard 0"), "{refusal}");
+            assert_eq!(disk.list().unwrap(), before);
+        }
+        disk.remove(lost).unwrap();
+    }
+}
+
+#[test]
+fn a_full_disk_takes_no_shares_but_promises_and_the_trim_that_frees_it() {
+    for quota_bytes in [None, Some(8000)] {
+        let (disk, mut leader) = filled();
+        let options = Options { quota_bytes, ..OPTIONS };
+        if quota_bytes.is_none() {
+            disk.set_capacity(12_000);
+        }
+        let mut node = Node::start_with(&disk, SEAT, options).unwrap();
+        assert!(!node.storage.shelf().health().low_on_space);
+        leader.deal(200);
+        for slot in 40..240 {
+            node.handle([leader.accept(slot..slot + 1)]).unwrap();
+        }
+        let end = node.shares().len();
+        // An eighth of the reserve stays free. The ledger and one more share account for the rest.
+        assert!((10_700..=11_500).contains(&node.storage.shelf().bytes_on_disk()));
+        assert!(node.storage.shelf().health().low_on_space);
+
+        // Someone else takes even the last bytes.
+        disk.set_capacity(0);
+        let mut node = Node::start_with(&disk, SEAT, options).unwrap();
+        leader.succeed(240);
+        (leader.committed, leader.trim) = (Slot(end as u64), Slot(end as u64 - 1));
+        let replies = node.handle([leader.prepare(), leader.accept(end..240)]).unwrap();
+        assert!(matches!(replies[..], [Reply::Promise(_), Reply::Accepted { .. }]));
+        assert!(node.storage.shelf().bytes_on_disk() < 1000);
+
+        disk.set_capacity(12_000);
+        node.handle([]).unwrap();
+        node.handle([leader.accept(end..end + 5)]).unwrap();
+        assert_eq!(node.shares(), leader.shares[end - 1..end + 5]);
+        assert!(!node.storage.shelf().health().low_on_space);
+    }
+}
+
+#[test]
+fn a_failed_sync_yields_no_reply() {
+    let (disk, mut leader) = filled();
+    let mut node = Node::start(&disk);
+    leader.deal(1);
+    disk.fail_next_sync();
+    assert!(node.handle([leader.accept(40..41)]).is_err());
+    assert_eq!(Node::start(&disk).shares().len(), 40);
+}

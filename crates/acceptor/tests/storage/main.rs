@@ -1,0 +1,5 @@
+//! The acceptor's rules and its storage together, on a disk in memory.
+
+mod crashes;
+mod faults;
+mod node;

@@ -1,0 +1,81 @@
+//! What only real files and real threads can show.
+
+use std::fs;
+use std::sync::Arc;
+
+use segments::{Error, Log, Options, Reader, RealDisk};
+
+fn open(path: &std::path::Path, segment_bytes: u64) -> Log {
+    Log::open(Arc::new(RealDisk::open(path).unwrap()), Options { segment_bytes }).unwrap()
+}
+
+fn entry(number: u64) -> Vec<u8> {
+    number.to_le_bytes().repeat(1 + (number * 37 % 900) as usize)
+}
+
+#[test]
+fn a_folder_has_one_writer_and_any_number_of_readers() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("data/node");
+    let mut log = open(&path, 1 << 20);
+    let large = vec![7; 9 << 20];
+    for pieces in [&[&b"small"[..]][..], &[], &[&large, b"end"], &[b"last"]] {
+        log.append(pieces).unwrap();
+    }
+    log.sync().unwrap();
+    let refusal = RealDisk::open(&path).err().unwrap().to_string();
+    assert!(refusal.contains("is in use"), "{refusal}");
+
+    let read_only = Arc::new(RealDisk::open_read_only(&path).unwrap());
+    assert!(Log::open(read_only.clone(), Options { segment_bytes: 1 }).is_err());
+    assert_eq!(Reader::open(read_only).unwrap().read(3).unwrap(), "last");
+
+    drop(log);
+    let reader = open(&path, 1 << 20).reader();
+    assert_eq!(reader.read_run(0..2, 1 << 20).unwrap(), ["small", ""]);
+    assert_eq!(reader.read_part(2, large.len() - 1, 4).unwrap(), "\x07end");
+    assert!(matches!(reader.read(4), Err(Error::PastEnd)));
+}
+
+#[test]
+fn a_reader_that_races_the_writer_gets_the_right_bytes_or_hears_that_they_are_gone() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut log = open(folder.path(), 40_000);
+    let reader = log.reader();
+    let writer = std::thread::spawn(move || {
+        for _ in 0..60 {
+            for number in log.span().end..log.span().end + 16 {
+                log.append(&[entry(number)]).unwrap();
+            }
+            log.truncate(log.span().end - 2).unwrap();
+            log.trim(log.span().end - 11).unwrap();
+            while log.purge().unwrap() {}
+        }
+    });
+    while !writer.is_finished() {
+        for number in reader.span() {
+            for read in [reader.read(number), reader.read_part(number, 0, entry(number).len())] {
+                match read {
+                    Ok(bytes) => assert_eq!(bytes, entry(number)),
+                    Err(error) => {
+                        assert!(matches!(error, Error::Trimmed | Error::PastEnd), "{error}")
+                    }
+                }
+            }
+        }
+    }
+    writer.join().unwrap();
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn open_files_do_not_grow_with_the_log() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut log = open(folder.path(), 1);
+    (0..300).for_each(|number| log.append(&[entry(number)]).unwrap());
+    log.sync().unwrap();
+    assert_eq!(log.reader().read_run(0..300, usize::MAX).unwrap().len(), 300);
+    let files = fs::read_dir("/proc/self/fd").unwrap().flatten();
+    let ours = files.filter(|fd| fs::read_link(fd.path()).is_ok_and(|to| to.starts_with(&folder)));
+    assert!((100..150).contains(&ours.count()));
+}

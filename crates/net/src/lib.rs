@@ -10,7 +10,6 @@
 //! A link loses messages when its connection breaks, and never duplicates or reorders them.
 
 mod badge;
-mod delay;
 mod dial;
 mod directory;
 mod error;

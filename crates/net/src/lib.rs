@@ -10,6 +10,7 @@
 //! A link loses messages when its connection breaks, and never duplicates or reorders them.
 
 mod badge;
+mod delay;
 mod dial;
 mod directory;
 mod error;

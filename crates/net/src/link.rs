@@ -10,6 +10,7 @@ use tokio::net::TcpStream;
 use wire::Message;
 
 use crate::badge::Badge;
+use crate::delay::FineTimer;
 use crate::frame::{self, Frame};
 use crate::outbox::{Opened, Outbox};
 use crate::stripes::Stripes;
@@ -85,11 +86,9 @@ impl<'a> Link<'a> {
     }
 
     async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> Result<Infallible> {
+        let mut timer = FineTimer::new()?;
         loop {
-            let due = self.outbox.next_due().await;
-            if due > std::time::Instant::now() {
-                tokio::time::sleep_until(due.into()).await;
-            }
+            timer.sleep_until(self.outbox.next_due().await).await?;
             frame::write(&mut writer, &self.outbox.take_due()).await?;
         }
     }

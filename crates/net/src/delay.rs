@@ -1,6 +1,6 @@
 //! A timer fine enough to imitate a WAN.
 //!
-//! tokio's own rounds up to whole milliseconds, which would triple a delay of 1 ms at worst.
+//! tokio's own rounds up to whole milliseconds, which turns a round trip of 2 ms into one of 4.4.
 
 use std::io;
 use std::time::Instant;

@@ -75,3 +75,36 @@ pub async fn read(
     }
     Ok(body.into())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+    use std::pin::Pin;
+    use std::task::{Context, Poll};
+
+    use tokio::io::ReadBuf;
+
+    use super::*;
+
+    /// Ends the stream, and notes how much room the reader had made for what was to come.
+    struct Gauge(usize);
+
+    impl AsyncRead for Gauge {
+        fn poll_read(
+            mut self: Pin<&mut Self>,
+            _: &mut Context,
+            buf: &mut ReadBuf,
+        ) -> Poll<io::Result<()>> {
+            self.0 = buf.remaining();
+            Poll::Ready(Ok(()))
+        }
+    }
+
+    #[tokio::test]
+    async fn a_claimed_length_reserves_little() {
+        let (claim, mut gauge) = ((100u32 << 20).to_le_bytes(), Gauge(0));
+        let mut stream = AsyncReadExt::chain(&claim[..], &mut gauge);
+        assert!(matches!(read(&mut stream, Frame::BYTES_MAX, || ()).await, Err(Error::Closed)));
+        assert_eq!(gauge.0, TRUSTED_BYTES);
+    }
+}

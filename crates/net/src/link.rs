@@ -21,7 +21,7 @@ pub type Stream = tokio_rustls::TlsStream<Socket>;
 
 /// From the first packet to the end of the hello.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
-/// rustls would otherwise make a system call for every 16 KiB read, and every 64 KiB written.
+/// rustls would otherwise make a system call for each record read, and each 64 KiB written.
 pub const SOCKET_CALL_BYTES: usize = 256 << 10;
 
 const PING_INTERVAL: Duration = Duration::from_millis(500);

@@ -64,7 +64,7 @@ impl Credentials {
     }
 
     pub fn for_client_port(&self) -> Result<Arc<ServerConfig>> {
-        // etcdctl 3.4 offers nothing newer than TLS 1.2.
+        // Some stock clients offer nothing newer than TLS 1.2.
         let verifier = Arc::new(ClientsOnly(self.verifier.clone()));
         let mut config = self.server(&[&TLS13, &TLS12], verifier)?;
         config.alpn_protocols = vec![b"h2".to_vec()];

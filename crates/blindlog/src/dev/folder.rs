@@ -94,7 +94,11 @@ fn switch_wan(args: &Args, cluster: Cluster) -> Result<Cluster> {
         None if wanted => {
             let mut template: DocumentMut = template(args, cluster.id).parse()?;
             let mut wan = template.remove("wan").expect("it was asked for");
-            wan.as_table_mut().expect("it is a table").set_position(Some(isize::MAX));
+            wan.as_table_mut().expect("it is a table").set_position(Some(isize::MAX - 1));
+            // The comments that end the file belong to [tuning], so that must stay last.
+            if let Some(tuning) = file.document.get_mut("tuning").and_then(|t| t.as_table_mut()) {
+                tuning.set_position(Some(isize::MAX));
+            }
             file.document.insert("wan", wan);
         }
         _ => return Ok(cluster),

@@ -27,7 +27,7 @@ fn a_cluster_is_created_stopped_and_resumed_with_its_records() {
     assert_refused(site.run("dev --base-port 9"), "this cluster's ports start at");
     for (flags, inject) in [("--wan larkspur", "inject = true\n"), ("", "inject = false\n")] {
         let _dev = site.dev(flags);
-        assert!(site.config().contains(inject));
+        assert!(site.config().split("[tuning]").next().unwrap().contains(inject));
         assert_eq!(site.etcdctl("get patient/7").unwrap(), "patient/7\npenicillin\n");
     }
 }

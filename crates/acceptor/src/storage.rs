@@ -94,9 +94,9 @@ impl Storage {
         Ok(replies)
     }
 
-    /// One step of [`Log::purge`], if there is room for it. Returns whether it took one.
+    /// See [`Log::purge`].
     pub fn purge(&mut self) -> Result<bool> {
-        Ok(!self.shelf.health().low_on_space && self.log.purge()?)
+        Ok(self.log.purge()?)
     }
 
     fn write(&mut self, write: Write) -> Result<()> {

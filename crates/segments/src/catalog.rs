@@ -148,6 +148,12 @@ impl Catalog {
     }
 }
 
+impl Tail {
+    pub fn empty_at(first: u64, file: Arc<dyn File>) -> Self {
+        Self { first, opened: Opened { file, table: Table::empty_at(first) }, bytes: 0 }
+    }
+}
+
 impl Segment {
     fn order(&self) -> (u64, u64) {
         (self.name.first, self.name.serial)

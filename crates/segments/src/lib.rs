@@ -43,6 +43,7 @@ mod log;
 mod name;
 mod reader;
 mod recover;
+mod seal;
 mod table;
 
 use std::io;

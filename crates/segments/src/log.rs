@@ -1,17 +1,18 @@
 //! The [`Log`] is the one writer of a folder.
 
-use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::catalog::{Opened, Segment, Tail};
+use crate::catalog::{Segment, Tail};
 use crate::frame::{self, Blocks, PAYLOAD_BYTES_MAX};
 use crate::name::Name;
+use crate::recover::Recovered;
+use crate::seal::{add_table, settle, unless_missing};
 use crate::table::Table;
-use crate::{Disk, Error, File, Found, Reader, Result, recover};
+use crate::{Disk, Error, File, Found, Reader, Result};
 
 /// Appends are written out once so many bytes wait, which is enough to run a disk at full speed.
 const BUFFER_BYTES: usize = 2 << 20;
@@ -46,40 +47,9 @@ pub struct Log {
 impl Log {
     /// Recovers the log, reading only its tail. All that it then holds is durable.
     pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
-        // A killed process may have left names and bytes that a power loss would still take back.
-        disk.sync_names()?;
-        let files = recover::list(&*disk)?;
-        for (name, _) in files.iter().filter(|(name, _)| name.end.is_none()) {
-            disk.open_to_write(&name.to_string())?;
-        }
-        let mut recovered = recover::recover(&*disk, &files)?;
+        let mut recovered = Recovered::read_durably(&*disk)?;
+        let (tail, file) = recovered.repair(&*disk)?;
         let span = recovered.catalog.span.clone();
-
-        // Every start begins a new tail, so that what a torn write left is never written over.
-        let tail = Name { first: span.end, end: None, serial: recovered.next_serial };
-        let mut misnamed = recovered.catalog.extract(span.end, |it| it.name.end != Some(it.end));
-        if let Some((name, table)) = &recovered.old_tail
-            && let Some(segment) = misnamed.iter_mut().find(|segment| segment.name == *name)
-        {
-            segment.bytes = add_table(&*disk, segment, table)?;
-        }
-        // The old tail goes last: until then, it is what marks the end of the others.
-        let is_old_tail = |name: Name| recovered.old_tail.as_ref().is_some_and(|it| it.0 == name);
-        let useless = recovered.useless.iter().map(|&name| Segment { name, end: 0, bytes: 0 });
-        let (last, others): (Vec<_>, Vec<_>) =
-            useless.chain(misnamed).partition(|segment| is_old_tail(segment.name));
-        for segment in others {
-            settle(&*disk, segment)?.into_iter().for_each(|it| recovered.catalog.insert(it));
-        }
-        disk.sync_names()?;
-        let file = disk.open_to_write(&tail.to_string())?;
-        disk.sync_names()?;
-        for segment in last {
-            settle(&*disk, segment)?.into_iter().for_each(|it| recovered.catalog.insert(it));
-        }
-        disk.sync_names()?;
-
-        recovered.catalog.tail = Some(empty_tail(tail.first, file.clone()));
         Ok(Self {
             buffer: Blocks::new(disk.block_bytes()),
             reader: Reader { disk, catalog: Arc::new(Mutex::new(recovered.catalog)) },
@@ -185,8 +155,8 @@ impl Log {
     }
 
     /// Trimmed entries linger in a segment that also holds live ones. This takes one short step
-    /// toward deleting them, by copying the live ones out, and returns whether there was any to
-    /// take. It is wasted while the trim point moves, so call it once that has come to rest.
+    /// toward deleting them, by copying the live ones out, and returns whether there was one to
+    /// take, and room for it. It is wasted while the trim point moves, so wait for that to rest.
     pub fn purge(&mut self) -> Result<bool> {
         self.change(|log| {
             let start = log.span.start;
@@ -195,6 +165,9 @@ impl Log {
             }
             let oldest = log.reader.catalog.lock().sealed().first().copied();
             let Some(oldest) = oldest.filter(|it| it.name.first < start) else { return Ok(false) };
+            if log.reader.disk.free_bytes()? < 2 * oldest.bytes {
+                return Ok(false);
+            }
             let serial = oldest.name.serial;
             let next = log.purging.filter(|it| it.0 == serial).map_or(start, |it| it.1.max(start));
             if next >= oldest.end {
@@ -282,7 +255,7 @@ impl Log {
         disk.sync_names()?;
         let mut catalog = self.reader.catalog.lock();
         catalog.insert(segment);
-        catalog.tail = Some(empty_tail(end, self.file.clone()));
+        catalog.tail = Some(Tail::empty_at(end, self.file.clone()));
         Ok(())
     }
 
@@ -296,7 +269,7 @@ impl Log {
             self.tail = moved;
         }
         let mut catalog = self.reader.catalog.lock();
-        catalog.tail = Some(empty_tail(end, self.file.clone()));
+        catalog.tail = Some(Tail::empty_at(end, self.file.clone()));
         // A jump ahead must not show readers the entries that it skips as damaged.
         self.span = if end > self.span.end { end..end } else { self.span.start..end };
         catalog.span = self.span.clone();
@@ -346,39 +319,4 @@ impl Log {
         self.next_serial += 1;
         self.next_serial - 1
     }
-}
-
-fn empty_tail(first: u64, file: Arc<dyn File>) -> Tail {
-    Tail { first, opened: Opened { file, table: Table::empty_at(first) }, bytes: 0 }
-}
-
-/// Ends a segment's file with its table, if there is room for one. Returns the file's length.
-fn add_table(disk: &dyn Disk, segment: &Segment, table: &Table) -> Result<u64> {
-    let mut blocks = Blocks::new(disk.block_bytes());
-    table.encode(&mut blocks, disk.block_bytes());
-    let offset = segment.bytes.next_multiple_of(disk.block_bytes() as u64);
-    let file = disk.open_to_write(&segment.name.to_string())?;
-    match file.write_at(offset, &blocks).map_err(Error::from) {
-        Ok(()) => file.sync()?,
-        Err(Error::Full) => {}
-        Err(error) => return Err(error),
-    }
-    Ok(file.length()?)
-}
-
-/// Makes a segment's name say where it ends, or deletes it if that leaves it no entry.
-fn settle(disk: &dyn Disk, segment: Segment) -> Result<Option<Segment>> {
-    let old = segment.name.to_string();
-    if segment.end <= segment.name.first {
-        unless_missing(disk.remove(&old))?;
-        return Ok(None);
-    }
-    let name = Name { end: Some(segment.end), ..segment.name };
-    unless_missing(disk.rename(&old, &name.to_string()))?;
-    Ok(Some(Segment { name, ..segment }))
-}
-
-/// A file that someone else deleted is damage for readers to find, not a reason to stop.
-fn unless_missing(result: io::Result<()>) -> io::Result<()> {
-    result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }

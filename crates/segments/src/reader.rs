@@ -9,8 +9,9 @@ use parking_lot::Mutex;
 
 use crate::catalog::{Catalog, Opened, Segment};
 use crate::frame::{self, HEADER_BYTES};
+use crate::recover::Recovered;
 use crate::table::Table;
-use crate::{Disk, Error, File, Result, recover};
+use crate::{Disk, Error, File, Result};
 
 #[derive(Clone)]
 pub struct Reader {
@@ -50,7 +51,7 @@ impl Found {
 impl Reader {
     /// Reads a folder as [`Log::open`](crate::Log::open) would find it, and changes nothing.
     pub fn open(disk: Arc<dyn Disk>) -> Result<Self> {
-        let recovered = recover::recover(&*disk, &recover::list(&*disk)?)?;
+        let recovered = Recovered::read(&*disk)?;
         Ok(Self { disk, catalog: Arc::new(Mutex::new(recovered.catalog)) })
     }
 

@@ -180,6 +180,8 @@ fn a_full_disk_can_be_opened_read_and_trimmed() {
 
     let mut log = open(&disk);
     assert_eq!((log.span(), damaged(&log.reader())), (0..ENTRIES, vec![]));
+    log.trim(5).unwrap();
+    assert!(!log.purge().unwrap());
     log.trim(10).unwrap();
     log.append(&[entry(ENTRIES)]).unwrap();
     log.sync().unwrap();

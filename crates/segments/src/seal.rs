@@ -1,0 +1,40 @@
+//! The two steps that finish a file: it gets its table, and a name that says where it ends.
+
+use std::io::{self, ErrorKind};
+
+use crate::catalog::Segment;
+use crate::frame::Blocks;
+use crate::name::Name;
+use crate::table::Table;
+use crate::{Disk, Error, Result};
+
+/// Ends a segment's file with its table, if there is room for one. Returns the file's length.
+pub fn add_table(disk: &dyn Disk, segment: &Segment, table: &Table) -> Result<u64> {
+    let mut blocks = Blocks::new(disk.block_bytes());
+    table.encode(&mut blocks, disk.block_bytes());
+    let offset = segment.bytes.next_multiple_of(disk.block_bytes() as u64);
+    let file = disk.open_to_write(&segment.name.to_string())?;
+    match file.write_at(offset, &blocks).map_err(Error::from) {
+        Ok(()) => file.sync()?,
+        Err(Error::Full) => {}
+        Err(error) => return Err(error),
+    }
+    Ok(file.length()?)
+}
+
+/// Makes a segment's name say where it ends, or deletes it if that leaves it no entry.
+pub fn settle(disk: &dyn Disk, segment: Segment) -> Result<Option<Segment>> {
+    let old = segment.name.to_string();
+    if segment.end <= segment.name.first {
+        unless_missing(disk.remove(&old))?;
+        return Ok(None);
+    }
+    let name = Name { end: Some(segment.end), ..segment.name };
+    unless_missing(disk.rename(&old, &name.to_string()))?;
+    Ok(Some(Segment { name, ..segment }))
+}
+
+/// A file that someone else deleted is damage for readers to find, not a reason to stop.
+pub fn unless_missing(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}

@@ -44,7 +44,7 @@ pub struct Keeper {
     progress: Progress,
     election: Election,
     probe_at: Duration,
-    /// A keeper that gave up leading lets the others try first.
+    /// Set to let another keeper try first.
     abstain_until: Duration,
     term: Option<Term>,
     job_failure: Option<store::Error>,
@@ -162,7 +162,7 @@ impl Keeper {
 
     fn handle_message(&mut self, from: KeeperId, message: Message, now: Duration) {
         match (message, &mut self.term) {
-            (Message::Beacon(beacon), _) => self.peers.hear(from, beacon, now),
+            (Message::Beacon(beacon), _) => self.handle_beacon(from, beacon, now),
             (Message::Submit { ballot, writes }, Some(term)) if term.lead().ballot == ballot => {
                 term.handle_submit(from, writes, context!(self, now));
             }
@@ -181,6 +181,16 @@ impl Keeper {
                 self.subscription.handle_feed(feed, &mut self.log, now, &mut self.out);
             }
             (Message::AskReadPoint { .. }, None) | (Message::Feed(_), Some(_)) => {}
+        }
+    }
+
+    fn handle_beacon(&mut self, from: KeeperId, beacon: Beacon, now: Duration) {
+        self.peers.hear(from, beacon, now);
+        // A candidate's beacon gets here before the distant acceptors can have told us of it.
+        if let Some(lead) = beacon.lead.filter(|lead| lead.ballot > self.election.highest_ballot())
+        {
+            self.election.saw(lead.ballot);
+            self.abstain_until = now + self.settings.tuning.election_timeout / 2;
         }
     }
 

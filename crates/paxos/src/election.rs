@@ -39,6 +39,10 @@ impl Election {
         }
     }
 
+    pub fn highest_ballot(&self) -> Ballot {
+        self.highest
+    }
+
     pub fn is_answering(&self, acceptor: AcceptorId, now: Duration) -> bool {
         self.answer(acceptor, now).is_some()
     }

@@ -29,10 +29,17 @@ impl ClusterFile {
             .with_context(|| format!("{} has no [[{kind}]] named {name}", self.path.display()))
     }
 
+    pub fn moved_to(self, path: PathBuf) -> Self {
+        Self { path, ..self }
+    }
+
+    pub fn parse(&self) -> Result<Cluster> {
+        Ok(Cluster::parse(&self.document.to_string(), &self.path)?)
+    }
+
     /// Leaves the file as it was if the edits break a rule.
     pub fn save(&self) -> Result<Cluster> {
-        let text = self.document.to_string();
-        let cluster = Cluster::parse(&text, &self.path)?;
+        let (cluster, text) = (self.parse()?, self.document.to_string());
         let mode = fs::metadata(&self.path)?.permissions().mode();
         net::pki::write_whole(&self.path.canonicalize()?, &text, mode)?;
         Ok(cluster)

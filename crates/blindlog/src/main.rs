@@ -4,6 +4,7 @@ mod dev;
 mod file;
 mod output;
 mod plan;
+mod recover;
 mod replace;
 mod serve;
 mod status;
@@ -37,6 +38,8 @@ enum Command {
     Bench(Box<bench::Args>),
     /// Replace or move a node while the cluster runs, and revoke its old certificate
     Replace(replace::Args),
+    /// Salvage a lost cluster's records into a new one, from three or more acceptors' folders
+    Recover(recover::Args),
 }
 
 fn main() -> ExitCode {
@@ -49,6 +52,7 @@ fn main() -> ExitCode {
         Command::Status(args) => run_on(1, status::run(args)),
         Command::Plan(args) => plan::run(args),
         Command::Bench(args) => run_on(1, bench::run(*args)),
+        Command::Recover(args) => recover::run(args),
         Command::Replace(args) => run_on(1, replace::run(args)),
     };
     match outcome {

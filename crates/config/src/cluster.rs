@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use paxos::{AcceptorId, ClusterId, KeeperId, Quorums, Sharing};
+use paxos::{AcceptorId, ClusterId, KeeperId, Quorums, Sharing, Slot};
 
 use crate::layout::{Layout, Wan};
 use crate::{Node, Role, Tuning, Violation, Zone, rules};
@@ -13,6 +13,8 @@ use crate::{Node, Role, Tuning, Violation, Zone, rules};
 pub struct Cluster {
     pub id: ClusterId,
     pub sharing: Sharing,
+    /// The slots that `blindlog recover` brought over from a lost cluster.
+    pub inherited_slots: Slot,
     pub tuning: Tuning,
     quorums: Quorums,
     zones: Vec<Zone>,
@@ -51,8 +53,8 @@ impl Cluster {
             Ok(quorums) => quorums,
             Err(violations) => return Err(Error::Refused { path, violations }),
         };
-        let Layout { id, sharing, zones, nodes, wan, tuning, .. } = layout;
-        Ok(Self { id, sharing, tuning, quorums, zones, nodes, wan, path })
+        let Layout { id, sharing, inherited_slots, zones, nodes, wan, tuning, .. } = layout;
+        Ok(Self { id, sharing, inherited_slots, tuning, quorums, zones, nodes, wan, path })
     }
 
     pub fn quorums(&self) -> Quorums {

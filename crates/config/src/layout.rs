@@ -14,6 +14,8 @@ pub struct Layout {
     #[serde(deserialize_with = "units::cluster_id")]
     pub id: ClusterId,
     pub sharing: Sharing,
+    #[serde(default)]
+    pub inherited_slots: Slot,
     pub quorums: QuorumSizes,
     #[serde(rename = "zone")]
     pub zones: Vec<Zone>,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use config::Tuning;
 use dealing::Dealer;
 use paxos::leader::Timing;
-use paxos::{ClusterId, KeeperId, Quorums, ShardId};
+use paxos::{ClusterId, KeeperId, Quorums, ShardId, Slot};
 use store::StateMachine;
 
 #[derive(Clone)]
@@ -14,6 +14,7 @@ pub struct Settings {
     pub keepers: usize,
     pub cluster: ClusterId,
     pub shard: ShardId,
+    pub inherited_slots: Slot,
     pub quorums: Quorums,
     pub dealer: Arc<Dealer>,
     pub machine: Arc<dyn StateMachine>,

@@ -55,6 +55,12 @@ impl Totals {
     }
 }
 
+/// The trim point in force after `entry`. A store that started over at some slot is whole from the
+/// first entry for which this is at least that slot.
+pub fn trim_point(entry: &dealing::Entry) -> Result<Slot> {
+    Ok(decode(entry.tag.slot, entry.batch.expose())?.totals.unwrap_or_default().trim)
+}
+
 pub(crate) fn entry_bytes(batch_bytes: usize) -> u64 {
     (ENTRY_OVERHEAD_BYTES + batch_bytes) as u64
 }

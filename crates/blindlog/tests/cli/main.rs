@@ -2,4 +2,5 @@
 
 mod dev;
 mod harness;
+mod recover;
 mod replace;

@@ -41,6 +41,7 @@ pub async fn start(
         keepers: cluster.keepers().count(),
         cluster: cluster.id,
         shard,
+        inherited_slots: cluster.inherited_slots,
         quorums: cluster.quorums(),
         dealer: Arc::new(Dealer::new(cluster.sharing, cluster.quorums())),
         machine,

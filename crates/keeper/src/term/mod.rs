@@ -81,8 +81,10 @@ impl Context<'_> {
 impl Term {
     pub fn new(ballot: Ballot, log: &Log, settings: &Settings, now: Duration) -> Self {
         let committed = log.committed().clone();
+        let mut leader = Leader::new(settings.quorums, settings.timing(), ballot, committed, now);
+        leader.inherit(settings.inherited_slots);
         Self {
-            leader: Leader::new(settings.quorums, settings.timing(), ballot, committed, now),
+            leader,
             stage: Stage::Recovering { rebuilding: false, stuck: None },
             courier: Courier::new(settings.quorums),
         }

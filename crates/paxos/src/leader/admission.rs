@@ -6,7 +6,7 @@
 
 use super::Leader;
 use super::link::{Link, Standing};
-use crate::{Round, Slot};
+use crate::Round;
 
 impl Leader {
     /// No later leader existed when this round began, so a read that arrived before then may
@@ -51,7 +51,7 @@ impl Leader {
 
     /// An empty disk is a loss only once anything has been committed.
     pub(super) fn wiped<'a>(&self, among: impl IntoIterator<Item = &'a Link>) -> usize {
-        let in_use = self.known_committed() > Slot(0);
+        let in_use = self.known_committed() > self.inherited;
         among.into_iter().filter(|link| in_use && link.came_empty()).count()
     }
 

@@ -37,6 +37,7 @@ pub struct Leader {
     /// What the keeper had committed, then what this term recovered, then what it proposed.
     chain: Chain,
     committed: Slot,
+    inherited: Slot,
     peers: Vec<Peer>,
     round: Round,
     round_begun_at: Duration,
@@ -95,6 +96,7 @@ impl Leader {
             phase: Phase::Recovering(recovery::Notes::default()),
             committed: committed.end(),
             chain: committed,
+            inherited: Slot::default(),
             peers: vec![Peer::default(); quorums.acceptors()],
             round: Round::default(),
             round_begun_at: now,

@@ -1,0 +1,154 @@
+//! `blindlog recover`: makes a new cluster out of what a few acceptors' folders still hold.
+//!
+//! The log is rebuilt into one keeper's store, under a new cluster id and with fresh seeds, so
+//! the old shares are useless with the new. That keeper then catches up the empty acceptors like
+//! any others.
+
+mod remains;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use config::Cluster;
+use dealing::{Entry, Seed};
+use indicatif::ProgressBar;
+use paxos::{ClusterId, DealingId, ShardId, Slot, Tag};
+use store::Folder;
+
+use self::remains::Remains;
+use crate::file::{self, ClusterFile};
+use crate::output::{counted, say};
+
+const SHARD: ShardId = ShardId(0);
+/// How much is applied between two syncs.
+const UNWRITTEN_BYTES_MAX: u64 = 32 << 20;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The lost cluster's configuration; every acceptor's machine has a copy
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// A new folder, on a trusted machine, for the new cluster
+    #[arg(long, value_name = "DIR")]
+    into: PathBuf,
+    /// Acceptors' data folders, as many as there are and at least three. They are only read
+    #[arg(required = true, value_name = "FOLDER")]
+    folders: Vec<PathBuf>,
+}
+
+struct Salvaged {
+    end: Slot,
+    revision: i64,
+    /// The last revision that the folders themselves say was committed.
+    committed_revision: i64,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let lost = Cluster::load(&args.config)?;
+    let remains = Remains::open(&lost, &args.folders)?;
+    let is_new = args.into.read_dir().map_or(true, |mut files| files.next().is_none());
+    ensure!(is_new, "{} is not empty; choose a new folder for --into", args.into.display());
+
+    // The configuration is written last: a salvage that was cut short must not pass for a cluster.
+    let mut file = ClusterFile::read(&args.config)?.moved_to(args.into.join("cluster.toml"));
+    file::set(&mut file.document, "id", ClusterId(rand::random()).to_string());
+    let cluster = file.parse()?;
+    let (_, keeper) = cluster.keepers().next().expect("there are keepers");
+    let data = cluster.data_dir(&keeper.name);
+    let salvaged = salvage(&remains, &cluster, &acceptor::shard_folder(data, SHARD))?;
+    file::set(&mut file.document, "inherited_slots", i64::try_from(salvaged.end.0)?);
+    net::pki::create(&cluster)?;
+    fs::write(cluster.path(), file.document.to_string())?;
+
+    say(verdict(&salvaged, &remains, &lost, args.folders.len()));
+    say(format!(
+        "\nThe new cluster is in {into}, with certificates of its own. Only {keeper} has data; the \
+         other nodes start empty, and writes begin once the acceptors have their shares.\nChange \
+         addresses in its cluster.toml as needed, then `blindlog serve` each node, or:\n\n  \
+         blindlog dev --dir {into}",
+        into = args.into.display(),
+        keeper = keeper.name,
+    ));
+    Ok(())
+}
+
+fn salvage(remains: &Remains, cluster: &Cluster, path: &Path) -> Result<Salvaged> {
+    let folder = Folder::lock(path, store::Options::new(cluster.id, SHARD, &cluster.tuning))
+        .with_context(|| format!("cannot create {}", path.display()))?;
+    for start in remains.trim_points() {
+        if let Some(salvaged) = replay(remains, start, cluster.id, &folder)? {
+            return Ok(salvaged);
+        }
+    }
+    bail!(
+        "these folders do not hold the whole state as of any moment: too many of them are damaged, \
+         empty, or of different ages. Nothing was salvaged; add another acceptor's folder"
+    )
+}
+
+/// None if the log breaks off before the snapshot that rolls through it is complete.
+fn replay(
+    remains: &Remains,
+    start: Slot,
+    cluster: ClusterId,
+    folder: &Folder,
+) -> Result<Option<Salvaged>> {
+    let (mut applier, mut scribe, reader) = folder.start_over(start)?;
+    let progress = ProgressBar::new(remains.end() - start);
+    let dealing = DealingId(rand::random());
+    let (mut replay, mut is_whole, mut committed_revision) = (remains.replay(start), false, 0);
+    while let Some(Entry { tag, batch, .. }) = replay.next_entry()? {
+        let tag = Tag { cluster, dealing, previous: dealing, ..tag };
+        let entry = Entry { tag, seed: Seed::random(&mut rand::rng()), batch };
+        is_whole = is_whole || store::trim_point(&entry)? >= start;
+        applier.apply(vec![entry])?;
+        if tag.slot < remains.committed() {
+            committed_revision = records::revision(&reader.snapshot())?;
+        }
+        while reader.usage().unwritten_bytes > UNWRITTEN_BYTES_MAX {
+            scribe.work()?;
+        }
+        progress.inc(1);
+    }
+    scribe.work()?;
+    progress.finish_and_clear();
+    let revision = records::revision(&reader.snapshot())?;
+    Ok(is_whole.then_some(Salvaged { end: reader.applied(), revision, committed_revision }))
+}
+
+fn verdict(salvaged: &Salvaged, remains: &Remains, lost: &Cluster, given: usize) -> String {
+    let Salvaged { end, revision, committed_revision } = *salvaged;
+    let mut lines = vec![format!("Salvaged every write up to revision {revision}.")];
+    if committed_revision < revision {
+        lines.push(format!(
+            "Revisions {} to {revision} are intact and included, but their clients may never have \
+             been told that they were saved.",
+            committed_revision + 1
+        ));
+    }
+    let batches = |slots: u64| counted(slots as usize, "more slot");
+    if remains.committed() > end {
+        lines.push(format!(
+            "ACKNOWLEDGED WRITES ARE MISSING: {} had been committed, and these folders have too \
+             few shares of the first. Another acceptor's folder may recover them.",
+            batches(remains.committed() - end)
+        ));
+    } else if remains.end() > end {
+        lines.push(format!(
+            "{} had reached some of these acceptors, too few to rebuild.",
+            batches(remains.end() - end)
+        ));
+    }
+    let quorums = lost.quorums();
+    let condition = if given < quorums.prepare() {
+        format!("With {given} of {} folders, one may have been acknowledged", quorums.acceptors())
+    } else {
+        "If a folder is damaged or an old copy, one may have been acknowledged".to_owned()
+    };
+    lines.push(format!(
+        "Cannot vouch for any write after revision {revision}. {condition} and yet be missing. \
+         Clients that hold a later revision must save again; the new cluster will reuse those numbers."
+    ));
+    lines.join("\n")
+}

@@ -25,7 +25,7 @@ const PING_INTERVAL: Duration = Duration::from_secs(120);
 /// Further calls wait in the client. At 20 ms each, this is 12,800 a second on one connection.
 const CALLS_MAX: u32 = 256;
 const CALL_WINDOW_BYTES: u32 = 128 << 10;
-/// Room for every call's window, so that those waiting for memory cannot hold up those that have it.
+/// Room for every call's window, so that calls waiting for memory cannot hold up the others.
 const CONNECTION_WINDOW_BYTES: u32 = 2 * CALLS_MAX * CALL_WINDOW_BYTES;
 const HEADER_BYTES_MAX: u32 = 16 << 10;
 

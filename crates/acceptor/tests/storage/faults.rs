@@ -115,6 +115,19 @@ fn either_copy_of_the_ledger_is_enough_and_without_both_the_node_starts_empty() 
 }
 
 #[test]
+fn a_crash_while_restoring_one_copy_of_the_ledger_does_not_cost_the_other() {
+    let (original, leader) = filled();
+    for seed in 0..400 {
+        let disk = Arc::new(original.fork());
+        disk.edit(["ledger.a", "ledger.b"][seed % 2], Vec::clear);
+        disk.cut_power_after(seed as u32 / 20);
+        drop(Node::start_with(&disk, SEAT, OPTIONS));
+        disk.crash(&mut SmallRng::seed_from_u64(seed as u64));
+        assert_eq!(Node::start(&disk).shares(), leader.shares);
+    }
+}
+
+#[test]
 fn the_folder_of_another_seat_is_refused_and_left_as_it_was() {
     let (disk, _) = filled();
     for lost in ["ledger.a", "ledger.b", &segments(&disk)[0]] {

@@ -36,8 +36,11 @@ pub async fn start(
     machine: Arc<dyn StateMachine>,
 ) -> anyhow::Result<Handle> {
     let shard = ShardId(0);
+    let (id, node) = (cluster.keepers().find(|(_, node)| node.name == name))
+        .with_context(|| format!("{name} is not a keeper"))?;
+    let tuning = cluster.tuning_of(node);
     let settings = Settings {
-        id: cluster.keeper_id(name).with_context(|| format!("{name} is not a keeper"))?,
+        id,
         keepers: cluster.keepers().count(),
         cluster: cluster.id,
         shard,
@@ -45,8 +48,8 @@ pub async fn start(
         quorums: cluster.quorums(),
         dealer: Arc::new(Dealer::new(cluster.sharing, cluster.quorums())),
         machine,
-        tuning: cluster.tuning.clone(),
-        store: store::Options::new(cluster.id, shard, &cluster.tuning),
+        store: store::Options::new(cluster.id, shard, &tuning),
+        tuning,
     };
     let identity = Identity::load(&cluster, name)?;
     let path = cluster.data_dir(name).join(format!("shard-{shard}"));

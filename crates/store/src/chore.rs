@@ -28,6 +28,8 @@ pub struct Slice {
     /// The size of the entries in `slots`.
     pub(crate) bytes: u64,
     pub(crate) rows: Vec<OldRow>,
+    /// They were alive when this was the first slot not applied.
+    pub(crate) judged_at: Slot,
     _ticket: Arc<()>,
 }
 
@@ -43,14 +45,19 @@ impl Chore {
         let entries = self.reader.entries(self.from, self.bytes_max)?;
         // Taken second, so that it shows every entry that was read.
         let committed = self.reader.snapshot();
-        let slots = self.from..self.from;
-        let mut slice = Slice { slots, bytes: 0, rows: Vec::new(), _ticket: self.ticket };
+        let mut slice = Slice {
+            slots: self.from..self.from,
+            bytes: 0,
+            rows: Vec::new(),
+            judged_at: committed.applied(),
+            _ticket: self.ticket,
+        };
         for entry in entries {
             let (slot, bytes) = (entry.tag.slot, entry.batch.expose());
             for write in batch::decode(slot, bytes)?.writes {
                 // A delete is never rewritten: the put that it undid is trimmed no later than it.
                 if let Some(put) = write.put
-                    && is_alive(&committed, write.key, slot)?
+                    && committed.get(write.key)?.is_some_and(|row| row.is_from(slot))
                 {
                     let (key, head) = (write.key.into(), put.head.into());
                     slice.rows.push(OldRow { slot, key, head, body: bytes.slice_ref(put.body) });
@@ -64,9 +71,4 @@ impl Chore {
         }
         Ok(slice)
     }
-}
-
-/// Whether the row that the committed `slot` wrote to `key` is still the one in `view`.
-pub(crate) fn is_alive(view: &impl View, key: &[u8], slot: Slot) -> Result<bool> {
-    Ok(view.get(key)?.and_then(|row| row.place()).is_some_and(|place| place.slot == slot))
 }

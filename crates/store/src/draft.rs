@@ -10,6 +10,7 @@ use dealing::Plaintext;
 use paxos::Slot;
 
 use crate::batch::{self, Totals, write_bytes};
+use crate::chore::OldRow;
 use crate::merge::{key_range, layer};
 use crate::row::{Body, Short};
 use crate::{Result, Row, Scan, Snapshot, View};
@@ -123,6 +124,22 @@ impl Draft {
     pub(crate) fn trim(&mut self, to: Slot, bytes: u64) {
         self.totals.trim = to;
         self.totals.log_bytes = self.totals.log_bytes.saturating_sub(bytes);
+    }
+
+    /// Writes a row again that was alive at `judged_at`, unless it has died since: a delete in
+    /// flight must not be undone.
+    pub(crate) fn rewrite(&mut self, old: OldRow, judged_at: Slot) -> Result<()> {
+        let OldRow { slot, key, head, body } = old;
+        if self.open.contains_key(&key)
+            || self.ahead.contains_key(&key)
+            || !self.committed.still_holds(&key, slot, judged_at)?
+        {
+            return Ok(());
+        }
+        let row = Some(Row { head, body: Body::Drafted(body) });
+        self.sizes_read.get_mut().insert(key.clone(), live_size(&key, &row));
+        self.set(key, Some(row));
+        Ok(())
     }
 
     /// Closes the open batch, which is in flight from now on.

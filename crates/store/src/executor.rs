@@ -6,7 +6,6 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use dealing::Plaintext;
 
-use crate::chore::is_alive;
 use crate::cleaner::Cleaner;
 use crate::{Chore, Draft, Options, Reader, Result, Slice, StateMachine};
 
@@ -107,10 +106,7 @@ impl Executor {
             if self.draft.open_bytes() >= self.options.batch_bytes_max.max(SLICE_BATCH_BYTES_MIN) {
                 executed.push(self.seal(Vec::new())?);
             }
-            // The chore saw only what was committed. A delete in flight must not be undone.
-            if is_alive(&self.draft, &row.key, row.slot)? {
-                self.draft.put(&row.key, &row.head, row.body);
-            }
+            self.draft.rewrite(row, slice.judged_at)?;
         }
         if let Some((to, bytes)) = trim {
             self.draft.trim(to, bytes);

@@ -44,7 +44,8 @@ impl Options {
             segment_bytes: tuning.segment_bytes,
             log_bytes_floor: tuning.log_bytes_floor,
             log_to_live_ratio: tuning.log_to_live_ratio,
-            history_bytes: tuning.history_bytes,
+            // A longer history is kept for its own sake, and deserves room like any record.
+            history_bytes: tuning.history_bytes.min(tuning.log_bytes_floor / 14),
             chore_bytes: (tuning.segment_bytes / 16).clamp(4096, 2 * MIB) as usize,
             idle_cleaning_bytes_per_second: 64 * MIB,
             checkpoint_bytes: (8 * tuning.segment_bytes).min(512 * MIB),

@@ -55,6 +55,11 @@ impl Row {
         }
     }
 
+    /// Whether this is the very row that the committed `slot` wrote to its key.
+    pub(crate) fn is_from(&self, slot: Slot) -> bool {
+        self.place().is_some_and(|place| place.slot == slot)
+    }
+
     pub(crate) fn place(&self) -> Option<Place> {
         match self.body {
             Body::Drafted(_) => None,

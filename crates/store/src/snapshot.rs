@@ -38,6 +38,15 @@ impl Snapshot {
         self.state.mark.chain.end()
     }
 
+    /// Whether the row that `slot` wrote to `key`, which was alive at `judged_at`, still is.
+    pub(crate) fn still_holds(&self, key: &[u8], slot: Slot, judged_at: Slot) -> Result<bool> {
+        // As a rule, all that was written since is still in memory, and the index can be spared.
+        if self.state.checkpoint.mark().chain.end() <= judged_at && self.unsaved(key).is_none() {
+            return Ok(true);
+        }
+        Ok(self.get(key)?.is_some_and(|row| row.is_from(slot)))
+    }
+
     /// Scans with `layers`, newest first, on top of the snapshot's own.
     pub(crate) fn scan_under<'a>(
         &'a self,
@@ -49,11 +58,15 @@ impl Snapshot {
         layers.extend(self.state.checkpoint.layers(range));
         Box::new(merge(layers).map(|row| self.shared.watch(row)))
     }
+
+    fn unsaved(&self, key: &[u8]) -> Option<&Option<Row>> {
+        self.state.recent.get(key).or_else(|| self.state.saving.get(key))
+    }
 }
 
 impl View for Snapshot {
     fn get(&self, key: &[u8]) -> Result<Option<Row>> {
-        match self.state.recent.get(key).or_else(|| self.state.saving.get(key)) {
+        match self.unsaved(key) {
             Some(row) => Ok(row.clone()),
             None => self.shared.watch(self.state.checkpoint.get(key)),
         }

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use lsm_tree::compaction::filter::Context;
 use lsm_tree::compaction::{CompactionFilter, Factory, ItemAccessor, Leveled, Verdict};
-use lsm_tree::config::PinningPolicy;
+use lsm_tree::config::{HashRatioPolicy, PinningPolicy, RestartIntervalPolicy};
 use lsm_tree::{AbstractTree, AnyTree, Cache, Config, SeqNo, SequenceNumberCounter};
 
 use super::Changes;
@@ -48,6 +48,9 @@ impl Tree {
             .index_block_pinning_policy(PinningPolicy::all(true))
             .filter_block_partitioning_policy(PinningPolicy::all(false))
             .index_block_partitioning_policy(PinningPolicy::all(false))
+            // Nearly all reads are of one key. These spare them a search through each block.
+            .data_block_hash_ratio_policy(HashRatioPolicy::all(1.33))
+            .data_block_restart_interval_policy(RestartIntervalPolicy::all(8))
             .open()?;
         seqno.set(tree.get_highest_seqno().map_or(0, |highest| highest + 1));
         Ok(Self { number, tree, forgetter })

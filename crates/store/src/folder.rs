@@ -42,13 +42,6 @@ impl Folder {
             io::ErrorKind::ResourceBusy => Error::Locked,
             _ => error.into(),
         })?;
-        if std::env::var_os("STORE_BTREE").is_some() {
-            let index = crate::index::btree::BTreeIndex::new(
-                &path.join("btree"),
-                options.index_cache_bytes,
-            )?;
-            return Ok(Self::new(Arc::new(disk), Arc::new(index), options));
-        }
         let index = LsmIndex::new(path.join("index"), options.index_cache_bytes)?;
         Ok(Self::new(Arc::new(disk), Arc::new(index), options))
     }

@@ -3,7 +3,6 @@
 //! Rows written since then live in memory, above the index, and reach it in sorted heaps. So an
 //! index needs no journal, no transactions and no versions of a key: only whole checkpoints.
 
-pub(crate) mod btree;
 mod lsm;
 #[cfg(feature = "sim")]
 mod memory;

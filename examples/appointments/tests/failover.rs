@@ -1,0 +1,92 @@
+//! Bookings outlive the leader that made up their ids and times.
+
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Child, ChildStdout, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use config::{Cluster, DevCluster};
+use paxos::{ClusterId, Sharing};
+
+const BASE_PORT: u16 = 22500;
+
+/// Only so that a hang fails.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// A process, which gets SIGKILL when this is dropped.
+struct Keeper {
+    process: Child,
+    answers: BufReader<ChildStdout>,
+}
+
+#[test]
+fn bookings_keep_their_ids_and_times_when_leaders_die() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("cluster.toml");
+    let (id, sharing) = (ClusterId(rand::random()), Sharing::Ssms);
+    let config = DevCluster { id, base_port: BASE_PORT, sharing, wan: false }.to_toml();
+    std::fs::write(&path, config).unwrap();
+    let cluster = Cluster::load(&path).unwrap();
+    net::pki::create(&cluster).unwrap();
+
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for (_, node) in cluster.acceptors() {
+        let (cluster, name) = (cluster.clone(), node.name.clone());
+        runtime.spawn(async move { acceptor::serve(cluster, &name).await.unwrap() });
+    }
+    let names: Vec<_> = cluster.keepers().map(|(_, node)| node.name.as_str()).collect();
+    let mut keepers: Vec<_> = names.iter().map(|name| Keeper::start(&cluster, name)).collect();
+
+    // Each keeper in turn leads, books, and is killed.
+    let mut booked = Vec::new();
+    for patients in [["ada", "bo"], ["cy", "di"], ["ed", "flo"]] {
+        booked.extend(patients.map(|patient| keepers[0].ask(&format!("book {patient}"))));
+        for keeper in &mut keepers {
+            assert_eq!(keeper.ask("list"), booked.join(", "));
+            assert_eq!(keeper.ask("book ada"), booked[0]);
+        }
+        let leader = eventually(|| keepers.iter_mut().position(|it| it.ask("role") == "Leader"));
+        keepers.remove(leader);
+    }
+    let times: Vec<_> = booked.iter().map(|booking| booking.split(' ').nth(1).unwrap()).collect();
+    assert!(times.is_sorted_by(|a, b| a < b), "a new leader booked a time twice");
+
+    // Now the bookings exist only as the acceptors' shares.
+    std::fs::remove_dir_all(cluster.data_dir(names[0])).unwrap();
+    assert_eq!(Keeper::start(&cluster, names[0]).ask("list"), booked.join(", "));
+}
+
+impl Keeper {
+    fn start(cluster: &Cluster, name: &str) -> Self {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_appointments"));
+        command.arg(cluster.path()).arg(name).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut process = command.spawn().unwrap();
+        Self { answers: BufReader::new(process.stdout.take().unwrap()), process }
+    }
+
+    /// Asks until it is not refused.
+    fn ask(&mut self, request: &str) -> String {
+        eventually(|| {
+            writeln!(self.process.stdin.as_ref().unwrap(), "{request}").unwrap();
+            let answer = (&mut self.answers).lines().next().expect("the keeper ended").unwrap();
+            Some(answer).filter(|answer| !answer.starts_with("error"))
+        })
+    }
+}
+
+impl Drop for Keeper {
+    fn drop(&mut self) {
+        self.process.kill().unwrap();
+        self.process.wait().unwrap();
+    }
+}
+
+fn eventually<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
+    let start = Instant::now();
+    loop {
+        if let Some(outcome) = attempt() {
+            return outcome;
+        }
+        assert!(start.elapsed() < PATIENCE, "the cluster never recovered");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}

@@ -135,6 +135,9 @@ impl Storage {
             self.log.mend(first.0, &run.iter().map(encode).collect::<Vec<_>>())?;
             self.shelf.note_mended(first..first + run.len() as u64);
         }
+        if !shares.is_empty() && self.shelf.damaged_slots() == 0 {
+            tracing::info!("every share known to be damaged has been mended");
+        }
         Ok(())
     }
 

@@ -109,12 +109,11 @@ func mixedHarms(t *trial.Trial) {
 		t.Inflict(oneOf(t, trial.Harms), cluster.Nodes{victim})
 		pause(t, 400*time.Millisecond)
 	}
-	t.ExpectService(t.Keepers().Except(victims...))
-	t.Restore()
+	endure(t, victims)
 }
 
 // Faults strike while the cluster is still recovering from the last, whatever the budget. Only two
-// acceptors ever forget, since with more no promise is left to check.
+// acceptors ever forget, since with more the log may rightly wait for ever.
 func flurry(t *trial.Trial) {
 	mayForget := t.Pick(2, t.Acceptors()).And(t.Keepers()...)
 	t.Prepare(mayForget)
@@ -162,7 +161,20 @@ func survive(t *trial.Trial, harm trial.Harm, victims cluster.Nodes) {
 	if harm == trial.RollBack {
 		t.Prepare(victims)
 	}
-	t.Survive(harm, victims)
+	t.Inflict(harm, victims)
+	endure(t, victims)
+}
+
+// endure requires service at once, and still after the fault has lasted. One fault in ten lasts
+// for long enough that requests and connections time out.
+func endure(t *trial.Trial, victims cluster.Nodes) {
+	others := t.Keepers().Except(victims...)
+	t.ExpectService(others)
+	if pause(t, 2*time.Second); t.Random.IntN(10) == 0 {
+		time.Sleep(12 * time.Second)
+	}
+	t.Work(others)
+	t.Restore()
 }
 
 func oneOf[T any](t *trial.Trial, choices []T) T { return choices[t.Random.IntN(len(choices))] }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // CutOneWay holds back all that `from` sends to `to`, whichever side opened the connection. As
@@ -38,11 +39,22 @@ func (c *Cluster) Heal() {
 	}
 }
 
+// HealAndReset ends all cuts, and the connections across them: what was held back is lost.
+func (c *Cluster) HealAndReset() {
+	for _, r := range c.relays {
+		if r.forth.cut() != nil || r.back.cut() != nil {
+			r.resets.Add(1)
+		}
+	}
+	c.Heal()
+}
+
 // relay carries the connections that one node opens to another.
 type relay struct {
 	listener       net.Listener
 	dialer, target *Node
 	forth, back    gate
+	resets         atomic.Int64
 }
 
 func startRelay(listener net.Listener, dialer, target *Node) *relay {
@@ -67,6 +79,7 @@ func (r *relay) close() {
 
 func (r *relay) carry(near net.Conn) {
 	defer near.Close()
+	resets := r.resets.Load()
 	r.forth.pass()
 	far, err := net.Dial("tcp", r.target.Address)
 	if err != nil {
@@ -75,18 +88,21 @@ func (r *relay) carry(near net.Conn) {
 	}
 	defer far.Close()
 	var directions sync.WaitGroup
-	directions.Go(func() { pump(near, far, &r.forth) })
-	pump(far, near, &r.back)
+	directions.Go(func() { r.pump(near, far, &r.forth, resets) })
+	r.pump(far, near, &r.back, resets)
 	directions.Wait()
 }
 
 // pump copies one direction. The news that the source has closed waits at the gate like data.
-func pump(source, sink net.Conn, g *gate) {
+func (r *relay) pump(source, sink net.Conn, g *gate, resets int64) {
 	defer sink.Close()
 	buffer := make([]byte, 64<<10)
 	for {
 		n, readErr := source.Read(buffer)
 		g.pass()
+		if r.resets.Load() != resets {
+			return
+		}
 		if _, err := sink.Write(buffer[:n]); err != nil || readErr != nil {
 			return
 		}
@@ -110,11 +126,14 @@ func (g *gate) set(cut bool) {
 	}
 }
 
-func (g *gate) pass() {
+func (g *gate) cut() (healed chan struct{}) {
 	g.mutex.Lock()
-	healed := g.healed
-	g.mutex.Unlock()
-	if healed != nil {
+	defer g.mutex.Unlock()
+	return g.healed
+}
+
+func (g *gate) pass() {
+	if healed := g.cut(); healed != nil {
 		<-healed
 	}
 }

@@ -53,12 +53,28 @@ func TestForgetfulAcceptorsDoNotMakeAQuorum(t *testing.T) {
 			t.Inflict(trial.Isolate, behind)
 			t.ExpectService(t.Keepers())
 			t.Inflict(harm, forgetful)
-			t.Heal()
+			t.HealAndReset()
 			t.Inflict(trial.Isolate, witnesses)
 			t.Revive(forgetful)
 			t.ExpectNoSaves(trial.SeveralElections)
 			t.Restore()
 		}
+	})
+}
+
+// Three of the five shares of some writes are destroyed, with every keeper's disk. Those writes
+// are lost, and the cluster must wait for ever sooner than carry on as if they had never been.
+func TestThreeWipedAcceptorsStopTheLog(t *testing.T) {
+	inBothModes(t, nil, func(t *trial.Trial) {
+		acceptors := t.Pick(5, t.Acceptors())
+		wiped, behind := acceptors[:3].And(t.Keepers()...), acceptors[3:]
+		t.Inflict(trial.Isolate, behind)
+		t.ExpectService(t.Keepers())
+		t.Inflict(trial.Wipe, wiped)
+		t.HealAndReset()
+		t.Revive(wiped)
+		t.ExpectNoSaves(2 * trial.SeveralElections)
+		t.Abandon()
 	})
 }
 

@@ -34,9 +34,10 @@ type Trial struct {
 	Load   *load.Load
 	Random *rand.Rand
 
-	clients  []*clientv3.Client // one for each keeper
-	timeline []string
-	report   Report
+	clients   []*clientv3.Client // one for each keeper
+	timeline  []string
+	report    Report
+	abandoned bool
 }
 
 // Report counts what a trial did.
@@ -109,11 +110,17 @@ func (t *Trial) play(script func(*Trial)) (failure error) {
 	}()
 	t.Work(t.Keepers())
 	script(t)
+	if t.abandoned {
+		return nil
+	}
 	t.Restore()
 	t.Load.Stop()
 	t.ReadBack(t.Keepers())
 	return nil
 }
+
+// Abandon excuses a cluster that is past saving from its return to service and the read-back.
+func (t *Trial) Abandon() { t.abandoned = true }
 
 // Must ends the script if there is an error.
 func (t *Trial) Must(err error) {
@@ -200,7 +207,11 @@ func (t *Trial) Restore() {
 func (t *Trial) Release() {
 	t.Must(t.unexpectedExits())
 	t.Note("heal, thaw and start all")
-	t.Heal()
+	if t.Random.IntN(2) == 0 {
+		t.Heal()
+	} else {
+		t.HealAndReset()
+	}
 	t.Nodes.Thaw()
 	t.Must(t.Nodes.Start())
 }

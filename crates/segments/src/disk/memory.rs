@@ -32,13 +32,14 @@ struct Folder {
     changes_until_power_cut: Option<u32>,
 }
 
+#[derive(Clone)]
 enum Undo {
     Create { name: String, inode: Inode },
     Rename { from: String, to: String, inode: Inode },
     Remove { name: String, inode: Inode },
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Contents {
     bytes: Vec<u8>,
     synced_length: usize,
@@ -83,6 +84,19 @@ impl MemoryDisk {
         let names = folder.names.iter().map(copy).collect();
         let capacity_bytes = folder.capacity_bytes;
         Self(Arc::new(Mutex::new(Folder { names, capacity_bytes, ..Folder::default() })))
+    }
+
+    /// A separate disk with the least that a loss of power now could leave of this one.
+    pub fn fork_synced(&self) -> Self {
+        let folder = self.0.lock();
+        let mut names = folder.names.clone();
+        folder.undo.iter().rev().for_each(|undo| undo.clone().apply(&mut names));
+        for inode in names.values_mut() {
+            let mut contents = inode.lock().clone();
+            contents.lose_unsynced();
+            *inode = Arc::new(Mutex::new(contents));
+        }
+        Self(Arc::new(Mutex::new(Folder { names, ..Folder::default() })))
     }
 
     /// Flips one stored bit, if there is one.

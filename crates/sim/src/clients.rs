@@ -1,0 +1,41 @@
+//! Clients call any keeper at any time, whether or not their last call was answered.
+
+use rand::RngExt;
+
+use crate::context::Event;
+use crate::oracle::Operation;
+use crate::world::World;
+
+impl World {
+    pub fn let_clients_call(&mut self) {
+        let workload = self.cx.scenario.workload;
+        let at = self.cx.now + self.cx.dice.up_to(workload.pause_max);
+        self.cx.schedule(at, Event::Clients);
+        for _ in 0..self.cx.dice.random_range(1..=workload.burst_max) {
+            let keeper = self.cx.dice.random_range(0..self.keepers.len());
+            let is_write = !self.cx.dice.random_bool(workload.read_share);
+            self.call(keeper, is_write);
+        }
+    }
+
+    pub fn call(&mut self, keeper: usize, is_write: bool) {
+        let operation = is_write.then(|| self.draw_operation());
+        self.keepers[keeper].call(operation, &mut self.cx);
+    }
+
+    fn draw_operation(&mut self) -> Operation {
+        let (dice, workload) = (&mut self.cx.dice, self.cx.scenario.workload);
+        // A hot few over a cold many, so that cleaning has live rows to move.
+        let (any, hot) = (dice.random_range(0..workload.keys), dice.random_range(0..2));
+        let key = dice.pick(&[any, hot]) as u8;
+        let bytes = dice.random_range(0..workload.value_bytes_max);
+        let latest = self.cx.oracle.history.latest();
+        match dice.random_range(0..20) {
+            0 => Operation::Compact { revision: latest.revision() },
+            1 => Operation::Delete { keys: any as u8..any as u8 + 3 },
+            2..5 => Operation::Delete { keys: any as u8..any as u8 + 1 },
+            5..9 => Operation::Swap { key, bytes, if_revision: latest.revision_of(key) },
+            _ => Operation::Put { key, bytes },
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! The [`Context`] is all that lies between the machines: time, chance, the network, and the
+//! oracle that overhears them.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::{Deref, DerefMut};
+use std::time::Duration;
+
+use keeper::{Done, Job};
+use paxos::{AcceptorId, KeeperId, Session, Slot};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+
+use crate::nemesis::Moment;
+use crate::network::{Network, Packet};
+use crate::oracle::Oracle;
+use crate::scenario::Scenario;
+
+pub struct Context {
+    pub scenario: Scenario,
+    pub now: Duration,
+    pub dice: Dice,
+    pub network: Network,
+    pub oracle: Oracle,
+    /// What the machines have just done that the nemesis may want to spoil.
+    pub moments: Vec<(Moment, KeeperId, AcceptorId)>,
+    /// By time, and then in the order of scheduling.
+    agenda: BTreeMap<(Duration, u64), Box<Event>>,
+    scheduled: u64,
+}
+
+/// The only source of chance. Its algorithm is named, so a seed means the same on any machine.
+pub struct Dice(Xoshiro256PlusPlus);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Node {
+    Keeper(KeeperId),
+    Acceptor(AcceptorId),
+}
+
+pub enum Event {
+    Arrival(Packet),
+    /// The number tells the process that set the task from any that replaced it.
+    Keeper(KeeperId, u64, KeeperTask),
+    Acceptor(AcceptorId, u64, AcceptorTask),
+    Start(Node),
+    Clients,
+    Nemesis,
+}
+
+pub enum KeeperTask {
+    Poll,
+    Run(Job),
+    Report(Done),
+}
+
+pub enum AcceptorTask {
+    Write,
+    Fetch(KeeperId, Session, std::ops::Range<Slot>),
+    Scrub,
+}
+
+impl Context {
+    pub fn new(seed: u64) -> Self {
+        let mut dice = Dice(Xoshiro256PlusPlus::seed_from_u64(seed));
+        let scenario = Scenario::draw(&mut dice);
+        Self {
+            now: Duration::ZERO,
+            network: Network::new(&scenario),
+            oracle: Oracle::new(scenario.quorums),
+            moments: Vec::new(),
+            agenda: BTreeMap::new(),
+            scheduled: 0,
+            scenario,
+            dice,
+        }
+    }
+
+    pub fn schedule(&mut self, at: Duration, event: Event) {
+        self.scheduled += 1;
+        self.agenda.insert((at.max(self.now), self.scheduled), Box::new(event));
+    }
+
+    /// Moves time on to the next event.
+    pub fn next_event(&mut self) -> Event {
+        let ((at, _), event) = self.agenda.pop_first().expect("clients never leave");
+        self.now = at;
+        *event
+    }
+
+    pub fn is_stormy(&self) -> bool {
+        self.now < self.scenario.storm
+    }
+
+    /// When a job that is begun now is over.
+    pub fn after_work(&mut self) -> Duration {
+        self.now + self.dice.skewed(self.scenario.job_time)
+    }
+
+    pub fn fingerprint(&mut self) -> u64 {
+        self.scheduled ^ self.oracle.dealings.fingerprint() ^ self.dice.random::<u64>()
+    }
+}
+
+impl Dice {
+    pub fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        choices[self.random_range(0..choices.len())]
+    }
+
+    pub fn up_to(&mut self, max: Duration) -> Duration {
+        Duration::from_nanos(self.random_range(1..=max.as_nanos().max(1) as u64))
+    }
+
+    /// As likely to be near a hundredth of `max` as near a tenth, or near all of it.
+    pub fn skewed(&mut self, max: Duration) -> Duration {
+        let halvings = self.random_range(0..7);
+        self.up_to(max / (1 << halvings))
+    }
+}
+
+impl Deref for Dice {
+    type Target = Xoshiro256PlusPlus;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl DerefMut for Dice {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.0
+    }
+}
+
+impl fmt::Display for Node {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Keeper(id) => write!(f, "k{id}"),
+            Self::Acceptor(id) => write!(f, "a{id}"),
+        }
+    }
+}

@@ -1,0 +1,312 @@
+//! An [`AcceptorHost`] runs an acceptor's rules and storage, and knows what its disk has suffered.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use acceptor::{Contents, Options, Storage};
+use paxos::acceptor::{Effect, Seat, Write};
+use paxos::messages::Fetched;
+use paxos::{Acceptor, AcceptorId, Incarnation, KeeperId, Reply, Request, Session, Share, Slot};
+use rand::RngExt;
+use segments::{Disk, MemoryDisk};
+
+use super::{Machine, choose_backup, shelve};
+use crate::context::{AcceptorTask, Context, Event, Node};
+use crate::nemesis::Moment;
+use crate::network::Packet;
+use crate::oracle::shows_a_record;
+use crate::scenario::{CLUSTER, SHARD};
+
+pub struct AcceptorHost {
+    pub id: AcceptorId,
+    pub machine: Machine,
+    /// It answers fetches with wrong bytes under valid checksums.
+    pub forges: bool,
+    process: Option<Process>,
+    backups: Vec<MemoryDisk>,
+    /// Its disk was harmed, and has not been found whole since.
+    harmed: bool,
+    /// The same for one copy of the ledger, which does no harm until the other is torn.
+    ledger_rotted: bool,
+}
+
+struct Process {
+    rules: Acceptor,
+    storage: Storage,
+    queue: Vec<(KeeperId, Effect)>,
+}
+
+impl AcceptorHost {
+    pub fn new(id: AcceptorId, cx: &mut Context) -> Self {
+        Self {
+            id,
+            machine: Machine::new(Node::Acceptor(id), cx),
+            forges: false,
+            process: None,
+            backups: Vec::new(),
+            harmed: false,
+            ledger_rotted: false,
+        }
+    }
+
+    pub fn start(&mut self, cx: &mut Context) {
+        if self.process.is_some() {
+            return;
+        }
+        self.machine.boot(cx);
+        let seat = Seat { cluster: CLUSTER, shard: SHARD, number: self.id };
+        let segment_bytes = cx.scenario.tuning.segment_bytes;
+        let options = Options { segment_bytes, reserve_bytes: 0, quota_bytes: None };
+        let (storage, ledger, committed) =
+            match Storage::open(self.machine.disk.clone(), seat, options) {
+                Ok(opened) => opened,
+                Err(error) => return self.machine.fail(error, cx),
+            };
+        let incarnation = Incarnation(cx.dice.random());
+        let chain = ledger.chain();
+        tracing::debug!("starts with {}..{}, {}", chain.start(), chain.end(), ledger.promised());
+        cx.oracle.votes.started(self.id, &ledger, self.harmed);
+        self.ledger_rotted = false;
+        let now = self.machine.clock.read(cx.now);
+        let rules = Acceptor::new(seat, incarnation, ledger, committed, now);
+        self.process = Some(Process { rules, storage, queue: Vec::new() });
+        for keeper in 0..cx.scenario.keepers {
+            cx.reconnect(self.id, KeeperId(keeper as u8), cx.now);
+        }
+        self.scrub_later(cx);
+    }
+
+    pub fn kill(&mut self) {
+        self.process = None;
+    }
+
+    pub fn handle(&mut self, from: KeeperId, request: Request, cx: &mut Context) {
+        let Some(Process { rules, storage, queue }) = &mut self.process else { return };
+        let (was_proven, promised) = (rules.is_proven(), rules.ledger().promised());
+        let (start, end) = (rules.ledger().chain().start(), rules.ledger().chain().end());
+        rules.set_disk_health(storage.shelf().health());
+        let effect = rules.handle(request, self.machine.clock.read(cx.now));
+
+        let (ledger, mut moments) = (rules.ledger(), Vec::new());
+        if rules.is_proven() && !was_proven {
+            tracing::info!(
+                "an acceptor was admitted{}",
+                if self.harmed { " after a loss" } else { "" }
+            );
+            cx.oracle.votes.admitted(self.id, ledger, &storage.shelf().health().damaged);
+            moments.push(Moment::Admission);
+        }
+        if ledger.chain().start() > start {
+            let jumped = ledger.chain().start() > end;
+            tracing::info!("an acceptor trimmed{}", if jumped { " past its end" } else { "" });
+            moments.push(Moment::Trim);
+        }
+        if let Effect::SyncThenSend { writes, reply } = &effect {
+            cx.oracle.votes.decided(self.id, ledger, reply);
+            if writes.iter().any(|write| matches!(write, Write::Truncate(_))) {
+                tracing::info!("an acceptor replaced a dealing that lost");
+                moments.push(Moment::Truncation);
+            }
+        }
+        cx.moments.extend(moments.into_iter().map(|moment| (moment, from, self.id)));
+        if ledger.promised() > promised && cx.is_stormy() && cx.dice.random() {
+            shelve(&mut self.backups, self.machine.disk.fork());
+        }
+
+        match effect {
+            Effect::Send(reply) => self.reply(from, reply, cx),
+            effect => {
+                queue.push((from, effect));
+                if queue.len() == 1 {
+                    self.later(AcceptorTask::Write, cx);
+                }
+            }
+        }
+    }
+
+    pub fn work(&mut self, life: u64, task: AcceptorTask, cx: &mut Context) {
+        let Some(mut process) = self.process.take_if(|_| life == self.machine.life) else { return };
+        let result = match task {
+            AcceptorTask::Write => self.write(&mut process, cx),
+            AcceptorTask::Fetch(to, session, slots) => self.fetch(&process, to, session, slots, cx),
+            AcceptorTask::Scrub => self.scrub(&mut process, cx),
+        };
+        match result {
+            Ok(()) => self.process = Some(process),
+            Err(error) => self.machine.fail(error, cx),
+        }
+    }
+
+    pub fn back_up(&mut self) {
+        shelve(&mut self.backups, self.machine.disk.fork());
+    }
+
+    pub fn wipe(&mut self) {
+        self.harmed = true;
+        self.machine.replace_disk(MemoryDisk::new());
+    }
+
+    pub fn roll_back(&mut self, cx: &mut Context) {
+        self.harmed = true;
+        let backup = choose_backup(&self.backups, cx).map(MemoryDisk::fork);
+        self.machine.replace_disk(backup.unwrap_or_default());
+    }
+
+    pub fn lose_file(&mut self, cx: &mut Context) {
+        if let Some(name) = self.harm_a_file(cx) {
+            let disk = self.machine.disk.fork();
+            disk.remove(&name).and_then(|()| disk.sync_names()).expect("the file was listed");
+            self.machine.replace_disk(disk);
+        }
+    }
+
+    pub fn rot(&mut self, cx: &mut Context) {
+        if let Some(name) = self.harm_a_file(cx) {
+            self.machine.disk.edit(&name, |bytes| {
+                let at = cx.dice.random_range(0..bytes.len());
+                bytes[at] ^= 1 << cx.dice.random_range(0..8);
+            });
+        }
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.process.is_some()
+    }
+
+    /// Whether it may lack something that it once had, and so counts against the budget.
+    pub fn is_lossy(&mut self) -> bool {
+        self.harmed = self.harmed && (self.ledger_rotted || !self.is_whole());
+        self.harmed || self.forges
+    }
+
+    /// Whether it is proven, and its disk holds every vote that it believes it has cast.
+    pub fn is_whole(&self) -> bool {
+        let Some(Process { rules, queue, .. }) = &self.process else { return false };
+        let chain = rules.ledger().chain();
+        rules.is_proven()
+            && queue.is_empty()
+            && Contents::read(self.machine.disk.clone()).is_ok_and(|contents| {
+                let fetched = contents.shelf.fetch(chain.start()..chain.end()).expect("reads work");
+                contents.ledger.promised() == rules.ledger().promised()
+                    && fetched.shares.len() as u64 == chain.end() - chain.start()
+            })
+    }
+
+    /// The end of its log, if it is proven.
+    pub fn votes_to(&self) -> Option<Slot> {
+        let rules = &self.process.as_ref()?.rules;
+        rules.is_proven().then(|| rules.ledger().chain().end())
+    }
+
+    /// Whether its share of the committed `slot` would outlast a loss of power at this instant.
+    /// One whose disk was harmed is excused.
+    pub fn has_synced(&self, slot: Slot, cx: &Context) -> bool {
+        let is_right = |share: &Share| Some(share.tag.dealing) == cx.oracle.votes.dealing(slot);
+        self.harmed
+            || Contents::read(Arc::new(self.machine.disk.fork_synced())).is_ok_and(|contents| {
+                let fetched = contents.shelf.fetch(slot..slot + 1).expect("reads work");
+                slot < contents.ledger.chain().start() || fetched.shares.iter().any(is_right)
+            })
+    }
+
+    pub fn check_files_are_blind(&self) {
+        let disk = &self.machine.disk;
+        for (name, length) in disk.list().expect("reads work") {
+            let bytes = disk.open(&name).and_then(|file| file.read_at(0, length as usize));
+            assert!(!shows_a_record(&bytes.expect("reads work")), "P3: a file shows a record");
+        }
+    }
+
+    fn write(&mut self, process: &mut Process, cx: &mut Context) -> acceptor::Result<()> {
+        let all = process.queue.len();
+        let group = if cx.dice.random_bool(0.8) { all } else { cx.dice.random_range(1..=all) };
+        let mut effects = Vec::new();
+        for (to, effect) in process.queue.drain(..group) {
+            match effect {
+                Effect::ReadThenSend { session, slots } => {
+                    self.later(AcceptorTask::Fetch(to, session, slots), cx);
+                }
+                effect => effects.push((to, effect)),
+            }
+        }
+        for (to, reply) in process.storage.carry_out(effects)? {
+            self.reply(to, reply, cx);
+        }
+        if group < all {
+            self.later(AcceptorTask::Write, cx);
+        }
+        Ok(())
+    }
+
+    fn fetch(
+        &self,
+        process: &Process,
+        to: KeeperId,
+        session: Session,
+        slots: Range<Slot>,
+        cx: &mut Context,
+    ) -> acceptor::Result<()> {
+        let mut fetched = process.storage.shelf().fetch(slots)?;
+        if self.forges {
+            forge(&mut fetched, cx);
+        }
+        self.reply(to, Reply::Fetched(session, fetched), cx);
+        Ok(())
+    }
+
+    fn scrub(&self, process: &mut Process, cx: &mut Context) -> acceptor::Result<()> {
+        self.scrub_later(cx);
+        let shelf = process.storage.shelf();
+        // Reading a sound disk over and over would take most of the run, and find nothing.
+        if self.harmed || cx.dice.random_bool(0.05) {
+            shelf.scrub(shelf.span(), usize::MAX)?;
+            assert!(self.harmed || shelf.damaged_slots() == 0, "P1: a sound disk lost a share");
+        }
+        if cx.dice.random_bool(0.1) && process.storage.purge()? {
+            tracing::info!("an acceptor purged trimmed shares");
+        }
+        Ok(())
+    }
+
+    fn reply(&self, to: KeeperId, reply: Reply, cx: &mut Context) {
+        cx.oracle.votes.replied(self.id, &reply);
+        cx.send(Packet::Reply(self.id, to, reply));
+    }
+
+    fn later(&self, task: AcceptorTask, cx: &mut Context) {
+        let at = self.machine.after_work(cx);
+        cx.schedule(at, Event::Acceptor(self.id, self.machine.life, task));
+    }
+
+    fn scrub_later(&self, cx: &mut Context) {
+        let at = cx.now + cx.dice.up_to(cx.scenario.timeout() * 3);
+        cx.schedule(at, Event::Acceptor(self.id, self.machine.life, AcceptorTask::Scrub));
+    }
+
+    /// Old shares are the many, but the newest are the ones whose fate is still open.
+    fn harm_a_file(&mut self, cx: &mut Context) -> Option<String> {
+        let mut files = self.machine.disk.list().expect("reads work");
+        files.retain(|&(_, length)| length > 0);
+        let newest = files.iter().rposition(|(name, _)| name.ends_with(".segment"))?;
+        let any = cx.dice.random_range(0..files.len());
+        let (name, _) = files.swap_remove(cx.dice.pick(&[newest, any]));
+        self.harmed = true;
+        self.ledger_rotted |= !name.ends_with(".segment");
+        Some(name)
+    }
+}
+
+fn forge(fetched: &mut Fetched, cx: &mut Context) {
+    for share in &mut fetched.shares {
+        let (mut tag, mut number, mut body) = (share.tag, share.number, share.body.to_vec());
+        let at = cx.dice.random_range(0..body.len());
+        match cx.dice.random_range(0..6) {
+            0 => continue,
+            1 => body.truncate(at),
+            2 => number = AcceptorId(cx.dice.random_range(0..9)),
+            3 => tag.cluster.0 += 1,
+            _ => body[at] ^= cx.dice.random_range(1..=255),
+        }
+        *share = Share::new(tag, number, body.into());
+    }
+}

@@ -1,0 +1,322 @@
+//! A [`KeeperHost`] runs a keeper. Its jobs start at any later time, in any order, and their
+//! results come back later still.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dealing::Dealer;
+use keeper::{Input, Keeper, Output, Settings, State, Status, Ticket};
+use paxos::{AcceptorId, Ballot, KeeperId, Request, Slot};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use segments::MemoryDisk;
+use store::index::MemoryIndex;
+use store::{Applier, Folder, Reader, Scribe, Snapshot};
+
+use super::{Machine, choose_backup, shelve};
+use crate::context::{Context, Event, KeeperTask, Node};
+use crate::nemesis::Moment;
+use crate::network::Packet;
+use crate::oracle::{Call, Operation};
+use crate::scenario::{CLUSTER, SHARD};
+
+pub struct KeeperHost {
+    pub id: KeeperId,
+    pub machine: Machine,
+    /// When a client that called here last got a write, and a read, through: the time of the call.
+    pub served: [Duration; 2],
+    /// The commit point when it last started, with whatever store it had.
+    pub whole_from: Slot,
+    index: Arc<MemoryIndex>,
+    /// Whether the store has an excuse for being damaged.
+    harmed: bool,
+    backups: Vec<(MemoryDisk, MemoryIndex, bool)>,
+    process: Option<Process>,
+}
+
+struct Process {
+    keeper: Keeper,
+    folder: Folder,
+    reader: Reader,
+    inbox: Vec<Input>,
+    poll_at: Duration,
+    jobs: usize,
+    /// The ballot of its term, while it has one.
+    ballot: Option<Ballot>,
+    last_ticket: Ticket,
+    waiting: BTreeMap<Ticket, Waiting>,
+}
+
+struct Waiting {
+    call: Call,
+    called_at: Duration,
+    /// By the keeper's clock, once the keeper has taken it in.
+    deadline: Option<Duration>,
+}
+
+impl KeeperHost {
+    pub fn new(id: KeeperId, cx: &mut Context) -> Self {
+        Self {
+            id,
+            machine: Machine::new(Node::Keeper(id), cx),
+            served: [Duration::ZERO; 2],
+            whole_from: Slot(0),
+            index: Arc::default(),
+            harmed: false,
+            backups: Vec::new(),
+            process: None,
+        }
+    }
+
+    pub fn start(&mut self, cx: &mut Context) {
+        if self.process.is_some() {
+            return;
+        }
+        self.machine.boot(cx);
+        let options = cx.scenario.store.clone();
+        let folder = Folder::new(self.machine.disk.clone(), self.index.clone(), options);
+        match folder.open() {
+            Ok(store) => self.run(folder, store, cx),
+            Err(error @ store::Error::Damaged(_)) => {
+                assert!(self.harmed, "P5: a sound disk does not open: {error}");
+                self.start_over(folder, Slot(0), cx);
+            }
+            Err(error) => self.machine.fail(error, cx),
+        }
+    }
+
+    /// Its clients never learn what became of their requests.
+    pub fn kill(&mut self) {
+        self.process = None;
+    }
+
+    pub fn deliver(&mut self, input: Input, cx: &mut Context) {
+        if let Some(process) = &mut self.process {
+            process.inbox.push(input);
+            let soon = cx.now + cx.dice.up_to(cx.scenario.latency);
+            self.poll_by(soon, cx);
+        }
+    }
+
+    /// A client calls, with an operation to write or else to read.
+    pub fn call(&mut self, operation: Option<Operation>, cx: &mut Context) {
+        let Some(process) = &mut self.process else { return };
+        process.last_ticket.0 += 1;
+        let (ticket, history) = (process.last_ticket, &mut cx.oracle.history);
+        let (call, input) = match operation {
+            Some(operation) => {
+                let (call, command) = history.begin_write(operation);
+                (call, Input::Write(ticket, command))
+            }
+            None => (history.begin_read(), Input::Read(ticket)),
+        };
+        process.waiting.insert(ticket, Waiting { call, called_at: cx.now, deadline: None });
+        self.deliver(input, cx);
+    }
+
+    pub fn work(&mut self, life: u64, task: KeeperTask, cx: &mut Context) {
+        let Some(process) = self.process.as_mut().filter(|_| life == self.machine.life) else {
+            return;
+        };
+        match task {
+            KeeperTask::Poll if process.poll_at <= cx.now => self.poll(cx),
+            KeeperTask::Poll => {}
+            KeeperTask::Run(job) => {
+                let done = KeeperTask::Report(job.run());
+                cx.oracle.votes.check_committed(&process.reader.chain());
+                let at = cx.after_work();
+                cx.schedule(at, Event::Keeper(self.id, life, done));
+            }
+            KeeperTask::Report(done) => {
+                process.jobs -= 1;
+                self.deliver(Input::Done(done), cx);
+            }
+        }
+    }
+
+    pub fn back_up(&mut self) {
+        shelve(&mut self.backups, (self.machine.disk.fork(), self.index.fork(), self.harmed));
+    }
+
+    pub fn wipe(&mut self) {
+        self.machine.replace_disk(MemoryDisk::new());
+        (self.index, self.harmed) = (Arc::default(), false);
+    }
+
+    pub fn roll_back(&mut self, cx: &mut Context) {
+        if let Some((disk, index, harmed)) = choose_backup(&self.backups, cx) {
+            self.machine.replace_disk(disk.fork());
+            (self.index, self.harmed) = (Arc::new(index.fork()), *harmed);
+        }
+    }
+
+    pub fn lose_index(&mut self) {
+        (self.index, self.harmed) = (Arc::default(), true);
+    }
+
+    pub fn rot(&mut self, cx: &mut Context) {
+        self.harmed = true;
+        self.machine.disk.rot(&mut *cx.dice);
+    }
+
+    pub fn ballot(&self) -> Option<Ballot> {
+        self.process.as_ref()?.ballot
+    }
+
+    pub fn snapshot(&self) -> Option<Snapshot> {
+        Some(self.process.as_ref()?.reader.snapshot())
+    }
+
+    pub fn status(&self, cx: &Context) -> Option<Status> {
+        Some(self.process.as_ref()?.keeper.status(self.machine.clock.read(cx.now)))
+    }
+
+    /// A read may meet damage, if there is any to meet.
+    pub fn excuse(&self, error: &store::Error) {
+        assert!(self.harmed, "P1: a sound store cannot be read: {error}");
+    }
+
+    fn run(&mut self, folder: Folder, store: (Applier, Scribe, Reader), cx: &mut Context) {
+        self.whole_from = cx.oracle.votes.end();
+        let scenario = &cx.scenario;
+        let settings = Settings {
+            id: self.id,
+            keepers: scenario.keepers,
+            cluster: CLUSTER,
+            shard: SHARD,
+            quorums: scenario.quorums,
+            dealer: Arc::new(Dealer::new(scenario.sharing, scenario.quorums)),
+            machine: cx.oracle.history.state_machine((&scenario.tuning).into()),
+            tuning: scenario.tuning.clone(),
+            store: scenario.store.clone(),
+        };
+        let (reader, rng) = (store.2.clone(), StdRng::seed_from_u64(cx.dice.random()));
+        tracing::debug!("starts with {}..{}", reader.chain().start(), reader.applied());
+        self.process = Some(Process {
+            keeper: Keeper::new(settings, store, rng, self.machine.clock.read(cx.now)),
+            folder,
+            reader,
+            inbox: Vec::new(),
+            poll_at: Duration::MAX,
+            jobs: 0,
+            ballot: None,
+            last_ticket: Ticket(cx.dice.random::<u64>() >> 1),
+            waiting: BTreeMap::new(),
+        });
+        self.poll_by(cx.now, cx);
+    }
+
+    fn start_over(&mut self, folder: Folder, slot: Slot, cx: &mut Context) {
+        let cause = if slot == Slot(0) { "after damage" } else { "behind the trim point" };
+        tracing::info!(%slot, "a keeper started over {cause}");
+        assert!(slot > Slot(0) || self.harmed, "P5: a keeper gave up on a sound store");
+        self.machine.life += 1;
+        let store = folder.start_over(slot);
+        self.harmed = store.is_err();
+        match store {
+            Ok(store) => self.run(folder, store, cx),
+            Err(error) => self.machine.fail(error, cx),
+        }
+    }
+
+    fn poll_by(&mut self, at: Duration, cx: &mut Context) {
+        if let Some(process) = self.process.as_mut().filter(|process| at < process.poll_at) {
+            process.poll_at = at;
+            cx.schedule(at, Event::Keeper(self.id, self.machine.life, KeeperTask::Poll));
+        }
+    }
+
+    fn poll(&mut self, cx: &mut Context) {
+        let mut process = self.process.take().expect("only a live keeper is polled");
+        let now = self.machine.clock.read(cx.now);
+        for input in process.inbox.drain(..) {
+            if let Input::Write(ticket, _) | Input::Read(ticket) = &input {
+                let waiting = process.waiting.get_mut(ticket).expect("its client waits");
+                waiting.deadline = Some(now + cx.scenario.tuning.request_timeout);
+            }
+            process.keeper.handle(input, now);
+        }
+        let outputs = process.keeper.poll(now, self.machine.clock.wall + cx.now);
+        self.overhear(&mut process, &outputs, now, cx);
+
+        for output in outputs {
+            match output {
+                Output::ToAcceptor(to, request) => cx.send(Packet::Request(self.id, to, request)),
+                Output::ToKeeper(to, message) => cx.send(Packet::Message(self.id, to, message)),
+                Output::Run(job) => {
+                    process.jobs += 1;
+                    let at = self.machine.after_work(cx);
+                    cx.schedule(
+                        at,
+                        Event::Keeper(self.id, self.machine.life, KeeperTask::Run(job)),
+                    );
+                }
+                Output::Wrote(ticket, result) => {
+                    let waiting = process.waiting.remove(&ticket).expect("one answer each");
+                    if result.is_ok() {
+                        self.served[0] = self.served[0].max(waiting.called_at);
+                    }
+                    cx.oracle.history.end_write(waiting.call, result);
+                }
+                Output::MayRead(ticket, result) => {
+                    let waiting = process.waiting.remove(&ticket).expect("one answer each");
+                    if result.is_ok() {
+                        match cx.oracle.history.end_read(waiting.call, &process.reader.snapshot()) {
+                            Ok(()) => self.served[1] = self.served[1].max(waiting.called_at),
+                            Err(error) => self.excuse(&error),
+                        }
+                    }
+                }
+                Output::StartOver(slot) => return self.start_over(process.folder, slot, cx),
+                Output::Stop(error) => return self.machine.fail(error, cx),
+            }
+        }
+        let oldest = process.waiting.values().next().and_then(|waiting| waiting.deadline);
+        assert!(oldest.is_none_or(|deadline| deadline > now), "bounds: a request waits for ever");
+        assert!(process.jobs <= 2 * slots_max(cx) as usize + 32, "bounds: jobs pile up");
+
+        let wake_at = self.machine.clock.when(process.keeper.wake_at());
+        self.process = Some(Process { poll_at: Duration::MAX, ..process });
+        self.poll_by(wake_at, cx);
+    }
+
+    /// Shows the oracle what a poll has proposed and committed, before any of it takes effect.
+    fn overhear(&self, process: &mut Process, outputs: &[Output], now: Duration, cx: &mut Context) {
+        for output in outputs {
+            let Output::ToAcceptor(to, request) = output else { continue };
+            cx.oracle.dealings.sent(*to, request);
+            let moment = match request {
+                Request::Prepare(prepare) => {
+                    (process.ballot.replace(prepare.ballot).is_none()).then_some(Moment::Campaign)
+                }
+                Request::Accept(session, accept) => {
+                    cx.oracle.votes.proposed(session.ballot, accept, &cx.oracle.dealings)
+                }
+                Request::Fetch(..) => Some(Moment::Fetch),
+                Request::Mend(..) => Some(Moment::Mend),
+                Request::Probe | Request::Confirm(..) => None,
+            };
+            cx.moments.extend(moment.map(|moment| (moment, self.id, *to)));
+        }
+
+        let Some(ballot) = process.ballot else { return };
+        let status = process.keeper.status(now);
+        if cx.oracle.votes.committed(ballot, status.committed) {
+            let any =
+                AcceptorId::from_index(cx.dice.random_range(0..cx.scenario.quorums.acceptors()));
+            cx.moments.push((Moment::Commit, self.id, any));
+        }
+        let is_bounded = status.state != State::Leader || status.in_flight <= slots_max(cx);
+        assert!(is_bounded, "bounds: {} slots are in flight", status.in_flight);
+        process.ballot.take_if(|_| status.acceptors.is_empty());
+    }
+}
+
+/// The window, and one run of the executor: a slot for each command that fits, and a few slices.
+fn slots_max(cx: &Context) -> u64 {
+    let tuning = &cx.scenario.tuning;
+    let commands = tuning.window_bytes / 512 + 1;
+    let commands = commands.min(tuning.window_slots * tuning.batch_commands_max);
+    (tuning.window_slots + commands + 4) as u64
+}

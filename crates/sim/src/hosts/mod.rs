@@ -1,0 +1,131 @@
+//! The simulator's drivers. Each does for one node what the real server does with threads.
+
+mod acceptor;
+mod keeper;
+
+use std::fmt::Display;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use rand::RngExt;
+use segments::MemoryDisk;
+
+use crate::context::{Context, Event, Node};
+pub use acceptor::AcceptorHost;
+pub use keeper::KeeperHost;
+
+/// What is left of a node while its process is dead.
+pub struct Machine {
+    node: Node,
+    pub disk: Arc<MemoryDisk>,
+    /// The disk is about to fail in this way, so an error from it is no bug.
+    pub doom: Option<Doom>,
+    pub paused_until: Duration,
+    pub disk_stalled_until: Duration,
+    pub clock: Clock,
+    /// Counts the processes that have run here.
+    life: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Doom {
+    PowerCut,
+    FailedSync,
+}
+
+pub struct Clock {
+    started: Duration,
+    /// Thousandths of true time.
+    rate: u32,
+    jumped: Duration,
+    /// What the wall clock showed when the simulation began.
+    pub wall: SystemTime,
+}
+
+impl Machine {
+    fn new(node: Node, cx: &mut Context) -> Self {
+        let rate = cx.dice.pick(&[700, 1000, 1000, 1000, 1400]);
+        let wall = SystemTime::UNIX_EPOCH + Duration::from_secs(1_800_000_000);
+        Self {
+            node,
+            disk: Arc::default(),
+            doom: None,
+            paused_until: Duration::ZERO,
+            disk_stalled_until: Duration::ZERO,
+            clock: Clock { started: Duration::ZERO, rate, jumped: Duration::ZERO, wall },
+            life: 0,
+        }
+    }
+
+    pub fn replace_disk(&mut self, disk: MemoryDisk) {
+        (self.disk, self.doom) = (Arc::new(disk), None);
+    }
+
+    pub fn lose_power(&mut self, cx: &mut Context) {
+        self.disk.crash(&mut *cx.dice);
+        self.doom.take_if(|doom| *doom == Doom::PowerCut);
+    }
+
+    pub fn doom(&mut self, doom: Doom, cx: &mut Context) {
+        if self.doom.is_none() {
+            self.doom = Some(doom);
+            match doom {
+                Doom::PowerCut => self.disk.cut_power_after(cx.dice.random_range(0..16)),
+                Doom::FailedSync => self.disk.fail_next_sync(),
+            }
+        }
+    }
+
+    fn boot(&mut self, cx: &Context) {
+        (self.clock.started, self.clock.jumped) = (cx.now, Duration::ZERO);
+        self.life += 1;
+    }
+
+    /// The process has stopped because of its disk, and will be started again.
+    fn fail(&mut self, error: impl Display, cx: &mut Context) {
+        match self.doom.take() {
+            None => panic!("P5: a node stopped although its disk works: {error}"),
+            Some(Doom::FailedSync) => tracing::info!("a failed sync stopped a node"),
+            Some(Doom::PowerCut) => {
+                tracing::info!("power failed in the middle of a write");
+                self.lose_power(cx);
+            }
+        }
+        let at = cx.now + cx.dice.skewed(cx.scenario.timeout());
+        cx.schedule(at, Event::Start(self.node));
+    }
+
+    fn after_work(&self, cx: &mut Context) -> Duration {
+        cx.after_work().max(self.disk_stalled_until)
+    }
+}
+
+impl Clock {
+    /// The monotonic clock can only jump ahead.
+    pub fn jump(&mut self, by: Duration) {
+        self.jumped += by;
+    }
+
+    fn read(&self, now: Duration) -> Duration {
+        (now - self.started) * self.rate / 1000 + self.jumped
+    }
+
+    /// The true time at which it will have passed `reading`.
+    fn when(&self, reading: Duration) -> Duration {
+        let elapsed = reading.saturating_sub(self.jumped) * 1000 / self.rate;
+        self.started + elapsed + Duration::from_micros(1)
+    }
+}
+
+/// Keeps the oldest backup and the newest few.
+fn shelve<T>(backups: &mut Vec<T>, backup: T) {
+    if backups.len() == 4 {
+        backups.remove(1);
+    }
+    backups.push(backup);
+}
+
+fn choose_backup<'a, T>(backups: &'a [T], cx: &mut Context) -> Option<&'a T> {
+    let any = cx.dice.random_range(0..backups.len().max(1));
+    if cx.dice.random() { backups.last() } else { backups.get(any) }
+}

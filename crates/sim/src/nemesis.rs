@@ -1,0 +1,303 @@
+//! The [`Nemesis`] strikes at random times, and at the moments when a fault does most harm.
+//!
+//! It may crash, pause and cut off any number of nodes, and do what it likes to keepers' disks.
+//! It keeps one rule: no more acceptors than the quorums allow may lack something they once had.
+
+use std::time::Duration;
+
+use paxos::{AcceptorId, KeeperId, Request};
+use rand::RngExt;
+
+use crate::context::{Context, Event, Node};
+use crate::hosts::Doom;
+use crate::network::{Cut, Packet};
+use crate::world::World;
+
+#[derive(Debug)]
+pub struct Nemesis {
+    /// Some appear several times, and many not at all.
+    faults: Vec<Fault>,
+    /// The chance of striking at each kind of moment.
+    temptations: Vec<(Moment, f64)>,
+    pause_max: Duration,
+    /// The longest that one fault lasts.
+    outage_max: Duration,
+    /// Without a rest, the cluster would never get far enough to have something to lose.
+    rest: Duration,
+    resting_until: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Moment {
+    Campaign,
+    /// A promise has just reached its candidate.
+    Promise,
+    /// The same, from an incarnation that is not yet admitted.
+    Return,
+    Fetch,
+    FirstAccept,
+    Proposal,
+    Commit,
+    Admission,
+    Truncation,
+    Trim,
+    Mend,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    Kill,
+    PowerLoss,
+    PowerCutInMidWrite,
+    FailedSync,
+    Wipe,
+    RollBack,
+    LostFile,
+    Rot,
+    Forgery,
+    Pause,
+    StalledDisk,
+    Isolation,
+    CutFromSome,
+    Partition,
+    ClockJump,
+    Duel,
+    ColdStart,
+}
+
+impl Nemesis {
+    pub fn new(cx: &mut Context) -> Self {
+        use {Fault::*, Moment::*};
+        let (dice, timeout) = (&mut cx.dice, cx.scenario.timeout());
+        let mut faults = Vec::new();
+        for (fault, weight) in [
+            (Kill, 2),
+            (PowerLoss, 2),
+            (PowerCutInMidWrite, 2),
+            (FailedSync, 1),
+            (Wipe, 2),
+            (RollBack, 4),
+            (LostFile, 1),
+            (Rot, 3),
+            (Forgery, 1),
+            (Pause, 2),
+            (StalledDisk, 2),
+            (Isolation, 3),
+            (CutFromSome, 5),
+            (Partition, 3),
+            (ClockJump, 1),
+            (Duel, 5),
+            (ColdStart, 1),
+        ] {
+            faults.extend(vec![fault; weight * dice.pick(&[0, 0, 1, 3])]);
+        }
+        faults.push(Duel);
+        let temptations = [
+            (Campaign, 0.8),
+            (Promise, 0.3),
+            (Return, 0.3),
+            (Fetch, 0.2),
+            (FirstAccept, 0.8),
+            (Proposal, 0.1),
+            (Commit, 0.1),
+            (Admission, 0.5),
+            (Truncation, 0.5),
+            (Trim, 0.1),
+            (Mend, 0.8),
+        ];
+        let nemesis = Self {
+            faults,
+            temptations: temptations
+                .map(|(it, max)| (it, max * dice.pick(&[0.0, 0.3, 1.0])))
+                .into(),
+            pause_max: timeout * dice.pick(&[1, 2, 6]) / 2,
+            outage_max: timeout * dice.pick(&[1, 3, 8]),
+            rest: timeout / dice.pick(&[1, 4, 30]),
+            resting_until: Duration::ZERO,
+        };
+        tracing::debug!("{nemesis:?}");
+        nemesis
+    }
+}
+
+impl World {
+    pub fn strike_at_random(&mut self) {
+        if !self.cx.is_stormy() {
+            return;
+        }
+        let at = self.cx.now + self.cx.dice.up_to(self.nemesis.pause_max);
+        self.cx.schedule(at, Event::Nemesis);
+        let nodes = self.nodes();
+        match self.cx.dice.pick(&nodes) {
+            Node::Keeper(id) => self.keepers[usize::from(id.0)].back_up(),
+            Node::Acceptor(id) => self.acceptors[id.index()].back_up(),
+        }
+        let [one, other] = [(); 2].map(|()| self.cx.dice.pick(&nodes));
+        let leader = self.leader().map_or(one, Node::Keeper);
+        let victim = self.cx.dice.pick(&[leader, one, other]);
+        self.strike(victim);
+    }
+
+    /// `keeper` and `acceptor` are the two that the moment is about.
+    pub fn strike_at(&mut self, moment: Moment, keeper: KeeperId, acceptor: AcceptorId) {
+        let (cx, nemesis) = (&mut self.cx, &mut self.nemesis);
+        let is_tempted = |&(it, chance): &_| it == moment && cx.dice.random_bool(chance);
+        if (nemesis.resting_until..cx.scenario.storm).contains(&cx.now)
+            && nemesis.temptations.iter().any(is_tempted)
+        {
+            tracing::info!("struck at: {moment:?}");
+            nemesis.resting_until = cx.now + cx.dice.up_to(nemesis.rest * 2);
+            let (keeper, acceptor) = (Node::Keeper(keeper), Node::Acceptor(acceptor));
+            let both = [keeper, acceptor, keeper];
+            let victims = cx.dice.pick(&[&both[..1], &both[1..2], &both[..2], &both]);
+            victims.iter().for_each(|&victim| self.strike(victim));
+        }
+    }
+
+    fn strike(&mut self, victim: Node) {
+        let fault = self.cx.dice.pick(&self.nemesis.faults);
+        let until = self.end_of_outage();
+        if !self.may_suffer(victim, fault) {
+            return;
+        }
+        tracing::info!(%victim, ?until, "fault: {fault:?}");
+        let (machine, cx) = self.machine(victim);
+        match fault {
+            Fault::Kill => self.restart(victim, until),
+            Fault::PowerLoss => self.cut_power(victim, until),
+            Fault::PowerCutInMidWrite => machine.doom(Doom::PowerCut, cx),
+            Fault::FailedSync => machine.doom(Doom::FailedSync, cx),
+            Fault::Pause => machine.paused_until = until,
+            Fault::StalledDisk => machine.disk_stalled_until = until,
+            Fault::ClockJump => {
+                machine.clock.jump(cx.dice.skewed(cx.scenario.timeout() * 20));
+                machine.clock.wall += cx.dice.skewed(Duration::from_hours(2));
+                machine.clock.wall -= cx.dice.skewed(Duration::from_hours(2));
+            }
+            Fault::Wipe | Fault::RollBack | Fault::LostFile => {
+                // Mostly back at once, while those who knew it still remember.
+                let soon = cx.now + cx.dice.skewed(until - cx.now);
+                self.restart(victim, soon);
+                self.harm(victim, fault);
+            }
+            Fault::Rot | Fault::Forgery => self.harm(victim, fault),
+            Fault::Isolation => self.sever(&[victim], &self.nodes(), until),
+            Fault::CutFromSome => {
+                let others = self.some_nodes();
+                self.sever(&[victim], &others, until);
+            }
+            Fault::Partition => {
+                let (side, mut rest) = (self.some_nodes(), self.nodes());
+                rest.retain(|node| !side.contains(node));
+                self.sever(&side, &rest, until);
+            }
+            Fault::Duel => self.provoke_a_duel(),
+            Fault::ColdStart => {
+                let all = self.nodes();
+                let spared = self.cx.dice.pick(&[0, self.keepers.len()]);
+                for &node in &all[spared..] {
+                    let until = self.end_of_outage();
+                    self.cut_power(node, until);
+                }
+            }
+        }
+    }
+
+    fn may_suffer(&mut self, victim: Node, fault: Fault) -> bool {
+        use Fault::{Forgery, LostFile, RollBack, Rot, Wipe};
+        let Node::Acceptor(id) = victim else { return fault != Forgery };
+        if !matches!(fault, Wipe | RollBack | LostFile | Rot | Forgery) {
+            return true;
+        }
+        let others = self.acceptors.iter_mut().filter(|host| host.id != id);
+        let (mut lossy, mut forgers) = (0, 0);
+        for host in others {
+            lossy += usize::from(host.is_lossy());
+            forgers += usize::from(host.forges);
+        }
+        // A forger never mends, so a second would leave no budget for anything else.
+        lossy < self.cx.scenario.quorums.losses_tolerated() && (fault != Forgery || forgers == 0)
+    }
+
+    fn harm(&mut self, victim: Node, fault: Fault) {
+        let cx = &mut self.cx;
+        match victim {
+            Node::Keeper(id) => {
+                let host = &mut self.keepers[usize::from(id.0)];
+                match fault {
+                    Fault::Wipe => host.wipe(),
+                    Fault::RollBack => host.roll_back(cx),
+                    Fault::LostFile => host.lose_index(),
+                    _ => host.rot(cx),
+                }
+            }
+            Node::Acceptor(id) => {
+                let host = &mut self.acceptors[id.index()];
+                match fault {
+                    Fault::Wipe => host.wipe(),
+                    Fault::RollBack => host.roll_back(cx),
+                    Fault::LostFile => host.lose_file(cx),
+                    Fault::Forgery => host.forges = true,
+                    _ => host.rot(cx),
+                }
+            }
+        }
+    }
+
+    fn restart(&mut self, node: Node, at: Duration) {
+        self.kill(node);
+        self.cx.schedule(at, Event::Start(node));
+    }
+
+    fn cut_power(&mut self, node: Node, until: Duration) {
+        self.restart(node, until);
+        let (machine, cx) = self.machine(node);
+        machine.lose_power(cx);
+    }
+
+    /// Cuts one way, the other, or both.
+    fn sever(&mut self, these: &[Node], those: &[Node], until: Duration) {
+        let cut = Cut { until, holds: self.cx.dice.random() };
+        let (out, back) =
+            self.cx.dice.pick(&[(true, false), (false, true), (true, true), (true, true)]);
+        for (&this, &that) in these.iter().flat_map(|this| those.iter().map(move |it| (this, it))) {
+            if out {
+                self.cx.cut(this, that, cut);
+            }
+            if back {
+                self.cx.cut(that, this, cut);
+            }
+        }
+    }
+
+    /// All acceptors' clocks jump just as a standby probes them, so the leader seems long gone.
+    fn provoke_a_duel(&mut self) {
+        let leader = self.leader();
+        let standbys: Vec<_> =
+            self.keepers.iter().map(|host| host.id).filter(|&id| Some(id) != leader).collect();
+        let rival = self.cx.dice.pick(&standbys);
+        for host in &mut self.acceptors {
+            host.machine.clock.jump(self.cx.scenario.timeout() * 2);
+            let probe = Packet::Request(rival, host.id, Request::Probe);
+            self.cx.schedule(self.cx.now, Event::Arrival(probe));
+        }
+        // Otherwise the leader hears of it at once, and steps down without a fight.
+        if let Some(leader) = leader.filter(|_| self.cx.dice.random()) {
+            let (until, mut others) = (self.end_of_outage(), self.some_nodes());
+            others.extend(standbys.into_iter().map(Node::Keeper));
+            self.sever(&[Node::Keeper(leader)], &others, until);
+        }
+    }
+
+    fn some_nodes(&mut self) -> Vec<Node> {
+        let (mut nodes, share) = (self.nodes(), self.cx.dice.pick(&[0.3, 0.5, 0.75]));
+        nodes.retain(|_| self.cx.dice.random_bool(share));
+        nodes
+    }
+
+    fn end_of_outage(&mut self) -> Duration {
+        let (dice, max) = (&mut self.cx.dice, self.nemesis.outage_max);
+        let length = if dice.random() { dice.skewed(max) } else { dice.up_to(max) };
+        self.cx.scenario.storm.min(self.cx.now + length)
+    }
+}

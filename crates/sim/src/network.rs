@@ -1,0 +1,235 @@
+//! The [`Network`] loses, delays, reorders and cuts. It duplicates too, but not between keepers,
+//! whose protocol relies on the transport for that.
+
+use std::fmt;
+use std::time::Duration;
+
+use keeper::messages::{Feed, Message};
+use paxos::messages::Accept;
+use paxos::{AcceptorId, KeeperId, Reply, Request, Slot};
+use rand::RngExt;
+
+use crate::context::{Context, Dice, Event, Node};
+use crate::scenario::{Scenario, Weather};
+
+pub struct Network {
+    keepers: usize,
+    /// By sender, then receiver.
+    links: Vec<Vec<Link>>,
+}
+
+#[derive(Clone, Default)]
+struct Link {
+    /// When the last message that keeps its place in line arrives.
+    busy_until: Duration,
+    cut: Cut,
+}
+
+/// One direction of one link is out of order.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cut {
+    pub until: Duration,
+    /// Whether messages arrive once it is over, as over a connection that outlasts it.
+    pub holds: bool,
+}
+
+#[derive(Clone)]
+pub enum Packet {
+    Request(KeeperId, AcceptorId, Request),
+    Reply(AcceptorId, KeeperId, Reply),
+    Message(KeeperId, KeeperId, Message),
+    Reconnection(AcceptorId, KeeperId),
+}
+
+impl Network {
+    pub fn new(scenario: &Scenario) -> Self {
+        let nodes = scenario.keepers + scenario.quorums.acceptors();
+        Self { keepers: scenario.keepers, links: vec![vec![Link::default(); nodes]; nodes] }
+    }
+
+    fn link(&mut self, (from, to): (Node, Node)) -> &mut Link {
+        let index = |node| match node {
+            Node::Keeper(id) => usize::from(id.0),
+            Node::Acceptor(id) => self.keepers + id.index(),
+        };
+        let (from, to) = (index(from), index(to));
+        &mut self.links[from][to]
+    }
+}
+
+impl Context {
+    pub fn send(&mut self, mut packet: Packet) {
+        while let Some(rest) = packet.split(&mut self.dice) {
+            self.transmit(std::mem::replace(&mut packet, rest));
+        }
+        self.transmit(packet);
+    }
+
+    pub fn cut(&mut self, from: Node, to: Node, cut: Cut) {
+        self.network.link((from, to)).cut = cut;
+        if let (Node::Keeper(keeper), Node::Acceptor(id))
+        | (Node::Acceptor(id), Node::Keeper(keeper)) = (from, to)
+            && !cut.holds
+        {
+            self.reconnect(id, keeper, cut.until);
+        }
+    }
+
+    /// A connection is made anew, which the keeper may or may not be told.
+    pub fn reconnect(&mut self, id: AcceptorId, keeper: KeeperId, at: Duration) {
+        if self.dice.random_bool(self.scenario.weather.notice) {
+            self.schedule(at, Event::Arrival(Packet::Reconnection(id, keeper)));
+        }
+    }
+
+    /// Cuts act on arrival, so that they also catch what was already on its way.
+    pub fn let_through(&mut self, packet: Packet) -> Option<Packet> {
+        let cut = self.network.link(packet.ends()).cut;
+        if cut.until <= self.now {
+            return Some(packet);
+        }
+        if cut.holds {
+            self.schedule(cut.until, Event::Arrival(packet));
+        }
+        None
+    }
+
+    fn transmit(&mut self, packet: Packet) {
+        let Weather { loss, duplication, overtaking, straggling, .. } =
+            if self.is_stormy() { self.scenario.weather } else { Weather::default() };
+        let (dice, long) = (&mut self.dice, self.scenario.timeout() * 4);
+        let mut at = self.now + dice.up_to(self.scenario.latency);
+        if dice.random_bool(straggling) {
+            at += dice.skewed(long);
+        } else if !dice.random_bool(overtaking) {
+            let link = self.network.link(packet.ends());
+            at = at.max(link.busy_until);
+            link.busy_until = at;
+        }
+        if dice.random_bool(duplication) && !matches!(packet, Packet::Message(..)) {
+            let again = at + dice.skewed(long);
+            self.schedule(again, Event::Arrival(packet.clone()));
+        }
+        if !self.dice.random_bool(loss) {
+            self.schedule(at, Event::Arrival(packet));
+        }
+    }
+}
+
+impl Packet {
+    pub fn ends(&self) -> (Node, Node) {
+        match *self {
+            Self::Request(from, to, _) => (Node::Keeper(from), Node::Acceptor(to)),
+            Self::Reply(from, to, _) | Self::Reconnection(from, to) => {
+                (Node::Acceptor(from), Node::Keeper(to))
+            }
+            Self::Message(from, to, _) => (Node::Keeper(from), Node::Keeper(to)),
+        }
+    }
+
+    pub fn is_heartbeat(&self) -> bool {
+        matches!(
+            self,
+            Self::Request(_, _, Request::Probe | Request::Confirm(..))
+                | Self::Reply(_, _, Reply::Probed(_) | Reply::Confirmed(..))
+                | Self::Message(_, _, Message::Beacon(_) | Message::Follow(_))
+        )
+    }
+
+    /// Senders close a message at a few megabytes, which no simulated log reaches. So this closes
+    /// it early, as they would have if the entries were large, and returns the rest.
+    fn split(&mut self, dice: &mut Dice) -> Option<Self> {
+        let mut cut = |len| (len > 1 && dice.random_bool(0.6)).then(|| dice.random_range(1..len));
+        match self {
+            Self::Request(from, to, Request::Accept(session, accept)) => {
+                let shares = accept.shares.split_off(cut(accept.shares.len())?);
+                let (first, previous) = (shares[0].tag.slot, shares[0].tag.previous);
+                let rest = Accept { first, previous, shares, ..*accept };
+                Some(Self::Request(*from, *to, Request::Accept(*session, rest)))
+            }
+            Self::Message(from, to, Message::Feed(feed)) => {
+                let entries = feed.entries.split_off(cut(feed.entries.len())?);
+                Some(Self::Message(*from, *to, Message::Feed(Feed { entries, ..*feed })))
+            }
+            // The leader asks for the rest itself.
+            Self::Reply(_, _, Reply::Fetched(_, fetched)) => {
+                let kept = cut(fetched.shares.len())?;
+                fetched.slots.end = fetched.shares[kept].tag.slot;
+                fetched.shares.truncate(kept);
+                None
+            }
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for Packet {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "<- {} ", self.ends().0)?;
+        match self {
+            Self::Request(_, _, request) => describe_request(request, f),
+            Self::Reply(_, _, reply) => describe_reply(reply, f),
+            Self::Message(_, _, message) => describe_message(message, f),
+            Self::Reconnection(..) => f.write_str("reconnected"),
+        }
+    }
+}
+
+fn describe_request(request: &Request, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+    match request {
+        Request::Probe => write!(f, "probe"),
+        Request::Prepare(prepare) => write!(f, "prepare {} #{}", prepare.ballot, prepare.attempt),
+        Request::Confirm(session, confirm) => write!(f, "{} {confirm:?}", session.ballot),
+        Request::Accept(session, Accept { first, shares, committed, trim, .. }) => {
+            let (ballot, end) = (session.ballot, *first + shares.len() as u64);
+            write!(f, "accept {ballot} {first}..{end}, committed {committed}, trim {trim}")
+        }
+        Request::Fetch(_, slots) => write!(f, "fetch {}..{}", slots.start, slots.end),
+        Request::Mend(_, shares) => write!(f, "mend {shares:?}"),
+    }
+}
+
+fn describe_reply(reply: &Reply, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+    match reply {
+        Reply::Probed(probed) => write!(f, "leaderless for {:?}", probed.leaderless_for),
+        Reply::Promise(promise) => {
+            let (ballot, chain) = (promise.session.ballot, promise.ledger.chain());
+            let proof = if promise.proven { "proven" } else { "unproven" };
+            write!(f, "promise {ballot} {proof}, committed {}, holds", promise.committed)?;
+            let mut run = None;
+            for slot in (chain.start().0..chain.end().0).map(Slot) {
+                let vote = chain.dealing(slot).zip(promise.ledger.accepted(slot));
+                if let Some((dealing, accepted)) = vote.filter(|_| vote != run) {
+                    write!(f, " {slot}:{:04x}@{}", dealing.0 >> 48, accepted.number)?;
+                }
+                run = vote;
+            }
+            write!(f, " ..{}, damaged {:?}", chain.end(), promise.damaged)
+        }
+        Reply::Confirmed(session, confirmed) => write!(f, "{} {confirmed:?}", session.ballot),
+        Reply::Accepted { session, matched } => {
+            write!(f, "accepted {} ..{matched}", session.ballot)
+        }
+        Reply::Fetched(_, fetched) => {
+            let (slots, shares) = (&fetched.slots, fetched.shares.len());
+            write!(f, "fetched {shares} of {}..{}", slots.start, slots.end)
+        }
+        Reply::Outbid { promised } => write!(f, "outbid by {promised}"),
+        Reply::Lost(session) => write!(f, "lost the session of {}", session.ballot),
+    }
+}
+
+fn describe_message(message: &Message, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+    match message {
+        Message::Beacon(beacon) => write!(f, "{beacon:?}"),
+        Message::Submit { ballot, writes } => write!(f, "{} writes for {ballot}", writes.len()),
+        Message::Outcomes(outcomes) => write!(f, "{} outcomes", outcomes.len()),
+        Message::AskReadPoint { .. } => write!(f, "asks for a read point"),
+        Message::ReadPoint(point) => write!(f, "read point {}", point.committed),
+        Message::Follow(follow) => write!(f, "{follow:?}"),
+        Message::Feed(Feed { trim, entries, .. }) => {
+            let first = entries.first().map_or(*trim, |entry| entry.tag.slot);
+            write!(f, "feed {first}..{}, trim {trim}", first + entries.len() as u64)
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! [`Dealings`] keeps every share that any keeper ever sent, as a curious provider would.
+
+use std::collections::BTreeMap;
+
+use paxos::messages::Accept;
+use paxos::{AcceptorId, DealingId, Request, Share, Slot};
+
+use super::shows_a_record;
+
+#[derive(Default)]
+pub struct Dealings(BTreeMap<(Slot, DealingId), Vec<Share>>);
+
+impl Dealings {
+    pub fn sent(&mut self, to: AcceptorId, request: &Request) {
+        let (Request::Accept(_, Accept { shares, .. }) | Request::Mend(_, shares)) = request else {
+            return;
+        };
+        for share in shares {
+            assert!(share.number == to, "P3: acceptor {to} was sent {share:?}");
+            let known = self.0.entry((share.tag.slot, share.tag.dealing)).or_default();
+            if let Some(earlier) = known.iter().find(|it| it.number == to) {
+                assert!(earlier == share, "P1: {share:?} was dealt again, and came out different");
+                continue;
+            }
+            assert!(!shows_a_record(&share.body), "P3: a share shows a record");
+            let is_anothers = known.iter().any(|it| it.body == share.body);
+            assert!(!is_anothers, "P3: acceptor {to} was sent the bytes of another's share");
+            assert!(known.iter().all(|it| it.tag == share.tag), "P4: one dealing has two tags");
+            known.push(share.clone());
+        }
+    }
+
+    /// The dealing that this one was executed on top of.
+    pub fn previous(&self, slot: Slot, dealing: DealingId) -> DealingId {
+        let shares = self.0.get(&(slot, dealing));
+        shares.unwrap_or_else(|| panic!("P4: {slot}/{dealing} was never dealt"))[0].tag.previous
+    }
+
+    pub fn fingerprint(&self) -> u64 {
+        self.0
+            .values()
+            .flatten()
+            .fold(0, |sum, share| sum.rotate_left(7) ^ u64::from(share.checksum))
+    }
+}

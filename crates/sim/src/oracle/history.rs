@@ -1,0 +1,167 @@
+//! The [`History`] checks what clients are told.
+//!
+//! Linearizability needs no search here. Every execution of a command, on any leader, signs one
+//! extra row, and notes whose signature it found there. So executions form a tree, and any answer
+//! or state names a point in it. All those points must lie on one path; replaying that path in
+//! the [`Model`] must give the same answers; and no read may see less than was known when it began.
+
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes};
+use keeper::Refusal;
+use parking_lot::Mutex;
+use records::{Records, Retention};
+use store::{Draft, Snapshot, StateMachine, View};
+
+use super::model::{Model, Operation};
+
+/// Outside the prefixes that the record store uses.
+const SIGNATURE_KEY: &[u8] = b"signature";
+
+pub struct History {
+    writes: Vec<Write>,
+    /// The first stands for the empty state.
+    executions: Arc<Mutex<Vec<Execution>>>,
+    /// The executions known to be committed, in order, and the state after each.
+    path: Vec<(usize, Model)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Call {
+    Write(usize),
+    /// It must see at least this far along the path.
+    Read {
+        depth: usize,
+    },
+}
+
+struct Write {
+    operation: Operation,
+    is_refused: bool,
+    is_applied: bool,
+}
+
+#[derive(Default)]
+struct Execution {
+    write: usize,
+    parent: usize,
+    depth: usize,
+    reply: Bytes,
+}
+
+/// The record store, with the signing around it.
+struct Signing {
+    records: Records,
+    executions: Arc<Mutex<Vec<Execution>>>,
+}
+
+impl History {
+    pub fn new() -> Self {
+        let executions = Arc::new(Mutex::new(vec![Execution::default()]));
+        Self { writes: Vec::new(), executions, path: vec![(0, Model::new())] }
+    }
+
+    pub fn state_machine(&self, retention: Retention) -> Arc<dyn StateMachine> {
+        Arc::new(Signing { records: Records::new(retention), executions: self.executions.clone() })
+    }
+
+    pub fn latest(&self) -> &Model {
+        &self.path[self.path.len() - 1].1
+    }
+
+    pub fn begin_write(&mut self, operation: Operation) -> (Call, Bytes) {
+        let number = self.writes.len();
+        tracing::debug!("write {number} begins: {operation:?}");
+        let command = numbered(number, &operation.request(number).encode());
+        self.writes.push(Write { operation, is_refused: false, is_applied: false });
+        (Call::Write(number), command)
+    }
+
+    pub fn begin_read(&self) -> Call {
+        Call::Read { depth: self.path.len() - 1 }
+    }
+
+    pub fn end_write(&mut self, call: Call, result: Result<Bytes, Refusal>) {
+        let Call::Write(number) = call else { panic!("P4: a read got a write's answer") };
+        tracing::debug!("write {number} ends: {:?}", result.as_ref().map(drop));
+        match result {
+            Ok(mut reply) => {
+                let execution = reply.get_u64() as usize;
+                self.commit(execution);
+                let execution = &self.executions.lock()[execution];
+                let is_its_own = execution.write == number && execution.reply == reply;
+                assert!(is_its_own, "P4: write {number} got another's answer");
+            }
+            Err(Refusal::TimedOut) => {}
+            Err(Refusal::NoLeader | Refusal::Busy) => {
+                let write = &mut self.writes[number];
+                assert!(!write.is_applied, "P4: write {number} was refused, yet took effect");
+                write.is_refused = true;
+            }
+        }
+    }
+
+    pub fn end_read(&mut self, call: Call, snapshot: &Snapshot) -> store::Result<()> {
+        let Call::Read { depth: due } = call else { panic!("P4: a write got a read's answer") };
+        let depth = self.check_state(snapshot)?;
+        tracing::debug!("a read sees {depth} writes, at slot {}", snapshot.applied());
+        assert!(depth >= due, "P2: a read misses {} writes that were known before it", due - depth);
+        Ok(())
+    }
+
+    /// Returns how many writes the snapshot shows.
+    pub fn check_state(&mut self, snapshot: &Snapshot) -> store::Result<usize> {
+        let depth = self.commit(signature(snapshot)?);
+        self.path[depth].1.check_records(snapshot)?;
+        Ok(depth)
+    }
+
+    /// Someone has seen the effect of `execution`. Returns its place on the path.
+    fn commit(&mut self, execution: usize) -> usize {
+        let executions = self.executions.clone();
+        let executions = executions.lock();
+        let (mut news, mut ancestor) = (Vec::new(), execution);
+        while executions[ancestor].depth >= self.path.len() {
+            news.push(ancestor);
+            ancestor = executions[ancestor].parent;
+        }
+        let is_on_path = self.path[executions[ancestor].depth].0 == ancestor;
+        assert!(is_on_path, "P1: a write that clients had seen is gone");
+
+        for execution in news.into_iter().rev() {
+            let Execution { write: number, ref reply, .. } = executions[execution];
+            let mut model = self.latest().clone();
+            let write = &mut self.writes[number];
+            assert!(!write.is_refused, "P4: write {number} was refused, yet took effect");
+            assert!(!write.is_applied, "P4: write {number} took effect twice");
+            write.is_applied = true;
+            model.check_reply(&write.operation, number, reply.clone());
+            self.path.push((execution, model));
+        }
+        executions[execution].depth
+    }
+}
+
+impl StateMachine for Signing {
+    fn execute(&self, mut command: Bytes, draft: &mut Draft) -> store::Result<Bytes> {
+        let (write, parent) = (command.get_u64() as usize, signature(draft)?);
+        let reply = self.records.execute(command, draft)?;
+        let mut executions = self.executions.lock();
+        let (number, depth) = (executions.len(), executions[parent].depth + 1);
+        draft.put(SIGNATURE_KEY, &numbered(number, &[]), Bytes::new());
+        executions.push(Execution { write, parent, depth, reply: reply.clone() });
+        Ok(numbered(number, &reply))
+    }
+
+    fn housekeep(&self, draft: &mut Draft) -> store::Result<()> {
+        self.records.housekeep(draft)
+    }
+}
+
+fn signature(view: &impl View) -> store::Result<usize> {
+    Ok(view.get(SIGNATURE_KEY)?.map_or(0, |row| row.head().get_u64() as usize))
+}
+
+fn numbered(number: usize, rest: &[u8]) -> Bytes {
+    [&(number as u64).to_be_bytes(), rest].concat().into()
+}

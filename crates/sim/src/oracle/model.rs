@@ -1,0 +1,165 @@
+//! The [`Model`] is the record store as its clients imagine it: one map, on one machine.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use etcd_proto::compare::{CompareTarget, TargetUnion};
+use etcd_proto::{CompactionRequest, Compare, DeleteRangeRequest, DeleteRangeResponse, KeyValue};
+use etcd_proto::{PutRequest, PutResponse, RangeRequest, RangeResponse, RequestOp, ResponseHeader};
+use etcd_proto::{TxnRequest, TxnResponse, request_op};
+use prost::Message;
+use records::{Budget, Failure, Request};
+use store::Snapshot;
+
+/// Every key and value begins with this. It is too long to turn up in ciphertext by chance.
+const SECRET: &[u8] = b"diagnosis";
+
+#[derive(Clone, Debug)]
+pub enum Operation {
+    Put { key: u8, bytes: usize },
+    Swap { key: u8, bytes: usize, if_revision: i64 },
+    Delete { keys: Range<u8> },
+    Compact { revision: i64 },
+}
+
+#[derive(Clone)]
+pub struct Model {
+    revision: i64,
+    records: BTreeMap<u8, Record>,
+}
+
+#[derive(Clone, Copy)]
+struct Record {
+    created: i64,
+    modified: i64,
+    version: i64,
+    /// The number of the write, and the size that it chose.
+    value: (usize, usize),
+}
+
+pub fn shows_a_record(bytes: &[u8]) -> bool {
+    memchr::memmem::find(bytes, SECRET).is_some()
+}
+
+impl Operation {
+    /// No two writes have the same `number`, and so no two values are the same.
+    pub fn request(&self, number: usize) -> Request {
+        let put = |key, bytes| PutRequest {
+            key: key_bytes(key),
+            value: value_bytes((number, bytes)),
+            ..Default::default()
+        };
+        match *self {
+            Self::Put { key, bytes } => Request::Put(put(key, bytes)),
+            Self::Swap { key, bytes, if_revision } => Request::Txn(TxnRequest {
+                compare: vec![Compare {
+                    key: key_bytes(key),
+                    target: CompareTarget::Mod.into(),
+                    target_union: Some(TargetUnion::ModRevision(if_revision)),
+                    ..Default::default()
+                }],
+                success: vec![RequestOp {
+                    request: Some(request_op::Request::RequestPut(put(key, bytes))),
+                }],
+                failure: Vec::new(),
+            }),
+            Self::Delete { ref keys } => Request::DeleteRange(DeleteRangeRequest {
+                key: key_bytes(keys.start),
+                range_end: key_bytes(keys.end),
+                prev_kv: false,
+            }),
+            Self::Compact { revision } => {
+                Request::Compact(CompactionRequest { revision, ..Default::default() })
+            }
+        }
+    }
+}
+
+impl Model {
+    pub fn new() -> Self {
+        Self { revision: 1, records: BTreeMap::new() }
+    }
+
+    pub fn revision(&self) -> i64 {
+        self.revision
+    }
+
+    pub fn revision_of(&self, key: u8) -> i64 {
+        self.records.get(&key).map_or(0, |record| record.modified)
+    }
+
+    /// Applies `operation`, to which the real store answered `reply`.
+    pub fn check_reply(&mut self, operation: &Operation, number: usize, reply: Bytes) {
+        let reply = records::decode_reply(reply).and_then(Result::ok).unwrap_or_default();
+        let is_at = |header: Option<ResponseHeader>, at| header.is_some_and(|it| it.revision == at);
+        let is_right = match *operation {
+            Operation::Put { key, bytes } => {
+                self.put(key, (number, bytes));
+                PutResponse::decode(reply).is_ok_and(|it| is_at(it.header, self.revision))
+            }
+            Operation::Swap { key, bytes, if_revision } => {
+                let succeeds = self.revision_of(key) == if_revision;
+                if succeeds {
+                    self.put(key, (number, bytes));
+                }
+                TxnResponse::decode(reply)
+                    .is_ok_and(|it| it.succeeded == succeeds && is_at(it.header, self.revision))
+            }
+            Operation::Delete { ref keys } => {
+                let deleted = keys.clone().filter_map(|key| self.records.remove(&key)).count();
+                self.revision += i64::from(deleted > 0);
+                DeleteRangeResponse::decode(reply)
+                    .is_ok_and(|it| it.deleted == deleted as i64 && is_at(it.header, self.revision))
+            }
+            // Whether it is rejected depends on the leader's clock. It changes no present record.
+            Operation::Compact { .. } => true,
+        };
+        assert!(is_right, "P4: write {number} got a wrong answer");
+    }
+
+    /// Reads every record, as a client would.
+    pub fn check_records(&self, snapshot: &Snapshot) -> store::Result<()> {
+        let everything = Bytes::from_static(&[0]);
+        let all =
+            RangeRequest { key: everything.clone(), range_end: everything, ..Default::default() };
+        let budget = Budget { keys: usize::MAX, response_bytes: usize::MAX };
+        let response = match records::read(snapshot, &Request::Range(all), budget) {
+            Ok(response) => RangeResponse::decode(response).expect("a response decodes"),
+            Err(Failure::Fault(fault)) => return Err(fault),
+            Err(Failure::Rejected(rejection)) => panic!("P4: a read was rejected: {rejection}"),
+        };
+        let is_known = |it: &KeyValue| self.records.keys().any(|&key| key_bytes(key) == it.key);
+        let expected = self.records.iter().map(|(&key, record)| KeyValue {
+            key: key_bytes(key),
+            create_revision: record.created,
+            mod_revision: record.modified,
+            version: record.version,
+            value: value_bytes(record.value),
+        });
+        if !expected.eq(response.kvs.iter().cloned()) {
+            assert!(response.kvs.iter().all(is_known), "P4: a deleted record is back");
+            panic!("P1: a record does not read back as it was written");
+        }
+        let revision = response.header.map(|header| header.revision);
+        assert!(revision == Some(self.revision), "P4: the revision is wrong");
+        Ok(())
+    }
+
+    fn put(&mut self, key: u8, value: (usize, usize)) {
+        self.revision += 1;
+        let unborn = Record { created: self.revision, modified: 0, version: 0, value };
+        let record = self.records.entry(key).or_insert(unborn);
+        *record = Record { modified: self.revision, version: record.version + 1, value, ..*record };
+    }
+}
+
+fn key_bytes(key: u8) -> Bytes {
+    [SECRET, &[b'a' + key]].concat().into()
+}
+
+fn value_bytes((number, bytes): (usize, usize)) -> Bytes {
+    let mut value = [SECRET, &number.to_le_bytes()].concat();
+    value.resize(value.len() + bytes, number as u8);
+    value.into()
+}

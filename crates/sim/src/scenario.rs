@@ -1,0 +1,128 @@
+//! A [`Scenario`] is what one seed fixes for its whole run.
+//!
+//! Each seed leaves out many kinds of fault and exaggerates the rest ("swarm testing", Groce and
+//! others, ISSTA 2012): faults that always come together hide each other's bugs.
+
+use std::time::Duration;
+
+use config::Tuning;
+use paxos::{ClusterId, Quorums, ShardId, Sharing};
+use rand::RngExt;
+
+use crate::context::Dice;
+
+pub const CLUSTER: ClusterId = ClusterId(0xb11d);
+pub const SHARD: ShardId = ShardId(0);
+
+#[derive(Debug)]
+pub struct Scenario {
+    pub quorums: Quorums,
+    pub keepers: usize,
+    pub sharing: Sharing,
+    pub tuning: Tuning,
+    pub store: store::Options,
+    /// How long faults go on.
+    pub storm: Duration,
+    /// The longest that a message, or a job, takes when nothing is wrong.
+    pub latency: Duration,
+    pub job_time: Duration,
+    pub weather: Weather,
+    pub workload: Workload,
+}
+
+/// What may happen to any message during the storm, as probabilities.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    pub loss: f64,
+    pub duplication: f64,
+    pub overtaking: f64,
+    /// Held up for several elections.
+    pub straggling: f64,
+    /// That a keeper is told when a connection broke.
+    pub notice: f64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Workload {
+    pub keys: usize,
+    pub value_bytes_max: usize,
+    pub burst_max: usize,
+    pub pause_max: Duration,
+    pub read_share: f64,
+}
+
+impl Scenario {
+    pub fn draw(dice: &mut Dice) -> Self {
+        let tuning = tuning(dice);
+        let timeout = tuning.election_timeout;
+        let store = store::Options {
+            chore_bytes: dice.pick(&[200, 1000, 4096]),
+            checkpoint_bytes: dice.pick(&[1, 20_000, 200_000]),
+            recent_bytes: dice.pick(&[0, 1000, 100_000]),
+            ..store::Options::new(CLUSTER, SHARD, &tuning)
+        };
+        let burst_max = dice.pick(&[1, 3, 12]);
+        let requests_per_timeout = dice.pick(&[3, 8, 20]);
+        Self {
+            quorums: quorums(dice),
+            keepers: dice.pick(&[2, 3, 3, 3]),
+            sharing: dice.pick(&[Sharing::Shamir, Sharing::Ssms]),
+            storm: timeout * dice.random_range(5..20),
+            latency: timeout / dice.pick(&[20, 60, 300]),
+            job_time: timeout / dice.pick(&[20, 100, 1000]),
+            weather: Weather {
+                loss: dice.pick(&[0.0, 0.0, 0.0, 0.002, 0.03]),
+                duplication: dice.pick(&[0.0, 0.0, 0.01, 0.1]),
+                overtaking: dice.pick(&[0.0, 0.0, 0.02, 0.3]),
+                straggling: dice.pick(&[0.0, 0.0, 0.003, 0.03]),
+                notice: dice.pick(&[0.0, 0.5, 1.0]),
+            },
+            workload: Workload {
+                keys: dice.pick(&[2, 6, 16]),
+                value_bytes_max: dice.pick(&[1, 100, 500]),
+                burst_max,
+                pause_max: timeout * (burst_max as u32 + 1) / requests_per_timeout,
+                read_share: dice.pick(&[0.1, 0.3, 0.6]),
+            },
+            tuning,
+            store,
+        }
+    }
+
+    /// The unit in which faults and patience are measured.
+    pub fn timeout(&self) -> Duration {
+        self.tuning.election_timeout
+    }
+}
+
+fn quorums(dice: &mut Dice) -> Quorums {
+    let mut quorums = Quorums::new(7, 3, 5, 5).ok().filter(|_| dice.random_bool(0.7));
+    while quorums.is_none() {
+        let n = dice.random_range(3..=8);
+        let (threshold, prepare) = (dice.random_range(2..=3), dice.random_range(2..=n));
+        let slack = dice.pick(&[0, 0, 0, 1]);
+        quorums = Quorums::new(n, threshold, prepare, n + threshold - prepare + slack).ok();
+    }
+    quorums.expect("the loop has ended")
+}
+
+/// Small enough that windows fill, segments roll and the log is trimmed within a few writes.
+fn tuning(dice: &mut Dice) -> Tuning {
+    let election_timeout = Duration::from_millis(dice.pick(&[140, 700]));
+    Tuning {
+        election_timeout,
+        request_timeout: election_timeout * dice.pick(&[2, 7]),
+        batch_interval: election_timeout / dice.pick(&[30, 700]),
+        batch_bytes_max: dice.pick(&[200, 1 << 20]),
+        batch_commands_max: dice.pick(&[1, 3, 4096]),
+        window_slots: dice.pick(&[1, 4, 64]),
+        window_bytes: dice.pick(&[2000, 1 << 16]),
+        queue_bytes: dice.pick(&[2000, 1 << 16]),
+        segment_bytes: dice.pick(&[600, 2000, 6000]),
+        log_bytes_floor: dice.pick(&[0, 0, 20_000, 1 << 30]),
+        log_to_live_ratio: dice.pick(&[2.0, 4.0]),
+        history_bytes: dice.pick(&[0, 1000]),
+        history_age: Duration::from_secs(dice.pick(&[1, 3600])),
+        ..Tuning::default()
+    }
+}

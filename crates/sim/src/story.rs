@@ -1,0 +1,152 @@
+//! The course of every run: a storm, and then four demands that only a live cluster can meet.
+
+use rand::RngExt;
+use rand::seq::SliceRandom;
+
+use crate::context::Node;
+use crate::recorder;
+use crate::world::World;
+
+/// In election timeouts. The slowest recovery that the design allows is a stuck term, which is
+/// given up after 15, and then a stalled session, after 5; this is three times their sum.
+const PATIENCE: u32 = 60;
+
+/// A run has about 20,000 events. One that needs so many more is spinning.
+const EVENTS_MAX: u32 = 3_000_000;
+
+struct Story {
+    world: World,
+    events: u32,
+}
+
+/// Returns the run's fingerprint.
+pub fn play(seed: u64) -> u64 {
+    let mut story = Story { world: World::new(seed), events: 0 };
+    while story.world.cx.is_stormy() {
+        story.step();
+    }
+    story.heal();
+    story.converge();
+    if story.world.cx.dice.random() {
+        story.lose_the_leader_and_acceptors();
+    }
+    story.lose_every_keeper();
+    story.world.acceptors.iter().for_each(|host| host.check_files_are_blind());
+    story.world.cx.fingerprint()
+}
+
+impl Story {
+    /// Acceptors that are down may stay so, if they and all others in doubt fit in the budget.
+    fn heal(&mut self) {
+        let world = &mut self.world;
+        let (mut down, mut in_doubt) = (Vec::new(), 0);
+        for host in &mut world.acceptors {
+            let is_doomed = host.machine.doom.is_some();
+            in_doubt += usize::from(host.is_lossy() || host.votes_to().is_none() || is_doomed);
+            down.extend((!host.is_up()).then_some(Node::Acceptor(host.id)));
+        }
+        if !down.is_empty() && in_doubt <= world.cx.scenario.quorums.crashes_tolerated() {
+            tracing::info!(?down, "story: the storm is over, but some acceptors stay down");
+            world.condemned = down;
+        }
+        self.require_service("the storm");
+    }
+
+    fn converge(&mut self) {
+        for node in std::mem::take(&mut self.world.condemned) {
+            self.world.start(node);
+        }
+        let end = self.world.cx.oracle.votes.end();
+        self.require("every acceptor to catch up and be mended", |world| {
+            let mut acceptors = world.acceptors.iter();
+            acceptors
+                .clone()
+                .all(|host| host.votes_to() >= Some(end) && host.machine.doom.is_none())
+                && acceptors.all(|host| host.is_whole())
+        });
+        self.require("every keeper to reach the same state", |world| {
+            // One that starts over is whole only once it has the batch that set its trim point.
+            let end = world.keepers.iter().map(|host| host.whole_from).fold(end, Ord::max);
+            world.keepers.iter().all(|host| {
+                host.snapshot().filter(|it| it.applied() >= end).is_some_and(|snapshot| {
+                    let checked = world.cx.oracle.history.check_state(&snapshot);
+                    checked.inspect_err(|error| host.excuse(error)).is_ok()
+                })
+            })
+        });
+    }
+
+    fn lose_the_leader_and_acceptors(&mut self) {
+        let world = &mut self.world;
+        let mut acceptors: Vec<_> = world.acceptors.iter().collect();
+        acceptors.shuffle(&mut *world.cx.dice);
+        acceptors.sort_by_key(|host| !host.forges);
+        acceptors.truncate(world.cx.scenario.quorums.crashes_tolerated());
+        let mut victims: Vec<_> = acceptors.iter().map(|host| Node::Acceptor(host.id)).collect();
+        victims.extend(world.leader().map(Node::Keeper));
+        tracing::info!(?victims, "story: the leader is lost, with as many acceptors as may be");
+        victims.iter().for_each(|&node| world.kill(node));
+        world.condemned = victims;
+        self.require_service("losing the leader and acceptors");
+    }
+
+    /// The last read must show every acknowledged write, and has only the shares to go by.
+    fn lose_every_keeper(&mut self) {
+        let world = &mut self.world;
+        tracing::debug!("story: every keeper is lost, and a fresh one starts");
+        world.condemned.retain(|node| matches!(node, Node::Acceptor(_)));
+        for host in &mut world.keepers {
+            host.kill();
+            host.wipe();
+            world.condemned.push(Node::Keeper(host.id));
+        }
+        let fresh = world.condemned.pop().expect("there are keepers");
+        world.start(fresh);
+        self.require_service("losing every keeper");
+    }
+
+    /// A write and a read, both begun from now on, must succeed at every keeper that may run.
+    fn require_service(&mut self, after: &str) {
+        let since = self.world.cx.now;
+        let mut calls_at = since;
+        self.require(&format!("service after {after}"), |world| {
+            let mut unserved = Vec::new();
+            for (index, host) in world.keepers.iter().enumerate() {
+                if !world.condemned.contains(&Node::Keeper(host.id)) {
+                    let kinds = [true, false].into_iter().zip(host.served);
+                    unserved.extend(kinds.filter(|it| it.1 <= since).map(|it| (index, it.0)));
+                }
+            }
+            if world.cx.now > calls_at {
+                calls_at = world.cx.now + world.cx.scenario.timeout() / 2;
+                unserved.iter().for_each(|&(keeper, is_write)| world.call(keeper, is_write));
+            }
+            unserved.is_empty()
+        });
+    }
+
+    fn require(&mut self, what: &str, mut is_met: impl FnMut(&mut World) -> bool) {
+        let timeout = self.world.cx.scenario.timeout();
+        let deadline = self.world.cx.now + timeout * PATIENCE;
+        while !is_met(&mut self.world) {
+            let world = &self.world;
+            if world.cx.now > deadline {
+                recorder::set_scene(world.cx.now, None);
+                let statuses = world.keepers.iter().filter_map(|host| host.status(&world.cx));
+                let waits: Vec<_> =
+                    statuses.map(|it| (it.state, it.applied, it.waiting_for)).collect();
+                panic!("P5: waited in vain for {what}\n  keepers: {waits:?}");
+            }
+            let look_at = world.cx.now + self.world.cx.dice.up_to(timeout / 4);
+            while self.world.cx.now < look_at {
+                self.step();
+            }
+        }
+    }
+
+    fn step(&mut self) {
+        self.events += 1;
+        assert!(self.events < EVENTS_MAX, "bounds: the cluster is spinning");
+        self.world.step();
+    }
+}

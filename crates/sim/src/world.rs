@@ -1,0 +1,144 @@
+//! The [`World`] holds every machine, and hands each event to the one that it concerns.
+
+use keeper::Input;
+use paxos::{KeeperId, Reply, Slot};
+use rand::RngExt;
+
+use crate::context::{Context, Event, Node};
+use crate::hosts::{AcceptorHost, KeeperHost, Machine};
+use crate::nemesis::{Moment, Nemesis};
+use crate::network::Packet;
+use crate::recorder;
+
+/// Reading seven disks back costs as much as several slots, so only some commits get this check.
+const AUDITED_COMMITS: f64 = 1.0 / 32.0;
+
+pub struct World {
+    pub cx: Context,
+    pub keepers: Vec<KeeperHost>,
+    pub acceptors: Vec<AcceptorHost>,
+    pub nemesis: Nemesis,
+    /// These stay down, whoever tries to start them.
+    pub condemned: Vec<Node>,
+}
+
+impl World {
+    pub fn new(seed: u64) -> Self {
+        let mut cx = Context::new(seed);
+        tracing::debug!("{:?}", cx.scenario);
+        let (keepers, acceptors) = (0..cx.scenario.keepers, cx.scenario.quorums.acceptor_ids());
+        let mut world = Self {
+            keepers: keepers.map(|id| KeeperHost::new(KeeperId(id as u8), &mut cx)).collect(),
+            acceptors: acceptors.map(|id| AcceptorHost::new(id, &mut cx)).collect(),
+            nemesis: Nemesis::new(&mut cx),
+            condemned: Vec::new(),
+            cx,
+        };
+        for node in world.nodes() {
+            let at = world.cx.dice.skewed(world.cx.scenario.timeout() * 2);
+            world.cx.schedule(at, Event::Start(node));
+        }
+        world.cx.schedule(world.cx.now, Event::Clients);
+        world.cx.schedule(world.cx.scenario.timeout(), Event::Nemesis);
+        world
+    }
+
+    pub fn step(&mut self) {
+        let event = self.cx.next_event();
+        let node = match &event {
+            Event::Arrival(packet) => Some(packet.ends().1),
+            Event::Keeper(id, ..) => Some(Node::Keeper(*id)),
+            Event::Acceptor(id, ..) => Some(Node::Acceptor(*id)),
+            Event::Start(node) => Some(*node),
+            Event::Clients | Event::Nemesis => None,
+        };
+        recorder::set_scene(self.cx.now, node);
+        let paused_until = node.map(|node| self.machine(node).0.paused_until);
+        if let Some(until) = paused_until.filter(|&until| until > self.cx.now) {
+            return self.cx.schedule(until, event);
+        }
+
+        let cx = &mut self.cx;
+        match event {
+            Event::Arrival(packet) => self.deliver(packet),
+            Event::Keeper(id, life, task) => self.keepers[usize::from(id.0)].work(life, task, cx),
+            Event::Acceptor(id, life, task) => self.acceptors[id.index()].work(life, task, cx),
+            Event::Start(node) => self.start(node),
+            Event::Clients => self.let_clients_call(),
+            Event::Nemesis => self.strike_at_random(),
+        }
+        while let Some((moment, keeper, acceptor)) = self.cx.moments.pop() {
+            if moment == Moment::Commit && self.cx.dice.random_bool(AUDITED_COMMITS) {
+                self.audit_commit();
+            }
+            self.strike_at(moment, keeper, acceptor);
+        }
+    }
+
+    /// Keepers first.
+    pub fn nodes(&self) -> Vec<Node> {
+        let keepers = self.keepers.iter().map(|host| Node::Keeper(host.id));
+        keepers.chain(self.acceptors.iter().map(|host| Node::Acceptor(host.id))).collect()
+    }
+
+    pub fn machine(&mut self, node: Node) -> (&mut Machine, &mut Context) {
+        let machine = match node {
+            Node::Keeper(id) => &mut self.keepers[usize::from(id.0)].machine,
+            Node::Acceptor(id) => &mut self.acceptors[id.index()].machine,
+        };
+        (machine, &mut self.cx)
+    }
+
+    /// The keeper with the highest ballot.
+    pub fn leader(&self) -> Option<KeeperId> {
+        self.keepers.iter().filter_map(|host| Some((host.ballot()?, host.id))).max().map(|it| it.1)
+    }
+
+    pub fn start(&mut self, node: Node) {
+        match node {
+            _ if self.condemned.contains(&node) => {}
+            Node::Keeper(id) => self.keepers[usize::from(id.0)].start(&mut self.cx),
+            Node::Acceptor(id) => self.acceptors[id.index()].start(&mut self.cx),
+        }
+    }
+
+    pub fn kill(&mut self, node: Node) {
+        match node {
+            Node::Keeper(id) => self.keepers[usize::from(id.0)].kill(),
+            Node::Acceptor(id) => self.acceptors[id.index()].kill(),
+        }
+    }
+
+    pub fn deliver(&mut self, packet: Packet) {
+        let cx = &mut self.cx;
+        let Some(packet) = cx.let_through(packet) else { return };
+        if packet.is_heartbeat() {
+            tracing::trace!("{packet}");
+        } else {
+            tracing::debug!("{packet}");
+        }
+        let (to, input) = match packet {
+            Packet::Request(from, to, request) => {
+                return self.acceptors[to.index()].handle(from, request, cx);
+            }
+            Packet::Reply(from, to, reply) => {
+                if let Reply::Promise(promise) = &reply {
+                    let moment = if promise.proven { Moment::Promise } else { Moment::Return };
+                    cx.moments.push((moment, to, from));
+                }
+                (to, Input::FromAcceptor(from, reply))
+            }
+            Packet::Message(from, to, message) => (to, Input::FromKeeper(from, message)),
+            Packet::Reconnection(from, to) => (to, Input::AcceptorReconnected(from)),
+        };
+        self.keepers[usize::from(to.0)].deliver(input, cx);
+    }
+
+    fn audit_commit(&self) {
+        tracing::info!("a commit was checked against the disks");
+        let slot = Slot(self.cx.oracle.votes.end().0 - 1);
+        let disks = self.acceptors.iter().filter(|host| host.has_synced(slot, &self.cx)).count();
+        let quorum = self.cx.scenario.quorums.accept();
+        assert!(disks >= quorum, "P1: slot {slot} was committed with {disks} shares synced");
+    }
+}

@@ -53,8 +53,14 @@ async fn lead(cluster: &Cluster) {
 
     for share in (0..SLOTS).map(share) {
         let Tag { slot: first, previous, .. } = share.tag;
-        let accept =
-            Accept { first, previous, shares: vec![share], committed: first, trim: Slot(0) };
+        let accept = Accept {
+            first,
+            previous,
+            shares: vec![share],
+            committed: first,
+            trim: Slot(0),
+            veterans: paxos::Roster::default(),
+        };
         link.send(Request::Accept(session, accept));
     }
     while reply().await != (Reply::Accepted { session, matched: Slot(SLOTS) }) {}

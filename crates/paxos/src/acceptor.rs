@@ -178,6 +178,7 @@ impl Acceptor {
         // Slots above the new trim point stay, matched or not: they may be votes that count.
         let mut ledger_changed = accept.trim > self.ledger.chain().start();
         self.ledger.trim(accept.trim);
+        ledger_changed |= self.ledger.veterans.merge(accept.veterans);
 
         let chain = self.ledger.chain();
         let mut shares = accept.shares;

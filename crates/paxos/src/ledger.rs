@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::runs::Runs;
-use crate::{Ballot, Chain, Slot, Tag};
+use crate::{Ballot, Chain, Roster, Slot, Tag};
 
 /// Small, because it holds runs, and rarely written: a share that only lengthens the last run
 /// is its own record on disk (see [`Ledger::fit_to_log`]).
@@ -13,6 +13,7 @@ pub struct Ledger {
     chain: Chain,
     /// The ballot at which each slot of the chain was last accepted.
     accepted: Runs<Ballot>,
+    pub(crate) veterans: Roster,
 }
 
 impl wire::Message for Ledger {}
@@ -28,6 +29,12 @@ impl Ledger {
 
     pub fn accepted(&self, slot: Slot) -> Option<Ballot> {
         self.accepted.get(slot)
+    }
+
+    /// The acceptors known to have held a committed slot. A wiped disk cannot tell that it was
+    /// ever anything else, so the others remember for it.
+    pub fn veterans(&self) -> Roster {
+        self.veterans
     }
 
     /// Reconciles a ledger read from disk with the last share found there, if any. The caller

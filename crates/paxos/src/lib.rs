@@ -21,6 +21,7 @@ mod ledger;
 pub mod messages;
 mod outflow;
 mod quorums;
+mod roster;
 mod runs;
 mod share;
 
@@ -34,4 +35,5 @@ pub use ledger::Ledger;
 pub use messages::{Reply, Request, Session};
 pub use outflow::Outflow;
 pub use quorums::{QuorumError, Quorums};
+pub use roster::Roster;
 pub use share::{Share, Sharing, Tag};

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, DealingId, Incarnation, Ledger, Round, Share, Slot};
+use crate::{Ballot, DealingId, Incarnation, Ledger, Roster, Round, Share, Slot};
 
 /// One ballot's conversation with one incarnation of an acceptor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -104,6 +104,8 @@ pub struct Accept {
     pub shares: Vec<Share>,
     pub committed: Slot,
     pub trim: Slot,
+    /// See [`Ledger::veterans`].
+    pub veterans: Roster,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

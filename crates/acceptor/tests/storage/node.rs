@@ -90,6 +90,7 @@ impl Leader {
 
     pub fn accept(&self, slots: Range<usize>) -> Request {
         let accept = Accept {
+            veterans: paxos::Roster::default(),
             first: Slot(slots.start as u64),
             previous: self.previous(slots.start),
             shares: self.shares[slots].to_vec(),

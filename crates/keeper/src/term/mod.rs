@@ -82,7 +82,8 @@ impl Term {
     pub fn new(ballot: Ballot, log: &Log, settings: &Settings, now: Duration) -> Self {
         let committed = log.committed().clone();
         let mut leader = Leader::new(settings.quorums, settings.timing(), ballot, committed, now);
-        leader.inherit(settings.inherited_slots);
+        // What was salvaged from another cluster is committed, though no acceptor here says so.
+        leader.hear_of_commit(settings.inherited_slots);
         Self {
             leader,
             stage: Stage::Recovering { rebuilding: false, stuck: None },

@@ -49,10 +49,10 @@ impl Leader {
         suspects.min(self.quorums.losses_tolerated()).max(certain)
     }
 
-    /// An empty disk is a loss only once anything has been committed.
+    /// An empty disk is a loss only if it once held something. Otherwise it is merely behind.
     pub(super) fn wiped<'a>(&self, among: impl IntoIterator<Item = &'a Link>) -> usize {
-        let in_use = self.known_committed() > self.inherited;
-        among.into_iter().filter(|link| in_use && link.came_empty()).count()
+        let is_wiped = |link: &&Link| link.came_empty() && self.veterans.contains(link.id);
+        among.into_iter().filter(is_wiped).count()
     }
 
     /// Whether the ballot is known to have been the highest in force when `since`, or any later

@@ -5,11 +5,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::messages::Promise;
-use crate::{Outflow, Round, Share, Slot};
+use crate::{AcceptorId, Outflow, Round, Share, Slot};
 
 /// Dropped whole when the session breaks, so no vote outlives the incarnation that cast it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Link {
+    pub id: AcceptorId,
     pub promise: Promise,
     pub standing: Standing,
     pub heard_at: Duration,
@@ -49,8 +50,9 @@ pub(super) struct Inflow {
 }
 
 impl Link {
-    pub fn new(promise: Promise, first_round: Round, now: Duration) -> Self {
+    pub fn new(id: AcceptorId, promise: Promise, first_round: Round, now: Duration) -> Self {
         Self {
+            id,
             standing: if promise.proven { Standing::Voting } else { Standing::Unconfirmed },
             heard_at: now,
             first_round,
@@ -69,10 +71,9 @@ impl Link {
         self.standing == Standing::Voting
     }
 
-    /// Whether the incarnation came back with no shares at all.
+    /// Whether the incarnation came back with nothing at all, not even a trim point.
     pub fn came_empty(&self) -> bool {
-        let chain = self.promise.ledger.chain();
-        !self.is_voting() && chain.start() == chain.end()
+        !self.is_voting() && self.promise.ledger.chain().end() == Slot(0)
     }
 
     /// The end of the prefix it votes for. A share that it cannot read back is no vote.

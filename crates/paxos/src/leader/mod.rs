@@ -16,7 +16,9 @@ pub use link::Standing;
 pub use recovery::{Recovery, Shortfall};
 
 use crate::messages::{Confirm, Prepare, Promise};
-use crate::{AcceptorId, Ballot, Chain, Quorums, Reply, Request, Round, Session, Slot, Tag};
+use crate::{
+    AcceptorId, Ballot, Chain, Quorums, Reply, Request, Roster, Round, Session, Slot, Tag,
+};
 
 /// These decide how soon a failure is noticed, never whether an answer is right.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -37,8 +39,9 @@ pub struct Leader {
     /// What the keeper had committed, then what this term recovered, then what it proposed.
     chain: Chain,
     committed: Slot,
-    inherited: Slot,
     peers: Vec<Peer>,
+    /// See [`Ledger::veterans`](crate::Ledger::veterans).
+    veterans: Roster,
     round: Round,
     round_begun_at: Duration,
     /// False while the keeper reports that it cannot do a leader's work.
@@ -96,8 +99,8 @@ impl Leader {
             phase: Phase::Recovering(recovery::Notes::default()),
             committed: committed.end(),
             chain: committed,
-            inherited: Slot::default(),
             peers: vec![Peer::default(); quorums.acceptors()],
+            veterans: Roster::default(),
             round: Round::default(),
             round_begun_at: now,
             fit: true,
@@ -234,7 +237,8 @@ impl Leader {
         let peer = &mut self.peers[from.index()];
         let awaited = promise.session.ballot == self.ballot && promise.attempt == peer.attempt;
         if awaited && peer.link.is_none() && promise.ledger.is_well_formed() {
-            peer.link = Some(Link::new(promise, first_round, now));
+            self.veterans.merge(promise.ledger.veterans());
+            peer.link = Some(Link::new(from, promise, first_round, now));
             if self.phase == Phase::Replicating {
                 self.start_replicating_to(from, now);
             }

@@ -109,13 +109,6 @@ impl Leader {
         }
     }
 
-    /// The slots below `end` were salvaged from another cluster. They count as committed, though
-    /// these acceptors may never have held them.
-    pub fn inherit(&mut self, end: Slot) {
-        self.inherited = end;
-        self.hear_of_commit(end);
-    }
-
     /// How far anyone at all has said that the log is committed.
     pub fn known_committed(&self) -> Slot {
         let Phase::Recovering(notes) = &self.phase else { return self.committed };

@@ -78,6 +78,11 @@ impl Leader {
         if self.phase == Phase::Replicating {
             let voted = self.reached_by(self.quorums.accept(), |link| link.vote(self.committed));
             self.committed = self.committed.max(voted.unwrap_or_default());
+            for link in self.peers.iter().filter_map(|peer| peer.link.as_ref()) {
+                if link.matched.min(self.committed) > Slot(0) {
+                    self.veterans.insert(link.id);
+                }
+            }
         }
     }
 
@@ -97,7 +102,8 @@ impl Leader {
         let bytes = shares.iter().map(|share| share.body.len()).sum();
         outflow.sent(first + shares.len() as u64, bytes, now);
         let previous = self.chain.previous(first).unwrap_or_default();
-        let accept = Accept { first, previous, shares, committed: self.committed, trim };
+        let (committed, veterans) = (self.committed, self.veterans);
+        let accept = Accept { first, previous, shares, committed, trim, veterans };
         self.outbox.push((id, Request::Accept(promise.session, accept)));
     }
 }

@@ -185,6 +185,7 @@ impl KeeperHost {
             keepers: scenario.keepers,
             cluster: CLUSTER,
             shard: SHARD,
+            inherited_slots: Slot(0),
             quorums: scenario.quorums,
             dealer: Arc::new(Dealer::new(scenario.sharing, scenario.quorums)),
             machine: cx.oracle.history.state_machine((&scenario.tuning).into()),

@@ -58,7 +58,7 @@ impl Votes {
 
     /// A keeper sends `accept`.
     pub fn proposed(&mut self, ballot: Ballot, accept: &Accept, all: &Dealings) -> Option<Moment> {
-        let Accept { first, previous, ref shares, committed, trim } = *accept;
+        let Accept { first, previous, ref shares, committed, trim, .. } = *accept;
         assert!(trim <= committed.min(self.end()), "P1: slot {trim} is no committed trim point");
         let is_first = !self.terms.contains_key(&ballot);
         let matched = || vec![Slot(0); self.quorums.acceptors()];

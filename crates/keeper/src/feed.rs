@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use dealing::Entry;
 use paxos::{KeeperId, Outflow, Slot};
+use store::Snapshot;
 
 use crate::Settings;
 use crate::log::{Excerpt, Log, weight};
@@ -17,7 +18,12 @@ use crate::pace::{Allowance, Pace};
 use crate::peers::Peers;
 
 #[derive(Default)]
-pub(crate) struct Followers(BTreeMap<KeeperId, Follower>);
+pub(crate) struct Followers {
+    each: BTreeMap<KeeperId, Follower>,
+    /// Keeps trimmed entries readable until this time. A follower that starts over begins right
+    /// at the trim point, and without a head start would find it gone again, time after time.
+    grace: Option<(Snapshot, Duration)>,
+}
 
 struct Follower {
     subscription: u64,
@@ -46,7 +52,7 @@ pub(crate) struct Subscription {
 
 impl Followers {
     pub fn handle_follow(&mut self, from: KeeperId, follow: Follow, now: Duration) {
-        match self.0.get_mut(&from) {
+        match self.each.get_mut(&from) {
             Some(follower) if follower.subscription == follow.subscription => {
                 follower.outflow.acknowledge(follow.applied, now);
                 follower.heard_at = now;
@@ -59,19 +65,23 @@ impl Followers {
                     loading: false,
                     pace: Pace::default(),
                 };
-                self.0.insert(from, follower);
+                self.each.insert(from, follower);
             }
         }
     }
 
     pub fn poll(&mut self, log: &Log, settings: &Settings, now: Duration, out: &mut Outbox) {
-        let (trim, committed) = (log.committed().start(), log.committed().end());
+        self.grace.take_if(|(_, until)| *until <= now);
+        let (trim, committed) = (self.trim(log), log.committed().end());
         let silence = settings.timing().silence;
         let allowance = allowance(log, settings, now);
         // One that is dropped here starts again from wherever its next `Follow` says it is.
-        self.0.retain(|&id, follower| {
+        self.each.retain(|&id, follower| {
             let subscription = follower.subscription;
             if follower.outflow.next() < trim {
+                let snapshot = log.reader().snapshot();
+                let trim = snapshot.trim();
+                self.grace.get_or_insert((snapshot, now + settings.timing().stall));
                 out.send(id, Message::Feed(Feed { subscription, trim, entries: Vec::new() }));
                 return false;
             }
@@ -82,10 +92,11 @@ impl Followers {
                 match log.excerpt(follower.outflow.next(), committed) {
                     Excerpt::InMemory(entries) => follower.send(id, entries, trim, now, out),
                     _ if !follower.pace.permits(allowance) => break,
-                    stored => {
+                    Excerpt::Stored { snapshot, first } => {
                         follower.loading = true;
+                        let snapshot = self.grace.clone().map_or(snapshot, |(older, _)| older);
                         out.run(move || {
-                            let entries = stored.load()?;
+                            let entries = Excerpt::Stored { snapshot, first }.load()?;
                             Ok(Finished::Feed(Loaded { follower: id, subscription, entries }))
                         });
                     }
@@ -104,15 +115,21 @@ impl Followers {
         out: &mut Outbox,
     ) {
         let Loaded { follower: id, subscription, entries } = loaded;
-        let Some(follower) = self.0.get_mut(&id).filter(|it| it.subscription == subscription)
+        let trim = self.trim(log);
+        let Some(follower) = self.each.get_mut(&id).filter(|it| it.subscription == subscription)
         else {
             return;
         };
         follower.loading = false;
         follower.pace.spend(entries.iter().map(weight).sum(), allowance(log, settings, now));
         if entries.first().is_some_and(|entry| entry.tag.slot == follower.outflow.next()) {
-            follower.send(id, entries, log.committed().start(), now, out);
+            follower.send(id, entries, trim, now, out);
         }
+    }
+
+    /// The first slot that a follower can be given.
+    fn trim(&self, log: &Log) -> Slot {
+        self.grace.as_ref().map_or(log.committed().start(), |(snapshot, _)| snapshot.trim())
     }
 }
 

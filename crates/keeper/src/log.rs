@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use dealing::Entry;
 use paxos::{Chain, Slot};
-use store::{Applier, Reader, Scribe};
+use store::{Applier, Reader, Scribe, Snapshot};
 
 use crate::messages::{MESSAGE_BYTES, fill};
 use crate::outbox::{self, Outbox};
@@ -51,7 +51,7 @@ pub(crate) enum Finished {
 /// Some consecutive entries, which may have to be read from disk.
 pub(crate) enum Excerpt {
     InMemory(Vec<Entry>),
-    Stored { reader: Reader, first: Slot },
+    Stored { snapshot: Snapshot, first: Slot },
 }
 
 impl Log {
@@ -129,7 +129,7 @@ impl Log {
     /// below the commit point.
     pub fn excerpt(&self, first: Slot, end: Slot) -> Excerpt {
         if first < self.applied {
-            return Excerpt::Stored { reader: self.reader.clone(), first };
+            return Excerpt::Stored { snapshot: self.reader.snapshot(), first };
         }
         let entries =
             self.tail.range((first - self.applied) as usize..(end - self.applied) as usize);
@@ -180,11 +180,11 @@ impl Log {
 }
 
 impl Excerpt {
-    /// Gives nothing if the entries have been trimmed in the meantime.
+    /// Gives nothing if the entries have been trimmed.
     pub fn load(self) -> Result<Vec<Entry>, store::Error> {
         match self {
             Self::InMemory(entries) => Ok(entries),
-            Self::Stored { reader, first } => match reader.entries(first, MESSAGE_BYTES) {
+            Self::Stored { snapshot, first } => match snapshot.entries(first, MESSAGE_BYTES) {
                 Err(store::Error::Trimmed) => Ok(Vec::new()),
                 entries => entries,
             },

@@ -57,12 +57,7 @@ impl Reader {
 
     /// Consecutive entries of about `bytes_max` in all, and at least one if `from` was applied.
     pub fn entries(&self, from: Slot, bytes_max: usize) -> Result<Vec<Entry>> {
-        let state = self.shared.state();
-        let chain = &state.mark.chain;
-        if from < chain.start() {
-            return Err(Error::Trimmed);
-        }
-        self.shared.watch(self.shared.entries.run(from..chain.end(), bytes_max))
+        self.snapshot().entries(from, bytes_max)
     }
 
     pub fn usage(&self) -> Usage {

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use dealing::Entry;
 use paxos::Slot;
 
 use crate::index::{Changes, Checkpoint, Mark, layer_of};
 use crate::merge::{KeyRange, Layer, key_range, merge};
 use crate::reader::Shared;
 use crate::row::Body;
-use crate::{Result, Row, Scan, View};
+use crate::{Error, Result, Row, Scan, View};
 
 /// Cheap to take and to clone. While it lives, the segments that it may read stay on disk.
 #[derive(Clone)]
@@ -36,6 +37,20 @@ impl Snapshot {
     /// The first slot whose writes this snapshot does not show.
     pub fn applied(&self) -> Slot {
         self.state.mark.chain.end()
+    }
+
+    /// The trim point when it was taken.
+    pub fn trim(&self) -> Slot {
+        self.state.mark.chain.start()
+    }
+
+    /// Like [`Reader::entries`](crate::Reader::entries), but back to this snapshot's trim point.
+    pub fn entries(&self, from: Slot, bytes_max: usize) -> Result<Vec<Entry>> {
+        if from < self.trim() {
+            return Err(Error::Trimmed);
+        }
+        let applied = self.shared.state().mark.chain.end();
+        self.shared.watch(self.shared.entries.run(from..applied, bytes_max))
     }
 
     /// Whether the row that `slot` wrote to `key`, which was alive at `judged_at`, still is.

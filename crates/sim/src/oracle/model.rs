@@ -69,9 +69,7 @@ impl Operation {
                 range_end: key_bytes(keys.end),
                 prev_kv: false,
             }),
-            Self::Compact { revision } => {
-                Request::Compact(CompactionRequest { revision, ..Default::default() })
-            }
+            Self::Compact { revision } => Request::Compact(CompactionRequest { revision }),
         }
     }
 }

@@ -38,7 +38,7 @@ func plan(soakFaults int) (rounds []round) {
 		}
 	}
 	add("pairs", pairsOfMachines())
-	add("leader+2", leaderAndPairsOfAcceptors())
+	add("leader-and-two", leaderAndPairsOfAcceptors())
 	add("zones", zones())
 	add("beyond-budget", beyondBudget())
 	add("soak", slices.Repeat([]episode{randomEpisode}, soakFaults))

@@ -55,18 +55,20 @@ func (n *Node) start() error {
 	if err != nil {
 		return err
 	}
-	defer log.Close()
 	fmt.Fprintf(log, "--- started by verify at %s\n", time.Now().UTC().Format(time.RFC3339Nano))
 	serve := exec.Command(Binary(), "serve", "--config", n.config(), "--node", n.Name)
 	serve.Stdout, serve.Stderr = log, log
 	serve.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := serve.Start(); err != nil {
+		log.Close()
 		return err
 	}
 	exited := make(chan struct{})
 	n.process, n.exited = serve.Process, exited
 	go func() {
 		_ = serve.Wait()
+		fmt.Fprintf(log, "--- ended at %s: %v\n", time.Now().UTC().Format(time.RFC3339Nano), serve.ProcessState)
+		log.Close()
 		close(exited)
 	}()
 	return nil

@@ -82,7 +82,9 @@ func Run(options Options, script func(*Trial)) (Report, error) {
 
 	failure := t.play(script)
 	t.Load.Stop()
-	failure = errors.Join(failure, t.unexpectedExits())
+	if exits := t.unexpectedExits(); exits != nil && fmt.Sprint(failure) != exits.Error() {
+		failure = errors.Join(failure, exits)
+	}
 	c.Stop()
 	failure = errors.Join(failure, history.Check(t.Load.History(), c.Dir), t.panics(), t.leaks())
 	t.count()

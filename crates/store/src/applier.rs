@@ -42,7 +42,7 @@ pub(crate) fn apply(state: &mut State, entry: &Entry) -> Result<()> {
         mark.totals = totals;
         mark.chain.trim(totals.trim);
     }
-    mark.totals.count_entry(entry.batch.len());
+    mark.totals.log_bytes = mark.totals.log_bytes.saturating_add(batch.log_bytes);
     state.replay_cost +=
         batch::entry_bytes(entry.batch.len()) + ROW_REPLAY_COST * (1 + batch.writes.len() as u64);
 

@@ -1,8 +1,8 @@
 //! The format of a batch: the rows that one slot writes.
 //!
 //! ```text
-//! format | totals | lengths key head body | lengths key | ...
-//!                   a put                   a delete
+//! format | totals | padding | lengths key head body | lengths key | ...
+//!                             a put                   a delete
 //! ```
 //!
 //! A key appears at most once, so a key and a slot name one write. No bytes at all are a valid
@@ -16,6 +16,9 @@ use crate::row::{Body, Short};
 use crate::{Error, Result, Row};
 
 const FORMAT: u8 = 1;
+
+/// The index takes keys of up to 64 KiB, less its own prefix.
+pub const KEY_BYTES_MAX: usize = 60 << 10;
 
 /// The leader's account of the log, as it stands after a batch. Stating the totals spares every
 /// applier a lookup per row, and keeps them exact on one that began at the trim point.
@@ -31,6 +34,8 @@ pub(crate) struct Totals {
 pub(crate) struct Batch<'a> {
     /// None in the empty batch.
     pub totals: Option<Totals>,
+    /// What its entry adds to the log's bytes.
+    pub log_bytes: u64,
     pub writes: Vec<Write<'a>>,
 }
 
@@ -48,12 +53,6 @@ pub(crate) struct Put<'a> {
 
 /// Of the key, and of the head and the body if there are any.
 type Lengths = (usize, Option<(usize, usize)>);
-
-impl Totals {
-    pub fn count_entry(&mut self, batch_bytes: usize) {
-        self.log_bytes += entry_bytes(batch_bytes);
-    }
-}
 
 /// The trim point in force after `entry`. A store that started over at some slot is whole from the
 /// first entry for which this is at least that slot.
@@ -74,12 +73,14 @@ pub(crate) fn write_bytes(key: &[u8], row: Option<&Row>) -> usize {
 }
 
 /// `writes_bytes` is the sum of [`write_bytes`], so that each body is copied only once.
+/// `padding` is what disks may waste after the entry. It is counted, not written.
 pub(crate) fn encode<'a>(
     totals: Totals,
+    padding: u32,
     writes: impl Iterator<Item = (&'a Short, &'a Option<Row>)>,
     writes_bytes: usize,
 ) -> Vec<u8> {
-    let mut batch = postcard::to_stdvec(&(FORMAT, totals)).expect("a Vec has room");
+    let mut batch = postcard::to_stdvec(&(FORMAT, totals, padding)).expect("a Vec has room");
     batch.reserve_exact(writes_bytes);
     for (key, row) in writes {
         batch = postcard::to_extend(&lengths(key, row.as_ref()), batch).expect("a Vec has room");
@@ -95,13 +96,14 @@ pub(crate) fn encode<'a>(
 
 pub(crate) fn decode(slot: Slot, bytes: &[u8]) -> Result<Batch<'_>> {
     if bytes.is_empty() {
-        return Ok(Batch { totals: None, writes: Vec::new() });
+        return Ok(Batch { totals: None, log_bytes: entry_bytes(0), writes: Vec::new() });
     }
     parse(slot, bytes).ok_or(Error::UnknownFormat(slot))
 }
 
 fn parse(slot: Slot, bytes: &[u8]) -> Option<Batch<'_>> {
-    let ((format, totals), mut rest) = postcard::take_from_bytes::<(u8, Totals)>(bytes).ok()?;
+    let ((format, totals, padding), mut rest) =
+        postcard::take_from_bytes::<(u8, Totals, u32)>(bytes).ok()?;
     if format != FORMAT || totals.trim > slot || u32::try_from(bytes.len()).is_err() {
         return None;
     }
@@ -109,7 +111,7 @@ fn parse(slot: Slot, bytes: &[u8]) -> Option<Batch<'_>> {
     while !rest.is_empty() {
         let (key_len, put_lens);
         ((key_len, put_lens), rest) = postcard::take_from_bytes::<Lengths>(rest).ok()?;
-        let key = rest.split_off(..key_len)?;
+        let key = rest.split_off(..key_len).filter(|key| key.len() <= KEY_BYTES_MAX)?;
         let mut put = None;
         if let Some((head_len, body_len)) = put_lens {
             let head = rest.split_off(..head_len)?;
@@ -118,7 +120,8 @@ fn parse(slot: Slot, bytes: &[u8]) -> Option<Batch<'_>> {
         }
         writes.push(Write { key, put });
     }
-    Some(Batch { totals: Some(totals), writes })
+    let log_bytes = entry_bytes(bytes.len()) + u64::from(padding);
+    Some(Batch { totals: Some(totals), log_bytes, writes })
 }
 
 fn lengths(key: &[u8], row: Option<&Row>) -> Lengths {
@@ -136,7 +139,7 @@ mod tests {
         let bytes = write_bytes(&key, row.as_ref());
         assert_eq!(bytes, 3 + 4 + 8192 + 5, "a row costs five bytes beyond its own");
 
-        let batch = encode(Totals::default(), [(&key, &row)].into_iter(), bytes);
+        let batch = encode(Totals::default(), 0, [(&key, &row)].into_iter(), bytes);
         let put = decode(Slot(0), &batch).unwrap().writes.remove(0).put.unwrap();
         assert_eq!((put.head, &batch[put.body_offset..]), (&b"head"[..], &[7; 8192][..]));
         for cut in batch.len() - bytes + 1..batch.len() {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use paxos::Slot;
 
-use crate::batch::{self, entry_bytes};
+use crate::batch;
 use crate::row::Short;
 use crate::{Reader, Result, View};
 
@@ -54,7 +54,8 @@ impl Chore {
         };
         for entry in entries {
             let (slot, bytes) = (entry.tag.slot, entry.batch.expose());
-            for write in batch::decode(slot, bytes)?.writes {
+            let batch = batch::decode(slot, bytes)?;
+            for write in batch.writes {
                 // A delete is never rewritten: the put that it undid is trimmed no later than it.
                 if let Some(put) = write.put
                     && committed.get(write.key)?.is_some_and(|row| row.is_from(slot))
@@ -64,8 +65,8 @@ impl Chore {
                 }
             }
             slice.slots.end = slot + 1;
-            slice.bytes += entry_bytes(bytes.len());
-            if slice.rows.len() >= SLICE_ROWS_MAX {
+            slice.bytes += batch.log_bytes;
+            if slice.rows.len() >= SLICE_ROWS_MAX || slice.bytes >= self.bytes_max as u64 {
                 break;
             }
         }

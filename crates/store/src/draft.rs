@@ -9,7 +9,7 @@ use bytes::Bytes;
 use dealing::Plaintext;
 use paxos::Slot;
 
-use crate::batch::{self, Totals, write_bytes};
+use crate::batch::{self, KEY_BYTES_MAX, Totals, entry_bytes, write_bytes};
 use crate::chore::OldRow;
 use crate::merge::{key_range, layer};
 use crate::row::{Body, Short};
@@ -38,6 +38,7 @@ pub struct Draft {
 
 impl Draft {
     /// `head` is kept in the index, so it should be a few dozen bytes; `body` may be large.
+    /// The state machine must see to it that no key is longer than [`KEY_BYTES_MAX`].
     pub fn put(&mut self, key: &[u8], head: &[u8], body: Bytes) {
         self.write(key, Some(Row { head: head.into(), body: Body::Drafted(body) }));
     }
@@ -143,7 +144,7 @@ impl Draft {
     }
 
     /// Closes the open batch, which is in flight from now on.
-    pub(crate) fn seal(&mut self) -> Result<Plaintext> {
+    pub(crate) fn seal(&mut self, block_bytes: u32) -> Result<Plaintext> {
         self.end_command();
         let sizes_read = self.sizes_read.take();
         let mut live_bytes = self.totals.live_bytes;
@@ -155,8 +156,10 @@ impl Draft {
             live_bytes = (live_bytes + live_size(key, row) as u64).saturating_sub(replaced as u64);
         }
         self.totals.live_bytes = live_bytes;
-        let batch = batch::encode(self.totals, self.open.iter(), self.open_bytes);
-        self.totals.count_entry(batch.len());
+        let unpadded = entry_bytes(self.open_bytes);
+        let padding = unpadded.next_multiple_of(block_bytes.into()) - unpadded;
+        let batch = batch::encode(self.totals, padding as u32, self.open.iter(), self.open_bytes);
+        self.totals.log_bytes += entry_bytes(batch.len()) + padding;
 
         let writes = std::mem::take(&mut self.open);
         self.in_flight.push_back((self.slot, writes.keys().cloned().collect()));
@@ -167,6 +170,7 @@ impl Draft {
     }
 
     fn write(&mut self, key: &[u8], row: Option<Row>) {
+        assert!(key.len() <= KEY_BYTES_MAX, "a key of {} bytes", key.len());
         self.command_bytes += write_bytes(key, row.as_ref());
         let before = self.set(key.into(), Some(row));
         self.undo.push((key.into(), before));

@@ -9,9 +9,6 @@ use dealing::Plaintext;
 use crate::cleaner::Cleaner;
 use crate::{Chore, Draft, Options, Reader, Result, Slice, StateMachine};
 
-/// In smaller batches the entries' own overhead would be garbage enough to clean for ever.
-const SLICE_BATCH_BYTES_MIN: usize = 4096;
-
 /// Lives for one term of leadership. Its batches must take consecutive slots, starting with the
 /// first one that was not applied when it was made; if one of them is lost, so is the executor.
 ///
@@ -102,8 +99,11 @@ impl Executor {
 
     fn rewrite(&mut self, slice: Slice, executed: &mut Vec<Executed>) -> Result<()> {
         let trim = self.cleaner.advance(&slice);
+        // In smaller batches the entries' own overhead would be garbage enough to clean for ever.
+        let bytes_max =
+            self.options.batch_bytes_max.max(4096 + 32 * self.options.block_bytes as usize);
         for row in slice.rows {
-            if self.draft.open_bytes() >= self.options.batch_bytes_max.max(SLICE_BATCH_BYTES_MIN) {
+            if self.draft.open_bytes() >= bytes_max {
                 executed.push(self.seal(Vec::new())?);
             }
             self.draft.rewrite(row, slice.judged_at)?;
@@ -118,6 +118,6 @@ impl Executor {
     }
 
     fn seal(&mut self, replies: Vec<Bytes>) -> Result<Executed> {
-        Ok(Executed { batch: self.draft.seal()?, replies })
+        Ok(Executed { batch: self.draft.seal(self.options.block_bytes)?, replies })
     }
 }

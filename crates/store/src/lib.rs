@@ -35,6 +35,7 @@ mod snapshot;
 use bytes::Bytes;
 
 pub use applier::Applier;
+pub use batch::KEY_BYTES_MAX;
 pub use batch::trim_point;
 pub use chore::{Chore, Slice};
 pub use draft::Draft;

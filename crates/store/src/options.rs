@@ -14,6 +14,9 @@ pub struct Options {
     pub batch_bytes_max: usize,
     pub batch_commands_max: usize,
     pub segment_bytes: u64,
+    /// Each sync starts on a fresh block, and under a light load each entry has a sync of its
+    /// own. So entries count in whole blocks, or small ones would outgrow the bound unseen.
+    pub block_bytes: u32,
     pub log_bytes_floor: u64,
     pub log_to_live_ratio: f64,
     /// How many of the live bytes are the state machine's history, which earns the log no room.
@@ -42,6 +45,7 @@ impl Options {
             batch_bytes_max: tuning.batch_bytes_max,
             batch_commands_max: tuning.batch_commands_max,
             segment_bytes: tuning.segment_bytes,
+            block_bytes: (tuning.segment_bytes / 1024).clamp(1, 4096) as u32,
             log_bytes_floor: tuning.log_bytes_floor,
             log_to_live_ratio: tuning.log_to_live_ratio,
             // A longer history is kept for its own sake, and deserves room like any record.

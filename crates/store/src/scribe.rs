@@ -179,7 +179,9 @@ impl Scribe {
     fn watch_space(&mut self, log: &Log) -> Result<()> {
         self.ticked = false;
         let options = &self.shared.options;
-        let low = self.disk.free_bytes()? < options.reserve_bytes
+        // Merging the index takes room for a second copy of it.
+        let reserve = options.reserve_bytes + self.shared.state().checkpoint.bytes_on_disk();
+        let low = self.disk.free_bytes()? < reserve
             || options.quota_bytes.is_some_and(|quota| log.reader().bytes_on_disk() > quota);
         self.shared.low_on_space.store(low, Ordering::Relaxed);
         Ok(())

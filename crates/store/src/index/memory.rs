@@ -72,6 +72,10 @@ impl Checkpoint for Saved {
         self.mark.chain.end()
     }
 
+    fn bytes_on_disk(&self) -> u64 {
+        0
+    }
+
     fn get(&self, key: &[u8]) -> Result<Option<Row>> {
         Ok(self.rows.get(key).cloned().flatten())
     }

@@ -51,6 +51,8 @@ pub trait Checkpoint: Send + Sync {
     /// whose trim point lies higher moves it up to that checkpoint's end.
     fn forgotten_below(&self) -> Slot;
 
+    fn bytes_on_disk(&self) -> u64;
+
     fn get(&self, key: &[u8]) -> Result<Option<Row>>;
 
     /// Newest first.

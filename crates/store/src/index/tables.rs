@@ -64,6 +64,10 @@ impl Checkpoint for Tables {
         self.label.young_since
     }
 
+    fn bytes_on_disk(&self) -> u64 {
+        self.runs.iter().flatten().map(|table| table.metadata.file_size).sum()
+    }
+
     fn get(&self, key: &[u8]) -> Result<Option<Row>> {
         find(&self.runs, &encode_key(key))?.map_or(Ok(None), |item| decode_row(&item))
     }

@@ -1,11 +1,13 @@
 //! When the log is cleaned, how far, and at what cost.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use paxos::Slot;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use segments::Disk;
+use segments::{Disk, RealDisk};
+use store::index::MemoryIndex;
 use store::{Folder, Options, View};
 
 use crate::rig::{Rig, files, in_memory, options};
@@ -20,6 +22,10 @@ fn scaled() -> Options {
 
 fn rig() -> Rig {
     Rig::new(in_memory(&scaled()).0, scaled())
+}
+
+fn bytes_on(disk: &dyn Disk) -> u64 {
+    disk.list().unwrap().iter().map(|(_, bytes)| bytes).sum()
 }
 
 fn fill(rig: &mut Rig, rows: usize) {
@@ -48,13 +54,26 @@ fn the_disk_levels_off_within_the_bound_and_clients_never_wait() {
         for _ in 0..4000 {
             most_chores = most_chores.max(rig.write(vec![put(rng.random_range(0..hot), 8000)]));
             assert!(!rig.executor.clients_must_wait());
-            peak = peak.max(disk.list().unwrap().iter().map(|(_, bytes)| bytes).sum());
+            peak = peak.max(bytes_on(&*disk));
         }
         let logged: usize = rig.log[rows..].iter().map(|entry| entry.batch.len()).sum();
         let cost = logged as f64 / (4000.0 * 8000.0);
         println!("{hot} hot of {rows}: peak {peak} of {bound}, {cost:.2} bytes logged per byte");
         assert!(peak <= bound && most_chores <= 16 && cost < 4.0);
         rig.check();
+    }
+}
+
+#[test]
+fn tiny_writes_synced_one_by_one_stay_within_the_bound() {
+    let options = Options { block_bytes: 4096, chore_bytes: 64 << 10, ..options(2 * SEGMENT, 8) };
+    let path = tempfile::tempdir().unwrap();
+    let disk = Arc::new(RealDisk::open(path.path()).unwrap());
+    let folder = Folder::new(disk.clone(), Arc::new(MemoryIndex::new()), options.clone());
+    let mut rig = Rig::new(folder, options.clone());
+    for write in 0..400 {
+        rig.write(vec![put(write % 50, 10)]);
+        assert!(bytes_on(&*disk) <= options.log_bytes_floor);
     }
 }
 

@@ -32,7 +32,13 @@ fn the_real_index_follows_the_model() {
 
 fn small() -> Options {
     let checkpoint_bytes = 24 << 10;
-    Options { batch_commands_max: 3, batch_bytes_max: 900, checkpoint_bytes, ..options(4096, 8) }
+    Options {
+        batch_commands_max: 3,
+        batch_bytes_max: 900,
+        block_bytes: 64,
+        checkpoint_bytes,
+        ..options(4096, 8)
+    }
 }
 
 struct Run {
@@ -123,7 +129,9 @@ impl Run {
             for entry in reader.entries(chain.end(), 3000).unwrap() {
                 assert!(entry.batch.expose() == log[chain.end().0 as usize].batch.expose());
                 chain.push(&entry.tag);
-                log_bytes += 112 + entry.batch.len() as u64;
+                let header = postcard::from_bytes::<[u64; 5]>(entry.batch.expose());
+                log_bytes +=
+                    112 + entry.batch.len() as u64 + header.map_or(0, |[.., padding]| padding);
             }
         }
         assert_eq!((chain, log_bytes), (reader.chain(), reader.usage().log_bytes));

@@ -9,13 +9,15 @@ use paxos::Slot;
 
 use crate::batch;
 use crate::row::Short;
-use crate::{Reader, Result, View};
+use crate::{Reader, Result, Snapshot, View};
 
 /// The executor looks at each row of a slice once more; this keeps that to a few milliseconds.
 const SLICE_ROWS_MAX: usize = 2048;
 
 pub struct Chore {
     pub(crate) reader: Reader,
+    /// Keeps the entries readable: the term may end, and the next trim them, before this runs.
+    pub(crate) pin: Snapshot,
     pub(crate) from: Slot,
     pub(crate) bytes_max: usize,
     /// Lets the cleaner see whether this chore, or its slice, is still around.
@@ -42,7 +44,7 @@ pub(crate) struct OldRow {
 
 impl Chore {
     pub fn run(self) -> Result<Slice> {
-        let entries = self.reader.entries(self.from, self.bytes_max)?;
+        let entries = self.pin.entries(self.from, self.bytes_max)?;
         // Taken second, so that it shows every entry that was read.
         let committed = self.reader.snapshot();
         let mut slice = Slice {

@@ -93,6 +93,7 @@ impl Cleaner {
         let due = self.owed_bytes >= self.options.chore_bytes as u64;
         (!busy && wanted && due && self.cursor < reader.applied()).then(|| Chore {
             reader: reader.clone(),
+            pin: reader.snapshot(),
             from: self.cursor,
             bytes_max: self.options.chore_bytes,
             ticket: self.ticket.clone(),

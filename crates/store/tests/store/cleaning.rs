@@ -117,6 +117,23 @@ fn a_delete_in_flight_is_not_undone_by_a_slice() {
 }
 
 #[test]
+fn a_chore_may_run_after_the_next_leader_has_trimmed_its_entries() {
+    let mut rig = rig();
+    let chore = loop {
+        rig.execute(vec![vec![put("hot", 8000)]], None);
+        rig.commit(1);
+        if let Some(chore) = rig.executor.next_chore() {
+            break chore;
+        }
+    };
+    rig.change_leader();
+    while rig.reader.chain().start().0 == 0 {
+        rig.write(vec![put("hot", 8000)]);
+    }
+    assert!(chore.run().is_ok());
+}
+
+#[test]
 fn low_space_is_won_back_by_deletes_and_nothing_spins() {
     let options = Options { quota_bytes: Some(20 * SEGMENT), ..scaled() };
     let mut rig = Rig::new(in_memory(&options).0, options);

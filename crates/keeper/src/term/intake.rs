@@ -61,8 +61,9 @@ impl Intake {
     }
 
     pub fn enqueue(&mut self, from: KeeperId, writes: Vec<Write>, cx: &mut Context) {
-        // Early enough that the client hears "certainly not done", not "unknown".
-        let deadline = cx.now + cx.settings.tuning.request_timeout / 2;
+        // Early enough that the client hears "certainly not done", not "unknown". Under overload
+        // every write waits this long, and must still commit before another machine's clock ends it.
+        let deadline = cx.now + cx.settings.tuning.request_timeout / 4;
         let mut refused = Vec::new();
         for write in writes {
             if self.queue_bytes < cx.settings.tuning.queue_bytes {

@@ -61,9 +61,7 @@ pub enum AcceptorTask {
 }
 
 impl Context {
-    pub fn new(seed: u64) -> Self {
-        let mut dice = Dice(Xoshiro256PlusPlus::seed_from_u64(seed));
-        let scenario = Scenario::draw(&mut dice);
+    pub fn new(scenario: Scenario, dice: Dice) -> Self {
         Self {
             now: Duration::ZERO,
             network: Network::new(&scenario),
@@ -103,6 +101,10 @@ impl Context {
 }
 
 impl Dice {
+    pub fn new(seed: u64) -> Self {
+        Self(Xoshiro256PlusPlus::seed_from_u64(seed))
+    }
+
     pub fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
         choices[self.random_range(0..choices.len())]
     }

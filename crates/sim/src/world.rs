@@ -4,11 +4,12 @@ use keeper::Input;
 use paxos::{KeeperId, Reply, Slot};
 use rand::RngExt;
 
-use crate::context::{Context, Event, Node};
+use crate::context::{Context, Dice, Event, Node};
 use crate::hosts::{AcceptorHost, KeeperHost, Machine};
 use crate::nemesis::{Moment, Nemesis};
 use crate::network::Packet;
 use crate::recorder;
+use crate::scenario::Scenario;
 
 /// Reading seven disks back costs as much as several slots, so only some commits get this check.
 const AUDITED_COMMITS: f64 = 1.0 / 32.0;
@@ -23,8 +24,8 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(seed: u64) -> Self {
-        let mut cx = Context::new(seed);
+    pub fn new(scenario: Scenario, dice: Dice) -> Self {
+        let mut cx = Context::new(scenario, dice);
         tracing::debug!("{:?}", cx.scenario);
         let (keepers, acceptors) = (0..cx.scenario.keepers, cx.scenario.quorums.acceptor_ids());
         let mut world = Self {

@@ -132,7 +132,8 @@ impl Scratch {
             return Ok(None);
         }
         let report = String::from_utf8_lossy(&output.stdout);
-        let test = report.lines().find_map(|it| it.strip_prefix("test ")?.strip_suffix(" ... FAILED"));
+        let test =
+            report.lines().find_map(|it| it.strip_prefix("test ")?.strip_suffix(" ... FAILED"));
         let test = test.with_context(|| format!("the tests of {package} died: {report}"))?;
         Ok(Some(format!("`{package}` test `{test}`")))
     }

@@ -36,7 +36,7 @@ pub enum Doom {
 pub struct Clock {
     started: Duration,
     /// Thousandths of true time.
-    rate: u32,
+    pub rate: u32,
     jumped: Duration,
     /// What the wall clock showed when the simulation began.
     pub wall: SystemTime,

@@ -1,10 +1,16 @@
 //! The course of every run: a storm, and then four demands that only a live cluster can meet.
 
+#[cfg(test)]
+mod scripts;
+
+use std::time::Duration;
+
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
-use crate::context::Node;
+use crate::context::{Dice, Node};
 use crate::recorder;
+use crate::scenario::Scenario;
 use crate::world::World;
 
 /// In election timeouts. The slowest recovery that the design allows is a stuck term, which is
@@ -21,10 +27,9 @@ struct Story {
 
 /// Returns the run's fingerprint.
 pub fn play(seed: u64) -> u64 {
-    let mut story = Story { world: World::new(seed), events: 0 };
-    while story.world.cx.is_stormy() {
-        story.step();
-    }
+    let mut dice = Dice::new(seed);
+    let mut story = Story { world: World::new(Scenario::draw(&mut dice), dice), events: 0 };
+    story.wait(story.world.cx.scenario.storm);
     story.heal();
     story.converge();
     if story.world.cx.dice.random() {
@@ -137,16 +142,17 @@ impl Story {
                     statuses.map(|it| (it.state, it.applied, it.waiting_for)).collect();
                 panic!("P5: waited in vain for {what}\n  keepers: {waits:?}");
             }
-            let look_at = world.cx.now + self.world.cx.dice.up_to(timeout / 4);
-            while self.world.cx.now < look_at {
-                self.step();
-            }
+            let pause = self.world.cx.dice.up_to(timeout / 4);
+            self.wait(pause);
         }
     }
 
-    fn step(&mut self) {
-        self.events += 1;
-        assert!(self.events < EVENTS_MAX, "bounds: the cluster is spinning");
-        self.world.step();
+    fn wait(&mut self, time: Duration) {
+        let until = self.world.cx.now + time;
+        while self.world.cx.now < until {
+            self.events += 1;
+            assert!(self.events < EVENTS_MAX, "bounds: the cluster is spinning");
+            self.world.step();
+        }
     }
 }

@@ -1,0 +1,100 @@
+//! Bugs that a seed once found. A seed changes its course with every change to the code, so each
+//! is kept as a script, in a world with no faults but the ones that it names.
+
+use std::time::Duration;
+
+use config::Tuning;
+use paxos::{AcceptorId, KeeperId, Quorums, Sharing};
+
+use super::Story;
+use crate::context::{Dice, Node};
+use crate::network::Cut;
+use crate::scenario::{CLUSTER, SHARD, Scenario, Weather, Workload};
+use crate::world::World;
+
+const MS: Duration = Duration::from_millis(1);
+
+#[test]
+fn an_acceptor_that_never_held_a_share_is_not_taken_for_wiped() {
+    let mut story = calm(Tuning::default(), |_| {});
+    story.world.condemned = vec![acceptor(7)];
+    story.require_service("the first start");
+
+    // A slot is left on two acceptors, so that its fate depends on how many may have lost it.
+    let leader = story.leader();
+    let cut = Cut { until: story.world.cx.now + 100 * MS, holds: false };
+    (3..=6).for_each(|id| story.world.cx.cut(Node::Keeper(leader), acceptor(id), cut));
+    story.world.call(usize::from(leader.0), true);
+    story.wait(50 * MS);
+    story.world.nodes().into_iter().for_each(|node| story.world.kill(node));
+    story.world.acceptors[2..4].iter_mut().for_each(|host| host.wipe());
+
+    story.world.condemned.clear();
+    story.world.nodes().into_iter().for_each(|node| story.world.start(node));
+    story.require_service("a cold start with two disks wiped");
+}
+
+#[test]
+fn a_keeper_that_starts_over_is_not_outrun_by_the_trim_point() {
+    let tuning =
+        Tuning { segment_bytes: 600, log_bytes_floor: 0, history_bytes: 0, ..Tuning::default() };
+    let mut story = calm(tuning, |scenario| scenario.workload.pause_max = 4 * MS);
+    story.require_service("the first start");
+    story.wait(200 * MS);
+
+    let standby = (story.leader().0 + 1) % 3;
+    story.world.kill(Node::Keeper(KeeperId(standby)));
+    story.world.keepers[usize::from(standby)].wipe();
+    story.world.start(Node::Keeper(KeeperId(standby)));
+    story.require_service("wiping a standby under load");
+}
+
+#[test]
+fn an_overloaded_leader_still_serves_a_standby_whose_clock_is_fast() {
+    let tuning = Tuning { window_slots: 1, batch_commands_max: 1, ..Tuning::default() };
+    let mut story = calm(tuning, |scenario| {
+        scenario.latency = 35 * MS;
+        scenario.workload.pause_max = 30 * MS;
+    });
+    for (host, rate) in story.world.keepers.iter_mut().zip([700, 1400, 1400]) {
+        host.machine.clock.rate = rate;
+    }
+    story.world.condemned = vec![Node::Keeper(KeeperId(1)), Node::Keeper(KeeperId(2))];
+    story.require_service("the first start");
+    story.wait(20_000 * MS);
+    std::mem::take(&mut story.world.condemned).into_iter().for_each(|node| story.world.start(node));
+    story.require_service("the queue has filled");
+}
+
+fn calm(tuning: Tuning, adjust: impl FnOnce(&mut Scenario)) -> Story {
+    let mut scenario = Scenario {
+        quorums: Quorums::new(7, 3, 5, 5).unwrap(),
+        keepers: 3,
+        sharing: Sharing::Ssms,
+        store: store::Options::new(CLUSTER, SHARD, &tuning),
+        tuning,
+        storm: Duration::ZERO,
+        latency: MS,
+        job_time: MS,
+        weather: Weather::default(),
+        workload: Workload {
+            keys: 2,
+            value_bytes_max: 500,
+            burst_max: 1,
+            pause_max: Duration::from_hours(1),
+            read_share: 0.1,
+        },
+    };
+    adjust(&mut scenario);
+    Story { world: World::new(scenario, Dice::new(0)), events: 0 }
+}
+
+fn acceptor(number: u8) -> Node {
+    Node::Acceptor(AcceptorId(number))
+}
+
+impl Story {
+    fn leader(&self) -> KeeperId {
+        self.world.leader().expect("the cluster serves")
+    }
+}

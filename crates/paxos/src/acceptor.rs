@@ -102,6 +102,13 @@ impl Acceptor {
         &self.ledger
     }
 
+    /// What decides its future answers, less its names and its clock. For the model checker.
+    #[cfg(feature = "model")]
+    pub fn essence(&self) -> impl std::hash::Hash {
+        let Self { proven, ledger, matched, committed, disk, .. } = self;
+        (proven, ledger, matched, committed, disk)
+    }
+
     pub fn set_disk_health(&mut self, disk: DiskHealth) {
         self.disk = disk;
     }

@@ -88,3 +88,58 @@ impl Chain {
         self.dealings.extend(end, last);
     }
 }
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+
+    /// The tags of a log that is written one letter a slot.
+    pub fn tags(text: &str) -> Vec<Tag> {
+        let dealings = text.bytes().map(|letter| DealingId(letter.into()));
+        let previous = [DealingId::default()].into_iter().chain(dealings.clone());
+        let tag = |(slot, (dealing, previous))| Tag { slot, dealing, previous, ..Tag::default() };
+        (0..).map(Slot).zip(dealings.zip(previous)).map(tag).collect()
+    }
+
+    fn chain(text: &str, trim: u64) -> Chain {
+        let mut chain = Chain::default();
+        tags(text).iter().for_each(|tag| chain.push(tag));
+        chain.trim(Slot(trim));
+        chain
+    }
+
+    #[test]
+    fn only_the_next_slot_with_the_right_predecessor_continues_it() {
+        let chain = chain("aa", 0);
+        assert!(chain.is_continued_by(&tags("aab")[2]));
+        assert!(!chain.is_continued_by(&tags("abb")[2]));
+        assert!(!chain.is_continued_by(&tags("aaaa")[3]));
+    }
+
+    #[test]
+    fn the_first_slot_remembers_its_trimmed_predecessor() {
+        let chain = chain("aabb", 2);
+        assert_eq!(chain.dealing(Slot(1)), None);
+        assert_eq!(chain.previous(Slot(1)), None);
+        assert_eq!(chain.previous(Slot(2)), Some(tags("a")[0].dealing));
+        assert_eq!(chain.previous(Slot(4)), Some(tags("b")[0].dealing));
+        assert_eq!(chain.previous(Slot(5)), None);
+    }
+
+    #[test]
+    fn two_chains_part_after_their_last_common_slot() {
+        for (one, other, parting) in [
+            (chain("aabb", 0), chain("aabb", 0), 4),
+            (chain("aabb", 0), chain("aab", 0), 3),
+            (chain("aabb", 0), chain("aaac", 0), 2),
+            (chain("aabb", 0), chain("cc", 0), 0),
+            (chain("aabb", 0), chain("", 0), 0),
+            (chain("aabb", 1), chain("aabc", 2), 3),
+            (chain("aabb", 3), chain("aaaaa", 0), 3),
+            (chain("aaaa", 3), chain("a", 0), 3),
+        ] {
+            assert_eq!(one.parts_from(&other), Slot(parting), "{one:?} and {other:?}");
+            assert_eq!(other.parts_from(&one), Slot(parting), "{other:?} and {one:?}");
+        }
+    }
+}

@@ -90,3 +90,66 @@ impl Ledger {
         self.accepted.trim(to);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::chain::tests::tags;
+
+    fn ledger(text: &str) -> Ledger {
+        let mut ledger = Ledger { promised: Ballot { number: 1, nonce: 1 }, ..Ledger::default() };
+        for tag in tags(text) {
+            ledger.push(&tag);
+        }
+        ledger
+    }
+
+    fn fitted(mut ledger: Ledger, log: &str) -> Ledger {
+        ledger.fit_to_log(tags(log).last());
+        ledger
+    }
+
+    #[test]
+    fn shares_that_lengthen_the_last_run_are_votes() {
+        assert_eq!(fitted(ledger("ab"), "abbb"), ledger("abbb"));
+    }
+
+    #[test]
+    fn they_take_that_runs_ballot_and_not_a_later_promise() {
+        let promised = Ballot { number: 2, nonce: 2 };
+        assert_eq!(
+            fitted(Ledger { promised, ..ledger("a") }, "aaa"),
+            Ledger { promised, ..ledger("aaa") }
+        );
+    }
+
+    #[test]
+    fn slots_whose_shares_never_landed_are_no_votes() {
+        assert_eq!(fitted(ledger("aabb"), "aa"), ledger("aa"));
+        assert_eq!(fitted(ledger("aabb"), ""), ledger(""));
+    }
+
+    #[test]
+    fn shares_of_an_unknown_run_are_no_votes() {
+        assert_eq!(fitted(ledger("aa"), "aab"), ledger("aa"));
+        assert_eq!(fitted(ledger(""), "aa"), ledger(""));
+    }
+
+    #[test]
+    fn the_trim_point_outlives_the_shares() {
+        let mut trimmed = ledger("aaaa");
+        trimmed.trim(Slot(3));
+        let chain = fitted(trimmed, "").chain;
+        assert_eq!((chain.start(), chain.end()), (Slot(3), Slot(3)));
+    }
+
+    /// Otherwise `fit_to_log` would give the share the wrong dealing or ballot, or none.
+    #[test]
+    fn a_new_dealing_or_ballot_must_be_written_down() {
+        assert!(ledger("").push(&tags("a")[0]));
+        assert!(!ledger("a").push(&tags("aa")[1]));
+        assert!(ledger("a").push(&tags("ab")[1]));
+        let promised = Ballot { number: 2, nonce: 2 };
+        assert!(Ledger { promised, ..ledger("a") }.push(&tags("aa")[1]));
+    }
+}

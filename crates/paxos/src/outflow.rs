@@ -54,3 +54,47 @@ impl Outflow {
         if self.in_flight.is_empty() { Duration::ZERO } else { now - self.progress_at }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn a_full_window_opens_only_when_a_whole_message_is_acknowledged() {
+        let mut outflow = Outflow::new(Slot(0));
+        outflow.sent(Slot(2), IN_FLIGHT_BYTES_MAX, SECOND);
+        outflow.acknowledge(Slot(1), SECOND);
+        assert!(!outflow.has_room());
+        outflow.acknowledge(Slot(2), SECOND);
+        assert!(outflow.has_room());
+    }
+
+    #[test]
+    fn empty_messages_fill_the_window_too() {
+        let mut outflow = Outflow::new(Slot(0));
+        (0..IN_FLIGHT_BYTES_MAX / MESSAGE_BYTES).for_each(|_| outflow.sent(Slot(0), 0, SECOND));
+        assert!(!outflow.has_room());
+    }
+
+    #[test]
+    fn it_skips_what_the_peer_has_and_never_goes_back() {
+        let mut outflow = Outflow::new(Slot(3));
+        outflow.acknowledge(Slot(5), SECOND);
+        outflow.acknowledge(Slot(4), SECOND);
+        assert_eq!(outflow.next(), Slot(5));
+    }
+
+    #[test]
+    fn a_stall_counts_from_the_last_progress_and_not_while_idle() {
+        let mut outflow = Outflow::new(Slot(0));
+        assert_eq!(outflow.stalled_for(SECOND * 10), Duration::ZERO);
+        outflow.sent(Slot(1), 1, SECOND * 10);
+        outflow.sent(Slot(2), 1, SECOND * 12);
+        assert_eq!(outflow.stalled_for(SECOND * 13), SECOND * 3);
+        outflow.acknowledge(Slot(1), SECOND * 13);
+        outflow.acknowledge(Slot(1), SECOND * 14);
+        assert_eq!(outflow.stalled_for(SECOND * 15), SECOND * 2);
+    }
+}

@@ -89,3 +89,36 @@ impl Quorums {
         (self.accept - self.threshold).min(self.prepare + self.accept - self.acceptors - 1)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_usual_layout_tolerates_two_of_each() {
+        let quorums = Quorums::new(7, 3, 5, 5).unwrap();
+        assert_eq!(quorums.confirm(), 3);
+        assert_eq!((quorums.crashes_tolerated(), quorums.losses_tolerated()), (2, 2));
+    }
+
+    #[test]
+    fn unsafe_sizes_are_refused() {
+        assert_eq!(Quorums::new(3, 1, 2, 2), Err(QuorumError::ThresholdTooLow(1)));
+        assert_eq!(Quorums::new(256, 2, 200, 200), Err(QuorumError::TooManyAcceptors(256)));
+        assert!(matches!(Quorums::new(7, 3, 8, 5), Err(QuorumError::QuorumTooLarge { .. })));
+        assert!(matches!(Quorums::new(7, 3, 5, 4), Err(QuorumError::OverlapTooSmall { .. })));
+        assert!(matches!(Quorums::new(7, 3, 0, 0), Err(QuorumError::OverlapTooSmall { .. })));
+    }
+
+    #[test]
+    fn every_accepted_size_survives_its_budget() {
+        for (n, t, q1, q2) in itertools::iproduct!(1..10, 1..10, 1..10, 1..10) {
+            let Ok(quorums) = Quorums::new(n, t, q1, q2) else { continue };
+            let (lost, down) = (quorums.losses_tolerated(), quorums.crashes_tolerated());
+            assert!(q2 - lost >= t, "a committed slot can be rebuilt: {quorums:?}");
+            assert!(q1 + q2 - lost > n, "a prepare quorum remembers it: {quorums:?}");
+            assert!(t - 1 + lost.max(down) < q2, "fewer than t shares are free: {quorums:?}");
+            assert!(n - lost >= quorums.confirm(), "a cold start admits: {quorums:?}");
+        }
+    }
+}

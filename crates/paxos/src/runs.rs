@@ -81,3 +81,61 @@ impl<T: Copy + PartialEq> Runs<T> {
         firsts.chain([self.end]).is_sorted_by(|a, b| a < b) && self.end.0 < u64::MAX / 2
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// One letter a slot, and a dot for each that was trimmed.
+    fn runs(text: &str) -> Runs<char> {
+        let mut runs = Runs::empty_at(Slot(text.matches('.').count() as u64));
+        text.chars().filter(|&it| it != '.').for_each(|it| runs.extend(runs.end() + 1, it));
+        runs
+    }
+
+    fn changed(text: &str, change: impl Fn(&mut Runs<char>)) -> Runs<char> {
+        let mut runs = runs(text);
+        change(&mut runs);
+        runs
+    }
+
+    #[test]
+    fn equal_neighbours_are_one_run() {
+        let runs = runs(".aabccc");
+        assert_eq!(
+            runs.ends().collect::<Vec<_>>(),
+            [(Slot(7), 'c'), (Slot(4), 'b'), (Slot(3), 'a')]
+        );
+        let values: String = (0..8).map(|slot| runs.get(Slot(slot)).unwrap_or('.')).collect();
+        assert_eq!(values, ".aabccc.");
+    }
+
+    #[test]
+    fn overwriting_splits_and_joins_runs() {
+        assert_eq!(changed(".aabb", |it| it.overwrite_below(Slot(2), 'c')), runs(".cabb"));
+        assert_eq!(changed(".aabb", |it| it.overwrite_below(Slot(3), 'b')), runs(".bbbb"));
+        assert_eq!(changed(".aabb", |it| it.overwrite_below(Slot(5), 'c')), runs(".cccc"));
+    }
+
+    #[test]
+    fn truncating_stays_within_the_span() {
+        assert_eq!(changed("..aab", |it| it.truncate(Slot(4))), runs("..aa"));
+        assert_eq!(changed("..aab", |it| it.truncate(Slot(0))), runs(".."));
+        assert_eq!(changed("..aab", |it| it.truncate(Slot(9))), runs("..aab"));
+    }
+
+    #[test]
+    fn trimming_never_goes_back_and_may_pass_the_end() {
+        assert_eq!(changed("..aab", |it| it.trim(Slot(3))), runs("...ab"));
+        assert_eq!(changed("..aab", |it| it.trim(Slot(1))), runs("..aab"));
+        assert_eq!(changed("..aab", |it| it.trim(Slot(7))), runs("......."));
+    }
+
+    #[test]
+    fn runs_out_of_order_are_malformed() {
+        assert!(runs(".aab").is_well_formed());
+        assert!(!changed(".aab", |it| it.runs.reverse()).is_well_formed());
+        assert!(!changed(".aab", |it| it.end = Slot(3)).is_well_formed());
+        assert!(!changed(".aab", |it| it.end = Slot(u64::MAX)).is_well_formed());
+    }
+}

@@ -4,6 +4,8 @@
 //! `recovery` finds what earlier leaders may have committed, and `replication` commits more.
 
 mod admission;
+#[cfg(feature = "model")]
+mod essence;
 mod link;
 mod recovery;
 mod replication;

@@ -1,0 +1,129 @@
+//! A [`Machine`] is a real acceptor over a pretend [`Disk`], on which every write lands at once.
+
+use std::collections::BTreeMap;
+use std::hash::Hash;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use paxos::acceptor::{DiskHealth, Effect, Seat, Write};
+use paxos::messages::Fetched;
+use paxos::{Acceptor, AcceptorId, ClusterId, DealingId, Incarnation, Ledger, Reply, Request};
+use paxos::{ShardId, Share, Slot, Tag};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Machine {
+    id: AcceptorId,
+    incarnation: Incarnation,
+    acceptor: Acceptor,
+    disk: Disk,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Disk {
+    ledger: Ledger,
+    shares: BTreeMap<Slot, Stored>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Stored {
+    tag: Tag,
+    committed: Slot,
+    rotten: bool,
+}
+
+impl Machine {
+    pub fn new(id: AcceptorId) -> Self {
+        Self::boot(id, Incarnation(1), Disk::default(), Duration::ZERO)
+    }
+
+    pub fn incarnation(&self) -> Incarnation {
+        self.incarnation
+    }
+
+    pub fn acceptor(&self) -> &Acceptor {
+        &self.acceptor
+    }
+
+    pub fn disk(&self) -> &Disk {
+        &self.disk
+    }
+
+    /// `disk` may be the one it had, an old copy of that, or an empty one.
+    pub fn restart(&mut self, disk: Disk, now: Duration) {
+        *self = Self::boot(self.id, Incarnation(self.incarnation.0 + 1), disk, now);
+    }
+
+    pub fn rot(&mut self, slot: Slot) {
+        self.disk.shares.get_mut(&slot).expect("a share to rot").rotten = true;
+    }
+
+    /// Returns what was written, and the reply that then left.
+    pub fn handle(&mut self, request: Request, now: Duration) -> (Vec<Write>, Option<Reply>) {
+        let damaged = self.disk.rotten().map(|slot| slot..slot + 1).collect();
+        self.acceptor.set_disk_health(DiskHealth { damaged, low_on_space: false });
+        match self.acceptor.handle(request, now) {
+            Effect::Send(reply) => (Vec::new(), Some(reply)),
+            Effect::SyncThenSend { writes, reply } => {
+                writes.iter().for_each(|write| self.disk.write(write));
+                (writes, Some(reply))
+            }
+            Effect::ReadThenSend { session, slots } => {
+                (Vec::new(), Some(Reply::Fetched(session, self.fetch(slots))))
+            }
+            Effect::Mend(shares) => {
+                for share in shares {
+                    self.disk.shares.entry(share.tag.slot).and_modify(|it| it.rotten = false);
+                }
+                (Vec::new(), None)
+            }
+        }
+    }
+
+    pub(crate) fn essence(&self) -> impl Hash {
+        (self.acceptor.essence(), &self.disk)
+    }
+
+    fn boot(id: AcceptorId, incarnation: Incarnation, mut disk: Disk, now: Duration) -> Self {
+        let last = disk.shares.values().last().copied();
+        disk.ledger.fit_to_log(last.as_ref().map(|stored| &stored.tag));
+        let committed = last.map(|stored| stored.committed).unwrap_or_default();
+        let seat = Seat { cluster: ClusterId::default(), shard: ShardId::default(), number: id };
+        let acceptor = Acceptor::new(seat, incarnation, disk.ledger.clone(), committed, now);
+        Self { id, incarnation, acceptor, disk }
+    }
+
+    fn fetch(&self, slots: Range<Slot>) -> Fetched {
+        let sound = self.disk.shares.range(slots.clone()).filter(|(_, stored)| !stored.rotten);
+        let shares = sound.map(|(_, stored)| Share::new(stored.tag, self.id, Bytes::new()));
+        Fetched { slots, shares: shares.collect() }
+    }
+}
+
+impl Disk {
+    /// The dealing of the share that can be read from `slot`.
+    pub fn dealing(&self, slot: Slot) -> Option<DealingId> {
+        self.shares.get(&slot).filter(|stored| !stored.rotten).map(|stored| stored.tag.dealing)
+    }
+
+    fn rotten(&self) -> impl Iterator<Item = Slot> {
+        self.shares.iter().filter(|(_, stored)| stored.rotten).map(|(&slot, _)| slot)
+    }
+
+    fn write(&mut self, write: &Write) {
+        match write {
+            Write::Truncate(from) => self.shares.retain(|slot, _| slot < from),
+            Write::Ledger(ledger) => {
+                self.ledger = ledger.clone();
+                self.shares.retain(|&slot, _| slot >= ledger.chain().start());
+            }
+            &Write::Append { ref shares, committed } => {
+                for &Share { tag, .. } in shares {
+                    let end = self.ledger.chain().start() + self.shares.len() as u64;
+                    assert_eq!(tag.slot, end, "the log is contiguous");
+                    self.shares.insert(end, Stored { tag, committed, rotten: false });
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! Searches one size to the end, or to the first run that breaks a promise.
+
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::Parser;
+use model::{Check, Rule, Size};
+use stateright::{Checker, Expectation, HasDiscoveries, Model};
+
+/// Checks the real leader and acceptors in every state that they can reach at a small size.
+#[derive(Parser)]
+struct Args {
+    #[command(flatten)]
+    size: Size,
+    /// Defeat a safeguard, to see the run that then goes wrong.
+    #[arg(long)]
+    without: Option<Rule>,
+    #[arg(long, default_value_t = std::thread::available_parallelism().map_or(1, usize::from))]
+    threads: usize,
+}
+
+fn main() -> ExitCode {
+    let Args { size, without, threads } = Args::parse();
+    let check = match Check::new(size, without) {
+        Ok(check) => check,
+        Err(error) => {
+            eprintln!("{error}");
+            return ExitCode::FAILURE;
+        }
+    };
+    let search = check.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
+    // Breadth first finds a short run, and depth first needs far less memory.
+    if without.is_some() { report(search.spawn_bfs()) } else { report(search.spawn_dfs()) }
+}
+
+fn report(search: impl Checker<Check>) -> ExitCode {
+    let started = Instant::now();
+    let search = search.join();
+    let (states, steps) = (search.unique_state_count(), search.state_count());
+    println!("{states} states and {steps} steps in {:.0?}", started.elapsed());
+
+    let mut discoveries = search.discoveries();
+    let mut broken = false;
+    for property in search.model().properties() {
+        match (property.expectation, discoveries.remove(property.name)) {
+            (Expectation::Always, Some(run)) => {
+                broken = true;
+                println!("BROKEN       {}\n{:?}", property.name, run.into_actions());
+            }
+            (Expectation::Always, None) => println!("not broken   {}", property.name),
+            (_, Some(_)) => println!("reached      {}", property.name),
+            (_, None) => println!("not reached  {}", property.name),
+        }
+    }
+    if broken { ExitCode::FAILURE } else { ExitCode::SUCCESS }
+}

@@ -1,0 +1,77 @@
+//! The part of a [`Leader`] that decides what it will do, for the model checker.
+//!
+//! A leader counts rounds and attempts, so no two histories leave it in the very same state, and a
+//! search would never end. Two leaders with the same essence behave alike, as long as the clock
+//! stands still. The patterns below name every field, so that a new one cannot be overlooked.
+
+use std::hash::Hash;
+
+use super::link::{Inflow, Link, Standing};
+use super::{Leader, Phase};
+use crate::{AcceptorId, Round};
+
+impl Leader {
+    /// What concerns no acceptor in particular, which leaves out `peers` and `veterans`.
+    pub fn essence(&self) -> impl Hash {
+        let Self {
+            ballot,
+            phase,
+            chain,
+            committed,
+            outbid_by,
+            peers: _,
+            veterans: _,
+            quorums: _,
+            timing: _,
+            round: _,
+            round_begun_at: _,
+            fit: _,
+            in_touch_at: _,
+            outbox: _,
+        } = self;
+        (ballot, phase, chain, committed, outbid_by)
+    }
+
+    /// What it knows of one acceptor. That is nowhere named, so that all are interchangeable.
+    pub fn essence_of_peer(&self, id: AcceptorId) -> impl Hash {
+        let link = self.peers[id.index()].link.as_ref();
+        (self.veterans.contains(id), link.map(|link| self.essence_of_link(link)))
+    }
+
+    fn essence_of_link<'a>(&self, link: &'a Link) -> impl Hash + use<'a> {
+        let Link {
+            promise,
+            standing,
+            first_round,
+            answered,
+            damaged,
+            inflow: Inflow { shares, end, asked, bytes: _ },
+            outflow,
+            matched,
+            admission_end,
+            id: _,
+            heard_at: _,
+            low_on_space: _,
+        } = link;
+
+        // Rounds matter only in who answered after whose promise, and only for the promises at
+        // which a count may yet be taken.
+        let recovering = self.phase != Phase::Replicating;
+        let awaits_count = |it: &&Link| recovering || it.standing == Standing::Unconfirmed;
+        let oldest = self.links().filter(awaits_count).map(|it| it.first_round).min();
+        let counts = |round: Round| oldest.is_some_and(|oldest| round >= oldest);
+        let promised_before =
+            self.links().filter(|it| counts(it.first_round) && it.first_round <= *answered).count();
+        let answered_after =
+            self.links().filter(|it| counts(it.answered) && it.answered >= *first_round).count();
+
+        let evidence =
+            (&promise.ledger, promise.committed, promise.proven, shares.len(), end, asked);
+        (
+            (standing, counts(*first_round), promised_before, answered_after),
+            (outflow.as_ref().map(|outflow| outflow.next()), matched, damaged),
+            recovering.then_some(evidence),
+            (!link.is_voting()).then_some((admission_end, link.came_empty())),
+        )
+    }
+}

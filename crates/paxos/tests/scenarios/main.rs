@@ -1,0 +1,192 @@
+//! Runs the stories in `tests/scripts` on real leaders and seven real acceptors (t = 3, quorums
+//! of 5). [`Command`] lists what a script can say, and `notation` how to read the answers.
+//!
+//! A term is named by a letter, and so are its ballot and the dealings that it makes. `a: talk 1-5`
+//! is a command to term `a`. Its messages to 6 and 7 are not lost: they wait until it talks to them.
+//!
+//! `UPDATE_GOLDENFILES=1 cargo test -p paxos` writes the answers into the scripts. Read the diff.
+
+mod keeper;
+mod notation;
+
+use std::collections::BTreeMap;
+use std::error::Error;
+use std::path::Path;
+use std::time::Duration;
+
+use goldenscript::Context;
+use keeper::{Keeper, Until};
+use model::{Disk, Machine};
+use notation::Ids;
+use paxos::{AcceptorId, Ballot, Chain, Election, Quorums, Reply, Request, Slot};
+
+const ELECTION_TIMEOUT: Duration = Duration::from_millis(700);
+
+test_each_file::test_each_path! { in "crates/paxos/tests/scripts" as script => run }
+
+fn run(script: &Path) {
+    let quorums = Quorums::new(7, 3, 5, 5).unwrap();
+    let acceptors = Acceptors {
+        machines: quorums.acceptor_ids().map(Machine::new).collect(),
+        forgers: Vec::new(),
+        now: Duration::ZERO,
+    };
+    let mut stage =
+        Stage { quorums, acceptors, keepers: BTreeMap::new(), backups: BTreeMap::new() };
+    goldenscript::run(&mut stage, script).unwrap();
+}
+
+#[derive(goldenscript::Command)]
+enum Command {
+    /// Begins a term, with the next ballot number unless given one. Its keeper is empty, or has
+    /// what the term named by `log` committed.
+    Campaign {
+        #[arg(key)]
+        log: Option<char>,
+        #[arg(key)]
+        number: Option<u64>,
+    },
+    /// Sends a heartbeat, and exchanges messages with these acceptors until nothing more happens.
+    /// With the tag `[trace]`, shows the messages too.
+    Talk(Ids),
+    /// The same, but stops once recovery is over, before any Accept arrives.
+    Recover(Ids),
+    /// Exchanges just the next message with each.
+    Step(Ids),
+    /// The same, but the replies are held up until `release`.
+    Delay(Ids),
+    Release,
+    /// Delivers the Accept that carried a slot a second time.
+    Repeat(Ids, #[arg(key = "slot")] u64),
+    /// The connections break: waiting messages are lost, and the sessions end.
+    Reconnect(Ids),
+    Write {
+        slots: Option<usize>,
+        #[arg(key, optional)]
+        megabytes: usize,
+    },
+    Read,
+    Trim(u64),
+    Mend(Ids, #[arg(key = "slot")] u64),
+    /// Another keeper says that it has committed the slots below this.
+    Hear(u64),
+    /// A standby that can reach only these acceptors asks whether it should campaign.
+    Probe(Ids),
+    Status,
+
+    Restart(Ids),
+    Wipe(Ids),
+    BackUp(Ids),
+    Restore(Ids),
+    Rot(Ids, #[arg(key = "slot")] u64),
+    /// From now on they return wrong bytes, under a good checksum.
+    Forge(Ids),
+    Wait(#[arg(key = "ms")] u64),
+    /// Prints the acceptors' ledgers.
+    Show,
+}
+
+struct Stage {
+    quorums: Quorums,
+    acceptors: Acceptors,
+    keepers: BTreeMap<char, Keeper>,
+    backups: BTreeMap<AcceptorId, Disk>,
+}
+
+struct Acceptors {
+    machines: Vec<Machine>,
+    forgers: Vec<AcceptorId>,
+    now: Duration,
+}
+
+impl goldenscript::Runner for Stage {
+    type Command = Command;
+
+    fn run(&mut self, command: &Command, context: &Context) -> Result<String, Box<dyn Error>> {
+        let lines = match &context.prefix {
+            Some(term) => self.direct_term(term.parse()?, command, context.tags.contains("trace")),
+            None => self.direct_acceptors(command),
+        };
+        Ok(lines.ok_or("no such term, or a command that is not for it")?.join("\n"))
+    }
+}
+
+impl Stage {
+    fn direct_term(&mut self, name: char, command: &Command, trace: bool) -> Option<Vec<String>> {
+        let (now, acceptors) = (self.acceptors.now, &mut self.acceptors);
+        if let &Command::Campaign { log, number } = command {
+            let number = number.unwrap_or(self.keepers.len() as u64 + 1);
+            let ballot = Ballot { number, nonce: name.into() };
+            let log = log.map_or_else(Chain::default, |term| self.keepers[&term].committed_log());
+            self.keepers.insert(name, Keeper::new(self.quorums, ballot, log, now));
+        }
+        let keeper = self.keepers.get_mut(&name)?;
+        keeper.tracing = trace;
+        match command {
+            Command::Campaign { .. } => {}
+            Command::Talk(ids) => keeper.talk(ids, Until::Quiet, acceptors),
+            Command::Recover(ids) => keeper.talk(ids, Until::Recovered, acceptors),
+            Command::Step(ids) => keeper.step(ids, acceptors),
+            Command::Delay(ids) => keeper.delay(ids, acceptors),
+            Command::Release => keeper.release(now),
+            Command::Repeat(ids, slot) => keeper.repeat(ids, Slot(*slot), acceptors),
+            Command::Reconnect(ids) => keeper.reconnect(ids),
+            Command::Write { slots, megabytes } => {
+                keeper.write(slots.unwrap_or(1), megabytes << 20)
+            }
+            Command::Read => keeper.read(),
+            Command::Trim(to) => keeper.leader.trim(Slot(*to), now),
+            Command::Mend(ids, slot) => keeper.mend(ids, Slot(*slot)),
+            Command::Hear(committed) => keeper.leader.hear_of_commit(Slot(*committed)),
+            Command::Status => return Some(keeper.status()),
+            _ => return None,
+        }
+        keeper.poll(now);
+        Some(std::mem::take(&mut keeper.diary))
+    }
+
+    fn direct_acceptors(&mut self, command: &Command) -> Option<Vec<String>> {
+        match command {
+            Command::Restart(ids) => self.acceptors.restart(ids, |_, disk| disk.clone()),
+            Command::Wipe(ids) => self.acceptors.restart(ids, |_, _| Disk::default()),
+            Command::Restore(ids) => self.acceptors.restart(ids, |id, _| self.backups[&id].clone()),
+            Command::BackUp(ids) => {
+                let machines = &self.acceptors.machines;
+                self.backups.extend(ids.iter().map(|id| (id, machines[id.index()].disk().clone())));
+            }
+            Command::Rot(ids, slot) => {
+                ids.iter().for_each(|id| self.acceptors.machines[id.index()].rot(Slot(*slot)));
+            }
+            Command::Forge(ids) => self.acceptors.forgers.extend(ids.iter()),
+            Command::Wait(ms) => self.acceptors.now += Duration::from_millis(*ms),
+            Command::Probe(ids) => return Some(vec![self.probe(ids).into()]),
+            Command::Show => {
+                let machines = self.acceptors.machines.iter().map(notation::machine);
+                return Some(notation::grouped(self.quorums.acceptor_ids().zip(machines)));
+            }
+            _ => return None,
+        }
+        Some(Vec::new())
+    }
+
+    fn probe(&mut self, ids: &Ids) -> &'static str {
+        let now = self.acceptors.now;
+        let mut election = Election::new(self.quorums, ELECTION_TIMEOUT / 2);
+        // A standby probes all the time, and takes the first word of a ballot for a new campaign.
+        for id in ids.iter().chain(ids.iter()) {
+            let (_, reply) = self.acceptors.machines[id.index()].handle(Request::Probe, now);
+            let Some(Reply::Probed(probed)) = reply else { panic!("a probe is always answered") };
+            election.handle_probed(id, probed, now);
+        }
+        if election.is_vacant(ELECTION_TIMEOUT, now) { "vacant" } else { "no vacancy" }
+    }
+}
+
+impl Acceptors {
+    fn restart(&mut self, ids: &Ids, disk: impl Fn(AcceptorId, &Disk) -> Disk) {
+        for id in ids.iter() {
+            let machine = &mut self.machines[id.index()];
+            machine.restart(disk(id, machine.disk()), self.now);
+        }
+    }
+}

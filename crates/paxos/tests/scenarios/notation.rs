@@ -1,0 +1,166 @@
+//! How scripts name acceptors, and how their answers describe logs and messages.
+//!
+//! A log is written slot by slot, from 0:
+//!
+//! ```text
+//! [. a@b! b | b]     .    trimmed              a@b  dealt by a, last accepted at b's ballot
+//!                    !    a damaged share      |    a leader's commit point
+//! ```
+
+use std::fmt;
+use std::num::ParseIntError;
+use std::ops::Range;
+use std::str::FromStr;
+
+use itertools::Itertools;
+use model::Machine;
+use paxos::acceptor::Write;
+use paxos::leader::{AcceptorView, Standing};
+use paxos::{AcceptorId, Ballot, DealingId, Leader, Ledger, Reply, Request, Share, Slot};
+
+/// Written as `1-3/6`, which is 1, 2, 3 and 6.
+pub struct Ids(pub Vec<AcceptorId>);
+
+impl Ids {
+    pub fn iter(&self) -> impl Iterator<Item = AcceptorId> {
+        self.0.iter().copied()
+    }
+}
+
+impl FromStr for Ids {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIntError> {
+        let mut ids = Vec::new();
+        for run in text.split('/') {
+            let (first, last) = run.split_once('-').unwrap_or((run, run));
+            ids.extend((first.parse()?..=last.parse()?).map(AcceptorId));
+        }
+        Ok(Self(ids))
+    }
+}
+
+impl fmt::Display for Ids {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let runs = self.0.chunk_by(|a, b| a.0 + 1 == b.0).map(|run| match run {
+            [first, .., last] => format!("{first}-{last}"),
+            _ => run[0].to_string(),
+        });
+        f.pad(&runs.format("/").to_string())
+    }
+}
+
+/// One line for all the acceptors of which the same is said.
+pub fn grouped(lines: impl IntoIterator<Item = (AcceptorId, String)>) -> Vec<String> {
+    let groups = lines.into_iter().map(|(id, line)| (line, id)).into_group_map();
+    let groups = groups.into_iter().sorted_by_key(|(_, ids)| ids[0]);
+    groups.map(|(line, ids)| format!("{:<6} {line}", Ids(ids))).collect()
+}
+
+pub fn letter(dealing: DealingId) -> char {
+    u8::try_from(dealing.0).ok().filter(u8::is_ascii_lowercase).map_or('-', char::from)
+}
+
+pub fn slots(slots: &Range<Slot>) -> String {
+    match slots.end - slots.start {
+        1 => format!("slot {}", slots.start),
+        _ => format!("slots {}-{}", slots.start, slots.end.0 - 1),
+    }
+}
+
+pub fn machine(machine: &Machine) -> String {
+    let ledger = machine.acceptor().ledger();
+    let log = log(ledger, |slot| machine.disk().dealing(slot).is_none());
+    format!("promised {}, {log}{}", term(ledger.promised()), doubt(machine.acceptor().is_proven()))
+}
+
+pub fn leader(leader: &Leader) -> String {
+    let chain = leader.chain();
+    let dealing = |slot| chain.dealing(Slot(slot)).map_or('.', letter);
+    let committed = (0..leader.committed().0).map(dealing);
+    let in_flight = (leader.committed().0..chain.end().0).map(dealing);
+    let outbid = leader.outbid_by().map(|rival| format!(", outbid by {}", term(rival)));
+    format!("[{}]{}", committed.chain(['|']).chain(in_flight).join(" "), outbid.unwrap_or_default())
+}
+
+pub fn view(view: Option<AcceptorView>) -> String {
+    let Some(AcceptorView { standing, matched, next, .. }) = view else {
+        return "no session".into();
+    };
+    let standing = match standing {
+        Standing::Unconfirmed => "unconfirmed",
+        Standing::CatchingUp => "catching up",
+        Standing::Voting => "voting",
+    };
+    next.map_or(standing.into(), |next| format!("{standing}, matched {matched} of {next} sent"))
+}
+
+/// A request, what the acceptor wrote for it, and its reply.
+pub fn exchange(sent: &Request, writes: &[Write], answer: Option<&Reply>) -> String {
+    let synced = (!writes.is_empty()).then(|| writes.iter().map(write).join(", "));
+    [Some(request(sent)), synced, answer.map(reply)].into_iter().flatten().join(" → ")
+}
+
+fn request(request: &Request) -> String {
+    match request {
+        Request::Probe => "Probe".into(),
+        Request::Prepare(_) => "Prepare".into(),
+        Request::Confirm(_, it) => if it.admitted { "Confirm, admitted" } else { "Confirm" }.into(),
+        Request::Accept(_, it) => {
+            let trim =
+                if it.trim > Slot(0) { format!(", trim {}", it.trim) } else { String::new() };
+            match it.shares[..] {
+                [] => format!("Accept by tag below {}{trim}", it.first),
+                _ => format!("Accept {}{trim}", shares(&it.shares)),
+            }
+        }
+        Request::Fetch(_, wanted) => format!("Fetch {}", slots(wanted)),
+        Request::Mend(_, mended) => format!("Mend {}", shares(mended)),
+    }
+}
+
+fn write(write: &Write) -> String {
+    match write {
+        Write::Truncate(from) => format!("truncate from {from}"),
+        Write::Ledger(_) => "save ledger".into(),
+        Write::Append { .. } => "append".into(),
+    }
+}
+
+fn reply(reply: &Reply) -> String {
+    match reply {
+        Reply::Probed(_) => "Probed".into(),
+        Reply::Promise(it) => {
+            let damaged = |slot| it.damaged.iter().any(|slots| slots.contains(&slot));
+            format!("Promise {}{}", log(&it.ledger, damaged), doubt(it.proven))
+        }
+        Reply::Confirmed(..) => "Confirmed".into(),
+        Reply::Accepted { matched, .. } => format!("Accepted, matched {matched}"),
+        Reply::Fetched(_, it) => format!("Fetched {}", shares(&it.shares)),
+        Reply::Outbid { promised } => format!("Outbid by {}", term(*promised)),
+        Reply::Lost(_) => "Lost".into(),
+    }
+}
+
+fn log(ledger: &Ledger, is_damaged: impl Fn(Slot) -> bool) -> String {
+    let entry = |slot| {
+        let (dealt, accepted) =
+            (letter(ledger.chain().dealing(slot)?), term(ledger.accepted(slot)?));
+        let again = if dealt == accepted { String::new() } else { format!("@{accepted}") };
+        Some(format!("{dealt}{again}{}", if is_damaged(slot) { "!" } else { "" }))
+    };
+    let slots = (0..ledger.chain().end().0).map(Slot);
+    format!("[{}]", slots.map(|slot| entry(slot).unwrap_or(".".into())).join(" "))
+}
+
+fn shares(shares: &[Share]) -> String {
+    shares.iter().map(|it| format!("{}={}", it.tag.slot, letter(it.tag.dealing))).join(" ")
+}
+
+fn term(ballot: Ballot) -> char {
+    letter(ballot.dealing())
+}
+
+fn doubt(proven: bool) -> &'static str {
+    if proven { "" } else { ", unproven" }
+}

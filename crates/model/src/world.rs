@@ -90,10 +90,13 @@ impl World {
     pub fn offer_steps(&self, check: &Check, steps: &mut Vec<Step>) {
         for (keeper, term) in self.terms.iter().enumerate() {
             for (id, host) in check.ids().zip(&self.hosts) {
+                // Most of the time goes into copying leaders, so of the steps that should be
+                // refused, only the one that could do harm is tried.
+                let outbid = host.machine.acceptor().ledger().promised() > term.leader().ballot();
                 if !term.is_in_session(id, &host.machine) {
-                    steps.push(Step::Prepare(keeper, id));
+                    steps.extend((!outbid).then_some(Step::Prepare(keeper, id)));
                 } else if term.opening().is_some() {
-                    steps.push(Step::Confirm(keeper, id));
+                    steps.extend((!outbid).then_some(Step::Confirm(keeper, id)));
                     steps.extend(term.has_accept_for(id).then_some(Step::Accept(keeper, id)));
                 }
             }

@@ -100,6 +100,12 @@ impl Log {
         self.backlog_bytes
     }
 
+    /// Whether replaying up to the end yields the whole state. See [`Reader::is_whole`].
+    pub fn is_whole(&self) -> bool {
+        let stated = || self.tail.iter().rev().find_map(store::trim_point);
+        self.reader.is_whole() || stated() >= Some(self.committed.start())
+    }
+
     /// How long the store has taken nothing from the backlog.
     pub fn jammed_for(&self, now: Duration) -> Duration {
         now - self.applied_at

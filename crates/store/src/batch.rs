@@ -54,10 +54,9 @@ pub(crate) struct Put<'a> {
 /// Of the key, and of the head and the body if there are any.
 type Lengths = (usize, Option<(usize, usize)>);
 
-/// The trim point in force after `entry`. A store that started over at some slot is whole from the
-/// first entry for which this is at least that slot.
-pub fn trim_point(entry: &dealing::Entry) -> Result<Slot> {
-    Ok(decode(entry.tag.slot, entry.batch.expose())?.totals.unwrap_or_default().trim)
+/// The trim point in force after `entry`, if it says.
+pub fn trim_point(entry: &dealing::Entry) -> Option<Slot> {
+    Some(decode(entry.tag.slot, entry.batch.expose()).ok()?.totals?.trim)
 }
 
 pub(crate) fn entry_bytes(batch_bytes: usize) -> u64 {

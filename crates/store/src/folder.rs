@@ -96,7 +96,7 @@ impl Folder {
             cluster: self.options.cluster,
             shard: self.options.shard,
             chain: Chain::empty_at(start),
-            totals: Totals { trim: start, ..Totals::default() },
+            totals: Totals::default(),
         })?;
         Ok((log, checkpoint))
     }

@@ -47,6 +47,13 @@ impl Reader {
         self.shared.state().mark.chain.clone()
     }
 
+    /// False from starting over at a trim point until the batch that set it has been applied:
+    /// rows written before that point are missing until their rewriting has been replayed.
+    pub fn is_whole(&self) -> bool {
+        let mark = &self.shared.state().mark;
+        mark.totals.trim >= mark.chain.start()
+    }
+
     pub fn applied(&self) -> Slot {
         self.shared.state().mark.chain.end()
     }

@@ -97,11 +97,10 @@ fn replay(
     let (mut applier, mut scribe, reader) = folder.start_over(start)?;
     let progress = ProgressBar::new(remains.end() - start);
     let dealing = DealingId(rand::random());
-    let (mut replay, mut is_whole, mut committed_revision) = (remains.replay(start), false, 0);
+    let (mut replay, mut committed_revision) = (remains.replay(start), 0);
     while let Some(Entry { tag, batch, .. }) = replay.next_entry()? {
         let tag = Tag { cluster, dealing, previous: dealing, ..tag };
         let entry = Entry { tag, seed: Seed::random(&mut rand::rng()), batch };
-        is_whole = is_whole || store::trim_point(&entry)? >= start;
         applier.apply(vec![entry])?;
         if tag.slot < remains.committed() {
             committed_revision = records::revision(&reader.snapshot())?;
@@ -114,7 +113,9 @@ fn replay(
     scribe.work()?;
     progress.finish_and_clear();
     let revision = records::revision(&reader.snapshot())?;
-    Ok(is_whole.then_some(Salvaged { end: reader.applied(), revision, committed_revision }))
+    let end = reader.applied();
+    // An empty log is whole too, but is nothing salvaged.
+    Ok((reader.is_whole() && end > start).then_some(Salvaged { end, revision, committed_revision }))
 }
 
 fn verdict(salvaged: &Salvaged, remains: &Remains, lost: &Cluster, given: usize) -> String {

@@ -202,6 +202,11 @@ impl Term {
         if cx.log.backlog_bytes() >= cx.settings.tuning.window_bytes {
             return;
         }
+        if !cx.log.is_whole() {
+            // The batch that set our trim point was committed, and is still to come. Until it is
+            // seen, that point is one acceptor's word, and must not be passed on to the others.
+            self.leader.hear_of_commit(cx.log.end() + 1);
+        }
         let since = stuck.take().map_or(cx.now, |(_, since)| since);
         match self.leader.recover(REBUILD_SLOTS_MAX, cx.now) {
             Recovery::Rebuild(slots) => {

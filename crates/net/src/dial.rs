@@ -1,5 +1,6 @@
 //! The calling end: a keeper's link to another node, and a client's question about status.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +22,8 @@ use crate::tls::Credentials;
 use crate::{Error, Identity, Result, Sender, pki};
 
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
+/// Different reasons logged for one outage. Behind a proxy, two may alternate with every attempt.
+const COMPLAINTS_MAX: usize = 8;
 
 /// What happens on a link. Messages are lost only around a `Disconnected`.
 #[derive(Debug, PartialEq, Eq)]
@@ -57,22 +60,23 @@ async fn redial<In: Message>(
     outbox: Arc<Outbox>,
     mut on_event: impl FnMut(Event<In>),
 ) {
-    let mut last_complaint = String::new();
+    let mut complaints = HashSet::new();
     loop {
         let cluster = identity.directory.now();
         let peer = cluster.node(&name).expect("the set of nodes never changes");
         match connect(&identity, &cluster, peer).await {
             Ok(streams) => {
                 tracing::info!("connected to {name}");
-                last_complaint.clear();
+                complaints.clear();
                 let link = Link::open(&identity, peer, &outbox);
                 on_event(Event::Connected);
                 let error = link.run(streams, |message| on_event(Event::Message(message))).await;
                 on_event(Event::Disconnected);
                 tracing::warn!("lost the connection to {name}: {error}");
             }
-            Err(error) if error.to_string() != last_complaint => {
-                last_complaint = error.to_string();
+            Err(error)
+                if complaints.len() < COMPLAINTS_MAX && complaints.insert(error.to_string()) =>
+            {
                 tracing::warn!("cannot reach {name} at {}: {error}", peer.address);
             }
             Err(_) => {}

@@ -194,6 +194,22 @@ func (c *Cluster) configure(tuning map[string]any) error {
 	return nil
 }
 
+// Retune changes keys of the [tuning] table for these nodes alone, from their next start on.
+func (nodes Nodes) Retune(tuning map[string]any) error {
+	for _, n := range nodes {
+		var config map[string]any
+		text, err := os.ReadFile(n.config())
+		if err := errors.Join(err, toml.Unmarshal(text, &config)); err != nil {
+			return err
+		}
+		maps.Copy(config["tuning"].(map[string]any), tuning)
+		if err := writeTOML(n.config(), config); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func writeTOML(path string, config map[string]any) error {
 	text, err := toml.Marshal(config)
 	if err != nil {

@@ -7,18 +7,21 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // CutOneWay holds back all that `from` sends to `to`, whichever side opened the connection. As
 // with lost packets, nobody is told, and a connection that lasts delivers the bytes after Heal.
 func (c *Cluster) CutOneWay(from, to Nodes) {
-	for _, r := range c.relays {
-		if slices.Contains(from, r.dialer) && slices.Contains(to, r.target) {
-			r.forth.set(true)
-		}
-		if slices.Contains(from, r.target) && slices.Contains(to, r.dialer) {
-			r.back.set(true)
-		}
+	for _, g := range c.gates(from, to) {
+		g.set(true)
+	}
+}
+
+// Throttle limits what `from` sends to `to`, on each connection, until Rejoin.
+func (c *Cluster) Throttle(from, to Nodes, bytesPerSecond int64) {
+	for _, g := range c.gates(from, to) {
+		g.bytesPerSecond.Store(bytesPerSecond)
 	}
 }
 
@@ -47,6 +50,32 @@ func (c *Cluster) HealAndReset() {
 		}
 	}
 	c.Heal()
+}
+
+// Rejoin ends the cuts and throttles between two groups, and the connections between them too.
+func (c *Cluster) Rejoin(these, those Nodes) {
+	gates := append(c.gates(these, those), c.gates(those, these)...)
+	for _, r := range c.relays {
+		if slices.Contains(gates, &r.forth) {
+			r.resets.Add(1)
+		}
+	}
+	for _, g := range gates {
+		g.bytesPerSecond.Store(0)
+		g.set(false)
+	}
+}
+
+func (c *Cluster) gates(from, to Nodes) (gates []*gate) {
+	for _, r := range c.relays {
+		if slices.Contains(from, r.dialer) && slices.Contains(to, r.target) {
+			gates = append(gates, &r.forth)
+		}
+		if slices.Contains(from, r.target) && slices.Contains(to, r.dialer) {
+			gates = append(gates, &r.back)
+		}
+	}
+	return gates
 }
 
 // relay carries the connections that one node opens to another.
@@ -99,6 +128,9 @@ func (r *relay) pump(source, sink net.Conn, g *gate, resets int64) {
 	buffer := make([]byte, 64<<10)
 	for {
 		n, readErr := source.Read(buffer)
+		if rate := g.bytesPerSecond.Load(); rate > 0 {
+			time.Sleep(time.Duration(n) * time.Second / time.Duration(rate))
+		}
 		g.pass()
 		if r.resets.Load() != resets {
 			return
@@ -109,8 +141,10 @@ func (r *relay) pump(source, sink net.Conn, g *gate, resets int64) {
 	}
 }
 
-// gate holds up one direction of a link while it is cut.
+// gate holds up one direction of a link while it is cut or throttled.
 type gate struct {
+	bytesPerSecond atomic.Int64 // 0 unless throttled
+
 	mutex  sync.Mutex
 	healed chan struct{} // nil unless cut
 }

@@ -19,6 +19,8 @@ type Node struct {
 	Address          string // where peers reach it
 	Client           string // where clients reach a keeper
 
+	Env []string // added to the environment from its next start on
+
 	dir     string
 	process *os.Process
 	exited  chan struct{}
@@ -57,6 +59,7 @@ func (n *Node) start() error {
 	}
 	fmt.Fprintf(log, "--- started by verify at %s\n", time.Now().UTC().Format(time.RFC3339Nano))
 	serve := exec.Command(Binary(), "serve", "--config", n.config(), "--node", n.Name)
+	serve.Env = append(os.Environ(), n.Env...)
 	serve.Stdout, serve.Stderr = log, log
 	serve.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := serve.Start(); err != nil {

@@ -12,21 +12,46 @@ import (
 // Status is each node's state by name: leader, standby, voting, catching-up or down.
 type Status map[string]string
 
+// Details is what a node reports about itself. All is zero for one that is down.
+type Details struct {
+	Ballot, Committed int // a keeper's
+	InFlight          int `json:"in_flight"`
+	Promised, End     int // an acceptor's
+}
+
+type nodeReport struct {
+	Name, State string
+	Details     Details
+}
+
 // Status runs `blindlog status --json`.
 func (c *Cluster) Status() (Status, error) {
+	reports, err := c.survey()
+	status := Status{}
+	for _, report := range reports {
+		status[report.Name] = report.State
+	}
+	return status, err
+}
+
+// Details runs the same command, for each node's figures by name.
+func (c *Cluster) Details() (map[string]Details, error) {
+	reports, err := c.survey()
+	details := map[string]Details{}
+	for _, report := range reports {
+		details[report.Name] = report.Details
+	}
+	return details, err
+}
+
+func (c *Cluster) survey() ([]nodeReport, error) {
 	// An unwell cluster may be reported with a non-zero exit code, so only the output counts.
 	output, exit := exec.Command(Binary(), "status", "--config", c.Config(), "--json").Output()
-	var report struct {
-		Nodes []struct{ Name, State string }
-	}
+	var report struct{ Nodes []nodeReport }
 	if err := json.Unmarshal(output, &report); err != nil {
 		return nil, fmt.Errorf("`blindlog status` (%v): %w", exit, err)
 	}
-	status := Status{}
-	for _, node := range report.Nodes {
-		status[node.Name] = node.State
-	}
-	return status, nil
+	return report.Nodes, nil
 }
 
 // Leader waits until exactly one keeper says that it leads.

@@ -103,7 +103,9 @@ fn remarks(survey: &Survey, seen: &Seen) -> Vec<String> {
     if seen.damaged_slots() > 0 {
         remarks.push(counted(seen.damaged_slots() as usize, "damaged slot"));
     }
-    if seen.acceptor.as_ref().is_some_and(|status| status.low_on_space) {
+    if seen.acceptor.as_ref().is_some_and(|status| status.low_on_space)
+        || seen.keeper.as_ref().is_some_and(|status| status.low_on_space)
+    {
         remarks.push("low on space".to_owned());
     }
     remarks

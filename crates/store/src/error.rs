@@ -39,7 +39,11 @@ impl Error {
 
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
-        Self::Io(Arc::new(error))
+        Self::Io(Arc::new(match error.kind() {
+            // In the same words, whether the log or the index met it first.
+            kind @ io::ErrorKind::StorageFull => io::Error::new(kind, segments::Error::Full),
+            _ => error,
+        }))
     }
 }
 

@@ -53,6 +53,7 @@ pub async fn start(
     };
     let identity = Identity::load(&cluster, name)?;
     let path = cluster.data_dir(name).join(format!("shard-{shard}"));
+    let failure = format!("stopping, because {} failed", path.display());
     let options = settings.store.clone();
     let (folder, store) = tokio::task::spawn_blocking(move || {
         let open = || Folder::lock(&path, options).and_then(|folder| Ok((open(&folder)?, folder)));
@@ -75,7 +76,7 @@ pub async fn start(
     tokio::spawn(async move {
         stop.send_replace(Some(tokio::select! {
             error = identity.revoked() => error.to_string(),
-            error = failed => error.map_or("the keeper panicked".into(), |error| error.to_string()),
+            error = failed => error.map_or("the keeper panicked".into(), |error| format!("{failure}: {error}")),
         }));
     });
     Ok(handle)

@@ -1,0 +1,203 @@
+//! Measures the record store alone, without a cluster, in CPU time for each write.
+//!
+//! ```text
+//! cargo run --release -p records --example throughput -- DIR --keys 100000 --puts 600000
+//! ```
+//!
+//! It inserts `--keys` records, overwrites them, reads some, then opens the store again.
+
+use std::collections::VecDeque;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::thread;
+use std::time::{Duration, Instant, SystemTime};
+
+use bytes::Bytes;
+use clap::Parser;
+use config::Tuning;
+use dealing::{Entry, Seed};
+use etcd_proto::{PutRequest, RangeRequest};
+use paxos::{ClusterId, ShardId, Tag};
+use rand::RngExt;
+use rand_distr::Zipf;
+use records::{Budget, Records, Request, Retention};
+use rustix::time::{ClockId, clock_gettime};
+use store::{Applier, Executor, Folder, Options, Reader, Result, Work};
+
+const RECORDS_PER_PATIENT: u64 = 10;
+/// How many runs a round trip of 25 ms holds.
+const RUNS_IN_FLIGHT: usize = 8;
+const READS: u64 = 20_000;
+
+#[derive(Parser)]
+struct Args {
+    dir: PathBuf,
+    #[arg(long)]
+    keys: u64,
+    #[arg(long)]
+    puts: u64,
+    #[arg(long, default_value_t = 8192)]
+    value_bytes: usize,
+    /// The exponent of Zipf's law over patients. Zero is uniform.
+    #[arg(long, default_value_t = 0.99)]
+    skew: f64,
+    /// The default is 3 ms of 40,000 writes a second.
+    #[arg(long, default_value_t = 120)]
+    commands_per_run: u64,
+    #[arg(long, default_value_t = Tuning::default().index_cache_bytes)]
+    index_cache_bytes: u64,
+}
+
+/// Does every job but the scribe's on one thread, and times each.
+struct Leader<'a> {
+    args: &'a Args,
+    executor: Executor,
+    applier: Applier,
+    reader: Reader,
+    in_flight: VecDeque<Vec<Entry>>,
+    scribe_micros: &'a AtomicU64,
+}
+
+impl Leader<'_> {
+    fn write(&mut self, name: &str, puts: u64, mut record: impl FnMut(u64) -> u64) -> Result<()> {
+        let [mut cleaning, mut executing, mut applying] = [const { Vec::new() }; 3];
+        let value = Bytes::from(vec![7; self.args.value_bytes]);
+        let elsewhere = || cpu(ClockId::ProcessCPUTime).saturating_sub(cpu(ClockId::ThreadCPUTime));
+        let (before, mut done, mut logged) = (elsewhere(), 0, 0);
+        while done < puts {
+            while self.reader.usage().unwritten_bytes > 64 << 20 {
+                thread::sleep(Duration::from_millis(1));
+            }
+            let chore = self.executor.next_chore();
+            let slice = chore.map(|chore| timed(&mut cleaning, || chore.run())).transpose()?;
+            let count =
+                if self.executor.clients_must_wait() { 0 } else { self.args.commands_per_run };
+            let commands = (done..done + count).map(|put| {
+                let (key, value) = (key(record(put)).into(), value.clone());
+                Request::Put(PutRequest { key, value, ..Default::default() }).encode()
+            });
+            let commands = commands.collect();
+            done += count;
+
+            let work = Work { commands, slice, now: SystemTime::now(), low_on_space: false };
+            let first = self.reader.applied() + self.in_flight.iter().flatten().count() as u64;
+            let executed = timed(&mut executing, || self.executor.run(work))?;
+            let entries = executed.into_iter().zip(0..).map(|(executed, n)| {
+                logged += executed.batch.len() as u64;
+                let tag = Tag { slot: first + n, ..Tag::default() };
+                Entry { tag, seed: Seed::random(&mut rand::rng()), batch: executed.batch }
+            });
+            self.in_flight.push_back(entries.collect());
+            if self.in_flight.len() > RUNS_IN_FLIGHT {
+                let committed = self.in_flight.pop_front().expect("it is not empty");
+                timed(&mut applying, || self.applier.apply(committed))?;
+            }
+        }
+
+        println!("{name}: {} bytes logged for each", logged / done.max(1));
+        report("execute", executing, done);
+        report("apply", applying, done);
+        report("chore", cleaning, done);
+        let scribe = self.scribe_micros.swap(0, Relaxed) as f64;
+        let index = (elsewhere() - before).as_micros() as f64 - scribe;
+        let [scribe, index] = [scribe, index].map(|micros| micros / done as f64);
+        println!("  scribe   {scribe:5.2} µs, and the index's threads {index:.2} µs");
+        Ok(())
+    }
+
+    /// Keys only, so that it is the index that is measured.
+    fn read(&self, mut record: impl FnMut() -> u64) {
+        let budget = Budget { keys: usize::MAX, response_bytes: usize::MAX };
+        println!("read:");
+        for (name, whole_patient) in [("record", false), ("patient", true)] {
+            let mut times = Vec::new();
+            for _ in 0..READS {
+                let (mut key, mut end) = (key(record()), String::new());
+                if whole_patient {
+                    key.truncate(key.rfind('/').expect("a key has a patient"));
+                    end = format!("{key}0");
+                }
+                let (key, range_end) = (key.into(), end.into());
+                let range = RangeRequest { key, range_end, keys_only: true, ..Default::default() };
+                let read =
+                    || records::read(&self.reader.snapshot(), &Request::Range(range), budget);
+                assert!(timed(&mut times, read).is_ok());
+            }
+            report(name, times, READS);
+        }
+    }
+}
+
+fn main() -> Result<()> {
+    let args = Args::parse();
+    let (history_bytes, index_cache_bytes) = (128 << 20, args.index_cache_bytes);
+    let tuning = Tuning { history_bytes, index_cache_bytes, ..Tuning::default() };
+    let options = Options::new(ClusterId::default(), ShardId::default(), &tuning);
+    load(&args, &options, Retention::from(&tuning))?;
+
+    let start = Instant::now();
+    let _store = Folder::lock(&args.dir, options)?.open()?;
+    println!("opened again in {:.2?}", start.elapsed());
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    status.lines().filter(|line| line.starts_with("VmHWM")).for_each(|line| println!("{line}"));
+    Ok(())
+}
+
+fn load(args: &Args, options: &Options, retention: Retention) -> Result<()> {
+    let folder = Folder::lock(&args.dir, options.clone())?;
+    let (applier, mut scribe, reader) = folder.open()?;
+    let executor =
+        Executor::new(reader.clone(), Arc::new(Records::new(retention)), options.clone());
+    let (done, scribe_micros) = (AtomicBool::new(false), &AtomicU64::new(0));
+    let in_flight = VecDeque::new();
+    let mut leader = Leader { args, executor, applier, reader, in_flight, scribe_micros };
+
+    let patients = Zipf::new((args.keys / RECORDS_PER_PATIENT) as f64, args.skew);
+    let (patients, mut rng) = (patients.expect("at least one patient"), rand::rng());
+    let mut popular = || {
+        let patient = rng.sample(patients) as u64 - 1;
+        patient * RECORDS_PER_PATIENT + rng.random_range(0..RECORDS_PER_PATIENT)
+    };
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let mut counted = Duration::ZERO;
+            while !done.load(Relaxed) && scribe.work().is_ok() {
+                let before = std::mem::replace(&mut counted, cpu(ClockId::ThreadCPUTime));
+                scribe_micros.fetch_add((counted - before).as_micros() as u64, Relaxed);
+                thread::sleep(Duration::from_millis(2));
+            }
+        });
+        let written = leader.write("insert", args.keys, |put| put);
+        let written = written.and_then(|()| leader.write("overwrite", args.puts, |_| popular()));
+        done.store(true, Relaxed);
+        written
+    })?;
+    leader.read(popular);
+    Ok(())
+}
+
+/// Patients are scattered over the keys.
+fn key(record: u64) -> String {
+    let patient = (record / RECORDS_PER_PATIENT).wrapping_mul(0x9e3779b97f4a7c15);
+    format!("patient/{patient:016x}/record-{}", record % RECORDS_PER_PATIENT)
+}
+
+fn cpu(clock: ClockId) -> Duration {
+    clock_gettime(clock).try_into().expect("CPU time is not negative")
+}
+
+fn timed<T>(times: &mut Vec<Duration>, job: impl FnOnce() -> T) -> T {
+    let start = cpu(ClockId::ThreadCPUTime);
+    let result = job();
+    times.push(cpu(ClockId::ThreadCPUTime) - start);
+    result
+}
+
+fn report(job: &str, mut times: Vec<Duration>, requests: u64) {
+    times.sort();
+    let each = times.iter().sum::<Duration>().as_secs_f64() * 1e6 / requests as f64;
+    if let Some((p99, max)) = times.get(times.len() * 99 / 100).zip(times.last()) {
+        println!("  {job:8} {each:5.2} µs; of a call, p99 {p99:.1?} and at most {max:.1?}");
+    }
+}

@@ -80,7 +80,9 @@ impl Leader<'_> {
             let commands = commands.collect();
             done += count;
 
-            let work = Work { commands, slice, now: SystemTime::now(), low_on_space: false };
+            let committed = self.reader.snapshot();
+            let work =
+                Work { committed, commands, slice, now: SystemTime::now(), low_on_space: false };
             let first = self.reader.applied() + self.in_flight.iter().flatten().count() as u64;
             let executed = timed(&mut executing, || self.executor.run(work))?;
             let entries = executed.into_iter().zip(0..).map(|(executed, n)| {

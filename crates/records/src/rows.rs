@@ -14,10 +14,13 @@ use bytes::{Buf, Bytes};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use store::{Draft, Error, Row, View};
+use store::{Draft, Error, Footprint, Row, View};
 
 /// Keys live in the index, which cannot hold long ones.
 pub const KEY_BYTES_MAX: usize = 32 << 10;
+
+/// About what a version takes in the log besides its key and value.
+pub const VERSION_BYTES: usize = 48;
 
 const COUNTERS: &[u8] = b"c";
 const LATEST: u8 = b'k';
@@ -25,6 +28,9 @@ const VERSION: u8 = b'v';
 
 /// Every eighth version of a key reaches one level higher in its [`Trail`].
 const LEVEL_BITS: u32 = 3;
+
+/// Holds most keys and heads without allocating.
+type Buffer = SmallVec<[u8; 96]>;
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Counters {
@@ -60,6 +66,11 @@ pub struct Latest {
     /// Puts and deletes of this key so far.
     pub writes: u64,
     pub trail: Trail,
+    /// Of the newest version's row, so that deleting that takes no lookup.
+    pub newest: Footprint,
+    /// Of this row as it was loaded.
+    #[serde(skip)]
+    loaded: Footprint,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -68,8 +79,8 @@ pub struct Version {
     /// `None` marks a delete.
     pub facts: Option<Facts>,
     pub earlier: Trail,
-    /// This version's part of [`Counters::history_bytes`].
-    pub obsoleted_bytes: u64,
+    /// Of the version before, if that held a value. The sweep deletes it on passing this one.
+    pub replaced: Footprint,
     /// Since 1970, by the leader's clock.
     pub written_at_seconds: u64,
 }
@@ -132,7 +143,8 @@ impl Latest {
         if key.len() > KEY_BYTES_MAX {
             return Ok(None);
         }
-        view.get(&latest_key(key))?.map(|row| decode(&row)).transpose()
+        let row_key = latest_key(key);
+        view.get(&row_key)?.map(|row| Self::decode(&row_key, &row)).transpose()
     }
 
     /// In the order of their keys. `range_end` is as in etcd: empty for `key` alone, and a zero
@@ -145,23 +157,23 @@ impl Latest {
         let start = latest_key(key);
         let (one, end) = match range_end {
             [] => (Self::load(view, key).transpose(), None),
-            [0] => (None, Some(vec![LATEST + 1])),
+            [0] => (None, Some(Buffer::from_slice(&[LATEST + 1]))),
             end => (None, Some(latest_key(end)).filter(|end| start < *end)),
         };
         let one = one.map(|latest| Ok((key.clone(), latest?)));
         let many = end.map(|end| view.scan(&start, Some(&end)));
         one.into_iter().chain(many.into_iter().flatten().map(|found| {
             let (row_key, row) = found?;
-            Ok((row_key.slice(1..), decode(&row)?))
+            Ok((row_key.slice(1..), Self::decode(&row_key, &row)?))
         }))
     }
 
     pub fn save(&self, draft: &mut Draft, key: &[u8]) {
-        draft.put(&latest_key(key), &encode(self), Bytes::new());
+        draft.replace(&latest_key(key), self.loaded, &encode(self), Bytes::new());
     }
 
-    pub fn delete(draft: &mut Draft, key: &[u8]) {
-        draft.delete(&latest_key(key));
+    pub fn delete(&self, draft: &mut Draft, key: &[u8]) {
+        draft.remove(&latest_key(key), self.loaded);
     }
 
     /// Makes `stamp` the newest version, and returns the links that it must keep.
@@ -194,6 +206,10 @@ impl Latest {
         let facts = Version::load(view, stamp)?.and_then(|version| version.facts);
         Ok(facts.map(|facts| Record { stamp, facts }))
     }
+
+    fn decode(row_key: &[u8], row: &Row) -> Result<Self, Error> {
+        Ok(Self { loaded: row.footprint(row_key), ..decode(row)? })
+    }
 }
 
 impl Version {
@@ -205,19 +221,27 @@ impl Version {
     pub fn scan(
         view: &impl View,
         from: Stamp,
-    ) -> impl Iterator<Item = Result<(Stamp, Self), Error>> {
+    ) -> impl Iterator<Item = Result<(Stamp, Footprint, Self), Error>> {
         view.scan(&from.row_key(), Some(&[VERSION + 1])).map(|found| {
             let (row_key, row) = found?;
-            Ok((Stamp::from_row_key(&row_key).ok_or_else(inconsistent)?, decode(&row)?))
+            let stamp = Stamp::from_row_key(&row_key).ok_or_else(inconsistent)?;
+            Ok((stamp, row.footprint(&row_key), decode(&row)?))
         })
     }
 
-    pub fn save(&self, draft: &mut Draft, stamp: Stamp, value: Bytes) {
-        draft.put(&stamp.row_key(), &encode(self), value);
+    /// `stamp` must be new.
+    pub fn save(&self, draft: &mut Draft, stamp: Stamp, value: Bytes) -> Footprint {
+        draft.replace(&stamp.row_key(), Footprint::default(), &encode(self), value)
     }
 
-    pub fn delete(draft: &mut Draft, stamp: Stamp) {
-        draft.delete(&stamp.row_key());
+    pub fn delete(draft: &mut Draft, stamp: Stamp, footprint: Footprint) {
+        draft.remove(&stamp.row_key(), footprint);
+    }
+
+    /// This version's part of [`Counters::history_bytes`].
+    pub fn obsoleted_bytes(&self) -> u64 {
+        let tombstone = if self.facts.is_none() { 2 * (VERSION_BYTES + self.key.len()) } else { 0 };
+        (self.replaced.bytes() + tombstone) as u64
     }
 }
 
@@ -228,12 +252,14 @@ impl Record {
 }
 
 /// A bound longer than any key is cut short, which leaves it between the same two keys.
-fn latest_key(key: &[u8]) -> Vec<u8> {
-    [&[LATEST], &key[..key.len().min(KEY_BYTES_MAX + 1)]].concat()
+fn latest_key(key: &[u8]) -> Buffer {
+    let mut row_key = Buffer::from_slice(&[LATEST]);
+    row_key.extend_from_slice(&key[..key.len().min(KEY_BYTES_MAX + 1)]);
+    row_key
 }
 
-fn encode(head: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(head, Vec::with_capacity(96)).expect("a Vec has room")
+fn encode(head: &impl Serialize) -> Buffer {
+    postcard::to_extend(head, Buffer::new()).expect("a buffer grows")
 }
 
 fn decode<T: DeserializeOwned>(row: &Row) -> Result<T, Error> {

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use config::Tuning;
-use store::{Draft, Error};
+use store::{Draft, Error, Footprint};
 
 use crate::rows::{Counters, Latest, Stamp, Version};
 
@@ -71,7 +71,7 @@ pub fn sweep(draft: &mut Draft, retention: Retention, piece: usize) -> Result<()
     let mut passed = Vec::new();
     let mut key_bytes = 0;
     for found in Version::scan(draft, counters.swept).take(piece) {
-        let (stamp, version) = found?;
+        let (stamp, footprint, version) = found?;
         let is_due = stamp.revision <= counters.compacted
             || counters.history_bytes > bytes_max
             || version.written_at_seconds < expiry;
@@ -80,15 +80,15 @@ pub fn sweep(draft: &mut Draft, retention: Retention, piece: usize) -> Result<()
         }
         counters.compacted = counters.compacted.max(stamp.revision);
         counters.swept = stamp.next();
-        counters.history_bytes -= version.obsoleted_bytes;
+        counters.history_bytes -= version.obsoleted_bytes();
         key_bytes += version.key.len();
-        passed.push((stamp, version));
+        passed.push((stamp, footprint, version));
     }
     if passed.is_empty() {
         return Ok(());
     }
-    for (stamp, version) in &passed {
-        delete_obsolete(draft, *stamp, version)?;
+    for (stamp, footprint, version) in &passed {
+        delete_obsolete(draft, *stamp, *footprint, version)?;
     }
     counters.save(draft);
     Ok(())
@@ -99,16 +99,21 @@ pub fn seconds(time: SystemTime) -> u64 {
 }
 
 /// A version makes the one before it obsolete. A delete leaves no trace of itself either.
-fn delete_obsolete(draft: &mut Draft, stamp: Stamp, version: &Version) -> Result<(), Error> {
+fn delete_obsolete(
+    draft: &mut Draft,
+    stamp: Stamp,
+    footprint: Footprint,
+    version: &Version,
+) -> Result<(), Error> {
     let follows_delete = version.facts.is_some_and(|facts| facts.version == 1);
     if let Some(previous) = version.earlier.newest().filter(|_| !follows_delete) {
-        Version::delete(draft, previous);
+        Version::delete(draft, previous, version.replaced);
     }
     if version.facts.is_none() {
-        Version::delete(draft, stamp);
+        Version::delete(draft, stamp, footprint);
         let latest = Latest::load(draft, &version.key)?;
-        if latest.is_some_and(|latest| latest.trail.newest() == Some(stamp)) {
-            Latest::delete(draft, &version.key);
+        if let Some(latest) = latest.filter(|latest| latest.trail.newest() == Some(stamp)) {
+            latest.delete(draft, &version.key);
         }
     }
     Ok(())

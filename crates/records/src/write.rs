@@ -4,10 +4,10 @@ use bytes::Bytes;
 use etcd_proto::response_op::Response;
 use etcd_proto::{CompactionRequest, CompactionResponse, DeleteRangeRequest, DeleteRangeResponse};
 use etcd_proto::{PutRequest, PutResponse, RangeRequest, RangeResponse, TxnRequest, TxnResponse};
-use store::Draft;
+use store::{Draft, Footprint};
 
 use crate::range::{Budget, Reading, header};
-use crate::rows::{Counters, Facts, KEY_BYTES_MAX, Latest, Stamp, Version};
+use crate::rows::{Counters, Facts, KEY_BYTES_MAX, Latest, Stamp, VERSION_BYTES, Version};
 use crate::sweep::seconds;
 use crate::txn::Action;
 use crate::{Failure, Rejection};
@@ -15,9 +15,6 @@ use crate::{Failure, Rejection};
 /// Every other write waits while one runs, and its changes must fit in one slot.
 const BUDGET: Budget = Budget { keys: 1_000_000, response_bytes: 32 << 20 };
 const WRITTEN_BYTES_MAX: usize = 32 << 20;
-
-/// About what a version takes in the log besides its key and value.
-const VERSION_BYTES: usize = 48;
 
 pub struct Writing<'a> {
     draft: &'a mut Draft,
@@ -152,16 +149,14 @@ impl<'a> Writing<'a> {
         facts: Option<Facts>,
         value: Bytes,
     ) -> Result<(), Failure> {
-        let replaced = latest.facts.map_or(0, |old| VERSION_BYTES + key.len() + old.value_bytes);
-        let tombstone = if facts.is_none() { 2 * (VERSION_BYTES + key.len()) } else { 0 };
-        let obsoleted_bytes = (replaced + tombstone) as u64;
+        let replaced = latest.facts.map_or(Footprint::default(), |_| latest.newest);
         let earlier = latest.advance(self.stamp, facts);
-        latest.save(self.draft, &key);
         let written_at_seconds = seconds(self.draft.now());
-        let version = Version { key, facts, earlier, obsoleted_bytes, written_at_seconds };
-        version.save(self.draft, self.stamp, value);
+        let version = Version { key, facts, earlier, replaced, written_at_seconds };
+        latest.newest = version.save(self.draft, self.stamp, value);
+        latest.save(self.draft, &version.key);
         self.counters.revision = self.stamp.revision;
-        self.counters.history_bytes += obsoleted_bytes;
+        self.counters.history_bytes += version.obsoleted_bytes();
         self.stamp = self.stamp.next();
         if self.draft.written_bytes() > WRITTEN_BYTES_MAX {
             return Err(Rejection::TooManyKeys.into());

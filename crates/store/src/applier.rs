@@ -4,11 +4,10 @@ use std::sync::Arc;
 
 use dealing::Entry;
 
-use crate::batch::{self, Put};
+use crate::batch;
 use crate::reader::Shared;
-use crate::row::{Body, Place};
 use crate::snapshot::State;
-use crate::{Error, Result, Row};
+use crate::{Error, Result};
 
 /// Replaying a row takes about as long as reading and checking this many bytes.
 const ROW_REPLAY_COST: u64 = 1024;
@@ -45,18 +44,6 @@ pub(crate) fn apply(state: &mut State, entry: &Entry) -> Result<()> {
     mark.totals.log_bytes = mark.totals.log_bytes.saturating_add(batch.log_bytes);
     state.replay_cost +=
         batch::entry_bytes(entry.batch.len()) + ROW_REPLAY_COST * (1 + batch.writes.len() as u64);
-
-    for write in batch.writes {
-        let row = write.put.map(|Put { head, body, body_offset }| Row {
-            head: head.into(),
-            body: Body::Logged(Place {
-                slot: tag.slot,
-                offset: body_offset as u32,
-                len: body.len() as u32,
-                checksum: crc32fast::hash(body),
-            }),
-        });
-        state.recent.insert(write.key.into(), row);
-    }
+    state.recent.add(tag.slot, &batch.writes);
     Ok(())
 }

@@ -1,21 +1,22 @@
 //! The format of a batch: the rows that one slot writes.
 //!
 //! ```text
-//! format | totals | padding | lengths key head body | lengths key | ...
-//!                             a put                   a delete
+//! format | totals | padding | lengths key head body checksum | lengths key | ...
+//!                             a put                            a delete
 //! ```
 //!
-//! A key appears at most once, so a key and a slot name one write. No bytes at all are a valid
-//! batch too, which changes nothing.
+//! Keys are in order and appear at most once, so a key and a slot name one write. The leader sums
+//! each body that is not empty while copying it, so appliers need not read bodies at all.
+//! No bytes at all are a valid batch too, which changes nothing.
 
 use paxos::Slot;
 use serde::{Deserialize, Serialize};
 
 use crate::entries::ENTRY_OVERHEAD_BYTES;
-use crate::row::{Body, Short};
+use crate::row::{Body, Place};
 use crate::{Error, Result, Row};
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 /// The index takes keys of up to 64 KiB, less its own prefix.
 pub const KEY_BYTES_MAX: usize = 60 << 10;
@@ -47,8 +48,7 @@ pub(crate) struct Write<'a> {
 
 pub(crate) struct Put<'a> {
     pub head: &'a [u8],
-    pub body: &'a [u8],
-    pub body_offset: usize,
+    pub place: Place,
 }
 
 /// Of the key, and of the head and the body if there are any.
@@ -68,7 +68,7 @@ pub(crate) fn write_bytes(key: &[u8], row: Option<&Row>) -> usize {
     let prefix = postcard::experimental::serialized_size(&lengths(key, row));
     prefix.expect("lengths serialize")
         + key.len()
-        + row.map_or(0, |row| row.head.len() + row.body_len())
+        + row.map_or(0, |row| row.head.len() + row.body_len() + checksum_bytes(row.body_len()))
 }
 
 /// `writes_bytes` is the sum of [`write_bytes`], so that each body is copied only once.
@@ -76,18 +76,21 @@ pub(crate) fn write_bytes(key: &[u8], row: Option<&Row>) -> usize {
 pub(crate) fn encode<'a>(
     totals: Totals,
     padding: u32,
-    writes: impl Iterator<Item = (&'a Short, &'a Option<Row>)>,
+    writes: impl Iterator<Item = (&'a [u8], Option<&'a Row>)>,
     writes_bytes: usize,
 ) -> Vec<u8> {
     let mut batch = postcard::to_stdvec(&(FORMAT, totals, padding)).expect("a Vec has room");
     batch.reserve_exact(writes_bytes);
     for (key, row) in writes {
-        batch = postcard::to_extend(&lengths(key, row.as_ref()), batch).expect("a Vec has room");
+        batch = postcard::to_extend(&lengths(key, row), batch).expect("a Vec has room");
         batch.extend_from_slice(key);
         if let Some(Row { head, body }) = row {
             let Body::Drafted(body) = body else { unreachable!("a draft holds its bodies") };
             batch.extend_from_slice(head);
             batch.extend_from_slice(body);
+            if !body.is_empty() {
+                batch.extend_from_slice(&crc32fast::hash(body).to_le_bytes());
+            }
         }
     }
     batch
@@ -106,21 +109,31 @@ fn parse(slot: Slot, bytes: &[u8]) -> Option<Batch<'_>> {
     if format != FORMAT || totals.trim > slot || u32::try_from(bytes.len()).is_err() {
         return None;
     }
-    let mut writes = Vec::new();
+    let mut writes = Vec::<Write>::new();
     while !rest.is_empty() {
         let (key_len, put_lens);
         ((key_len, put_lens), rest) = postcard::take_from_bytes::<Lengths>(rest).ok()?;
         let key = rest.split_off(..key_len).filter(|key| key.len() <= KEY_BYTES_MAX)?;
+        if writes.last().is_some_and(|last| last.key >= key) {
+            return None;
+        }
         let mut put = None;
         if let Some((head_len, body_len)) = put_lens {
             let head = rest.split_off(..head_len)?;
-            let body_offset = bytes.len() - rest.len();
-            put = Some(Put { head, body: rest.split_off(..body_len)?, body_offset });
+            let offset = (bytes.len() - rest.len()) as u32;
+            let len = rest.split_off(..body_len)?.len() as u32;
+            let checksum = rest.split_off(..checksum_bytes(body_len))?;
+            let checksum = checksum.try_into().map_or(0, u32::from_le_bytes);
+            put = Some(Put { head, place: Place { slot, offset, len, checksum } });
         }
         writes.push(Write { key, put });
     }
     let log_bytes = entry_bytes(bytes.len()) + u64::from(padding);
     Some(Batch { totals: Some(totals), log_bytes, writes })
+}
+
+fn checksum_bytes(body_len: usize) -> usize {
+    if body_len == 0 { 0 } else { size_of::<u32>() }
 }
 
 fn lengths(key: &[u8], row: Option<&Row>) -> Lengths {
@@ -133,14 +146,13 @@ mod tests {
 
     #[test]
     fn a_batch_cut_inside_a_write_is_refused() {
-        let key = Short::from(&b"key"[..]);
-        let row = Some(Row { head: b"head"[..].into(), body: Body::Drafted(vec![7; 8192].into()) });
-        let bytes = write_bytes(&key, row.as_ref());
-        assert_eq!(bytes, 3 + 4 + 8192 + 5, "a row costs five bytes beyond its own");
+        let (key, row) = (&b"key"[..], Row::drafted(b"head", vec![7; 8192].into()));
+        let bytes = write_bytes(key, Some(&row));
+        assert_eq!(bytes, 3 + 4 + 8192 + 9, "a row costs nine bytes beyond its own");
 
-        let batch = encode(Totals::default(), 0, [(&key, &row)].into_iter(), bytes);
+        let batch = encode(Totals::default(), 0, [(key, Some(&row))].into_iter(), bytes);
         let put = decode(Slot(0), &batch).unwrap().writes.remove(0).put.unwrap();
-        assert_eq!((put.head, &batch[put.body_offset..]), (&b"head"[..], &[7; 8192][..]));
+        assert_eq!((put.head, &batch[put.place.span()]), (&b"head"[..], &[7; 8192][..]));
         for cut in batch.len() - bytes + 1..batch.len() {
             assert!(matches!(decode(Slot(0), &batch[..cut]), Err(Error::UnknownFormat(_))));
         }

@@ -4,12 +4,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use paxos::Slot;
 
 use crate::batch;
 use crate::row::Short;
-use crate::{Reader, Result, Snapshot, View};
+use crate::{Reader, Result, Row, Snapshot, View};
 
 /// The executor looks at each row of a slice once more; this keeps that to a few milliseconds.
 const SLICE_ROWS_MAX: usize = 2048;
@@ -38,8 +37,7 @@ pub struct Slice {
 pub(crate) struct OldRow {
     pub slot: Slot,
     pub key: Short,
-    pub head: Short,
-    pub body: Bytes,
+    pub row: Row,
 }
 
 impl Chore {
@@ -62,8 +60,8 @@ impl Chore {
                 if let Some(put) = write.put
                     && committed.get(write.key)?.is_some_and(|row| row.is_from(slot))
                 {
-                    let (key, head) = (write.key.into(), put.head.into());
-                    slice.rows.push(OldRow { slot, key, head, body: bytes.slice_ref(put.body) });
+                    let row = Row::drafted(put.head, bytes.slice(put.place.span()));
+                    slice.rows.push(OldRow { slot, key: write.key.into(), row });
                 }
             }
             slice.slots.end = slot + 1;

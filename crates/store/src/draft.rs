@@ -1,8 +1,8 @@
 //! A [`Draft`] is the map as the leader sees it: the committed rows, under the batches that are
 //! still in flight, under the batch that is being written.
 
-use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque, btree_map};
+use std::mem;
 use std::time::SystemTime;
 
 use bytes::Bytes;
@@ -10,24 +10,21 @@ use dealing::Plaintext;
 use paxos::Slot;
 
 use crate::batch::{self, KEY_BYTES_MAX, Totals, entry_bytes, write_bytes};
+use crate::changes::Changes;
 use crate::chore::OldRow;
-use crate::merge::{key_range, layer};
-use crate::row::{Body, Short};
+use crate::merge::bounds;
+use crate::row::{Body, Footprint, Short};
 use crate::{Result, Row, Scan, Snapshot, View};
 
 pub struct Draft {
-    open: BTreeMap<Short, Option<Row>>,
+    open: BTreeMap<Short, Pending>,
     open_bytes: usize,
     /// What `open` held for each key before the running command wrote to it, oldest first.
-    undo: Vec<(Short, Option<Option<Row>>)>,
+    undo: Vec<(Short, Option<Pending>)>,
     command_bytes: usize,
-    /// The sizes of the rows that were read from under `open`. Most rows are read before they
-    /// are replaced, and this saves looking them up again to count what they free.
-    sizes_read: RefCell<BTreeMap<Short, usize>>,
-    /// The last write to each key by a batch in flight, and that batch's slot.
-    ahead: BTreeMap<Short, (Slot, Option<Row>)>,
-    /// The keys of those batches, oldest first.
-    in_flight: VecDeque<(Slot, Vec<Short>)>,
+    /// The batches in flight, which end at `slot`, and what they write.
+    in_flight: VecDeque<Bytes>,
+    ahead: Changes,
     committed: Snapshot,
     /// The slot that the open batch will take, and the totals before it.
     slot: Slot,
@@ -36,21 +33,46 @@ pub struct Draft {
     low_on_space: bool,
 }
 
+/// What the open batch does to one key.
+struct Pending {
+    /// None for a delete.
+    row: Option<Row>,
+    /// Of the row that the key had before this batch. If nobody stated it, it is looked up.
+    replaced: Option<Footprint>,
+}
+
 impl Draft {
     /// `head` is kept in the index, so it should be a few dozen bytes; `body` may be large.
     /// The state machine must see to it that no key is longer than [`KEY_BYTES_MAX`].
     pub fn put(&mut self, key: &[u8], head: &[u8], body: Bytes) {
-        self.write(key, Some(Row { head: head.into(), body: Body::Drafted(body) }));
+        self.write(key, Some(Row::drafted(head, body)), None);
     }
 
     pub fn delete(&mut self, key: &[u8]) {
-        self.write(key, None);
+        self.write(key, None, None);
+    }
+
+    /// Like `put`, for a caller that knows what the key holds now, which spares a lookup.
+    /// A wrong footprint spoils no answer, only the count of live bytes that paces cleaning.
+    pub fn replace(&mut self, key: &[u8], old: Footprint, head: &[u8], body: Bytes) -> Footprint {
+        let row = Row::drafted(head, body);
+        let footprint = row.footprint(key);
+        self.write(key, Some(row), Some(old));
+        footprint
+    }
+
+    /// Is to `delete` what `replace` is to `put`.
+    pub fn remove(&mut self, key: &[u8], old: Footprint) {
+        self.write(key, None, Some(old));
     }
 
     /// Undoes all that this command has written.
     pub fn discard(&mut self) {
         while let Some((key, before)) = self.undo.pop() {
-            self.set(key, before);
+            let bytes = |pending: &Pending| write_bytes(&key, pending.row.as_ref());
+            self.open_bytes += before.as_ref().map_or(0, bytes);
+            self.open_bytes -= self.open.remove(&key).as_ref().map_or(0, bytes);
+            self.open.extend(before.map(|before| (key, before)));
         }
         self.command_bytes = 0;
     }
@@ -76,9 +98,8 @@ impl Draft {
             open_bytes: 0,
             undo: Vec::new(),
             command_bytes: 0,
-            sizes_read: RefCell::default(),
-            ahead: BTreeMap::new(),
             in_flight: VecDeque::new(),
+            ahead: Changes::default(),
             slot: committed.applied(),
             totals: committed.state.mark.totals,
             committed,
@@ -89,17 +110,9 @@ impl Draft {
 
     /// Moves onto a newer snapshot, and forgets the batches that it shows.
     pub(crate) fn refresh(&mut self, committed: Snapshot, now: SystemTime, low_on_space: bool) {
-        let applied = committed.applied();
-        while let Some((slot, keys)) = self.in_flight.pop_front_if(|(slot, _)| *slot < applied) {
-            for key in keys {
-                if let btree_map::Entry::Occupied(last) = self.ahead.entry(key)
-                    && last.get().0 == slot
-                {
-                    last.remove();
-                }
-            }
-        }
-        self.sizes_read.get_mut().clear();
+        let unapplied = (self.slot - committed.applied()) as usize;
+        self.in_flight.drain(..self.in_flight.len() - unapplied);
+        self.ahead.forget_below(committed.applied());
         (self.committed, self.now, self.low_on_space) = (committed, now, low_on_space);
     }
 
@@ -130,96 +143,87 @@ impl Draft {
     /// Writes a row again that was alive at `judged_at`, unless it has died since: a delete in
     /// flight must not be undone.
     pub(crate) fn rewrite(&mut self, old: OldRow, judged_at: Slot) -> Result<()> {
-        let OldRow { slot, key, head, body } = old;
-        if self.open.contains_key(&key)
-            || self.ahead.contains_key(&key)
-            || !self.committed.still_holds(&key, slot, judged_at)?
-        {
-            return Ok(());
+        let OldRow { slot, key, row } = old;
+        let is_alive = match self.ahead.get(&key) {
+            Some(last) => last.is_some_and(|last| last.is_from(slot)),
+            None => self.committed.still_holds(&key, slot, judged_at)?,
+        };
+        let footprint = row.footprint(&key);
+        if is_alive && let btree_map::Entry::Vacant(untouched) = self.open.entry(key) {
+            self.open_bytes += footprint.bytes();
+            untouched.insert(Pending { row: Some(row), replaced: Some(footprint) });
         }
-        let row = Some(Row { head, body: Body::Drafted(body) });
-        self.sizes_read.get_mut().insert(key.clone(), live_size(&key, &row));
-        self.set(key, Some(row));
         Ok(())
     }
 
     /// Closes the open batch, which is in flight from now on.
     pub(crate) fn seal(&mut self, block_bytes: u32) -> Result<Plaintext> {
         self.end_command();
-        let sizes_read = self.sizes_read.take();
-        let mut live_bytes = self.totals.live_bytes;
-        for (key, row) in &self.open {
-            let replaced = match sizes_read.get(key) {
-                Some(&size) => size,
-                None => live_size(key, &self.under_open(key)?),
+        let (open, open_bytes) = (mem::take(&mut self.open), mem::take(&mut self.open_bytes));
+        for (key, Pending { row, replaced }) in &open {
+            let bytes =
+                |row: &Option<Row>| row.as_ref().map_or(0, |row| row.footprint(key).bytes());
+            let freed = match replaced {
+                Some(replaced) => replaced.bytes(),
+                None => bytes(&self.under_open(key)?),
             };
-            live_bytes = (live_bytes + live_size(key, row) as u64).saturating_sub(replaced as u64);
+            self.totals.live_bytes =
+                (self.totals.live_bytes + bytes(row) as u64).saturating_sub(freed as u64);
         }
-        self.totals.live_bytes = live_bytes;
-        let unpadded = entry_bytes(self.open_bytes);
+        let unpadded = entry_bytes(open_bytes);
         let padding = unpadded.next_multiple_of(block_bytes.into()) - unpadded;
-        let batch = batch::encode(self.totals, padding as u32, self.open.iter(), self.open_bytes);
+        let writes = open.iter().map(|(key, pending)| (&key[..], pending.row.as_ref()));
+        let batch = Bytes::from(batch::encode(self.totals, padding as u32, writes, open_bytes));
         self.totals.log_bytes += entry_bytes(batch.len()) + padding;
 
-        let writes = std::mem::take(&mut self.open);
-        self.in_flight.push_back((self.slot, writes.keys().cloned().collect()));
-        self.ahead.extend(writes.into_iter().map(|(key, row)| (key, (self.slot, row))));
-        self.open_bytes = 0;
+        self.ahead.add(self.slot, &batch::decode(self.slot, &batch)?.writes);
+        self.in_flight.push_back(batch.clone());
         self.slot = self.slot + 1;
         Ok(Plaintext::new(batch))
     }
 
-    fn write(&mut self, key: &[u8], row: Option<Row>) {
+    fn write(&mut self, key: &[u8], row: Option<Row>, replaced: Option<Footprint>) {
         assert!(key.len() <= KEY_BYTES_MAX, "a key of {} bytes", key.len());
-        self.command_bytes += write_bytes(key, row.as_ref());
-        let before = self.set(key.into(), Some(row));
+        let bytes = write_bytes(key, row.as_ref());
+        self.command_bytes += bytes;
+        self.open_bytes += bytes;
+        let before = match self.open.entry(key.into()) {
+            btree_map::Entry::Vacant(untouched) => {
+                untouched.insert(Pending { row, replaced });
+                None
+            }
+            btree_map::Entry::Occupied(mut earlier) => {
+                self.open_bytes -= write_bytes(key, earlier.get().row.as_ref());
+                Some(earlier.insert(Pending { row, replaced: earlier.get().replaced }))
+            }
+        };
         self.undo.push((key.into(), before));
     }
 
-    /// Sets what the open batch says of `key`, if anything, and returns what it said before.
-    fn set(&mut self, key: Short, write: Option<Option<Row>>) -> Option<Option<Row>> {
-        let bytes = |write: &Option<Option<Row>>| {
-            write.as_ref().map_or(0, |row| write_bytes(&key, row.as_ref()))
-        };
-        self.open_bytes += bytes(&write);
-        let before = match write {
-            Some(row) => self.open.insert(key.clone(), row),
-            None => self.open.remove(&key),
-        };
-        self.open_bytes -= bytes(&before);
-        before
-    }
-
     fn under_open(&self, key: &[u8]) -> Result<Option<Row>> {
-        match self.ahead.get(key) {
-            Some((_, row)) => Ok(row.clone()),
-            None => self.committed.get(key),
-        }
+        self.ahead.get(key).map_or_else(|| self.committed.get(key), Ok)
     }
 }
 
 impl View for Draft {
     fn get(&self, key: &[u8]) -> Result<Option<Row>> {
-        if let Some(row) = self.open.get(key) {
-            return Ok(row.clone());
-        }
-        let row = self.under_open(key)?;
-        self.sizes_read.borrow_mut().insert(key.into(), live_size(key, &row));
-        Ok(row)
+        self.open.get(key).map_or_else(|| self.under_open(key), |pending| Ok(pending.row.clone()))
     }
 
     fn scan(&self, from: &[u8], to: Option<&[u8]>) -> Scan<'_> {
-        let range = key_range(from, to);
-        let open = layer(self.open.range::<[u8], _>(range));
-        let ahead = layer(self.ahead.range::<[u8], _>(range).map(|(key, (_, row))| (key, row)));
-        self.committed.scan_under(vec![open, ahead], range)
+        let range = (from, to);
+        let open = self.open.range::<[u8], _>(bounds(range));
+        let open = open.map(|(key, pending)| Ok((key.clone(), pending.row.clone())));
+        self.committed.scan_under(vec![Box::new(open), self.ahead.layer(range)], range)
     }
 
     fn body(&self, row: &Row) -> Result<Bytes> {
-        self.committed.body(row)
+        match &row.body {
+            Body::Logged(place) if place.slot >= self.committed.applied() => {
+                let batch = self.in_flight.len() - (self.slot - place.slot) as usize;
+                Ok(self.in_flight[batch].slice(place.span()))
+            }
+            _ => self.committed.body(row),
+        }
     }
-}
-
-fn live_size(key: &[u8], row: &Option<Row>) -> usize {
-    row.as_ref().map_or(0, |row| write_bytes(key, Some(row)))
 }

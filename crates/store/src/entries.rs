@@ -108,7 +108,7 @@ impl Entries {
         let tail = self.tail.read();
         if slot >= tail.start {
             let batch = tail.entries[(slot - tail.start) as usize].batch.expose();
-            return Ok(batch.slice(offset..offset + len));
+            return Ok(batch.slice(place.span()));
         }
         drop(tail);
         let body = self.log.read_part(slot.0, PREFIX_BYTES + offset, len)?;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use dealing::Plaintext;
 
 use crate::cleaner::Cleaner;
-use crate::{Chore, Draft, Options, Reader, Result, Slice, StateMachine};
+use crate::{Chore, Draft, Options, Reader, Result, Slice, Snapshot, StateMachine};
 
 /// Lives for one term of leadership. Its batches must take consecutive slots, starting with the
 /// first one that was not applied when it was made; if one of them is lost, so is the executor.
@@ -22,6 +22,9 @@ pub struct Executor {
 }
 
 pub struct Work {
+    /// Taken while the term still lasted. A later one might show another leader's batches in the
+    /// slots that the executor takes for its own.
+    pub committed: Snapshot,
     pub commands: Vec<Bytes>,
     pub slice: Option<Slice>,
     pub now: SystemTime,
@@ -61,7 +64,7 @@ impl Executor {
     }
 
     fn try_run(&mut self, work: Work) -> Result<Vec<Executed>> {
-        self.draft.refresh(self.reader.snapshot(), work.now, work.low_on_space);
+        self.draft.refresh(work.committed, work.now, work.low_on_space);
         let before = self.draft.totals();
         let mut executed = self.execute(work.commands)?;
         self.cleaner.count(work.now, before, self.draft.totals());

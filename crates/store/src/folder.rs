@@ -140,7 +140,7 @@ fn replay(checkpoint: Arc<dyn Checkpoint>, log: &Log, entries: &Entries) -> Resu
         )));
     }
 
-    let (recent, saving) = (Changes::new(), Changes::new());
+    let (recent, saving) = (Changes::default(), Changes::default());
     let mut state = State { recent, saving, checkpoint, mark, replay_cost: 0, pin: Arc::default() };
     while state.mark.chain.end() < end {
         for entry in entries.run(state.mark.chain.end()..end, REPLAY_STEP_BYTES)? {

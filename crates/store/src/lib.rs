@@ -17,6 +17,7 @@
 
 mod applier;
 mod batch;
+mod changes;
 mod chore;
 mod cleaner;
 mod draft;
@@ -45,7 +46,7 @@ pub use folder::Folder;
 pub use index::Index;
 pub use options::Options;
 pub use reader::{Reader, Usage};
-pub use row::Row;
+pub use row::{Footprint, Row};
 pub use scribe::Scribe;
 pub use snapshot::Snapshot;
 

@@ -13,17 +13,12 @@ pub type Change = (Short, Option<Row>);
 /// Changes in the order of their keys, each key at most once.
 pub type Layer<'a> = Box<dyn Iterator<Item = Result<Change>> + 'a>;
 
-pub type KeyRange<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);
+/// The first key, and the key at which to stop if there is one.
+pub type KeyRange<'a> = (&'a [u8], Option<&'a [u8]>);
 
-/// A range that is backwards becomes an empty one; ordered maps would panic on it.
-pub(crate) fn key_range<'a>(from: &'a [u8], to: Option<&'a [u8]>) -> KeyRange<'a> {
+/// The same for an ordered map, which would panic on a range that is backwards.
+pub(crate) fn bounds((from, to): KeyRange<'_>) -> (Bound<&[u8]>, Bound<&[u8]>) {
     (Bound::Included(from), to.map_or(Bound::Unbounded, |to| Bound::Excluded(to.max(from))))
-}
-
-pub(crate) fn layer<'a>(
-    changes: impl Iterator<Item = (&'a Short, &'a Option<Row>)> + 'a,
-) -> Layer<'a> {
-    Box::new(changes.map(|(key, row)| Ok((key.clone(), row.clone()))))
 }
 
 /// The rows that are not deleted. `layers` come newest first.

@@ -2,12 +2,14 @@
 
 use std::borrow::Borrow;
 use std::cmp::Ordering;
-use std::ops::Deref;
+use std::ops::{Deref, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use paxos::Slot;
 use serde::{Deserialize, Serialize};
+
+use crate::batch::write_bytes;
 
 /// Lacks `Debug` on purpose.
 #[derive(Clone)]
@@ -18,7 +20,7 @@ pub struct Row {
 
 #[derive(Clone)]
 pub(crate) enum Body {
-    /// Executed, but not yet applied.
+    /// Not yet in a batch.
     Drafted(Bytes),
     Logged(Place),
 }
@@ -29,8 +31,13 @@ pub(crate) struct Place {
     pub slot: Slot,
     pub offset: u32,
     pub len: u32,
+    #[serde(with = "postcard::fixint::le")]
     pub checksum: u32,
 }
+
+/// How much of the log a row takes up. The default is that of a key without a row.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Footprint(usize);
 
 /// A key or a head. Most are short enough to lie inline, so that a map of them can be searched
 /// and copied without following pointers.
@@ -55,16 +62,48 @@ impl Row {
         }
     }
 
-    /// Whether this is the very row that the committed `slot` wrote to its key.
-    pub(crate) fn is_from(&self, slot: Slot) -> bool {
-        self.place().is_some_and(|place| place.slot == slot)
+    /// `key` is the row's own.
+    pub fn footprint(&self, key: &[u8]) -> Footprint {
+        Footprint(write_bytes(key, Some(self)))
     }
 
-    pub(crate) fn place(&self) -> Option<Place> {
-        match self.body {
-            Body::Drafted(_) => None,
-            Body::Logged(place) => Some(place),
+    pub(crate) fn drafted(head: &[u8], body: Bytes) -> Self {
+        Self { head: head.into(), body: Body::Drafted(body) }
+    }
+
+    /// Undoes [`Place::pack`]. No bytes at all stand for a row that was deleted.
+    pub(crate) fn unpack(packed: &[u8]) -> postcard::Result<Option<Self>> {
+        if packed.is_empty() {
+            return Ok(None);
         }
+        let (place, head) = postcard::take_from_bytes(packed)?;
+        Ok(Some(Self { head: head.into(), body: Body::Logged(place) }))
+    }
+
+    /// Whether this is the very row that `slot` wrote to its key.
+    pub(crate) fn is_from(&self, slot: Slot) -> bool {
+        matches!(self.body, Body::Logged(place) if place.slot == slot)
+    }
+}
+
+impl Place {
+    pub const PACKED_BYTES_MAX: usize = 10 + 5 + 5 + 4;
+
+    /// Appends the row as the index keeps it.
+    pub fn pack(&self, head: &[u8], to: &mut Vec<u8>) {
+        let mut place = [0; Self::PACKED_BYTES_MAX];
+        to.extend_from_slice(postcard::to_slice(self, &mut place).expect("a place fits"));
+        to.extend_from_slice(head);
+    }
+
+    pub fn span(&self) -> Range<usize> {
+        self.offset as usize..self.offset as usize + self.len as usize
+    }
+}
+
+impl Footprint {
+    pub fn bytes(self) -> usize {
+        self.0
     }
 }
 

@@ -106,7 +106,7 @@ impl Scribe {
         if !Arc::ptr_eq(&latest, &self.shared.state().checkpoint) {
             self.shared.update(|state| {
                 if latest.mark().chain.end() == self.saving_to {
-                    state.saving = Changes::new();
+                    state.saving = Changes::default();
                 }
                 state.checkpoint = latest;
                 Ok(())

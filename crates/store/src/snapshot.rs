@@ -6,8 +6,9 @@ use bytes::Bytes;
 use dealing::Entry;
 use paxos::Slot;
 
-use crate::index::{Changes, Checkpoint, Mark, layer_of};
-use crate::merge::{KeyRange, Layer, key_range, merge};
+use crate::changes::Changes;
+use crate::index::{Checkpoint, Mark};
+use crate::merge::{KeyRange, Layer, merge};
 use crate::reader::Shared;
 use crate::row::Body;
 use crate::{Error, Result, Row, Scan, View};
@@ -56,7 +57,10 @@ impl Snapshot {
     /// Whether the row that `slot` wrote to `key`, which was alive at `judged_at`, still is.
     pub(crate) fn still_holds(&self, key: &[u8], slot: Slot, judged_at: Slot) -> Result<bool> {
         // As a rule, all that was written since is still in memory, and the index can be spared.
-        if self.state.checkpoint.mark().chain.end() <= judged_at && self.unsaved(key).is_none() {
+        let State { recent, saving, checkpoint, .. } = &*self.state;
+        if checkpoint.mark().chain.end() <= judged_at
+            && [recent, saving].iter().all(|changes| changes.get_since(key, judged_at).is_none())
+        {
             return Ok(true);
         }
         Ok(self.get(key)?.is_some_and(|row| row.is_from(slot)))
@@ -68,13 +72,13 @@ impl Snapshot {
         mut layers: Vec<Layer<'a>>,
         range: KeyRange,
     ) -> Scan<'a> {
-        layers.push(layer_of(&self.state.recent, range));
-        layers.push(layer_of(&self.state.saving, range));
+        layers.push(self.state.recent.layer(range));
+        layers.push(self.state.saving.layer(range));
         layers.extend(self.state.checkpoint.layers(range));
         Box::new(merge(layers).map(|row| self.shared.watch(row)))
     }
 
-    fn unsaved(&self, key: &[u8]) -> Option<&Option<Row>> {
+    fn unsaved(&self, key: &[u8]) -> Option<Option<Row>> {
         self.state.recent.get(key).or_else(|| self.state.saving.get(key))
     }
 }
@@ -82,13 +86,13 @@ impl Snapshot {
 impl View for Snapshot {
     fn get(&self, key: &[u8]) -> Result<Option<Row>> {
         match self.unsaved(key) {
-            Some(row) => Ok(row.clone()),
+            Some(row) => Ok(row),
             None => self.shared.watch(self.state.checkpoint.get(key)),
         }
     }
 
     fn scan(&self, from: &[u8], to: Option<&[u8]>) -> Scan<'_> {
-        self.scan_under(Vec::new(), key_range(from, to))
+        self.scan_under(Vec::new(), (from, to))
     }
 
     fn body(&self, row: &Row) -> Result<Bytes> {

@@ -194,7 +194,8 @@ impl Intake {
             }
         };
         let low_on_space = leader.is_low_on_space() || cx.log.reader().usage().low_on_space;
-        let work = Work { commands, slice, now: wall_clock, low_on_space };
+        let committed = cx.log.reader().snapshot();
+        let work = Work { committed, commands, slice, now: wall_clock, low_on_space };
         let mut executor = self.executor.take().expect("checked above");
         cx.run(leader.ballot(), move || {
             let batches = executor.run(work)?;

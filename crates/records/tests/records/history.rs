@@ -38,7 +38,7 @@ fn history_expires_by_age_and_an_idle_store_writes_nothing() {
 fn history_stays_at_its_size_under_full_batches() {
     let mut rig = Rig::new(Retention { bytes: 100_000, ..FOREVER });
     for _ in 0..20 {
-        rig.write_all((0..4000).map(|n| put(n % 50, vec![0; 50])));
+        rig.write_all((0..4000).map(|n| put(n % 50, vec![0; 61])));
         let versions = rig.rows() - 1 - 2 * 50;
         assert!((900..=1100).contains(&versions), "{versions} past versions of 100 bytes");
     }

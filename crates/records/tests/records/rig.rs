@@ -62,7 +62,9 @@ impl Rig {
     /// Executes, along with any housekeeping and cleaning that is due, but commits nothing.
     pub fn execute(&mut self, commands: Vec<Bytes>) -> Vec<Outcome> {
         let slice = self.executor.next_chore().map(|chore| chore.run().unwrap());
-        let work = Work { commands, slice, now: self.now, low_on_space: self.low_on_space };
+        let committed = self.reader.snapshot();
+        let work =
+            Work { committed, commands, slice, now: self.now, low_on_space: self.low_on_space };
         let mut replies = Vec::new();
         for executed in self.executor.run(work).unwrap() {
             let (slot, dealing) = (self.next_slot, DealingId::default());
@@ -126,8 +128,13 @@ impl Rig {
         records::revision(&self.reader.snapshot()).unwrap()
     }
 
+    /// Also checks that every write stated truly what it replaced.
     pub fn rows(&self) -> usize {
-        self.reader.snapshot().scan(&[], None).map(Result::unwrap).count()
+        let snapshot = self.reader.snapshot();
+        let rows = snapshot.scan(&[], None).map(Result::unwrap);
+        let sizes: Vec<_> = rows.map(|(key, row)| row.footprint(&key).bytes() as u64).collect();
+        assert_eq!(self.reader.usage().live_bytes, sizes.iter().sum());
+        sizes.len()
     }
 }
 

@@ -96,7 +96,7 @@ impl LsmIndex {
 
         let mut saver = Saver {
             label: tables.label.clone(),
-            last_changes: Changes::new(),
+            last_changes: Changes::default(),
             young: Tended::new(&common, young, Merge::WhatIsDue)?,
             old: old.map(|old| Tended::new(&common, old, Merge::All)).transpose()?,
             common: common.clone(),
@@ -224,7 +224,7 @@ impl Common {
     /// Makes a tree that holds nothing but its label.
     fn plant(&self, label: &Label) -> Result<Tree> {
         let tree = self.open(self.next_number.fetch_add(1, Ordering::Relaxed))?;
-        tree.add(&Changes::new(), label, &[])?;
+        tree.add(&Changes::default(), label, &[])?;
         File::open(&self.path)?.sync_all()?;
         Ok(tree)
     }

@@ -6,7 +6,8 @@ use parking_lot::Mutex;
 use paxos::Slot;
 
 use super::{Changes, Checkpoint, Index, Mark};
-use crate::merge::{KeyRange, Layer};
+use crate::merge::{KeyRange, Layer, bounds};
+use crate::row::Short;
 use crate::{Error, Result, Row};
 
 /// Holds nothing but its last checkpoint, so opening the store again is all that a crash takes.
@@ -16,7 +17,7 @@ pub struct MemoryIndex {
 }
 
 struct Saved {
-    rows: Changes,
+    rows: imbl::OrdMap<Short, Row>,
     mark: Mark,
 }
 
@@ -42,17 +43,17 @@ impl Index for MemoryIndex {
     }
 
     fn create(&self, mark: Mark) -> Result<Arc<dyn Checkpoint>> {
-        self.save(Changes::new(), mark);
+        self.save(Changes::default(), mark);
         self.latest()
     }
 
     fn save(&self, changes: Changes, mark: Mark) {
         let mut last = self.last.lock();
         let mut rows = last.as_ref().map(|saved| saved.rows.clone()).unwrap_or_default();
-        for (key, row) in changes {
-            match row {
-                Some(_) => rows.insert(key, row),
-                None => rows.remove(&key),
+        for change in changes.layer((&[], None)) {
+            match change.expect("it is all in memory") {
+                (key, Some(row)) => rows.insert(key, row),
+                (key, None) => rows.remove(&key),
             };
         }
         *last = Some(Arc::new(Saved { rows, mark }));
@@ -77,10 +78,11 @@ impl Checkpoint for Saved {
     }
 
     fn get(&self, key: &[u8]) -> Result<Option<Row>> {
-        Ok(self.rows.get(key).cloned().flatten())
+        Ok(self.rows.get(key).cloned())
     }
 
     fn layers(&self, range: KeyRange<'_>) -> Vec<Layer<'_>> {
-        vec![super::layer_of(&self.rows, range)]
+        let rows = self.rows.range::<_, [u8]>(bounds(range));
+        vec![Box::new(rows.map(|(key, row)| Ok((key.clone(), Some(row.clone())))))]
     }
 }

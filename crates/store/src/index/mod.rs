@@ -19,12 +19,9 @@ pub(crate) use lsm::LsmIndex;
 pub use memory::MemoryIndex;
 
 use crate::batch::Totals;
+pub use crate::changes::Changes;
 use crate::merge::{KeyRange, Layer};
-use crate::row::Short;
 use crate::{Result, Row};
-
-/// The last write to each key over some slots; None is a delete. Clones share their nodes.
-pub type Changes = imbl::OrdMap<Short, Option<Row>>;
 
 pub trait Index: Send + Sync {
     /// The last checkpoint that reached the disk, if any did.
@@ -66,8 +63,4 @@ pub struct Mark {
     pub(crate) shard: ShardId,
     pub(crate) chain: Chain,
     pub(crate) totals: Totals,
-}
-
-pub(crate) fn layer_of<'a>(changes: &'a Changes, range: KeyRange<'_>) -> Layer<'a> {
-    crate::merge::layer(changes.range::<_, [u8]>(range))
 }

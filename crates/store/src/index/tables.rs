@@ -4,7 +4,6 @@
 //! syncs its manifest, and these readers include the executor.
 
 use std::io::ErrorKind;
-use std::ops::Bound;
 
 use lsm_tree::table::filter::standard_bloom::Builder as Bloom;
 use lsm_tree::{InternalValue, SeqNo, Slice, Table};
@@ -13,7 +12,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{Checkpoint, Mark};
 use crate::merge::{KeyRange, Layer};
-use crate::row::Body;
 use crate::{Error, Result, Row};
 
 /// Rows' keys are stored after this byte, which also allows for the empty key.
@@ -73,11 +71,8 @@ impl Checkpoint for Tables {
     }
 
     fn layers(&self, (from, to): KeyRange<'_>) -> Vec<Layer<'_>> {
-        let to = match to {
-            Bound::Unbounded => Bound::Excluded(LABEL_KEY.into()),
-            bounded => bounded.map(encode_key),
-        };
-        let from = from.map(encode_key);
+        let from = encode_key(from);
+        let to = to.map_or(LABEL_KEY.into(), encode_key).max(from.clone());
         self.runs.iter().map(|run| layer(run, from.clone(), to.clone())).collect()
     }
 }
@@ -91,19 +86,8 @@ pub fn encode_key(key: &[u8]) -> Slice {
     [&[ROW], key].concat().into()
 }
 
-pub fn encode_row(row: &Row) -> Slice {
-    let place = row.place().expect("an applied row is in the log");
-    let mut bytes = postcard::to_extend(&place, Vec::with_capacity(64)).expect("a Vec has room");
-    bytes.extend_from_slice(&row.head);
-    bytes.into()
-}
-
 fn decode_row(item: &InternalValue) -> Result<Option<Row>> {
-    if item.is_tombstone() || item.value == DELETED {
-        return Ok(None);
-    }
-    let (place, head) = postcard::take_from_bytes(&item.value).map_err(unreadable)?;
-    Ok(Some(Row { head: head.into(), body: Body::Logged(place) }))
+    if item.is_tombstone() { Ok(None) } else { Row::unpack(&item.value).map_err(unreadable) }
 }
 
 fn unreadable(_: postcard::Error) -> Error {
@@ -127,15 +111,10 @@ fn tables_from<'a>(run: &'a [Table], key: &[u8]) -> &'a [Table] {
     &run[run.partition_point(|table| **table.metadata.key_range.max() < *key)..]
 }
 
-fn layer(run: &[Table], from: Bound<Slice>, to: Bound<Slice>) -> Layer<'_> {
-    let mut tables = run;
-    if let Bound::Included(from) | Bound::Excluded(from) = &from {
-        tables = tables_from(tables, from);
-    }
-    if let Bound::Included(to) | Bound::Excluded(to) = &to {
-        tables = &tables[..tables.partition_point(|table| table.metadata.key_range.min() <= to)];
-    }
-    let items = tables.iter().flat_map(move |table| table.range((from.clone(), to.clone())));
+fn layer(run: &[Table], from: Slice, to: Slice) -> Layer<'_> {
+    let tables = tables_from(run, &from);
+    let tables = &tables[..tables.partition_point(|table| *table.metadata.key_range.min() < to)];
+    let items = tables.iter().flat_map(move |table| table.range(from.clone()..to.clone()));
     Box::new(items.map(|item| {
         let item = item?;
         Ok((item.key.user_key[1..].into(), decode_row(&item)?))

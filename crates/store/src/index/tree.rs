@@ -11,7 +11,7 @@ use lsm_tree::config::{HashRatioPolicy, PinningPolicy, RestartIntervalPolicy};
 use lsm_tree::{AbstractTree, AnyTree, Cache, Config, SeqNo, SequenceNumberCounter};
 
 use super::Changes;
-use super::tables::{CANARY_KEY, DELETED, LABEL_KEY, Label, Run, encode_key, encode_row, find};
+use super::tables::{CANARY_KEY, DELETED, LABEL_KEY, Label, Run, encode_key, find};
 use crate::{Error, Result};
 
 /// Each table holds a file open: 500 million rows of 50 bytes make about 200.
@@ -69,12 +69,12 @@ impl Tree {
     /// Adds one run, durably, and all or nothing. `beneath` is the old tree, if any.
     pub fn add(&self, changes: &Changes, label: &Label, beneath: &[Run]) -> Result<()> {
         let mut run = self.tree.ingestion()?;
-        for (key, row) in changes {
+        for (key, row) in changes.packed() {
             let key = encode_key(key);
-            match row {
-                Some(row) => run.write(key, encode_row(row))?,
-                None if find(beneath, &key)?.is_some() => run.write(key, DELETED)?,
-                None => run.write_tombstone(key)?,
+            if row == DELETED && find(beneath, &key)?.is_none() {
+                run.write_tombstone(key)?;
+            } else {
+                run.write(key, row)?;
             }
         }
         run.write(LABEL_KEY, postcard::to_stdvec(label).expect("a Vec has room"))?;

@@ -173,7 +173,7 @@ fn a_batch_of_an_unknown_format_changes_nothing() {
     let mut rig = used(in_memory(&small()).0);
     let mut entry = rig.log.last().unwrap().clone();
     (entry.tag.slot, entry.tag.previous) = (entry.tag.slot + 1, entry.tag.dealing);
-    entry.batch = Plaintext::new(vec![2, 0, 0, 0, 0]);
+    entry.batch = Plaintext::new(vec![99, 0, 0, 0, 0]);
     assert!(matches!(rig.applier.apply(vec![entry]), Err(Error::UnknownFormat(_))));
     assert_eq!(rig.reader.applied(), Slot(rig.log.len() as u64));
 }

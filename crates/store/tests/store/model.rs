@@ -118,8 +118,12 @@ impl Run {
 
         let length = |len: usize| len as u64 + if len < 128 { 1 } else { 2 };
         let rows = committed.iter().map(|(key, (head, body))| [key, head, body]);
-        let live: u64 =
-            rows.map(|row| 1 + row.map(|part| length(part.len())).iter().sum::<u64>()).sum();
+        let live: u64 = rows
+            .map(|row @ [.., body]| {
+                let checksum = if body.is_empty() { 0 } else { 4 };
+                1 + row.map(|part| length(part.len())).iter().sum::<u64>() + checksum
+            })
+            .sum();
         assert_eq!(reader.usage().live_bytes, live);
 
         let start = reader.chain().start();

@@ -1,0 +1,176 @@
+//! [`Changes`] holds the last write to each key over some slots, in memory.
+//!
+//! It is a stack of sorted runs that never change, so a snapshot shares them all and adding a
+//! batch copies nothing. A batch arrives sorted and becomes a run of its own, and small runs are
+//! merged to keep the stack short. Each run has a hash table, so a lookup seldom compares keys.
+
+use std::sync::Arc;
+
+use hashbrown::HashTable;
+use itertools::Itertools;
+use paxos::Slot;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Row;
+use crate::batch::Write;
+use crate::merge::{KeyRange, Layer};
+use crate::row::Place;
+
+/// A run is merged with the newer ones once they are this many times its size.
+const MERGE_RATIO: usize = 3;
+
+/// Some 35,000 rows, which take a millisecond or two to merge.
+const MERGE_BYTES_MAX: usize = 2 << 20;
+
+#[derive(Clone, Default)]
+pub struct Changes {
+    /// Oldest first.
+    runs: Vec<Arc<Run>>,
+}
+
+/// A key, and its row as [`Row::unpack`] takes it.
+type Packed<'a> = (&'a [u8], &'a [u8]);
+
+struct Run {
+    /// The newest slot that it covers.
+    last: Slot,
+    bytes: Vec<u8>,
+    sorted: Vec<Cell>,
+    hashed: HashTable<Cell>,
+}
+
+/// Where a key and its row lie in a run's bytes.
+#[derive(Clone, Copy)]
+struct Cell {
+    key: u32,
+    row: u32,
+    end: u32,
+}
+
+impl Changes {
+    /// `writes` are in the order of their keys.
+    pub(crate) fn add(&mut self, slot: Slot, writes: &[Write]) {
+        if writes.is_empty() {
+            return;
+        }
+        let mut run = Run::with_room(slot, writes.len(), writes.iter().map(packed_max).sum());
+        for Write { key, put } in writes {
+            run.push(key, |bytes| put.iter().for_each(|put| put.place.pack(put.head, bytes)));
+        }
+        self.runs.push(Arc::new(run));
+        self.merge_newest();
+    }
+
+    /// May keep some of those slots' writes, as long as no later write replaced them.
+    pub(crate) fn forget_below(&mut self, slot: Slot) {
+        self.runs.retain(|run| run.last >= slot);
+    }
+
+    /// What was last written to `key`, if anything was: a row, or None for a delete.
+    pub(crate) fn get(&self, key: &[u8]) -> Option<Option<Row>> {
+        self.get_since(key, Slot(0))
+    }
+
+    /// Like `get`, but may overlook what was written before `slot`.
+    pub(crate) fn get_since(&self, key: &[u8], slot: Slot) -> Option<Option<Row>> {
+        let hash = xxh3_64(key);
+        let mut runs = self.runs.iter().rev().take_while(|run| run.last >= slot);
+        runs.find_map(|run| run.get(hash, key)).map(unpack)
+    }
+
+    pub(crate) fn layer(&self, range: KeyRange) -> Layer<'_> {
+        Box::new(merged(&self.runs, range).map(|(key, row)| Ok((key.into(), unpack(row)))))
+    }
+
+    /// In the order of their keys.
+    pub(crate) fn packed(&self) -> impl Iterator<Item = Packed<'_>> {
+        merged(&self.runs, (&[], None))
+    }
+
+    fn merge_newest(&mut self) {
+        let (mut newer_bytes, mut from) = (0, None);
+        for (position, run) in self.runs.iter().enumerate().rev() {
+            if newer_bytes + run.bytes.len() > MERGE_BYTES_MAX {
+                break;
+            }
+            if newer_bytes >= MERGE_RATIO * run.bytes.len() {
+                from = Some(position);
+            }
+            newer_bytes += run.bytes.len();
+        }
+        let Some(from) = from else { return };
+        let parts = self.runs.split_off(from);
+        let mut run = Run::with_room(
+            parts[parts.len() - 1].last,
+            parts.iter().map(|part| part.sorted.len()).sum(),
+            parts.iter().map(|part| part.bytes.len()).sum(),
+        );
+        for (key, row) in merged(&parts, (&[], None)) {
+            run.push(key, |bytes| bytes.extend_from_slice(row));
+        }
+        self.runs.push(Arc::new(run));
+    }
+}
+
+impl Run {
+    fn with_room(last: Slot, rows: usize, bytes: usize) -> Self {
+        let (sorted, hashed) = (Vec::with_capacity(rows), HashTable::with_capacity(rows));
+        Self { last, bytes: Vec::with_capacity(bytes), sorted, hashed }
+    }
+
+    fn push(&mut self, key: &[u8], pack_row: impl FnOnce(&mut Vec<u8>)) {
+        let offset = |bytes: usize| u32::try_from(bytes).expect("a run is far below 4 GiB");
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(key);
+        pack_row(&mut self.bytes);
+        let [key_at, row, end] = [start, start + key.len(), self.bytes.len()].map(offset);
+        let cell = Cell { key: key_at, row, end };
+        self.sorted.push(cell);
+        self.hashed.insert_unique(xxh3_64(key), cell, |cell| xxh3_64(cell.key(&self.bytes)));
+    }
+
+    fn get(&self, hash: u64, key: &[u8]) -> Option<&[u8]> {
+        let cell = self.hashed.find(hash, |cell| cell.key(&self.bytes) == key)?;
+        Some(cell.row(&self.bytes))
+    }
+
+    fn range(&self, (from, to): KeyRange) -> &[Cell] {
+        let rest = &self.sorted[self.sorted.partition_point(|cell| cell.key(&self.bytes) < from)..];
+        let Some(to) = to else { return rest };
+        let reaches = |cell: &Cell| cell.key(&self.bytes) < to;
+        // Most ranges are short, so their end is sought nearby first.
+        let mut near = 1;
+        while rest.get(near - 1).is_some_and(reaches) {
+            near *= 4;
+        }
+        &rest[..rest[..near.min(rest.len())].partition_point(reaches)]
+    }
+}
+
+impl Cell {
+    fn key(self, bytes: &[u8]) -> &[u8] {
+        &bytes[self.key as usize..self.row as usize]
+    }
+
+    fn row(self, bytes: &[u8]) -> &[u8] {
+        &bytes[self.row as usize..self.end as usize]
+    }
+}
+
+fn merged<'a>(runs: &'a [Arc<Run>], range: KeyRange) -> impl Iterator<Item = Packed<'a>> + use<'a> {
+    let by_age = runs.iter().rev().enumerate().map(|(age, run)| {
+        let cells = run.range(range).iter();
+        cells.map(move |cell| (cell.key(&run.bytes), age, cell.row(&run.bytes)))
+    });
+    itertools::kmerge_by(by_age, |a: &(_, _, _), b: &(_, _, _)| (a.0, a.1) < (b.0, b.1))
+        .dedup_by(|newer, older| newer.0 == older.0)
+        .map(|(key, _, row)| (key, row))
+}
+
+fn packed_max(write: &Write) -> usize {
+    write.key.len() + write.put.as_ref().map_or(0, |put| Place::PACKED_BYTES_MAX + put.head.len())
+}
+
+fn unpack(row: &[u8]) -> Option<Row> {
+    Row::unpack(row).expect("a run holds what was packed")
+}

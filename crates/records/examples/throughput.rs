@@ -104,7 +104,7 @@ impl Leader<'_> {
         let scribe = self.scribe_micros.swap(0, Relaxed) as f64;
         let index = (elsewhere() - before).as_micros() as f64 - scribe;
         let [scribe, index] = [scribe, index].map(|micros| micros / done as f64);
-        println!("  scribe   {scribe:5.2} µs, and the index's threads {index:.2} µs");
+        println!("  scribe   {scribe:5.2} µs, and other threads {index:.2} µs");
         Ok(())
     }
 

@@ -26,7 +26,7 @@ pub use rows::KEY_BYTES_MAX;
 pub use sweep::Retention;
 
 use range::Reading;
-use rows::Counters;
+use rows::{Counters, Latest};
 use sweep::Pace;
 use write::Writing;
 
@@ -69,8 +69,20 @@ impl StateMachine for Records {
         }
     }
 
+    fn prepare(&self, commands: &[Bytes], draft: &mut Draft) -> Result<(), store::Error> {
+        let mut keys = Vec::new();
+        for request in commands.iter().cloned().flat_map(Request::decode) {
+            request.list_keys(&mut keys);
+        }
+        Latest::prefetch(draft, keys.iter())
+    }
+
     fn housekeep(&self, draft: &mut Draft) -> Result<(), store::Error> {
         self.pace.next_piece().map_or(Ok(()), |piece| sweep::sweep(draft, self.retention, piece))
+    }
+
+    fn history_bytes(&self, draft: &Draft) -> Result<u64, store::Error> {
+        Ok(Counters::load(draft)?.history_bytes)
     }
 }
 

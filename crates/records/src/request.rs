@@ -4,6 +4,7 @@
 use bytes::{Buf, Bytes};
 use etcd_proto::request_op::Request as Operation;
 use etcd_proto::{CompactionRequest, DeleteRangeRequest, PutRequest, RangeRequest, TxnRequest};
+use itertools::Itertools;
 use prost::Message;
 
 use crate::Rejection;
@@ -48,6 +49,20 @@ impl Request {
         }
     }
 
+    /// Adds the keys that it names. Of a range that is only the first.
+    pub(crate) fn list_keys(self, keys: &mut Vec<Bytes>) {
+        match self {
+            Self::Range(range) => keys.push(range.key),
+            Self::Put(put) => keys.push(put.key),
+            Self::DeleteRange(delete) => keys.push(delete.key),
+            Self::Txn(txn) => {
+                let compared = txn.compare.iter().map(|compare| &compare.key);
+                keys.extend(compared.chain(leaves(&txn).filter_map(key_of)).dedup().cloned());
+            }
+            Self::Compact(_) => {}
+        }
+    }
+
     /// Keys and values are slices of `command`.
     pub(crate) fn decode(mut command: Bytes) -> Result<Self, Rejection> {
         let request = match command.try_get_u8() {
@@ -83,6 +98,15 @@ fn leaves(txn: &TxnRequest) -> impl Iterator<Item = &Operation> {
             }
         }
     })
+}
+
+fn key_of(leaf: &Operation) -> Option<&Bytes> {
+    match leaf {
+        Operation::RequestRange(range) => Some(&range.key),
+        Operation::RequestPut(put) => Some(&put.key),
+        Operation::RequestDeleteRange(delete) => Some(&delete.key),
+        Operation::RequestTxn(_) => None,
+    }
 }
 
 fn returned_by(leaf: &Operation) -> usize {

@@ -147,6 +147,14 @@ impl Latest {
         view.get(&row_key)?.map(|row| Self::decode(&row_key, &row)).transpose()
     }
 
+    pub fn prefetch<'a>(
+        draft: &mut Draft,
+        keys: impl Iterator<Item = &'a Bytes>,
+    ) -> Result<(), Error> {
+        let row_keys: Vec<_> = keys.map(|key| latest_key(key)).collect();
+        draft.prefetch(&row_keys.iter().map(|row_key| &row_key[..]).collect::<Vec<_>>())
+    }
+
     /// In the order of their keys. `range_end` is as in etcd: empty for `key` alone, and a zero
     /// byte for no end.
     pub fn scan<'a>(

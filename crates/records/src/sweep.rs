@@ -11,12 +11,12 @@ use store::{Draft, Error, Footprint};
 use crate::rows::{Counters, Latest, Stamp, Version};
 
 /// A piece passes twice the versions written since the last one, so the sweep gains on any load,
-/// plus this many. At a few microseconds each, they delay a batch by about a millisecond.
+/// plus this many. At a microsecond each, they hardly delay a batch.
 const PIECE_BESIDE_WRITES: usize = 256;
 /// Starting a piece costs as much as a write, so under load one waits for this many of them.
 const WRITES_BETWEEN_PIECES: usize = 32;
-/// Without writes, pieces come only a few times a second.
-const PIECE_WHEN_IDLE: usize = 8192;
+/// Without writes, pieces come only some thirty times a second. A write may arrive during one.
+const PIECE_WHEN_IDLE: usize = 2048;
 const PIECE_MAX: usize = 32_768;
 /// Bounds a piece when keys are long.
 const PIECE_KEY_BYTES_MAX: usize = 4 << 20;
@@ -87,6 +87,8 @@ pub fn sweep(draft: &mut Draft, retention: Retention, piece: usize) -> Result<()
     if passed.is_empty() {
         return Ok(());
     }
+    let deletes = passed.iter().filter(|(.., version)| version.facts.is_none());
+    Latest::prefetch(draft, deletes.map(|(.., version)| &version.key))?;
     for (stamp, footprint, version) in &passed {
         delete_obsolete(draft, *stamp, *footprint, version)?;
     }

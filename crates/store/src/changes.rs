@@ -58,7 +58,6 @@ impl Changes {
             run.push(key, |bytes| put.iter().for_each(|put| put.place.pack(put.head, bytes)));
         }
         self.runs.push(Arc::new(run));
-        self.merge_newest();
     }
 
     /// May keep some of those slots' writes, as long as no later write replaced them.
@@ -87,7 +86,8 @@ impl Changes {
         merged(&self.runs, (&[], None))
     }
 
-    fn merge_newest(&mut self) {
+    /// Keeps the stack short, if it is called after each `add`.
+    pub(crate) fn merge_newest(&mut self) {
         let (mut newer_bytes, mut from) = (0, None);
         for (position, run) in self.runs.iter().enumerate().rev() {
             if newer_bytes + run.bytes.len() > MERGE_BYTES_MAX {

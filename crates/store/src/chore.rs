@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use paxos::Slot;
 
-use crate::batch;
+use crate::batch::{self, Put};
 use crate::row::Short;
-use crate::{Reader, Result, Row, Snapshot, View};
+use crate::{Reader, Result, Row, Snapshot};
 
 /// The executor looks at each row of a slice once more; this keeps that to a few milliseconds.
 const SLICE_ROWS_MAX: usize = 2048;
@@ -43,33 +43,30 @@ pub(crate) struct OldRow {
 impl Chore {
     pub fn run(self) -> Result<Slice> {
         let entries = self.pin.entries(self.from, self.bytes_max)?;
-        // Taken second, so that it shows every entry that was read.
-        let committed = self.reader.snapshot();
-        let mut slice = Slice {
-            slots: self.from..self.from,
-            bytes: 0,
-            rows: Vec::new(),
-            judged_at: committed.applied(),
-            _ticket: self.ticket,
-        };
-        for entry in entries {
-            let (slot, bytes) = (entry.tag.slot, entry.batch.expose());
-            let batch = batch::decode(slot, bytes)?;
-            for write in batch.writes {
-                // A delete is never rewritten: the put that it undid is trimmed no later than it.
-                if let Some(put) = write.put
-                    && committed.get(write.key)?.is_some_and(|row| row.is_from(slot))
-                {
-                    let row = Row::drafted(put.head, bytes.slice(put.place.span()));
-                    slice.rows.push(OldRow { slot, key: write.key.into(), row });
-                }
-            }
-            slice.slots.end = slot + 1;
-            slice.bytes += batch.log_bytes;
-            if slice.rows.len() >= SLICE_ROWS_MAX || slice.bytes >= self.bytes_max as u64 {
+        let (mut slots, mut bytes, mut puts) = (self.from..self.from, 0, Vec::new());
+        for entry in &entries {
+            let (slot, contents) = (entry.tag.slot, entry.batch.expose());
+            let batch = batch::decode(slot, contents)?;
+            // A delete is never rewritten: the put that it undid is trimmed no later than it.
+            let writes = batch.writes.into_iter();
+            puts.extend(writes.filter_map(|write| Some((write.key, write.put?, contents))));
+            slots.end = slot + 1;
+            bytes += batch.log_bytes;
+            if puts.len() >= SLICE_ROWS_MAX || bytes >= self.bytes_max as u64 {
                 break;
             }
         }
-        Ok(slice)
+
+        // Taken second, so that it shows every entry that was read.
+        let committed = self.reader.snapshot();
+        let present = committed.get_all(&puts.iter().map(|(key, ..)| *key).collect::<Vec<_>>())?;
+        let mut rows = Vec::new();
+        for ((key, Put { head, place }, contents), present) in puts.into_iter().zip(present) {
+            if present.is_some_and(|row| row.is_from(place.slot)) {
+                let row = Row::drafted(head, contents.slice(place.span()));
+                rows.push(OldRow { slot: place.slot, key: key.into(), row });
+            }
+        }
+        Ok(Slice { slots, bytes, rows, judged_at: committed.applied(), _ticket: self.ticket })
     }
 }

@@ -32,6 +32,8 @@ pub(crate) struct Cleaner {
     cleaned_bytes: u64,
     /// How much the chores should read to keep pace.
     owed_bytes: u64,
+    /// The part of the live bytes that earns the log no room.
+    history_bytes: u64,
     last_run: Option<SystemTime>,
     /// While space is low: the slot at which the present pass over the log ends.
     squeeze_to: Slot,
@@ -48,6 +50,7 @@ impl Cleaner {
             cursor: totals.trim,
             cleaned_bytes: 0,
             owed_bytes: 0,
+            history_bytes: 0,
             last_run: None,
             squeeze_to: Slot(0),
             fresh_garbage_bytes: totals.log_bytes.saturating_sub(totals.live_bytes),
@@ -56,7 +59,9 @@ impl Cleaner {
     }
 
     /// Counts the time that has passed, and what clients did to the totals in it.
-    pub fn count(&mut self, now: SystemTime, before: Totals, after: Totals) {
+    pub fn count(&mut self, now: SystemTime, before: Totals, after: Totals, history_bytes: u64) {
+        // A longer history is kept for its own sake, and deserves room like any record.
+        self.history_bytes = history_bytes.min(self.options.log_bytes_floor / 14);
         let written = after.log_bytes - before.log_bytes;
         self.fresh_garbage_bytes += (written + before.live_bytes).saturating_sub(after.live_bytes);
 
@@ -88,16 +93,11 @@ impl Cleaner {
 
     pub fn next_chore(&self, reader: &Reader, totals: Totals) -> Option<Chore> {
         let busy = Arc::strong_count(&self.ticket) > 1;
-        let room = self.limit(totals) - totals.live_bytes;
-        let wanted = self.is_squeezing() || self.garbage_bytes(totals) > room / 4 * 3;
-        let due = self.owed_bytes >= self.options.chore_bytes as u64;
-        (!busy && wanted && due && self.cursor < reader.applied()).then(|| Chore {
-            reader: reader.clone(),
-            pin: reader.snapshot(),
-            from: self.cursor,
-            bytes_max: self.options.chore_bytes,
-            ticket: self.ticket.clone(),
-        })
+        self.chore(self.cursor, self.owed_bytes, reader, totals).filter(|_| !busy)
+    }
+
+    pub fn chore_after(&self, slice: &Slice, reader: &Reader, totals: Totals) -> Option<Chore> {
+        self.chore(slice.slots.end, self.owed_bytes.saturating_sub(slice.bytes), reader, totals)
     }
 
     pub fn clients_must_wait(&self, totals: Totals) -> bool {
@@ -116,6 +116,19 @@ impl Cleaner {
         self.owed_bytes = self.owed_bytes.saturating_sub(slice.bytes);
         (self.cleaned_bytes >= self.options.segment_bytes)
             .then(|| (self.cursor, std::mem::take(&mut self.cleaned_bytes)))
+    }
+
+    fn chore(&self, from: Slot, owed_bytes: u64, reader: &Reader, totals: Totals) -> Option<Chore> {
+        let room = self.limit(totals) - totals.live_bytes;
+        let wanted = from < self.squeeze_to || self.garbage_bytes(totals) > room / 4 * 3;
+        let due = owed_bytes >= self.options.chore_bytes as u64;
+        (wanted && due && from < reader.applied()).then(|| Chore {
+            reader: reader.clone(),
+            pin: reader.snapshot(),
+            from,
+            bytes_max: self.options.chore_bytes,
+            ticket: self.ticket.clone(),
+        })
     }
 
     fn is_squeezing(&self) -> bool {
@@ -137,10 +150,9 @@ impl Cleaner {
     /// The slack under the bound is a twentieth, for the index and for overshoot, and three
     /// segments: one cleaned but not trimmed, one trimmed in part, and one for disks that lag.
     fn limit(&self, totals: Totals) -> u64 {
-        let Options { log_bytes_floor, log_to_live_ratio, history_bytes, segment_bytes, .. } =
-            self.options;
+        let Options { log_bytes_floor, log_to_live_ratio, segment_bytes, .. } = self.options;
         let live = totals.live_bytes;
-        let records = live.saturating_sub(history_bytes);
+        let records = live.saturating_sub(self.history_bytes);
         let bound = log_bytes_floor.max((records as f64 * log_to_live_ratio) as u64);
         // Whatever the options say, leave room enough for cleaning to come to an end.
         let least = live + live / 4 + segment_bytes;

@@ -1,7 +1,7 @@
 //! A [`Draft`] is the map as the leader sees it: the committed rows, under the batches that are
 //! still in flight, under the batch that is being written.
 
-use std::collections::{BTreeMap, VecDeque, btree_map};
+use std::collections::{BTreeMap, HashMap, VecDeque, btree_map};
 use std::mem;
 use std::time::SystemTime;
 
@@ -16,6 +16,9 @@ use crate::merge::bounds;
 use crate::row::{Body, Footprint, Short};
 use crate::{Result, Row, Scan, Snapshot, View};
 
+/// Batches in flight are soon forgotten, so merging their runs pays only if there are more.
+const UNMERGED_BATCHES_MAX: usize = 32;
+
 pub struct Draft {
     open: BTreeMap<Short, Pending>,
     open_bytes: usize,
@@ -26,6 +29,8 @@ pub struct Draft {
     in_flight: VecDeque<Bytes>,
     ahead: Changes,
     committed: Snapshot,
+    /// Answers from `committed` that were asked for ahead of time.
+    prefetched: HashMap<Short, Option<Row>>,
     /// The slot that the open batch will take, and the totals before it.
     slot: Slot,
     totals: Totals,
@@ -66,6 +71,14 @@ impl Draft {
         self.write(key, None, Some(old));
     }
 
+    /// Announces keys that are about to be read, so that those which must come from the disk are
+    /// fetched side by side. It changes no answer.
+    pub fn prefetch(&mut self, keys: &[&[u8]]) -> Result<()> {
+        let rows = self.committed.get_all(keys)?;
+        self.prefetched.extend(keys.iter().map(|&key| Short::from(key)).zip(rows));
+        Ok(())
+    }
+
     /// Undoes all that this command has written.
     pub fn discard(&mut self) {
         while let Some((key, before)) = self.undo.pop() {
@@ -100,6 +113,7 @@ impl Draft {
             command_bytes: 0,
             in_flight: VecDeque::new(),
             ahead: Changes::default(),
+            prefetched: HashMap::new(),
             slot: committed.applied(),
             totals: committed.state.mark.totals,
             committed,
@@ -113,6 +127,7 @@ impl Draft {
         let unapplied = (self.slot - committed.applied()) as usize;
         self.in_flight.drain(..self.in_flight.len() - unapplied);
         self.ahead.forget_below(committed.applied());
+        self.prefetched.clear();
         (self.committed, self.now, self.low_on_space) = (committed, now, low_on_space);
     }
 
@@ -177,6 +192,9 @@ impl Draft {
         self.totals.log_bytes += entry_bytes(batch.len()) + padding;
 
         self.ahead.add(self.slot, &batch::decode(self.slot, &batch)?.writes);
+        if self.in_flight.len() >= UNMERGED_BATCHES_MAX {
+            self.ahead.merge_newest();
+        }
         self.in_flight.push_back(batch.clone());
         self.slot = self.slot + 1;
         Ok(Plaintext::new(batch))
@@ -201,7 +219,8 @@ impl Draft {
     }
 
     fn under_open(&self, key: &[u8]) -> Result<Option<Row>> {
-        self.ahead.get(key).map_or_else(|| self.committed.get(key), Ok)
+        let known = self.ahead.get(key).or_else(|| self.prefetched.get(key).cloned());
+        known.map_or_else(|| self.committed.get(key), Ok)
     }
 }
 

@@ -58,6 +58,11 @@ impl Executor {
         self.cleaner.next_chore(&self.reader, self.draft.totals())
     }
 
+    /// The piece that follows `slice`, if it is due too. It may run while `slice` is executed.
+    pub fn chore_after(&self, slice: &Slice) -> Option<Chore> {
+        self.cleaner.chore_after(slice, &self.reader, self.draft.totals())
+    }
+
     /// Whether the log is at its limit, so that commands must wait for the next slice.
     pub fn clients_must_wait(&self) -> bool {
         self.cleaner.clients_must_wait(self.draft.totals())
@@ -67,7 +72,8 @@ impl Executor {
         self.draft.refresh(work.committed, work.now, work.low_on_space);
         let before = self.draft.totals();
         let mut executed = self.execute(work.commands)?;
-        self.cleaner.count(work.now, before, self.draft.totals());
+        let history_bytes = self.machine.history_bytes(&self.draft)?;
+        self.cleaner.count(work.now, before, self.draft.totals(), history_bytes);
         // In slots after the commands', so that no reply waits for a slice's bytes.
         if let Some(slice) = work.slice.filter(|slice| self.cleaner.expects(slice)) {
             self.rewrite(slice, &mut executed)?;
@@ -79,6 +85,7 @@ impl Executor {
     fn execute(&mut self, commands: Vec<Bytes>) -> Result<Vec<Executed>> {
         let mut executed = Vec::new();
         let mut replies = Vec::new();
+        self.machine.prepare(&commands, &mut self.draft)?;
         for command in commands {
             if replies.len() >= self.options.batch_commands_max
                 || self.draft.open_bytes() >= self.options.batch_bytes_max

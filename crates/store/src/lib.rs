@@ -57,10 +57,20 @@ pub trait StateMachine: Send + Sync + 'static {
     /// An error means a fault of this keeper; a command that is rejected gets a reply.
     fn execute(&self, command: Bytes, draft: &mut Draft) -> Result<Bytes>;
 
+    /// Shown some commands just before they run, to [prefetch](Draft::prefetch) what they will read.
+    fn prepare(&self, _commands: &[Bytes], _draft: &mut Draft) -> Result<()> {
+        Ok(())
+    }
+
     /// A bounded piece of background work, offered with every batch and several times a second
     /// when idle.
     fn housekeep(&self, _draft: &mut Draft) -> Result<()> {
         Ok(())
+    }
+
+    /// How many of the live bytes are only history, which earns the log no room.
+    fn history_bytes(&self, _draft: &Draft) -> Result<u64> {
+        Ok(0)
     }
 }
 

@@ -19,8 +19,6 @@ pub struct Options {
     pub block_bytes: u32,
     pub log_bytes_floor: u64,
     pub log_to_live_ratio: f64,
-    /// How many of the live bytes are the state machine's history, which earns the log no room.
-    pub history_bytes: u64,
     /// How much of the log one chore reads.
     pub chore_bytes: usize,
     /// How fast cleaning goes on top of the pace that clients set.
@@ -48,8 +46,6 @@ impl Options {
             block_bytes: (tuning.segment_bytes / 1024).clamp(1, 4096) as u32,
             log_bytes_floor: tuning.log_bytes_floor,
             log_to_live_ratio: tuning.log_to_live_ratio,
-            // A longer history is kept for its own sake, and deserves room like any record.
-            history_bytes: tuning.history_bytes.min(tuning.log_bytes_floor / 14),
             chore_bytes: (tuning.segment_bytes / 16).clamp(4096, 2 * MIB) as usize,
             idle_cleaning_bytes_per_second: 64 * MIB,
             checkpoint_bytes: (8 * tuning.segment_bytes).min(512 * MIB),

@@ -54,6 +54,15 @@ impl Snapshot {
         self.shared.watch(self.shared.entries.run(from..applied, bytes_max))
     }
 
+    /// Like [`View::get`] for each key, and much sooner if many of them must come from the disk.
+    pub(crate) fn get_all(&self, keys: &[&[u8]]) -> Result<Vec<Option<Row>>> {
+        let unsaved: Vec<_> = keys.iter().map(|key| self.unsaved(key)).collect();
+        let rest = keys.iter().zip(&unsaved).filter(|(_, row)| row.is_none()).map(|(key, _)| *key);
+        let saved = self.state.checkpoint.get_all(&rest.collect::<Vec<_>>());
+        let mut saved = self.shared.watch(saved)?.into_iter();
+        Ok(unsaved.into_iter().map(|row| row.or_else(|| saved.next()).flatten()).collect())
+    }
+
     /// Whether the row that `slot` wrote to `key`, which was alive at `judged_at`, still is.
     pub(crate) fn still_holds(&self, key: &[u8], slot: Slot, judged_at: Slot) -> Result<bool> {
         // As a rule, all that was written since is still in memory, and the index can be spared.

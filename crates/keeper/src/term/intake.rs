@@ -197,6 +197,10 @@ impl Intake {
         let committed = cx.log.reader().snapshot();
         let work = Work { committed, commands, slice, now: wall_clock, low_on_space };
         let mut executor = self.executor.take().expect("checked above");
+        if let Some(chore) = work.slice.as_ref().and_then(|slice| executor.chore_after(slice)) {
+            self.cleaning = Cleaning::Sifting;
+            cx.run(leader.ballot(), move || Ok(Finished::Sifted(chore.run()?)));
+        }
         cx.run(leader.ballot(), move || {
             let batches = executor.run(work)?;
             Ok(Finished::Executed { executor, batches })

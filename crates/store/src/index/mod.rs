@@ -3,6 +3,7 @@
 //! Rows written since then live in memory, above the index, and reach it in sorted heaps. So an
 //! index needs no journal, no transactions and no versions of a key: only whole checkpoints.
 
+mod lanes;
 mod lsm;
 #[cfg(feature = "sim")]
 mod memory;
@@ -51,6 +52,11 @@ pub trait Checkpoint: Send + Sync {
     fn bytes_on_disk(&self) -> u64;
 
     fn get(&self, key: &[u8]) -> Result<Option<Row>>;
+
+    /// One answer for each key. Where lookups wait for a disk, they wait side by side.
+    fn get_all(&self, keys: &[&[u8]]) -> Result<Vec<Option<Row>>> {
+        keys.iter().map(|key| self.get(key)).collect()
+    }
 
     /// Newest first.
     fn layers(&self, range: KeyRange<'_>) -> Vec<Layer<'_>>;

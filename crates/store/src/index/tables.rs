@@ -4,12 +4,15 @@
 //! syncs its manifest, and these readers include the executor.
 
 use std::io::ErrorKind;
+use std::sync::Arc;
+use std::{mem, thread};
 
 use lsm_tree::table::filter::standard_bloom::Builder as Bloom;
 use lsm_tree::{InternalValue, SeqNo, Slice, Table};
 use paxos::Slot;
 use serde::{Deserialize, Serialize};
 
+use super::lanes::Lanes;
 use super::{Checkpoint, Mark};
 use crate::merge::{KeyRange, Layer};
 use crate::{Error, Result, Row};
@@ -43,13 +46,24 @@ pub struct Label {
 pub struct Tables {
     /// Newest first.
     runs: Vec<Run>,
+    lanes: Arc<Lanes>,
     pub label: Label,
 }
 
 impl Tables {
-    pub fn new(runs: Vec<Run>) -> Result<Self> {
+    pub fn new(runs: Vec<Run>, lanes: Arc<Lanes>) -> Result<Self> {
         let label = read_label(&runs)?.ok_or(Error::damaged("the index has lost its label"))?;
-        Ok(Self { runs, label })
+        Ok(Self { runs, lanes, label })
+    }
+}
+
+/// Whoever lets go of a merged table last pays for freeing its file, some 20 ms for 64 MiB. That
+/// would often be the executor or the applier.
+impl Drop for Tables {
+    fn drop(&mut self) {
+        let runs = mem::take(&mut self.runs);
+        // If the thread cannot start, they are dropped here.
+        let _ = thread::Builder::new().name("index-free".into()).spawn(move || drop(runs));
     }
 }
 
@@ -68,6 +82,10 @@ impl Checkpoint for Tables {
 
     fn get(&self, key: &[u8]) -> Result<Option<Row>> {
         find(&self.runs, &encode_key(key))?.map_or(Ok(None), |item| decode_row(&item))
+    }
+
+    fn get_all(&self, keys: &[&[u8]]) -> Result<Vec<Option<Row>>> {
+        self.lanes.map(keys, |key| self.get(key)).into_iter().collect()
     }
 
     fn layers(&self, (from, to): KeyRange<'_>) -> Vec<Layer<'_>> {

@@ -42,6 +42,14 @@ fn inserts_and_idleness_cause_no_cleaning() {
     assert_eq!((rig.log.len(), rig.reader.chain().start()), (1000, Slot(0)));
 }
 
+/// Each takes three blocks for two blocks' worth of value, which is the most that 8 KB can waste.
+#[test]
+fn inserts_that_arrive_one_at_a_time_cause_no_cleaning() {
+    let options = Options { block_bytes: 4096, ..scaled() };
+    let mut rig = Rig::new(in_memory(&options).0, options);
+    (0..400).for_each(|row| assert_eq!(rig.write(vec![put(row, 8192)]), 0));
+}
+
 /// The floor and twice the live bytes meet at 120 rows, which is where the bound is tightest.
 #[test]
 fn the_disk_levels_off_within_the_bound_and_clients_never_wait() {

@@ -74,7 +74,10 @@ impl Run {
             0..350 => {
                 let commands = (0..self.rng.random_range(0..5)).map(|_| self.command()).collect();
                 self.rig.pass(Duration::from_millis(1));
-                self.rig.execute(commands, self.slice.take());
+                let slice = self.slice.take();
+                let next = slice.as_ref().and_then(|slice| self.rig.executor.chore_after(slice));
+                self.slice = next.map(|chore| chore.run().unwrap());
+                self.rig.execute(commands, slice);
             }
             350..550 => self.rig.commit(self.rng.random_range(0..8)),
             550..800 => {

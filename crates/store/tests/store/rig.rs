@@ -36,7 +36,6 @@ pub fn options(segment_bytes: u64, segments: u64) -> Options {
     let tuning = Tuning {
         segment_bytes,
         log_bytes_floor: segments * segment_bytes,
-        history_bytes: 0,
         reserve_bytes: 0,
         ..Tuning::default()
     };

@@ -47,6 +47,16 @@ impl StateMachine for Script {
         }
         Ok(encode(&seen))
     }
+
+    fn prepare(&self, commands: &[Bytes], draft: &mut Draft) -> Result<()> {
+        let Some(last) = commands.last() else { return Ok(()) };
+        let steps = postcard::from_bytes::<Vec<Step>>(last).unwrap();
+        let keys = steps.iter().filter_map(|step| match step {
+            Step::Get(key) | Step::Delete(key) | Step::Put { key, .. } => Some(&key[..]),
+            Step::Scan(..) | Step::Discard => None,
+        });
+        draft.prefetch(&keys.collect::<Vec<_>>())
+    }
 }
 
 /// Does to `map` what [`Script`] should do, and returns the reply that it should give.

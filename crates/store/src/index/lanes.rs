@@ -1,49 +1,69 @@
-//! [`Lanes`] spreads many lookups over threads, but only while they are slow.
+//! Spreads many lookups over threads, but only once they have proved slow.
 //!
-//! A lookup takes 3 µs from the index's cache and 100 from a disk, and which it will be depends on
-//! the load and on the kernel's cache. So the last lookups' time decides for the next.
+//! A lookup takes 3 µs from the index's cache and 100 from a disk. Threads would only add to the
+//! cost of the first kind, and nothing tells the two apart beforehand.
 
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-/// A lane gets this much work, which is ten times what starting its thread costs.
-const LANE_NANOS: u64 = 400_000;
+/// The work that a lane gets: several times what starting its thread costs.
+const LANE_TIME: Duration = Duration::from_micros(500);
 
 /// About as many reads as a solid-state disk serves at once.
-const LANES_MAX: u64 = 32;
+const LANES_MAX: usize = 32;
 
-#[derive(Default)]
-pub struct Lanes {
-    nanos_each: AtomicU64,
+pub fn map<T: Send + Sync>(keys: &[&[u8]], find: impl Fn(&[u8]) -> T + Sync) -> Vec<T> {
+    let start = Instant::now();
+    let quick = keys.iter().take_while(|_| start.elapsed() < LANE_TIME);
+    let mut found: Vec<T> = quick.map(|key| find(key)).collect();
+    let rest = &keys[found.len()..];
+    if !rest.is_empty() {
+        let lanes = rest.len() / found.len().max(1);
+        found.extend(map_in_lanes(rest, lanes.min(LANES_MAX), find));
+    }
+    found
 }
 
-impl Lanes {
-    pub fn map<T: Send + Sync>(&self, keys: &[&[u8]], find: impl Fn(&[u8]) -> T + Sync) -> Vec<T> {
-        if keys.is_empty() {
-            return Vec::new();
+fn map_in_lanes<T: Send + Sync>(
+    keys: &[&[u8]],
+    lanes: usize,
+    find: impl Fn(&[u8]) -> T + Sync,
+) -> impl Iterator<Item = T> {
+    let found: Vec<_> = keys.iter().map(|_| OnceLock::new()).collect();
+    let next = AtomicUsize::new(0);
+    let lane = || {
+        while let index = next.fetch_add(1, Relaxed)
+            && let Some(key) = keys.get(index)
+        {
+            found[index].get_or_init(|| find(key));
         }
-        let found: Vec<_> = keys.iter().map(|_| OnceLock::new()).collect();
-        let (next, nanos) = (AtomicUsize::new(0), AtomicU64::new(0));
-        let lane = || {
-            let start = Instant::now();
-            while let index = next.fetch_add(1, Relaxed)
-                && let Some(key) = keys.get(index)
-            {
-                found[index].get_or_init(|| find(key));
-            }
-            nanos.fetch_add(start.elapsed().as_nanos() as u64, Relaxed);
-        };
-        let (count, before) = (keys.len() as u64, self.nanos_each.load(Relaxed));
-        thread::scope(|scope| {
-            for _ in 1..(count * before / LANE_NANOS).min(count).min(LANES_MAX) {
-                // A lane that cannot start leaves its share to the others.
-                let _ = thread::Builder::new().name("index-lane".into()).spawn_scoped(scope, lane);
-            }
-            lane();
+    };
+    thread::scope(|scope| {
+        for _ in 1..lanes {
+            // A lane that cannot start leaves its share to the others.
+            let _ = thread::Builder::new().name("index-lane".into()).spawn_scoped(scope, lane);
+        }
+        lane();
+    });
+    found.into_iter().map(|cell| cell.into_inner().expect("a lane took it"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    #[test]
+    fn slow_lookups_share_out_and_keep_their_order() {
+        let numbers: Vec<u8> = (0..200).collect();
+        let found = map(&numbers.chunks(1).collect::<Vec<_>>(), |key| {
+            thread::sleep(10 * LANE_TIME);
+            (key[0], thread::current().id())
         });
-        self.nanos_each.store((3 * before + nanos.into_inner() / count) / 4, Relaxed);
-        found.into_iter().map(|cell| cell.into_inner().expect("a lane took it")).collect()
+        let (order, threads): (Vec<_>, HashSet<_>) = found.into_iter().unzip();
+        assert!(order == numbers && threads.len() > 1);
     }
 }

@@ -18,7 +18,6 @@ use std::time::Duration;
 use lsm_tree::Cache;
 use parking_lot::Mutex;
 
-use super::lanes::Lanes;
 use super::tables::{Label, Tables, read_label};
 use super::tree::{self, Tree};
 use super::{Changes, Checkpoint, Index, Mark};
@@ -37,7 +36,6 @@ pub struct LsmIndex {
 struct Common {
     path: PathBuf,
     cache: Arc<Cache>,
-    lanes: Arc<Lanes>,
     /// No number is used twice: a table that outlives its tree may still delete its own path.
     next_number: AtomicU64,
     /// Young first.
@@ -79,7 +77,6 @@ impl LsmIndex {
         let common = Common {
             path,
             cache: Arc::new(Cache::with_capacity_bytes(cache_bytes)),
-            lanes: Arc::default(),
             next_number: AtomicU64::new(0),
             trees: Mutex::default(),
             latest: Mutex::new(Err(Error::Replaced)),
@@ -92,7 +89,7 @@ impl LsmIndex {
     fn start(&self, young: Tree, old: Option<Tree>) -> Result<Arc<dyn Checkpoint>> {
         let common = self.common.clone();
         let trees: Vec<Tree> = [young.clone()].into_iter().chain(old.clone()).collect();
-        let tables = common.tables(&trees)?;
+        let tables = Arc::new(Tables::new(trees.iter().flat_map(Tree::runs).collect())?);
         common.remove_all_but(&trees)?;
         *common.trees.lock() = trees;
         *common.latest.lock() = Ok(tables.clone());
@@ -241,14 +238,10 @@ impl Common {
         Ok(File::open(&self.path)?.sync_all()?)
     }
 
-    fn tables(&self, trees: &[Tree]) -> Result<Arc<Tables>> {
-        Tables::new(trees.iter().flat_map(Tree::runs).collect(), self.lanes.clone()).map(Arc::new)
-    }
-
     fn publish(&self) -> Result<()> {
         // Held throughout, so that an older view cannot overtake a newer one.
         let trees = self.trees.lock();
-        let tables = self.tables(&trees)?;
+        let tables = Arc::new(Tables::new(trees.iter().flat_map(Tree::runs).collect())?);
         let _replaced = self.latest.lock().as_mut().map(|latest| mem::replace(latest, tables)).ok();
         Ok(())
     }

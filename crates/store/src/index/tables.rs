@@ -4,7 +4,6 @@
 //! syncs its manifest, and these readers include the executor.
 
 use std::io::ErrorKind;
-use std::sync::Arc;
 use std::{mem, thread};
 
 use lsm_tree::table::filter::standard_bloom::Builder as Bloom;
@@ -12,8 +11,7 @@ use lsm_tree::{InternalValue, SeqNo, Slice, Table};
 use paxos::Slot;
 use serde::{Deserialize, Serialize};
 
-use super::lanes::Lanes;
-use super::{Checkpoint, Mark};
+use super::{Checkpoint, Mark, lanes};
 use crate::merge::{KeyRange, Layer};
 use crate::{Error, Result, Row};
 
@@ -46,14 +44,13 @@ pub struct Label {
 pub struct Tables {
     /// Newest first.
     runs: Vec<Run>,
-    lanes: Arc<Lanes>,
     pub label: Label,
 }
 
 impl Tables {
-    pub fn new(runs: Vec<Run>, lanes: Arc<Lanes>) -> Result<Self> {
+    pub fn new(runs: Vec<Run>) -> Result<Self> {
         let label = read_label(&runs)?.ok_or(Error::damaged("the index has lost its label"))?;
-        Ok(Self { runs, lanes, label })
+        Ok(Self { runs, label })
     }
 }
 
@@ -85,7 +82,7 @@ impl Checkpoint for Tables {
     }
 
     fn get_all(&self, keys: &[&[u8]]) -> Result<Vec<Option<Row>>> {
-        self.lanes.map(keys, |key| self.get(key)).into_iter().collect()
+        lanes::map(keys, |key| self.get(key)).into_iter().collect()
     }
 
     fn layers(&self, (from, to): KeyRange<'_>) -> Vec<Layer<'_>> {

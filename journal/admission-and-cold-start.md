@@ -22,6 +22,11 @@ advantages, both found by argument and not by measurement:
 - It is right for any quorums. "Phase 1 confirms" silently assumes that two prepare quorums
   overlap in more than the lost disks, which is false for, say, q1 = 3 and q2 = 7.
 
+As first built it was wrong: it added up answers from different moments, and the budget holds only
+for one. Disks rolled back two at a time, in turn, could confirm a deposed leader. Now only
+incarnations that promised before a round and answered after it are counted together, in admission
+and in recovery alike. [model-check.md](model-check.md) has the counterexample.
+
 Reads are stricter than they need be: only proven acceptors confirm them.
 
 ## A deadlock we nearly built

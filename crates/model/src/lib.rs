@@ -6,7 +6,7 @@
 //! ([`Check`]).
 //!
 //! ```text
-//! cargo run --release -p model -- --acceptors 3 --prepare-quorum 2 --terms 3
+//! cargo run --release -p model -- --restores 2     # 61 million states, 34 minutes of CPU
 //! ```
 //!
 //! `journal/model-check.md` has the sizes that were exhausted, and what is left out.

@@ -46,7 +46,9 @@ fn a_keeper_that_starts_over_is_not_outrun_by_the_trim_point() {
     story.world.kill(Node::Keeper(KeeperId(standby)));
     story.world.keepers[usize::from(standby)].wipe();
     story.world.start(Node::Keeper(KeeperId(standby)));
+    let since = story.world.cx.now;
     story.require_service("wiping a standby under load");
+    assert!(story.world.cx.now - since < 1000 * MS, "it got there only by luck");
 }
 
 #[test]

@@ -11,7 +11,7 @@ use paxos::{AcceptorId, KeeperId, Session, Slot};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
-use crate::nemesis::Moment;
+use crate::nemesis::{Moment, Twist};
 use crate::network::{Network, Packet};
 use crate::oracle::Oracle;
 use crate::scenario::Scenario;
@@ -46,6 +46,7 @@ pub enum Event {
     Start(Node),
     Clients,
     Nemesis,
+    Twist(Twist),
 }
 
 pub enum KeeperTask {

@@ -51,7 +51,7 @@ impl World {
             Event::Keeper(id, ..) => Some(Node::Keeper(*id)),
             Event::Acceptor(id, ..) => Some(Node::Acceptor(*id)),
             Event::Start(node) => Some(*node),
-            Event::Clients | Event::Nemesis => None,
+            Event::Clients | Event::Nemesis | Event::Twist(_) => None,
         };
         recorder::set_scene(self.cx.now, node);
         let paused_until = node.map(|node| self.machine(node).0.paused_until);
@@ -67,6 +67,7 @@ impl World {
             Event::Start(node) => self.start(node),
             Event::Clients => self.let_clients_call(),
             Event::Nemesis => self.strike_at_random(),
+            Event::Twist(twist) => self.twist(twist),
         }
         while let Some((moment, keeper, acceptor)) = self.cx.moments.pop() {
             if moment == Moment::Commit && self.cx.dice.random_bool(AUDITED_COMMITS) {

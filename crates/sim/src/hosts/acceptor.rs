@@ -169,10 +169,6 @@ impl AcceptorHost {
         }
     }
 
-    pub fn is_up(&self) -> bool {
-        self.process.is_some()
-    }
-
     /// Whether it may lack something that it once had, and so counts against the budget.
     pub fn is_lossy(&mut self) -> bool {
         self.harmed = self.harmed && (self.ledger_rotted || !self.is_whole());

@@ -41,18 +41,21 @@ pub fn play(seed: u64) -> u64 {
 }
 
 impl Story {
-    /// Acceptors that are down may stay so, if they and all others in doubt fit in the budget.
+    /// If the acceptors in doubt fit in the budget, they may stay down, with others to fill it.
     fn heal(&mut self) {
         let world = &mut self.world;
-        let (mut down, mut in_doubt) = (Vec::new(), 0);
+        let mut acceptors = Vec::new();
         for host in &mut world.acceptors {
-            let is_doomed = host.machine.doom.is_some();
-            in_doubt += usize::from(host.is_lossy() || host.votes_to().is_none() || is_doomed);
-            down.extend((!host.is_up()).then_some(Node::Acceptor(host.id)));
+            let is_sound = !host.is_lossy() && host.machine.doom.is_none();
+            acceptors.push((is_sound && host.votes_to().is_some(), Node::Acceptor(host.id)));
         }
-        if !down.is_empty() && in_doubt <= world.cx.scenario.quorums.crashes_tolerated() {
-            tracing::info!(?down, "story: the storm is over, but some acceptors stay down");
-            world.condemned = down;
+        acceptors.shuffle(&mut *world.cx.dice);
+        acceptors.sort_by_key(|&(is_sound, _)| is_sound);
+        let (down, up) = acceptors.split_at(world.cx.scenario.quorums.crashes_tolerated());
+        if up.iter().all(|&(is_sound, _)| is_sound) && world.cx.dice.random() {
+            world.condemned = down.iter().map(|&(_, node)| node).collect();
+            tracing::info!(down = ?world.condemned, "story: the storm ends with acceptors down");
+            down.iter().for_each(|&(_, node)| world.kill(node));
         }
         self.require_service("the storm");
     }

@@ -3,15 +3,18 @@
 //! It may crash, pause and cut off any number of nodes, and do what it likes to keepers' disks.
 //! It keeps one rule: no more acceptors than the quorums allow may lack something they once had.
 
+mod plots;
+
 use std::time::Duration;
 
-use paxos::{AcceptorId, KeeperId, Request};
+use paxos::{AcceptorId, KeeperId};
 use rand::RngExt;
 
 use crate::context::{Context, Event, Node};
 use crate::hosts::Doom;
-use crate::network::{Cut, Packet};
+use crate::network::Cut;
 use crate::world::World;
+pub use plots::Twist;
 
 #[derive(Debug)]
 pub struct Nemesis {
@@ -25,6 +28,8 @@ pub struct Nemesis {
     /// Without a rest, the cluster would never get far enough to have something to lose.
     rest: Duration,
     resting_until: Duration,
+    /// A second schism would only undo the first.
+    schism_until: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -62,6 +67,8 @@ enum Fault {
     Partition,
     ClockJump,
     Duel,
+    Stranding,
+    Schism,
     ColdStart,
 }
 
@@ -69,7 +76,7 @@ impl Nemesis {
     pub fn new(cx: &mut Context) -> Self {
         use {Fault::*, Moment::*};
         let (dice, timeout) = (&mut cx.dice, cx.scenario.timeout());
-        let mut faults = Vec::new();
+        let (mut faults, variety) = (Vec::new(), dice.pick(&[0.15, 0.5]));
         for (fault, weight) in [
             (Kill, 2),
             (PowerLoss, 2),
@@ -87,11 +94,15 @@ impl Nemesis {
             (Partition, 3),
             (ClockJump, 1),
             (Duel, 5),
+            (Stranding, 5),
+            (Schism, 5),
             (ColdStart, 1),
         ] {
-            faults.extend(vec![fault; weight * dice.pick(&[0, 0, 1, 3])]);
+            if dice.random_bool(variety) {
+                faults.extend(vec![fault; weight * dice.pick(&[1, 3])]);
+            }
         }
-        faults.push(Duel);
+        faults.extend([dice.pick(&[Duel, Stranding, Schism]); 3]);
         let temptations = [
             (Campaign, 0.8),
             (Promise, 0.3),
@@ -114,6 +125,7 @@ impl Nemesis {
             outage_max: timeout * dice.pick(&[1, 3, 8]),
             rest: timeout / dice.pick(&[1, 4, 30]),
             resting_until: Duration::ZERO,
+            schism_until: Duration::ZERO,
         };
         tracing::debug!("{nemesis:?}");
         nemesis
@@ -192,6 +204,8 @@ impl World {
                 self.sever(&side, &rest, until);
             }
             Fault::Duel => self.provoke_a_duel(),
+            Fault::Stranding => self.strand_the_leader(until),
+            Fault::Schism => self.begin_a_schism(),
             Fault::ColdStart => {
                 let all = self.nodes();
                 let spared = self.cx.dice.pick(&[0, self.keepers.len()]);
@@ -267,25 +281,6 @@ impl World {
             if back {
                 self.cx.cut(that, this, cut);
             }
-        }
-    }
-
-    /// All acceptors' clocks jump just as a standby probes them, so the leader seems long gone.
-    fn provoke_a_duel(&mut self) {
-        let leader = self.leader();
-        let standbys: Vec<_> =
-            self.keepers.iter().map(|host| host.id).filter(|&id| Some(id) != leader).collect();
-        let rival = self.cx.dice.pick(&standbys);
-        for host in &mut self.acceptors {
-            host.machine.clock.jump(self.cx.scenario.timeout() * 2);
-            let probe = Packet::Request(rival, host.id, Request::Probe);
-            self.cx.schedule(self.cx.now, Event::Arrival(probe));
-        }
-        // Otherwise the leader hears of it at once, and steps down without a fight.
-        if let Some(leader) = leader.filter(|_| self.cx.dice.random()) {
-            let (until, mut others) = (self.end_of_outage(), self.some_nodes());
-            others.extend(standbys.into_iter().map(Node::Keeper));
-            self.sever(&[Node::Keeper(leader)], &others, until);
         }
     }
 

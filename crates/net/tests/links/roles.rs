@@ -31,10 +31,10 @@ async fn a_replaced_acceptor_is_dropped_and_its_successor_found() {
     let (sender, mut events) = fixture.connect("keeper-a1", "acceptor-7").await;
 
     fixture.rewrite(|text| text.replace("share = 7", "share = 7\ngeneration = 1"));
+    assert!(Identity::load(&fixture.cluster, "acceptor-7").is_err());
     assert_eq!(events.recv().await, Some(Event::Disconnected));
     let answer = net::ask_status(&fixture.cluster, fixture.node("acceptor-7")).await;
     assert!(matches!(answer, Err(Error::Revoked { found: 0, current: 1, .. })), "{answer:?}");
-    assert!(Identity::load(&fixture.cluster, "acceptor-7").is_err());
 
     fixture.rewrite(|text| text.replace(":22019", ":22020"));
     let authority = pki::Authority::load(&fixture.cluster).unwrap();
@@ -124,6 +124,7 @@ async fn a_replaced_keeper_is_cut_off() {
     let (_sender, mut events) = old_machine.connect("keeper-a2", "acceptor-1").await;
 
     fixture.rewrite(|text| text.replace("\"keeper-a2\"", "\"keeper-a2\"\ngeneration = 1"));
+    assert!(Identity::load(&fixture.cluster, "keeper-a2").is_err());
     assert_eq!(events.recv().await, Some(Event::Disconnected));
     let answer = raw::call(&old_machine, "keeper-a2", "acceptor-1", LINK).await;
     assert!(answer.unwrap_err().contains("admits only generation 1"));

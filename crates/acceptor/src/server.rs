@@ -18,7 +18,7 @@ use config::Cluster;
 use net::Identity;
 use parking_lot::Mutex;
 use paxos::acceptor::{Effect, Seat};
-use paxos::{Acceptor, Incarnation, Reply, Request, ShardId};
+use paxos::{Acceptor, Incarnation, Reply, Request, ShardId, Sharing};
 use segments::RealDisk;
 use serde_json::json;
 
@@ -49,7 +49,11 @@ pub async fn serve(cluster: Cluster, name: &str) -> anyhow::Result<()> {
     let folder = shard_folder(cluster.data_dir(name), seat.shard);
     let tuning = cluster.tuning_of(node);
     let options = Options {
-        segment_bytes: tuning.segment_bytes,
+        // A file then spans as many slots as a keeper's does, and is freed by as few trims.
+        segment_bytes: match cluster.sharing {
+            Sharing::Ssms => tuning.segment_bytes.div_ceil(cluster.quorums().threshold() as u64),
+            Sharing::Shamir => tuning.segment_bytes,
+        },
         reserve_bytes: tuning.reserve_bytes,
         quota_bytes: tuning.quota_bytes,
     };

@@ -3,6 +3,7 @@
 #[cfg(feature = "sim")]
 mod memory;
 mod real;
+mod spares;
 
 use std::io;
 use std::sync::Arc;
@@ -28,6 +29,11 @@ pub trait Disk: Send + Sync {
     /// durable on return, even if a killed process had left it unsynced.
     fn open_to_write(&self, name: &str) -> io::Result<Arc<dyn File>>;
 
+    /// Makes a new file that is going to be large. It may come with a length, all zeros.
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.open_to_write(name)
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 
     /// Whoever has the file open can go on reading it.
@@ -47,6 +53,8 @@ pub trait File: Send + Sync {
 
     /// Writes whole blocks, fastest from memory that is aligned like them.
     fn write_at(&self, offset: u64, blocks: &[u8]) -> io::Result<()>;
+
+    fn shorten(&self, length: u64) -> io::Result<()>;
 
     fn sync(&self) -> io::Result<()>;
 }

@@ -250,7 +250,7 @@ impl Log {
         let segment = settle(&*disk, segment)?.expect("the tail has entries");
 
         self.tail = Name { first: end, end: None, serial: self.take_serial() };
-        self.file = disk.open_to_write(&self.tail.to_string())?;
+        self.file = disk.create(&self.tail.to_string())?;
         self.written_bytes = 0;
         disk.sync_names()?;
         let mut catalog = self.reader.catalog.lock();

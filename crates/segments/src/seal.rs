@@ -14,6 +14,11 @@ pub fn add_table(disk: &dyn Disk, segment: &Segment, table: &Table) -> Result<u6
     table.encode(&mut blocks, disk.block_bytes());
     let offset = segment.bytes.next_multiple_of(disk.block_bytes() as u64);
     let file = disk.open_to_write(&segment.name.to_string())?;
+    // A file that came with a length may have some to spare, and the table must end it.
+    let end = offset + blocks.len() as u64;
+    if file.length()? > end {
+        file.shorten(end)?;
+    }
     match file.write_at(offset, &blocks).map_err(Error::from) {
         Ok(()) => file.sync()?,
         Err(Error::Full) => {}

@@ -3,7 +3,7 @@
 use std::fs;
 use std::sync::Arc;
 
-use segments::{Error, Log, Options, Reader, RealDisk};
+use segments::{Disk, Error, Log, Options, Reader, RealDisk};
 
 fn open(path: &std::path::Path, segment_bytes: u64) -> Log {
     Log::open(Arc::new(RealDisk::open(path).unwrap()), Options { segment_bytes }).unwrap()
@@ -78,4 +78,30 @@ fn open_files_do_not_grow_with_the_log() {
     let files = fs::read_dir("/proc/self/fd").unwrap().flatten();
     let ours = files.filter(|fd| fs::read_link(fd.path()).is_ok_and(|to| to.starts_with(&folder)));
     assert!((100..150).contains(&ours.count()));
+}
+
+#[test]
+fn a_removed_file_is_recycled_blank_unless_someone_can_still_see_it() {
+    let (folder, elsewhere) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let disk = RealDisk::open(folder.path()).unwrap();
+    for name in ["being read", "backed up", "unwanted"] {
+        disk.open_to_write(name).unwrap().write_at(0, &[7; 8192]).unwrap();
+    }
+    let reading = disk.open("being read").unwrap();
+    let backup = elsewhere.path().join("backup");
+    fs::hard_link(folder.path().join("backed up"), &backup).unwrap();
+    for name in ["being read", "backed up", "unwanted"] {
+        disk.remove(name).unwrap();
+    }
+    assert_eq!(disk.list().unwrap(), []);
+
+    let holds_old_bytes =
+        |file: fs::DirEntry| fs::read(file.path()).unwrap_or_default().contains(&7);
+    while fs::read_dir(folder.path()).unwrap().flatten().any(holds_old_bytes) {
+        std::thread::yield_now();
+    }
+    // Where the file system cannot blank a file, this one is new and empty.
+    assert!(!disk.create("next").unwrap().read_at(0, 8192).unwrap().contains(&7));
+    assert_eq!(reading.read_at(0, 8192).unwrap(), [7; 8192]);
+    assert_eq!(fs::read(backup).unwrap(), [7; 8192]);
 }

@@ -28,6 +28,8 @@ struct Folder {
     /// What would take back each unsynced change of names, oldest first.
     undo: Vec<Undo>,
     capacity_bytes: Option<u64>,
+    /// The length of the last file removed, which the next one created gets, as on a real disk.
+    spare_bytes: usize,
     fail_next_sync: bool,
     changes_until_power_cut: Option<u32>,
 }
@@ -171,6 +173,18 @@ impl Disk for MemoryDisk {
         Ok(self.file(inode))
     }
 
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let file = self.open_to_write(name)?;
+        let folder = &mut *self.0.lock();
+        let spare_bytes = std::mem::take(&mut folder.spare_bytes);
+        if folder.capacity_bytes.is_none() {
+            let mut contents = folder.names[name].lock();
+            contents.bytes.resize(spare_bytes, 0);
+            contents.mark_synced();
+        }
+        Ok(file)
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let mut folder = self.0.lock();
         folder.spend_change()?;
@@ -185,6 +199,7 @@ impl Disk for MemoryDisk {
         let mut folder = self.0.lock();
         folder.spend_change()?;
         let inode = folder.names.remove(name).ok_or(ErrorKind::NotFound)?;
+        folder.spare_bytes = inode.lock().bytes.len() / BLOCK_BYTES * BLOCK_BYTES;
         folder.undo.push(Undo::Remove { name: name.into(), inode });
         Ok(())
     }
@@ -225,6 +240,12 @@ impl File for MemoryFile {
         let replaced = contents.bytes[place.start..old_length.clamp(place.start, place.end)].into();
         contents.bytes[place.clone()].copy_from_slice(blocks);
         contents.unsynced.push((place, replaced));
+        Ok(())
+    }
+
+    fn shorten(&self, length: u64) -> io::Result<()> {
+        self.folder.lock().spend_change()?;
+        self.inode.lock().bytes.truncate(length as usize);
         Ok(())
     }
 

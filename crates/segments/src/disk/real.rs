@@ -5,10 +5,11 @@
 
 use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 
+use super::spares::{Spares, is_spare};
 use super::{Disk, File};
 use crate::frame::Blocks;
 
@@ -18,8 +19,8 @@ pub struct RealDisk {
     path: PathBuf,
     /// Holds the lock.
     folder: fs::File,
-    /// Takes removed files to a thread that closes them. `None` if the disk is read-only.
-    closer: Option<mpsc::SyncSender<fs::File>>,
+    /// `None` if the disk is read-only.
+    spares: Option<Spares>,
 }
 
 struct RealFile {
@@ -40,11 +41,7 @@ impl RealDisk {
             ),
             TryLockError::Error(error) => naming(path, error),
         })?;
-        let (closer, removed) = mpsc::sync_channel(64);
-        std::thread::Builder::new()
-            .name("closer".into())
-            .spawn(move || removed.into_iter().for_each(drop))?;
-        disk.closer = Some(closer);
+        disk.spares = Some(Spares::new(path)?);
         Ok(disk)
     }
 
@@ -52,12 +49,16 @@ impl RealDisk {
     pub fn open_read_only(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = path.as_ref();
         let folder = fs::File::open(path).map_err(|error| naming(path, error))?;
-        Ok(Self { path: path.into(), folder, closer: None })
+        Ok(Self { path: path.into(), folder, spares: None })
     }
 
     fn path_to_change(&self, name: &str) -> io::Result<PathBuf> {
-        self.closer.as_ref().ok_or(ErrorKind::ReadOnlyFilesystem)?;
+        self.spares()?;
         Ok(self.path.join(name))
+    }
+
+    fn spares(&self) -> io::Result<&Spares> {
+        Ok(self.spares.as_ref().ok_or(ErrorKind::ReadOnlyFilesystem)?)
     }
 }
 
@@ -75,6 +76,9 @@ impl Disk for RealDisk {
         let mut files = Vec::new();
         for entry in fs::read_dir(&self.path)? {
             let entry = entry?;
+            if is_spare(&entry.path()) {
+                continue;
+            }
             let metadata = entry.metadata()?;
             if let (Ok(name), false) = (entry.file_name().into_string(), metadata.is_dir()) {
                 files.push((name, metadata.len()));
@@ -85,7 +89,7 @@ impl Disk for RealDisk {
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let path = self.path.join(name);
-        let cached = fs::File::open(&path).map_err(|error| naming(&path, error))?;
+        let cached = open_shared(&path, fs::OpenOptions::new().read(true))?;
         Ok(Arc::new(RealFile { cached, direct: None }))
     }
 
@@ -93,7 +97,7 @@ impl Disk for RealDisk {
         let path = self.path_to_change(name)?;
         let mut options = fs::OpenOptions::new();
         options.read(true).write(true).create(true).mode(0o600);
-        let cached = options.open(&path).map_err(|error| naming(&path, error))?;
+        let cached = open_shared(&path, &options)?;
         let file = RealFile { cached, direct: open_direct(&path)? };
         let length = file.length()?;
         if length > 0 {
@@ -104,19 +108,17 @@ impl Disk for RealDisk {
         Ok(Arc::new(file))
     }
 
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.spares()?.take(&self.path.join(name));
+        self.open_to_write(name)
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         fs::rename(self.path_to_change(from)?, self.path.join(to))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        let path = self.path_to_change(name)?;
-        // Blocks are freed by the last close, which is the slow part, so another thread does it.
-        let file = fs::File::open(&path)?;
-        fs::remove_file(&path)?;
-        if let Some(closer) = &self.closer {
-            closer.send(file).expect("the closer outlives the disk");
-        }
-        Ok(())
+        self.spares()?.give(&self.path.join(name))
     }
 
     fn sync_names(&self) -> io::Result<()> {
@@ -164,9 +166,25 @@ impl File for RealFile {
         }
     }
 
+    fn shorten(&self, length: u64) -> io::Result<()> {
+        self.cached.set_len(length)
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.cached.sync_data()
     }
+}
+
+/// The lock keeps the file from being recycled for as long as it is open.
+fn open_shared(path: &Path, options: &fs::OpenOptions) -> io::Result<fs::File> {
+    let open = || {
+        let file = options.open(path)?;
+        file.lock_shared()?;
+        // It may have been removed, and blanked, between the opening and the lock.
+        let is_same = fs::metadata(path)?.ino() == file.metadata()?.ino();
+        if is_same { Ok(file) } else { Err(ErrorKind::NotFound.into()) }
+    };
+    open().map_err(|error| naming(path, error))
 }
 
 /// `None` where the file system has no direct I/O.

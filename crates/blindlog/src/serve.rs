@@ -18,7 +18,7 @@ pub struct Args {
     /// The name of the node to run. Its data folder may be missing, empty or out of date
     #[arg(long, value_name = "NAME")]
     node: String,
-    /// Threads for network traffic, at most one per core [default: 8 for a keeper, else 2]
+    /// Threads for network traffic, at most one per core [default: 8 for a keeper, else 1]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
 }
@@ -28,7 +28,7 @@ pub fn run(args: Args) -> Result<()> {
     let node = find_node(&cluster, &args.node)?.clone();
     let threads = args.threads.map(NonZeroUsize::get).unwrap_or(match node.role {
         Role::Keeper => 8,
-        Role::Acceptor => 2,
+        Role::Acceptor => 1,
     });
     tracing::info!("{} of cluster {} is starting on {}", node.name, cluster.id, node.address);
     crate::run_on(threads, play_role(cluster, &node))

@@ -76,7 +76,7 @@ impl Default for Tuning {
         Self {
             election_timeout: Duration::from_millis(700),
             request_timeout: Duration::from_secs(5),
-            batch_interval: Duration::from_millis(1),
+            batch_interval: Duration::from_millis(3),
             batch_bytes_max: MIB,
             batch_commands_max: 4096,
             window_slots: 4096,

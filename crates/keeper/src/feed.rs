@@ -13,7 +13,7 @@ use store::Snapshot;
 use crate::Settings;
 use crate::log::{Excerpt, Log, weight};
 use crate::messages::{Feed, Follow, Message};
-use crate::outbox::{Finished, Outbox, Output};
+use crate::outbox::{Finished, Lane, Outbox, Output};
 use crate::pace::{Allowance, Pace};
 use crate::peers::Peers;
 
@@ -95,7 +95,7 @@ impl Followers {
                     Excerpt::Stored { snapshot, first } => {
                         follower.loading = true;
                         let snapshot = self.grace.clone().map_or(snapshot, |(older, _)| older);
-                        out.run(move || {
+                        out.run(Lane::Any, move || {
                             let entries = Excerpt::Stored { snapshot, first }.load()?;
                             Ok(Finished::Feed(Loaded { follower: id, subscription, entries }))
                         });

@@ -16,7 +16,7 @@ use paxos::{Chain, Slot};
 use store::{Applier, Reader, Scribe, Snapshot};
 
 use crate::messages::{MESSAGE_BYTES, fill};
-use crate::outbox::{self, Outbox};
+use crate::outbox::{self, Lane, Outbox};
 
 /// Applying pauses while the disk is this far behind: most of a second at peak.
 const UNWRITTEN_BYTES_MAX: u64 = 256 << 20;
@@ -151,7 +151,7 @@ impl Log {
         {
             let (reader, backlog) =
                 (self.reader.clone(), self.excerpt(self.applied, self.committed.end()));
-            out.run(move || {
+            out.run(Lane::Applier, move || {
                 applier.apply(backlog.load()?)?;
                 Ok(outbox::Finished::Log(Finished::Applied { applier, chain: reader.chain() }))
             });
@@ -162,7 +162,7 @@ impl Log {
             scribe.tick(now - std::mem::replace(&mut self.ticked_at, now));
         }
         if let Some(mut scribe) = self.scribe.take_if(|scribe| scribe.has_work()) {
-            out.run(move || {
+            out.run(Lane::Scribe, move || {
                 scribe.work()?;
                 Ok(outbox::Finished::Log(Finished::Written(scribe)))
             });

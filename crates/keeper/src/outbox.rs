@@ -23,7 +23,19 @@ pub enum Output {
 
 /// Work that is too slow for the keeper's own thread. Jobs may run at once and end in any order:
 /// one that needs something exclusively owns it, and hands it back in its result.
-pub struct Job(Box<dyn FnOnce() -> Result<Finished, store::Error> + Send>);
+pub struct Job {
+    pub lane: Lane,
+    work: Box<dyn FnOnce() -> Result<Finished, store::Error> + Send>,
+}
+
+/// The jobs of one lane work on the same data one after another, so they do best on one thread.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Lane {
+    Executor,
+    Applier,
+    Scribe,
+    Any,
+}
 
 /// A job's result, to be given back as [`Input::Done`](crate::Input::Done).
 pub struct Done(pub(crate) Result<Finished, store::Error>);
@@ -44,7 +56,7 @@ pub(crate) struct Outbox {
 
 impl Job {
     pub fn run(self) -> Done {
-        Done((self.0)())
+        Done((self.work)())
     }
 }
 
@@ -65,8 +77,12 @@ impl Outbox {
         }
     }
 
-    pub fn run(&mut self, job: impl FnOnce() -> Result<Finished, store::Error> + Send + 'static) {
-        self.push(Output::Run(Job(Box::new(job))));
+    pub fn run(
+        &mut self,
+        lane: Lane,
+        work: impl FnOnce() -> Result<Finished, store::Error> + Send + 'static,
+    ) {
+        self.push(Output::Run(Job { lane, work: Box::new(work) }));
     }
 
     /// Whether `at` has come. If not, the keeper will be polled again when it does.

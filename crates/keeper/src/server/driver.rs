@@ -9,12 +9,18 @@ use paxos::{AcceptorId, KeeperId, Request, Slot};
 use store::{Applier, Folder, Reader, Scribe};
 use tokio::sync::{oneshot, watch};
 
+use super::workers::Workers;
 use super::{ReadResult, WriteResult};
 use crate::messages::Message;
-use crate::{Input, Job, Keeper, Output, Settings, Status, Ticket};
+use crate::{Input, Keeper, Output, Settings, Status, Ticket};
 
 /// Mail to take in between two polls, so that a flood of it cannot delay heartbeats.
 const MAIL_PER_POLL: usize = 1024;
+
+/// Waking a thread costs more than handling a letter does. So once this much has come within half
+/// a heartbeat (8,000 a second), mail is left to gather between polls.
+const BUSY_MAIL: usize = 200;
+const BUSY_POLL_INTERVAL: Duration = Duration::from_micros(300);
 
 pub(super) type Store = (Applier, Scribe, Reader);
 
@@ -36,8 +42,7 @@ pub(super) struct Driver {
     folder: Folder,
     reader: Reader,
     links: Links,
-    runtime: tokio::runtime::Handle,
-    mailbox: mpsc::Sender<Mail>,
+    workers: Workers,
     jobs_running: usize,
     started: Instant,
     last_ticket: Ticket,
@@ -53,7 +58,7 @@ impl Driver {
         folder: Folder,
         store: Store,
         links: Links,
-        mailbox: mpsc::Sender<Mail>,
+        workers: Workers,
         status: watch::Sender<Arc<Status>>,
     ) -> Self {
         Self {
@@ -62,8 +67,7 @@ impl Driver {
             settings,
             folder,
             links,
-            runtime: tokio::runtime::Handle::current(),
-            mailbox,
+            workers,
             jobs_running: 0,
             started: Instant::now(),
             last_ticket: Ticket(rand::random::<u64>() >> 1),
@@ -76,20 +80,28 @@ impl Driver {
 
     /// Returns only when the store has failed.
     pub fn run(mut self, inbox: &mpsc::Receiver<Mail>) -> store::Error {
+        let (mut mail_lately, mut busy) = (0, false);
         loop {
             let timeout = self.keeper.wake_at().saturating_sub(self.started.elapsed());
             let first = inbox.recv_timeout(timeout).ok();
             let now = self.started.elapsed();
             for mail in first.into_iter().chain(inbox.try_iter()).take(MAIL_PER_POLL) {
                 self.take_in(mail, now);
+                mail_lately += 1;
             }
             let outputs = self.keeper.poll(now, SystemTime::now());
             if now >= self.status_at {
+                busy = std::mem::take(&mut mail_lately) > BUSY_MAIL;
                 self.status_at = now + self.settings.timing().heartbeat / 2;
                 self.status.send_replace(Arc::new(self.keeper.status(now)));
             }
             if let Err(error) = self.carry_out(outputs, inbox) {
                 return error;
+            }
+            if busy {
+                std::thread::sleep(
+                    (now + BUSY_POLL_INTERVAL).saturating_sub(self.started.elapsed()),
+                );
             }
         }
     }
@@ -122,7 +134,10 @@ impl Driver {
             match output {
                 Output::ToAcceptor(id, request) => self.links.acceptors[&id].send(request),
                 Output::ToKeeper(id, message) => self.links.keepers[&id].send(message),
-                Output::Run(job) => self.spawn(job),
+                Output::Run(job) => {
+                    self.jobs_running += 1;
+                    self.workers.run(job);
+                }
                 Output::Wrote(ticket, result) => {
                     _ = self.writers.remove(&ticket).expect("one answer each").send(result);
                 }
@@ -135,12 +150,6 @@ impl Driver {
             }
         }
         Ok(())
-    }
-
-    fn spawn(&mut self, job: Job) {
-        self.jobs_running += 1;
-        let mailbox = self.mailbox.clone();
-        self.runtime.spawn_blocking(move || _ = mailbox.send(Mail::Input(Input::Done(job.run()))));
     }
 
     fn start_over(&mut self, slot: Slot, inbox: &mpsc::Receiver<Mail>) -> store::Result<()> {

@@ -2,6 +2,7 @@
 //! drives the keeper, and a pool runs its jobs.
 
 mod driver;
+mod workers;
 
 use std::sync::{Arc, mpsc};
 
@@ -17,6 +18,7 @@ use tokio::sync::{oneshot, watch};
 use crate::messages::Message;
 use crate::{Input, Refusal, Settings, Status};
 use driver::{Driver, Links, Mail};
+use workers::Workers;
 
 /// A running keeper, as its clients see it.
 #[derive(Clone)]
@@ -67,7 +69,7 @@ pub async fn start(
     let (stop, stopped) = watch::channel(None);
     let handle = Handle { mailbox: mailbox.clone(), status, stopped };
     let links = connect(&cluster, &identity, &settings, &handle).await?;
-    let driver = Driver::new(settings, folder, store, links, mailbox, publish);
+    let driver = Driver::new(settings, folder, store, links, Workers::start(mailbox)?, publish);
 
     let (fail, failed) = oneshot::channel();
     std::thread::Builder::new()

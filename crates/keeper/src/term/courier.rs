@@ -16,6 +16,7 @@ use super::Context;
 use crate::feed::allowance;
 use crate::log::weight;
 use crate::messages::{MESSAGE_BYTES, fill};
+use crate::outbox::Lane;
 use crate::pace::Pace;
 use crate::progress::Progress;
 use crate::status::{AcceptorState, AcceptorStatus};
@@ -65,7 +66,7 @@ impl Courier {
         }
         self.dealt.extend(entries.iter().map(|entry| (entry.tag.slot, Vec::new())));
         let dealer = cx.settings.dealer.clone();
-        cx.run(ballot, move || {
+        cx.run(Lane::Any, ballot, move || {
             let slots = entries.iter().map(|entry| dealer.deal(entry)).collect();
             Ok(super::Finished::Courier(Finished::Dealt(slots)))
         });
@@ -180,7 +181,7 @@ impl Route {
 
 fn redeal(to: AcceptorId, purpose: Purpose, slots: Range<Slot>, ballot: Ballot, cx: &mut Context) {
     let (dealer, excerpt) = (cx.settings.dealer.clone(), cx.log.excerpt(slots.start, cx.log.end()));
-    cx.run(ballot, move || {
+    cx.run(Lane::Any, ballot, move || {
         let entries = excerpt.load()?;
         let bytes_read = entries.iter().map(weight).sum();
         let wanted = entries.iter().take_while(|entry| entry.tag.slot < slots.end);

@@ -11,10 +11,15 @@ use store::{Executed, Executor, Slice, Work};
 
 use super::{Context, Finished};
 use crate::messages::{MESSAGE_BYTES, Message, Outcome, Refusal, Ticket, Write, fill};
-use crate::outbox::Outbox;
+use crate::outbox::{Lane, Outbox};
 
 /// How often an idle leader offers the state machine a turn at housekeeping.
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(200);
+
+/// A slot costs the cluster about a millisecond of CPU, whatever it holds. So each batch gathers
+/// for this long per command in the last one: no wait when commands come more rarely than that,
+/// and soon the whole `batch_interval` when they come more often.
+const GATHERING_PER_COMMAND: Duration = Duration::from_micros(500);
 
 /// The keeper where a client waits, and its ticket there.
 type Client = (KeeperId, Ticket);
@@ -26,6 +31,7 @@ pub(super) struct Intake {
     executor: Option<Box<Executor>>,
     executing: Vec<Client>,
     executed_at: Duration,
+    last_batch_commands: u32,
     /// The last run made slots, so housekeeping may have more to do.
     was_productive: bool,
     cleaning: Cleaning,
@@ -54,6 +60,7 @@ impl Intake {
             executor: Some(Box::new(Executor::new(cx.log.reader().clone(), machine, options))),
             executing: Vec::new(),
             executed_at: Duration::ZERO,
+            last_batch_commands: 0,
             was_productive: false,
             cleaning: Cleaning::Idle,
             replies: VecDeque::new(),
@@ -145,7 +152,7 @@ impl Intake {
             && let Some(chore) = executor.next_chore()
         {
             self.cleaning = Cleaning::Sifting;
-            cx.run(ballot, move || Ok(Finished::Sifted(chore.run()?)));
+            cx.run(Lane::Any, ballot, move || Ok(Finished::Sifted(chore.run()?)));
         }
     }
 
@@ -171,9 +178,9 @@ impl Intake {
         {
             Duration::ZERO
         } else if has_work {
-            tuning.batch_interval
+            tuning.batch_interval.min(GATHERING_PER_COMMAND * self.last_batch_commands)
         } else if self.was_productive {
-            tuning.batch_interval * 10
+            tuning.batch_interval * 3
         } else {
             HOUSEKEEPING_INTERVAL
         };
@@ -186,6 +193,7 @@ impl Intake {
         let (clients, commands) = (0..count).map(|_| self.dequeue()).unzip();
         self.executing = clients;
         self.executed_at = cx.now;
+        self.last_batch_commands = count.max(1) as u32;
         let slice = match std::mem::replace(&mut self.cleaning, Cleaning::Idle) {
             Cleaning::Sifted(slice) => Some(slice),
             unfinished => {
@@ -199,9 +207,9 @@ impl Intake {
         let mut executor = self.executor.take().expect("checked above");
         if let Some(chore) = work.slice.as_ref().and_then(|slice| executor.chore_after(slice)) {
             self.cleaning = Cleaning::Sifting;
-            cx.run(leader.ballot(), move || Ok(Finished::Sifted(chore.run()?)));
+            cx.run(Lane::Any, leader.ballot(), move || Ok(Finished::Sifted(chore.run()?)));
         }
-        cx.run(leader.ballot(), move || {
+        cx.run(Lane::Executor, leader.ballot(), move || {
             let batches = executor.run(work)?;
             Ok(Finished::Executed { executor, batches })
         });

@@ -16,7 +16,7 @@ use store::{Executed, Executor, Slice};
 use crate::Settings;
 use crate::log::Log;
 use crate::messages::{Lead, Write};
-use crate::outbox::{self, Outbox, Output};
+use crate::outbox::{self, Lane, Outbox, Output};
 use crate::status::AcceptorStatus;
 use courier::Courier;
 use intake::Intake;
@@ -71,10 +71,11 @@ pub(crate) struct Context<'a> {
 impl Context<'_> {
     fn run(
         &mut self,
+        lane: Lane,
         ballot: Ballot,
         job: impl FnOnce() -> Result<Finished, store::Error> + Send + 'static,
     ) {
-        self.out.run(move || Ok(outbox::Finished::Term(ballot, job()?)));
+        self.out.run(lane, move || Ok(outbox::Finished::Term(ballot, job()?)));
     }
 }
 
@@ -212,7 +213,7 @@ impl Term {
             Recovery::Rebuild(slots) => {
                 *rebuilding = true;
                 let dealer = cx.settings.dealer.clone();
-                cx.run(self.leader.ballot(), move || Ok(rebuild(&dealer, slots)));
+                cx.run(Lane::Any, self.leader.ballot(), move || Ok(rebuild(&dealer, slots)));
             }
             Recovery::Fetching => {}
             Recovery::Wait(shortfall) => *stuck = Some((shortfall, since)),

@@ -103,6 +103,10 @@ fn remarks(survey: &Survey, seen: &Seen) -> Vec<String> {
     if seen.damaged_slots() > 0 {
         remarks.push(counted(seen.damaged_slots() as usize, "damaged slot"));
     }
+    if let Some(view) = survey.leaders_view(seen.node).filter(|view| view.forged_shares > 0) {
+        let forgeries = counted(view.forged_shares as usize, "forged share");
+        remarks.push(format!("returned {forgeries}: replace it"));
+    }
     if seen.acceptor.as_ref().is_some_and(|status| status.low_on_space)
         || seen.keeper.as_ref().is_some_and(|status| status.low_on_space)
     {

@@ -205,6 +205,7 @@ mod tests {
             state: AcceptorState::Voting,
             lag: Default::default(),
             damaged_slots: 0,
+            forged_shares: 0,
         });
         let (state, acceptors) = (keeper::State::Leader, views.collect());
         let leader = keeper::Status { state, ballot: 4, acceptors, ..Default::default() };

@@ -40,6 +40,8 @@ pub struct AcceptorStatus {
     pub state: AcceptorState,
     pub lag: Lag,
     pub damaged_slots: u64,
+    /// Shares with a valid checksum and the wrong bytes that it returned to this leader.
+    pub forged_shares: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

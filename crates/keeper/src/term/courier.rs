@@ -41,6 +41,7 @@ struct Route {
     mended_at: Duration,
     /// Mends are not acknowledged, so the next waits for this round to come back instead.
     mend_round: Round,
+    forged_shares: u64,
 }
 
 pub(crate) enum Finished {
@@ -134,6 +135,15 @@ impl Courier {
         }
     }
 
+    /// Logs only the first of each forger's shares: it could otherwise fill the keeper's disk.
+    pub fn note_forgery(&mut self, acceptor: AcceptorId, slot: Slot) {
+        let count = &mut self.routes[acceptor.index()].forged_shares;
+        if *count == 0 {
+            tracing::error!(%acceptor, %slot, "an acceptor returned a forged share");
+        }
+        *count += 1;
+    }
+
     pub fn statuses(&self, leader: &Leader) -> Vec<AcceptorStatus> {
         let status = |(index, route): (usize, &Route)| {
             let id = AcceptorId::from_index(index);
@@ -150,7 +160,8 @@ impl Courier {
             let damage = view.iter().flat_map(|view| view.damaged);
             let damaged_slots =
                 damage.map(|slots| slots.end - slots.start).fold(0, u64::saturating_add);
-            AcceptorStatus { id, state, lag: route.progress.lag(), damaged_slots }
+            let (lag, forged_shares) = (route.progress.lag(), route.forged_shares);
+            AcceptorStatus { id, state, lag, damaged_slots, forged_shares }
         };
         self.routes.iter().enumerate().map(status).collect()
     }

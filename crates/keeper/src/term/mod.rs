@@ -7,7 +7,7 @@ mod read_points;
 
 use std::time::{Duration, SystemTime};
 
-use dealing::{Entry, Plaintext, Seed};
+use dealing::{Entry, Plaintext, Rebuilt, Seed};
 use paxos::leader::{Recovery, Shortfall};
 use paxos::{AcceptorId, Ballot, KeeperId, Leader, Reply, Share, Slot, Tag};
 use rand::rngs::StdRng;
@@ -48,7 +48,7 @@ enum Stage {
 pub(crate) enum Finished {
     /// The slots that rebuilt, and the shares of the next one if those did not.
     Rebuilt {
-        entries: Vec<Entry>,
+        slots: Vec<Rebuilt>,
         failed: Option<Vec<Share>>,
     },
     Executed {
@@ -168,9 +168,10 @@ impl Term {
 
     pub fn finish(&mut self, finished: Finished, cx: &mut Context) {
         match (finished, &mut self.stage) {
-            (Finished::Rebuilt { entries, failed }, Stage::Recovering { rebuilding, .. }) => {
+            (Finished::Rebuilt { slots, failed }, Stage::Recovering { rebuilding, .. }) => {
                 *rebuilding = false;
-                for entry in entries {
+                for Rebuilt { entry, forged } in slots {
+                    forged.into_iter().for_each(|id| self.courier.note_forgery(id, entry.tag.slot));
                     self.leader.extend(&entry.tag);
                     cx.log.append(entry);
                 }
@@ -249,21 +250,16 @@ impl Term {
 }
 
 fn rebuild(dealer: &dealing::Dealer, slots: Vec<Vec<Share>>) -> Finished {
-    let mut entries = Vec::with_capacity(slots.len());
+    let mut rebuilt = Vec::with_capacity(slots.len());
     for shares in slots {
         let slot = shares[0].tag.slot;
         match dealer.rebuild(&shares) {
-            Ok(rebuilt) => {
-                for acceptor in rebuilt.forged {
-                    tracing::error!(%acceptor, %slot, "an acceptor returned a forged share");
-                }
-                entries.push(rebuilt.entry);
-            }
+            Ok(slot) => rebuilt.push(slot),
             Err(error) => {
                 tracing::warn!(%slot, %error, "the shares fetched so far do not rebuild");
-                return Finished::Rebuilt { entries, failed: Some(shares) };
+                return Finished::Rebuilt { slots: rebuilt, failed: Some(shares) };
             }
         }
     }
-    Finished::Rebuilt { entries, failed: None }
+    Finished::Rebuilt { slots: rebuilt, failed: None }
 }

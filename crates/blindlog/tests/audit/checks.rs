@@ -1,0 +1,205 @@
+//! What must be true of all that the providers recorded.
+//!
+//! No test can show that bytes reveal nothing; that argument is in the `dealing` crate. These
+//! show that what crossed the wire is what the argument is about, and nothing besides.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::fmt;
+
+use anyhow::{Result, ensure};
+use aws_lc_rs::digest::{SHA1_FOR_LEGACY_USE_ONLY, SHA256, SHA512, digest};
+use bytes::Bytes;
+use dealing::{Dealer, Entry};
+use itertools::Itertools;
+use paxos::{Request, Share, Tag};
+
+use crate::stage::Stage;
+use crate::tap::Recording;
+
+pub type Check = fn(&Evidence) -> Result<()>;
+
+pub const ALL: [Check; 8] = [
+    only_requests_arrive,
+    only_its_own_share_number,
+    resent_shares_are_identical,
+    no_secret_appears,
+    no_pair_or_provider_rebuilds,
+    no_pair_determines_a_seed,
+    any_three_rebuild,
+    the_same_record_gives_unrelated_shares,
+];
+
+/// The unit of searching: long enough never to match by chance.
+const WORD: usize = 8;
+
+#[derive(Clone)]
+pub struct Evidence {
+    pub dealer: Dealer,
+    /// One for each machine, oldest first.
+    pub recordings: Vec<Recording>,
+    pub saved: Vec<(String, String)>,
+    /// A value that was saved twice under one key.
+    pub twin: String,
+}
+
+impl Evidence {
+    pub fn gather(stage: &Stage, twin: String) -> Self {
+        let cluster = stage.cluster();
+        Self {
+            dealer: Dealer::new(cluster.sharing, cluster.quorums()),
+            recordings: stage.taps.iter().map(|tap| tap.recording()).collect(),
+            saved: stage.saved.lock().clone(),
+            twin,
+        }
+    }
+
+    /// All that these machines can rebuild together, each entry with their shares of it.
+    pub fn pool<'a>(
+        &self,
+        machines: impl IntoIterator<Item = &'a Recording>,
+    ) -> Vec<(Entry, Vec<Share>)> {
+        let shares = machines.into_iter().flat_map(Recording::shares).unique();
+        let dealings = shares.into_group_map_by(|share| share.tag).into_values();
+        dealings.filter_map(|it| Some((self.dealer.rebuild(&it).ok()?.entry, it))).collect()
+    }
+}
+
+impl fmt::Display for Evidence {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let messages = self.recordings.iter().flat_map(|it| &it.messages);
+        let (count, bytes) = (messages.clone().count(), messages.map(Bytes::len).sum::<usize>());
+        let (machines, dealings) = (self.recordings.len(), self.pool(&self.recordings).len());
+        write!(f, "{machines} machines got {count} messages, {bytes} bytes, {dealings} dealings")
+    }
+}
+
+/// Leaves no byte unaccounted for by the checks that follow.
+pub fn only_requests_arrive(evidence: &Evidence) -> Result<()> {
+    for Recording { name, messages, .. } in &evidence.recordings {
+        for frame in messages {
+            let again = wire::decode::<Request>(frame.clone()).map(|it| wire::encode(it).concat());
+            ensure!(again.is_ok_and(|again| again == *frame), "{name} got more than a request");
+        }
+    }
+    Ok(())
+}
+
+/// A label proves nothing, so each share is also compared with what its number should be dealt.
+pub fn only_its_own_share_number(evidence: &Evidence) -> Result<()> {
+    let entries = evidence.pool(&evidence.recordings).into_iter().map(|(entry, _)| entry);
+    let entries: HashMap<Tag, Entry> = entries.map(|entry| (entry.tag, entry)).collect();
+    for machine @ Recording { name, number, .. } in &evidence.recordings {
+        for share in machine.shares() {
+            let due = entries.get(&share.tag).map(|it| evidence.dealer.deal_one(it, *number));
+            let is_due = share.number == *number && due.is_none_or(|due| due == share);
+            ensure!(is_due && share.is_intact(), "{name} got {share:?}, which is not its own");
+        }
+    }
+    Ok(())
+}
+
+/// Whether by catching up, by a mend, to a replacement, or from another leader.
+pub fn resent_shares_are_identical(evidence: &Evidence) -> Result<()> {
+    let shares = evidence.recordings.iter().flat_map(Recording::shares);
+    let sendings = shares.into_group_map_by(|it| (it.tag.slot, it.tag.dealing, it.number));
+    ensure!(sendings.values().any(|copies| copies.len() > 1), "no share was ever resent");
+    for copies in sendings.values() {
+        ensure!(copies.iter().all_equal(), "{:?} was sent in two versions", copies[0]);
+    }
+    Ok(())
+}
+
+/// No piece of a key, value or seed, nor of a common hash of one of those or of a whole batch.
+pub fn no_secret_appears(evidence: &Evidence) -> Result<()> {
+    let entries = evidence.pool(&evidence.recordings);
+    let saved = evidence.saved.iter().flat_map(|(key, value)| [key, value]);
+    let mut secrets: Vec<Vec<u8>> = saved.map(|text| text.clone().into_bytes()).collect();
+    secrets.extend(entries.iter().map(|(entry, _)| seed_of(entry)));
+    let batches = entries.iter().map(|(entry, _)| &entry.batch.expose()[..]);
+    let hashed = secrets.iter().map(Vec::as_slice).chain(batches);
+    let hashes = hashed.cartesian_product([&SHA1_FOR_LEGACY_USE_ONLY, &SHA256, &SHA512]);
+    let hashes: Vec<_> =
+        hashes.map(|(bytes, hash)| digest(hash, bytes).as_ref().to_vec()).collect();
+    let words: HashSet<&[u8]> =
+        secrets.iter().chain(&hashes).flat_map(|it| it.chunks_exact(WORD)).collect();
+
+    for Recording { name, hellos, messages, .. } in &evidence.recordings {
+        let mut heard = hellos.iter().chain(messages).flat_map(|frame| frame.windows(WORD));
+        ensure!(!heard.any(|word| words.contains(word)), "{name} was sent a secret");
+    }
+    Ok(())
+}
+
+/// A provider pools all the machines that it ever ran.
+pub fn no_pair_or_provider_rebuilds(evidence: &Evidence) -> Result<()> {
+    let providers = evidence.recordings.iter().into_group_map_by(|it| &it.zone).into_values();
+    for machines in providers.chain(evidence.recordings.iter().combinations(2)) {
+        let names = machines.iter().map(|it| format!("{} in {}", it.name, it.zone)).join(", ");
+        ensure!(evidence.pool(machines).is_empty(), "{names} can rebuild a slot");
+    }
+    Ok(())
+}
+
+/// That the dealer declines to combine two shares does not show that they are too few. They would
+/// be enough if they lay on a line with the seed.
+pub fn no_pair_determines_a_seed(evidence: &Evidence) -> Result<()> {
+    for (entry, shares) in evidence.pool(&evidence.recordings) {
+        let seed = seed_of(&entry);
+        let rise = |share: &Share, times: &Share| -> Vec<u8> {
+            let point = &share.body[share.body.len() - seed.len()..];
+            point.iter().zip(&seed).map(|(y, seed)| multiply(y ^ seed, times.number.0)).collect()
+        };
+        for (a, b) in shares
+            .iter()
+            .unique_by(|share| share.number)
+            .collect_vec()
+            .into_iter()
+            .tuple_combinations()
+        {
+            ensure!(rise(a, b) != rise(b, a), "{a:?} and {b:?} give away the seed");
+        }
+    }
+    Ok(())
+}
+
+/// The control: the recordings do hold the records, for those who have enough of them.
+pub fn any_three_rebuild(evidence: &Evidence) -> Result<()> {
+    let latest: BTreeMap<_, _> = evidence.saved.iter().cloned().collect();
+    let present = evidence.recordings.iter().rev().unique_by(|machine| machine.number);
+    for three in present.combinations(3) {
+        let names = three.iter().map(|machine| &machine.name).join(", ");
+        let entries = evidence.pool(three);
+        for (key, value) in &latest {
+            let found = entries.iter().any(|(entry, _)| holds(entry, value) && holds(entry, key));
+            ensure!(found, "{names} cannot rebuild a record");
+        }
+    }
+    Ok(())
+}
+
+/// Cleaning saves it yet again. No seed is ever used twice, for that or any other record.
+pub fn the_same_record_gives_unrelated_shares(evidence: &Evidence) -> Result<()> {
+    let mut entries = evidence.pool(&evidence.recordings);
+    let seeds: BTreeSet<_> = entries.iter().map(|(entry, _)| seed_of(entry)).collect();
+    ensure!(seeds.len() == entries.len(), "two dealings have one seed");
+
+    entries.retain(|(entry, _)| holds(entry, &evidence.twin));
+    ensure!(entries.len() >= 2, "the record was not dealt twice");
+    let shares = entries.iter().flat_map(|(_, shares)| shares);
+    let mut words = shares.flat_map(|share| share.body.windows(WORD));
+    ensure!(words.all_unique(), "shares of the same record have bytes in common");
+    Ok(())
+}
+
+pub fn holds(entry: &Entry, text: &str) -> bool {
+    memchr::memmem::find(entry.batch.expose(), text.as_bytes()).is_some()
+}
+
+pub fn seed_of(entry: &Entry) -> Vec<u8> {
+    serde_json::from_value(serde_json::json!(entry.seed)).unwrap()
+}
+
+/// In the field of the `dealing` crate, from its definition.
+fn multiply(a: u8, b: u8) -> u8 {
+    (0..8).rev().fold(0, |sum, bit| (sum << 1) ^ ((sum >> 7) * 0x1d) ^ (((b >> bit) & 1) * a))
+}

@@ -1,0 +1,73 @@
+//! Plants, in a copy of the real recordings, each leak that a check is meant to catch.
+
+use aws_lc_rs::digest::{SHA256, digest};
+use bytes::Bytes;
+use dealing::Entry;
+use paxos::{AcceptorId, Ballot, Incarnation, Request, Session, Share, Slot, Tag};
+
+use crate::checks::*;
+use crate::tap::forge;
+
+pub fn each_is_caught(clean: &Evidence) {
+    let catches = |check: Check, leak: &str, plant: &dyn Fn(&mut Evidence)| {
+        let mut evidence = clean.clone();
+        plant(&mut evidence);
+        assert!(check(&evidence).is_err(), "the audit missed {leak}");
+    };
+    let entries = clean.pool(&clean.recordings);
+    let (entry, _) = entries.iter().find(|(entry, _)| holds(entry, &clean.twin)).unwrap();
+    let dealt = clean.dealer.deal(entry);
+    let own = dealt[clean.recordings[0].number.index()].clone();
+    let other = dealt[0].clone();
+
+    catches(only_requests_arrive, "a byte after a request", &|evidence| {
+        let frame = &mut evidence.recordings[0].messages[0];
+        *frame = [&frame[..], b"!"].concat().into();
+    });
+    catches(only_its_own_share_number, "another's share", &|it| send(it, 0, other.clone()));
+    catches(only_its_own_share_number, "another's share, relabelled", &|evidence| {
+        send(evidence, 0, Share::new(own.tag, own.number, other.body.clone()));
+    });
+    catches(resent_shares_are_identical, "a second version of a share", &|evidence| {
+        let mut share = evidence.recordings[0].shares().next().unwrap();
+        forge(&mut share);
+        send(evidence, 0, share);
+    });
+    let (key, value) = &clean.saved[0];
+    for (leak, bytes) in [
+        ("a key", key.as_bytes()),
+        ("15 bytes of a value", &value.as_bytes()[1001..1016]),
+        ("the hash of a value", digest(&SHA256, value.as_bytes()).as_ref()),
+        ("a seed", &seed_of(entry)),
+    ] {
+        let share = Share::new(own.tag, own.number, Bytes::copy_from_slice(bytes));
+        catches(no_secret_appears, leak, &|evidence| send(evidence, 0, share.clone()));
+    }
+    catches(no_pair_or_provider_rebuilds, "a replacement that is sent old slots", &|evidence| {
+        let newest = evidence.recordings.len() - 1;
+        let number = evidence.recordings[newest].number;
+        for (entry, _) in &entries {
+            send(evidence, newest, clean.dealer.deal_one(entry, number));
+        }
+    });
+    catches(no_pair_determines_a_seed, "the seed in place of its shares", &|evidence| {
+        let again = Entry { tag: Tag { slot: Slot(1 << 40), ..entry.tag }, ..entry.clone() };
+        let seed = seed_of(entry);
+        for share in clean.dealer.deal(&again).into_iter().take(3) {
+            let body = [&share.body[..share.body.len() - seed.len()], &seed].concat();
+            send(evidence, 0, Share::new(share.tag, share.number, body.into()));
+        }
+    });
+    catches(any_three_rebuild, "a tap that recorded nothing", &|evidence| {
+        evidence.recordings.last_mut().unwrap().messages.clear();
+    });
+    catches(the_same_record_gives_unrelated_shares, "bytes that come round again", &|evidence| {
+        send(evidence, 0, Share::new(own.tag, AcceptorId(1), own.body.slice(..64)));
+    });
+}
+
+fn send(evidence: &mut Evidence, machine: usize, share: Share) {
+    let session = Session { ballot: Ballot::default(), incarnation: Incarnation(0) };
+    let frame = wire::encode(Request::Mend(session, vec![share])).concat();
+    evidence.recordings[machine].messages.push(frame.into());
+}

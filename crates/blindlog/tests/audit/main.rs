@@ -1,0 +1,141 @@
+//! The secrecy audit. Real processes live through everything that makes a keeper send shares,
+//! while each cloud provider records all that reaches its acceptors. Needs `etcdctl`.
+//!
+//! `tap` records, `checks` judges the record, and `leaks` shows that each check can fail.
+
+mod checks;
+mod intruder;
+mod leaks;
+mod stage;
+mod tap;
+mod tls;
+
+use std::fs;
+
+use paxos::{Request, Sharing};
+use rand::RngExt;
+
+use checks::Evidence;
+use stage::{KEEPERS, Stage, eventually};
+
+#[test]
+fn providers_learn_nothing_under_ssms() {
+    audit(Sharing::Ssms);
+}
+
+#[test]
+fn providers_learn_nothing_under_shamir() {
+    audit(Sharing::Shamir);
+}
+
+fn audit(sharing: Sharing) {
+    let mut stage = Stage::start(sharing);
+    let twin = text(3000);
+    for _ in 0..2 {
+        stage.put("patient/saved-twice", &twin);
+    }
+    fail_over_while_writing(&mut stage);
+    catch_up_from_behind_the_trim_point(&mut stage);
+    mend_rot(&mut stage);
+    swap_shares_between_providers(&mut stage);
+    rebuild_past_a_forger(&mut stage);
+    intruder::try_every_door(&stage);
+
+    let evidence = Evidence::gather(&stage, twin);
+    drop(stage);
+    println!("{sharing}: {evidence}");
+    checks::ALL.iter().for_each(|check| check(&evidence).unwrap());
+    leaks::each_is_caught(&evidence);
+}
+
+fn fail_over_while_writing(stage: &mut Stage) {
+    let leader = stage.leader().0;
+    std::thread::scope(|scope| {
+        let before = stage.saved_count();
+        scope.spawn(|| (0..6).for_each(|_| stage.put(&new_key(), &text(2000))));
+        eventually("writes to flow", || stage.saved_count() >= before + 2);
+        stage.kill(leader);
+    });
+    stage.serve(leader);
+}
+
+fn catch_up_from_behind_the_trim_point(stage: &mut Stage) {
+    stage.kill("acceptor-6");
+    let left_at = stage.leader().1.committed;
+    churn_until(stage, "the trim point to pass acceptor-6", |stage| {
+        stage.leader().1.trim > left_at + 4
+    });
+    stage.serve("acceptor-6");
+    stage.await_everyone();
+    let jumps = |request| matches!(request, Request::Accept(_, it) if it.first == it.trim && it.trim > left_at);
+    assert!(stage.tap("acceptor-6").recording().requests().any(jumps));
+}
+
+/// Cleaning may trim the rotten share before the scrub gets to it, so each try spoils a new one.
+fn mend_rot(stage: &mut Stage) {
+    eventually("a mend", || {
+        stage.put(&new_key(), &text(2000));
+        let recording = stage.tap("acceptor-4").recording();
+        let body = recording.shares().filter(|it| it.body.len() > 600).last().unwrap().body;
+        stage.flip_bit("acceptor-4", &body[200..232]);
+        recording.requests().any(|request| matches!(request, Request::Mend(..)))
+    });
+}
+
+/// Provider-a ends up having seen the numbers 3, 4 and 5, though never all of one dealing.
+fn swap_shares_between_providers(stage: &mut Stage) {
+    stage.replace("acceptor-3", "provider-c").unwrap();
+    stage.await_everyone();
+    churn_until(stage, "provider-a's former share to be trimmed", |stage| {
+        let outcome = stage.replace("acceptor-5", "provider-a");
+        outcome
+            .inspect_err(|complaint| assert!(complaint.contains("formerly"), "{complaint}"))
+            .is_ok()
+    });
+    stage.await_everyone();
+}
+
+/// Only two honest acceptors may answer at first, so the forgeries are certain to be tried.
+fn rebuild_past_a_forger(stage: &mut Stage) {
+    for name in KEEPERS.into_iter().chain(["acceptor-1", "acceptor-2"]) {
+        stage.kill(name);
+    }
+    stage.tap("acceptor-7").forge_shares();
+    let slow = ["acceptor-3", "acceptor-4"].map(|name| stage.tap(name).hold_back_shares());
+    for name in KEEPERS {
+        fs::remove_dir_all(stage.cluster().data_dir(name)).unwrap();
+        stage.serve(name);
+    }
+    let logs = |stage: &Stage| KEEPERS.map(|name| stage.log(name)).concat();
+    eventually("a forged share to be tried", || logs(stage).contains("do not rebuild"));
+    drop(slow);
+
+    stage.assert_all_reads_back();
+    let logs = logs(stage);
+    let accusations: Vec<_> =
+        logs.lines().filter(|line| line.contains("a forged share")).collect();
+    assert!(!accusations.is_empty() && accusations.iter().all(|line| line.contains("acceptor=7")));
+    let status = stage.run("status").unwrap();
+    let accused: Vec<_> = status.lines().filter(|line| line.contains("forged")).collect();
+    assert!(accused.len() == 1 && accused[0].contains("acceptor-7"), "{status}");
+
+    stage.serve("acceptor-1");
+    stage.serve("acceptor-2");
+    stage.await_everyone();
+}
+
+fn churn_until(stage: &mut Stage, what: &str, mut is_done: impl FnMut(&mut Stage) -> bool) {
+    eventually(what, || {
+        let done = is_done(stage);
+        (0..if done { 0 } else { 3 }).for_each(|_| stage.put("patient/overwritten", &text(24_000)));
+        done
+    });
+}
+
+fn new_key() -> String {
+    format!("patient/{}", text(24))
+}
+
+fn text(length: usize) -> String {
+    rand::rng().sample_iter(rand::distr::Alphanumeric).take(length).map(char::from).collect()
+}

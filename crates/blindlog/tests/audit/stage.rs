@@ -1,0 +1,241 @@
+//! The [`Stage`] is a cluster of ten processes, with a tap before each untrusted acceptor.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::net::Ipv4Addr;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::process::{Child, Command};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use config::{Cluster, DevCluster};
+use parking_lot::Mutex;
+use paxos::{ClusterId, Sharing};
+use serde::Deserialize;
+use tokio::runtime::Runtime;
+
+use crate::tap::Tap;
+
+pub const KEEPERS: [&str; 3] = ["keeper-a1", "keeper-a2", "keeper-b1"];
+
+/// Only so that a hang fails.
+const PATIENCE: Duration = Duration::from_secs(120);
+const BASE_PORT: u16 = 23750;
+
+/// A log so small that a few dozen writes carry the trim point all the way round.
+const TUNING: &str = r#"[tuning]
+history_bytes = "1KiB"
+log_bytes_floor = "512KiB"
+segment_bytes = "128KiB"
+window_slots = 8
+scrub_interval = "100ms"
+reserve_bytes = "1MiB"
+"#;
+
+pub struct Stage {
+    pub runtime: Runtime,
+    /// Oldest first. Those of replaced machines stay, and go on listening.
+    pub taps: Vec<Arc<Tap>>,
+    /// Every key and value that was sent, in order.
+    pub saved: Mutex<Vec<(String, String)>>,
+    processes: Mutex<BTreeMap<String, Process>>,
+    dev: DevCluster,
+    folder: tempfile::TempDir,
+}
+
+struct Process(Child);
+
+impl Stage {
+    pub fn start(sharing: Sharing) -> Self {
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        let mut stage = Self {
+            runtime: runtime.worker_threads(1).enable_all().build().unwrap(),
+            taps: Vec::new(),
+            saved: Mutex::default(),
+            processes: Mutex::default(),
+            dev: DevCluster { id: ClusterId(7), base_port: BASE_PORT, sharing, wan: false },
+            folder: tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
+        };
+        let cluster = configure(stage.dev, stage.folder.path());
+        for node in cluster.nodes() {
+            if cluster.zones().iter().any(|zone| zone.name == node.zone && !zone.trusted) {
+                stage.install_tap(&node.name);
+            }
+            stage.serve(&node.name);
+        }
+        stage.await_everyone();
+        stage
+    }
+
+    pub fn cluster(&self) -> Cluster {
+        Cluster::load(self.folder.path().join("cluster.toml")).unwrap()
+    }
+
+    /// That of the machine which is `name` now.
+    pub fn tap(&self, name: &str) -> &Tap {
+        self.taps.iter().rfind(|tap| tap.name() == name).unwrap()
+    }
+
+    pub fn serve(&self, name: &str) {
+        let log = File::options().create(true).append(true).open(self.folder.path().join(name));
+        let mut command = blindlog(&self.home(name), &format!("serve --threads 1 --node {name}"));
+        let child = command.stderr(log.unwrap()).spawn().unwrap();
+        self.processes.lock().insert(name.into(), Process(child));
+    }
+
+    pub fn kill(&self, name: &str) {
+        self.processes.lock().remove(name);
+    }
+
+    /// Moves an acceptor to an empty machine in `zone`. The old one keeps running its tap.
+    pub fn replace(&mut self, name: &str, zone: &str) -> Result<(), String> {
+        let address = format!("{}:{BASE_PORT}", private_host());
+        self.run(&format!("replace --node {name} --zone {zone} --address {address}"))?;
+        self.install_tap(name);
+        self.serve(name);
+        Ok(())
+    }
+
+    /// Spoils `bytes` wherever the node has stored them.
+    pub fn flip_bit(&self, name: &str, bytes: &[u8]) {
+        let folder = acceptor::shard_folder(self.home(name).data_dir(name), Default::default());
+        for entry in fs::read_dir(folder).unwrap() {
+            let path = entry.unwrap().path();
+            // Segments are renamed and trimmed all the while.
+            if let (Ok(file), Ok(content)) =
+                (File::options().write(true).open(&path), fs::read(&path))
+                && let Some(at) = content.windows(bytes.len()).position(|it| it == bytes)
+            {
+                file.write_all_at(&[bytes[0] ^ 1], at as u64).unwrap();
+            }
+        }
+    }
+
+    pub fn log(&self, name: &str) -> String {
+        fs::read_to_string(self.folder.path().join(name)).unwrap()
+    }
+
+    pub fn run(&self, words: &str) -> Result<String, String> {
+        finish(blindlog(&self.cluster(), words))
+    }
+
+    pub fn leader(&self) -> (&'static str, keeper::Status) {
+        let mut leader = None;
+        eventually("a leader", || {
+            let status = self.status();
+            leader = KEEPERS.into_iter().zip(status).find(|(_, node)| node["state"] == "leader");
+            leader.is_some()
+        });
+        let (name, node) = leader.unwrap();
+        (name, keeper::Status::deserialize(&node["details"]).unwrap())
+    }
+
+    pub fn await_everyone(&self) {
+        let is_current = |node: &serde_json::Value| {
+            node["state"] == "leader" || {
+                (node["state"] == "standby" || node["state"] == "voting")
+                    && node["slots_behind"] == 0
+            }
+        };
+        eventually("all ten nodes to be up to date", || self.status().iter().all(is_current));
+    }
+
+    /// Tries until it is acknowledged.
+    pub fn put(&self, key: &str, value: &str) {
+        eventually("a write", || self.etcdctl(net::pki::CLIENT, &["put", key, value]).is_ok());
+        self.saved.lock().push((key.into(), value.into()));
+    }
+
+    pub fn saved_count(&self) -> usize {
+        self.saved.lock().len()
+    }
+
+    pub fn assert_all_reads_back(&self) {
+        let latest: BTreeMap<_, _> = self.saved.lock().iter().cloned().collect();
+        let expected: String = latest.iter().map(|(k, v)| format!("{k}\n{v}\n")).collect();
+        eventually("a read", || {
+            let read = self.etcdctl(net::pki::CLIENT, &["get", "--prefix", ""]);
+            read.inspect(|read| assert!(*read == expected, "a wrong answer")).is_ok()
+        });
+    }
+
+    pub fn etcdctl(&self, holder: &str, words: &[&str]) -> Result<String, String> {
+        let cluster = self.cluster();
+        let endpoints = cluster.keepers().map(|(_, it)| it.client.clone().unwrap());
+        let mut command = Command::new("etcdctl");
+        command.current_dir(cluster.pki_dir());
+        command.arg(format!("--endpoints={}", endpoints.collect::<Vec<_>>().join(",")));
+        command.args([format!("--cert={holder}.pem"), format!("--key={holder}-key.pem")]);
+        command.args(["--cacert=ca.pem", "--command-timeout=2s"]).args(words);
+        finish(command)
+    }
+
+    fn status(&self) -> Vec<serde_json::Value> {
+        let status: serde_json::Value = self.run("status --json").unwrap().parse().unwrap();
+        status["nodes"].as_array().unwrap().clone()
+    }
+
+    /// The configuration that the node's process runs under.
+    fn home(&self, name: &str) -> Cluster {
+        let tap = self.taps.iter().rfind(|tap| tap.name() == name);
+        tap.map_or_else(|| self.cluster(), |tap| tap.inside.clone())
+    }
+
+    fn install_tap(&mut self, name: &str) {
+        let folder = self.folder.path().join(format!("machine-{}", self.taps.len()));
+        let (outside, inside) = (self.cluster(), configure(self.dev, &folder));
+        let tap = Tap::open(&outside, outside.node(name).unwrap(), inside);
+        self.taps.push(self.runtime.block_on(tap));
+    }
+}
+
+impl Drop for Stage {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            KEEPERS.iter().for_each(|name| eprintln!("== {name}\n{}", self.log(name)));
+        }
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
+
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < PATIENCE, "gave up waiting for {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+fn configure(dev: DevCluster, folder: &Path) -> Cluster {
+    let text = dev.to_toml().replace("127.0.0.1", &private_host().to_string());
+    let (layout, _) = text.split_once("[tuning]").unwrap();
+    fs::create_dir_all(folder).unwrap();
+    fs::write(folder.join("cluster.toml"), [layout, TUNING].concat()).unwrap();
+    let cluster = Cluster::load(folder.join("cluster.toml")).unwrap();
+    net::pki::create(&cluster).unwrap();
+    cluster
+}
+
+/// One of sixteen million loopback addresses, so that its ports are free.
+fn private_host() -> Ipv4Addr {
+    Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random())
+}
+
+fn blindlog(cluster: &Cluster, words: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_blindlog"));
+    command.args(words.split(' ')).arg("--config").arg(cluster.path()).env("RUST_LOG", "info");
+    command
+}
+
+fn finish(mut command: Command) -> Result<String, String> {
+    let output = command.output().unwrap();
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+}

@@ -1,0 +1,176 @@
+//! A [`Tap`] is what any provider could do with its acceptor's key: answer at the acceptor's
+//! address, end TLS there, and keep a copy of everything.
+//!
+//! ```text
+//! keeper ── the cluster's TLS ──▶ tap ── the provider's own TLS ──▶ an unmodified acceptor
+//! ```
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use bytes::Bytes;
+use config::{Cluster, Node};
+use parking_lot::Mutex;
+use paxos::{AcceptorId, Reply, Request, Share};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedRwLockWriteGuard, RwLock, mpsc};
+use tokio_rustls::TlsAcceptor;
+
+use crate::tls::{self, read_frame, write_frame};
+
+pub struct Tap {
+    /// The provider's own configuration and authority, under which the acceptor runs.
+    pub inside: Cluster,
+    recording: Mutex<Recording>,
+    forging: AtomicBool,
+    /// Fetched shares leave only while nobody holds this for writing.
+    gate: Arc<RwLock<()>>,
+}
+
+/// All that one machine was ever sent.
+#[derive(Clone)]
+pub struct Recording {
+    pub name: String,
+    pub zone: String,
+    pub number: AcceptorId,
+    /// The first frame of each connection.
+    pub hellos: Vec<Bytes>,
+    /// All other frames but the empty ones, which are pings.
+    pub messages: Vec<Bytes>,
+}
+
+impl Tap {
+    pub async fn open(outside: &Cluster, node: &Node, inside: Cluster) -> Arc<Self> {
+        let recording = Mutex::new(Recording {
+            name: node.name.clone(),
+            zone: node.zone.clone(),
+            number: node.share.unwrap(),
+            hellos: Vec::new(),
+            messages: Vec::new(),
+        });
+        let tap = Arc::new(Self { inside, recording, forging: false.into(), gate: Arc::default() });
+        let port = TcpListener::bind(&node.address).await.unwrap();
+        let (tls, listening) = (tls::answer_as(outside, &node.name), tap.clone());
+        tokio::spawn(async move {
+            loop {
+                let (socket, _) = port.accept().await.unwrap();
+                tokio::spawn(listening.clone().relay(socket, tls.clone()));
+            }
+        });
+        tap
+    }
+
+    pub fn name(&self) -> String {
+        self.recording.lock().name.clone()
+    }
+
+    pub fn recording(&self) -> Recording {
+        self.recording.lock().clone()
+    }
+
+    /// From now on, every share on its way back is changed, and given a valid checksum.
+    pub fn forge_shares(&self) {
+        self.forging.store(true, Relaxed);
+    }
+
+    /// Delays shares on their way back, and no other reply, until the result is dropped.
+    pub fn hold_back_shares(&self) -> OwnedRwLockWriteGuard<()> {
+        futures_util::FutureExt::now_or_never(self.gate.clone().write_owned()).unwrap()
+    }
+
+    async fn relay(self: Arc<Self>, socket: TcpStream, tls: TlsAcceptor) -> io::Result<Infallible> {
+        socket.set_nodelay(true)?;
+        let mut outer = tls.accept(socket).await?;
+        let hello = read_frame(&mut outer).await?;
+        self.recording.lock().hellos.push(hello.clone());
+
+        let caller = if asks_for_status(&hello) { net::pki::CLIENT } else { "keeper-a1" };
+        let address = &self.inside.node(&self.name()).unwrap().address;
+        let mut inner = tls::call_as(&self.inside, caller, address).await?;
+        write_frame(&mut inner, &hello).await?;
+        write_frame(&mut outer, &read_frame(&mut inner).await?).await?;
+
+        let (from_keeper, mut to_keeper) = tokio::io::split(outer);
+        let (from_acceptor, to_acceptor) = tokio::io::split(inner);
+        let (replies, mut ready) = mpsc::unbounded_channel();
+        let answer = async {
+            loop {
+                let frame: Bytes = ready.recv().await.unwrap();
+                write_frame(&mut to_keeper, &frame).await?;
+            }
+        };
+        tokio::select! {
+            ended = self.record(from_keeper, to_acceptor) => ended,
+            ended = self.meddle(from_acceptor, &replies) => ended,
+            ended = answer => ended,
+        }
+    }
+
+    async fn record(
+        &self,
+        mut from_keeper: impl AsyncRead + Unpin,
+        mut to_acceptor: impl AsyncWrite + Unpin,
+    ) -> io::Result<Infallible> {
+        loop {
+            let frame = read_frame(&mut from_keeper).await?;
+            if !frame.is_empty() {
+                self.recording.lock().messages.push(frame.clone());
+            }
+            write_frame(&mut to_acceptor, &frame).await?;
+        }
+    }
+
+    async fn meddle(
+        &self,
+        mut from_acceptor: impl AsyncRead + Unpin,
+        replies: &mpsc::UnboundedSender<Bytes>,
+    ) -> io::Result<Infallible> {
+        loop {
+            let frame = read_frame(&mut from_acceptor).await?;
+            let Ok(Reply::Fetched(session, mut fetched)) = wire::decode(frame.clone()) else {
+                _ = replies.send(frame);
+                continue;
+            };
+            if self.forging.load(Relaxed) {
+                fetched.shares.iter_mut().for_each(forge);
+            }
+            let (gate, replies) = (self.gate.clone(), replies.clone());
+            tokio::spawn(async move {
+                drop(gate.read().await);
+                replies.send(wire::encode(Reply::Fetched(session, fetched)).concat().into())
+            });
+        }
+    }
+}
+
+impl Recording {
+    pub fn requests(&self) -> impl Iterator<Item = Request> {
+        self.messages.iter().filter_map(|frame| wire::decode(frame.clone()).ok())
+    }
+
+    pub fn shares(&self) -> impl Iterator<Item = Share> {
+        self.requests().flat_map(|request| match request {
+            Request::Accept(_, accept) => accept.shares,
+            Request::Mend(_, shares) => shares,
+            _ => Vec::new(),
+        })
+    }
+}
+
+pub fn asks_for_status(hello: &[u8]) -> bool {
+    serde_json::from_slice::<serde_json::Value>(hello).unwrap()["purpose"] == "status"
+}
+
+/// By turns in the sealed batch, in the share of the seed, and in the length.
+pub fn forge(share: &mut Share) {
+    let mut body = share.body.to_vec();
+    match share.tag.slot.0 % 3 {
+        0 => body[0] ^= 1,
+        1 => *body.last_mut().unwrap() ^= 1,
+        _ => body.push(0),
+    }
+    *share = Share::new(share.tag, share.number, body.into());
+}

@@ -197,7 +197,7 @@ impl Subscription {
     }
 
     pub fn handle_feed(&mut self, feed: Feed, log: &mut Log, now: Duration, out: &mut Outbox) {
-        if feed.trim > log.end() {
+        if feed.trim > log.end() && feed.trim < Slot::LIMIT {
             return out.push(Output::StartOver(feed.trim));
         }
         for entry in feed.entries {

@@ -13,7 +13,7 @@ use crate::Settings;
 use crate::desk::{Reads, Writes};
 use crate::feed::{Followers, Subscription};
 use crate::log::Log;
-use crate::messages::{Beacon, Message, Ticket, Write};
+use crate::messages::{Beacon, Lead, Message, Ticket, Write};
 use crate::outbox::{Done, Finished, Outbox, Output};
 use crate::peers::Peers;
 use crate::progress::Progress;
@@ -163,7 +163,9 @@ impl Keeper {
     fn handle_message(&mut self, from: KeeperId, message: Message, now: Duration) {
         match (message, &mut self.term) {
             (Message::Beacon(beacon), _) => self.handle_beacon(from, beacon, now),
-            (Message::Submit { ballot, writes }, Some(term)) if term.lead().ballot == ballot => {
+            (Message::Submit { ballot, writes }, Some(term))
+                if term.lead() == Lead { ballot, serving: true } =>
+            {
                 term.handle_submit(from, writes, context!(self, now));
             }
             (Message::Submit { ballot, writes }, _) => {

@@ -6,9 +6,9 @@ use paxos::ClusterId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::frame::{self, Frame};
-use crate::link::Stream;
 use crate::{Error, Result};
 
 /// Raised whenever the encoding of any message between nodes changes.
@@ -44,14 +44,18 @@ struct Hello {
 type Answer = std::result::Result<Value, String>;
 
 /// The caller's half.
-pub async fn greet(stream: &mut Stream, cluster: &Cluster, purpose: Purpose) -> Result<Value> {
+pub async fn greet(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    cluster: &Cluster,
+    purpose: Purpose,
+) -> Result<Value> {
     let purpose = serde_json::json!(purpose);
     write(stream, &Hello { version: VERSION, cluster: cluster.id, purpose }).await?;
     read::<Answer>(stream).await?.map_err(Error::Refused)
 }
 
 /// The listener's first half.
-pub async fn hear(stream: &mut Stream, cluster: &Cluster) -> Result<Purpose> {
+pub async fn hear(stream: &mut (impl AsyncRead + Unpin), cluster: &Cluster) -> Result<Purpose> {
     let hello: Hello = read(stream).await?;
     agree("protocol version", hello.version, VERSION)?;
     agree("cluster id", hello.cluster, cluster.id)?;
@@ -59,7 +63,7 @@ pub async fn hear(stream: &mut Stream, cluster: &Cluster) -> Result<Purpose> {
 }
 
 /// The listener's second half.
-pub async fn answer(stream: &mut Stream, answer: Answer) -> Result<()> {
+pub async fn answer(stream: &mut (impl AsyncWrite + Unpin), answer: Answer) -> Result<()> {
     write(stream, &answer).await
 }
 
@@ -70,12 +74,12 @@ fn agree<T: PartialEq + ToString>(what: &'static str, caller: T, listener: T) ->
     Err(Error::Mismatch { what, caller: caller.to_string(), listener: listener.to_string() })
 }
 
-async fn write(stream: &mut Stream, value: &impl Serialize) -> Result<()> {
+async fn write(stream: &mut (impl AsyncWrite + Unpin), value: &impl Serialize) -> Result<()> {
     let json = Bytes::from(serde_json::to_vec(value).expect("all keys are strings"));
     frame::write(stream, &[Frame::new(vec![json])?]).await
 }
 
-async fn read<T: DeserializeOwned>(stream: &mut Stream) -> Result<T> {
+async fn read<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> Result<T> {
     let json = frame::read(stream, BYTES_MAX, || ()).await?;
     Ok(serde_json::from_slice(&json).map_err(|_| wire::Malformed)?)
 }

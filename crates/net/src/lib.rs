@@ -29,3 +29,11 @@ pub use error::{Error, Result};
 pub use identity::Identity;
 pub use listen::{Listener, listen};
 pub use outbox::Sender;
+
+/// All that reads a peer's bytes before they are a message.
+#[cfg(feature = "fuzz")]
+pub mod decoders {
+    pub use crate::badge::Badge;
+    pub use crate::frame::{Frame, read as read_frame};
+    pub use crate::hello::{Purpose, greet, hear};
+}

@@ -226,6 +226,7 @@ impl Acceptor {
         let mut next = (accept.first, accept.previous);
         let joins = accept.first <= start || chain.previous(accept.first) == Some(accept.previous);
         joins
+            && start < Slot::LIMIT
             && accept.shares.iter().all(|share| {
                 let tag = &share.tag;
                 let follows = (tag.slot, tag.previous) == next;

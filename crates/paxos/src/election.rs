@@ -8,6 +8,10 @@ use std::time::Duration;
 use crate::messages::Probed;
 use crate::{AcceptorId, Ballot, Quorums};
 
+/// How far one campaign goes beyond what a threshold of acceptors has promised. Otherwise a single
+/// one could claim the last ballot there is, and no leader could ever follow the next.
+const LEAP_MAX: u64 = 1024;
+
 #[derive(Clone, Debug)]
 pub struct Election {
     quorums: Quorums,
@@ -16,12 +20,14 @@ pub struct Election {
     /// Each acceptor's last answer to a probe, and when it came.
     answers: Vec<Option<(Probed, Duration)>>,
     highest: Ballot,
+    /// The last that this keeper campaigned with.
+    own: Ballot,
 }
 
 impl Election {
     pub fn new(quorums: Quorums, shelf_life: Duration) -> Self {
         let answers = vec![None; quorums.acceptors()];
-        Self { quorums, shelf_life, answers, highest: Ballot::default() }
+        Self { quorums, shelf_life, answers, highest: Ballot::default(), own: Ballot::default() }
     }
 
     pub fn handle_probed(&mut self, from: AcceptorId, probed: Probed, now: Duration) {
@@ -54,8 +60,15 @@ impl Election {
     }
 
     pub fn next_ballot(&mut self, nonce: u64) -> Ballot {
-        self.saw(Ballot { number: self.highest.number + 1, nonce });
-        self.highest
+        let answers = self.answers.iter().flatten();
+        let mut promised: Vec<u64> = answers.map(|(probed, _)| probed.promised.number).collect();
+        promised.sort_unstable();
+        let attested = promised.into_iter().rev().nth(self.quorums.threshold() - 1).unwrap_or(0);
+        let credible = attested.max(self.own.number).saturating_add(LEAP_MAX);
+        self.own = Ballot { number: self.highest.number.min(credible).saturating_add(1), nonce };
+        self.highest = Ballot::default();
+        self.saw(self.own);
+        self.own
     }
 
     fn answer(&self, acceptor: AcceptorId, now: Duration) -> Option<Probed> {

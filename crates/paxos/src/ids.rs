@@ -88,6 +88,11 @@ impl AcceptorId {
     }
 }
 
+impl Slot {
+    /// Beyond any real log and far from overflow. Nobody jumps to a trim point this high.
+    pub const LIMIT: Slot = Slot(1 << 62);
+}
+
 impl Add<u64> for Slot {
     type Output = Slot;
 

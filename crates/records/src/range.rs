@@ -86,13 +86,13 @@ impl<V: View> Reading<'_, V> {
 
     /// Reads a value that need not end up in the response.
     pub fn inspect(&mut self, record: &Record) -> Result<Bytes, Failure> {
-        self.budget.visit(record.facts.value_bytes >> 10)?;
+        self.budget.visit(record.facts.value_bytes as usize >> 10)?;
         Ok(record.value(self.view)?)
     }
 
     /// Reads a whole record for the response.
     pub fn fetch(&mut self, key: Bytes, record: &Record) -> Result<KeyValue, Failure> {
-        self.budget.respond(RECORD_BYTES + key.len() + record.facts.value_bytes)?;
+        self.budget.respond(RECORD_BYTES + key.len() + record.facts.value_bytes as usize)?;
         Ok(key_value(key, record, record.value(self.view)?))
     }
 }
@@ -182,7 +182,9 @@ impl<'a> Choice<'a> {
 
     fn bytes_of(&self, chosen: &Chosen) -> usize {
         let has_value = self.needs_values() || !self.request.keys_only;
-        RECORD_BYTES + chosen.key.len() + usize::from(has_value) * chosen.record.facts.value_bytes
+        RECORD_BYTES
+            + chosen.key.len()
+            + usize::from(has_value) * chosen.record.facts.value_bytes as usize
     }
 }
 

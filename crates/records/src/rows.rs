@@ -55,7 +55,7 @@ pub struct Stamp {
 pub struct Facts {
     pub create_revision: i64,
     pub version: i64,
-    pub value_bytes: usize,
+    pub value_bytes: u32,
 }
 
 /// A key's newest version. It outlasts a delete for as long as the history before that does.

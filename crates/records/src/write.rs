@@ -58,7 +58,7 @@ impl<'a> Writing<'a> {
         let prev_kv = prev_kv.transpose()?;
         let unborn = Facts { create_revision: self.stamp.revision, ..Facts::default() };
         let old = latest.facts.unwrap_or(unborn);
-        let facts = Facts { version: old.version + 1, value_bytes: value.len(), ..old };
+        let facts = Facts { version: old.version + 1, value_bytes: value.len() as u32, ..old };
         self.add_version(put.key.clone(), latest, Some(facts), value)?;
         Ok(PutResponse { header: header(self.counters.revision), prev_kv })
     }

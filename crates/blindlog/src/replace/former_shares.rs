@@ -44,7 +44,7 @@ pub fn review(file: &mut ClusterFile, survey: &Survey) -> Result<()> {
                 say(format!("All that {} was sent of its former shares is trimmed.", zone.name));
             }
             (Some(until), trim) => say(format!(
-                "The former shares of {} count until the trim point reaches slot {until}{}.",
+                "The former shares of {} count until every keeper's trim point reaches slot {until}{}.",
                 zone.name,
                 trim.map_or(String::new(), |trim| format!("; it is at {trim}")),
             )),
@@ -58,10 +58,11 @@ pub fn review(file: &mut ClusterFile, survey: &Survey) -> Result<()> {
     Ok(())
 }
 
-/// No keeper will send a share of any slot below this.
+/// No keeper will send a share of any slot below this. Unknown unless all of them answer: a frozen
+/// leader would wake with its old log, and start to catch the newcomer up from it.
 fn trim_point(survey: &Survey) -> Option<Slot> {
     survey.serving_leader()?;
-    survey.keepers().map(|(_, status)| status.trim).min()
+    survey.of_role(Role::Keeper).map(|seen| Some(seen.keeper.as_ref()?.trim)).min()?
 }
 
 /// No replaced machine has been, or will be, sent a slot at or above this. Unknown while a keeper

@@ -73,3 +73,18 @@ fn a_share_that_left_a_provider_counts_until_its_slots_are_trimmed() {
     assert!(site.config().contains("\nformer_shares = [5]"));
     assert!(!site.config().contains("\nformer_shares = [3]"));
 }
+
+#[test]
+fn a_former_share_counts_while_a_silent_keeper_may_still_hold_its_slots() {
+    let site = Site::new();
+    let former = "name = \"provider-c\"\nformer_shares = [3]\nformer_until = 0";
+    site.configure(|text| text.replace("name = \"provider-c\"", former));
+    let _dev = site.dev("");
+    let swap = "replace --node acceptor-5 --zone provider-c --old-is-dead";
+
+    kill_process(site.pid("keeper-b1"), Signal::STOP).unwrap();
+    eventually("a leader", || site.status()["serving"] == true);
+    assert_refused(site.run(swap), "share 3 (formerly in provider-c)");
+    kill_process(site.pid("keeper-b1"), Signal::CONT).unwrap();
+    eventually("the move to be allowed", || site.run(swap).is_ok());
+}

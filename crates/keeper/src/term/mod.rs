@@ -132,7 +132,7 @@ impl Term {
     pub fn handle_submit(&mut self, from: KeeperId, writes: Vec<Write>, cx: &mut Context) {
         match &mut self.stage {
             Stage::Serving { intake, .. } => intake.enqueue(from, writes, cx),
-            _ => unreachable!("writes are submitted only to a ballot that has said it serves"),
+            _ => unreachable!("the keeper hands back writes unless this term serves"),
         }
     }
 

@@ -150,8 +150,10 @@ impl Leader {
         let (holders, others): (Vec<&Link>, Vec<&Link>) = witnesses.iter().partition(|link| {
             dealing.is_some() && link.promise.ledger.chain().dealing(slot) == dealing
         });
-        let shares: Vec<Share> =
-            holders.iter().filter_map(|link| link.inflow.share(slot)).cloned().collect();
+        // Only a ledger that lies can put one dealing's slot after another predecessor.
+        let follows = |share: &&Share| previous.is_none_or(|it| it == share.tag.previous);
+        let shares = holders.iter().filter_map(|link| link.inflow.share(slot));
+        let shares: Vec<Share> = shares.filter(follows).cloned().collect();
         let failed = matches!(&self.phase, Phase::Recovering(notes) if notes.failed == shares);
         if let Some(dealing) = dealing
             && shares.len() >= self.quorums.threshold()

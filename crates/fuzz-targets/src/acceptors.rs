@@ -1,0 +1,132 @@
+//! An acceptor with its real storage: the requests that it is sent, and the folder it starts from.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use acceptor::Storage;
+use paxos::messages::{Accept, Confirm, Prepare};
+use paxos::{Acceptor, AcceptorId, Ballot, Incarnation, Reply, Request, Round, Session, Slot};
+use segments::{Disk, MemoryDisk};
+
+use crate::fixture::{self, contents, dealer, disk_with_log, entry, log_on, right_checksums};
+use crate::{Target, encode, join, split};
+
+const NUMBER: AcceptorId = AcceptorId(3);
+
+/// Whatever it was told, it must be able to start again from what it wrote.
+pub const REQUESTS: Target = Target {
+    name: "requests",
+    seeds: || vec![join(script().into_iter().map(encode))],
+    feed: |input| {
+        let disk = Arc::new(MemoryDisk::new());
+        let mut node = Node::start(disk.clone(), NUMBER).unwrap();
+        let mut well_formed = true;
+        for piece in split(input) {
+            match wire::decode(piece) {
+                Ok(request) => well_formed &= !matches!(node.ask(request), Some(Reply::Lost(_))),
+                Err(_) => well_formed = false,
+            }
+        }
+        let again = Node::start(disk, NUMBER).unwrap();
+        assert_eq!(again.rules.ledger(), node.rules.ledger());
+        well_formed
+    },
+};
+
+/// The input is what the ledger file's checksum covers, and then each entry of the log.
+pub const FOLDER: Target = Target {
+    name: "acceptor-folder",
+    seeds: || {
+        let disk = Arc::new(MemoryDisk::new());
+        let mut node = Node::start(disk.clone(), NUMBER).unwrap();
+        script().into_iter().take(3).for_each(|request| drop(node.ask(request)));
+        let ledger = contents(&*disk, "ledger.a");
+        let length = u32::from_le_bytes(ledger[4..8].try_into().unwrap()) as usize;
+        vec![join([ledger[8..8 + length].to_vec()].into_iter().chain(log_on(disk)))]
+    },
+    feed: |input| {
+        let pieces = split(input);
+        let (ledger, disk) = (&pieces[0], disk_with_log(&pieces[1..]));
+        let head = [crc32fast::hash(ledger), ledger.len() as u32].map(u32::to_le_bytes);
+        let checked = [head.as_flattened(), ledger].concat();
+        for (name, content) in [("ledger.a", checked), ("ledger.b", ledger.to_vec())] {
+            disk.open_to_write(name).unwrap();
+            disk.edit(name, |bytes| *bytes = content);
+        }
+        let Ok(mut node) = Node::start(disk, NUMBER) else { return false };
+        let held = node.storage.shelf().fetch(Slot(0)..Slot(u64::MAX)).unwrap();
+        script().into_iter().for_each(|request| drop(node.ask(request)));
+        !held.shares.is_empty()
+    },
+};
+
+pub struct Node {
+    pub rules: Acceptor,
+    storage: Storage,
+    pub now: Duration,
+}
+
+impl Node {
+    pub fn start(disk: Arc<MemoryDisk>, number: AcceptorId) -> acceptor::Result<Self> {
+        let options =
+            acceptor::Options { segment_bytes: 1024, reserve_bytes: 1, quota_bytes: None };
+        let (seat, now) = (fixture::seat(number), Duration::ZERO);
+        let (storage, ledger, committed) = Storage::open(disk, seat, options)?;
+        Ok(Self {
+            rules: Acceptor::new(seat, Incarnation(1), ledger, committed, now),
+            storage,
+            now,
+        })
+    }
+
+    pub fn ask(&mut self, mut request: Request) -> Option<Reply> {
+        if let Request::Accept(_, Accept { shares, .. }) | Request::Mend(_, shares) = &mut request {
+            right_checksums(shares);
+        }
+        self.rules.set_disk_health(self.storage.shelf().health());
+        let effect = self.rules.handle(request, self.now);
+        self.storage.carry_out([((), effect)]).unwrap().pop().map(|((), reply)| reply)
+    }
+}
+
+/// The session of the leader whose ballot and dealing are both `term`.
+pub fn session(term: u64) -> Session {
+    Session { ballot: Ballot { number: term, nonce: term }, incarnation: Incarnation(1) }
+}
+
+pub fn prepare(term: u64) -> Request {
+    Request::Prepare(Prepare { ballot: session(term).ballot, attempt: 0 })
+}
+
+/// Proposes `slots`, which follow a slot of the term `previous`. All before them are committed.
+pub fn accept(to: AcceptorId, term: u64, slots: std::ops::Range<u64>, previous: u64) -> Accept {
+    let first = slots.start;
+    let entries =
+        slots.map(|slot| entry(slot, term, if slot == first { previous } else { term }, b""));
+    let shares: Vec<_> = entries.map(|entry| dealer().deal_one(&entry, to)).collect();
+    let (first, previous) = (Slot(first), shares[0].tag.previous);
+    Accept {
+        first,
+        previous,
+        shares,
+        committed: first,
+        trim: Slot(0),
+        veterans: Default::default(),
+    }
+}
+
+fn script() -> Vec<Request> {
+    let confirm = Confirm { round: Round(1), committed: Slot(2), healthy: true, admitted: true };
+    let later = Accept { trim: Slot(1), ..accept(NUMBER, 2, 3..5, 1) };
+    vec![
+        prepare(1),
+        Request::Accept(session(1), accept(NUMBER, 1, 0..2, 0)),
+        Request::Accept(session(1), accept(NUMBER, 1, 2..4, 1)),
+        Request::Confirm(session(1), confirm),
+        Request::Probe,
+        prepare(2),
+        Request::Fetch(session(2), Slot(0)..Slot(4)),
+        Request::Accept(session(2), later.clone()),
+        Request::Mend(session(2), later.shares),
+    ]
+}

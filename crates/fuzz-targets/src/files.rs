@@ -1,0 +1,83 @@
+//! A folder of segments, and `cluster.toml`.
+
+use std::sync::Arc;
+
+use config::{Cluster, Load, Plan};
+use segments::{Disk, Log, Options};
+
+use crate::fixture::{DEV, contents, disk_with, disk_with_log};
+use crate::{Target, join, split};
+
+const OPTIONS: Options = Options { segment_bytes: 1024 };
+
+/// The input is a name, its file's content, another name, and so on.
+pub const SEGMENTS: Target = Target {
+    name: "segments",
+    seeds: || {
+        let disk = disk_with_log(&[&[1; 500][..], b"", &[2; 500], b"fourth", b"fifth"]);
+        let files = disk.list().unwrap().into_iter();
+        vec![join(files.flat_map(|(name, _)| [name.clone().into(), contents(&*disk, &name)]))]
+    },
+    feed: |input| {
+        let pieces = split(input);
+        let files = pieces.as_chunks().0.iter().filter_map(|[name, content]| {
+            let name = str::from_utf8(name).ok()?;
+            Some((name, with_right_checksums(name, content.to_vec())))
+        });
+        use_log(disk_with(files)).is_ok()
+    },
+};
+
+pub const CONFIGURATION: Target = Target {
+    name: "configuration",
+    seeds: || {
+        let text = DEV.to_toml();
+        let (layout, tuning) = text.split_once("[tuning]").unwrap();
+        let layout = layout.lines().filter(|line| !line.starts_with('#')).collect::<Vec<_>>();
+        let moved = "trusted = false\nformer_shares = [3]\nformer_until = 9\nprovider = \"a\"";
+        let layout = layout.join("\n").replacen("trusted = false", moved, 1);
+        let tuning = tuning.replace("\n# ", "\n") + "log_to_live_ratio = 2.0\n";
+        vec![format!("{layout}\n[tuning]{tuning}").into()]
+    },
+    feed: |input| match Cluster::parse(&String::from_utf8_lossy(input), "cluster.toml") {
+        Ok(cluster) => !Plan::new(&cluster, Load::default()).to_string().is_empty(),
+        Err(error) => error.to_string().is_empty(),
+    },
+};
+
+fn use_log(disk: Arc<dyn Disk>) -> segments::Result<()> {
+    let mut log = Log::open(disk.clone(), OPTIONS)?;
+    let (reader, span) = (log.reader(), log.span());
+    let found = reader.scrub(span.clone(), usize::MAX)?;
+    let intact = found.iter().all(|found| matches!(found, segments::Found::Intact(..)));
+    _ = reader.read_part(span.start, 1, 100);
+    if let Some(damaged) = log.damage_at_open().first() {
+        log.mend(damaged.start, &[vec!["mended".into()]])?;
+    }
+    log.append(&[b"more"])?;
+    log.trim(span.start + 1)?;
+    log.purge()?;
+    log.truncate(span.end)?;
+    Log::open(disk, OPTIONS)?.reader().salvage(log.span(), 64)?;
+    if intact && !found.is_empty() { Ok(()) } else { Err(segments::Error::PastEnd) }
+}
+
+/// Those of each header and of the offset table. A payload's is left to be right or wrong.
+fn with_right_checksums(name: &str, mut file: Vec<u8>) -> Vec<u8> {
+    for at in 0..file.len().saturating_sub(27) {
+        if file[at..].starts_with(&[0xb1, 0x1d, 0x10, 0x96]) {
+            let mut hasher = crc32fast::Hasher::new_with_initial(at as u32);
+            hasher.update(&file[at..at + 24]);
+            file[at + 24..at + 28].copy_from_slice(&hasher.finalize().to_le_bytes());
+        }
+    }
+    if let Some((first, _)) = name.split_once('-').filter(|_| !name.contains("open"))
+        && let Ok(first) = first.parse::<u64>()
+        && let Some((table, checksum)) = file.split_last_chunk_mut::<4>()
+        && let Some(entries) = table.last_chunk().copied().map(u32::from_le_bytes)
+        && let Some(at) = table.len().checked_sub(4 * (entries as usize + 2))
+    {
+        *checksum = crc32fast::hash(&[&first.to_le_bytes(), &table[at..]].concat()).to_le_bytes();
+    }
+    file
+}

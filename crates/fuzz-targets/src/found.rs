@@ -1,0 +1,85 @@
+//! What fuzzing, or reading the code as an attacker, has found. Each of these once failed.
+
+use std::sync::Arc;
+
+use keeper::Ticket;
+use keeper::messages::{Beacon, Feed, Message, Write};
+use paxos::messages::{Accept, Probed};
+use paxos::{Ballot, Reply, Request, Slot};
+
+use crate::acceptors::{Node, accept, prepare, session};
+use crate::cluster::{HOSTILE, STEPS, Scene};
+
+#[test]
+fn an_acceptor_cannot_use_up_the_ballots() {
+    for number in [u64::MAX, u64::MAX - 1] {
+        let promised = Ballot { number, nonce: 0 };
+        let mut scene = Scene::new();
+        scene.play(|reply| match reply {
+            Reply::Probed(probed) => Some(Reply::Probed(Probed { promised, ..probed })),
+            honest => Some(honest),
+        });
+        assert!(scene.wrote && scene.ballot.number < 1 << 20);
+    }
+}
+
+#[test]
+fn a_trim_point_that_no_batch_vouches_for_erases_nothing() {
+    for trim in [Slot(1), Slot(1000)] {
+        let mut scene = Scene::new();
+        let lie = Accept { trim, ..accept(HOSTILE, 2, 2..3, 1) };
+        scene.acceptors[HOSTILE.index()].ask(Request::Accept(session(2), lie));
+        scene.play(Some);
+        for honest in &scene.acceptors[1..] {
+            assert_eq!(honest.rules.ledger().chain().start(), Slot(0));
+        }
+        assert!(!scene.wrote);
+    }
+}
+
+#[test]
+fn a_slot_that_an_acceptor_grafts_onto_another_branch_is_not_rebuilt() {
+    let mut scene = Scene::new();
+    let hostile = &mut scene.acceptors[HOSTILE.index()];
+    hostile.ask(prepare(3));
+    hostile.ask(Request::Accept(session(3), accept(HOSTILE, 1, 3..4, 2)));
+    scene.play(Some);
+    assert!(scene.wrote);
+}
+
+#[test]
+fn an_acceptor_refuses_a_slot_that_it_could_not_start_from() {
+    let mut node = Node::start(Arc::default(), HOSTILE).unwrap();
+    node.ask(prepare(1));
+    let jump = Accept { trim: Slot(u64::MAX - 1), ..accept(HOSTILE, 1, 0..1, 0) };
+    assert_eq!(node.ask(Request::Accept(session(1), jump)), Some(Reply::Lost(session(1))));
+}
+
+#[test]
+fn a_write_submitted_to_a_candidate_does_not_stop_it() {
+    let mut scene = Scene::new();
+    scene.play(Some);
+    let writes = vec![Write { ticket: Ticket(1), command: Default::default() }];
+    let submit = Message::Submit { ballot: scene.ballot, writes };
+    let mut scene = Scene::new();
+    scene.mail = vec![submit; STEPS].into();
+    // A commit point that is out of reach keeps it a candidate.
+    let beacon = Beacon { lead: None, committed: Slot(9), eligible: false, current: false };
+    scene.mail.push_front(Message::Beacon(beacon));
+    scene.play(Some);
+    assert!(!scene.wrote);
+}
+
+#[test]
+fn a_refusal_cannot_fill_the_log() {
+    assert!(net::Error::Refused("no\n".repeat(100_000)).to_string().len() < 400);
+}
+
+#[test]
+fn a_keeper_does_not_start_over_at_the_last_slot_there_is() {
+    let mut scene = Scene::new();
+    let feed = Feed { subscription: 0, trim: Slot(u64::MAX), entries: Vec::new() };
+    scene.mail.push_back(Message::Feed(feed));
+    scene.play(Some);
+    assert!(scene.wrote);
+}

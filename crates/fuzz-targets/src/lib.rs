@@ -1,0 +1,83 @@
+//! A [`Target`] feeds arbitrary bytes to code that reads the network or the disk, and goes on to
+//! use whatever was decoded. None may panic, hang, or take memory out of proportion to its input.
+//!
+//! `tests/mutate.rs` runs each for a moment, and `fuzz/run` for as long as you like. Checksums
+//! stop accidents and not attackers, so targets make them right before the code under test looks.
+
+mod acceptors;
+mod cluster;
+mod files;
+mod fixture;
+#[cfg(test)]
+mod found;
+mod links;
+mod shares;
+mod stores;
+
+use bytes::Bytes;
+
+/// Parts an input into messages or files. Unlike lengths, it survives insertions and deletions.
+pub const SEPARATOR: &[u8; 4] = b"\xfe||\xfe";
+
+/// The most that a target's own fixture takes, and the 2 MiB that a frame may reserve on trust.
+const BASE_BYTES: u64 = 3 << 20;
+/// Two bytes of protobuf make an empty operation, of about 100 bytes in a list that doubles.
+const BYTES_PER_INPUT_BYTE: u64 = 256;
+
+pub struct Target {
+    pub name: &'static str,
+    /// Well-formed inputs to start from.
+    pub seeds: fn() -> Vec<Vec<u8>>,
+    /// Returns whether the input was well-formed, as every seed must be.
+    pub feed: fn(&[u8]) -> bool,
+}
+
+pub const TARGETS: [Target; 14] = [
+    links::FRAMES,
+    links::HELLO,
+    links::BADGE,
+    acceptors::REQUESTS,
+    cluster::REPLIES,
+    cluster::KEEPER_MESSAGES,
+    shares::REBUILD,
+    files::SEGMENTS,
+    acceptors::FOLDER,
+    stores::BATCHES,
+    stores::KEEPER_FOLDER,
+    stores::ROWS,
+    stores::COMMANDS,
+    files::CONFIGURATION,
+];
+
+impl Target {
+    pub fn named(name: &str) -> &'static Self {
+        TARGETS.iter().find(|target| target.name == name).expect("there is no such target")
+    }
+
+    /// Feeds `input`, and panics if that took too much memory.
+    pub fn check(&self, input: &[u8]) -> bool {
+        let mut well_formed = false;
+        let peak_bytes = allocation_counter::measure(|| well_formed = (self.feed)(input)).bytes_max;
+        let bound = BASE_BYTES + BYTES_PER_INPUT_BYTE * input.len() as u64;
+        assert!(peak_bytes <= bound, "{} bytes of input took {peak_bytes} bytes", input.len());
+        well_formed
+    }
+}
+
+fn join(pieces: impl IntoIterator<Item = Vec<u8>>) -> Vec<u8> {
+    Vec::from_iter(pieces).join(&SEPARATOR[..])
+}
+
+fn split(mut input: &[u8]) -> Vec<Bytes> {
+    let mut pieces = Vec::new();
+    while let Some(at) = input.windows(SEPARATOR.len()).position(|it| it == SEPARATOR) {
+        pieces.push(Bytes::copy_from_slice(&input[..at]));
+        input = &input[at + SEPARATOR.len()..];
+    }
+    pieces.push(Bytes::copy_from_slice(input));
+    pieces
+}
+
+fn encode(message: impl wire::Message) -> Vec<u8> {
+    wire::encode(message).concat()
+}

@@ -1,0 +1,63 @@
+//! What a peer can say before any message: its certificate, its hello, and frames.
+
+use futures_util::FutureExt;
+use net::decoders::{Badge, Frame, Purpose, greet, hear, read_frame};
+use net::pki;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use tokio::io::{join, sink};
+
+use crate::Target;
+use crate::fixture::{CLUSTER, DEV};
+
+pub const FRAMES: Target = Target {
+    name: "frames",
+    seeds: || vec![[frame(b""), frame(b"one"), frame(&[7; 300])].concat()],
+    feed: |mut input| {
+        while !input.is_empty() {
+            if read_frame(&mut input, Frame::BYTES_MAX, || ()).now_or_never().unwrap().is_err() {
+                return false;
+            }
+        }
+        true
+    },
+};
+
+/// The input is heard by a listener as a hello, and by a caller as its answer.
+pub const HELLO: Target = Target {
+    name: "hello",
+    seeds: || {
+        let mut hello = Vec::new();
+        _ = greet(&mut join(&[][..], &mut hello), &CLUSTER, Purpose::Status).now_or_never();
+        let hello = String::from_utf8(hello.split_off(4)).unwrap();
+        let link = hello.replace(r#""status""#, r#"{"link":{"link":5,"index":0,"count":1}}"#);
+        vec![hello.into(), link.into(), br#"{"Ok":{"end":1}}"#.into(), br#"{"Err":"no"}"#.into()]
+    },
+    feed: |input| {
+        let input = frame(input);
+        let stream = || join(&input[..], sink());
+        let heard = hear(&mut stream(), &CLUSTER).now_or_never().unwrap();
+        let answer = greet(&mut stream(), &CLUSTER, Purpose::Status).now_or_never().unwrap();
+        heard.is_ok() || matches!(answer, Ok(_) | Err(net::Error::Refused(_)))
+    },
+};
+
+/// The only seeds that differ from run to run, in their keys and signatures.
+pub const BADGE: Target = Target {
+    name: "badge",
+    seeds: || {
+        let folder = tempfile::tempdir().unwrap();
+        let cluster = config::Cluster::parse(&DEV.to_toml(), folder.path().join("cluster.toml"));
+        let cluster = cluster.unwrap();
+        pki::create(&cluster).unwrap();
+        let read = |holder| CertificateDer::from_pem_file(pki::certificate_path(&cluster, holder));
+        [pki::CLIENT, "keeper-a1", "acceptor-3"].map(|it| read(it).unwrap().to_vec()).into()
+    },
+    feed: |input| {
+        Badge::read(&input.into()).inspect(|badge| _ = badge.expect(&CLUSTER, "acceptor-3")).is_ok()
+    },
+};
+
+fn frame(body: &[u8]) -> Vec<u8> {
+    [&(body.len() as u32).to_le_bytes(), body].concat()
+}

@@ -1,0 +1,191 @@
+//! A keeper's store and the records in it: batches, files, rows, and clients' commands.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use etcd_proto::request_op::Request as Operation;
+use etcd_proto::*;
+use records::{Budget, Records, Request, Retention};
+use segments::MemoryDisk;
+use store::index::MemoryIndex;
+use store::{Applier, Draft, Executor, Folder, Index, Reader, Scribe, StateMachine, View, Work};
+
+use crate::fixture::{disk_with_log, entry, log_on, store_options};
+use crate::{Target, join, split};
+
+const BUDGET: Budget = Budget { keys: 1000, response_bytes: 1 << 18 };
+
+/// Each piece is a committed batch.
+pub const BATCHES: Target = Target {
+    name: "batches",
+    seeds: || {
+        let reader = Store::used().reader;
+        let entries = reader.entries(reader.chain().start(), usize::MAX).unwrap();
+        vec![join(entries.iter().map(|entry| entry.batch.expose().to_vec()))]
+    },
+    feed: |input| {
+        let mut store = Store::empty();
+        let applied = split(input).iter().try_for_each(|batch| store.apply(batch));
+        applied.and_then(|()| store.exercise()).is_ok()
+    },
+};
+
+/// The input is the mark of the index's checkpoint, and then each entry of the log.
+pub const KEEPER_FOLDER: Target = Target {
+    name: "keeper-folder",
+    seeds: || {
+        let Store { disk, index, .. } = Store::used();
+        let mark = postcard::to_stdvec(index.latest().unwrap().mark()).unwrap();
+        vec![join([mark].into_iter().chain(log_on(disk)))]
+    },
+    feed: |input| {
+        let (pieces, index) = (split(input), Arc::new(MemoryIndex::new()));
+        let Ok(mark) = postcard::from_bytes(&pieces[0]) else { return false };
+        index.create(mark).unwrap();
+        Store::open(disk_with_log(&pieces[1..]), index).and_then(Store::exercise).is_ok()
+    },
+};
+
+/// The input is a row's key, its head, another key, and so on. They are then read as records.
+pub const ROWS: Target = Target {
+    name: "rows",
+    seeds: || {
+        let snapshot = Store::used().reader.snapshot();
+        let rows = snapshot.scan(&[], None).map(Result::unwrap);
+        vec![join(rows.flat_map(|(key, row)| [key.to_vec(), row.head().to_vec()]))]
+    },
+    feed: |input| {
+        let mut store = Store::empty();
+        store.execute(Arc::new(PutRows), Bytes::copy_from_slice(input)).unwrap();
+        let read =
+            |revision| records::read(&store.reader.snapshot(), &everything(revision), BUDGET);
+        [0, 3].map(read).iter().all(Result::is_ok)
+    },
+};
+
+/// Each piece is a client's request. None may be taken for a fault of the keeper.
+pub const COMMANDS: Target = Target {
+    name: "commands",
+    seeds: || vec![join(script().iter().map(|request| request.encode().into()))],
+    feed: |input| {
+        let mut store = Store::empty();
+        let replies = split(input).into_iter().map(|it| store.execute(records(), it).unwrap());
+        let rejected = replies.filter(|it| records::decode_reply(it.clone()).unwrap().is_err());
+        let well_formed = rejected.count() == 0;
+        store.exercise().unwrap();
+        well_formed
+    },
+};
+
+struct Store {
+    applier: Applier,
+    scribe: Scribe,
+    reader: Reader,
+    disk: Arc<MemoryDisk>,
+    index: Arc<MemoryIndex>,
+}
+
+impl Store {
+    fn open(disk: Arc<MemoryDisk>, index: Arc<MemoryIndex>) -> store::Result<Self> {
+        let folder = Folder::new(disk.clone(), index.clone(), store_options());
+        let (applier, scribe, reader) = folder.open()?;
+        Ok(Self { applier, scribe, reader, disk, index })
+    }
+
+    fn empty() -> Self {
+        Self::open(Arc::default(), Arc::default()).unwrap()
+    }
+
+    fn used() -> Self {
+        let mut store = Self::empty();
+        for request in script() {
+            store.execute(records(), request.encode()).unwrap();
+            store.scribe.work().unwrap();
+        }
+        store
+    }
+
+    fn apply(&mut self, batch: &[u8]) -> store::Result<()> {
+        let slot = self.reader.applied();
+        let previous = self.reader.chain().previous(slot).unwrap_or_default();
+        self.applier.apply(vec![entry(slot.0, 1, previous.0, batch)])
+    }
+
+    fn execute(&mut self, machine: Arc<dyn StateMachine>, command: Bytes) -> store::Result<Bytes> {
+        let mut executor = Executor::new(self.reader.clone(), machine, store_options());
+        Ok(self.run(&mut executor, vec![command], None)?.remove(0))
+    }
+
+    fn run(
+        &mut self,
+        executor: &mut Executor,
+        commands: Vec<Bytes>,
+        slice: Option<store::Slice>,
+    ) -> store::Result<Vec<Bytes>> {
+        let work = Work { commands, slice, now: SystemTime::UNIX_EPOCH, low_on_space: false };
+        let mut replies = Vec::new();
+        for executed in executor.run(work)? {
+            self.apply(executed.batch.expose())?;
+            replies.extend(executed.replies);
+        }
+        Ok(replies)
+    }
+
+    /// Writes, cleans, saves, starts again and reads everything.
+    fn exercise(mut self) -> store::Result<()> {
+        let mut executor = Executor::new(self.reader.clone(), Arc::new(PutRows), store_options());
+        for _ in 0..3 {
+            let slice = executor.next_chore().map(|chore| chore.run()).transpose()?;
+            self.run(&mut executor, vec![join([b"c".into(), b"head".into()]).into()], slice)?;
+            self.scribe.tick(Duration::from_secs(60));
+            self.scribe.work()?;
+        }
+        let snapshot = Self::open(self.disk, self.index)?.reader.snapshot();
+        snapshot.scan(&[], None).try_for_each(|row| snapshot.body(&row?.1).map(drop))
+    }
+}
+
+struct PutRows;
+
+impl StateMachine for PutRows {
+    fn execute(&self, command: Bytes, draft: &mut Draft) -> store::Result<Bytes> {
+        for [key, head] in split(&command).as_chunks().0 {
+            draft.put(key, head, "body".into());
+        }
+        Ok(Bytes::new())
+    }
+}
+
+fn records() -> Arc<dyn StateMachine> {
+    Arc::new(Records::new(Retention { age: Duration::MAX, bytes: u64::MAX }))
+}
+
+pub fn put(key: &'static str) -> Request {
+    Request::Put(PutRequest { key: key.into(), value: "value".into(), ..Default::default() })
+}
+
+fn everything(revision: i64) -> Request {
+    let (key, range_end) = ("\0".into(), "\0".into());
+    Request::Range(RangeRequest { key, range_end, revision, limit: 9, ..Default::default() })
+}
+
+fn script() -> Vec<Request> {
+    let delete = DeleteRangeRequest { key: "b".into(), range_end: "c".into(), prev_kv: true };
+    let txn = |operation| {
+        let compare = vec![Compare { key: "a".into(), ..Default::default() }];
+        let success = vec![RequestOp { request: Some(operation) }];
+        TxnRequest { compare, failure: success.clone(), success }
+    };
+    let nested = txn(Operation::RequestTxn(txn(Operation::RequestDeleteRange(delete.clone()))));
+    vec![
+        put("a"),
+        put("b"),
+        put("a"),
+        Request::Txn(nested),
+        put("a"),
+        everything(3),
+        Request::DeleteRange(delete),
+        Request::Compact(CompactionRequest { revision: 2 }),
+    ]
+}

@@ -9,4 +9,6 @@ use fuzz_targets::Target;
 static TARGET: LazyLock<&Target> =
     LazyLock::new(|| Target::named(&std::env::var("FUZZ_TARGET").expect("set FUZZ_TARGET")));
 
-libfuzzer_sys::fuzz_target!(|input: &[u8]| _ = TARGET.check(input));
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    TARGET.check(input);
+});

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use keeper::Ticket;
 use keeper::messages::{Beacon, Feed, Message, Write};
 use paxos::messages::{Accept, Probed};
-use paxos::{Ballot, Reply, Request, Slot};
+use paxos::{Ballot, Chain, Reply, Request, Slot};
 
 use crate::acceptors::{Node, accept, prepare, session};
 use crate::cluster::{HOSTILE, STEPS, Scene};
+use crate::{join, stores};
 
 #[test]
 fn an_acceptor_cannot_use_up_the_ballots() {
@@ -82,4 +83,32 @@ fn a_keeper_does_not_start_over_at_the_last_slot_there_is() {
     scene.mail.push_back(Message::Feed(feed));
     scene.play(Some);
     assert!(scene.wrote);
+}
+
+#[test]
+fn totals_that_would_overflow_are_refused() {
+    let totals = (Slot(0), u64::MAX, u64::MAX);
+    let format = (stores::BATCHES.seeds)()[0][0];
+    assert!(!stores::BATCHES.check(&bytes((format, totals, 0_u32))));
+    assert!(!stores::KEEPER_FOLDER.check(&bytes((7_u64, 0_u16, Chain::default(), totals))));
+}
+
+#[test]
+fn rows_with_a_vast_length_or_a_loop_are_damage() {
+    let counters = [b"c".into(), bytes((9_i64, -1_i64, (0_i64, 0_u32), 0_u64))];
+    let trail = vec![(5_i64, 0_u32)];
+    let facts = |value_bytes: u64| Some((2_i64, 1_i64, value_bytes));
+    let stamp = [&b"v"[..], &5_i64.to_be_bytes(), &[0; 4]].concat();
+    let reads = |value_bytes, earlier: &[(i64, u32)]| {
+        let latest = [b"ka".into(), bytes((facts(value_bytes), 1_u64, &trail, 0_u32))];
+        let version = [stamp.clone(), bytes(("a", facts(4), earlier, 0_u64, 0_u64))];
+        stores::ROWS.check(&join([counters.clone(), latest, version].concat()))
+    };
+    assert!(reads(4, &[]));
+    assert!(!reads(u64::MAX, &[]));
+    assert!(!reads(4, &trail));
+}
+
+fn bytes(value: impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(&value).unwrap()
 }

@@ -44,7 +44,7 @@ pub struct Counters {
 }
 
 /// Names a version: its revision, and its place among that revision's changes.
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd, Serialize, Deserialize)]
 pub struct Stamp {
     pub revision: i64,
     pub change: u32,
@@ -209,6 +209,10 @@ impl Latest {
         let mut trail = self.trail;
         while let Some(later) = trail.furthest_after(revision) {
             trail = Version::load(view, later)?.ok_or_else(inconsistent)?.earlier;
+            // A link that does not lead back could be followed for ever.
+            if trail.0.iter().any(|&earlier| earlier >= later) {
+                return Err(inconsistent());
+            }
         }
         let Some(stamp) = trail.newest() else { return Ok(None) };
         let facts = Version::load(view, stamp)?.and_then(|version| version.facts);

@@ -54,6 +54,13 @@ pub(crate) struct Put<'a> {
 /// Of the key, and of the head and the body if there are any.
 type Lengths = (usize, Option<(usize, usize)>);
 
+impl Totals {
+    /// False only for totals that were decoded from bad bytes. The trim point must not pass `slot`.
+    pub fn are_plausible(&self, slot: Slot) -> bool {
+        self.trim <= slot && self.log_bytes.max(self.live_bytes) < 1 << 60
+    }
+}
+
 /// The trim point in force after `entry`, if it says.
 pub fn trim_point(entry: &dealing::Entry) -> Option<Slot> {
     Some(decode(entry.tag.slot, entry.batch.expose()).ok()?.totals?.trim)
@@ -106,7 +113,7 @@ pub(crate) fn decode(slot: Slot, bytes: &[u8]) -> Result<Batch<'_>> {
 fn parse(slot: Slot, bytes: &[u8]) -> Option<Batch<'_>> {
     let ((format, totals, padding), mut rest) =
         postcard::take_from_bytes::<(u8, Totals, u32)>(bytes).ok()?;
-    if format != FORMAT || totals.trim > slot || u32::try_from(bytes.len()).is_err() {
+    if format != FORMAT || !totals.are_plausible(slot) || u32::try_from(bytes.len()).is_err() {
         return None;
     }
     let mut writes = Vec::<Write>::new();

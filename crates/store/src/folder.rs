@@ -133,6 +133,9 @@ fn close(opened: &mut Option<Opened>) {
 fn replay(checkpoint: Arc<dyn Checkpoint>, log: &Log, entries: &Entries) -> Result<State> {
     let (start, end) = (Slot(log.span().start), Slot(log.span().end));
     let mark = checkpoint.mark().clone();
+    if !mark.chain.is_well_formed() || !mark.totals.are_plausible(mark.chain.start()) {
+        return Err(Error::damaged("the index's mark makes no sense"));
+    }
     let saved = mark.chain.end();
     if saved < start || saved > end {
         return Err(Error::damaged(format!(

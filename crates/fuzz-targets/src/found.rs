@@ -35,6 +35,11 @@ fn a_trim_point_that_no_batch_vouches_for_erases_nothing() {
             assert_eq!(honest.rules.ledger().chain().start(), Slot(0));
         }
         assert!(!scene.wrote);
+
+        let mut without_the_liar = Scene::new();
+        without_the_liar.acceptors = scene.acceptors;
+        without_the_liar.play(|_| None);
+        assert!(without_the_liar.wrote);
     }
 }
 

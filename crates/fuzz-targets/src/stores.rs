@@ -123,7 +123,8 @@ impl Store {
         commands: Vec<Bytes>,
         slice: Option<store::Slice>,
     ) -> store::Result<Vec<Bytes>> {
-        let work = Work { commands, slice, now: SystemTime::UNIX_EPOCH, low_on_space: false };
+        let (now, committed) = (SystemTime::UNIX_EPOCH, self.reader.snapshot());
+        let work = Work { commands, slice, now, committed, low_on_space: false };
         let mut replies = Vec::new();
         for executed in executor.run(work)? {
             self.apply(executed.batch.expose())?;

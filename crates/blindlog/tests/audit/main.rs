@@ -112,8 +112,7 @@ fn rebuild_past_a_forger(stage: &mut Stage) {
 
     stage.assert_all_reads_back();
     let logs = logs(stage);
-    let accusations: Vec<_> =
-        logs.lines().filter(|line| line.contains("a forged share")).collect();
+    let accusations: Vec<_> = logs.lines().filter(|line| line.contains("a forged share")).collect();
     assert!(!accusations.is_empty() && accusations.iter().all(|line| line.contains("acceptor=7")));
     let status = stage.run("status").unwrap();
     let accused: Vec<_> = status.lines().filter(|line| line.contains("forged")).collect();

@@ -7,7 +7,7 @@
 //! head | length of each bulk string | bulk | bulk | ...
 //! ```
 //!
-//! Decoding trusts nothing: no length in the input causes an allocation larger than the input.
+//! Decoding trusts nothing: it allocates in proportion to the input, whatever lengths that claims.
 
 use bytes::Bytes;
 use serde::Serialize;

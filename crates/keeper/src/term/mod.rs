@@ -4,12 +4,13 @@
 mod courier;
 mod intake;
 mod read_points;
+mod rebuilder;
 
 use std::time::{Duration, SystemTime};
 
 use dealing::{Entry, Plaintext, Rebuilt, Seed};
 use paxos::leader::{Recovery, Shortfall};
-use paxos::{AcceptorId, Ballot, KeeperId, Leader, Reply, Share, Slot, Tag};
+use paxos::{AcceptorId, Ballot, KeeperId, Leader, Reply, Slot, Tag};
 use rand::rngs::StdRng;
 use store::{Executed, Executor, Slice};
 
@@ -22,9 +23,7 @@ use courier::Courier;
 use intake::Intake;
 pub(crate) use intake::hand_back;
 use read_points::ReadPoints;
-
-/// Slots to rebuild in one job. Their bytes are bounded by what recovery may have fetched.
-const REBUILD_SLOTS_MAX: usize = 4096;
+use rebuilder::{Rebuilder, Run};
 
 pub(crate) struct Term {
     leader: Leader,
@@ -34,7 +33,7 @@ pub(crate) struct Term {
 
 enum Stage {
     Recovering {
-        rebuilding: bool,
+        rebuilder: Rebuilder,
         stuck: Option<(Shortfall, Duration)>,
     },
     /// Waiting until all that was recovered is committed and applied.
@@ -46,15 +45,8 @@ enum Stage {
 }
 
 pub(crate) enum Finished {
-    /// The slots that rebuilt, and the shares of the next one if those did not.
-    Rebuilt {
-        slots: Vec<Rebuilt>,
-        failed: Option<Vec<Share>>,
-    },
-    Executed {
-        executor: Box<Executor>,
-        batches: Vec<Executed>,
-    },
+    Rebuilt(usize, Run),
+    Executed { executor: Box<Executor>, batches: Vec<Executed> },
     Sifted(Slice),
     Courier(courier::Finished),
 }
@@ -87,7 +79,7 @@ impl Term {
         leader.hear_of_commit(settings.inherited_slots);
         Self {
             leader,
-            stage: Stage::Recovering { rebuilding: false, stuck: None },
+            stage: Stage::Recovering { rebuilder: Rebuilder::default(), stuck: None },
             courier: Courier::new(settings.quorums),
         }
     }
@@ -168,14 +160,16 @@ impl Term {
 
     pub fn finish(&mut self, finished: Finished, cx: &mut Context) {
         match (finished, &mut self.stage) {
-            (Finished::Rebuilt { slots, failed }, Stage::Recovering { rebuilding, .. }) => {
-                *rebuilding = false;
+            (Finished::Rebuilt(part, run), Stage::Recovering { rebuilder, .. }) => {
+                let Some(Run { slots, failed }) = rebuilder.finish(part, run) else {
+                    return;
+                };
                 for Rebuilt { entry, forged } in slots {
                     forged.into_iter().for_each(|id| self.courier.note_forgery(id, entry.tag.slot));
                     self.leader.extend(&entry.tag);
                     cx.log.append(entry);
                 }
-                self.leader.rebuild_failed(failed.unwrap_or_default());
+                self.leader.rebuild_failed(failed);
             }
             (Finished::Executed { executor, batches }, Stage::Serving { intake, .. }) => {
                 let batches = intake.finish_executing(executor, batches, cx.log.end());
@@ -198,10 +192,10 @@ impl Term {
     }
 
     fn recover(&mut self, cx: &mut Context) {
-        let Stage::Recovering { rebuilding: rebuilding @ false, stuck } = &mut self.stage else {
+        let Stage::Recovering { rebuilder, stuck } = &mut self.stage else {
             return;
         };
-        if cx.log.backlog_bytes() >= cx.settings.tuning.window_bytes {
+        if rebuilder.is_busy() || cx.log.backlog_bytes() >= cx.settings.tuning.window_bytes {
             return;
         }
         if !cx.log.is_whole() {
@@ -210,12 +204,8 @@ impl Term {
             self.leader.hear_of_commit(cx.log.end() + 1);
         }
         let since = stuck.take().map_or(cx.now, |(_, since)| since);
-        match self.leader.recover(REBUILD_SLOTS_MAX, cx.now) {
-            Recovery::Rebuild(slots) => {
-                *rebuilding = true;
-                let dealer = cx.settings.dealer.clone();
-                cx.run(Lane::Any, self.leader.ballot(), move || Ok(rebuild(&dealer, slots)));
-            }
+        match self.leader.recover(rebuilder::SLOTS_MAX, cx.now) {
+            Recovery::Rebuild(slots) => rebuilder.begin(slots, self.leader.ballot(), cx),
             Recovery::Fetching => {}
             Recovery::Wait(shortfall) => *stuck = Some((shortfall, since)),
             Recovery::StartOver(trim) => cx.out.push(Output::StartOver(trim)),
@@ -247,19 +237,4 @@ impl Term {
         }
         self.courier.deal(entries, self.leader.ballot(), cx);
     }
-}
-
-fn rebuild(dealer: &dealing::Dealer, slots: Vec<Vec<Share>>) -> Finished {
-    let mut rebuilt = Vec::with_capacity(slots.len());
-    for shares in slots {
-        let slot = shares[0].tag.slot;
-        match dealer.rebuild(&shares) {
-            Ok(slot) => rebuilt.push(slot),
-            Err(error) => {
-                tracing::warn!(%slot, %error, "the shares fetched so far do not rebuild");
-                return Finished::Rebuilt { slots: rebuilt, failed: Some(shares) };
-            }
-        }
-    }
-    Finished::Rebuilt { slots: rebuilt, failed: None }
 }

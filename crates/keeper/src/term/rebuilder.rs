@@ -1,0 +1,76 @@
+//! The [`Rebuilder`] turns fetched shares back into entries, on several cores and in slot order.
+
+use dealing::{Dealer, Rebuilt};
+use paxos::{Ballot, Share};
+
+use super::Context;
+use crate::outbox::Lane;
+
+/// Slots to take on at a time. Their bytes are bounded by what recovery may have fetched.
+pub(super) const SLOTS_MAX: usize = 4096;
+/// With this many, fetching sets the pace (see `journal/failover.md`).
+const JOBS_MAX: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Rebuilder {
+    /// One for each job, in slot order. None while it runs.
+    parts: Vec<Option<Run>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Run {
+    pub slots: Vec<Rebuilt>,
+    /// The shares of the slot after these, if they did not rebuild.
+    pub failed: Vec<Share>,
+}
+
+impl Rebuilder {
+    pub fn is_busy(&self) -> bool {
+        !self.parts.is_empty()
+    }
+
+    /// `slots` holds the shares of consecutive slots.
+    pub fn begin(&mut self, slots: Vec<Vec<Share>>, ballot: Ballot, cx: &mut Context) {
+        let slots_each = slots.len().div_ceil(JOBS_MAX);
+        let mut slots = slots.into_iter();
+        while slots.len() > 0 {
+            let (part, dealer) = (self.parts.len(), cx.settings.dealer.clone());
+            let own = slots.by_ref().take(slots_each).collect();
+            self.parts.push(None);
+            cx.run(Lane::Any, ballot, move || {
+                Ok(super::Finished::Rebuilt(part, rebuild(&dealer, own)))
+            });
+        }
+    }
+
+    /// Once the last job has finished, returns all that rebuilt before the first failure.
+    pub fn finish(&mut self, part: usize, run: Run) -> Option<Run> {
+        self.parts[part] = Some(run);
+        if self.parts.iter().any(Option::is_none) {
+            return None;
+        }
+        let mut whole = Run::default();
+        for Run { slots, failed } in self.parts.drain(..).flatten() {
+            if whole.failed.is_empty() {
+                whole.slots.extend(slots);
+                whole.failed = failed;
+            }
+        }
+        Some(whole)
+    }
+}
+
+fn rebuild(dealer: &Dealer, slots: Vec<Vec<Share>>) -> Run {
+    let mut rebuilt = Vec::with_capacity(slots.len());
+    for shares in slots {
+        let slot = shares[0].tag.slot;
+        match dealer.rebuild(&shares) {
+            Ok(slot) => rebuilt.push(slot),
+            Err(error) => {
+                tracing::warn!(%slot, %error, "the shares fetched so far do not rebuild");
+                return Run { slots: rebuilt, failed: shares };
+            }
+        }
+    }
+    Run { slots: rebuilt, failed: Vec::new() }
+}

@@ -76,7 +76,8 @@ func run(o options, logf func(string, ...any)) (r result, err error) {
 func (f *failover) recoverHalfway(heir *cluster.Node, chosen int) {
 	acceptors := f.Acceptors()
 	f.Rejoin(cluster.Nodes{heir}, acceptors[:5])
-	f.Throttle(cluster.Nodes{heir}, acceptors[3:5], f.trickle())
+	// Any slower, and it would lose those sessions and say so, which would hasten the next election.
+	f.Throttle(cluster.Nodes{heir}, acceptors[3:5], 4*f.trickle())
 	f.await("the heir to propose again", func(all map[string]cluster.Details) bool {
 		end := all[heir.Name].Committed + all[heir.Name].InFlight
 		return all[acceptors[0].Name].End == end && all[acceptors[4].Name].End > chosen

@@ -8,7 +8,7 @@ use crate::outbox::Lane;
 
 /// Slots to take on at a time. Their bytes are bounded by what recovery may have fetched.
 pub(super) const SLOTS_MAX: usize = 4096;
-/// With this many, fetching sets the pace (see `journal/failover.md`).
+/// A core rebuilds about 40,000 slots of 8 KB a second (see `journal/failover.md`).
 const JOBS_MAX: usize = 4;
 
 #[derive(Default)]

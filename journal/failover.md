@@ -45,8 +45,8 @@ slots. The rest is the election.
 | the same, with all folders in memory | 1.00 s | 0.73 s | 2.4 s | 6.9 s | 608 MB |
 
 With one job, `ssms` also missed once: 3.2 s at a load average of 74. The profile was flat (AES-GCM
-14%, copying 9%, key derivation 5%), so the fix was more cores and not less work: "keeper: rebuild
-recovered slots on four cores". Memory is mostly the 430 MB of rebuilt batches.
+14%, copying 9%, key derivation 5%), so the fix was more cores and not less work (41f6694).
+Memory is mostly the 430 MB of rebuilt batches.
 
 `shamir` misses where four lagging acceptors write some 1.5 GB to the same disk as the keeper.
 

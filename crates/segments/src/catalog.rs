@@ -45,6 +45,7 @@ pub struct Tail {
 
 pub struct Opened {
     pub file: Arc<dyn File>,
+    pub serial: u64,
     pub table: Table,
 }
 
@@ -149,8 +150,9 @@ impl Catalog {
 }
 
 impl Tail {
-    pub fn empty_at(first: u64, file: Arc<dyn File>) -> Self {
-        Self { first, opened: Opened { file, table: Table::empty_at(first) }, bytes: 0 }
+    pub fn empty(name: Name, file: Arc<dyn File>) -> Self {
+        let Name { first, serial, .. } = name;
+        Self { first, opened: Opened { file, serial, table: Table::empty_at(first) }, bytes: 0 }
     }
 }
 

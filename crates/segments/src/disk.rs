@@ -29,7 +29,7 @@ pub trait Disk: Send + Sync {
     /// durable on return, even if a killed process had left it unsynced.
     fn open_to_write(&self, name: &str) -> io::Result<Arc<dyn File>>;
 
-    /// Makes a new file that is going to be large. It may come with a length, all zeros.
+    /// Makes a new file that is going to be large. It may come with a retired file's bytes in it.
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         self.open_to_write(name)
     }
@@ -38,6 +38,11 @@ pub trait Disk: Send + Sync {
 
     /// Whoever has the file open can go on reading it.
     fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// Like [`Disk::remove`], but the bytes may linger for seconds, or pass to a new file.
+    fn retire(&self, name: &str) -> io::Result<()> {
+        self.remove(name)
+    }
 
     fn sync_names(&self) -> io::Result<()>;
 }

@@ -4,8 +4,8 @@
 //! magic 4 | number 8 | unsynced before it 4 | length 4 | payload's checksum 4 | header's checksum 4
 //! ```
 //!
-//! The header's checksum also covers its offset in the file, so neither a misdirected write nor a
-//! payload that quotes a segment can pass for an entry.
+//! The header's checksum also covers its [`Spot`], so neither a misdirected write, nor a payload
+//! that quotes a segment, nor what a recycled file held before can pass for an entry.
 
 use aligned_vec::{AVec, RuntimeAlign};
 use bytes::{Buf, BufMut, Bytes};
@@ -19,6 +19,13 @@ pub const PAYLOAD_BYTES_MAX: usize = 1 << 30;
 /// Bytes on their way to a file, aligned for direct I/O.
 pub type Blocks = AVec<u8, RuntimeAlign>;
 
+/// Where a frame lies: in which of the log's files, and how far into it.
+#[derive(Clone, Copy)]
+pub struct Spot {
+    pub serial: u64,
+    pub offset: u32,
+}
+
 pub struct Header {
     pub number: u64,
     /// All entries below this were durable when this one was written. That is how a flipped bit
@@ -29,11 +36,11 @@ pub struct Header {
 }
 
 impl Header {
-    /// Reads the header that `bytes` starts with, which lay at `offset` in its file.
-    pub fn parse(bytes: &[u8], offset: usize) -> Option<Self> {
+    /// Reads the header that `bytes` starts with.
+    pub fn parse(bytes: &[u8], spot: Spot) -> Option<Self> {
         let (covered, mut stored) = bytes.get(..HEADER_BYTES)?.split_at(HEADER_BYTES - 4);
         let mut fields = covered.strip_prefix(&MAGIC)?;
-        if stored.get_u32_le() != header_checksum(covered, offset) {
+        if stored.get_u32_le() != header_checksum(covered, spot) {
             return None;
         }
         let number = fields.get_u64_le();
@@ -47,10 +54,14 @@ impl Header {
     }
 
     /// Each header at or after `from` in a whole file, with its offset.
-    pub fn search(file: &[u8], from: usize) -> impl Iterator<Item = (usize, Self)> {
+    pub fn search(file: &[u8], serial: u64, from: usize) -> impl Iterator<Item = (usize, Self)> {
         let rest = file.get(from..).unwrap_or_default();
-        memchr::memchr_iter(MAGIC[0], rest)
-            .filter_map(move |at| Some((from + at, Self::parse(&rest[at..], from + at)?)))
+        memchr::memchr_iter(MAGIC[0], rest).filter_map(move |at| {
+            Some((
+                from + at,
+                Self::parse(&rest[at..], Spot { serial, offset: (from + at) as u32 })?,
+            ))
+        })
     }
 
     pub fn frame_bytes(&self) -> usize {
@@ -64,10 +75,10 @@ impl Header {
     }
 }
 
-/// Adds an entry to `blocks`, at what will be `offset` in the file.
+/// Adds an entry to `blocks`, at what will be `spot`.
 pub fn encode(
     blocks: &mut Blocks,
-    offset: u32,
+    spot: Spot,
     number: u64,
     synced: u64,
     pieces: &[impl AsRef<[u8]>],
@@ -85,17 +96,18 @@ pub fn encode(
     fields.put_u32_le(u32::try_from(number - synced).expect("a new segment starts with a sync"));
     fields.put_u32_le(payload.len() as u32);
     fields.put_u32_le(crc32fast::hash(payload));
-    stored.put_u32_le(header_checksum(covered, offset as usize));
+    stored.put_u32_le(header_checksum(covered, spot));
 }
 
-/// The payload of entry `number`, if `frame`, read at `offset`, holds it intact.
-pub fn decode(frame: &Bytes, offset: usize, number: u64) -> Option<Bytes> {
-    let header = Header::parse(frame, offset).filter(|header| header.number == number)?;
+/// The payload of entry `number`, if `frame`, read at `spot`, holds it intact.
+pub fn decode(frame: &Bytes, spot: Spot, number: u64) -> Option<Bytes> {
+    let header = Header::parse(frame, spot).filter(|header| header.number == number)?;
     Some(frame.slice_ref(header.payload(frame)?))
 }
 
-fn header_checksum(covered: &[u8], offset: usize) -> u32 {
-    let mut hasher = crc32fast::Hasher::new_with_initial(offset as u32);
+fn header_checksum(covered: &[u8], spot: Spot) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(spot.offset);
+    hasher.update(&spot.serial.to_le_bytes());
     hasher.update(covered);
     hasher.finalize()
 }

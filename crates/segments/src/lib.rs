@@ -3,7 +3,7 @@
 //! Acceptors keep shares in it and keepers keep batches; it understands neither. It trusts the
 //! [`Disk`] to keep what a successful sync covered *most* of the time, and checks every read.
 //!
-//! No byte is ever overwritten, and every write starts on a fresh block, so a torn write cannot
+//! No entry in the log is ever overwritten, and every write starts on a fresh block, so a torn write cannot
 //! reach an entry that was synced before it. A file's name says which entries it is good for:
 //!
 //! ```text
@@ -27,6 +27,7 @@
 //! | Missing last segment | No tail | Ends earlier, like an old copy of the folder |
 //! | Segment of another format version | Its name | [`Error::Foreign`]; changes nothing |
 //! | Another file's contents under a segment's name | No entry has its number and place | Its entries are damaged |
+//! | A recycled file's old entries, beyond the new | Their checksums are for another file | Ends before them |
 //! | Two copies of the folder, mixed | Two files with one serial number | [`Error::Mixed`]; changes nothing |
 //! | Any other file | Its name | Leaves it alone |
 //! | Crash during a truncation | Names reach past the start of the tail | Finishes it |

@@ -1,5 +1,6 @@
 //! The [`Log`] is the one writer of a folder.
 
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -7,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::catalog::{Segment, Tail};
-use crate::frame::{self, Blocks, PAYLOAD_BYTES_MAX};
+use crate::frame::{self, Blocks, PAYLOAD_BYTES_MAX, Spot};
 use crate::name::Name;
 use crate::recover::Recovered;
 use crate::seal::{add_table, settle, unless_missing};
@@ -89,7 +90,8 @@ impl Log {
                 log.write_buffer()?;
             }
             let (offset, number) = (log.tail_bytes(), log.span().end);
-            frame::encode(&mut log.buffer, offset, number, log.span.end, pieces);
+            let spot = Spot { serial: log.tail.serial, offset };
+            frame::encode(&mut log.buffer, spot, number, log.span.end, pieces);
             log.unsynced.push(offset..log.tail_bytes());
             Ok(())
         })
@@ -133,7 +135,7 @@ impl Log {
                 log.sync_tail()?;
             }
             log.set_start(below);
-            log.remove(|segment| segment.end <= below)
+            log.remove(|segment| segment.end <= below, |disk, name| disk.retire(name))
         })
     }
 
@@ -154,14 +156,18 @@ impl Log {
         })
     }
 
-    /// Trimmed entries linger in a segment that also holds live ones. This takes one short step
-    /// toward deleting them, by copying the live ones out, and returns whether there was one to
-    /// take, and room for it. It is wasted while the trim point moves, so wait for that to rest.
+    /// Trimmed entries linger in a recycled tail, and in a segment that also holds live ones. This
+    /// takes one short step toward deleting them, by copying the live ones out, and returns whether
+    /// there was one to take, and room for it. It is wasted while the trim point moves, so wait for
+    /// that to rest.
     pub fn purge(&mut self) -> Result<bool> {
         self.change(|log| {
             let start = log.span.start;
             if log.tail.first < start {
                 log.roll()?;
+            }
+            if log.file.length()? > log.written_bytes.into() {
+                log.file.shorten(log.written_bytes.into())?;
             }
             let oldest = log.reader.catalog.lock().sealed().first().copied();
             let Some(oldest) = oldest.filter(|it| it.name.first < start) else { return Ok(false) };
@@ -171,7 +177,10 @@ impl Log {
             let serial = oldest.name.serial;
             let next = log.purging.filter(|it| it.0 == serial).map_or(start, |it| it.1.max(start));
             if next >= oldest.end {
-                log.remove(|segment| segment.name.serial == serial)?;
+                log.remove(
+                    |segment| segment.name.serial == serial,
+                    |disk, name| disk.remove(name),
+                )?;
                 log.reader.disk.sync_names()?;
             }
             let found = log.reader.salvage(next..oldest.end, PURGE_STEP_BYTES)?;
@@ -245,8 +254,8 @@ impl Log {
             .opened
             .table
             .clone();
-        let mut segment = Segment { name: self.tail, end, bytes: self.written_bytes.into() };
-        segment.bytes = add_table(&*disk, &segment, &table)?;
+        let segment =
+            Segment { name: self.tail, end, bytes: add_table(&*disk, self.tail, &table)? };
         let segment = settle(&*disk, segment)?.expect("the tail has entries");
 
         self.tail = Name { first: end, end: None, serial: self.take_serial() };
@@ -255,7 +264,7 @@ impl Log {
         disk.sync_names()?;
         let mut catalog = self.reader.catalog.lock();
         catalog.insert(segment);
-        catalog.tail = Some(Tail::empty_at(end, self.file.clone()));
+        catalog.tail = Some(Tail::empty(self.tail, self.file.clone()));
         Ok(())
     }
 
@@ -269,7 +278,7 @@ impl Log {
             self.tail = moved;
         }
         let mut catalog = self.reader.catalog.lock();
-        catalog.tail = Some(Tail::empty_at(end, self.file.clone()));
+        catalog.tail = Some(Tail::empty(self.tail, self.file.clone()));
         // A jump ahead must not show readers the entries that it skips as damaged.
         self.span = if end > self.span.end { end..end } else { self.span.start..end };
         catalog.span = self.span.clone();
@@ -282,10 +291,14 @@ impl Log {
     }
 
     /// Deletes the `unwanted` among the segments that start below the span.
-    fn remove(&mut self, unwanted: impl Fn(&Segment) -> bool) -> Result<()> {
+    fn remove(
+        &mut self,
+        unwanted: impl Fn(&Segment) -> bool,
+        how: fn(&dyn Disk, &str) -> io::Result<()>,
+    ) -> Result<()> {
         let segments = self.reader.catalog.lock().extract(self.span.start, unwanted);
         for segment in segments {
-            unless_missing(self.reader.disk.remove(&segment.name.to_string()))?;
+            unless_missing(how(&*self.reader.disk, &segment.name.to_string()))?;
         }
         Ok(())
     }
@@ -297,14 +310,14 @@ impl Log {
         }
         let disk = self.reader.disk.clone();
         let (mut blocks, mut table) = (Blocks::new(disk.block_bytes()), Table::empty_at(first));
+        let name = Name { first, end: Some(first), serial: self.take_serial() };
         let length = |blocks: &Blocks| u32::try_from(blocks.len()).expect("a copy is a few MB");
         for (number, pieces) in (first..).zip(entries) {
             let offset = length(&blocks);
-            frame::encode(&mut blocks, offset, number, first, pieces);
+            frame::encode(&mut blocks, Spot { serial: name.serial, offset }, number, first, pieces);
             table.push(offset..length(&blocks));
         }
         table.encode(&mut blocks, disk.block_bytes());
-        let name = Name { first, end: Some(first), serial: self.take_serial() };
         let file = disk.open_to_write(&name.to_string())?;
         file.write_at(0, &blocks)?;
         file.sync()?;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::catalog::{Catalog, Opened, Segment};
-use crate::frame::{self, HEADER_BYTES};
+use crate::frame::{self, HEADER_BYTES, Spot};
 use crate::recover::Recovered;
 use crate::table::Table;
 use crate::{Disk, Error, File, Result};
@@ -35,6 +35,7 @@ enum Cache {
 /// Where one file holds some consecutive entries.
 struct Place {
     file: Arc<dyn File>,
+    serial: u64,
     first: u64,
     bounds: Vec<u32>,
 }
@@ -188,7 +189,7 @@ impl Reader {
         let first = entries.start;
         let place = move |opened: &Opened, end: u64| {
             let bounds = opened.table.bounds(first..entries.end.min(end), bytes_max)?.to_vec();
-            Some(Place { file: opened.file.clone(), first, bounds })
+            Some(Place { file: opened.file.clone(), serial: opened.serial, first, bounds })
         };
         let mut tried = 0;
         let mut next = move || loop {
@@ -215,8 +216,8 @@ impl Reader {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             file => file?,
         };
-        let table = Table::load(&*file, segment.name.first, self.disk.block_bytes())?;
-        let opened = Arc::new(Opened { file, table });
+        let table = Table::load(&*file, segment.name, self.disk.block_bytes())?;
+        let opened = Arc::new(Opened { file, serial: segment.name.serial, table });
         let mut catalog = self.catalog.lock();
         // Keeping a file open that was just trimmed would keep its bytes on the disk.
         if catalog.generation == generation {
@@ -250,7 +251,7 @@ impl Place {
         let within = |bound: u32| bytes.len().min((bound - start) as usize);
         let decode = |(number, bounds): (u64, &[u32])| {
             let frame = bytes.slice(within(bounds[0])..within(bounds[1]));
-            frame::decode(&frame, bounds[0] as usize, number)
+            frame::decode(&frame, Spot { serial: self.serial, offset: bounds[0] }, number)
         };
         (self.first..).zip(self.bounds.windows(2)).map(decode).collect()
     }

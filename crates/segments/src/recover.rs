@@ -54,11 +54,11 @@ impl Recovered {
         let file = disk.open_to_write(&tail.to_string())?;
         disk.sync_names()?;
         if let Some((mut segment, (_, table))) = old_tail {
-            segment.bytes = add_table(disk, &segment, &table)?;
+            segment.bytes = add_table(disk, segment.name, &table)?;
             self.settle(disk, segment)?;
             disk.sync_names()?;
         }
-        self.catalog.tail = Some(Tail::empty_at(end, file.clone()));
+        self.catalog.tail = Some(Tail::empty(tail, file.clone()));
         Ok((tail, file))
     }
 
@@ -76,7 +76,7 @@ impl Recovered {
         };
         let (mut end, mut damaged, mut old_tail) = (sealed_end, Vec::new(), None);
         if let Some(name) = tail {
-            let scan = Scan::of(&*disk.open(&name.to_string())?, name.first, disk.block_bytes())?;
+            let scan = Scan::of(&*disk.open(&name.to_string())?, name, disk.block_bytes())?;
             let (rotten, torn) =
                 scan.damaged.split_at(scan.damaged.partition_point(|&n| n < scan.synced));
             end = torn.first().copied().unwrap_or(scan.table.end());

@@ -9,12 +9,12 @@ use crate::table::Table;
 use crate::{Disk, Error, Result};
 
 /// Ends a segment's file with its table, if there is room for one. Returns the file's length.
-pub fn add_table(disk: &dyn Disk, segment: &Segment, table: &Table) -> Result<u64> {
+pub fn add_table(disk: &dyn Disk, name: Name, table: &Table) -> Result<u64> {
     let mut blocks = Blocks::new(disk.block_bytes());
     table.encode(&mut blocks, disk.block_bytes());
-    let offset = segment.bytes.next_multiple_of(disk.block_bytes() as u64);
-    let file = disk.open_to_write(&segment.name.to_string())?;
-    // A file that came with a length may have some to spare, and the table must end it.
+    let offset = u64::from(table.end_offset()).next_multiple_of(disk.block_bytes() as u64);
+    let file = disk.open_to_write(&name.to_string())?;
+    // The table must end the file. Beyond it lies only a torn write, or a recycled file's past.
     let end = offset + blocks.len() as u64;
     if file.length()? > end {
         file.shorten(end)?;

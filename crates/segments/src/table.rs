@@ -13,6 +13,7 @@ use bytes::{Buf, BufMut};
 
 use crate::File;
 use crate::frame::{Blocks, HEADER_BYTES, Header};
+use crate::name::Name;
 
 const FOOTER_BYTES: u64 = 8;
 
@@ -37,16 +38,21 @@ impl Table {
         Self { first, bounds: vec![0] }
     }
 
-    /// Loads the table of the sealed segment that starts with entry `first`.
-    pub fn load(file: &dyn File, first: u64, block_bytes: usize) -> io::Result<Self> {
-        match Self::read_stored(file, first) {
+    /// Loads the table of a sealed segment.
+    pub fn load(file: &dyn File, name: Name, block_bytes: usize) -> io::Result<Self> {
+        match Self::read_stored(file, name.first) {
             Ok(Some(table)) => Ok(table),
-            Ok(None) | Err(_) => Ok(Scan::of(file, first, block_bytes)?.table),
+            Ok(None) | Err(_) => Ok(Scan::of(file, name, block_bytes)?.table),
         }
     }
 
     pub fn end(&self) -> u64 {
         self.first + self.bounds.len() as u64 - 1
+    }
+
+    /// Where in the file its last entry ends.
+    pub fn end_offset(&self) -> u32 {
+        self.bounds[self.bounds.len() - 1]
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -99,7 +105,8 @@ impl Table {
 }
 
 impl Scan {
-    pub fn of(file: &dyn File, first: u64, block_bytes: usize) -> io::Result<Self> {
+    pub fn of(file: &dyn File, name: Name, block_bytes: usize) -> io::Result<Self> {
+        let Name { first, serial, .. } = name;
         let bytes = read_around_errors(file)?;
         let mut scan = Self { table: Table::empty_at(first), damaged: Vec::new(), synced: first };
         let mut at = 0;
@@ -114,7 +121,7 @@ impl Scan {
                     None => false,
                 }
             };
-            let Some((start, header)) = Header::search(&bytes, at).find(plausible) else {
+            let Some((start, header)) = Header::search(&bytes, serial, at).find(plausible) else {
                 return Ok(scan);
             };
             for lost in expected..header.number {

@@ -81,27 +81,45 @@ fn open_files_do_not_grow_with_the_log() {
 }
 
 #[test]
-fn a_removed_file_is_recycled_blank_unless_someone_can_still_see_it() {
+fn a_retired_file_is_recycled_unless_someone_can_still_see_it() {
     let (folder, elsewhere) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let disk = RealDisk::open(folder.path()).unwrap();
-    for name in ["being read", "backed up", "unwanted"] {
+    let names = ["being read", "backed up", "unwanted"];
+    for name in names {
         disk.open_to_write(name).unwrap().write_at(0, &[7; 8192]).unwrap();
     }
     let reading = disk.open("being read").unwrap();
     let backup = elsewhere.path().join("backup");
     fs::hard_link(folder.path().join("backed up"), &backup).unwrap();
-    for name in ["being read", "backed up", "unwanted"] {
-        disk.remove(name).unwrap();
-    }
+    names.iter().for_each(|name| disk.retire(name).unwrap());
     assert_eq!(disk.list().unwrap(), []);
 
-    let holds_old_bytes =
-        |file: fs::DirEntry| fs::read(file.path()).unwrap_or_default().contains(&7);
-    while fs::read_dir(folder.path()).unwrap().flatten().any(holds_old_bytes) {
-        std::thread::yield_now();
-    }
-    // Where the file system cannot blank a file, this one is new and empty.
-    assert!(!disk.create("next").unwrap().read_at(0, 8192).unwrap().contains(&7));
+    let files = ["a", "b", "c"].map(|name| disk.create(name).unwrap());
+    assert_eq!(files.each_ref().map(|file| file.length().unwrap()), [8192, 0, 0]);
+    files.iter().for_each(|file| file.write_at(0, &[8; 8192]).unwrap());
     assert_eq!(reading.read_at(0, 8192).unwrap(), [7; 8192]);
     assert_eq!(fs::read(backup).unwrap(), [7; 8192]);
+}
+
+#[test]
+fn what_a_recycled_file_held_never_returns_even_under_the_same_numbers() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut log = open(folder.path(), 1 << 20);
+    let append =
+        |log: &mut Log, entry: &str| log.append(&[entry]).and_then(|()| log.sync()).unwrap();
+    // The first file keeps entries 1 to 8 after they are truncated, each in a block of its own.
+    (0..9).for_each(|_| append(&mut log, "old"));
+    log.truncate(1).unwrap();
+    append(&mut log, "new");
+    log.trim(1).unwrap();
+    // Mending begins a new tail, in that first file. Entry 2 is then followed by an old entry 3.
+    log.mend(1, &[vec!["new".into()]]).unwrap();
+    append(&mut log, "new");
+    let holds_old =
+        |file: fs::DirEntry| fs::read(file.path()).unwrap().windows(3).any(|it| it == b"old");
+    assert!(fs::read_dir(folder.path()).unwrap().flatten().any(holds_old));
+
+    drop(log);
+    assert_eq!(open(folder.path(), 1 << 20).span(), 1..3);
+    assert!(!fs::read_dir(folder.path()).unwrap().flatten().any(holds_old));
 }

@@ -28,8 +28,8 @@ struct Folder {
     /// What would take back each unsynced change of names, oldest first.
     undo: Vec<Undo>,
     capacity_bytes: Option<u64>,
-    /// The length of the last file removed, which the next one created gets, as on a real disk.
-    spare_bytes: usize,
+    /// The bytes of the last file retired, which the next one created gets, as on a real disk.
+    spare: Vec<u8>,
     fail_next_sync: bool,
     changes_until_power_cut: Option<u32>,
 }
@@ -176,10 +176,10 @@ impl Disk for MemoryDisk {
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let file = self.open_to_write(name)?;
         let folder = &mut *self.0.lock();
-        let spare_bytes = std::mem::take(&mut folder.spare_bytes);
+        let spare = std::mem::take(&mut folder.spare);
         if folder.capacity_bytes.is_none() {
             let mut contents = folder.names[name].lock();
-            contents.bytes.resize(spare_bytes, 0);
+            contents.bytes = spare;
             contents.mark_synced();
         }
         Ok(file)
@@ -199,9 +199,14 @@ impl Disk for MemoryDisk {
         let mut folder = self.0.lock();
         folder.spend_change()?;
         let inode = folder.names.remove(name).ok_or(ErrorKind::NotFound)?;
-        folder.spare_bytes = inode.lock().bytes.len() / BLOCK_BYTES * BLOCK_BYTES;
         folder.undo.push(Undo::Remove { name: name.into(), inode });
         Ok(())
+    }
+
+    fn retire(&self, name: &str) -> io::Result<()> {
+        let bytes = self.open(name)?.read_at(0, usize::MAX)?;
+        self.0.lock().spare = bytes;
+        self.remove(name)
     }
 
     fn sync_names(&self) -> io::Result<()> {
@@ -245,7 +250,9 @@ impl File for MemoryFile {
 
     fn shorten(&self, length: u64) -> io::Result<()> {
         self.folder.lock().spend_change()?;
-        self.inode.lock().bytes.truncate(length as usize);
+        let contents = &mut *self.inode.lock();
+        assert!(contents.unsynced.iter().all(|(place, _)| place.end <= length as usize));
+        contents.bytes.truncate(length as usize);
         Ok(())
     }
 

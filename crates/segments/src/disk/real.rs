@@ -109,7 +109,7 @@ impl Disk for RealDisk {
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        self.spares()?.take(&self.path.join(name));
+        self.spares()?.take(&self.path.join(name))?;
         self.open_to_write(name)
     }
 
@@ -118,6 +118,10 @@ impl Disk for RealDisk {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path_to_change(name)?)
+    }
+
+    fn retire(&self, name: &str) -> io::Result<()> {
         self.spares()?.give(&self.path.join(name))
     }
 
@@ -180,7 +184,7 @@ fn open_shared(path: &Path, options: &fs::OpenOptions) -> io::Result<fs::File> {
     let open = || {
         let file = options.open(path)?;
         file.lock_shared()?;
-        // It may have been removed, and blanked, between the opening and the lock.
+        // It may have been retired, and reused, between the opening and the lock.
         let is_same = fs::metadata(path)?.ino() == file.metadata()?.ino();
         if is_same { Ok(file) } else { Err(ErrorKind::NotFound.into()) }
     };

@@ -60,7 +60,7 @@ impl Api {
         let (ours, thread) =
             (quota.short_calls.enter().await?, self.quota.short_reads.enter().await?);
         let short = read.clone();
-        let outcome = off_thread(move || {
+        let outcome = self.readers.run(move || {
             let _thread = thread;
             short.run(SHORT_READ, vec![ours])
         });

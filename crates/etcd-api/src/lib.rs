@@ -11,6 +11,7 @@ mod errors;
 mod grpc;
 mod kv;
 mod quota;
+mod readers;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,6 +24,7 @@ use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 
 use quota::KeeperQuota;
+use readers::Readers;
 
 /// Accepting fails when file descriptors run out, which only waiting can cure.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -33,6 +35,7 @@ struct Api {
     id: KeeperId,
     keeper: keeper::Handle,
     quota: KeeperQuota,
+    readers: Readers,
 }
 
 /// Serves the clients of the keeper called `name`. Returns only if it cannot open the port.
@@ -45,7 +48,13 @@ pub async fn serve(cluster: Cluster, name: &str, keeper: keeper::Handle) -> anyh
     let port = TcpListener::bind(address)
         .await
         .with_context(|| format!("cannot listen for clients on {address}"))?;
-    let api = Arc::new(Api { cluster, id, keeper, quota: KeeperQuota::new() });
+    let api = Arc::new(Api {
+        cluster,
+        id,
+        keeper,
+        quota: KeeperQuota::new(),
+        readers: Readers::default(),
+    });
 
     let mut connections = JoinSet::new();
     loop {

@@ -6,7 +6,7 @@
 //!
 //! It inserts `--keys` records, overwrites them, reads some, then opens the store again.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -28,6 +28,8 @@ use store::{Applier, Executor, Folder, Options, Reader, Result, Work};
 const RECORDS_PER_PATIENT: u64 = 10;
 /// How many runs a round trip of 25 ms holds.
 const RUNS_IN_FLIGHT: usize = 8;
+/// A quarter of a second at peak.
+const BURST_PUTS: u64 = 10_000;
 const READS: u64 = 20_000;
 
 #[derive(Parser)]
@@ -64,7 +66,7 @@ impl Leader<'_> {
         let [mut cleaning, mut executing, mut applying] = [const { Vec::new() }; 3];
         let value = Bytes::from(vec![7; self.args.value_bytes]);
         let elsewhere = || cpu(ClockId::ProcessCPUTime).saturating_sub(cpu(ClockId::ThreadCPUTime));
-        let (before, mut done, mut logged) = (elsewhere(), 0, 0);
+        let (before, mut done, mut logged) = (elsewhere(), 0, BTreeMap::<_, u64>::new());
         while done < puts {
             while self.reader.usage().unwritten_bytes > 64 << 20 {
                 thread::sleep(Duration::from_millis(1));
@@ -86,7 +88,7 @@ impl Leader<'_> {
             let first = self.reader.applied() + self.in_flight.iter().flatten().count() as u64;
             let executed = timed(&mut executing, || self.executor.run(work))?;
             let entries = executed.into_iter().zip(0..).map(|(executed, n)| {
-                logged += executed.batch.len() as u64;
+                *logged.entry(done / BURST_PUTS).or_default() += executed.batch.len() as u64;
                 let tag = Tag { slot: first + n, ..Tag::default() };
                 Entry { tag, seed: Seed::random(&mut rand::rng()), batch: executed.batch }
             });
@@ -97,7 +99,9 @@ impl Leader<'_> {
             }
         }
 
-        println!("{name}: {} bytes logged for each", logged / done.max(1));
+        let each = logged.values().sum::<u64>() / done.max(1);
+        let burst = logged.values().max().map_or(0, |bytes| bytes / BURST_PUTS);
+        println!("{name}: {each} bytes logged for each, and {burst} in the worst burst");
         report("execute", executing, done);
         report("apply", applying, done);
         report("chore", cleaning, done);

@@ -5,9 +5,13 @@
 //!                                                            threshold  limit    bound
 //! ```
 //!
-//! Nothing is cleaned below the threshold: the longer a row is left, the likelier that it dies
+//! Little is cleaned below the threshold: the longer a row is left, the likelier that it dies
 //! and costs nothing. Above it, the pace assumes the worst, a hot few over a cold many, where all
 //! live bytes must be rewritten before any garbage is reached, and before the limit is.
+//!
+//! That worst case follows every bulk load, and meeting it at the threshold would swamp clients.
+//! So from a quarter of the room on, the oldest entries are sampled, and while they are more alive
+//! than the log as a whole they are rewritten gently, which mixes them with garbage to come.
 
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -24,6 +28,10 @@ const PACE_MAX: f64 = 16.0;
 /// Cleaning that is owed piles up to this many chores, so that a burst after a lull is short.
 const OWED_CHORES_MAX: u64 = 16;
 
+/// The paces below the threshold, while the oldest entries are dense with live rows and while not.
+const PACE_EARLY: f64 = 2.0;
+const PACE_SAMPLING: f64 = 1.0 / 16.0;
+
 pub(crate) struct Cleaner {
     options: Options,
     /// Every row of the slots below this has died or been rewritten.
@@ -32,6 +40,10 @@ pub(crate) struct Cleaner {
     cleaned_bytes: u64,
     /// How much the chores should read to keep pace.
     owed_bytes: u64,
+    /// How much they may read below the threshold.
+    early_bytes: u64,
+    /// The share of the last few slices that was alive.
+    density: f64,
     /// The part of the live bytes that earns the log no room.
     history_bytes: u64,
     last_run: Option<SystemTime>,
@@ -50,6 +62,8 @@ impl Cleaner {
             cursor: totals.trim,
             cleaned_bytes: 0,
             owed_bytes: 0,
+            early_bytes: 0,
+            density: 1.0,
             history_bytes: 0,
             last_run: None,
             squeeze_to: Slot(0),
@@ -63,7 +77,15 @@ impl Cleaner {
         // A longer history is kept for its own sake, and deserves room like any record.
         self.history_bytes = history_bytes.min(self.options.log_bytes_floor / 14);
         let written = after.log_bytes - before.log_bytes;
-        self.fresh_garbage_bytes += (written + before.live_bytes).saturating_sub(after.live_bytes);
+        let garbage = (written + before.live_bytes).saturating_sub(after.live_bytes);
+        self.fresh_garbage_bytes += garbage;
+
+        // A load that is mostly inserts moves the threshold away faster than it nears it.
+        let is_dense = self.density * self.log_bytes(after) as f64 > after.live_bytes as f64;
+        let early_pace = if is_dense { PACE_EARLY } else { PACE_SAMPLING };
+        let earned = early_pace * (2.0 * garbage as f64 - written as f64);
+        self.early_bytes =
+            self.early_bytes.saturating_add_signed(earned as i64).min(self.owed_max() / 4);
 
         let elapsed = self.last_run.replace(now).and_then(|last| now.duration_since(last).ok());
         let for_time = self.options.idle_cleaning_bytes_per_second as f64
@@ -93,11 +115,11 @@ impl Cleaner {
 
     pub fn next_chore(&self, reader: &Reader, totals: Totals) -> Option<Chore> {
         let busy = Arc::strong_count(&self.ticket) > 1;
-        self.chore(self.cursor, self.owed_bytes, reader, totals).filter(|_| !busy)
+        self.chore(self.cursor, 0, reader, totals).filter(|_| !busy)
     }
 
     pub fn chore_after(&self, slice: &Slice, reader: &Reader, totals: Totals) -> Option<Chore> {
-        self.chore(slice.slots.end, self.owed_bytes.saturating_sub(slice.bytes), reader, totals)
+        self.chore(slice.slots.end, slice.bytes, reader, totals)
     }
 
     pub fn clients_must_wait(&self, totals: Totals) -> bool {
@@ -114,15 +136,30 @@ impl Cleaner {
         self.cursor = slice.slots.end;
         self.cleaned_bytes += slice.bytes;
         self.owed_bytes = self.owed_bytes.saturating_sub(slice.bytes);
+        self.early_bytes = self.early_bytes.saturating_sub(slice.bytes);
+        self.density += (slice.live_bytes() as f64 / slice.bytes as f64 - self.density) / 4.0;
         (self.cleaned_bytes >= self.options.segment_bytes)
             .then(|| (self.cursor, std::mem::take(&mut self.cleaned_bytes)))
     }
 
-    fn chore(&self, from: Slot, owed_bytes: u64, reader: &Reader, totals: Totals) -> Option<Chore> {
-        let room = self.limit(totals) - totals.live_bytes;
-        let wanted = from < self.squeeze_to || self.garbage_bytes(totals) > room / 4 * 3;
-        let due = owed_bytes >= self.options.chore_bytes as u64;
-        (wanted && due && from < reader.applied()).then(|| Chore {
+    /// `underway_bytes` have been read, but not yet taken off what is owed.
+    fn chore(
+        &self,
+        from: Slot,
+        underway_bytes: u64,
+        reader: &Reader,
+        totals: Totals,
+    ) -> Option<Chore> {
+        let (garbage, room) = (self.garbage_bytes(totals), self.limit(totals) - totals.live_bytes);
+        let allowed_bytes = if from < self.squeeze_to || garbage > room / 4 * 3 {
+            self.owed_bytes
+        } else if garbage > room / 4 {
+            self.early_bytes
+        } else {
+            0
+        };
+        let is_due = allowed_bytes >= underway_bytes + self.options.chore_bytes as u64;
+        (is_due && from < reader.applied()).then(|| Chore {
             reader: reader.clone(),
             pin: reader.snapshot(),
             from,

@@ -40,12 +40,6 @@ pub(crate) struct OldRow {
     pub row: Row,
 }
 
-impl Slice {
-    pub(crate) fn live_bytes(&self) -> usize {
-        self.rows.iter().map(|old| old.row.footprint(&old.key).bytes()).sum()
-    }
-}
-
 impl Chore {
     pub fn run(self) -> Result<Slice> {
         let entries = self.pin.entries(self.from, self.bytes_max)?;

@@ -5,13 +5,13 @@
 //!                                                            threshold  limit    bound
 //! ```
 //!
-//! Little is cleaned below the threshold: the longer a row is left, the likelier that it dies
-//! and costs nothing. Above it, the pace assumes the worst, a hot few over a cold many, where all
-//! live bytes must be rewritten before any garbage is reached, and before the limit is.
+//! The log is let grow to the threshold: the longer a row is left, the likelier that it dies and
+//! costs nothing. Above it, the pace assumes the worst, a hot few over a cold many, where all live
+//! bytes must be rewritten before any garbage is reached, and before the limit is.
 //!
 //! That worst case follows every bulk load, and meeting it at the threshold would swamp clients.
-//! So from a quarter of the room on, the oldest entries are sampled, and while they are more alive
-//! than the log as a whole they are rewritten gently, which mixes them with garbage to come.
+//! So cleaning begins at a quarter of the room, at a pace just too slow to stop the log growing.
+//! That costs nothing in the long run, and spreads the cold rows out among the garbage to come.
 
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -28,9 +28,9 @@ const PACE_MAX: f64 = 16.0;
 /// Cleaning that is owed piles up to this many chores, so that a burst after a lull is short.
 const OWED_CHORES_MAX: u64 = 16;
 
-/// The paces below the threshold, while the oldest entries are dense with live rows and while not.
-const PACE_EARLY: f64 = 2.0;
-const PACE_SAMPLING: f64 = 1.0 / 16.0;
+/// The pace below the threshold, over the share of a log at the threshold that is alive. Uniform
+/// overwrites are the easiest load, and holding their log level takes 2.47 or more.
+const EARLY_PACE_PER_DENSITY: f64 = 2.4;
 
 pub(crate) struct Cleaner {
     options: Options,
@@ -40,10 +40,8 @@ pub(crate) struct Cleaner {
     cleaned_bytes: u64,
     /// How much the chores should read to keep pace.
     owed_bytes: u64,
-    /// How much they may read below the threshold.
-    early_bytes: u64,
-    /// The share of the last few slices that was alive.
-    density: f64,
+    /// How much they may read below the threshold. A large entry can overdraw it.
+    early_bytes: i64,
     /// The part of the live bytes that earns the log no room.
     history_bytes: u64,
     last_run: Option<SystemTime>,
@@ -63,7 +61,6 @@ impl Cleaner {
             cleaned_bytes: 0,
             owed_bytes: 0,
             early_bytes: 0,
-            density: 1.0,
             history_bytes: 0,
             last_run: None,
             squeeze_to: Slot(0),
@@ -80,22 +77,21 @@ impl Cleaner {
         let garbage = (written + before.live_bytes).saturating_sub(after.live_bytes);
         self.fresh_garbage_bytes += garbage;
 
+        let density =
+            after.live_bytes as f64 / (after.live_bytes + self.room(after) / 4 * 3) as f64;
         // A load that is mostly inserts moves the threshold away faster than it nears it.
-        let is_dense = self.density * self.log_bytes(after) as f64 > after.live_bytes as f64;
-        let early_pace = if is_dense { PACE_EARLY } else { PACE_SAMPLING };
-        let earned = early_pace * (2.0 * garbage as f64 - written as f64);
-        self.early_bytes =
-            self.early_bytes.saturating_add_signed(earned as i64).min(self.owed_max() / 4);
+        let earned = EARLY_PACE_PER_DENSITY * density * (2.0 * garbage as f64 - written as f64);
+        self.earn_early(earned as i64);
 
         let elapsed = self.last_run.replace(now).and_then(|last| now.duration_since(last).ok());
         let for_time = self.options.idle_cleaning_bytes_per_second as f64
             * elapsed.unwrap_or_default().as_secs_f64();
-        let room = self.limit(after).saturating_sub(self.log_bytes(after));
-        let pace = (after.live_bytes as f64 / room.max(1) as f64).clamp(2.0, PACE_MAX);
+        let room_left = self.limit(after).saturating_sub(self.log_bytes(after));
+        let pace = (after.live_bytes as f64 / room_left.max(1) as f64).clamp(2.0, PACE_MAX);
         let for_clients = (pace * written as f64) as u64;
 
         let topped_up = self.owed_bytes.saturating_add(for_time as u64).min(self.owed_max());
-        self.owed_bytes = if room == 0 {
+        self.owed_bytes = if room_left == 0 {
             self.owed_bytes.max(topped_up) + for_clients
         } else {
             (topped_up + for_clients).min(self.owed_max())
@@ -136,8 +132,7 @@ impl Cleaner {
         self.cursor = slice.slots.end;
         self.cleaned_bytes += slice.bytes;
         self.owed_bytes = self.owed_bytes.saturating_sub(slice.bytes);
-        self.early_bytes = self.early_bytes.saturating_sub(slice.bytes);
-        self.density += (slice.live_bytes() as f64 / slice.bytes as f64 - self.density) / 4.0;
+        self.earn_early(-(slice.bytes as i64));
         (self.cleaned_bytes >= self.options.segment_bytes)
             .then(|| (self.cursor, std::mem::take(&mut self.cleaned_bytes)))
     }
@@ -150,11 +145,11 @@ impl Cleaner {
         reader: &Reader,
         totals: Totals,
     ) -> Option<Chore> {
-        let (garbage, room) = (self.garbage_bytes(totals), self.limit(totals) - totals.live_bytes);
+        let (garbage, room) = (self.garbage_bytes(totals), self.room(totals));
         let allowed_bytes = if from < self.squeeze_to || garbage > room / 4 * 3 {
             self.owed_bytes
         } else if garbage > room / 4 {
-            self.early_bytes
+            self.early_bytes.max(0) as u64
         } else {
             0
         };
@@ -166,6 +161,11 @@ impl Cleaner {
             bytes_max: self.options.chore_bytes,
             ticket: self.ticket.clone(),
         })
+    }
+
+    fn earn_early(&mut self, bytes: i64) {
+        let most = self.owed_max() as i64 / 4;
+        self.early_bytes = (self.early_bytes + bytes).clamp(-most, most);
     }
 
     fn is_squeezing(&self) -> bool {
@@ -182,6 +182,10 @@ impl Cleaner {
 
     fn garbage_bytes(&self, totals: Totals) -> u64 {
         self.log_bytes(totals).saturating_sub(totals.live_bytes)
+    }
+
+    fn room(&self, totals: Totals) -> u64 {
+        self.limit(totals) - totals.live_bytes
     }
 
     /// The slack under the bound is a twentieth, for the index and for overshoot, and three

@@ -67,6 +67,7 @@ impl Leader<'_> {
         let value = Bytes::from(vec![7; self.args.value_bytes]);
         let elsewhere = || cpu(ClockId::ProcessCPUTime).saturating_sub(cpu(ClockId::ThreadCPUTime));
         let (before, mut done, mut logged) = (elsewhere(), 0, BTreeMap::<_, u64>::new());
+        let start = Instant::now();
         while done < puts {
             while self.reader.usage().unwritten_bytes > 64 << 20 {
                 thread::sleep(Duration::from_millis(1));
@@ -100,8 +101,12 @@ impl Leader<'_> {
         }
 
         let each = logged.values().sum::<u64>() / done.max(1);
-        let burst = logged.values().max().map_or(0, |bytes| bytes / BURST_PUTS);
+        let burst = logged.values().max().map_or(0, |bytes| bytes / BURST_PUTS.min(done));
         println!("{name}: {each} bytes logged for each, and {burst} in the worst burst");
+        println!(
+            "  {:.0} a second, with the next three jobs on one thread",
+            done as f64 / start.elapsed().as_secs_f64()
+        );
         report("execute", executing, done);
         report("apply", applying, done);
         report("chore", cleaning, done);

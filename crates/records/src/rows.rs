@@ -271,7 +271,9 @@ fn latest_key(key: &[u8]) -> Buffer {
 }
 
 fn encode(head: &impl Serialize) -> Buffer {
-    postcard::to_extend(head, Buffer::new()).expect("a buffer grows")
+    let mut buffer = Buffer::new();
+    postcard::to_io(head, &mut buffer).expect("a buffer grows");
+    buffer
 }
 
 fn decode<T: DeserializeOwned>(row: &Row) -> Result<T, Error> {

@@ -45,6 +45,6 @@ pub(crate) fn apply(state: &mut State, entry: &Entry) -> Result<()> {
     state.replay_cost +=
         batch::entry_bytes(entry.batch.len()) + ROW_REPLAY_COST * (1 + batch.writes.len() as u64);
     state.recent.add(tag.slot, &batch.writes);
-    state.recent.merge_newest();
+    state.recent.merge_small();
     Ok(())
 }

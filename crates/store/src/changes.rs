@@ -1,9 +1,11 @@
 //! [`Changes`] holds the last write to each key over some slots, in memory.
 //!
 //! It is a stack of sorted runs that never change, so a snapshot shares them all and adding a
-//! batch copies nothing. A batch arrives sorted and becomes a run of its own, and small runs are
-//! merged to keep the stack short. Each run has a hash table, so a lookup seldom compares keys.
+//! batch copies nothing. A batch arrives sorted and becomes a run of its own, and runs are merged
+//! to keep the stack short: small ones by the applier, large ones by the scribe, for whom no client
+//! waits. Each run has a hash table, so a lookup seldom compares keys.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use hashbrown::HashTable;
@@ -19,13 +21,19 @@ use crate::row::Place;
 /// A run is merged with the newer ones once they are this many times its size.
 const MERGE_RATIO: usize = 3;
 
-/// Some 35,000 rows, which take a millisecond or two to merge.
-const MERGE_BYTES_MAX: usize = 2 << 20;
+/// Some 1,500 rows. Merging a few runs below this size takes well under a millisecond.
+const LARGE_RUN_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Default)]
 pub struct Changes {
     /// Oldest first.
     runs: Vec<Arc<Run>>,
+}
+
+/// One run, to take the place of those at `positions`.
+pub(crate) struct Merged {
+    positions: Range<usize>,
+    run: Run,
 }
 
 /// A key, and its row as [`Row::unpack`] takes it.
@@ -86,29 +94,49 @@ impl Changes {
         merged(&self.runs, (&[], None))
     }
 
-    /// Keeps the stack short, if it is called after each `add`.
-    pub(crate) fn merge_newest(&mut self) {
+    /// Keeps the top of the stack short, if it is called after each `add`.
+    pub(crate) fn merge_small(&mut self) {
+        if let Some(merged) = self.merge(self.small_from()..self.runs.len()) {
+            self.adopt(merged);
+        }
+    }
+
+    /// The result fits this stack still after any number of `add` and `merge_small`.
+    pub(crate) fn merge_large(&self) -> Option<Merged> {
+        self.merge(0..self.small_from())
+    }
+
+    pub(crate) fn adopt(&mut self, Merged { positions, run }: Merged) {
+        assert_eq!(self.runs[positions.end - 1].last, run.last);
+        self.runs.splice(positions, [Arc::new(run)]);
+    }
+
+    fn small_from(&self) -> usize {
+        let last_large = self.runs.iter().rposition(|run| run.bytes.len() >= LARGE_RUN_BYTES);
+        last_large.map_or(0, |position| position + 1)
+    }
+
+    /// Merges as many of the newest of `among` as are due.
+    fn merge(&self, among: Range<usize>) -> Option<Merged> {
         let (mut newer_bytes, mut from) = (0, None);
-        for (position, run) in self.runs.iter().enumerate().rev() {
-            if newer_bytes + run.bytes.len() > MERGE_BYTES_MAX {
-                break;
-            }
-            if newer_bytes >= MERGE_RATIO * run.bytes.len() {
+        for position in among.clone().rev() {
+            let bytes = self.runs[position].bytes.len();
+            if newer_bytes >= MERGE_RATIO * bytes {
                 from = Some(position);
             }
-            newer_bytes += run.bytes.len();
+            newer_bytes += bytes;
         }
-        let Some(from) = from else { return };
-        let parts = self.runs.split_off(from);
+        let positions = from?..among.end;
+        let parts = &self.runs[positions.clone()];
         let mut run = Run::with_room(
-            parts[parts.len() - 1].last,
+            parts.last()?.last,
             parts.iter().map(|part| part.sorted.len()).sum(),
             parts.iter().map(|part| part.bytes.len()).sum(),
         );
-        for (key, row) in merged(&parts, (&[], None)) {
+        for (key, row) in merged(parts, (&[], None)) {
             run.push(key, |bytes| bytes.extend_from_slice(row));
         }
-        self.runs.push(Arc::new(run));
+        Some(Merged { positions, run })
     }
 }
 
@@ -173,4 +201,45 @@ fn packed_max(write: &Write) -> usize {
 
 fn unpack(row: &[u8]) -> Option<Row> {
     Row::unpack(row).expect("a run holds what was packed")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+    use crate::batch::Put;
+
+    #[test]
+    fn merges_keep_the_last_write_and_the_stack_short() {
+        let (mut changes, mut model) = (Changes::default(), BTreeMap::new());
+        let (mut rng, mut late, mut adopted) = (StdRng::seed_from_u64(0), None, 0);
+        for slot in (0..2000).map(Slot) {
+            let keys = (0..rng.random_range(0..200)).map(|_| rng.random::<u16>().to_be_bytes());
+            let keys: Vec<_> = keys.sorted().dedup().collect();
+            let place = Place { slot, offset: 0, len: 0, checksum: 0 };
+            let write = |key| Write {
+                key,
+                put: rng.random_bool(0.7).then_some(Put { head: &[7; 40], place }),
+            };
+            let writes: Vec<_> = keys.iter().map(|key| &key[..]).map(write).collect();
+            model.extend(writes.iter().map(|w| (w.key.to_vec(), w.put.as_ref().map(|_| slot))));
+            changes.add(slot, &writes);
+            changes.merge_small();
+            if slot.0 % 20 == 0 {
+                adopted += late.map(|merged| changes.adopt(merged)).into_iter().count();
+                late = changes.merge_large();
+            }
+            assert!(changes.runs.len() < 30);
+        }
+        assert!(adopted > 10);
+        assert!(changes.packed().map(|(key, _)| key).eq(model.keys()));
+        for (key, slot) in model {
+            let row = changes.get(&key).unwrap();
+            assert!(slot.map_or(row.is_none(), |slot| row.is_some_and(|row| row.is_from(slot))));
+        }
+    }
 }

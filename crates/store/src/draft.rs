@@ -193,7 +193,7 @@ impl Draft {
 
         self.ahead.add(self.slot, &batch::decode(self.slot, &batch)?.writes);
         if self.in_flight.len() >= UNMERGED_BATCHES_MAX {
-            self.ahead.merge_newest();
+            self.ahead.merge_small();
         }
         self.in_flight.push_back(batch.clone());
         self.slot = self.slot + 1;

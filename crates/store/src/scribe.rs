@@ -94,6 +94,7 @@ impl Scribe {
         let result = log.as_mut().ok_or(Error::Replaced).and_then(|log| {
             self.adopt_checkpoint()?;
             self.write(log)?;
+            self.merge_recent()?;
             self.trim(log)?;
             self.scrub(log)?;
             self.watch_space(log)
@@ -140,6 +141,15 @@ impl Scribe {
             self.index.save(state.saving.clone(), state.mark.clone());
         }
         Ok(())
+    }
+
+    fn merge_recent(&self) -> Result<()> {
+        let Some(merged) = self.shared.state().recent.merge_large() else { return Ok(()) };
+        let adopt = |state: &mut State| {
+            state.recent.adopt(merged);
+            Ok(())
+        };
+        self.shared.update(adopt).map(drop)
     }
 
     fn trimmable(&self, state: &State) -> Slot {

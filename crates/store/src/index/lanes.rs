@@ -11,6 +11,10 @@ use std::time::{Duration, Instant};
 /// The work that a lane gets: several times what starting its thread costs.
 const LANE_TIME: Duration = Duration::from_micros(500);
 
+/// Lookups that average less than this are not waiting for a disk. In lanes they would contend for
+/// the index's cache, and take twice the CPU.
+const SLOW_LOOKUP: Duration = Duration::from_micros(16);
+
 /// About as many reads as a solid-state disk serves at once.
 const LANES_MAX: usize = 32;
 
@@ -19,7 +23,9 @@ pub fn map<T: Send + Sync>(keys: &[&[u8]], find: impl Fn(&[u8]) -> T + Sync) -> 
     let quick = keys.iter().take_while(|_| start.elapsed() < LANE_TIME);
     let mut found: Vec<T> = quick.map(|key| find(key)).collect();
     let rest = &keys[found.len()..];
-    if !rest.is_empty() {
+    if rest.is_empty() || start.elapsed() < SLOW_LOOKUP * found.len() as u32 {
+        found.extend(rest.iter().map(|key| find(key)));
+    } else {
         let lanes = rest.len() / found.len().max(1);
         found.extend(map_in_lanes(rest, lanes.min(LANES_MAX), find));
     }

@@ -18,7 +18,7 @@ use std::time::Duration;
 use lsm_tree::Cache;
 use parking_lot::Mutex;
 
-use super::tables::{Label, Tables, read_label};
+use super::tables::{Label, Run, Tables, read_label};
 use super::tree::{self, Tree};
 use super::{Changes, Checkpoint, Index, Mark};
 use crate::{Error, Result};
@@ -27,7 +27,6 @@ use crate::{Error, Result};
 const UNMERGED_RUNS_MAX: usize = 24;
 
 pub struct LsmIndex {
-    // First, so that dropping the index stops its threads before anything else.
     saver: Mutex<Option<Worker<(Changes, Mark)>>>,
     common: Arc<Common>,
 }
@@ -42,6 +41,9 @@ struct Common {
     trees: Mutex<Vec<Tree>>,
     /// An error stays until the index is loaded or created again.
     latest: Mutex<Result<Arc<Tables>>>,
+    /// Whoever lets go of a merged table last pays for deleting its file, and that would often be
+    /// the executor or the applier.
+    freer: Mutex<Option<Worker<Vec<Run>>>>,
 }
 
 /// The state of the thread that saves checkpoints.
@@ -80,6 +82,7 @@ impl LsmIndex {
             next_number: AtomicU64::new(0),
             trees: Mutex::default(),
             latest: Mutex::new(Err(Error::Replaced)),
+            freer: Mutex::default(),
         };
         let next_number = common.numbers()?.last().map_or(0, |last| last + 1);
         common.next_number.store(next_number, Ordering::Relaxed);
@@ -89,7 +92,7 @@ impl LsmIndex {
     fn start(&self, young: Tree, old: Option<Tree>) -> Result<Arc<dyn Checkpoint>> {
         let common = self.common.clone();
         let trees: Vec<Tree> = [young.clone()].into_iter().chain(old.clone()).collect();
-        let tables = Arc::new(Tables::new(trees.iter().flat_map(Tree::runs).collect())?);
+        let tables = common.tables(&trees)?;
         common.remove_all_but(&trees)?;
         *common.trees.lock() = trees;
         *common.latest.lock() = Ok(tables.clone());
@@ -101,6 +104,7 @@ impl LsmIndex {
             old: old.map(|old| Tended::new(&common, old, Merge::All)).transpose()?,
             common: common.clone(),
         };
+        *common.freer.lock() = Some(Worker::spawn("index-free", common.clone(), |_, _| Ok(()))?);
         let worker = Worker::spawn("index-save", common, move |(changes, mark), _| {
             saver.save(changes, mark)
         })?;
@@ -110,8 +114,16 @@ impl LsmIndex {
 
     fn stop(&self) {
         self.saver.lock().take();
+        // A file that vanished while the index was being opened again would pass for damage.
+        self.common.freer.lock().take();
         self.common.trees.lock().clear();
         *self.common.latest.lock() = Err(Error::Replaced);
+    }
+}
+
+impl Drop for LsmIndex {
+    fn drop(&mut self) {
+        self.stop();
     }
 }
 
@@ -238,10 +250,22 @@ impl Common {
         Ok(File::open(&self.path)?.sync_all()?)
     }
 
-    fn publish(&self) -> Result<()> {
+    fn tables(self: &Arc<Self>, trees: &[Tree]) -> Result<Arc<Tables>> {
+        let common = Arc::downgrade(self);
+        let free = move |runs| {
+            if let Some(common) = common.upgrade()
+                && let Some(freer) = &*common.freer.lock()
+            {
+                freer.send(runs);
+            }
+        };
+        Tables::new(trees.iter().flat_map(Tree::runs).collect(), free).map(Arc::new)
+    }
+
+    fn publish(self: &Arc<Self>) -> Result<()> {
         // Held throughout, so that an older view cannot overtake a newer one.
         let trees = self.trees.lock();
-        let tables = Arc::new(Tables::new(trees.iter().flat_map(Tree::runs).collect())?);
+        let tables = self.tables(&trees)?;
         let _replaced = self.latest.lock().as_mut().map(|latest| mem::replace(latest, tables)).ok();
         Ok(())
     }

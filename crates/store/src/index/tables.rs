@@ -4,7 +4,7 @@
 //! syncs its manifest, and these readers include the executor.
 
 use std::io::ErrorKind;
-use std::{mem, thread};
+use std::mem;
 
 use lsm_tree::table::filter::standard_bloom::Builder as Bloom;
 use lsm_tree::{InternalValue, SeqNo, Slice, Table};
@@ -45,22 +45,20 @@ pub struct Tables {
     /// Newest first.
     runs: Vec<Run>,
     pub label: Label,
+    free: Box<dyn Fn(Vec<Run>) + Send + Sync>,
 }
 
 impl Tables {
-    pub fn new(runs: Vec<Run>) -> Result<Self> {
+    /// `free` gets the runs back when nobody reads them any more.
+    pub fn new(runs: Vec<Run>, free: impl Fn(Vec<Run>) + Send + Sync + 'static) -> Result<Self> {
         let label = read_label(&runs)?.ok_or(Error::damaged("the index has lost its label"))?;
-        Ok(Self { runs, label })
+        Ok(Self { runs, label, free: Box::new(free) })
     }
 }
 
-/// Whoever lets go of a merged table last pays for freeing its file, some 20 ms for 64 MiB. That
-/// would often be the executor or the applier.
 impl Drop for Tables {
     fn drop(&mut self) {
-        let runs = mem::take(&mut self.runs);
-        // If the thread cannot start, they are dropped here.
-        let _ = thread::Builder::new().name("index-free".into()).spawn(move || drop(runs));
+        (self.free)(mem::take(&mut self.runs));
     }
 }
 

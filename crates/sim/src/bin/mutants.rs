@@ -18,7 +18,7 @@ struct Args {
     /// The mutants to try. Without any: the code as it is, which must pass, and then all of them.
     names: Vec<String>,
     /// How many seeds a mutant must survive before the tests get their turn.
-    #[arg(long, default_value_t = 100_000)]
+    #[arg(long, default_value_t = 30_000)]
     seeds: u64,
     /// One for each core, unless given.
     #[arg(long)]

@@ -26,8 +26,6 @@ pub struct KeeperHost {
     pub machine: Machine,
     /// When a client that called here last got a write, and a read, through: the time of the call.
     pub served: [Duration; 2],
-    /// The commit point when it last started, with whatever store it had.
-    pub whole_from: Slot,
     index: Arc<MemoryIndex>,
     /// Whether the store has an excuse for being damaged.
     harmed: bool,
@@ -61,7 +59,6 @@ impl KeeperHost {
             id,
             machine: Machine::new(Node::Keeper(id), cx),
             served: [Duration::ZERO; 2],
-            whole_from: Slot(0),
             index: Arc::default(),
             harmed: false,
             backups: Vec::new(),
@@ -164,8 +161,10 @@ impl KeeperHost {
         self.process.as_ref()?.ballot
     }
 
+    /// None while it is down, or has started over and lacks part of the state.
     pub fn snapshot(&self) -> Option<Snapshot> {
-        Some(self.process.as_ref()?.reader.snapshot())
+        let reader = &self.process.as_ref()?.reader;
+        reader.is_whole().then(|| reader.snapshot())
     }
 
     pub fn status(&self, cx: &Context) -> Option<Status> {
@@ -178,7 +177,6 @@ impl KeeperHost {
     }
 
     fn run(&mut self, folder: Folder, store: (Applier, Scribe, Reader), cx: &mut Context) {
-        self.whole_from = cx.oracle.votes.end();
         let scenario = &cx.scenario;
         let settings = Settings {
             id: self.id,

@@ -73,8 +73,6 @@ impl Story {
                 && acceptors.all(|host| host.is_whole())
         });
         self.require("every keeper to reach the same state", |world| {
-            // One that starts over is whole only once it has the batch that set its trim point.
-            let end = world.keepers.iter().map(|host| host.whole_from).fold(end, Ord::max);
             world.keepers.iter().all(|host| {
                 host.snapshot().filter(|it| it.applied() >= end).is_some_and(|snapshot| {
                     let checked = world.cx.oracle.history.check_state(&snapshot);

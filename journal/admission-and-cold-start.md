@@ -41,7 +41,7 @@ the tail above it, at most a window or two, is held and voted on again.
 
 With three disks wiped, the formula alone would call a committed slot free: two holders plus
 two presumed losses is less than five. But three *empty* disks are not a suspicion, they are proof.
-Once anything is known to be committed, empty acceptors count in full, and the log waits. This
-costs nothing within the budget. Three disks silently rolled back to the same old state cannot be
+Empty acceptors that once held a committed slot count in full, and the log waits. (At first all
+empty ones did, which [wedged a cluster within the budget](bugs-the-simulator-found.md).) Three disks silently rolled back to the same old state cannot be
 told from a clean restart by anyone; a surviving keeper's commit point is the only defence there,
 and recovery never ends below one that it has heard of.

@@ -34,6 +34,8 @@ struct Process {
     rules: Acceptor,
     storage: Storage,
     queue: Vec<(KeeperId, Effect)>,
+    /// Some shares may be on disk twice, so that rot in the copy that will stay does not show yet.
+    is_purging: bool,
 }
 
 impl AcceptorHost {
@@ -69,7 +71,7 @@ impl AcceptorHost {
         self.ledger_rotted = false;
         let now = self.machine.clock.read(cx.now);
         let rules = Acceptor::new(seat, incarnation, ledger, committed, now);
-        self.process = Some(Process { rules, storage, queue: Vec::new() });
+        self.process = Some(Process { rules, storage, queue: Vec::new(), is_purging: false });
         for keeper in 0..cx.scenario.keepers {
             cx.reconnect(self.id, KeeperId(keeper as u8), cx.now);
         }
@@ -81,7 +83,7 @@ impl AcceptorHost {
     }
 
     pub fn handle(&mut self, from: KeeperId, request: Request, cx: &mut Context) {
-        let Some(Process { rules, storage, queue }) = &mut self.process else { return };
+        let Some(Process { rules, storage, queue, .. }) = &mut self.process else { return };
         let (was_proven, promised) = (rules.is_proven(), rules.ledger().promised());
         let (start, end) = (rules.ledger().chain().start(), rules.ledger().chain().end());
         rules.set_disk_health(storage.shelf().health());
@@ -171,7 +173,8 @@ impl AcceptorHost {
 
     /// Whether it may lack something that it once had, and so counts against the budget.
     pub fn is_lossy(&mut self) -> bool {
-        self.harmed = self.harmed && (self.ledger_rotted || !self.is_whole());
+        let is_purging = self.process.as_ref().is_some_and(|process| process.is_purging);
+        self.harmed = self.harmed && (self.ledger_rotted || is_purging || !self.is_whole());
         self.harmed || self.forges
     }
 
@@ -258,8 +261,11 @@ impl AcceptorHost {
             shelf.scrub(shelf.span(), usize::MAX)?;
             assert!(self.harmed || shelf.damaged_slots() == 0, "P1: a sound disk lost a share");
         }
-        if cx.dice.random_bool(0.1) && process.storage.purge()? {
-            tracing::info!("an acceptor purged trimmed shares");
+        if cx.dice.random_bool(0.1) {
+            process.is_purging = process.storage.purge()?;
+            if process.is_purging {
+                tracing::info!("an acceptor purged trimmed shares");
+            }
         }
         Ok(())
     }

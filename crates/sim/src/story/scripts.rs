@@ -1,5 +1,5 @@
-//! Bugs that a seed once found. A seed changes its course with every change to the code, so each
-//! is kept as a script, in a world with no faults but the ones that it names.
+//! Scripts, in a world with no faults but the ones that they name. Most are bugs that a seed once
+//! found: the seed itself changes its course with every change to the code.
 
 use std::time::Duration;
 
@@ -20,12 +20,8 @@ fn an_acceptor_that_never_held_a_share_is_not_taken_for_wiped() {
     story.world.condemned = vec![acceptor(7)];
     story.require_service("the first start");
 
-    // A slot is left on two acceptors, so that its fate depends on how many may have lost it.
-    let leader = story.leader();
-    let cut = Cut { until: story.world.cx.now + 100 * MS, holds: false };
-    (3..=6).for_each(|id| story.world.cx.cut(Node::Keeper(leader), acceptor(id), cut));
-    story.world.call(usize::from(leader.0), true);
-    story.wait(50 * MS);
+    // The fate of this slot depends on how many acceptors may have lost it.
+    story.leave_a_slot_on_two_acceptors();
     story.world.nodes().into_iter().for_each(|node| story.world.kill(node));
     story.world.acceptors[2..4].iter_mut().for_each(|host| host.wipe());
 
@@ -68,6 +64,18 @@ fn an_overloaded_leader_still_serves_a_standby_whose_clock_is_fast() {
     story.require_service("the queue has filled");
 }
 
+#[test]
+fn a_new_leader_displaces_what_the_last_left_behind_without_waiting_for_a_write() {
+    let mut story = calm(Tuning::default(), |_| {});
+    story.require_service("the first start");
+    story.leave_a_slot_on_two_acceptors();
+    story.world.kill(Node::Keeper(story.leader()));
+    story.require("every acceptor to hold only what is committed", |world| {
+        let end = world.cx.oracle.votes.end();
+        world.acceptors.iter().all(|host| host.votes_to() == Some(end))
+    });
+}
+
 fn calm(tuning: Tuning, adjust: impl FnOnce(&mut Scenario)) -> Story {
     let mut scenario = Scenario {
         quorums: Quorums::new(7, 3, 5, 5).unwrap(),
@@ -96,6 +104,14 @@ fn acceptor(number: u8) -> Node {
 }
 
 impl Story {
+    fn leave_a_slot_on_two_acceptors(&mut self) {
+        let (leader, cx) = (self.leader(), &mut self.world.cx);
+        let cut = Cut { until: cx.now + 100 * MS, holds: false };
+        (3..=7).for_each(|id| cx.cut(Node::Keeper(leader), acceptor(id), cut));
+        self.world.call(usize::from(leader.0), true);
+        self.wait(50 * MS);
+    }
+
     fn leader(&self) -> KeeperId {
         self.world.leader().expect("the cluster serves")
     }

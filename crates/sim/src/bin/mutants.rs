@@ -9,8 +9,8 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use serde::Deserialize;
 
-/// Where the scripted scenarios and the model check live.
-const TESTED_CRATES: [&str; 3] = ["paxos", "sim", "model"];
+/// Where the scripted scenarios and the model check live. The quickest come first.
+const TESTED_CRATES: [&str; 4] = ["paxos", "sim", "store", "model"];
 
 /// Removes safeguards one at a time, and reports which check catches each.
 #[derive(Parser)]

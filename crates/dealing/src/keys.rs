@@ -56,6 +56,9 @@ impl Keys {
 
     /// Appends `stripe` and `padding`, sealed as one for the anchor `x`.
     pub fn seal(&self, x: u8, stripe: &[u8], padding: &[u8], out: &mut Vec<u8>) {
+        // An empty `Bytes` keeps its address but not its memory, which `out` may have been given
+        // since. The cipher library would then refuse the two as overlapping.
+        let stripe = if stripe.is_empty() { &[] } else { stripe };
         let sealed =
             self.cipher.seal_out_of_place_append(nonce(x), self.aad(), stripe, padding, out);
         sealed.expect("GCM takes up to 64 GiB");
@@ -92,5 +95,25 @@ struct Length(usize);
 impl KeyType for Length {
     fn len(&self) -> usize {
         self.0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+
+    #[test]
+    fn an_empty_stripe_is_sealed_wherever_it_points() {
+        let buffer = Bytes::from(vec![0; 64]);
+        let stripe = buffer.slice(8..8);
+        let mut out = Vec::from(buffer);
+        out.clear();
+        assert_eq!(stripe.as_ptr().addr(), out.as_ptr().addr() + 8);
+
+        let keys = Keys::derive(&Seed([7; SEED_BYTES]), Tag::default(), Sharing::Ssms, 3);
+        keys.seal(1, &stripe, &[0x80], &mut out);
+        assert_eq!(keys.open(1, &mut out), Some(1));
     }
 }

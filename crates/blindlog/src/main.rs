@@ -1,5 +1,6 @@
 //! The `blindlog` program. Each command has a module of its own.
 
+mod certify;
 mod dev;
 mod file;
 mod output;
@@ -39,6 +40,8 @@ enum Command {
     Status(status::Args),
     /// Check a layout, and explain what it survives and what it costs
     Plan(plan::Args),
+    /// Issue the certificates for a new cluster on real machines
+    Certify(certify::Args),
     /// Offer load to a cluster, or to etcd, check every answer, and report latency
     Bench(Box<bench::Args>),
     /// Replace or move a node while the cluster runs, and revoke its old certificate
@@ -56,6 +59,7 @@ fn main() -> ExitCode {
         Command::Serve(args) => serve::run(args),
         Command::Status(args) => run_on(1, status::run(args)),
         Command::Plan(args) => plan::run(args),
+        Command::Certify(args) => certify::run(args),
         Command::Bench(args) => run_on(1, bench::run(*args)),
         Command::Recover(args) => recover::run(args),
         Command::Replace(args) => run_on(1, replace::run(args)),

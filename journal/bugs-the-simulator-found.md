@@ -1,10 +1,10 @@
 # Bugs that the simulator found
 
-All four were in liveness; no seed has broken a safety promise. (Three safety bugs in recovery and
-admission had been found by review just before it first ran. See [the simulator's own
-entry](simulator.md) for how close it came to missing them.) Seed numbers are left out, because a
-seed changes its course with the code: each bug is kept as a test that fails without its fix, and
-as a mutant in [docs/safeguards.md](../docs/safeguards.md).
+All five were crashes or failures to make progress; no seed has broken a safety promise. (Three
+safety bugs in recovery and admission had been found by review just before it first ran. See [the
+simulator's own entry](simulator.md) for how close it came to missing them.) Seed numbers are left
+out, because a seed changes its course with the code: each bug is kept as a test that fails without
+its fix.
 
 ## An acceptor that had never held a share was taken for wiped
 
@@ -53,3 +53,14 @@ whose clock ran twice as fast as the leader's. Such skew is far-fetched, but the
 for no gain: the wait is now a quarter of the timeout, which also refuses excess sooner.
 
 Fixed in c08110c. Test: `an_overloaded_leader_still_serves_a_standby_whose_clock_is_fast`.
+
+## Dealing an empty batch could abort the leader
+
+1 of about 87,000 seeds, and the only failure that did not replay: alone, the seed passed. So the
+cause had to be something that a seed does not fix, such as an address. An empty slice of a `Bytes`
+keeps its pointer and lets go of the memory. A leader's first slot is an empty batch; read back
+from disk for catch-up, it can point into freed memory that the share's own buffer is then given.
+The cipher library checks input and output for overlap even when the input is empty, and refuses.
+We did not catch the addresses in the act, but a test that arranges them fails with the same error.
+
+Fixed in 146763e. Test: `an_empty_stripe_is_sealed_wherever_it_points`.

@@ -3,14 +3,14 @@
 ## The problem
 
 A million clean seeds mean little unless a bug would have shown. To lose a write takes a bug and
-then a run of bad luck, and a seed lasts some 15 ms. We measured the simulator by
+then a run of bad luck, and a seed lasts some 17 ms. We measured the simulator by
 [mutants](../docs/safeguards.md): how many seeds pass before a removed safeguard is noticed.
 
 ## Checks that fail at the bug, not at the loss
 
 The oracle follows what each ballot proposed and who voted for it. So it objects when an acceptor
 drops a vote that a commit rested on, or a replaced leader admits one, whether or not a client
-would ever have noticed. Most mutants fall within ten seeds.
+would ever have noticed. About half of the mutants fall within ten seeds.
 
 Linearizability needs no search. A wrapper around the record store has each execution sign one
 row, so every answer and every snapshot names a point in a tree of executions, and those points

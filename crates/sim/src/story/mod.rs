@@ -17,7 +17,7 @@ use crate::world::World;
 /// given up after 15, and then a stalled session, after 5; this is three times their sum.
 const PATIENCE: u32 = 60;
 
-/// A run has about 20,000 events. One that needs so many more is spinning.
+/// A run that needs more events than this is spinning.
 const EVENTS_MAX: u32 = 3_000_000;
 
 struct Story {

@@ -58,13 +58,12 @@ struct Server<In, Out> {
     identity: Identity,
     status: Box<dyn Fn() -> Value + Send + Sync>,
     on_message: Box<OnMessage<In, Out>>,
-    gatherings: Mutex<HashMap<KeeperId, Gathering>>,
+    gatherings: Mutex<HashMap<(KeeperId, u64), Gathering>>,
 }
 
-/// The connections so far of a keeper's latest attempt at a link.
-#[derive(Default)]
+/// The connections so far of one attempt at a link. A keeper may be making several at once.
 struct Gathering {
-    link: u64,
+    began: Instant,
     streams: BTreeMap<u8, Stream>,
 }
 
@@ -120,10 +119,9 @@ impl<In: Message + 'static, Out: Message + 'static> Server<In, Out> {
     /// Returns all of a link's connections, in order, once this one completes them.
     fn gather(&self, keeper: KeeperId, part: Part, stream: Stream) -> Option<Vec<Stream>> {
         let mut gatherings = self.gatherings.lock();
-        let Gathering { link, streams } = gatherings.entry(keeper).or_default();
-        if std::mem::replace(link, part.link) != part.link {
-            streams.clear();
-        }
+        gatherings.retain(|_, it| !it.streams.is_empty() && it.began.elapsed() < HANDSHAKE_TIMEOUT);
+        let new = || Gathering { began: Instant::now(), streams: BTreeMap::new() };
+        let streams = &mut gatherings.entry((keeper, part.link)).or_insert_with(new).streams;
         streams.insert(part.index, stream);
         (streams.len() == usize::from(part.count))
             .then(|| std::mem::take(streams).into_values().collect())

@@ -32,8 +32,14 @@ pub(super) enum Mail {
 
 pub(super) struct Links {
     pub acceptors: BTreeMap<AcceptorId, net::Sender<Request>>,
-    pub keepers: BTreeMap<KeeperId, net::Sender<Message>>,
+    pub keepers: BTreeMap<KeeperId, KeeperLinks>,
     pub _listener: net::Listener,
+}
+
+/// Two connections, so that a heartbeat or a client's answer never queues behind megabytes.
+pub(super) struct KeeperLinks {
+    pub urgent: net::Sender<Message>,
+    pub bulk: net::Sender<Message>,
 }
 
 pub(super) struct Driver {
@@ -133,7 +139,10 @@ impl Driver {
         for output in outputs {
             match output {
                 Output::ToAcceptor(id, request) => self.links.acceptors[&id].send(request),
-                Output::ToKeeper(id, message) => self.links.keepers[&id].send(message),
+                Output::ToKeeper(id, message @ (Message::Feed(_) | Message::Submit { .. })) => {
+                    self.links.keepers[&id].bulk.send(message);
+                }
+                Output::ToKeeper(id, message) => self.links.keepers[&id].urgent.send(message),
                 Output::Run(job) => {
                     self.jobs_running += 1;
                     self.workers.run(job);

@@ -17,7 +17,7 @@ use tokio::sync::{oneshot, watch};
 
 use crate::messages::Message;
 use crate::{Input, Refusal, Settings, Status};
-use driver::{Driver, Links, Mail};
+use driver::{Driver, KeeperLinks, Links, Mail};
 use workers::Workers;
 
 /// A running keeper, as its clients see it.
@@ -150,8 +150,10 @@ async fn connect(
         });
         (id, sender)
     });
-    // Each keeper speaks on the connection that it dialled, so nothing comes back on these.
+    // Each keeper speaks on the connections that it dialled, so nothing comes back on these.
     let others = cluster.keepers().filter(|&(id, _)| id != settings.id);
-    let keepers = others.map(|(id, node)| (id, net::dial(identity, node, |_: Event<Message>| {})));
+    let dial = |node| net::dial(identity, node, |_: Event<Message>| {});
+    let keepers =
+        others.map(|(id, node)| (id, KeeperLinks { urgent: dial(node), bulk: dial(node) }));
     Ok(Links { acceptors: acceptors.collect(), keepers: keepers.collect(), _listener: listener })
 }

@@ -259,7 +259,8 @@ impl Common {
                 freer.send(runs);
             }
         };
-        Tables::new(trees.iter().flat_map(Tree::runs).collect(), free).map(Arc::new)
+        let runs = trees.iter().map(Tree::pinned_runs).collect::<Result<Vec<_>>>()?;
+        Tables::new(runs.concat(), free).map(Arc::new)
     }
 
     fn publish(self: &Arc<Self>) -> Result<()> {

@@ -1,5 +1,6 @@
 //! One log-structured merge tree, in a numbered folder of its own.
 
+use std::collections::HashMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,6 +10,8 @@ use lsm_tree::compaction::filter::Context;
 use lsm_tree::compaction::{CompactionFilter, Factory, ItemAccessor, Leveled, Verdict};
 use lsm_tree::config::{HashRatioPolicy, PinningPolicy, RestartIntervalPolicy};
 use lsm_tree::{AbstractTree, AnyTree, Cache, Config, SeqNo, SequenceNumberCounter};
+use lsm_tree::{Table, TableId};
+use parking_lot::Mutex;
 
 use super::Changes;
 use super::tables::{CANARY_KEY, DELETED, LABEL_KEY, Label, Run, encode_key, find};
@@ -25,6 +28,7 @@ pub struct Tree {
     pub number: u64,
     tree: AnyTree,
     forgetter: Forgetter,
+    pinned: Arc<Mutex<HashMap<TableId, Table>>>,
 }
 
 /// Once switched on, turns the marks of deleted rows into tombstones, for a merge to drop.
@@ -53,13 +57,25 @@ impl Tree {
             .data_block_restart_interval_policy(RestartIntervalPolicy::all(8))
             .open()?;
         seqno.set(tree.get_highest_seqno().map_or(0, |highest| highest + 1));
-        Ok(Self { number, tree, forgetter })
+        Ok(Self { number, tree, forgetter, pinned: Arc::default() })
     }
 
     /// Newest first.
     pub fn runs(&self) -> Vec<Run> {
         let version = self.tree.current_version();
         version.iter_levels().flat_map(|level| level.iter()).map(|run| run.to_vec()).collect()
+    }
+
+    /// Like `runs`, with every filter and block index in memory. The library leaves those of a
+    /// checkpoint's tables to the cache, and one that does not fit is read again for each lookup.
+    pub fn pinned_runs(&self) -> Result<Vec<Run>> {
+        let mut pinned = self.pinned.lock();
+        let (mut runs, mut before) = (self.runs(), std::mem::take(&mut *pinned));
+        for table in runs.iter_mut().flatten().filter(|table| table.pinned_filter_size() == 0) {
+            *table = before.remove(&table.id()).map_or_else(|| self.pin(table), Ok)?;
+            pinned.insert(table.id(), table.clone());
+        }
+        Ok(runs)
     }
 
     pub fn unmerged_runs(&self) -> usize {
@@ -97,6 +113,12 @@ impl Tree {
             self.tree.major_compact(TABLE_BYTES, KEEP_NO_VERSIONS)?;
         }
         Ok(())
+    }
+
+    fn pin(&self, table: &Table) -> Result<Table> {
+        let (path, cache) = (table.path.to_path_buf(), table.cache.clone());
+        let (checksum, seqno) = (table.checksum(), table.global_seqno());
+        Ok(Table::recover(path, checksum, seqno, self.tree.id(), cache, None, true, true)?)
     }
 }
 

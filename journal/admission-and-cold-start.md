@@ -22,10 +22,11 @@ advantages, both found by argument and not by measurement:
 - It is right for any quorums. "Phase 1 confirms" silently assumes that two prepare quorums
   overlap in more than the lost disks, which is false for, say, q1 = 3 and q2 = 7.
 
-As first built it was wrong: it added up answers from different moments, and the budget holds only
-for one. Disks rolled back two at a time, in turn, could confirm a deposed leader. Now only
-incarnations that promised before a round and answered after it are counted together, in admission
-and in recovery alike. [model-check.md](model-check.md) has the counterexample.
+**A wrong guess:** that an answer stays good. As first built, the rule added up answers from
+different moments, and the budget holds only for one. Disks rolled back two at a time, in turn,
+could confirm a deposed leader. Now only incarnations that promised before a round and answered
+after it are counted together, in admission and in recovery alike.
+[Review found this](bugs-the-review-found.md), and [the model check](model-check.md) reproduces it.
 
 Reads are stricter than they need be: only proven acceptors confirm them.
 
@@ -41,7 +42,16 @@ the tail above it, at most a window or two, is held and voted on again.
 
 With three disks wiped, the formula alone would call a committed slot free: two holders plus
 two presumed losses is less than five. But three *empty* disks are not a suspicion, they are proof.
-Empty acceptors that once held a committed slot count in full, and the log waits. (At first all
-empty ones did, which [wedged a cluster within the budget](bugs-the-simulator-found.md).) Three disks silently rolled back to the same old state cannot be
-told from a clean restart by anyone; a surviving keeper's commit point is the only defence there,
-and recovery never ends below one that it has heard of.
+So they count in full, and the log waits.
+
+**A wrong guess:** that counting every empty disk so would cost nothing within the budget. An
+acceptor that has never been sent a share is empty too. One of those and two wiped ones
+[stopped a cluster for good](bugs-the-simulator-found.md), in about 35 of 12,000 seeds. Now the
+others remember who has held a committed slot, and only such an acceptor's empty disk is proof.
+
+We had also overlooked that a share reported as damaged is proof of the same kind. It now
+[counts in full as well](bugs-the-review-found.md).
+
+Three disks silently rolled back to the same old state cannot be told from a clean restart by
+anyone. A surviving keeper's commit point is the only defence there, and recovery never ends below
+one that it has heard of.

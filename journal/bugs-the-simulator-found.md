@@ -1,10 +1,10 @@
 # Bugs that the simulator found
 
 All five were crashes or failures to make progress; no seed has broken a safety promise. (Three
-safety bugs in recovery and admission had been found by review just before it first ran. See [the
-simulator's own entry](simulator.md) for how close it came to missing them.) Seed numbers are left
-out, because a seed changes its course with the code: each bug is kept as a test that fails without
-its fix.
+safety bugs in recovery and admission had been [found by review](bugs-the-review-found.md) just
+before it first ran. See [the simulator's own entry](simulator.md) for how close it came to missing
+them.) Seed numbers are left out, because a seed changes its course with the code: each bug is kept
+as a test that fails without its fix.
 
 ## An acceptor that had never held a share was taken for wiped
 

@@ -21,4 +21,8 @@ Standbys take turns, 350 ms apart, the one with the longest committed log first.
 ## What it does not solve
 
 A leader that reaches the acceptors but not the other keepers stays leader. Clients of those other
-keepers get `no leader` and must try another endpoint, as stock clients do.
+keepers get `no leader` and must try another endpoint.
+
+**A wrong guess:** that stock clients do that by themselves. etcd's Go client does only for reads
+(`isSafeRetryMutableRPC`, in its `retry.go`). A write comes back to the application with the error.
+It had no effect, so the application can safely send it again, but it has to do so.

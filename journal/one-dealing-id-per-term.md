@@ -2,8 +2,8 @@
 
 ## The problem
 
-Shares must be matched by dealing, and a dealing must name its predecessor. The design we started
-from draws a random id for every slot. A log of 2 TB has millions of slots, and a failover may
+Shares must be matched by dealing, and a dealing must name its predecessor. Our first plan was to
+draw a random id for every slot. A log of 2 TB has millions of slots, and a failover may
 have 50,000 in flight. With an id each, an acceptor needs an index of tags on disk, a promise is a
 stream, and finding where two logs part takes several round trips.
 

@@ -1,0 +1,42 @@
+# Journal
+
+One file for each decision: the problem, what was tried, and what we got wrong. An entry describes
+the code as it stood then; [docs/](../docs/architecture.md) describes it as it is.
+
+## The protocol
+
+- [one-dealing-id-per-term](one-dealing-id-per-term.md): why a whole log's tags fit in one promise.
+- [admission-and-cold-start](admission-and-cold-start.md): trusting acceptors again when all have restarted.
+- [elections](elections.md): why acceptors, and not keepers, notice a dead leader.
+- [share-format](share-format.md): what a share is made of, settled before the first write.
+- [replacing-a-node](replacing-a-node.md): revoking a certificate, and when a provider's old share stops counting.
+
+## Storage
+
+- [segment-format](segment-format.md): log files that a torn write cannot spoil.
+- [direct-io](direct-io.md): direct against buffered writes, and preallocation.
+- [recycling-segments](recycling-segments.md): reusing trimmed files instead of freeing them.
+- [keeper-index](keeper-index.md): merge trees against a B-tree.
+- [record-rows](record-rows.md): how records and their history lie in the store.
+- [cleaning](cleaning.md): when to rewrite the log, and how fast.
+- [size](size.md): memory and restart time as the data grows.
+
+## Speed
+
+- [field-arithmetic](field-arithmetic.md): which library multiplies the shares.
+- [links](links.md): injected delay, a link's throughput, and striping.
+- [grpc-server](grpc-server.md): why gRPC is served straight on HTTP/2.
+- [allocator](allocator.md): which memory allocator, measured on the whole cluster.
+- [failover](failover.md): where the time goes with 50,000 slots in flight.
+- [benchmark-threads](benchmark-threads.md): offering load without blurring its latency.
+- [benchmark-checking](benchmark-checking.md): checking every answer without keeping a history.
+
+## Finding bugs
+
+- [bugs-the-review-found](bugs-the-review-found.md): three ways to lose a committed slot, found by reading.
+- [bugs-the-simulator-found](bugs-the-simulator-found.md): crashes, and clusters that stopped for good.
+- [simulator](simulator.md): why random faults were not enough.
+- [model-check](model-check.md): an exhaustive search of the real leader and acceptors.
+- [secrecy-audit](secrecy-audit.md): recording all that a provider is sent, and trying to read it.
+- [fuzzing](fuzzing.md): what hostile bytes broke once they had decoded.
+- [power-loss](power-loss.md): cutting the power of separate machines.

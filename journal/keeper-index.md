@@ -8,11 +8,11 @@ never be durable ahead of them.
 
 ## What was tried
 
-Recent writes live in a persistent map in memory, and reach the index as sorted checkpoints. That
+Recent writes live in memory, and reach the index as sorted checkpoints. That
 leaves an engine two things to do: add a sorted run atomically, and read a frozen view. Two were
 built behind the same trait. `fjall` was not measured: it is `lsm-tree` plus a journal.
 
-`throughput --keys 4000000 --puts 1000000 --value-bytes 16` (the example in `crates/store`; 8 million
+`throughput --keys 4000000 --puts 1000000 --value-bytes 16` (an example then in `crates/store`; 8 million
 rows), one run each, on a 32-core VM with a load average between 40 and 125. Trust the byte
 counts; the times are rough, and the B-tree's second half ran as the load fell.
 
@@ -44,7 +44,7 @@ load it showed as ever more rewriting while the live bytes stood still: 25, then
 8 KB Put. Fixed in a27dfb7. The model test now checkpoints as often as it can; with the bug put
 back, it fails, as does `a_delete_outlasts_the_merges_of_the_index`.
 
-## Where it stands
+## Where it stood
 
 On the same VM, at a load average near 90. Times are µs per Put.
 
@@ -62,4 +62,4 @@ for each of the two trees, which a start must read.
 
 Uniform overwrites miss the aim of a few µs a row. Each looks in the index twice, for its key and
 for the size of the row that it deletes, and those lookups are about half the executor's time.
-Not tried: looking keys up on other threads before a batch runs, and letting a delete state its size.
+[The executor's bottlenecks](executor-speed.md) goes on from here.

@@ -21,7 +21,7 @@ or too large, and moves the compacted revision as it goes.
 
 **Measured** on a 32-core VM with a load average above 20: random overwrites of 60,000 keys with 8 KB
 values, history at its limit so that each put also pays for a purge, and the store's share included
-(`cargo test --release -p records -- --ignored --nocapture`).
+(by a test that has since become the `throughput` example).
 
 | puts in a batch | sweeping with every batch (1d9f796) | once in 32 writes (7895550) | log overhead |
 |---|---|---|---|

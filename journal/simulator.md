@@ -54,4 +54,5 @@ write to the other copy would lose both. A forger counts for ever.
 Our first count was too generous once. While a segment is being purged its shares are on disk
 twice, so rot in the new copy reads back whole until the old one is deleted. One seed then failed
 with "a sound disk lost a share", although the acceptor had done nothing wrong, and the failure was
-nearly credited to the mutant under test. A harmed acceptor now stays lossy until its purge is over.
+nearly credited to the mutant under test. An acceptor whose disk rots during a purge now stays lossy
+until that purge is over. (At first any harm did, which excused wiped disks for longer than need be.)

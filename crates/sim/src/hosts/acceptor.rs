@@ -34,8 +34,10 @@ struct Process {
     rules: Acceptor,
     storage: Storage,
     queue: Vec<(KeeperId, Effect)>,
-    /// Some shares may be on disk twice, so that rot in the copy that will stay does not show yet.
+    /// Some shares may be on disk twice.
     is_purging: bool,
+    /// Rot struck during this purge. In the copy that will stay, it does not show yet.
+    may_hide_rot: bool,
 }
 
 impl AcceptorHost {
@@ -71,7 +73,8 @@ impl AcceptorHost {
         self.ledger_rotted = false;
         let now = self.machine.clock.read(cx.now);
         let rules = Acceptor::new(seat, incarnation, ledger, committed, now);
-        self.process = Some(Process { rules, storage, queue: Vec::new(), is_purging: false });
+        let (queue, is_purging, may_hide_rot) = (Vec::new(), false, false);
+        self.process = Some(Process { rules, storage, queue, is_purging, may_hide_rot });
         for keeper in 0..cx.scenario.keepers {
             cx.reconnect(self.id, KeeperId(keeper as u8), cx.now);
         }
@@ -164,6 +167,9 @@ impl AcceptorHost {
 
     pub fn rot(&mut self, cx: &mut Context) {
         if let Some(name) = self.harm_a_file(cx) {
+            if let Some(process) = &mut self.process {
+                process.may_hide_rot = process.is_purging;
+            }
             self.machine.disk.edit(&name, |bytes| {
                 let at = cx.dice.random_range(0..bytes.len());
                 bytes[at] ^= 1 << cx.dice.random_range(0..8);
@@ -173,8 +179,8 @@ impl AcceptorHost {
 
     /// Whether it may lack something that it once had, and so counts against the budget.
     pub fn is_lossy(&mut self) -> bool {
-        let is_purging = self.process.as_ref().is_some_and(|process| process.is_purging);
-        self.harmed = self.harmed && (self.ledger_rotted || is_purging || !self.is_whole());
+        let may_hide_rot = self.process.as_ref().is_some_and(|process| process.may_hide_rot);
+        self.harmed = self.harmed && (self.ledger_rotted || may_hide_rot || !self.is_whole());
         self.harmed || self.forges
     }
 
@@ -263,6 +269,7 @@ impl AcceptorHost {
         }
         if cx.dice.random_bool(0.1) {
             process.is_purging = process.storage.purge()?;
+            process.may_hide_rot &= process.is_purging;
             if process.is_purging {
                 tracing::info!("an acceptor purged trimmed shares");
             }

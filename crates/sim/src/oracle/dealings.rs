@@ -36,6 +36,11 @@ impl Dealings {
         shares.unwrap_or_else(|| panic!("P4: {slot}/{dealing} was never dealt"))[0].tag.previous
     }
 
+    #[cfg(test)]
+    pub fn first_slot_sent_to(&self, id: AcceptorId) -> Option<Slot> {
+        self.0.values().flatten().find(|share| share.number == id).map(|share| share.tag.slot)
+    }
+
     pub fn fingerprint(&self) -> u64 {
         self.0
             .values()

@@ -76,6 +76,40 @@ fn a_new_leader_displaces_what_the_last_left_behind_without_waiting_for_a_write(
     });
 }
 
+/// The newcomer's provider may once have had another share of the slots that were trimmed.
+#[test]
+fn a_leader_with_an_old_disk_deals_a_newcomer_no_trimmed_slot() {
+    let tuning = Tuning {
+        segment_bytes: 600,
+        log_bytes_floor: 60_000,
+        history_bytes: 0,
+        ..Tuning::default()
+    };
+    let mut story = calm(tuning, |scenario| scenario.workload.pause_max = 10 * MS);
+    story.world.condemned = vec![acceptor(7)];
+    story.require_service("the first start");
+    let leader = usize::from(story.leader().0);
+    let old = (leader + 1) % 3;
+    let status = |world: &World, index: usize| world.keepers[index].status(&world.cx).unwrap();
+    story.require("a log to clean", |world| status(world, old).log_bytes > 30_000);
+    let before = status(&story.world, old);
+    let old = Node::Keeper(story.world.keepers[old].id);
+    story.world.kill(old);
+    while status(&story.world, leader).trim == before.trim {
+        story.wait(MS);
+    }
+    let trim = status(&story.world, leader).trim;
+    assert!(trim < before.applied, "the old keeper would start over, and have nothing to send");
+    story.wait(20 * MS);
+
+    let others = (0..3).map(|id| Node::Keeper(KeeperId(id))).filter(|&node| node != old);
+    story.world.condemned = others.clone().collect();
+    others.for_each(|node| story.world.kill(node));
+    [old, acceptor(7)].into_iter().for_each(|node| story.world.start(node));
+    story.require("the newcomer to catch up", |world| world.acceptors[6].votes_to().is_some());
+    assert!(story.world.cx.oracle.dealings.first_slot_sent_to(AcceptorId(7)) >= Some(trim));
+}
+
 fn calm(tuning: Tuning, adjust: impl FnOnce(&mut Scenario)) -> Story {
     let mut scenario = Scenario {
         quorums: Quorums::new(7, 3, 5, 5).unwrap(),

@@ -30,6 +30,8 @@ pub struct LedgerFile {
     seat: Seat,
     copies: [Arc<dyn File>; 2],
     block_bytes: usize,
+    /// What both copies should start with.
+    saved: Vec<u8>,
 }
 
 /// The two copies as they were found. `None` stands for one that is missing or damaged.
@@ -60,18 +62,36 @@ impl LedgerFile {
     pub fn create(disk: &dyn Disk, found: &Copies, seat: Seat, ledger: &Ledger) -> Result<Self> {
         let copies = [disk.open_to_write(NAMES[0])?, disk.open_to_write(NAMES[1])?];
         disk.sync_names()?;
-        let file = Self { seat, copies, block_bytes: disk.block_bytes() };
+        let mut file = Self { seat, copies, block_bytes: disk.block_bytes(), saved: Vec::new() };
         // The copy that was believed must not be at risk until the other is whole.
         let order = if found.0[0].is_some() { [1, 0] } else { [0, 1] };
         file.write(ledger, order, RESERVED_BLOCKS)?;
         Ok(file)
     }
 
-    pub fn save(&self, ledger: &Ledger) -> Result<()> {
+    pub fn save(&mut self, ledger: &Ledger) -> Result<()> {
         self.write(ledger, [0, 1], 1)
     }
 
-    fn write(&self, ledger: &Ledger, order: [usize; 2], blocks_min: usize) -> Result<()> {
+    /// Writes again any copy that the device no longer holds. A sound one is never put at risk.
+    pub fn scrub(&mut self, disk: &dyn Disk) -> Result<()> {
+        for (copy, name) in NAMES.into_iter().enumerate() {
+            // By name, since an open file goes on reading well after someone has deleted it.
+            let found = disk.open(name).and_then(|file| {
+                file.uncache(0, self.saved.len());
+                file.read_at(0, self.saved.len())
+            });
+            if !found.is_ok_and(|found| found == self.saved) {
+                tracing::warn!("{name} is damaged, and is written again");
+                self.copies[copy] = disk.open_to_write(name)?;
+                self.write_copy(copy)?;
+                disk.sync_names()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn write(&mut self, ledger: &Ledger, order: [usize; 2], blocks_min: usize) -> Result<()> {
         let Seat { cluster, shard, number } = self.seat;
         let stored = wire::encode(Stored(cluster, shard, number, ledger.clone())).concat();
         let covered = [&VERSION.to_le_bytes()[..], &stored].concat();
@@ -80,11 +100,13 @@ impl LedgerFile {
         bytes.put_u32_le(u32::try_from(covered.len()).expect("a ledger is small"));
         bytes.put_slice(&covered);
         bytes.resize(bytes.len().div_ceil(self.block_bytes).max(blocks_min) * self.block_bytes, 0);
-        for copy in order {
-            self.copies[copy].write_at(0, &bytes)?;
-            self.copies[copy].sync()?;
-        }
-        Ok(())
+        self.saved = bytes;
+        order.into_iter().try_for_each(|copy| self.write_copy(copy))
+    }
+
+    fn write_copy(&self, copy: usize) -> Result<()> {
+        self.copies[copy].write_at(0, &self.saved)?;
+        Ok(self.copies[copy].sync()?)
     }
 }
 

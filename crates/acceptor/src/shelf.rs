@@ -25,6 +25,9 @@ const REPORTED_RANGES_MAX: usize = 64;
 /// More than what the log adds to a share on average, padding included.
 const SHARE_OVERHEAD_BYTES: u64 = 256;
 
+/// With less room than a leader may have in flight, some of its shares may be turned away.
+const FULL_ROOM_BYTES: u64 = 32 << 20;
+
 #[derive(Clone)]
 pub struct Shelf {
     seat: Seat,
@@ -73,7 +76,8 @@ impl Shelf {
     pub fn health(&self) -> DiskHealth {
         let state = self.state.lock();
         let damaged = state.damaged.iter().take(REPORTED_RANGES_MAX).cloned().collect();
-        DiskHealth { damaged, low_on_space: state.space.is_low }
+        let Space { is_low, room_bytes } = state.space;
+        DiskHealth { damaged, low_on_space: is_low, full: is_low && room_bytes < FULL_ROOM_BYTES }
     }
 
     pub fn damaged_slots(&self) -> u64 {

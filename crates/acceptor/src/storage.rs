@@ -94,6 +94,11 @@ impl Storage {
         Ok(replies)
     }
 
+    /// Restores a damaged copy of the ledger, which an idle acceptor would never write again.
+    pub fn scrub_ledger(&mut self) -> Result<()> {
+        self.ledger_file.scrub(&*self.disk)
+    }
+
     /// See [`Log::purge`].
     pub fn purge(&mut self) -> Result<bool> {
         Ok(self.log.purge()?)

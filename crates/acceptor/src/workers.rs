@@ -25,6 +25,9 @@ const TICK: Duration = Duration::from_millis(100);
 /// How long the trim point must have stood still before trimmed shares are purged.
 const PURGE_AFTER: Duration = Duration::from_secs(10);
 
+/// The ledger is two small reads, but only the writer can tell what they should hold.
+const LEDGER_SCRUB_INTERVAL: Duration = Duration::from_secs(30);
+
 const SCRUB_STEP_BYTES: usize = 1 << 20;
 
 pub struct Job {
@@ -72,6 +75,7 @@ impl Drop for Weight {
 pub fn write(mut storage: Storage, jobs: Receiver<Job>, fetcher: SyncSender<Fetch>) -> Result<()> {
     let mut trim_point = storage.shelf().span().start;
     let mut purge_at = Instant::now() + PURGE_AFTER;
+    let mut scrub_at = Instant::now() + LEDGER_SCRUB_INTERVAL;
     while let Some(group) = next_group(&jobs) {
         let (mut effects, mut fetches, mut weights) = (Vec::new(), Vec::new(), Vec::new());
         for Job { effect, replies, weight } in group {
@@ -95,6 +99,10 @@ pub fn write(mut storage: Storage, jobs: Receiver<Job>, fetcher: SyncSender<Fetc
         } else if now >= purge_at {
             storage.purge()?;
             purge_at = now + TICK;
+        }
+        if now >= scrub_at {
+            storage.scrub_ledger()?;
+            scrub_at = now + LEDGER_SCRUB_INTERVAL;
         }
     }
     Ok(())

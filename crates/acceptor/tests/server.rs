@@ -1,5 +1,6 @@
 //! A real acceptor, spoken to over TLS as a keeper would.
 
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use config::{Cluster, DevCluster};
@@ -23,8 +24,11 @@ fn share(slot: u64) -> Share {
 async fn an_acceptor_votes_serves_its_shares_and_has_rot_mended() {
     let folder = tempfile::tempdir().unwrap();
     let dev = DevCluster { id: ClusterId(5), base_port: 21000, sharing: Sharing::Ssms, wan: false };
+    // A loopback address of its own keeps this run clear of any other, whatever their ports.
+    let host = Ipv4Addr::from(0x7f40_0000 + std::process::id()).to_string();
+    let layout = dev.to_toml().replace("127.0.0.1", &host);
     let tuning = "scrub_interval = \"10ms\"\nscrub_bytes_per_second = \"1GiB\"\n";
-    std::fs::write(folder.path().join("cluster.toml"), dev.to_toml() + tuning).unwrap();
+    std::fs::write(folder.path().join("cluster.toml"), layout + tuning).unwrap();
     let cluster = Cluster::load(folder.path().join("cluster.toml")).unwrap();
     net::pki::create(&cluster).unwrap();
     tokio::select! {

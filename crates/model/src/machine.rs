@@ -61,7 +61,7 @@ impl Machine {
     /// Returns what was written, and the reply that then left.
     pub fn handle(&mut self, request: Request, now: Duration) -> (Vec<Write>, Option<Reply>) {
         let damaged = self.disk.rotten().map(|slot| slot..slot + 1).collect();
-        self.acceptor.set_disk_health(DiskHealth { damaged, low_on_space: false });
+        self.acceptor.set_disk_health(DiskHealth { damaged, ..DiskHealth::default() });
         match self.acceptor.handle(request, now) {
             Effect::Send(reply) => (Vec::new(), Some(reply)),
             Effect::SyncThenSend { writes, reply } => {

@@ -21,6 +21,8 @@ pub struct DiskHealth {
     /// Ascending. If there are very many, the first few will do.
     pub damaged: Vec<Range<Slot>>,
     pub low_on_space: bool,
+    /// The driver is turning shares away.
+    pub full: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -171,12 +173,17 @@ impl Acceptor {
         if confirm.healthy {
             self.leader_heard_at = now;
         }
-        let DiskHealth { damaged, low_on_space } = self.disk.clone();
+        let DiskHealth { damaged, low_on_space, .. } = self.disk.clone();
         let confirmed = Confirmed { round: confirm.round, damaged, low_on_space };
         Effect::Send(Reply::Confirmed(self.session(), confirmed))
     }
 
-    fn handle_accept(&mut self, accept: Accept) -> Effect {
+    fn handle_accept(&mut self, mut accept: Accept) -> Effect {
+        if self.disk.full && !self.fits(&accept) {
+            // `Lost` would bring the same shares again at once. This way the leader's window
+            // fills and it retries only after a stall, while trims still get through.
+            accept = Accept { first: accept.trim, shares: Vec::new(), ..accept };
+        }
         if !self.fits(&accept) {
             return Effect::Send(Reply::Lost(self.session()));
         }

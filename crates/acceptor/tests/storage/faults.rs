@@ -128,6 +128,31 @@ fn a_crash_while_restoring_one_copy_of_the_ledger_does_not_cost_the_other() {
 }
 
 #[test]
+fn the_scrub_restores_either_copy_of_the_ledger_before_the_other_is_lost() {
+    let harms: [fn(&MemoryDisk, &str); 2] = [
+        |disk, name| disk.edit(name, |bytes| bytes[20] ^= 1),
+        |disk, name| disk.remove(name).unwrap(),
+    ];
+    for [first, second] in [["ledger.a", "ledger.b"], ["ledger.b", "ledger.a"]] {
+        for (harm, saves_again) in harms.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+            let (disk, mut leader) = filled();
+            let mut node = Node::start(&disk);
+            harm(&disk, first);
+            node.storage.scrub_ledger().unwrap();
+            if saves_again {
+                leader.succeed(40);
+                node.handle([leader.prepare()]).unwrap();
+            }
+            disk.crash(&mut SmallRng::seed_from_u64(0));
+            harm(&disk, second);
+            let node = Node::start(&disk);
+            assert_eq!(node.rules.ledger().promised(), leader.ballot);
+            assert_eq!(node.shares(), leader.shares);
+        }
+    }
+}
+
+#[test]
 fn the_folder_of_another_seat_is_refused_and_left_as_it_was() {
     let (disk, _) = filled();
     for lost in ["ledger.a", "ledger.b", &segments(&disk)[0]] {
@@ -176,6 +201,25 @@ fn a_full_disk_takes_no_shares_but_promises_and_the_trim_that_frees_it() {
         assert_eq!(node.shares(), leader.shares[end - 1..end + 5]);
         assert!(!node.storage.shelf().health().low_on_space);
     }
+}
+
+/// `Lost` would have the leader open a new session at once, and send it all again.
+#[test]
+fn a_full_disk_lets_the_leader_stall_and_takes_the_trim_from_an_accept_beyond_its_end() {
+    let (disk, mut leader) = filled();
+    disk.set_capacity(0);
+    let mut node = Node::start(&disk);
+    leader.deal(3);
+    let session = leader.session();
+    node.handle([leader.accept(40..41)]).unwrap();
+    (leader.committed, leader.trim) = (Slot(42), Slot(39));
+    let replies = node.handle([leader.accept(41..42)]).unwrap();
+    assert_eq!(replies, [Reply::Accepted { session, matched: Slot(40) }]);
+    assert_eq!(node.shares(), leader.shares[39..40]);
+
+    disk.set_capacity(12_000);
+    node.handle([]).unwrap();
+    assert_eq!(node.handle([leader.accept(42..43)]).unwrap(), [Reply::Lost(session)]);
 }
 
 #[test]

@@ -37,6 +37,7 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [bugs-the-simulator-found](bugs-the-simulator-found.md): crashes, and clusters that stopped for good.
 - [simulator](simulator.md): why random faults were not enough.
 - [model-check](model-check.md): an exhaustive search of the real leader and acceptors.
+- [full-acceptor](full-acceptor.md): keeping a leader from resending to a full disk.
 - [secrecy-audit](secrecy-audit.md): recording all that a provider is sent, and trying to read it.
 - [fuzzing](fuzzing.md): what hostile bytes broke once they had decoded.
 - [power-loss](power-loss.md): cutting the power of separate machines.

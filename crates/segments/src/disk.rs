@@ -45,6 +45,9 @@ pub trait Disk: Send + Sync {
     }
 
     fn sync_names(&self) -> io::Result<()>;
+
+    /// Keeps the files retired so far from passing to new ones.
+    fn disown_retired(&self) {}
 }
 
 pub trait File: Send + Sync {

@@ -48,6 +48,8 @@ pub struct Log {
 impl Log {
     /// Recovers the log, reading only its tail. All that it then holds is durable.
     pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
+        // An earlier log in this folder may have used the serial numbers that this one will.
+        disk.disown_retired();
         let mut recovered = Recovered::read_durably(&*disk)?;
         let (tail, file) = recovered.repair(&*disk)?;
         let span = recovered.catalog.span.clone();

@@ -123,3 +123,24 @@ fn what_a_recycled_file_held_never_returns_even_under_the_same_numbers() {
     assert_eq!(open(folder.path(), 1 << 20).span(), 1..3);
     assert!(!fs::read_dir(folder.path()).unwrap().flatten().any(holds_old));
 }
+
+#[test]
+fn a_log_that_starts_over_does_not_inherit_entries_from_a_file_of_the_same_serial_number() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = Arc::new(RealDisk::open(folder.path()).unwrap());
+    let open = || Log::open(disk.clone(), Options { segment_bytes: 5 * 4096 }).unwrap();
+    let append = |log: &mut Log, count| {
+        (0..count).for_each(|_| log.append(&["entry"]).and_then(|()| log.sync()).unwrap());
+    };
+    // File 0 is recycled at once, which leaves file 1, with entries 5 to 9, as the only spare.
+    let mut log = open();
+    append(&mut log, 6);
+    log.trim(5).unwrap();
+    append(&mut log, 10);
+    log.trim(10).unwrap();
+    drop(log);
+
+    disk.list().unwrap().iter().for_each(|(name, _)| disk.remove(name).unwrap());
+    append(&mut open(), 6);
+    assert_eq!(open().span(), 0..6);
+}

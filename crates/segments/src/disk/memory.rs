@@ -209,6 +209,10 @@ impl Disk for MemoryDisk {
         self.remove(name)
     }
 
+    fn disown_retired(&self) {
+        self.0.lock().spare.clear();
+    }
+
     fn sync_names(&self) -> io::Result<()> {
         let mut folder = self.0.lock();
         folder.spend_change()?;

@@ -128,6 +128,10 @@ impl Disk for RealDisk {
     fn sync_names(&self) -> io::Result<()> {
         self.folder.sync_all()
     }
+
+    fn disown_retired(&self) {
+        self.spares.iter().for_each(Spares::expire);
+    }
 }
 
 impl File for RealFile {

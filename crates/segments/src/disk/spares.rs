@@ -57,6 +57,11 @@ impl Spares {
         Ok(())
     }
 
+    /// The present ones will only be freed.
+    pub fn expire(&self) {
+        self.0.lock().iter_mut().for_each(|(_, until)| *until = Instant::now());
+    }
+
     /// Moves a spare to `path`, if there is one.
     pub fn take(&self, path: &Path) -> io::Result<()> {
         let mut shelf = self.0.lock();

@@ -27,7 +27,7 @@ pub fn run(args: Args) -> Result<()> {
     let cluster = Cluster::load(&args.config)?;
     let node = find_node(&cluster, &args.node)?.clone();
     let threads = args.threads.map(NonZeroUsize::get).unwrap_or(match node.role {
-        Role::Keeper => std::env::var("TRY_THREADS").map_or(8, |it| it.parse().unwrap()),
+        Role::Keeper => 8,
         Role::Acceptor => 1,
     });
     tracing::info!("{} of cluster {} is starting on {}", node.name, cluster.id, node.address);

@@ -17,9 +17,6 @@ use crate::outbox::{Finished, Lane, Outbox, Output};
 use crate::pace::{Allowance, Pace};
 use crate::peers::Peers;
 
-static DIRECT: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var("TRY_DIRECT_FEED").is_ok());
-
 #[derive(Default)]
 pub(crate) struct Followers {
     each: BTreeMap<KeeperId, Follower>,
@@ -182,7 +179,7 @@ impl Subscription {
         } else if now - self.satisfied_at > timing.silence {
             (self.satisfied_at, self.bypass_until) = (now, now + timing.stall * 3);
         }
-        let relay = peers.relay(now).filter(|_| now >= self.bypass_until && !*DIRECT);
+        let relay = peers.relay(now).filter(|_| now >= self.bypass_until);
         let upstream = leader.map(|leader| relay.unwrap_or(leader));
 
         let moved = std::mem::replace(&mut self.upstream, upstream) != upstream;

@@ -46,10 +46,8 @@ impl Options {
             block_bytes: (tuning.segment_bytes / 1024).clamp(1, 4096) as u32,
             log_bytes_floor: tuning.log_bytes_floor,
             log_to_live_ratio: tuning.log_to_live_ratio,
-            chore_bytes: (tuning.segment_bytes / 16).clamp(
-                4096,
-                std::env::var("TRY_CHORE_KIB").map_or(2048, |it| it.parse().unwrap()) << 10,
-            ) as usize,
+            // Clients wait behind a slice, in the executor and on every disk.
+            chore_bytes: (tuning.segment_bytes / 16).clamp(4096, 3 * MIB / 4) as usize,
             idle_cleaning_bytes_per_second: 64 * MIB,
             checkpoint_bytes: (8 * tuning.segment_bytes).min(512 * MIB),
             recent_bytes: (2 * tuning.segment_bytes).min(128 * MIB),

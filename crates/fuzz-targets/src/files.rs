@@ -64,9 +64,11 @@ fn use_log(disk: Arc<dyn Disk>) -> segments::Result<()> {
 
 /// Those of each header and of the offset table. A payload's is left to be right or wrong.
 fn with_right_checksums(name: &str, mut file: Vec<u8>) -> Vec<u8> {
+    let serial: u64 = name.split('.').nth(1).and_then(|it| it.parse().ok()).unwrap_or_default();
     for at in 0..file.len().saturating_sub(27) {
         if file[at..].starts_with(&[0xb1, 0x1d, 0x10, 0x96]) {
             let mut hasher = crc32fast::Hasher::new_with_initial(at as u32);
+            hasher.update(&serial.to_le_bytes());
             hasher.update(&file[at..at + 24]);
             file[at + 24..at + 28].copy_from_slice(&hasher.finalize().to_le_bytes());
         }

@@ -27,8 +27,9 @@ The audit passed on its first run. What was wrong was found by reading:
 - `replace` cleared a provider's former share once the keepers *that answered* had trimmed. A frozen
   leader would wake with its old log and begin to catch the newcomer up. Now all must answer. A
   keeper restored from an old disk did the same, so a new leader now deals nothing again until it has
-  applied all that is known to be committed (5163125; a simulator script fails without that). What
-  is left takes a cold start of the acceptors as well, and the threat model states it.
+  applied all that is known to be committed (5163125; a simulator script fails without that). That
+  still failed after a cold start, when no acceptor may know that the last slots were committed. Now
+  a new leader adopts the highest trim point in the promises, as far as a sealed batch vouches for it.
 - A forger was named in one log line for each slot, and nowhere else. Now it is once a term, and in
   `status`.
 - An acceptor's reason for refusing a connection, of up to 1 MiB, was logged whole.

@@ -102,8 +102,16 @@ impl Log {
 
     /// Whether replaying up to the end yields the whole state. See [`Reader::is_whole`].
     pub fn is_whole(&self) -> bool {
-        let stated = || self.tail.iter().rev().find_map(store::trim_point);
-        self.reader.is_whole() || stated() >= Some(self.committed.start())
+        self.reader.is_whole() || self.trim_in_tail() >= Some(self.committed.start())
+    }
+
+    /// The latest trim point that a batch vouches for, committed or not. The log must be whole.
+    pub fn sealed_trim(&self) -> Slot {
+        self.trim_in_tail().unwrap_or_default().max(self.committed.start())
+    }
+
+    fn trim_in_tail(&self) -> Option<Slot> {
+        self.tail.iter().rev().find_map(store::trim_point)
     }
 
     /// How long the store has taken nothing from the backlog.

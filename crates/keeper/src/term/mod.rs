@@ -37,11 +37,7 @@ enum Stage {
         stuck: Option<(Shortfall, Duration)>,
     },
     /// Waiting until all that was recovered is committed and applied.
-    Settling {
-        /// Only once this much is applied do we know the latest trim point. Slots below that must
-        /// not be dealt again: a provider may since have been given another share number.
-        known_committed: Slot,
-    },
+    Settling,
     Serving {
         intake: Box<Intake>,
         read_points: ReadPoints,
@@ -141,16 +137,11 @@ impl Term {
     pub fn poll(&mut self, wall_clock: SystemTime, cx: &mut Context) {
         self.recover(cx);
         cx.log.commit(self.leader.committed());
-        let knows_trim = match self.stage {
-            Stage::Recovering { .. } => false,
-            Stage::Settling { known_committed } => cx.log.applied() >= known_committed,
-            Stage::Serving { .. } => true,
-        };
-        if knows_trim {
+        if !self.is_recovering() {
             self.leader.trim(cx.log.committed().start(), cx.now);
             self.courier.poll(&mut self.leader, cx);
         }
-        if matches!(self.stage, Stage::Settling { .. }) && cx.log.applied() == cx.log.end() {
+        if matches!(self.stage, Stage::Settling) && cx.log.applied() == cx.log.end() {
             tracing::info!(ballot = %self.leader.ballot(), slot = %cx.log.end(), "leading");
             let intake = Box::new(Intake::new(cx));
             self.stage = Stage::Serving { intake, read_points: ReadPoints::default() };
@@ -221,7 +212,11 @@ impl Term {
             Recovery::Done => {
                 let in_flight = cx.log.end() - self.leader.committed();
                 tracing::info!(end = %cx.log.end(), in_flight, "recovered the log");
-                self.stage = Stage::Settling { known_committed: self.leader.committed() };
+                self.stage = Stage::Settling;
+                // Trimmed slots are never dealt again, even if our old disk still has them: a
+                // provider may since have been given another share number.
+                let trim = self.leader.promised_trim().min(cx.log.sealed_trim());
+                self.leader.trim(trim, cx.now);
                 // Once this commits, nothing that an older leader left behind can come back.
                 self.propose(vec![Plaintext::default()], cx);
             }

@@ -34,6 +34,12 @@ impl Leader {
         }
     }
 
+    /// The highest trim point in the acceptors' promises, as far as it is known to be committed.
+    pub fn promised_trim(&self) -> Slot {
+        let starts = self.links().map(|link| link.promise.ledger.chain().start());
+        starts.max().unwrap_or_default().min(self.committed)
+    }
+
     /// Passes on a trim point that has been committed.
     pub fn trim(&mut self, to: Slot, now: Duration) {
         assert!(to <= self.committed);

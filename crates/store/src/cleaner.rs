@@ -92,7 +92,9 @@ impl Cleaner {
 
         let topped_up = self.owed_bytes.saturating_add(for_time as u64).min(self.owed_max());
         self.owed_bytes = if room_left == 0 {
-            self.owed_bytes.max(topped_up) + for_clients
+            // A second pass would find no more garbage, and clients would wait for it in vain.
+            let one_pass = self.log_bytes(after).max(self.owed_max());
+            (self.owed_bytes.max(topped_up) + for_clients).min(one_pass)
         } else {
             (topped_up + for_clients).min(self.owed_max())
         };
@@ -198,5 +200,23 @@ impl Cleaner {
         // Whatever the options say, leave room enough for cleaning to come to an end.
         let least = live + live / 4 + segment_bytes;
         (bound - bound / 20).saturating_sub(3 * segment_bytes).max(least)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clients_never_wait_for_more_than_one_pass_over_the_log() {
+        let tuning =
+            config::Tuning { segment_bytes: 600, log_bytes_floor: 0, ..Default::default() };
+        let before = Totals { trim: Slot(0), log_bytes: 2_000, live_bytes: 1_000 };
+        let after = Totals { log_bytes: 100_000, ..before };
+        let options = Options::new(Default::default(), Default::default(), &tuning);
+        let mut cleaner = Cleaner::new(options, before);
+        cleaner.count(SystemTime::UNIX_EPOCH, before, after, 0);
+        assert!(cleaner.clients_must_wait(after));
+        assert!(cleaner.owed_bytes <= after.log_bytes);
     }
 }

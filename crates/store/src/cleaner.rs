@@ -28,6 +28,9 @@ const PACE_MAX: f64 = 16.0;
 /// Cleaning that is owed piles up to this many chores, so that a burst after a lull is short.
 const OWED_CHORES_MAX: u64 = 16;
 
+/// How many times its usual size a chore has at the limit.
+const CHORE_GROWTH: f64 = 4.0;
+
 /// The pace below the threshold, over the share of a log at the threshold that is alive. Uniform
 /// overwrites are the easiest load, and holding their log level takes 2.47 or more.
 const EARLY_PACE_PER_DENSITY: f64 = 2.4;
@@ -155,12 +158,16 @@ impl Cleaner {
         } else {
             0
         };
+        // Small chores keep clients' latency down, but each takes a turn of the executor. If they
+        // cannot keep up and the log nears its limit, they grow.
+        let pressure = (garbage as f64 / room.max(1) as f64 - 0.75).clamp(0.0, 0.25) * 4.0;
+        let bytes_max = self.options.chore_bytes as f64 * (1.0 + pressure * (CHORE_GROWTH - 1.0));
         let is_due = allowed_bytes >= underway_bytes + self.options.chore_bytes as u64;
         (is_due && from < reader.applied()).then(|| Chore {
             reader: reader.clone(),
             pin: reader.snapshot(),
             from,
-            bytes_max: self.options.chore_bytes,
+            bytes_max: bytes_max as usize,
             ticket: self.ticket.clone(),
         })
     }

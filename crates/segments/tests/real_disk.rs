@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::sync::Arc;
+use std::time::Duration;
 
 use segments::{Disk, Error, Log, Options, Reader, RealDisk};
 
@@ -99,6 +100,29 @@ fn a_retired_file_is_recycled_unless_someone_can_still_see_it() {
     files.iter().for_each(|file| file.write_at(0, &[8; 8192]).unwrap());
     assert_eq!(reading.read_at(0, 8192).unwrap(), [7; 8192]);
     assert_eq!(fs::read(backup).unwrap(), [7; 8192]);
+}
+
+#[test]
+fn a_retired_file_that_nobody_takes_leaves_the_folder_and_stays_whole_for_those_who_see_it() {
+    let (folder, elsewhere) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let disk = RealDisk::open(folder.path()).unwrap();
+    // Large enough to be freed in steps.
+    let (names, bytes) = (["being read", "backed up", "unwanted"], vec![7; 5 << 20]);
+    for name in names {
+        disk.open_to_write(name).unwrap().write_at(0, &bytes).unwrap();
+    }
+    let reading = disk.open("being read").unwrap();
+    let backup = elsewhere.path().join("backup");
+    fs::hard_link(folder.path().join("backed up"), &backup).unwrap();
+    names.iter().for_each(|name| disk.retire(name).unwrap());
+
+    let is_empty = || {
+        std::thread::sleep(Duration::from_millis(100));
+        fs::read_dir(folder.path()).unwrap().next().is_none()
+    };
+    assert!((0..1000).any(|_| is_empty()), "deleted records linger");
+    assert!(reading.read_at(0, bytes.len()).unwrap() == bytes);
+    assert!(fs::read(backup).unwrap() == bytes);
 }
 
 #[test]

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use config::Tuning;
-use paxos::{AcceptorId, KeeperId, Quorums, Sharing};
+use paxos::{AcceptorId, KeeperId, Quorums, Sharing, Slot};
 
 use super::Story;
 use crate::context::{Dice, Node};
@@ -79,6 +79,26 @@ fn a_new_leader_displaces_what_the_last_left_behind_without_waiting_for_a_write(
 /// The newcomer's provider may once have had another share of the slots that were trimmed.
 #[test]
 fn a_leader_with_an_old_disk_deals_a_newcomer_no_trimmed_slot() {
+    let (mut story, old, trim) = trim_while_a_keeper_is_down();
+    story.wait(20 * MS);
+    story.kill_keepers_but(old);
+    story.catch_up_the_newcomer(old, trim);
+}
+
+/// No later slot says that the one which set the trim point was committed, so after a restart the
+/// acceptors know the trim point and not that.
+#[test]
+fn a_cold_start_with_an_old_keepers_disk_deals_a_newcomer_no_trimmed_slot() {
+    let (mut story, old, trim) = trim_while_a_keeper_is_down();
+    story.kill_keepers_but(old);
+    story.wait(20 * MS);
+    (1..=6).for_each(|id| story.world.kill(acceptor(id)));
+    (1..=6).for_each(|id| story.world.start(acceptor(id)));
+    story.catch_up_the_newcomer(old, trim);
+}
+
+/// Returns that keeper and the new trim point. Acceptor 7 has never run.
+fn trim_while_a_keeper_is_down() -> (Story, Node, Slot) {
     let tuning = Tuning {
         segment_bytes: 600,
         log_bytes_floor: 60_000,
@@ -100,14 +120,7 @@ fn a_leader_with_an_old_disk_deals_a_newcomer_no_trimmed_slot() {
     }
     let trim = status(&story.world, leader).trim;
     assert!(trim < before.applied, "the old keeper would start over, and have nothing to send");
-    story.wait(20 * MS);
-
-    let others = (0..3).map(|id| Node::Keeper(KeeperId(id))).filter(|&node| node != old);
-    story.world.condemned = others.clone().collect();
-    others.for_each(|node| story.world.kill(node));
-    [old, acceptor(7)].into_iter().for_each(|node| story.world.start(node));
-    story.require("the newcomer to catch up", |world| world.acceptors[6].votes_to().is_some());
-    assert!(story.world.cx.oracle.dealings.first_slot_sent_to(AcceptorId(7)) >= Some(trim));
+    (story, old, trim)
 }
 
 fn calm(tuning: Tuning, adjust: impl FnOnce(&mut Scenario)) -> Story {
@@ -144,6 +157,19 @@ impl Story {
         (3..=7).for_each(|id| cx.cut(Node::Keeper(leader), acceptor(id), cut));
         self.world.call(usize::from(leader.0), true);
         self.wait(50 * MS);
+    }
+
+    fn kill_keepers_but(&mut self, spared: Node) {
+        let others = (0..3).map(|id| Node::Keeper(KeeperId(id))).filter(|&node| node != spared);
+        self.world.condemned = others.clone().collect();
+        others.for_each(|node| self.world.kill(node));
+    }
+
+    fn catch_up_the_newcomer(&mut self, keeper: Node, trim: Slot) {
+        [keeper, acceptor(7)].into_iter().for_each(|node| self.world.start(node));
+        self.require("the newcomer to catch up", |world| world.acceptors[6].votes_to().is_some());
+        let first = self.world.cx.oracle.dealings.first_slot_sent_to(AcceptorId(7));
+        assert!(first >= Some(trim), "it was dealt {first:?}, below the trim point {trim}");
     }
 
     fn leader(&self) -> KeeperId {

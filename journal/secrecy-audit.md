@@ -30,6 +30,9 @@ The audit passed on its first run. What was wrong was found by reading:
   applied all that is known to be committed (5163125; a simulator script fails without that). That
   still failed after a cold start, when no acceptor may know that the last slots were committed. Now
   a new leader adopts the highest trim point in the promises, as far as a sealed batch vouches for it.
+  A script then showed what that leaves: a trim point that the keepers had applied, and that no
+  acceptor had stored before the power failed, is in no promise. So `replace` now also waits until a
+  quorum of acceptors has stored it.
 - A forger was named in one log line for each slot, and nowhere else. Now it is once a term, and in
   `status`.
 - An acceptor's reason for refusing a connection, of up to 1 MiB, was logged whole.

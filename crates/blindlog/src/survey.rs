@@ -49,7 +49,7 @@ impl<'a> Survey<'a> {
         Self::of(cluster, answers.await)
     }
 
-    fn of(cluster: &'a Cluster, answers: Vec<net::Result<Value>>) -> Self {
+    pub fn of(cluster: &'a Cluster, answers: Vec<net::Result<Value>>) -> Self {
         let nodes = cluster.nodes().iter().zip(answers).map(Seen::new).collect();
         let mut survey = Self { cluster, nodes };
         let states: Vec<_> = survey.nodes.iter().map(|seen| survey.judge(seen)).collect();

@@ -44,7 +44,7 @@ pub fn review(file: &mut ClusterFile, survey: &Survey) -> Result<()> {
                 say(format!("All that {} was sent of its former shares is trimmed.", zone.name));
             }
             (Some(until), trim) => say(format!(
-                "The former shares of {} count until every keeper's trim point reaches slot {until}{}.",
+                "The former shares of {} count until the cluster's trim point reaches slot {until}{}.",
                 zone.name,
                 trim.map_or(String::new(), |trim| format!("; it is at {trim}")),
             )),
@@ -60,9 +60,17 @@ pub fn review(file: &mut ClusterFile, survey: &Survey) -> Result<()> {
 
 /// No keeper will send a share of any slot below this. Unknown unless all of them answer: a frozen
 /// leader would wake with its old log, and start to catch the newcomer up from it.
+///
+/// A quorum of acceptors must have stored it too: a keeper that is restored from an old disk
+/// learns it from their promises.
 fn trim_point(survey: &Survey) -> Option<Slot> {
     survey.serving_leader()?;
-    survey.of_role(Role::Keeper).map(|seen| Some(seen.keeper.as_ref()?.trim)).min()?
+    let keepers =
+        survey.of_role(Role::Keeper).map(|seen| Some(seen.keeper.as_ref()?.trim)).min()?;
+    let stored = survey.nodes.iter().filter_map(|seen| Some(seen.acceptor.as_ref()?.start));
+    let mut stored: Vec<Slot> = stored.collect();
+    stored.sort_unstable();
+    keepers.min(stored.into_iter().rev().nth(survey.cluster.quorums().accept() - 1))
 }
 
 /// No replaced machine has been, or will be, sent a slot at or above this. Unknown while a keeper
@@ -76,4 +84,29 @@ fn bound_of_slots_sent(survey: &Survey) -> Option<Slot> {
     // A window of slack covers what an earlier leader had proposed, and this one never saw.
     let (_, leader) = survey.serving_leader()?;
     Some(leader.committed + leader.in_flight + survey.cluster.tuning.window_slots as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use config::DevCluster;
+    use paxos::{ClusterId, Sharing};
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_trim_point_counts_once_a_quorum_of_acceptors_has_stored_it() {
+        let dev = DevCluster { id: ClusterId(1), base_port: 1, sharing: Sharing::Ssms, wan: false };
+        let cluster = Cluster::parse(&dev.to_toml(), "cluster.toml").unwrap();
+        let with_acceptors_at = |starts: &[u64]| {
+            let (state, trim) = (keeper::State::Leader, Slot(9));
+            let keepers = vec![json!(keeper::Status { state, trim, ..Default::default() }); 3];
+            let acceptor = |&at| json!(acceptor::Status { start: Slot(at), ..Default::default() });
+            let answers = keepers.into_iter().chain(starts.iter().map(acceptor));
+            trim_point(&Survey::of(&cluster, answers.map(Ok).collect()))
+        };
+        assert_eq!(with_acceptors_at(&[0, 10, 10, 10, 10, 10, 0]), Some(Slot(9)));
+        assert_eq!(with_acceptors_at(&[0, 9, 9, 4, 9, 9, 0]), Some(Slot(4)));
+        assert_eq!(with_acceptors_at(&[9, 9, 9, 9]), None);
+    }
 }

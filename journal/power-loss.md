@@ -1,0 +1,31 @@
+# Power loss on ten machines
+
+Killing a process leaves the page cache, so it cannot show a missing sync. This ran at 146763e on ten
+VMs in five zones with the `larkspur` round trips, each holding only its own key. An eleventh ran
+
+    blindlog bench --config cluster.toml --rate 9000 --duration 130s --records 30000 --read-back \
+      --mix overwrite=50,insert=6,cas=3,txn=3,delete=3,read=30,patient=1
+
+A power loss killed the node without closing its connections, and dropped what it had not synced.
+Each came back 3 to 4 s later. Cleaning and recycling ran throughout.
+
+| second | lost power |
+|---|---|
+| 12 | the leader |
+| 20 | both acceptors of provider-a |
+| 28 | site-b |
+| 36 | the next leader |
+| 44 | acceptor-1 |
+| 54, 74 | all ten |
+| 94 | all ten, and every keeper's disk was emptied too |
+
+About 690,000 writes were acknowledged. No answer was wrong, and all 94,200 records read back. No
+keeper found its store damaged. After all ten, a leader served 0.7 and 1.3 s after the keepers
+started; with empty keepers it took 5.7 s, to rebuild 1.5 GB from the acceptors.
+
+## What this does not show
+
+- "All ten" was acceptors and keepers half a second apart, in both orders, not one instant.
+- These VMs keep direct writes and never tear a block. So the run tests the ledger, the index, file
+  names and lengths, but hardly the sync of shares. The simulator's disk drops and tears those.
+- It is one run, and there is no script for it here: it needs a way to cut machines' power.

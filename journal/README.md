@@ -41,3 +41,4 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [secrecy-audit](secrecy-audit.md): recording all that a provider is sent, and trying to read it.
 - [fuzzing](fuzzing.md): what hostile bytes broke once they had decoded.
 - [power-loss](power-loss.md): cutting the power of separate machines.
+- [fault-campaign](fault-campaign.md): every fault under recorded load, and what failed.

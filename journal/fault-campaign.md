@@ -1,0 +1,57 @@
+# The fault campaign, after the last fixes
+
+Run on commit 876bd6d, on a 32-core VM, by someone who had not read the server's code. Up to 20
+clusters shared its cores and one disk, so the times are those of a saturated machine. No failed
+round was run again. No check found a wrong answer, a lost write or a leak, but **five rounds under
+heavy load failed, and so did the README's first command.**
+
+    cargo test --release -p blindlog --test audit     # passed in both modes
+    cd verify && go test -count=1 -p 1 ./...          # passed, none skipped: full disks, etcd, failover
+    go run ./campaign -soak 1000 -only ...            # seed 1; all rounds up to soak/59, in three runs
+    go run ./campaign -soak 1000 -heavy -parallel 4 -only '^(soak/6[0-6]|leader-and-two/0)$'
+
+| part | rounds | failed | faults | requests | writes resumed: median | slowest |
+|---|--:|--:|--:|--:|--:|--:|
+| pairs | 6 | 0 | 90 | 176,552 | 76 ms | 0.9 s |
+| leader-and-two | 3 | 0 | 42 | 83,368 | 803 ms | 2.0 s |
+| zones | 3 | 0 | 35 | 74,808 | 61 ms | 0.6 s |
+| beyond-budget | 2 | 0 | 28 | 20,306 | | |
+| soak/0 to 29 | 30 | 0 | 1,232 | 900,979 | 93 ms | 2.0 s |
+| soak/30 to 39 | 10 | 0 | 391 | 379,045 | 83 ms | 1.4 s |
+| soak/40 to 59, while the disk ran out | 20 | 0 | 756 | 640,842 | 110 ms | 18.1 s |
+| heavy | 7 | **5** | 139 | 2,462,056 | | 28 s or more |
+
+An eighth heavy round, soak/64, had not finished when time ran out, and has no verdict.
+
+## Failures
+
+- **A wiped acceptor stayed `catching-up` for 90 s** under clients that never pause, in
+  leader-and-two/0 and soak/62, both with `shamir`. In each, an acceptor that had logged that it was
+  voting was still shown so a minute later. The cause is not known; soak/62 had 28 GB free.
+- **The failed heavy rounds left up to 770 MB a node**, with `log_bytes_floor` at 4 MiB. Their live
+  bytes were not measured, so it is open whether the bound on the log broke.
+- **Keepers stopped in soak/60 and 61, and soak/63 never started.** The machine's disk was full at
+  the time, with 14 clusters and a build on it. That is the likely cause, but no log says so: the
+  logs were on the same disk.
+- **`cargo run --release -- dev` fails in a fresh clone**, also at bdac906: Cargo cannot choose among
+  five binaries. With `--bin blindlog` (at 42d78ec) it was ready in 109 s, and the printed `etcdctl`
+  line, `status`, resuming, and `recover` from three folders worked. `plan` refused a leaky layout.
+
+## Checked by hand
+
+Under `dev`'s tuning, `du` twice a second during a minute of 8,000 overwrites of 8 KiB a second:
+
+| records | largest keeper | its bound | largest acceptor | its bound |
+|---|--:|--:|--:|--:|
+| 20,000 | 1,493 MB | 2,000 MB | 494 MB | 667 MB |
+| 130,000, of which 100 are overwritten | 2,128 MB | 2,130 MB | 654 MB | 710 MB |
+
+The second leaves a keeper no slack. Then an acceptor and a standby were wiped under 3,000 requests
+a second. `status` showed the percentage and time left for both, and they were back in 10 and 13 s.
+All 130,000 records read back. Two blemishes: the empty keeper's log was shown at its full size,
+and 1,880 requests timed out meanwhile, nearly all reads, instead of being refused at once.
+
+## Unchecked
+
+Every commit after 876bd6d, including two changes to cleaning; and what
+[verify/PROMISES.md](../verify/PROMISES.md#not-checked-here) lists.

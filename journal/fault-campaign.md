@@ -19,9 +19,7 @@ heavy load failed, and so did the README's first command.**
 | soak/0 to 29 | 30 | 0 | 1,232 | 900,979 | 93 ms | 2.0 s |
 | soak/30 to 39 | 10 | 0 | 391 | 379,045 | 83 ms | 1.4 s |
 | soak/40 to 59, while the disk ran out | 20 | 0 | 756 | 640,842 | 110 ms | 18.1 s |
-| heavy | 7 | **5** | 139 | 2,462,056 | | 28 s or more |
-
-An eighth heavy round, soak/64, had not finished when time ran out, and has no verdict.
+| heavy | 8 | **5** | 176 | 3,768,587 | 299 ms | 27.8 s |
 
 ## Failures
 

@@ -197,9 +197,8 @@ impl Cleaner {
         self.limit(totals) - totals.live_bytes
     }
 
-    /// The slack under the bound is a twentieth, for the index and for overshoot, and four
-    /// segments: one cleaned but not trimmed, one trimmed in part, one for disks that lag, and the
-    /// part of a recycled tail that is not yet written over.
+    /// The slack under the bound is a twentieth, for the index and for overshoot, and three
+    /// segments: one cleaned but not trimmed, one trimmed in part, and one for disks that lag.
     fn limit(&self, totals: Totals) -> u64 {
         let Options { log_bytes_floor, log_to_live_ratio, segment_bytes, .. } = self.options;
         let live = totals.live_bytes;
@@ -207,7 +206,7 @@ impl Cleaner {
         let bound = log_bytes_floor.max((records as f64 * log_to_live_ratio) as u64);
         // Whatever the options say, leave room enough for cleaning to come to an end.
         let least = live + live / 4 + segment_bytes;
-        (bound - bound / 20).saturating_sub(4 * segment_bytes).max(least)
+        (bound - bound / 20).saturating_sub(3 * segment_bytes).max(least)
     }
 }
 

@@ -19,10 +19,13 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [keeper-index](keeper-index.md): merge trees against a B-tree.
 - [record-rows](record-rows.md): how records and their history lie in the store.
 - [cleaning](cleaning.md): when to rewrite the log, and how fast.
+- [oldest-or-emptiest](oldest-or-emptiest.md): which part of the log to clean first.
 - [size](size.md): memory and restart time as the data grows.
 
 ## Speed
 
+- [speed](speed.md): the baseline, each bottleneck since, and what is left.
+- [executor-speed](executor-speed.md): the one thread that every write passes through.
 - [field-arithmetic](field-arithmetic.md): which library multiplies the shares.
 - [links](links.md): injected delay, a link's throughput, and striping.
 - [grpc-server](grpc-server.md): why gRPC is served straight on HTTP/2.

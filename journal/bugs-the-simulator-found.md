@@ -64,3 +64,11 @@ The cipher library checks input and output for overlap even when the input is em
 We did not catch the addresses in the act, but a test that arranges them fails with the same error.
 
 Fixed in 146763e. Test: `an_empty_stripe_is_sealed_wherever_it_points`.
+
+## Two in a million
+
+The first run of 1,000,000 seeds (876bd6d) failed at 802,319 and 915,945: a healthy leader refused
+every write for good. With the log at its limit, each client byte owes 16 of cleaning, and clients
+wait until that is paid. In a tiny log the debt came to many passes, of which only the first could
+free anything. It is now capped at one (8ee6ead, with a test in `cleaner.rs`). Both seeds then
+passed, and so did the whole million.

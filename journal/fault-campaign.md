@@ -26,13 +26,15 @@ heavy load failed, and so did the README's first command.**
 - **A wiped acceptor stayed `catching-up` for 90 s** under clients that never pause, in
   leader-and-two/0 and soak/62, both with `shamir`. In each, an acceptor that had logged that it was
   voting was still shown so a minute later. The cause is not known; soak/62 had 28 GB free.
+  Its folders, looked at later, show that acceptor 300 slots behind in 11,000. So it had all but caught
+  up, and probably could gain no more on a disk that it shared equally with the others.
 - **The failed heavy rounds left up to 770 MB a node**, with `log_bytes_floor` at 4 MiB. Their live
   bytes were not measured, so it is open whether the bound on the log broke.
 - **Keepers stopped in soak/60 and 61, and soak/63 never started.** The machine's disk was full at
   the time, with 14 clusters and a build on it. That is the likely cause, but no log says so: the
   logs were on the same disk.
 - **`cargo run --release -- dev` fails in a fresh clone**, also at bdac906: Cargo cannot choose among
-  five binaries. With `--bin blindlog` (at 42d78ec) it was ready in 109 s, and the printed `etcdctl`
+  five binaries (fixed since, and `./check` now runs it). With `--bin blindlog` (at 42d78ec) it was ready in 109 s, and the printed `etcdctl`
   line, `status`, resuming, and `recover` from three folders worked. `plan` refused a leaky layout.
 
 ## Checked by hand

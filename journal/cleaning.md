@@ -7,6 +7,9 @@ is dealt to seven acceptors again. The three pull against one another.
 
 ## The choice
 
+(Since then a gentle start at a quarter of the room was added, see [executor-speed](executor-speed.md),
+and [the emptiest segments first](oldest-or-emptiest.md) was compared.)
+
 Cleaning starts late, when garbage fills three quarters of the room under the limit, because a row
 left longer is likelier to have died. From there each client byte buys `live / room left` bytes of
 cleaning: enough to get through a log whose every live byte comes before any garbage. The pace is

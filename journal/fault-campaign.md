@@ -29,7 +29,8 @@ heavy load failed, and so did the README's first command.**
   Its folders, looked at later, show that acceptor 300 slots behind in 11,000. So it had all but caught
   up, and probably could gain no more on a disk that it shared equally with the others.
 - **The failed heavy rounds left up to 770 MB a node**, with `log_bytes_floor` at 4 MiB. Their live
-  bytes were not measured, so it is open whether the bound on the log broke.
+  bytes were not measured, so it is open whether the bound on the log broke. That load leaves a
+  folder of live records every 300 requests, some 2,600 of them in soak/62, which may explain it.
 - **Keepers stopped in soak/60 and 61, and soak/63 never started.** The machine's disk was full at
   the time, with 14 clusters and a build on it. That is the likely cause, but no log says so: the
   logs were on the same disk.

@@ -56,3 +56,22 @@ and 1,880 requests timed out meanwhile, nearly all reads, instead of being refus
 
 Every commit after 876bd6d, including two changes to cleaning; and what
 [verify/PROMISES.md](../verify/PROMISES.md#not-checked-here) lists.
+
+## Again, after the last fixes
+
+Run on commit fbb2df2, in a fresh clone on a busy 32-core VM (load about 80), again by someone who
+had not read the server's code. Nothing was run twice.
+
+    cargo run --release -- dev --dir ... --base-port 22000
+    cd verify && timeout 270 go run ./campaign -soak 400 -parallel 12    # seed 1
+
+The README's first command now works: it was `ready` in 56 s, build included. The printed `etcdctl`
+line answered `OK`, and SIGTERM stopped all its nodes.
+
+**The campaign did not finish: the 270 s limit ended it.** The 23 rounds that had finished all
+passed, with 540 faults and 772,337 requests: all 14 of `pairs`, `leader-and-two`, `zones` and
+`beyond-budget`, and nine of `soak` (0 to 10, except 3 and 7), with 345 of the 400 faults asked for.
+Nine more rounds were under way, none for longer than 83 s, and have no verdict.
+
+**The heavy rounds were not repeated, and remain failed.** Nor were the tests or the other checks
+by hand repeated here, so the bound on disk use was not measured after the changes to cleaning.

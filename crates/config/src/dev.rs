@@ -13,7 +13,7 @@ const ACCEPTOR_ZONES: [&str; 7] =
 pub struct DevCluster {
     pub id: ClusterId,
     /// Clients use this port and the next two, keepers those from 10 above it, and acceptors
-    /// the rest, up to 19 above it.
+    /// the rest, up to 19 above it. Each node's `monitor` is 10 above its own port.
     pub base_port: u16,
     pub sharing: Sharing,
     /// Whether to inject the round trips of the `larkspur` profile.
@@ -42,6 +42,7 @@ impl DevCluster {
 }
 
 fn node(name: &str, role: &str, zone: &str, port: u32) -> String {
+    let monitor = port + 10;
     format!(
         r#"
 [[node]]
@@ -50,6 +51,7 @@ role = "{role}"
 zone = "{zone}"
 machine = "pretend-{name}"
 address = "127.0.0.1:{port}"
+monitor = "127.0.0.1:{monitor}"
 "#
     )
 }

@@ -65,6 +65,9 @@ pub struct Node {
     /// The "host:port" that clients dial. Every keeper has one, and no acceptor.
     #[serde(default, deserialize_with = "units::some_address")]
     pub client: Option<String>,
+    /// The "host:port" at which it serves metrics, health and a keeper's status page, to anyone.
+    #[serde(default, deserialize_with = "units::some_address")]
+    pub monitor: Option<String>,
     /// Every acceptor has one, and no keeper.
     pub share: Option<AcceptorId>,
     /// Counts the node's replacements. Raising it revokes the certificates of those before.

@@ -29,8 +29,8 @@ pub struct Args {
     /// Where the cluster lives. It is created if needed, and otherwise resumed
     #[arg(long, default_value = "blindlog-dev")]
     dir: PathBuf,
-    /// The first of the 20 ports that a new cluster uses [default: 23790]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=65516))]
+    /// The first of the 30 ports that a new cluster uses [default: 23790]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=65506))]
     base_port: Option<u16>,
     /// How a new cluster splits records: ssms shares are a third the size of shamir's [default: ssms]
     #[arg(long, value_name = "ssms|shamir")]

@@ -14,7 +14,7 @@ use serde_json::Value;
 
 /// Only so that a hang fails: nothing here should take a tenth as long.
 const PATIENCE: Duration = Duration::from_secs(120);
-const PORTS_EACH: u16 = 25;
+const PORTS_EACH: u16 = 40;
 
 pub struct Site {
     pub base_port: u16,
@@ -31,7 +31,7 @@ impl Site {
         let claim =
             |base| Some((base, TcpListener::bind(("127.0.0.1", base + PORTS_EACH - 1)).ok()?));
         let (base_port, _claim) =
-            (22200..22500).step_by(PORTS_EACH.into()).find_map(claim).unwrap();
+            (22520..23000).step_by(PORTS_EACH.into()).find_map(claim).unwrap();
         let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         Self { base_port, folder, _claim }
     }

@@ -13,7 +13,7 @@ fn replacements_take_over_and_hold_the_records() {
     site.etcdctl("put patient/7 penicillin").unwrap();
 
     let mut replacements = Vec::new();
-    for (name, port) in [("acceptor-3", 20), ("keeper-a1", 21)] {
+    for (name, port) in [("acceptor-3", 30), ("keeper-a1", 31)] {
         let address = format!("127.0.0.1:{}", site.base_port + port);
         site.run(&format!("replace --node {name} --address {address}")).unwrap();
         eventually("the old process to end by itself", || is_gone(site.pid(name)));

@@ -1,5 +1,6 @@
 //! A [`Cluster`] is a `cluster.toml` that has passed every rule, and the folder around it.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
@@ -7,7 +8,7 @@ use std::{fs, io};
 use paxos::{AcceptorId, ClusterId, KeeperId, Quorums, Sharing, Slot};
 
 use crate::layout::{Layout, Wan};
-use crate::{Node, Role, Tuning, Violation, Zone, rules};
+use crate::{Client, KeyId, Node, Role, Tuning, Violation, Zone, rules};
 
 #[derive(Clone, Debug)]
 pub struct Cluster {
@@ -16,6 +17,8 @@ pub struct Cluster {
     /// The slots that `blindlog recover` brought over from a lost cluster.
     pub inherited_slots: Slot,
     pub tuning: Tuning,
+    pub revoked_keys: BTreeSet<KeyId>,
+    clients: BTreeMap<String, Client>,
     quorums: Quorums,
     zones: Vec<Zone>,
     nodes: Vec<Node>,
@@ -53,8 +56,22 @@ impl Cluster {
             Ok(quorums) => quorums,
             Err(violations) => return Err(Error::Refused { path, violations }),
         };
+        let clients = layout.clients.into_iter().map(|it| (it.name.clone(), it)).collect();
+        let revoked_keys = layout.revoked_keys;
         let Layout { id, sharing, inherited_slots, zones, nodes, wan, tuning, .. } = layout;
-        Ok(Self { id, sharing, inherited_slots, tuning, quorums, zones, nodes, wan, path })
+        Ok(Self {
+            id,
+            sharing,
+            inherited_slots,
+            tuning,
+            revoked_keys,
+            clients,
+            quorums,
+            zones,
+            nodes,
+            wan,
+            path,
+        })
     }
 
     pub fn quorums(&self) -> Quorums {
@@ -96,6 +113,14 @@ impl Cluster {
     /// `None` unless `name` is an acceptor's.
     pub fn acceptor_id(&self, name: &str) -> Option<AcceptorId> {
         self.node(name)?.share
+    }
+
+    pub fn clients(&self) -> impl Iterator<Item = &Client> {
+        self.clients.values()
+    }
+
+    pub fn client(&self, name: &str) -> Option<&Client> {
+        self.clients.get(name)
     }
 
     /// `[tuning]`, with what `node` sets for itself.

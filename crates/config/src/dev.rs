@@ -34,6 +34,7 @@ impl DevCluster {
             text += &node(&format!("acceptor-{share}"), "acceptor", zone, base + 12 + share);
             text += &format!("share = {share}\n");
         }
+        text += include_str!("dev/clients.toml");
         if self.wan {
             text += include_str!("dev/wan.toml");
         }

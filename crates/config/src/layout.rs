@@ -1,12 +1,13 @@
 //! The tables of `cluster.toml`, as written and before any rule is checked.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
 use paxos::{AcceptorId, ClusterId, Sharing, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::{Tuning, units};
+use crate::{Client, KeyId, Tuning, units};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -25,6 +26,10 @@ pub struct Layout {
     pub wan: Wan,
     #[serde(default)]
     pub tuning: Tuning,
+    #[serde(rename = "client", default = "Client::administrator_alone")]
+    pub clients: Vec<Client>,
+    #[serde(default)]
+    pub revoked_keys: BTreeSet<KeyId>,
 }
 
 #[derive(Deserialize)]
@@ -68,6 +73,11 @@ pub struct Node {
     /// The "host:port" at which it serves metrics, health and a keeper's status page, to anyone.
     #[serde(default, deserialize_with = "units::some_address")]
     pub monitor: Option<String>,
+    /// Where it listens, if its machine does not have the address that is dialled, as behind NAT.
+    #[serde(default, deserialize_with = "units::some_address")]
+    listen: Option<String>,
+    #[serde(default, deserialize_with = "units::some_address")]
+    client_listen: Option<String>,
     /// Every acceptor has one, and no keeper.
     pub share: Option<AcceptorId>,
     /// Counts the node's replacements. Raising it revokes the certificates of those before.
@@ -112,6 +122,15 @@ impl Zone {
 impl Node {
     pub fn host(&self) -> &str {
         units::host_of(&self.address).expect("checked when read")
+    }
+
+    pub fn listen_address(&self) -> &str {
+        self.listen.as_ref().unwrap_or(&self.address)
+    }
+
+    /// `None` for an acceptor.
+    pub fn client_listen_address(&self) -> Option<&str> {
+        self.client.as_deref().map(|dialled| self.client_listen.as_deref().unwrap_or(dialled))
     }
 
     pub fn client_host(&self) -> Option<&str> {

@@ -4,6 +4,7 @@
 //! [`Cluster`] guarantees that the quorums are safe, that no untrusted party has ever been given
 //! enough shares to read a record, and that the crashes the quorums tolerate leave a keeper alive.
 
+mod clients;
 mod cluster;
 mod dev;
 mod layout;
@@ -12,6 +13,7 @@ mod rules;
 mod tuning;
 mod units;
 
+pub use clients::{ADMINISTRATOR, Client, KeyId};
 pub use cluster::{Cluster, Error};
 pub use dev::DevCluster;
 pub use layout::{Node, Role, Zone};

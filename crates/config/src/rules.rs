@@ -55,6 +55,8 @@ pub enum Violation {
          if they are apart already, give each its own `machine`", nodes.join(" and ")
     )]
     SharedMachine { machine: String, nodes: Vec<String> },
+    #[error("no client could ask for status or change this file; give one `admin = true`")]
+    NoAdministrator,
 }
 
 /// Reports all that is wrong at once, so that a file can be fixed in one pass.
@@ -70,6 +72,7 @@ pub fn check(layout: &Layout) -> Result<Quorums, Vec<Violation>> {
     providers_are_blind(layout, &mut found);
     keepers_are_trusted_and_enough(layout, quorums, &mut found);
     machines_are_apart(layout, &mut found);
+    clients_are_distinct_and_one_administers(layout, &mut found);
     if found.is_empty() { Ok(quorums) } else { Err(found) }
 }
 
@@ -191,6 +194,20 @@ fn machines_are_apart(layout: &Layout, found: &mut Vec<Violation>) {
     }
     for (machine, nodes) in machines.into_iter().filter(|(_, nodes)| nodes.len() > 1) {
         found.push(Violation::SharedMachine { machine: machine.into(), nodes });
+    }
+}
+
+fn clients_are_distinct_and_one_administers(layout: &Layout, found: &mut Vec<Violation>) {
+    let names = layout.clients.iter().map(|client| &client.name);
+    found.extend(duplicates("the client name", names.clone()));
+    for name in names {
+        let is_a_nodes = layout.nodes.iter().any(|node| node.name == *name);
+        if is_a_nodes || name == "ca" || name.ends_with("-key") {
+            found.push(Violation::ReservedName(name.clone()));
+        }
+    }
+    if !layout.clients.iter().any(|client| client.admin) {
+        found.push(Violation::NoAdministrator);
     }
 }
 

@@ -1,6 +1,8 @@
 //! One client's connection: the handshakes, then a task for each call.
 
 use std::future::poll_fn;
+use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +18,7 @@ use tonic::Status;
 use crate::grpc::{self, Incoming, Responder, decode};
 use crate::kv::Answer;
 use crate::quota::ConnectionQuota;
+use crate::rights::{Caller, Need};
 use crate::{Api, errors};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -31,6 +34,7 @@ const HEADER_BYTES_MAX: u32 = 16 << 10;
 
 struct Connection {
     api: Arc<Api>,
+    caller: Caller,
     quota: ConnectionQuota,
 }
 
@@ -41,9 +45,17 @@ enum Method {
     Status,
 }
 
-pub async fn serve(api: Arc<Api>, tls: TlsAcceptor, tcp: TcpStream) -> anyhow::Result<()> {
+pub async fn serve(api: Arc<Api>, tcp: TcpStream, address: SocketAddr) -> anyhow::Result<()> {
     tcp.set_nodelay(true)?;
     let handshakes = async {
+        let tls = TlsAcceptor::from(api.gate.identity.client_port_tls()).accept(tcp).await;
+        let tls = tls.inspect_err(|error| {
+            // Other kinds are a broken connection, such as a load balancer's probe.
+            if error.kind() == io::ErrorKind::InvalidData {
+                api.gate.log_refusal(None, address, error);
+            }
+        })?;
+        let caller = Caller { proof: net::Proof::of_peer(tls.get_ref().1)?, address };
         let http = h2::server::Builder::new()
             .max_concurrent_streams(CALLS_MAX)
             .initial_window_size(CALL_WINDOW_BYTES)
@@ -52,12 +64,13 @@ pub async fn serve(api: Arc<Api>, tls: TlsAcceptor, tcp: TcpStream) -> anyhow::R
             .max_header_list_size(HEADER_BYTES_MAX)
             // After a stall, a client may give up all its calls before we have seen them.
             .max_pending_accept_reset_streams(16 * CALLS_MAX as usize)
-            .handshake(tls.accept(tcp).await?);
-        anyhow::Ok(http.await?)
+            .handshake(tls);
+        anyhow::Ok((http.await?, caller))
     };
-    let mut http = timeout(HANDSHAKE_TIMEOUT, handshakes).await.context("no handshake")??;
+    let (mut http, caller) =
+        timeout(HANDSHAKE_TIMEOUT, handshakes).await.context("no handshake")??;
     let pings = http.ping_pong().expect("taken once");
-    let connection = Arc::new(Connection { api, quota: ConnectionQuota::new() });
+    let connection = Arc::new(Connection { api, caller, quota: ConnectionQuota::new() });
     let calls = async {
         while let Some(call) = http.accept().await {
             let (request, responder) = call?;
@@ -68,6 +81,7 @@ pub async fn serve(api: Arc<Api>, tls: TlsAcceptor, tcp: TcpStream) -> anyhow::R
     tokio::select! {
         closed = calls => closed,
         vanished = watch_for_silence(pings) => vanished,
+        error = connection.api.gate.identity.distrusts(&connection.caller.proof) => Err(error.into()),
     }
 }
 
@@ -95,16 +109,25 @@ impl Connection {
     }
 
     async fn answer(&self, call: http::Request<RecvStream>) -> Result<Answer, Status> {
-        let Self { api, quota } = self;
+        let Self { api, caller, quota } = self;
         let method = Method::at(call.uri().path())?;
+        // Before a revoked client can take up memory.
+        api.gate.check(caller, Need::Admission)?;
         let incoming = Incoming::begin(call.into_body()).await?;
         let _memory = quota.memory(&api.quota, incoming.length()).await?;
         let message = incoming.finish().await?;
         match method {
-            Method::Kv(decode) => api.kv(decode(message)?, quota).await,
+            Method::Kv(decode) => {
+                let request = decode(message)?;
+                api.gate.check(caller, Need::Request(&request))?;
+                api.kv(request, quota).await
+            }
             Method::MemberList => Ok(Answer::of(&api.member_list())),
             Method::Alarm => Ok(Answer::of(&api.alarm(decode(message)?).await?)),
-            Method::Status => Ok(Answer::of(&api.status().await)),
+            Method::Status => {
+                api.gate.check(caller, Need::Administration)?;
+                Ok(Answer::of(&api.status().await))
+            }
         }
     }
 }

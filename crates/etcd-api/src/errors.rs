@@ -22,6 +22,10 @@ pub fn unknown_outcome() -> Status {
     Status::unavailable("etcdserver: request timed out")
 }
 
+pub fn permission_denied() -> Status {
+    Status::permission_denied("etcdserver: permission denied")
+}
+
 pub fn rejected(rejection: Rejection) -> Status {
     use Rejection::*;
     let code = match rejection {

@@ -1,6 +1,6 @@
 //! etcd's v3 gRPC API on a keeper's client port: KV, and what tools ask about a cluster.
 //!
-//! It trusts the keeper, and a client only as far as its certificate: every request is checked,
+//! It trusts the keeper, and a client only as far as its rights go: every request is checked,
 //! and each connection gets a bounded share of memory and threads. Every read is linearizable.
 //! A write is never answered with DEADLINE_EXCEEDED or CANCELLED, which would make a stock client
 //! send it again.
@@ -12,6 +12,7 @@ mod grpc;
 mod kv;
 mod quota;
 mod readers;
+mod rights;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,10 +22,10 @@ use config::Cluster;
 use paxos::KeeperId;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
-use tokio_rustls::TlsAcceptor;
 
 use quota::KeeperQuota;
 use readers::Readers;
+use rights::Gate;
 
 /// Accepting fails when file descriptors run out, which only waiting can cure.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -34,16 +35,19 @@ struct Api {
     cluster: Cluster,
     id: KeeperId,
     keeper: keeper::Handle,
+    gate: Gate,
     quota: KeeperQuota,
     readers: Readers,
 }
 
 /// Serves the clients of the keeper called `name`. Returns only if it cannot open the port.
 pub async fn serve(cluster: Cluster, name: &str, keeper: keeper::Handle) -> anyhow::Result<()> {
-    let tls = TlsAcceptor::from(net::Identity::load(&cluster, name)?.client_port_tls());
+    let gate = Gate::new(net::Identity::load(&cluster, name)?);
     let (id, address) = cluster
         .keepers()
-        .find_map(|(id, node)| Some((id, node.client.as_ref().filter(|_| node.name == name)?)))
+        .find_map(|(id, node)| {
+            Some((id, node.client_listen_address().filter(|_| node.name == name)?))
+        })
         .with_context(|| format!("{name} is not a keeper"))?;
     let port = TcpListener::bind(address)
         .await
@@ -52,6 +56,7 @@ pub async fn serve(cluster: Cluster, name: &str, keeper: keeper::Handle) -> anyh
         cluster,
         id,
         keeper,
+        gate,
         quota: KeeperQuota::new(),
         readers: Readers::default(),
     });
@@ -60,8 +65,8 @@ pub async fn serve(cluster: Cluster, name: &str, keeper: keeper::Handle) -> anyh
     loop {
         tokio::select! {
             accepted = port.accept() => match accepted {
-                Ok((tcp, _)) => {
-                    connections.spawn(connection::serve(api.clone(), tls.clone(), tcp));
+                Ok((tcp, from)) => {
+                    connections.spawn(connection::serve(api.clone(), tcp, from));
                 }
                 Err(error) => {
                     tracing::warn!("cannot accept a client: {error}");

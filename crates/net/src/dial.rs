@@ -89,7 +89,8 @@ async fn connect(identity: &Identity, cluster: &Cluster, peer: &Node) -> Result<
     let (link, count) = (rand::random(), cluster.tuning.streams_per_link);
     let calls = (0..count).map(|index| {
         let purpose = Purpose::Link(Part { link, index, count });
-        call(identity.dialing.clone(), cluster, peer, purpose).map_ok(|(stream, _)| stream)
+        call(identity.keyring.now().dialing.clone(), cluster, peer, purpose)
+            .map_ok(|(stream, _)| stream)
     });
     try_join_all(calls).await
 }

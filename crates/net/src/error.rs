@@ -13,6 +13,8 @@ pub enum Error {
     Issue(#[from] rcgen::Error),
     #[error("the configuration has no node named {0}")]
     UnknownNode(String),
+    #[error("the configuration has no [[client]] named {0}")]
+    UnknownClient(String),
     #[error("cannot listen on {address}: {problem}")]
     Bind { address: String, problem: io::Error },
     #[error("the certificate was not issued by blindlog")]
@@ -24,6 +26,10 @@ pub enum Error {
          generation {current}"
     )]
     Revoked { name: String, found: u32, current: u32 },
+    #[error("the key {key} of {who} has been revoked")]
+    RevokedKey { who: String, key: config::KeyId },
+    #[error("the certificate of {who} is for another cluster, {cluster}")]
+    OtherCluster { who: String, cluster: paxos::ClusterId },
     #[error("{who} may not {what}")]
     Forbidden { who: String, what: &'static str },
     #[error("the caller's {what} is {caller}, but the listener's is {listener}")]

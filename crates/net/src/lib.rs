@@ -4,8 +4,8 @@
 //! each checks the other's certificate against the configuration as it stands *now*, so:
 //!
 //! - a message goes only to the very node that it was meant for, whoever answers at its address;
-//! - only a keeper can make a node hear a message, and a client can only [`ask_status`];
-//! - a node whose generation has been raised in `cluster.toml` is cut off within a second.
+//! - only a keeper can make a node hear a message, and an administrator can only [`ask_status`];
+//! - a node that `cluster.toml` says was replaced, or whose key it revokes, is cut off in a second.
 //!
 //! A link loses messages when its connection breaks, and never duplicates or reorders them.
 
@@ -17,6 +17,7 @@ mod error;
 mod frame;
 mod hello;
 mod identity;
+mod keyring;
 mod link;
 mod listen;
 mod outbox;
@@ -27,6 +28,7 @@ mod tls;
 pub use dial::{Event, ask_status, dial};
 pub use error::{Error, Result};
 pub use identity::Identity;
+pub use keyring::Proof;
 pub use listen::{Listener, listen};
 pub use outbox::Sender;
 

@@ -9,9 +9,10 @@ use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::TcpStream;
 use wire::Message;
 
-use crate::badge::Badge;
+use crate::badge::Bearer;
 use crate::delay::FineTimer;
 use crate::frame::{self, Frame};
+use crate::keyring::Proof;
 use crate::outbox::{Opened, Outbox};
 use crate::stripes::Stripes;
 use crate::{Error, Identity, Result};
@@ -36,7 +37,9 @@ pub fn socket(tcp: TcpStream) -> Result<Socket> {
 pub struct Link<'a> {
     identity: &'a Identity,
     peer: &'a Node,
-    badges: [Badge; 2],
+    own: Bearer,
+    /// One for each stream: the peer may have renewed its certificate between two of them.
+    proofs: Vec<Proof>,
     outbox: Opened<'a>,
     silent_intervals: AtomicU32,
 }
@@ -48,14 +51,21 @@ impl<'a> Link<'a> {
         Self {
             identity,
             peer,
-            badges: [Badge::of(&identity.node), Badge::of(peer)],
+            own: Bearer::of(&identity.node),
+            proofs: Vec::new(),
             outbox: outbox.open(delay),
             silent_intervals: AtomicU32::new(0),
         }
     }
 
     /// Carries messages both ways until something goes wrong, and returns what did.
-    pub async fn run<In: Message>(self, streams: Vec<Stream>, deliver: impl FnMut(In)) -> Error {
+    pub async fn run<In: Message>(
+        mut self,
+        streams: Vec<Stream>,
+        deliver: impl FnMut(In),
+    ) -> Error {
+        let proofs = streams.iter().map(|stream| Proof::of_peer(stream.get_ref().1));
+        self.proofs = proofs.collect::<Result<_>>().expect("their badges have been checked");
         let (reader, writer) = tokio::io::split(Stripes::new(streams));
         tokio::select! {
             Err(error) = self.read(reader, deliver) => error,
@@ -63,6 +73,7 @@ impl<'a> Link<'a> {
             error = self.ping() => error,
             error = self.outbox.failure() => error,
             error = self.identity.directory.until_broken(|cluster| self.check(cluster)) => error,
+            error = self.identity.keyring.until_distrusted(&self.proofs) => error,
         }
     }
 
@@ -102,8 +113,10 @@ impl<'a> Link<'a> {
     }
 
     fn check(&self, cluster: &Cluster) -> Result<()> {
-        let [own, peer] = &self.badges;
-        own.holder(cluster)?;
-        if peer.holder(cluster)?.address == self.peer.address { Ok(()) } else { Err(Error::Moved) }
+        self.own.node(cluster)?;
+        self.proofs.iter().try_for_each(|proof| {
+            let is_there = proof.badge.holder(cluster)?.address == self.peer.address;
+            if is_there { Ok(()) } else { Err(Error::Moved) }
+        })
     }
 }

@@ -31,13 +31,13 @@ pub struct Listener {
 }
 
 /// Answers at the node's address. Keepers' messages go to `on_message`, with a sender that replies
-/// on the same connection. Clients get `status`, a JSON object. Neither callback may block.
+/// on the same connection. Administrators get `status`, a JSON object. Neither callback may block.
 pub async fn listen<In: Message + 'static, Out: Message + 'static>(
     identity: &Identity,
     status: impl Fn() -> Value + Send + Sync + 'static,
     on_message: impl Fn(KeeperId, In, &Sender<Out>) + Send + Sync + 'static,
 ) -> Result<Listener> {
-    let address = identity.node.address.as_str();
+    let address = identity.node.listen_address();
     let port = TcpListener::bind(address)
         .await
         .map_err(|problem| Error::Bind { address: address.to_owned(), problem })?;
@@ -69,7 +69,7 @@ struct Gathering {
 
 enum Caller {
     Client,
-    Keeper(KeeperId, Node, Part),
+    Keeper(KeeperId, Box<Node>, Part),
 }
 
 impl<In: Message + 'static, Out: Message + 'static> Server<In, Out> {
@@ -128,7 +128,7 @@ impl<In: Message + 'static, Out: Message + 'static> Server<In, Out> {
     }
 
     async fn handshake(&self, tcp: TcpStream) -> Result<(Stream, Caller)> {
-        let acceptor = TlsAcceptor::from(self.identity.peer_port.clone());
+        let acceptor = TlsAcceptor::from(self.identity.keyring.now().peer_port.clone());
         let mut stream = acceptor.accept(link::socket(tcp)?).await?;
         let (_, session) = stream.get_mut();
         session.set_buffer_limit(Some(SOCKET_CALL_BYTES));
@@ -152,6 +152,7 @@ impl<In: Message + 'static, Out: Message + 'static> Server<In, Out> {
         if let Some(fields) = status.as_object_mut() {
             let generations = cluster.nodes().iter().map(|node| (&*node.name, node.generation));
             fields.insert("generations".to_owned(), generations.collect());
+            fields.insert("certificate".to_owned(), serde_json::json!(self.identity.certificate()));
         }
         status
     }
@@ -160,12 +161,11 @@ impl<In: Message + 'static, Out: Message + 'static> Server<In, Out> {
 fn admit(cluster: &Cluster, badge: &Badge, purpose: Purpose) -> Result<Caller> {
     let forbidden = |what| Error::Forbidden { who: badge.to_string(), what };
     match purpose {
-        Purpose::Status if *badge == Badge::Client => Ok(Caller::Client),
-        Purpose::Status => Err(forbidden("ask for status")),
+        Purpose::Status => badge.administrator(cluster).map(|()| Caller::Client),
         Purpose::Link(part) => {
             let holder = badge.holder(cluster)?;
             let id = cluster.keeper_id(&holder.name).ok_or_else(|| forbidden("send messages"))?;
-            Ok(Caller::Keeper(id, holder.clone(), part))
+            Ok(Caller::Keeper(id, holder.clone().into(), part))
         }
     }
 }

@@ -1,13 +1,14 @@
 //! The TLS settings of peer links and of the client port.
 
+use std::path::Path;
 use std::sync::Arc;
 
-use config::Cluster;
-use rustls::client::Resumption;
-use rustls::client::danger::HandshakeSignatureValid;
+use config::{Cluster, Role};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerifier};
+use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
@@ -15,42 +16,61 @@ use rustls::version::{TLS12, TLS13};
 use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName};
 use rustls::{RootCertStore, ServerConfig, SignatureScheme, SupportedProtocolVersion};
 
-use crate::badge::Badge;
+use crate::badge::{Badge, Bearer};
+use crate::pki::Summary;
 use crate::{Error, Result, pki};
 
-/// One holder's certificate and key, and the authority that it trusts.
+/// One holder's certificate and key, and the authorities that it trusts.
 pub struct Credentials {
     pub badge: Badge,
-    provider: Arc<CryptoProvider>,
+    pub summary: Summary,
     own: Arc<SingleCertAndKey>,
-    roots: Arc<RootCertStore>,
-    verifier: Arc<dyn ClientCertVerifier>,
+    trust: Trust,
+}
+
+struct Trust {
+    provider: Arc<CryptoProvider>,
+    of_servers: Arc<WebPkiServerVerifier>,
+    of_clients: Arc<dyn ClientCertVerifier>,
 }
 
 impl Credentials {
     pub fn load(cluster: &Cluster, holder: &str) -> Result<Self> {
-        let provider = Arc::new(provider());
-        let mut roots = RootCertStore::empty();
-        roots.add(pki::read_certificate(cluster, pki::AUTHORITY)?)?;
-        let roots = Arc::new(roots);
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
-            .build()
-            .expect("there is a root, and no revocation list");
+        let [trusted, key, certificate] = pki::files_of(cluster, holder);
+        Self::read(&trusted, &key, &certificate)
+    }
 
-        let certificate = pki::read_certificate(cluster, holder)?;
-        let badge = Badge::read(&certificate)
-            .map_err(|error| Error::file(&pki::certificate_path(cluster, holder), error))?;
-        let path = pki::key_path(cluster, holder);
-        let key = PrivateKeyDer::from_pem_file(&path).map_err(|error| Error::file(&path, error))?;
-        let own = CertifiedKey::from_der(vec![certificate], key, &provider)
-            .map_err(|error| Error::file(&path, error))?;
-        Ok(Self { badge, provider, own: Arc::new(own.into()), roots, verifier })
+    /// Fails unless the three files go together, and the certificate is valid now.
+    pub fn read(trusted: &Path, key: &Path, certificate: &Path) -> Result<Self> {
+        let authorities = pki::read_certificates(trusted)?;
+        let trust = Trust::in_these(&authorities).map_err(|error| Error::file(trusted, error))?;
+        let chain = pki::read_certificates(certificate)?;
+        let badge = Badge::read(&chain[0]).map_err(|error| Error::file(certificate, error))?;
+        let now = UnixTime::now();
+        trust.verify(&chain, now).map_err(|error| {
+            let problem = format!("it is not valid under {}: {error}", trusted.display());
+            Error::file(certificate, problem)
+        })?;
+        let vouches = |alone: &&[CertificateDer]| {
+            Trust::in_these(alone).is_ok_and(|trust| trust.verify(&chain, now).is_ok())
+        };
+        let authority = authorities.chunks(1).rfind(vouches).expect("one of them did just now");
+        let summary = Summary::of(&[&chain, authority].concat(), &authorities)?;
+        let secret = PrivateKeyDer::from_pem_file(key).map_err(|error| Error::file(key, error))?;
+        let own = CertifiedKey::from_der(chain, secret, &trust.provider)
+            .map_err(|error| Error::file(key, error))?;
+        Ok(Self { badge, summary, own: Arc::new(own.into()), trust })
+    }
+
+    /// Checks that a trusted authority vouched for the first certificate at that time.
+    pub fn verify(&self, chain: &[CertificateDer], time: UnixTime) -> Result<()> {
+        Ok(self.trust.verify(chain, time)?)
     }
 
     pub fn for_dialing(&self) -> Result<Arc<ClientConfig>> {
-        let mut config = ClientConfig::builder_with_provider(self.provider.clone())
+        let mut config = ClientConfig::builder_with_provider(self.trust.provider.clone())
             .with_protocol_versions(&[&TLS13])?
-            .with_root_certificates(self.roots.clone())
+            .with_webpki_verifier(self.trust.of_servers.clone())
             .with_client_cert_resolver(self.own.clone());
         // All nodes share one host name, so a session would be offered to the wrong one.
         config.resumption = Resumption::disabled();
@@ -58,14 +78,14 @@ impl Credentials {
     }
 
     pub fn for_peer_port(&self) -> Result<Arc<ServerConfig>> {
-        let mut config = self.server(&[&TLS13], self.verifier.clone())?;
+        let mut config = self.server(&[&TLS13], self.trust.of_clients.clone())?;
         config.send_tls13_tickets = 0;
         Ok(Arc::new(config))
     }
 
     pub fn for_client_port(&self) -> Result<Arc<ServerConfig>> {
         // Some stock clients offer nothing newer than TLS 1.2.
-        let verifier = Arc::new(ClientsOnly(self.verifier.clone()));
+        let verifier = Arc::new(ClientsOnly(self.trust.of_clients.clone()));
         let mut config = self.server(&[&TLS13, &TLS12], verifier)?;
         config.alpn_protocols = vec![b"h2".to_vec()];
         Ok(Arc::new(config))
@@ -76,10 +96,41 @@ impl Credentials {
         versions: &[&'static SupportedProtocolVersion],
         verifier: Arc<dyn ClientCertVerifier>,
     ) -> Result<ServerConfig> {
-        Ok(ServerConfig::builder_with_provider(self.provider.clone())
+        Ok(ServerConfig::builder_with_provider(self.trust.provider.clone())
             .with_protocol_versions(versions)?
             .with_client_cert_verifier(verifier)
             .with_cert_resolver(self.own.clone()))
+    }
+}
+
+impl Trust {
+    fn in_these(authorities: &[CertificateDer]) -> Verdict<Self> {
+        const BUILDS: &str = "there is a root, and no revocation list";
+        let mut roots = RootCertStore::empty();
+        authorities.iter().try_for_each(|authority| roots.add(authority.clone()))?;
+        let (roots, provider) = (Arc::new(roots), Arc::new(provider()));
+        let servers = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
+        let clients = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
+        let (of_servers, of_clients) =
+            (servers.build().expect(BUILDS), clients.build().expect(BUILDS));
+        Ok(Self { provider, of_servers, of_clients })
+    }
+
+    /// An acceptor only ever answers, a client only calls, and a keeper does both.
+    fn verify(&self, chain: &[CertificateDer], time: UnixTime) -> Verdict<()> {
+        let (own, rest) = chain.split_first().ok_or(rustls::Error::NoCertificatesPresented)?;
+        let role = Badge::read(own).ok().and_then(|badge| match badge.bearer {
+            Bearer::Node { role, .. } => Some(role),
+            Bearer::Client { .. } => None,
+        });
+        if role.is_some() {
+            let host = ServerName::try_from(pki::ANY_NODE).expect("a valid host name");
+            self.of_servers.verify_server_cert(own, rest, &host, &[], time)?;
+        }
+        if role != Some(Role::Acceptor) {
+            self.of_clients.verify_client_cert(own, rest, time)?;
+        }
+        Ok(())
     }
 }
 
@@ -109,7 +160,7 @@ impl ClientCertVerifier for ClientsOnly {
     ) -> Verdict<ClientCertVerified> {
         let verified = self.0.verify_client_cert(certificate, intermediates, now)?;
         match Badge::read(certificate) {
-            Ok(Badge::Client) => Ok(verified),
+            Ok(Badge { bearer: Bearer::Client { .. }, .. }) => Ok(verified),
             _ => Err(CertificateError::ApplicationVerificationFailure.into()),
         }
     }

@@ -78,7 +78,7 @@ pub async fn run(args: Args) -> Result<()> {
     if !args.old_is_dead {
         wait_for_revocation(&cluster, new, *args.timeout).await?;
     }
-    authority.issue(&cluster, new)?;
+    authority.issue(&cluster, &new.name, pki::LIFETIME)?;
     explain_start(&cluster, new);
 
     // A keeper's status can be a heartbeat old, and this one must postdate the revocation.

@@ -58,7 +58,9 @@ impl Fixture {
         let copy = Self::from_text(&edit(self.text()));
         std::fs::create_dir(copy.cluster.pki_dir()).unwrap();
         for file in std::fs::read_dir(self.cluster.pki_dir()).unwrap().map(Result::unwrap) {
-            std::fs::copy(file.path(), copy.cluster.pki_dir().join(file.file_name())).unwrap();
+            if file.path().is_file() {
+                std::fs::copy(file.path(), copy.cluster.pki_dir().join(file.file_name())).unwrap();
+            }
         }
         copy
     }

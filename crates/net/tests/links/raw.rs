@@ -92,7 +92,7 @@ pub fn issue_acceptor_that_may_call(fixture: &Fixture, name: &str) {
     let (chain, key) = credentials(fixture, "ca");
     let authority = Issuer::from_ca_cert_der(&chain[0], KeyPair::try_from(&key).unwrap()).unwrap();
     let mut params = CertificateParams::new([ANY_NODE.to_owned()]).unwrap();
-    let badge = format!("blindlog://acceptor/{name}/0");
+    let badge = format!("blindlog://{}/acceptor/{name}/0", fixture.cluster.id);
     params.subject_alt_names.push(SanType::URI(badge.try_into().unwrap()));
     let key = KeyPair::generate().unwrap();
     let certificate = params.signed_by(&key, &authority).unwrap();

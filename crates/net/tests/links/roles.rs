@@ -38,7 +38,7 @@ async fn a_replaced_acceptor_is_dropped_and_its_successor_found() {
 
     fixture.rewrite(|text| text.replace(":22019", ":22020"));
     let authority = pki::Authority::load(&fixture.cluster).unwrap();
-    authority.issue(&fixture.cluster, fixture.node("acceptor-7")).unwrap();
+    authority.issue(&fixture.cluster, "acceptor-7", pki::LIFETIME).unwrap();
     let (_new, mut heard) = fixture.echo("acceptor-7").await;
     assert_eq!(events.recv().await, Some(Event::Connected));
     sender.send(parcel(1, 10));

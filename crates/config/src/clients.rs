@@ -1,0 +1,156 @@
+//! Who may do what: the `[[client]]` tables, and the keys whose certificates no longer count.
+
+use std::fmt;
+
+use serde::de::{Deserializer, Error};
+use serde::{Deserialize, Serialize};
+
+use crate::units;
+
+/// The holder of `pki/client.pem`, with which blindlog's own commands call.
+pub const ADMINISTRATOR: &str = "client";
+
+/// The rights of whoever shows a certificate in this name.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Client {
+    #[serde(deserialize_with = "units::name")]
+    pub name: String,
+    #[serde(default)]
+    pub read: Prefixes,
+    #[serde(default)]
+    pub write: Prefixes,
+    /// Status, compaction and changing this file. It opens no record by itself.
+    #[serde(default)]
+    pub admin: bool,
+}
+
+/// All keys that begin with one of some prefixes, as spans that are in order and do not touch.
+#[derive(Clone, Default, Deserialize)]
+#[serde(from = "Vec<String>")]
+pub struct Prefixes(Vec<Span>);
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Span {
+    start: Vec<u8>,
+    end: Vec<u8>,
+}
+
+/// Sorts after the start of every other span, since UTF-8 has no such byte.
+const NO_END: &[u8] = &[0xff];
+
+/// The start of a public key's SHA-256.
+///
+/// Revocation goes by key, because whoever holds a certificate can alter its ECDSA signature, and
+/// with that its fingerprint, and leave it valid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct KeyId(pub u64);
+
+impl Client {
+    /// What a file without any `[[client]]` means.
+    pub(crate) fn administrator_alone() -> Vec<Self> {
+        let all = Prefixes::from(vec![String::new()]);
+        vec![Self { name: ADMINISTRATOR.into(), read: all.clone(), write: all, admin: true }]
+    }
+}
+
+impl Prefixes {
+    /// `range_end` is as in etcd: empty for `key` alone, and a zero byte for no end.
+    pub fn cover(&self, key: &[u8], range_end: &[u8]) -> bool {
+        let begun = self.0.partition_point(|span| span.start[..] <= *key);
+        self.0[..begun].last().is_some_and(|Span { end, .. }| {
+            end == NO_END || *key < end[..] && range_end != [0] && *range_end <= end[..]
+        })
+    }
+}
+
+impl From<Vec<String>> for Prefixes {
+    fn from(prefixes: Vec<String>) -> Self {
+        let mut spans: Vec<_> = prefixes.into_iter().map(Span::of_prefix).collect();
+        spans.sort();
+        spans.dedup_by(|next, merged| {
+            let touches = next.start <= merged.end;
+            if touches && next.end > merged.end {
+                merged.end.clone_from(&next.end);
+            }
+            touches
+        });
+        Self(spans)
+    }
+}
+
+impl Span {
+    fn of_prefix(prefix: String) -> Self {
+        let start = prefix.into_bytes();
+        let end = match start.split_last() {
+            Some((last, rest)) => [rest, &[last + 1]].concat(),
+            None => NO_END.to_vec(),
+        };
+        Self { start, end }
+    }
+}
+
+/// Prefixes are parts of keys, which are as secret as values.
+impl fmt::Debug for Prefixes {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} spans", self.0.len())
+    }
+}
+
+impl fmt::Display for KeyId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl Serialize for KeyId {
+    fn serialize<S: serde::Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
+        output.collect_str(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for KeyId {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        let digits = String::deserialize(input)?;
+        match u64::from_str_radix(&digits, 16) {
+            Ok(id) if digits.len() == 16 => Ok(Self(id)),
+            _ => Err(Error::custom("write the 16 digits that `blindlog cert list` shows")),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+
+    use super::*;
+
+    /// All strings of up to `length` of these bytes.
+    fn words(bytes: &[u8], length: usize) -> Vec<Vec<u8>> {
+        let of_length = |n| vec![bytes.iter().copied(); n].into_iter().multi_cartesian_product();
+        (1..=length).flat_map(of_length).collect()
+    }
+
+    #[test]
+    fn a_range_is_covered_only_if_every_key_in_it_is() {
+        const BYTES: &[u8] = b"\0abc\xff";
+        let (bounds, keys) = (words(BYTES, 2), words(b"\0abcd\xff", 3));
+        for prefixes in ["", "a", "aa", "ab", "b", "bb", "c"].into_iter().powerset() {
+            let rights = Prefixes::from(prefixes.iter().map(|&p| p.to_owned()).collect_vec());
+            let is_granted = |key: &Vec<u8>| prefixes.iter().any(|p| key.starts_with(p.as_bytes()));
+            for start in &bounds {
+                assert_eq!(rights.cover(start, b""), is_granted(start));
+                for end in &bounds {
+                    let inside =
+                        keys.iter().filter(|&key| start <= key && (key < end || *end == [0]));
+                    let expected = inside.chain([start]).all(is_granted);
+                    assert_eq!(
+                        rights.cover(start, end),
+                        expected,
+                        "{prefixes:?} {start:?} {end:?}"
+                    );
+                }
+            }
+        }
+    }
+}

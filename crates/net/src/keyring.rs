@@ -1,0 +1,129 @@
+//! A node's certificate and trusted authorities as they stand now. It follows the files in `pki/`.
+//!
+//! New files count for new connections. Old connections stay, unless the other end's authority is
+//! no longer trusted.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use config::Cluster;
+use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::{ClientConfig, ServerConfig};
+use tokio::sync::watch;
+
+use crate::badge::Badge;
+use crate::directory::Directory;
+use crate::tls::Credentials;
+use crate::{Error, Result, pki};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const REMINDER_INTERVAL: Duration = Duration::from_secs(6 * 3600);
+
+#[derive(Clone)]
+pub struct Keyring(watch::Receiver<Arc<Keys>>);
+
+pub struct Keys {
+    pub credentials: Credentials,
+    pub dialing: Arc<ClientConfig>,
+    pub peer_port: Arc<ServerConfig>,
+    pub client_port: Arc<ServerConfig>,
+}
+
+/// What the other end of a connection showed in the handshake.
+pub struct Proof {
+    pub badge: Badge,
+    chain: Vec<CertificateDer<'static>>,
+    shown_at: UnixTime,
+}
+
+impl Keyring {
+    /// Watches the files of the node called `name`, from a thread that ends with the last clone.
+    pub fn follow(directory: &Directory, name: &str) -> Result<Self> {
+        let files = read_files(&directory.now(), name);
+        let (publisher, receiver) = watch::channel(Arc::new(Keys::load(&directory.now(), name)?));
+        let (directory, name) = (directory.clone(), name.to_owned());
+        std::thread::spawn(move || poll(&publisher, &directory, &name, files));
+        Ok(Self(receiver))
+    }
+
+    pub fn now(&self) -> Arc<Keys> {
+        self.0.borrow().clone()
+    }
+
+    /// Returns once no trusted authority vouches for one of `proofs`.
+    pub async fn until_distrusted(&self, proofs: &[Proof]) -> Error {
+        let mut receiver = self.0.clone();
+        loop {
+            let keys = receiver.borrow_and_update().clone();
+            for proof in proofs {
+                if let Err(error) = keys.credentials.verify(&proof.chain, proof.shown_at) {
+                    return error;
+                }
+            }
+            receiver.changed().await.expect("the thread outlives every receiver");
+        }
+    }
+}
+
+impl Keys {
+    fn load(cluster: &Cluster, name: &str) -> Result<Self> {
+        let credentials = Credentials::load(cluster, name)?;
+        let path = pki::certificate_path(cluster, name);
+        credentials.badge.expect(cluster, name).map_err(|error| Error::file(&path, error))?;
+        Ok(Self {
+            dialing: credentials.for_dialing()?,
+            peer_port: credentials.for_peer_port()?,
+            client_port: credentials.for_client_port()?,
+            credentials,
+        })
+    }
+}
+
+impl Proof {
+    pub fn of_peer(connection: &rustls::CommonState) -> Result<Self> {
+        Ok(Self {
+            badge: Badge::of_peer(connection)?,
+            chain: connection.peer_certificates().unwrap_or_default().to_vec(),
+            shown_at: UnixTime::now(),
+        })
+    }
+}
+
+type Files = [Option<Vec<u8>>; 3];
+
+fn read_files(cluster: &Cluster, name: &str) -> Files {
+    pki::files_of(cluster, name).map(|path| std::fs::read(path).ok())
+}
+
+fn poll(publisher: &watch::Sender<Arc<Keys>>, directory: &Directory, name: &str, mut seen: Files) {
+    let mut remind_at = Instant::now();
+    while !publisher.is_closed() {
+        let cluster = directory.now();
+        let files = read_files(&cluster, name);
+        if files != seen {
+            seen = files;
+            reload(publisher, &cluster, name);
+        }
+        let summary = publisher.borrow().credentials.summary.clone();
+        if summary.expires_soon() && Instant::now() >= remind_at {
+            remind_at = Instant::now() + REMINDER_INTERVAL;
+            let date = summary.expiry_date();
+            tracing::warn!("the certificate of {name} expires on {date}; see `blindlog cert`");
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+fn reload(publisher: &watch::Sender<Arc<Keys>>, cluster: &Cluster, name: &str) {
+    let bearer = publisher.borrow().credentials.badge.bearer.clone();
+    match Keys::load(cluster, name) {
+        Ok(keys) if keys.credentials.badge.bearer == bearer => {
+            let pki::Summary { key, trusts, .. } = &keys.credentials.summary;
+            tracing::info!(%key, authorities = trusts.len(), "reloaded the certificates");
+            publisher.send_replace(Arc::new(keys));
+        }
+        // A replaced process that shares a folder with its successor must not become it.
+        Ok(_) => tracing::warn!("ignoring a certificate that is meant for this node's successor"),
+        Err(error) => tracing::warn!("keeping the certificates as they were: {error}"),
+    }
+}

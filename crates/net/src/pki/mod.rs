@@ -1,0 +1,109 @@
+//! The files in a cluster's `pki/` folder.
+//!
+//! `ca.pem` holds the authorities that are trusted: one, or two while one takes over from another.
+//! Each holder has `NAME.pem` and `NAME-key.pem`. Only the administrator's folder has `ca-key.pem`,
+//! and `issued/`, with every certificate there has been, so that any of them can be revoked.
+
+mod authority;
+mod profile;
+mod summary;
+
+use std::fs::{self, File, Permissions};
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use config::Cluster;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+
+pub use authority::{Authority, LIFETIME};
+pub use profile::LOOPBACK;
+pub use summary::Summary;
+
+use crate::badge::Badge;
+use crate::{Error, Result};
+
+pub(crate) use profile::ANY_NODE;
+
+pub const AUTHORITY: &str = "ca";
+pub const CLIENT: &str = config::ADMINISTRATOR;
+
+pub fn certificate_path(cluster: &Cluster, holder: &str) -> PathBuf {
+    cluster.pki_dir().join(format!("{holder}.pem"))
+}
+
+pub fn key_path(cluster: &Cluster, holder: &str) -> PathBuf {
+    cluster.pki_dir().join(format!("{holder}-key.pem"))
+}
+
+/// All that `holder` needs: whom to trust, its key, and its certificate.
+pub fn files_of(cluster: &Cluster, holder: &str) -> [PathBuf; 3] {
+    let trusted = certificate_path(cluster, AUTHORITY);
+    [trusted, key_path(cluster, holder), certificate_path(cluster, holder)]
+}
+
+/// The names of all nodes and clients.
+pub fn holders(cluster: &Cluster) -> impl Iterator<Item = &str> {
+    let nodes = cluster.nodes().iter().map(|node| node.name.as_str());
+    nodes.chain(cluster.clients().map(|client| client.name.as_str()))
+}
+
+/// Makes a first authority, and certificates that last as long as it for every node and client.
+pub fn create(cluster: &Cluster) -> Result<()> {
+    let authority_path = certificate_path(cluster, AUTHORITY);
+    if authority_path.exists() {
+        return Err(Error::file(&authority_path, "the cluster already has an authority"));
+    }
+    let authority = Authority::generate(cluster)?;
+    for holder in holders(cluster) {
+        authority.issue(cluster, holder, authority::AUTHORITY_LIFETIME)?;
+    }
+    // Last, so that an interrupted run can simply be repeated.
+    authority.take_over(cluster)
+}
+
+/// Files a certificate and its key, in place of the holder's last.
+fn save(cluster: &Cluster, chain: &[CertificateDer], key: &str) -> Result<()> {
+    let (badge, text) = (Badge::read(&chain[0])?, to_pem(chain));
+    let holder = badge.bearer.name();
+    let record = cluster.pki_dir().join(format!("issued/{holder}-{}.pem", badge.key));
+    write_whole(&record, &text, 0o644)?;
+    write_whole(&key_path(cluster, holder), key, 0o600)?;
+    write_whole(&certificate_path(cluster, holder), &text, 0o644)
+}
+
+/// All the certificates in a PEM file: at least one.
+pub fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    let read = CertificateDer::pem_file_iter(path).and_then(Iterator::collect);
+    let certificates: Vec<_> = read.map_err(|error| Error::file(path, error))?;
+    if certificates.is_empty() {
+        return Err(Error::file(path, "it holds no certificate in PEM form"));
+    }
+    Ok(certificates)
+}
+
+fn to_pem(certificates: &[CertificateDer]) -> String {
+    let style = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
+    let encode = |der: &CertificateDer| {
+        pem::encode_config(&pem::Pem::new("CERTIFICATE", der.to_vec()), style)
+    };
+    certificates.iter().map(encode).collect()
+}
+
+/// Replaces a file so that a reader, or a power cut, finds all of the old text or all of the new.
+pub fn write_whole(path: &Path, text: &str, mode: u32) -> Result<()> {
+    let write = || -> std::io::Result<()> {
+        let path = std::path::absolute(path)?;
+        let folder = path.parent().unwrap_or(&path);
+        fs::create_dir_all(folder)?;
+        // Readable by the owner alone from the moment it exists.
+        let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().set_permissions(Permissions::from_mode(mode))?;
+        file.as_file().sync_all()?;
+        file.persist(&path)?;
+        File::open(folder)?.sync_all()
+    };
+    write().map_err(|error| Error::file(path, error))
+}

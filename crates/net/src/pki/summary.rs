@@ -1,0 +1,61 @@
+//! What an operator needs to know about a holder's certificate.
+
+use std::time::{Duration, SystemTime};
+
+use config::KeyId;
+use rustls::pki_types::CertificateDer;
+use serde::{Deserialize, Serialize};
+use x509_parser::certificate::X509Certificate;
+
+use crate::Result;
+use crate::badge::key_id;
+
+const NOTICE: Duration = Duration::from_secs(30 * 24 * 3600);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub key: KeyId,
+    /// When it, or a certificate that vouches for it, expires: in seconds since 1970.
+    pub expires: u64,
+    /// The authority that vouches for it.
+    pub authority: KeyId,
+    /// The authorities that the holder trusts.
+    pub trusts: Vec<KeyId>,
+}
+
+impl Summary {
+    /// `path` leads from the holder's certificate to the authority that vouches for it.
+    pub(crate) fn of(path: &[CertificateDer], trusted: &[CertificateDer]) -> Result<Self> {
+        let id = |certificate| parse(certificate).map(|it| key_id(it.public_key().raw));
+        let mut expires = u64::MAX;
+        for certificate in path {
+            let end = parse(certificate)?.validity().not_after.timestamp();
+            expires = expires.min(end.try_into().unwrap_or(0));
+        }
+        Ok(Self {
+            key: id(&path[0])?,
+            expires,
+            authority: id(&path[path.len() - 1])?,
+            trusts: trusted.iter().map(id).collect::<Result<_>>()?,
+        })
+    }
+
+    pub fn expires_soon(&self) -> bool {
+        self.expires <= unix_seconds(SystemTime::now() + NOTICE)
+    }
+
+    /// Such as "2031-04-17".
+    pub fn expiry_date(&self) -> String {
+        let time = i64::try_from(self.expires).ok().map(time::OffsetDateTime::from_unix_timestamp);
+        time.and_then(|time| time.ok()).map_or("never".into(), |time| time.date().to_string())
+    }
+}
+
+fn unix_seconds(time: SystemTime) -> u64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()
+}
+
+pub fn parse<'a>(certificate: &'a CertificateDer) -> Result<X509Certificate<'a>> {
+    let parsed = x509_parser::parse_x509_certificate(certificate);
+    Ok(parsed.map_err(|_| rustls::Error::from(rustls::CertificateError::BadEncoding))?.1)
+}

@@ -18,10 +18,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
 
-const NAMES: [&str; 2] = ["ledger.a", "ledger.b"];
+pub const NAMES: [&str; 2] = ["ledger.a", "ledger.b"];
 
 /// Also the version of the entries in the log.
 const VERSION: u32 = 1;
+
+/// The checksum, the length and the version.
+const HEADER_BYTES: usize = 12;
 
 /// 64 KiB on a real disk: room for the runs of more than a thousand leaders.
 const RESERVED_BLOCKS: usize = 16;
@@ -117,12 +120,18 @@ fn read_copy(disk: &dyn Disk, name: &str) -> Result<Option<(Seat, Ledger)>> {
     };
     // A read that the device fails is damage like any other.
     let bytes = file.read_at(0, file.length()? as usize).unwrap_or_default();
-    let Some((version, stored)) = unwrap(bytes.into()) else { return Ok(None) };
+    Ok(decode(bytes.into())?.map(|(_, seat, ledger)| (seat, ledger)))
+}
+
+/// Also returns how much of `bytes` that took.
+pub fn decode(bytes: Bytes) -> Result<Option<(usize, Seat, Ledger)>> {
+    let Some((version, stored)) = unwrap(bytes) else { return Ok(None) };
+    let length = HEADER_BYTES + stored.len();
     if version != VERSION {
         return Err(Error::Version(version));
     }
     let Ok(Stored(cluster, shard, number, ledger)) = wire::decode(stored) else { return Ok(None) };
-    Ok(ledger.is_well_formed().then_some((Seat { cluster, shard, number }, ledger)))
+    Ok(ledger.is_well_formed().then_some((length, Seat { cluster, shard, number }, ledger)))
 }
 
 /// The version and what follows it, if the checksum holds.

@@ -10,6 +10,7 @@
 
 mod contents;
 mod entry;
+mod exhibit;
 mod ledger_file;
 mod server;
 mod shelf;
@@ -24,6 +25,8 @@ use paxos::ShardId;
 use paxos::acceptor::Seat;
 
 pub use contents::Contents;
+pub use entry::Entry;
+pub use exhibit::{Exhibit, exhibits, is_own_file};
 pub use server::serve;
 pub use shelf::Shelf;
 pub use status::{State, Status};

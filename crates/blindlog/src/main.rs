@@ -3,6 +3,7 @@
 mod certify;
 mod dev;
 mod file;
+mod inspect;
 mod output;
 mod plan;
 mod recover;
@@ -38,6 +39,8 @@ enum Command {
     Serve(serve::Args),
     /// Show how each node is, and how many more failures the cluster can take
     Status(status::Args),
+    /// Show all that an acceptor's disk reveals, byte for byte
+    Inspect(inspect::Args),
     /// Check a layout, and explain what it survives and what it costs
     Plan(plan::Args),
     /// Issue the certificates for a new cluster on real machines
@@ -58,6 +61,7 @@ fn main() -> ExitCode {
         Command::Dev(args) => run_on(1, dev::run(args)),
         Command::Serve(args) => serve::run(args),
         Command::Status(args) => run_on(1, status::run(args)),
+        Command::Inspect(args) => inspect::run(args),
         Command::Plan(args) => plan::run(args),
         Command::Certify(args) => certify::run(args),
         Command::Bench(args) => run_on(1, bench::run(*args)),

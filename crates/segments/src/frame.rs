@@ -39,10 +39,20 @@ impl Header {
     /// Reads the header that `bytes` starts with.
     pub fn parse(bytes: &[u8], spot: Spot) -> Option<Self> {
         let (covered, mut stored) = bytes.get(..HEADER_BYTES)?.split_at(HEADER_BYTES - 4);
-        let mut fields = covered.strip_prefix(&MAGIC)?;
-        if stored.get_u32_le() != header_checksum(covered, spot) {
-            return None;
-        }
+        Self::parse_unchecked(covered)
+            .filter(|_| stored.get_u32_le() == header_checksum(covered, spot))
+    }
+
+    /// The next header whose payload is intact, whichever file it was written for.
+    pub fn next_intact(file: &[u8], from: usize) -> Option<(usize, Self)> {
+        memchr::memmem::find_iter(&file[from..], &MAGIC).map(|at| from + at).find_map(|at| {
+            let header = Self::parse_unchecked(file.get(at..at + HEADER_BYTES)?)?;
+            header.payload(&file[at..]).map(|_| (at, header))
+        })
+    }
+
+    fn parse_unchecked(bytes: &[u8]) -> Option<Self> {
+        let mut fields = bytes.strip_prefix(&MAGIC)?;
         let number = fields.get_u64_le();
         let synced = number.checked_sub(fields.get_u32_le().into())?;
         Some(Self {

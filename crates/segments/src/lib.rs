@@ -37,6 +37,7 @@
 //!
 //! [`Log::mend`] replaces whatever is damaged.
 
+mod carve;
 mod catalog;
 mod disk;
 mod frame;
@@ -50,6 +51,7 @@ mod table;
 use std::io;
 use std::ops::Range;
 
+pub use carve::{Piece, PieceKind, carve};
 #[cfg(feature = "sim")]
 pub use disk::MemoryDisk;
 pub use disk::{Disk, File, RealDisk};

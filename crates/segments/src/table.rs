@@ -85,6 +85,16 @@ impl Table {
         blocks.extend_from_slice(&bytes);
     }
 
+    /// The length of the table that ends `bytes`, if there is one for the entries below `end`.
+    pub fn bytes_ending(bytes: &[u8], end: u64) -> Option<usize> {
+        let (covered, stored) = bytes.split_last_chunk()?;
+        let entries = u32::from_le_bytes(*covered.last_chunk()?);
+        let table = &covered[covered.len().checked_sub((entries as usize + 2) * 4)?..];
+        let is_intact =
+            checksum(end.checked_sub(entries.into())?, table) == u32::from_le_bytes(*stored);
+        is_intact.then_some(table.len() + stored.len())
+    }
+
     fn read_stored(file: &dyn File, first: u64) -> io::Result<Option<Self>> {
         let length = file.length()?;
         let Some(footer_at) = length.checked_sub(FOOTER_BYTES) else { return Ok(None) };

@@ -99,8 +99,12 @@ impl Site {
 
     fn command(&self, words: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_blindlog"));
-        let place = if words.starts_with("dev") { "--dir=." } else { "--config=cluster.toml" };
-        command.current_dir(self.folder.path()).args(words.split_whitespace()).arg(place);
+        let place = match words.split(' ').next() {
+            Some("dev") => Some("--dir=."),
+            Some("inspect") => None,
+            _ => Some("--config=cluster.toml"),
+        };
+        command.current_dir(self.folder.path()).args(words.split_whitespace()).args(place);
         command.env("RUST_LOG", "error");
         command
     }

@@ -2,5 +2,6 @@
 
 mod dev;
 mod harness;
+mod inspect;
 mod recover;
 mod replace;

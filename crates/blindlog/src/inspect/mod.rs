@@ -1,0 +1,115 @@
+//! `blindlog inspect`: shows an auditor what an acceptor's disk reveals.
+//!
+//! It needs no configuration and no key, since a provider would not either. It takes no lock and
+//! writes nothing.
+
+mod noise;
+mod report;
+mod tally;
+
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use acceptor::Exhibit;
+use anyhow::{Context, Result, ensure};
+use indicatif::ProgressIterator;
+
+use self::tally::Tally;
+use crate::output::{counted, say};
+
+/// Files are read whole, and none that an acceptor writes is larger.
+const FILE_BYTES_MAX: u64 = 2 << 30;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// An acceptor's data/NAME/, or a copy of it. The acceptor may be running
+    folder: PathBuf,
+    /// Instead of the summary, list every share's label and size as CSV
+    #[arg(long)]
+    csv: bool,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let cannot_read = |path: &Path| format!("cannot read {}", path.display());
+    let paths = files_under(&args.folder).with_context(|| cannot_read(&args.folder))?;
+    if args.csv {
+        say("file,offset,cluster,shard,slot,dealing,previous,share,committed,synced,bytes");
+    }
+    let mut tally = Tally::default();
+    for path in paths.iter().progress() {
+        let name = path.strip_prefix(&args.folder)?;
+        let metadata = match fs::symlink_metadata(path) {
+            Ok(metadata) if metadata.is_file() && metadata.len() <= FILE_BYTES_MAX => metadata,
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                tally.vanished_files += 1;
+                continue;
+            }
+            _ => {
+                tally.alarms.push(format!("{name:?} was not read: no acceptor makes such a file."));
+                continue;
+            }
+        };
+        match fs::read(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => tally.vanished_files += 1,
+            read => {
+                let bytes = read.with_context(|| cannot_read(path))?;
+                let exhibits =
+                    acceptor::exhibits(bytes.into()).with_context(|| cannot_read(path))?;
+                if args.csv {
+                    list(name, &exhibits);
+                }
+                tally.add_file(name, metadata.modified()?, exhibits);
+            }
+        }
+    }
+    ensure!(
+        !tally.seats.is_empty(),
+        "{} holds no ledger and no share, so it is not an acceptor's folder. If it is a keeper's, \
+         it holds the records themselves, unencrypted",
+        args.folder.display()
+    );
+    tally.conclude();
+    if !args.csv {
+        say(report::write(&tally));
+    }
+    let alarms = &tally.alarms;
+    ensure!(
+        alarms.is_empty(),
+        "found {} that should not be on an acceptor's disk:\n  - {}",
+        counted(alarms.len(), "thing"),
+        alarms.join("\n  - ")
+    );
+    Ok(())
+}
+
+/// Sorted, and without following links.
+fn files_under(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            files.extend(files_under(&entry.path())?);
+        } else {
+            files.push(entry.path());
+        }
+    }
+    files.sort();
+    Ok(files)
+}
+
+fn list(name: &Path, exhibits: &[(usize, Exhibit)]) {
+    let mut offset = 0;
+    for (length, exhibit) in exhibits {
+        if let Exhibit::Share { entry, synced } = exhibit {
+            let paxos::Tag { cluster, shard, slot, dealing, previous } = entry.share.tag;
+            say(format!(
+                "{name:?},{offset},{cluster},{shard},{slot},{dealing},{previous},{},{},{synced},{}",
+                entry.share.number,
+                entry.committed,
+                entry.share.body.len()
+            ));
+        }
+        offset += length;
+    }
+}

@@ -1,0 +1,142 @@
+//! Puts a [`Tally`] into words. Samples are printed field by field from the stored types, so that
+//! a field added to those cannot be left out here.
+
+use bytesize::ByteSize;
+use humantime::format_rfc3339_seconds;
+use serde_json::json;
+
+use super::tally::Tally;
+use crate::output::{counted, table};
+
+const BAR_WIDTH: u64 = 40;
+
+pub fn write(tally: &Tally) -> String {
+    let mut sections = vec![holdings(tally), accounts(tally), fields(tally)];
+    if tally.shares.bytes() > 0 {
+        sections.extend([sizes_and_times(tally), statistics(tally)]);
+    }
+    if tally.alarms.is_empty() {
+        sections.push(ABSENT.to_owned());
+    }
+    sections.join("\n\n")
+}
+
+const ABSENT: &str = "\
+What is not here
+
+  No record's key or value, no hash of one, no revision, no client's name, and no key to decrypt
+  with. There is one share number, and a record takes a threshold of them, by default three.
+  This covers the folder only, not the machine's memory, its traffic, or blocks that were freed.";
+
+fn holdings(tally: &Tally) -> String {
+    let rows = tally.seats.iter().map(|((cluster, shard, number), held)| {
+        [
+            cluster.to_string(),
+            shard.to_string(),
+            number.to_string(),
+            held.shares.to_string(),
+            held.slots.map(|(low, high)| format!("{low} to {high}")).unwrap_or_default(),
+            held.ledger.as_ref().map_or("no ledger".into(), |it| it.chain().start().to_string()),
+            held.dealings.len().to_string(),
+        ]
+    });
+    let header = ["CLUSTER", "SHARD", "SHARE NUMBER", "SHARES", "SLOTS", "TRIM POINT", "LEADERS"];
+    format!(
+        "What is here\n\n{}\n\n  Shares count even if they are below the trim point, and only wait \
+         to be erased.",
+        table(header, rows)
+    )
+}
+
+fn accounts(tally: &Tally) -> String {
+    let parts = [
+        (tally.shares.bytes(), "shares"),
+        (tally.label_bytes, "their labels, lengths, offsets and checksums"),
+        (tally.ledger_bytes, "ledgers, two copies of each"),
+        (tally.zero_bytes, "zeros"),
+        (tally.scrap_bytes, "scraps: the rest of what was partly overwritten, torn or damaged"),
+    ];
+    let total = parts.iter().map(|(bytes, _)| bytes).sum();
+    let all = format!("in all, in {}", counted(tally.file_times.len(), "file"));
+    let rows = parts.into_iter().chain([(total, all.as_str())]).map(|(bytes, what)| {
+        format!("  {bytes:>15}  {:>6.2}%  {what}", 100.0 * bytes as f64 / total as f64)
+    });
+    let mut text = format!("Every byte\n\n{}", rows.collect::<Vec<_>>().join("\n"));
+    if tally.vanished_files > 0 {
+        let files = counted(tally.vanished_files, "file");
+        text += &format!("\n\n  The acceptor is running, and moved {files} out of this count.");
+    }
+    text
+}
+
+fn fields(tally: &Tally) -> String {
+    let mut text = "Every field".to_owned();
+    if let Some(entry) = &tally.last_entry {
+        let body = &entry.share.body;
+        let start: String = body.iter().take(24).map(|byte| format!("{byte:02x}")).collect();
+        text += &format!(
+            "\n\n  A share's label gives its slot in the log, random ids of the leaders that dealt \
+             that slot and\n  the one before, its number, a checksum of itself, and how many slots \
+             were committed. One of them:\n\n    {}\n    and then {} bytes: {start}...",
+            json!(entry),
+            body.len()
+        );
+    }
+    if let Some(ledger) = tally.seats.values().find_map(|held| held.ledger.as_ref()) {
+        text += &format!(
+            "\n\n  A ledger gives the cluster, shard and share number, the last ballot promised, \
+             the slots from\n  which each leader dealt and was accepted, and a bit for each \
+             acceptor that has ever voted:\n\n    {}",
+            json!(ledger)
+        );
+    }
+    text
+}
+
+fn sizes_and_times(tally: &Tally) -> String {
+    let most = tally.sizes.values().max().expect("there are shares");
+    let rows = tally.sizes.iter().map(|(&power, &count)| {
+        let bar = "#".repeat((count * BAR_WIDTH).div_ceil(*most) as usize);
+        [format!("under {}", ByteSize(2 << power)), count.to_string(), bar]
+    });
+    let [oldest, newest] =
+        [tally.file_times.iter().min(), tally.file_times.iter().max()].map(|time| {
+            format_rfc3339_seconds((*time.expect("there are files")).max(std::time::UNIX_EPOCH))
+        });
+    format!(
+        "What leaks: sizes and times\n\n{}\n\n  A share's size gives that of its batch of writes, to \
+         within three bytes. Under light load a\n  batch is one request, so this is the length of \
+         one key and value; --csv lists them all.\n  No clock is stored, but the order is, and \
+         which shares arrived together: these took {} flushes.\n  The files were last written \
+         between {oldest} and {newest}.\n  Whoever watches the machine sees the time of every \
+         write and read.",
+        table(["SIZE", "SHARES", ""], rows),
+        tally.flushes,
+    )
+}
+
+fn statistics(tally: &Tally) -> String {
+    let noise = &tally.shares;
+    let rows = [
+        [
+            "entropy, in bits a byte".to_owned(),
+            format!("{:.5}", noise.entropy()),
+            format!("about {:.5}", noise.entropy_if_random()),
+        ],
+        [
+            "chi-square of byte values".to_owned(),
+            format!("{:.0}", noise.chi_square()),
+            "200 to 320".to_owned(),
+        ],
+        [
+            "longest run of printable text".to_owned(),
+            noise.longest_text_run.to_string(),
+            format!("about {:.0}", noise.longest_text_run_if_random()),
+        ],
+    ];
+    format!(
+        "What the shares look like\n\n{}\n\n  This would show records stored in the clear. It is no \
+         proof of secrecy: the threat model has that.",
+        table(["", "FOUND", "IF RANDOM"], rows.into_iter())
+    )
+}

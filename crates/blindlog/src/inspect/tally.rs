@@ -1,0 +1,101 @@
+//! A [`Tally`] sums up all that was found in a folder, and notes what should not have been.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::time::SystemTime;
+
+use acceptor::{Entry, Exhibit};
+use paxos::{AcceptorId, ClusterId, DealingId, Ledger, ShardId, Slot};
+
+use super::noise::{Noise, TEXT_RUN_SUSPECT, longest_text_run};
+
+#[derive(Default)]
+pub struct Tally {
+    pub seats: BTreeMap<(ClusterId, ShardId, AcceptorId), Holdings>,
+    /// When each file was last written.
+    pub file_times: Vec<SystemTime>,
+    pub vanished_files: usize,
+    /// With the shares' own, these add up to the files' lengths.
+    pub ledger_bytes: u64,
+    pub label_bytes: u64,
+    pub zero_bytes: u64,
+    pub scrap_bytes: u64,
+    pub shares: Noise,
+    /// How many shares have a size whose logarithm this is.
+    pub sizes: BTreeMap<u32, u64>,
+    pub flushes: u64,
+    pub last_entry: Option<Entry>,
+    pub alarms: Vec<String>,
+}
+
+/// What was found of one share number of one shard.
+#[derive(Default)]
+pub struct Holdings {
+    pub ledger: Option<Ledger>,
+    pub shares: u64,
+    /// The lowest and the highest.
+    pub slots: Option<(Slot, Slot)>,
+    pub dealings: BTreeSet<DealingId>,
+}
+
+impl Tally {
+    pub fn add_file(&mut self, name: &Path, written: SystemTime, exhibits: Vec<(usize, Exhibit)>) {
+        self.file_times.push(written);
+        let (scraps_before, mut text_run, mut flushed) = (self.scrap_bytes, 0, None);
+        for (length, exhibit) in exhibits {
+            let length = length as u64;
+            match exhibit {
+                Exhibit::Ledger(seat, ledger) => {
+                    self.ledger_bytes += length;
+                    let holdings = self.seats.entry((seat.cluster, seat.shard, seat.number));
+                    holdings.or_default().ledger.get_or_insert(ledger);
+                }
+                Exhibit::Share { entry, synced } => {
+                    self.label_bytes += length - entry.share.body.len() as u64;
+                    self.flushes += u64::from(flushed.replace(synced) != Some(synced));
+                    self.add_share(entry);
+                }
+                Exhibit::Framing => self.label_bytes += length,
+                Exhibit::Other(bytes) => {
+                    let zeros = bytes.iter().filter(|&&byte| byte == 0).count() as u64;
+                    self.zero_bytes += zeros;
+                    self.scrap_bytes += length - zeros;
+                    text_run = text_run.max(longest_text_run(&bytes));
+                }
+            }
+        }
+        if text_run >= TEXT_RUN_SUSPECT {
+            self.alarms.push(format!("{name:?} holds readable text, {text_run} characters long."));
+        } else if self.scrap_bytes > scraps_before && !acceptor::is_own_file(name) {
+            self.alarms.push(format!("{name:?} is not a file that an acceptor makes."));
+        }
+    }
+
+    pub fn numbers(&self) -> BTreeSet<AcceptorId> {
+        self.seats.keys().map(|&(.., number)| number).collect()
+    }
+
+    /// Raises the alarms that no single file shows.
+    pub fn conclude(&mut self) {
+        if self.numbers().len() > 1 {
+            let numbers: Vec<_> = self.numbers().iter().map(ToString::to_string).collect();
+            let numbers = numbers.join(", ");
+            self.alarms.push(format!("There are shares numbered {numbers}; one is the limit."));
+        }
+        if self.shares.is_suspect() {
+            self.alarms.push("The shares do not look random.".to_owned());
+        }
+    }
+
+    fn add_share(&mut self, entry: Entry) {
+        let (tag, body) = (entry.share.tag, &entry.share.body);
+        let holdings = self.seats.entry((tag.cluster, tag.shard, entry.share.number)).or_default();
+        let (lowest, highest) = holdings.slots.unwrap_or((tag.slot, tag.slot));
+        holdings.slots = Some((lowest.min(tag.slot), highest.max(tag.slot)));
+        holdings.shares += 1;
+        holdings.dealings.insert(tag.dealing);
+        *self.sizes.entry(body.len().max(1).ilog2()).or_default() += 1;
+        self.shares.add(body);
+        self.last_entry = Some(entry);
+    }
+}

@@ -1,0 +1,57 @@
+use std::fs;
+use std::path::PathBuf;
+
+use rustix::process::Signal;
+
+use crate::harness::{Site, assert_refused, eventually};
+
+#[test]
+fn inspect_accounts_for_every_byte_and_notices_what_is_planted() {
+    let site = Site::new();
+    let mut dev = site.dev("");
+    let record = "allergic-to-penicillin,".repeat(1000);
+    site.etcdctl(&format!("put patient/7 {record}")).unwrap();
+    eventually("the running acceptors to show the share", || {
+        let shows =
+            |name| site.run(&format!("inspect data/{name}")).unwrap().contains("under 8.0 KiB");
+        shows("acceptor-3") && shows("acceptor-4")
+    });
+    dev.stop(Signal::TERM);
+    // Starting again seals the segments, so that there are offset tables to account for.
+    site.dev("").stop(Signal::TERM);
+
+    let files = |name: &str| -> Vec<PathBuf> {
+        let folder = site.path(&format!("data/{name}/shard-0"));
+        fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect()
+    };
+    let contents =
+        |name| files(name).iter().map(|path| fs::read(path).unwrap()).collect::<Vec<_>>();
+    let before = contents("acceptor-3");
+    let report = site.run("inspect data/acceptor-3").unwrap();
+    let figure = |what: &str| {
+        let line = report.lines().find(|line| line.contains(&format!("%  {what}"))).unwrap();
+        line.split_whitespace().next().unwrap().parse::<usize>().unwrap()
+    };
+    assert_eq!((figure("in all"), figure("scraps")), (before.concat().len(), 0), "{report}");
+    assert!(report.contains("What is not here"), "{report}");
+    let listed = site.run("inspect data/acceptor-3 --csv").unwrap();
+    let sizes =
+        listed.lines().skip(1).map(|line| line.rsplit(',').next().unwrap().parse::<usize>());
+    assert_eq!(sizes.sum::<Result<usize, _>>(), Ok(figure("shares")));
+    assert_eq!(contents("acceptor-3"), before);
+
+    let inspect_with = |name: &str, bytes: &[u8]| {
+        let planted = site.path(&format!("data/acceptor-3/shard-0/{name}"));
+        fs::write(&planted, bytes).unwrap();
+        let outcome = site.run("inspect data/acceptor-3");
+        fs::remove_file(planted).unwrap();
+        outcome
+    };
+    let segments = |name| {
+        contents(name).into_iter().filter(|it| it.len() != 64 << 10).collect::<Vec<_>>().concat()
+    };
+    assert_refused(inspect_with("1.spare", &segments("acceptor-4")), "numbered 3, 4");
+    assert_refused(inspect_with("1.spare", record.as_bytes()), "readable text");
+    assert_refused(inspect_with("core", &[1, 2, 3]), "not a file that an acceptor makes");
+    assert_refused(site.run("inspect data/keeper-a1"), "not an acceptor's folder");
+}

@@ -59,10 +59,16 @@ pub const KEEPER_MESSAGES: Target = Target {
         let mut scene = Scene::new();
         scene.play(Some);
         let ballot = scene.ballot;
-        let lead = Some(Lead { ballot: session(2).ballot, serving: true });
+        let lead = Some(Lead { ballot: session(2).ballot, serving: true, closing: false });
         let (ticket, committed) = (Ticket(1), Slot(1));
         let script = [
-            Message::Beacon(Beacon { lead, committed, eligible: true, current: true }),
+            Message::Beacon(Beacon {
+                lead,
+                committed,
+                eligible: true,
+                current: true,
+                ..Beacon::default()
+            }),
             Message::Feed(Feed {
                 subscription: 1,
                 trim: Slot(0),
@@ -72,6 +78,7 @@ pub const KEEPER_MESSAGES: Target = Target {
             Message::Outcomes(vec![(ticket, Outcome::Done("done".into()))]),
             Message::Follow(Follow { subscription: 1, received: Slot(0), applied: Slot(0) }),
             Message::AskReadPoint { ask: 1 },
+            Message::TakeOver(Ballot::default()),
         ];
         let submit = Message::Submit { ballot, writes: vec![Write { ticket, command: command() }] };
         let script = script.into_iter().cycle().take(STEPS - 6).chain([submit]);

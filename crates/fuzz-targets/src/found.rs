@@ -70,7 +70,7 @@ fn a_write_submitted_to_a_candidate_does_not_stop_it() {
     let mut scene = Scene::new();
     scene.mail = vec![submit; STEPS].into();
     // A commit point that is out of reach keeps it a candidate.
-    let beacon = Beacon { lead: None, committed: Slot(9), eligible: false, current: false };
+    let beacon = Beacon { committed: Slot(9), ..Beacon::default() };
     scene.mail.push_front(Message::Beacon(beacon));
     scene.play(Some);
     assert!(!scene.wrote);

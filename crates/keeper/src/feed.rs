@@ -127,6 +127,11 @@ impl Followers {
         }
     }
 
+    /// Whether every follower has gone elsewhere. One that has not speaks at each heartbeat.
+    pub fn have_left(&self, settings: &Settings, now: Duration) -> bool {
+        self.each.values().all(|follower| now - follower.heard_at > settings.timing().heartbeat * 2)
+    }
+
     /// The first slot that a follower can be given.
     fn trim(&self, log: &Log) -> Slot {
         self.grace.as_ref().map_or(log.committed().start(), |(snapshot, _)| snapshot.trim())

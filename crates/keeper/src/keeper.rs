@@ -29,6 +29,12 @@ pub enum Input {
     AcceptorReconnected(AcceptorId),
     FromKeeper(KeeperId, Message),
     Done(Done),
+    /// Passes leadership to this keeper, or to the best. Does nothing unless we lead, and it is
+    /// among [`Status::successors`].
+    HandOver(Option<KeeperId>),
+    /// Never to campaign again, and to hand over as soon as another keeper is fit. Clients are
+    /// still served. See [`Keeper::may_leave`].
+    Retire,
 }
 
 pub struct Keeper {
@@ -46,6 +52,7 @@ pub struct Keeper {
     probe_at: Duration,
     /// Set to let another keeper try first.
     abstain_until: Duration,
+    retired: bool,
     term: Option<Term>,
     job_failure: Option<store::Error>,
 }
@@ -84,6 +91,7 @@ impl Keeper {
             election: Election::new(settings.quorums, settings.tuning.election_timeout / 2),
             probe_at: now,
             abstain_until: now,
+            retired: false,
             term: None,
             job_failure: None,
             settings,
@@ -113,6 +121,8 @@ impl Keeper {
             Input::FromKeeper(from, message) => self.handle_message(from, message, now),
             Input::Done(Done(Ok(finished))) => self.finish(finished, now),
             Input::Done(Done(Err(error))) => self.job_failure = Some(error),
+            Input::HandOver(to) => self.hand_over(to, now),
+            Input::Retire => self.retired = true,
         }
     }
 
@@ -134,6 +144,14 @@ impl Keeper {
         self.out.wake_at
     }
 
+    /// Whether it has retired, and no other keeper would miss it.
+    pub fn may_leave(&self, now: Duration) -> bool {
+        let is_relieved = self.peers.leader(now).is_some_and(|(id, _)| id != self.settings.id)
+            && self.term.is_none()
+            && self.followers.have_left(&self.settings, now);
+        self.retired && (is_relieved || self.peers.alive(now).all(|(_, beacon)| beacon.retired))
+    }
+
     pub fn status(&self, now: Duration) -> Status {
         let leader = self.peers.leader(now);
         let usage = self.log.reader().usage();
@@ -146,6 +164,7 @@ impl Keeper {
             state,
             leader: leader.map(|(id, _)| id),
             ballot: leader.map_or(0, |(_, lead)| lead.ballot.number),
+            successors: self.peers.successors(now),
             trim: self.log.committed().start(),
             committed: self.log.committed().end(),
             applied: self.log.applied(),
@@ -164,7 +183,7 @@ impl Keeper {
         match (message, &mut self.term) {
             (Message::Beacon(beacon), _) => self.handle_beacon(from, beacon, now),
             (Message::Submit { ballot, writes }, Some(term))
-                if term.lead() == Lead { ballot, serving: true } =>
+                if term.lead() == Lead { ballot, serving: true, closing: false } =>
             {
                 term.handle_submit(from, writes, context!(self, now));
             }
@@ -182,12 +201,25 @@ impl Keeper {
             (Message::Feed(feed), None) => {
                 self.subscription.handle_feed(feed, &mut self.log, now, &mut self.out);
             }
-            (Message::AskReadPoint { .. }, None) | (Message::Feed(_), Some(_)) => {}
+            // One that was delayed must not unseat a later leader.
+            (Message::TakeOver(ballot), None)
+                if !self.retired && ballot >= self.election.highest_ballot() =>
+            {
+                tracing::info!("taking over");
+                self.election.saw(ballot);
+                self.campaign(now);
+            }
+            (Message::AskReadPoint { .. }, None)
+            | (Message::Feed(_), Some(_))
+            | (Message::TakeOver(_), _) => {}
         }
     }
 
     fn handle_beacon(&mut self, from: KeeperId, beacon: Beacon, now: Duration) {
         self.peers.hear(from, beacon, now);
+        if let Some(lead) = beacon.lead.filter(|lead| lead.closing) {
+            self.writes.close(lead.ballot);
+        }
         // A candidate's beacon gets here before the distant acceptors can have told us of it.
         if let Some(lead) = beacon.lead.filter(|lead| lead.ballot > self.election.highest_ballot())
         {
@@ -225,6 +257,7 @@ impl Keeper {
             term.hear_of_commit(self.peers.committed());
             term.poll(wall_clock, context!(self, now));
         }
+        self.hand_over_if_due(now);
 
         let leader = self.peers.leader(now);
         if leader.is_some() {
@@ -255,9 +288,33 @@ impl Keeper {
         let turn = self.peers.better_candidates(self.log.committed().end(), now) as u32;
         let patience = self.settings.tuning.election_timeout * (2 + turn) / 2;
         if self.is_eligible(now) && self.election.is_vacant(patience, now) {
-            let ballot = self.election.next_ballot(self.rng.next_u64());
-            tracing::info!(%ballot, committed = %self.log.committed().end(), "campaigning");
-            self.term = Some(Term::new(ballot, &self.log, &self.settings, now));
+            self.campaign(now);
+        }
+    }
+
+    fn campaign(&mut self, now: Duration) {
+        let ballot = self.election.next_ballot(self.rng.next_u64());
+        tracing::info!(%ballot, committed = %self.log.committed().end(), "campaigning");
+        self.term = Some(Term::new(ballot, &self.log, &self.settings, now));
+    }
+
+    fn hand_over(&mut self, to: Option<KeeperId>, now: Duration) {
+        let fit = self.peers.successors(now).into_iter().find(|&id| to.is_none_or(|to| to == id));
+        if let (Some(term), Some(to)) = (&mut self.term, fit) {
+            term.hand_over(to, context!(self, now));
+        }
+    }
+
+    fn hand_over_if_due(&mut self, now: Duration) {
+        if self.retired {
+            self.hand_over(None, now);
+        }
+        let Some(term) = self.term.as_mut().filter(|term| term.lead().closing) else { return };
+        let (ballot, cx) = (term.lead().ballot, context!(self, now));
+        if let Some(successor) = term.successor(&self.peers, cx) {
+            self.term.take().expect("checked above").end(cx);
+            self.abstain_until = now + self.settings.tuning.election_timeout / 2;
+            self.out.send(successor, Message::TakeOver(ballot));
         }
     }
 
@@ -284,25 +341,29 @@ impl Keeper {
     }
 
     fn is_eligible(&self, now: Duration) -> bool {
-        now >= self.abstain_until
+        !self.retired
+            && now >= self.abstain_until
             && self.log.jammed_for(now) < self.settings.timing().stall
             && self.election.is_vacant(Duration::ZERO, now)
     }
 
     fn announce(&mut self, now: Duration) {
-        let lead = self.term.as_ref().map(Term::lead);
-        let heartbeat = self.settings.timing().heartbeat;
-        if self
-            .peers
-            .own_beacon()
-            .is_none_or(|(last, at)| last.lead != lead || now - at >= heartbeat)
-        {
-            let beacon = Beacon {
-                lead,
-                committed: self.log.committed().end(),
-                eligible: self.is_eligible(now),
-                current: self.progress.is_keeping_up() && self.peers.leader(now).is_some(),
-            };
+        let leader = self.peers.leader(now);
+        let beacon = Beacon {
+            lead: self.term.as_ref().map(Term::lead),
+            committed: self.log.committed().end(),
+            eligible: self.is_eligible(now),
+            current: self.progress.is_keeping_up() && leader.is_some(),
+            retired: self.retired,
+            done_with: self.writes.done_with(),
+        };
+        // Writes wait for every step of a handover, so none is left for the next heartbeat.
+        let is_closing = leader.is_some_and(|(_, lead)| lead.closing);
+        if self.peers.own_beacon().is_none_or(|(last, at)| {
+            (last.lead, last.retired) != (beacon.lead, beacon.retired)
+                || is_closing && last != beacon
+                || now - at >= self.settings.timing().heartbeat
+        }) {
             for id in self.settings.keeper_ids() {
                 self.out.send(id, Message::Beacon(beacon));
             }

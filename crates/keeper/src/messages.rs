@@ -28,6 +28,8 @@ pub enum Message {
     ReadPoint(ReadPoint),
     Follow(Follow),
     Feed(Feed),
+    /// The leader of this ballot has stepped down in favour of the receiver.
+    TakeOver(Ballot),
 }
 
 /// Names one request of a client. A keeper never repeats one, even across restarts.
@@ -46,7 +48,7 @@ pub enum Refusal {
 }
 
 /// Sent to every keeper at each heartbeat.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Beacon {
     pub lead: Option<Lead>,
     pub committed: Slot,
@@ -54,6 +56,10 @@ pub struct Beacon {
     pub eligible: bool,
     /// It is keeping up with a leader, and so can relay the feed.
     pub current: bool,
+    /// It is about to go away, and will neither campaign nor relay.
+    pub retired: bool,
+    /// It will submit nothing more to the term of this ballot, and awaits no outcome from it.
+    pub done_with: Option<Ballot>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +67,8 @@ pub struct Lead {
     pub ballot: Ballot,
     /// False until every recovered slot is committed and applied.
     pub serving: bool,
+    /// It is handing over: it still confirms reads, but will execute no more writes.
+    pub closing: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -124,7 +132,11 @@ impl wire::Message for Message {
                 }
             }
             Self::Feed(feed) => feed.entries.visit_bulk(visit),
-            Self::Beacon(_) | Self::AskReadPoint { .. } | Self::ReadPoint(_) | Self::Follow(_) => {}
+            Self::Beacon(_)
+            | Self::AskReadPoint { .. }
+            | Self::ReadPoint(_)
+            | Self::Follow(_)
+            | Self::TakeOver(_) => {}
         }
     }
 }

@@ -35,9 +35,15 @@ impl Peers {
 
     /// The standby just before this one. Chaining them, the leader sends its feed only once.
     pub fn relay(&self, now: Duration) -> Option<KeeperId> {
-        let standbys =
-            self.alive(now).filter(|(_, beacon)| beacon.lead.is_none() && beacon.current);
-        standbys.map(|(id, _)| id).take_while(|&id| id < self.id).last()
+        self.standbys(now).map(|(id, _)| id).take_while(|&id| id < self.id).last()
+    }
+
+    /// The other keepers that are fit to take over, the best informed first.
+    pub fn successors(&self, now: Duration) -> Vec<KeeperId> {
+        let mut fit: Vec<_> =
+            self.standbys(now).filter(|&(id, beacon)| id != self.id && beacon.eligible).collect();
+        fit.sort_by_key(|(_, beacon)| Reverse(beacon.committed));
+        fit.into_iter().map(|(id, _)| id).collect()
     }
 
     /// The furthest commit point that any keeper has told of, however long ago.
@@ -54,9 +60,14 @@ impl Peers {
             .count()
     }
 
-    fn alive(&self, now: Duration) -> impl Iterator<Item = (KeeperId, Beacon)> {
+    pub fn alive(&self, now: Duration) -> impl Iterator<Item = (KeeperId, Beacon)> {
         (0..).map(KeeperId).zip(&self.beacons).filter_map(move |(id, heard)| {
             heard.filter(|&(_, at)| now - at <= self.shelf_life).map(|(beacon, _)| (id, beacon))
         })
+    }
+
+    fn standbys(&self, now: Duration) -> impl Iterator<Item = (KeeperId, Beacon)> {
+        self.alive(now)
+            .filter(|(_, beacon)| beacon.lead.is_none() && beacon.current && !beacon.retired)
     }
 }

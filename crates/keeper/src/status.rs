@@ -9,6 +9,8 @@ pub struct Status {
     pub leader: Option<KeeperId>,
     /// The number of the leader's ballot, or 0.
     pub ballot: u64,
+    /// The other keepers that are fit to take over, the best first.
+    pub successors: Vec<KeeperId>,
     pub trim: Slot,
     pub committed: Slot,
     pub applied: Slot,

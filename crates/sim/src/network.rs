@@ -226,6 +226,7 @@ fn describe_message(message: &Message, f: &mut fmt::Formatter<'_>) -> fmt::Resul
         Message::Outcomes(outcomes) => write!(f, "{} outcomes", outcomes.len()),
         Message::AskReadPoint { .. } => write!(f, "asks for a read point"),
         Message::ReadPoint(point) => write!(f, "read point {}", point.committed),
+        Message::TakeOver(ballot) => write!(f, "take over from {ballot}"),
         Message::Follow(follow) => write!(f, "{follow:?}"),
         Message::Feed(Feed { trim, entries, .. }) => {
             let first = entries.first().map_or(*trim, |entry| entry.tag.slot);

@@ -20,7 +20,7 @@ pub(crate) struct Writes {
     sent: BTreeMap<Ticket, Waiting>,
     /// The term that `sent` went to.
     sent_to: Ballot,
-    /// The highest ballot whose term is known to be over.
+    /// The highest ballot whose term is known to take no more.
     ended: Ballot,
     bytes: usize,
 }
@@ -47,10 +47,20 @@ impl Writes {
             Outcome::Done(reply) => self.answer(waiting, Ok(reply), out),
             Outcome::Refused(refusal) => self.answer(waiting, Err(refusal), out),
             Outcome::Returned(ballot) => {
-                self.ended = self.ended.max(ballot);
+                self.close(ballot);
                 self.unsent.insert(ticket, waiting);
             }
         }
+    }
+
+    /// Keeps writes for a later leader than that of `ballot`.
+    pub fn close(&mut self, ballot: Ballot) {
+        self.ended = self.ended.max(ballot);
+    }
+
+    /// See [`Beacon::done_with`](crate::messages::Beacon::done_with).
+    pub fn done_with(&self) -> Option<Ballot> {
+        (self.sent.is_empty() || self.sent_to > self.ended).then_some(self.ended)
     }
 
     pub fn poll(&mut self, leader: Option<(KeeperId, Ballot)>, now: Duration, out: &mut Outbox) {

@@ -27,6 +27,8 @@ pub(super) type Store = (Applier, Scribe, Reader);
 pub(super) enum Mail {
     Write(Bytes, oneshot::Sender<WriteResult>),
     Read(oneshot::Sender<ReadResult>),
+    /// Answered once the keeper may be stopped.
+    Retire(oneshot::Sender<()>),
     Input(Input),
 }
 
@@ -54,6 +56,8 @@ pub(super) struct Driver {
     last_ticket: Ticket,
     writers: HashMap<Ticket, oneshot::Sender<WriteResult>>,
     readers: HashMap<Ticket, oneshot::Sender<ReadResult>>,
+    /// Present once the keeper has retired: those who wait to hear that it may be stopped.
+    farewells: Option<Vec<oneshot::Sender<()>>>,
     status: watch::Sender<Arc<Status>>,
     status_at: Duration,
 }
@@ -79,6 +83,7 @@ impl Driver {
             last_ticket: Ticket(rand::random::<u64>() >> 1),
             writers: HashMap::new(),
             readers: HashMap::new(),
+            farewells: None,
             status,
             status_at: Duration::ZERO,
         }
@@ -104,6 +109,13 @@ impl Driver {
             if let Err(error) = self.carry_out(outputs, inbox) {
                 return error;
             }
+            if let Some(farewells) = &mut self.farewells
+                && self.writers.is_empty()
+                && self.readers.is_empty()
+                && self.keeper.may_leave(now)
+            {
+                farewells.drain(..).for_each(|farewell| _ = farewell.send(()));
+            }
             if busy {
                 std::thread::sleep(
                     (now + BUSY_POLL_INTERVAL).saturating_sub(self.started.elapsed()),
@@ -123,6 +135,10 @@ impl Driver {
                 let ticket = self.next_ticket();
                 self.readers.insert(ticket, answer);
                 Input::Read(ticket)
+            }
+            Mail::Retire(farewell) => {
+                self.farewells.get_or_insert_default().push(farewell);
+                Input::Retire
             }
             Mail::Input(input) => input,
         };
@@ -176,6 +192,9 @@ impl Driver {
         self.reader = store.2.clone();
         let now = self.started.elapsed();
         self.keeper = Keeper::new(self.settings.clone(), store, rand::make_rng(), now);
+        if self.farewells.is_some() {
+            self.keeper.handle(Input::Retire, now);
+        }
         Ok(())
     }
 

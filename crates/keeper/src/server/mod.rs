@@ -5,13 +5,14 @@ mod driver;
 mod workers;
 
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use bytes::Bytes;
 use config::Cluster;
 use dealing::Dealer;
 use net::{Event, Identity};
-use paxos::ShardId;
+use paxos::{KeeperId, ShardId};
 use store::{Folder, Reader, Snapshot, StateMachine};
 use tokio::sync::{oneshot, watch};
 
@@ -19,6 +20,9 @@ use crate::messages::Message;
 use crate::{Input, Refusal, Settings, Status};
 use driver::{Driver, KeeperLinks, Links, Mail};
 use workers::Workers;
+
+/// A handover takes a few round trips. This leaves time for a failed one and an election as well.
+const RETIREMENT_MAX: Duration = Duration::from_secs(2);
 
 /// A running keeper, as its clients see it.
 #[derive(Clone)]
@@ -97,6 +101,20 @@ impl Handle {
         let (answer, answered) = oneshot::channel();
         self.mailbox.send(Mail::Read(answer)).map_err(|_| Refusal::NoLeader)?;
         Ok(answered.await.unwrap_or(Err(Refusal::NoLeader))?.snapshot())
+    }
+
+    /// Begins to pass leadership on, unnoticed by clients. See [`Input::HandOver`].
+    pub fn hand_over(&self, to: Option<KeeperId>) {
+        self.deliver(Input::HandOver(to));
+    }
+
+    /// Gives up leading and relaying for good. Returns once neither another keeper nor a client
+    /// waits for this one, or after a short while. Requests are still served, so the caller
+    /// should stop making them.
+    pub async fn retire(&self) {
+        let (farewell, may_leave) = oneshot::channel();
+        _ = self.mailbox.send(Mail::Retire(farewell));
+        _ = tokio::time::timeout(RETIREMENT_MAX, may_leave).await;
     }
 
     /// At most a heartbeat old.

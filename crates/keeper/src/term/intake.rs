@@ -27,6 +27,7 @@ type Client = (KeeperId, Ticket);
 pub(super) struct Intake {
     queue: VecDeque<Queued>,
     queue_bytes: usize,
+    closed: bool,
     /// None while a job has it.
     executor: Option<Box<Executor>>,
     executing: Vec<Client>,
@@ -57,6 +58,7 @@ impl Intake {
         Self {
             queue: VecDeque::new(),
             queue_bytes: 0,
+            closed: false,
             executor: Some(Box::new(Executor::new(cx.log.reader().clone(), machine, options))),
             executing: Vec::new(),
             executed_at: Duration::ZERO,
@@ -83,6 +85,18 @@ impl Intake {
         tell(refused, cx.out);
     }
 
+    /// Hands back the commands that wait, and executes nothing more.
+    pub fn close(&mut self, ballot: Ballot, out: &mut Outbox) {
+        self.closed = true;
+        let untouched = (0..self.queue.len()).map(|_| self.dequeue().0);
+        tell(untouched.map(|client| (client, Outcome::Returned(ballot))).collect(), out);
+    }
+
+    /// Whether every command that was executed has been answered.
+    pub fn is_idle(&self) -> bool {
+        self.executor.is_some() && self.replies.is_empty()
+    }
+
     pub fn poll(&mut self, leader: &Leader, wall_clock: SystemTime, cx: &mut Context) {
         let mut outcomes = self.take_committed(leader.committed());
         while self.queue.front().is_some_and(|queued| queued.deadline <= cx.now) {
@@ -92,7 +106,7 @@ impl Intake {
         tell(outcomes, cx.out);
 
         // Without a quorum, executing would only turn a clean refusal into an unknown outcome.
-        if leader.has_quorum() {
+        if leader.has_quorum() && !self.closed {
             self.sift(leader.ballot(), cx);
             self.execute(leader, wall_clock, cx);
         }
@@ -125,11 +139,10 @@ impl Intake {
     }
 
     pub fn end(mut self, leader: &Leader, cx: &mut Context) {
+        self.close(leader.ballot(), cx.out);
         let mut outcomes = self.take_committed(leader.committed());
         let unknown = self.replies.iter().map(|&(_, client, _)| client).chain(self.executing);
         outcomes.extend(unknown.map(|client| (client, Outcome::Refused(Refusal::TimedOut))));
-        let untouched = self.queue.iter().map(|queued| (queued.from, queued.write.ticket));
-        outcomes.extend(untouched.map(|client| (client, Outcome::Returned(leader.ballot()))));
         tell(outcomes, cx.out);
     }
 
@@ -216,7 +229,7 @@ impl Intake {
     }
 }
 
-/// Answers writes that were submitted to a term that is over.
+/// Answers writes that were submitted to a term that is over, or closing.
 pub(crate) fn hand_back(from: KeeperId, ballot: Ballot, writes: Vec<Write>, out: &mut Outbox) {
     let outcomes = writes.iter().map(|write| (write.ticket, Outcome::Returned(ballot)));
     out.send(from, Message::Outcomes(outcomes.collect()));

@@ -2,6 +2,7 @@
 //! what that takes with real bytes. Dropping it drops all that was executed ahead of commit.
 
 mod courier;
+mod handover;
 mod intake;
 mod read_points;
 mod rebuilder;
@@ -18,8 +19,10 @@ use crate::Settings;
 use crate::log::Log;
 use crate::messages::{Lead, Write};
 use crate::outbox::{self, Lane, Outbox, Output};
+use crate::peers::Peers;
 use crate::status::AcceptorStatus;
 use courier::Courier;
+use handover::Handover;
 use intake::Intake;
 pub(crate) use intake::hand_back;
 use read_points::ReadPoints;
@@ -28,6 +31,7 @@ use rebuilder::{Rebuilder, Run};
 pub(crate) struct Term {
     leader: Leader,
     stage: Stage,
+    handover: Option<Handover>,
     courier: Courier,
 }
 
@@ -80,6 +84,7 @@ impl Term {
         Self {
             leader,
             stage: Stage::Recovering { rebuilder: Rebuilder::default(), stuck: None },
+            handover: None,
             courier: Courier::new(settings.quorums),
         }
     }
@@ -89,7 +94,8 @@ impl Term {
     }
 
     pub fn lead(&self) -> Lead {
-        Lead { ballot: self.leader.ballot(), serving: matches!(self.stage, Stage::Serving { .. }) }
+        let serving = matches!(self.stage, Stage::Serving { .. });
+        Lead { ballot: self.leader.ballot(), serving, closing: self.handover.is_some() }
     }
 
     pub fn is_recovering(&self) -> bool {
@@ -132,6 +138,23 @@ impl Term {
         if let Stage::Serving { read_points, .. } = &mut self.stage {
             read_points.ask(from, ask, &self.leader);
         }
+    }
+
+    /// Does nothing unless the term serves. There is no way back: keepers that are handed a
+    /// write back will not offer it to this ballot again.
+    pub fn hand_over(&mut self, to: KeeperId, cx: &mut Context) {
+        if let (Stage::Serving { intake, .. }, None) = (&mut self.stage, &self.handover) {
+            tracing::info!(ballot = %self.leader.ballot(), to = to.0, "handing over");
+            intake.close(self.leader.ballot(), cx.out);
+            self.handover = Some(Handover::new(to, cx.now));
+        }
+    }
+
+    /// Who should campaign, if a handover has come so far that the term may end.
+    pub fn successor(&mut self, peers: &Peers, cx: &Context) -> Option<KeeperId> {
+        let Stage::Serving { intake, .. } = &self.stage else { return None };
+        let is_drained = intake.is_idle() && cx.log.committed().end() == cx.log.end();
+        self.handover.as_mut()?.poll(self.leader.ballot(), is_drained, peers, cx)
     }
 
     pub fn poll(&mut self, wall_clock: SystemTime, cx: &mut Context) {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dealing::Dealer;
+use keeper::messages::Message;
 use keeper::{Input, Keeper, Output, Settings, State, Status, Ticket};
 use paxos::{AcceptorId, Ballot, KeeperId, Request, Slot};
 use rand::rngs::StdRng;
@@ -26,6 +27,8 @@ pub struct KeeperHost {
     pub machine: Machine,
     /// When a client that called here last got a write, and a read, through: the time of the call.
     pub served: [Duration; 2],
+    /// The longest that a client has waited here. One that was refused has waited for ever.
+    pub longest_wait: Duration,
     index: Arc<MemoryIndex>,
     /// Whether the store has an excuse for being damaged.
     harmed: bool,
@@ -59,6 +62,7 @@ impl KeeperHost {
             id,
             machine: Machine::new(Node::Keeper(id), cx),
             served: [Duration::ZERO; 2],
+            longest_wait: Duration::ZERO,
             index: Arc::default(),
             harmed: false,
             backups: Vec::new(),
@@ -171,6 +175,12 @@ impl KeeperHost {
         Some(self.process.as_ref()?.keeper.status(self.machine.clock.read(cx.now)))
     }
 
+    #[cfg(test)]
+    pub fn may_leave(&self, cx: &Context) -> bool {
+        let now = self.machine.clock.read(cx.now);
+        self.process.as_ref().is_some_and(|it| it.keeper.may_leave(now))
+    }
+
     /// A read may meet damage, if there is any to meet.
     pub fn excuse(&self, error: &store::Error) {
         assert!(self.harmed, "P1: a sound store cannot be read: {error}");
@@ -219,6 +229,10 @@ impl KeeperHost {
         }
     }
 
+    fn note_answer(&mut self, is_ok: bool, waited: Duration) {
+        self.longest_wait = if is_ok { self.longest_wait.max(waited) } else { Duration::MAX };
+    }
+
     fn poll_by(&mut self, at: Duration, cx: &mut Context) {
         if let Some(process) = self.process.as_mut().filter(|process| at < process.poll_at) {
             process.poll_at = at;
@@ -256,10 +270,12 @@ impl KeeperHost {
                     if result.is_ok() {
                         self.served[0] = self.served[0].max(waiting.called_at);
                     }
+                    self.note_answer(result.is_ok(), cx.now - waiting.called_at);
                     cx.oracle.history.end_write(waiting.call, result);
                 }
                 Output::MayRead(ticket, result) => {
                     let waiting = process.waiting.remove(&ticket).expect("one answer each");
+                    self.note_answer(result.is_ok(), cx.now - waiting.called_at);
                     if result.is_ok() {
                         match cx.oracle.history.end_read(waiting.call, &process.reader.snapshot()) {
                             Ok(()) => self.served[1] = self.served[1].max(waiting.called_at),
@@ -283,6 +299,10 @@ impl KeeperHost {
     /// Shows the oracle what a poll has proposed and committed, before any of it takes effect.
     fn overhear(&self, process: &mut Process, outputs: &[Output], now: Duration, cx: &mut Context) {
         for output in outputs {
+            if let Output::ToKeeper(to, Message::TakeOver(_)) = output {
+                let either = cx.dice.pick(&[self.id, *to]);
+                cx.moments.push((Moment::Handover, either, AcceptorId::from_index(0)));
+            }
             let Output::ToAcceptor(to, request) = output else { continue };
             cx.oracle.dealings.sent(*to, request);
             let moment = match request {

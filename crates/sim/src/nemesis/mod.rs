@@ -47,6 +47,8 @@ pub enum Moment {
     Truncation,
     Trim,
     Mend,
+    /// A leader has just told its successor to campaign.
+    Handover,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -70,6 +72,8 @@ enum Fault {
     Stranding,
     Schism,
     ColdStart,
+    HandOver,
+    Retirement,
 }
 
 impl Nemesis {
@@ -97,6 +101,8 @@ impl Nemesis {
             (Stranding, 5),
             (Schism, 5),
             (ColdStart, 1),
+            (HandOver, 4),
+            (Retirement, 2),
         ] {
             if dice.random_bool(variety) {
                 faults.extend(vec![fault; weight * dice.pick(&[1, 3])]);
@@ -115,6 +121,7 @@ impl Nemesis {
             (Truncation, 0.5),
             (Trim, 0.1),
             (Mend, 0.8),
+            (Handover, 0.8),
         ];
         let nemesis = Self {
             faults,
@@ -206,6 +213,8 @@ impl World {
             Fault::Duel => self.provoke_a_duel(),
             Fault::Stranding => self.strand_the_leader(until),
             Fault::Schism => self.begin_a_schism(),
+            Fault::HandOver => self.ask_for_a_handover(),
+            Fault::Retirement => self.retire(victim, until),
             Fault::ColdStart => {
                 let all = self.nodes();
                 let spared = self.cx.dice.pick(&[0, self.keepers.len()]);

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use keeper::Input;
 use paxos::{AcceptorId, KeeperId, Request};
 use rand::RngExt;
 use rand::seq::SliceRandom;
@@ -16,6 +17,7 @@ use crate::world::World;
 pub enum Twist {
     Duel,
     Defection(Schism),
+    Restart(Node),
 }
 
 /// Two keepers cannot hear each other, and each acceptor hears only one of them.
@@ -29,9 +31,27 @@ pub struct Schism {
 impl World {
     pub fn twist(&mut self, twist: Twist) {
         match twist {
+            Twist::Restart(node) => self.restart(node, self.cx.now),
             _ if !self.cx.is_stormy() => {}
             Twist::Duel => self.provoke_a_duel(),
             Twist::Defection(schism) => self.defect(schism),
+        }
+    }
+
+    /// Asks every keeper, since more than one may believe that it leads.
+    pub(super) fn ask_for_a_handover(&mut self) {
+        let rival = self.choose_a_rival();
+        let to = self.cx.dice.pick(&[None, Some(rival)]);
+        for host in &mut self.keepers {
+            host.deliver(Input::HandOver(to), &mut self.cx);
+        }
+    }
+
+    /// The process ends at `until`, however far it has come.
+    pub(super) fn retire(&mut self, victim: Node, until: Duration) {
+        if let Node::Keeper(id) = victim {
+            self.keepers[usize::from(id.0)].deliver(Input::Retire, &mut self.cx);
+            self.cx.schedule(until, Event::Twist(Twist::Restart(victim)));
         }
     }
 

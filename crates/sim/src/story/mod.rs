@@ -1,6 +1,8 @@
 //! The course of every run: a storm, and then four demands that only a live cluster can meet.
 
 #[cfg(test)]
+mod handovers;
+#[cfg(test)]
 mod scripts;
 
 use std::time::Duration;

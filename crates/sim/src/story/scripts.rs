@@ -12,7 +12,7 @@ use crate::network::Cut;
 use crate::scenario::{CLUSTER, SHARD, Scenario, Weather, Workload};
 use crate::world::World;
 
-const MS: Duration = Duration::from_millis(1);
+pub(super) const MS: Duration = Duration::from_millis(1);
 
 #[test]
 fn an_acceptor_that_never_held_a_share_is_not_taken_for_wiped() {
@@ -123,7 +123,7 @@ fn trim_while_a_keeper_is_down() -> (Story, Node, Slot) {
     (story, old, trim)
 }
 
-fn calm(tuning: Tuning, adjust: impl FnOnce(&mut Scenario)) -> Story {
+pub(super) fn calm(tuning: Tuning, adjust: impl FnOnce(&mut Scenario)) -> Story {
     let mut scenario = Scenario {
         quorums: Quorums::new(7, 3, 5, 5).unwrap(),
         keepers: 3,
@@ -172,7 +172,7 @@ impl Story {
         assert!(first >= Some(trim), "it was dealt {first:?}, below the trim point {trim}");
     }
 
-    fn leader(&self) -> KeeperId {
+    pub(super) fn leader(&self) -> KeeperId {
         self.world.leader().expect("the cluster serves")
     }
 }

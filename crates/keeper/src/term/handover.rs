@@ -1,0 +1,54 @@
+//! A [`Handover`] winds a term down so that no client notices, and picks who leads next.
+//!
+//! ```text
+//!   leader   closing ─▶ all in flight is committed ─▶ ends the term, sends TakeOver
+//!   standby     └─▶ submits no more, hears every outcome ─┘              └─▶ campaigns
+//! ```
+//!
+//! Nothing here affects safety: the successor campaigns like any other candidate. Giving up on a
+//! step costs only what a crash of the leader would.
+
+use std::time::Duration;
+
+use paxos::{Ballot, KeeperId};
+
+use super::Context;
+use crate::peers::Peers;
+
+pub(super) struct Handover {
+    to: KeeperId,
+    begun_at: Duration,
+    drained_at: Option<Duration>,
+}
+
+impl Handover {
+    pub fn new(to: KeeperId, now: Duration) -> Self {
+        Self { to, begun_at: now, drained_at: None }
+    }
+
+    /// Who should campaign, once the term of `ballot` may end. `is_drained` says that all which
+    /// it executed is committed and answered.
+    pub fn poll(
+        &mut self,
+        ballot: Ballot,
+        is_drained: bool,
+        peers: &Peers,
+        cx: &Context,
+    ) -> Option<KeeperId> {
+        // If the one first chosen has failed since, any other beats waiting for an election.
+        let fit = peers.successors(cx.now);
+        let chosen = fit.iter().find(|&&id| id == self.to).or(fit.first());
+        let successor = chosen.copied().unwrap_or(self.to);
+        if !is_drained {
+            return (cx.now - self.begun_at > cx.settings.timing().stall).then_some(successor);
+        }
+        // A keeper that saw the next leader first would give up on what it had sent to this one.
+        // And a successor that has the whole log need fetch nothing back from the acceptors.
+        let is_ready = peers.alive(cx.now).all(|(id, beacon)| {
+            beacon.done_with >= Some(ballot)
+                && (id != successor || beacon.committed >= cx.log.end())
+        });
+        let waited = cx.now - *self.drained_at.get_or_insert(cx.now);
+        (is_ready || waited > cx.settings.tuning.election_timeout / 2).then_some(successor)
+    }
+}

@@ -4,6 +4,7 @@ mod certify;
 mod dev;
 mod file;
 mod inspect;
+mod logging;
 mod output;
 mod plan;
 mod recover;
@@ -12,19 +13,15 @@ mod serve;
 mod status;
 mod survey;
 
-use std::io::IsTerminal;
 use std::process::ExitCode;
 
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tracing_subscriber::EnvFilter;
 
 /// glibc hands large buffers back to the kernel at once, and faults them in again for the next
 /// batch. See `journal/allocator.md`.
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
-
-const DEFAULT_LOG_FILTER: &str = "info,fjall=warn,lsm_tree=warn";
 
 /// A replicated record store whose log lives as secret shares on machines that cannot read it.
 ///
@@ -55,7 +52,10 @@ enum Command {
 
 fn main() -> ExitCode {
     let command = Command::parse();
-    log_to_stderr();
+    let log = match &command {
+        Command::Serve(args) => args.log_format.start(&args.node),
+        _ => logging::Format::Text.start(""),
+    };
     allow_many_open_files();
     let outcome = match command {
         Command::Dev(args) => run_on(1, dev::run(args)),
@@ -71,7 +71,7 @@ fn main() -> ExitCode {
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            log.last_words(&error);
             ExitCode::FAILURE
         }
     }
@@ -89,18 +89,6 @@ fn run_on(
     // A thread stuck on a failed disk, or on a name lookup, must not keep the process alive.
     runtime.shutdown_background();
     outcome
-}
-
-fn log_to_stderr() {
-    tracing_subscriber::fmt()
-        .with_env_filter(
-            EnvFilter::try_from_default_env().unwrap_or_else(|_| DEFAULT_LOG_FILTER.into()),
-        )
-        .with_writer(std::io::stderr)
-        .with_ansi(std::io::stderr().is_terminal())
-        // Reporting that stderr is full or closed would go to stderr, and panic.
-        .log_internal_errors(false)
-        .init();
 }
 
 /// The usual soft limit of 1024 is too few for hundreds of clients and a log's many files.

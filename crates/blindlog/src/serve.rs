@@ -17,10 +17,13 @@ pub struct Args {
     config: PathBuf,
     /// The name of the node to run. Its data folder may be missing, empty or out of date
     #[arg(long, value_name = "NAME")]
-    node: String,
+    pub node: String,
     /// Threads for network traffic, at most one per core [default: 8 for a keeper, else 1]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
+    /// How to write the log, which goes to stderr
+    #[arg(long, value_name = "FORMAT", default_value = "text")]
+    pub log_format: crate::logging::Format,
 }
 
 pub fn run(args: Args) -> Result<()> {

@@ -29,13 +29,20 @@ type pair struct {
 	sent     int
 	revision int64
 	errors   map[string]int // how often each was the answer
+
+	etcdWatch     pb.WatchClient
+	keeperWatches []pb.WatchClient
 }
 
 func startPair(t *testing.T) *pair {
-	p := &pair{etcd: clientv3.RetryKVClient(startEtcd(t)), errors: map[string]int{}}
+	etcd := startEtcd(t)
+	p := &pair{etcd: clientv3.RetryKVClient(etcd), errors: map[string]int{}}
+	p.etcdWatch = pb.NewWatchClient(etcd.ActiveConnection())
 	c := cluster.ForTest(t, cluster.Options{})
 	for _, keeper := range c.Keepers() {
-		p.keepers = append(p.keepers, clientv3.RetryKVClient(connect(t, c, keeper)))
+		client := connect(t, c, keeper)
+		p.keepers = append(p.keepers, clientv3.RetryKVClient(client))
+		p.keeperWatches = append(p.keeperWatches, pb.NewWatchClient(client.ActiveConnection()))
 	}
 	return p
 }

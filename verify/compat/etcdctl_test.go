@@ -40,7 +40,7 @@ func TestEtcdctl(t *testing.T) {
 		{command: "member list", output: `^(\d, started, keeper-\w+, https://\S+, https://\S+, false\n){3}$`},
 		{command: "alarm list", output: `^$`},
 		{command: "lease grant 60", output: unsupported, fails: true},
-		{command: "watch patient/1", output: unsupported, fails: true},
+		{command: "watch patient/1 --rev=2", output: `watch was canceled \(etcdserver: mvcc: required revision has been compacted\)`, fails: true},
 		{command: "defrag", output: unsupported, fails: true},
 	} {
 		etcdctl := exec.CommandContext(bounded(t), "etcdctl", strings.Fields(step.command)...)

@@ -19,7 +19,7 @@ use crate::grpc::{self, Incoming, Responder, decode};
 use crate::kv::Answer;
 use crate::quota::ConnectionQuota;
 use crate::rights::{Caller, Need};
-use crate::{Api, errors};
+use crate::{Api, errors, watch};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client that leaves a ping unanswered this long has vanished without closing its connection.
@@ -32,10 +32,10 @@ const CALL_WINDOW_BYTES: u32 = 128 << 10;
 const CONNECTION_WINDOW_BYTES: u32 = 2 * CALLS_MAX * CALL_WINDOW_BYTES;
 const HEADER_BYTES_MAX: u32 = 16 << 10;
 
-struct Connection {
-    api: Arc<Api>,
-    caller: Caller,
-    quota: ConnectionQuota,
+pub struct Connection {
+    pub api: Arc<Api>,
+    pub caller: Caller,
+    pub quota: ConnectionQuota,
 }
 
 enum Method {
@@ -94,6 +94,10 @@ async fn watch_for_silence(mut pings: h2::PingPong) -> anyhow::Result<()> {
 
 impl Connection {
     async fn serve_call(self: Arc<Self>, call: http::Request<RecvStream>, mut to: Responder) {
+        if call.uri().path() == "/etcdserverpb.Watch/Watch" {
+            // Boxed, so that every other call's task need not have room for it.
+            return Box::pin(watch::serve(self, call, to)).await;
+        }
         let answer = tokio::select! {
             biased;
             answer = self.answer(call) => answer,

@@ -52,6 +52,6 @@ pub fn failed(failure: Failure) -> Status {
 pub fn unsupported(what: &str) -> Status {
     Status::unimplemented(format!(
         "blindlog does not support {what}; it supports KV (Range, Put, DeleteRange, Txn, Compact), \
-         Status, MemberList and listing alarms"
+         Watch, Status, MemberList and listing alarms"
     ))
 }

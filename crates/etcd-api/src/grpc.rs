@@ -1,4 +1,4 @@
-//! A unary gRPC call on an HTTP/2 stream: one length-prefixed message each way, then a status.
+//! A gRPC call on an HTTP/2 stream: length-prefixed messages each way, then a status.
 //!
 //! This stands in for a gRPC framework's server, for three reasons. Nothing here reads
 //! `grpc-timeout`, so no write is answered with a code that makes clients resend it. Memory is
@@ -12,7 +12,7 @@ use std::future::poll_fn;
 use std::time::Duration;
 
 use bytes::buf::Chain;
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use etcd_proto::ResponseHeader;
 use h2::{Reason, RecvStream, SendStream};
 use http::header::{CONTENT_TYPE, HeaderMap, HeaderValue};
@@ -24,10 +24,12 @@ use tonic::Status;
 const PREFIX_BYTES: usize = 5;
 /// As in etcd: a little above the largest write, so that one just over it gets the better error.
 const MESSAGE_BYTES_MAX: usize = 2 << 20;
+/// Room for two keys. No memory is granted for these, so they must be small.
+const STREAMED_BYTES_MAX: usize = 80 << 10;
 /// A longer response is handed to the connection only as fast as the client takes it.
 const UNPACED_BYTES_MAX: usize = 64 << 10;
 /// How long a client may leave a message half sent or half read, with memory held for it.
-const STALL_TIMEOUT: Duration = Duration::from_secs(20);
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 
 type Piece = Chain<Bytes, Bytes>;
 pub type Responder = h2::server::SendResponse<Piece>;
@@ -45,15 +47,7 @@ impl Incoming {
         while arrived.len() < PREFIX_BYTES {
             arrived = [arrived, next_frame(&mut stream).await?].concat().into();
         }
-        let (flag, length) = (arrived.get_u8(), arrived.get_u32() as usize);
-        if flag != 0 {
-            return Err(Status::unimplemented("blindlog: compressed requests are not supported"));
-        }
-        if length > MESSAGE_BYTES_MAX {
-            return Err(Status::resource_exhausted(format!(
-                "grpc: received message larger than max ({length} vs. {MESSAGE_BYTES_MAX})"
-            )));
-        }
+        let length = take_prefix(&mut arrived, MESSAGE_BYTES_MAX)?;
         Ok(Self { stream, length, arrived })
     }
 
@@ -77,25 +71,115 @@ impl Incoming {
     }
 }
 
+/// The requests of a call that takes any number.
+pub struct Requests {
+    stream: RecvStream,
+    arrived: BytesMut,
+}
+
+impl Requests {
+    pub fn new(stream: RecvStream) -> Self {
+        Self { stream, arrived: BytesMut::new() }
+    }
+
+    /// Never returns once the client has sent its last. Giving up on it loses nothing.
+    pub async fn next(&mut self) -> Result<Bytes, Status> {
+        loop {
+            if self.arrived.len() >= PREFIX_BYTES {
+                let end = PREFIX_BYTES + take_prefix(&mut &self.arrived[..], STREAMED_BYTES_MAX)?;
+                if self.arrived.len() >= end {
+                    // A copy, since it may be kept for long.
+                    return Ok(Bytes::copy_from_slice(&self.arrived.split_to(end)[PREFIX_BYTES..]));
+                }
+            }
+            match self.stream.data().await {
+                Some(Ok(frame)) => {
+                    self.stream
+                        .flow_control()
+                        .release_capacity(frame.len())
+                        .map_err(|_| cut_short())?;
+                    self.arrived.put(frame);
+                }
+                None if self.arrived.is_empty() => return std::future::pending().await,
+                _ => return Err(cut_short()),
+            }
+        }
+    }
+}
+
 pub fn decode<M: Message + Default>(message: Bytes) -> Result<M, Status> {
     M::decode(message)
         .map_err(|error| Status::internal(format!("grpc: error unmarshalling request: {error}")))
 }
 
-/// `header` is field 1 of every etcd response. Protobuf merges a field that occurs twice, so it
-/// goes in front, and `response` may have a header of its own with the revision.
-pub async fn respond(mut to: Responder, header: &ResponseHeader, response: Bytes) {
-    let length = prost::encoding::message::encoded_len(1, header) + response.len();
-    let mut front = Vec::with_capacity(PREFIX_BYTES + length - response.len());
-    front.put_u8(0);
-    front.put_u32(u32::try_from(length).expect("responses are bounded"));
-    prost::encoding::message::encode(1, header, &mut front);
+/// The responses of a call, once it is known that it will not just fail.
+pub struct Outgoing(SendStream<Piece>);
 
-    let mut opening = http::Response::new(());
-    opening.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
-    let Ok(mut stream) = to.send_response(opening, false) else { return };
-    if send(&mut stream, front.into(), response).await.is_none() {
-        stream.send_reset(Reason::INTERNAL_ERROR);
+impl Outgoing {
+    /// `None` if the client has gone.
+    pub fn begin(mut to: Responder) -> Option<Self> {
+        let mut opening = http::Response::new(());
+        opening.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
+        to.send_response(opening, false).ok().map(Self)
+    }
+
+    /// Hands over one of many responses, only as fast as the client takes it. `None` if the client
+    /// has gone, or takes nothing for as long as `patience`; the call is then over.
+    pub async fn send(
+        &mut self,
+        header: &ResponseHeader,
+        response: Bytes,
+        patience: Duration,
+    ) -> Option<()> {
+        self.0.send_data(front(header, &response).chain(Bytes::new()), false).ok()?;
+        self.pace(response, patience).await
+    }
+
+    pub async fn abandoned(&mut self) {
+        _ = poll_fn(|context| self.0.poll_reset(context)).await;
+    }
+
+    pub fn end(mut self, status: Status) {
+        let mut trailers = HeaderMap::new();
+        status.add_header(&mut trailers).expect("its text is escaped");
+        // This fails only if the client has gone.
+        _ = self.0.send_trailers(trailers);
+    }
+
+    async fn pace(&mut self, mut rest: Bytes, patience: Duration) -> Option<()> {
+        let stream = &mut self.0;
+        while !rest.is_empty() {
+            stream.reserve_capacity(rest.len().min(UNPACED_BYTES_MAX));
+            let room = match stream.capacity() {
+                0 => {
+                    let room = poll_fn(|context| stream.poll_capacity(context));
+                    let Ok(room) = timeout(patience, room).await else {
+                        stream.send_reset(Reason::INTERNAL_ERROR);
+                        return None;
+                    };
+                    room?.ok()?
+                }
+                room => room,
+            };
+            stream
+                .send_data(Bytes::new().chain(rest.split_to(room.min(rest.len()))), false)
+                .ok()?;
+        }
+        Some(())
+    }
+}
+
+/// Sends the one response of a unary call.
+pub async fn respond(to: Responder, header: &ResponseHeader, mut response: Bytes) {
+    let Some(mut outgoing) = Outgoing::begin(to) else { return };
+    let first =
+        front(header, &response).chain(response.split_to(response.len().min(UNPACED_BYTES_MAX)));
+    if outgoing.0.send_data(first, false).is_ok()
+        && outgoing.pace(response, STALL_TIMEOUT).await.is_some()
+    {
+        let mut trailers = HeaderMap::with_capacity(1);
+        trailers.insert(Status::GRPC_STATUS, HeaderValue::from_static("0"));
+        _ = outgoing.0.send_trailers(trailers);
     }
 }
 
@@ -104,8 +188,25 @@ pub fn fail(mut to: Responder, status: Status) {
     let _ = to.send_response(status.into_http(), true);
 }
 
+/// Gives the length of the message that follows.
+fn take_prefix(arrived: &mut impl Buf, length_max: usize) -> Result<usize, Status> {
+    let (flag, length) = (arrived.get_u8(), arrived.get_u32() as usize);
+    if flag != 0 {
+        return Err(Status::unimplemented("blindlog: compressed requests are not supported"));
+    }
+    if length > length_max {
+        return Err(Status::resource_exhausted(format!(
+            "grpc: received message larger than max ({length} vs. {length_max})"
+        )));
+    }
+    Ok(length)
+}
+
+fn cut_short() -> Status {
+    Status::internal("grpc: the request's message was cut short")
+}
+
 async fn next_frame(stream: &mut RecvStream) -> Result<Bytes, Status> {
-    let cut_short = || Status::internal("grpc: the request's message was cut short");
     let Ok(Some(Ok(frame))) = timeout(STALL_TIMEOUT, stream.data()).await else {
         return Err(cut_short());
     };
@@ -113,22 +214,13 @@ async fn next_frame(stream: &mut RecvStream) -> Result<Bytes, Status> {
     Ok(frame)
 }
 
-/// `None` if the client has gone or stalled.
-async fn send(stream: &mut SendStream<Piece>, front: Bytes, mut rest: Bytes) -> Option<()> {
-    let first = rest.split_to(rest.len().min(UNPACED_BYTES_MAX));
-    stream.send_data(front.chain(first), false).ok()?;
-    while !rest.is_empty() {
-        stream.reserve_capacity(rest.len().min(UNPACED_BYTES_MAX));
-        let room = match stream.capacity() {
-            0 => {
-                let room = poll_fn(|context| stream.poll_capacity(context));
-                timeout(STALL_TIMEOUT, room).await.ok()??.ok()?
-            }
-            room => room,
-        };
-        stream.send_data(Bytes::new().chain(rest.split_to(room.min(rest.len()))), false).ok()?;
-    }
-    let mut trailers = HeaderMap::with_capacity(1);
-    trailers.insert(Status::GRPC_STATUS, HeaderValue::from_static("0"));
-    stream.send_trailers(trailers).ok()
+/// `header` is field 1 of every etcd response. Protobuf merges a field that occurs twice, so it
+/// goes in front, and `response` may have a header of its own with the revision.
+fn front(header: &ResponseHeader, response: &Bytes) -> Bytes {
+    let length = prost::encoding::message::encoded_len(1, header) + response.len();
+    let mut front = Vec::with_capacity(PREFIX_BYTES + length - response.len());
+    front.put_u8(0);
+    front.put_u32(u32::try_from(length).expect("responses are bounded"));
+    prost::encoding::message::encode(1, header, &mut front);
+    front.into()
 }

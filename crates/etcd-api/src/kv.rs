@@ -13,8 +13,8 @@ use crate::{Api, errors};
 
 /// Every read is tried as a short one. The few that exceed this start over in lanes of their own,
 /// where they hold up only each other. Sizes are known before values are read, so little is lost.
-const SHORT_READ: Budget = Budget { keys: 10_000, response_bytes: 4 << 20 };
-const LONG_READ: Budget = Budget { keys: usize::MAX, response_bytes: 256 << 20 };
+pub const SHORT_READ: Budget = Budget { keys: 10_000, response_bytes: 4 << 20 };
+pub const LONG_READ: Budget = Budget { keys: usize::MAX, response_bytes: 256 << 20 };
 
 /// A write that returns no more than this, such as a compare-and-swap, needs no lane.
 const FEW_RECORDS: usize = 2;

@@ -1,4 +1,4 @@
-//! etcd's v3 gRPC API on a keeper's client port: KV, and what tools ask about a cluster.
+//! etcd's v3 gRPC API on a keeper's client port: KV, Watch, and what tools ask about a cluster.
 //!
 //! It trusts the keeper, and a client only as far as its rights go: every request is checked,
 //! and each connection gets a bounded share of memory and threads. Every read is linearizable.
@@ -13,6 +13,7 @@ mod kv;
 mod quota;
 mod readers;
 mod rights;
+mod watch;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -38,6 +39,7 @@ struct Api {
     gate: Gate,
     quota: KeeperQuota,
     readers: Readers,
+    tails: watch::Tails,
 }
 
 /// Serves the clients of the keeper called `name`. Returns only if it cannot open the port.
@@ -59,6 +61,7 @@ pub async fn serve(cluster: Cluster, name: &str, keeper: keeper::Handle) -> anyh
         gate,
         quota: KeeperQuota::new(),
         readers: Readers::default(),
+        tails: watch::Tails::default(),
     });
 
     let mut connections = JoinSet::new();

@@ -21,6 +21,11 @@ const KEEPER_SHORT_READS: usize = 64;
 const CONNECTION_SHORT_CALLS: usize = 16;
 const KEEPER_LONG_READS: usize = 4;
 
+/// Room for some 30,000 watches, and about what one takes besides its request.
+const CONNECTION_WATCH_BYTES: usize = 128 << 20;
+const WATCH_BYTES: usize = 4 << 10;
+const CONNECTION_WATCH_PAGES: usize = 16;
+
 /// A call that finds no room for this long is refused.
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -38,6 +43,8 @@ pub struct ConnectionQuota {
     /// For short reads, and for writes that may return many records.
     pub short_calls: Lanes,
     pub long_reads: Lanes,
+    watch_bytes: Arc<Semaphore>,
+    pub watch_pages: Lanes,
 }
 
 pub struct Lanes(Arc<Semaphore>);
@@ -58,7 +65,15 @@ impl ConnectionQuota {
             request_bytes: Semaphore::new(CONNECTION_REQUEST_BYTES),
             short_calls: Lanes::new(CONNECTION_SHORT_CALLS),
             long_reads: Lanes::new(1),
+            watch_bytes: Arc::new(Semaphore::new(CONNECTION_WATCH_BYTES)),
+            watch_pages: Lanes::new(CONNECTION_WATCH_PAGES),
         }
+    }
+
+    /// Room for one more watch, until the result is dropped.
+    pub fn watch(&self, request_bytes: usize) -> Option<Lane> {
+        let bytes = u32::try_from(WATCH_BYTES + request_bytes).expect("messages are bounded");
+        self.watch_bytes.clone().try_acquire_many_owned(bytes).ok()
     }
 
     /// Room for a request's message, until the result is dropped. If all connections together
@@ -76,12 +91,17 @@ impl ConnectionQuota {
 }
 
 impl Lanes {
-    fn new(count: usize) -> Self {
+    pub fn new(count: usize) -> Self {
         Self(Arc::new(Semaphore::new(count)))
     }
 
     pub async fn enter(&self) -> Result<Lane, Status> {
         patiently(self.0.clone().acquire_owned()).await
+    }
+
+    /// For a watch, which has no deadline.
+    pub async fn wait(&self) -> Lane {
+        self.0.clone().acquire_owned().await.expect("lanes are never closed")
     }
 }
 

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use config::Client;
 use etcd_proto::request_op::Request as Operation;
-use etcd_proto::{DeleteRangeRequest, PutRequest, TxnRequest};
+use etcd_proto::{DeleteRangeRequest, PutRequest, TxnRequest, WatchCreateRequest};
 use net::{Identity, Proof};
 use parking_lot::Mutex;
 use records::Request;
@@ -33,6 +33,7 @@ pub enum Need<'a> {
     Admission,
     Administration,
     Request(&'a Request),
+    Watch(&'a WatchCreateRequest),
 }
 
 pub struct Gate {
@@ -90,6 +91,7 @@ impl Need<'_> {
             Self::Request(Request::Put(put)) => may_put(client, put),
             Self::Request(Request::DeleteRange(delete)) => may_delete(client, delete),
             Self::Request(Request::Txn(txn)) => may_transact(client, txn),
+            Self::Watch(watch) => may_read(client, &watch.key, &watch.range_end),
         }
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A [`Request`] that may write is encoded as a command and executed on the leader by
 //! [`Records`]. One that cannot is answered by [`read`] from a snapshot, outside the log. Both
-//! give etcd's answers, revisions and errors, and a rejected request changes nothing.
+//! give etcd's answers, revisions and errors, and a rejected request changes nothing. [`watch`]
+//! tells what changed since some revision.
 //!
 //! This is trusted code: it sees keys and values. It trusts the store, and no request.
 
@@ -13,6 +14,7 @@ mod rows;
 mod sweep;
 mod txn;
 mod validate;
+pub mod watch;
 mod write;
 
 use bytes::Bytes;

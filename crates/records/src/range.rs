@@ -36,7 +36,7 @@ impl Budget {
         Ok(())
     }
 
-    fn respond(&mut self, bytes: usize) -> Result<(), Rejection> {
+    pub(crate) fn respond(&mut self, bytes: usize) -> Result<(), Rejection> {
         let left = self.response_bytes.checked_sub(bytes);
         self.response_bytes = left.ok_or(Rejection::ResponseTooLarge)?;
         Ok(())
@@ -101,7 +101,7 @@ pub fn header(revision: i64) -> Option<ResponseHeader> {
     Some(ResponseHeader { revision, ..Default::default() })
 }
 
-fn key_value(key: Bytes, record: &Record, value: Bytes) -> KeyValue {
+pub fn key_value(key: Bytes, record: &Record, value: Bytes) -> KeyValue {
     KeyValue {
         key,
         create_revision: record.facts.create_revision,

@@ -121,8 +121,9 @@ impl Stamp {
         row_key
     }
 
-    fn from_row_key(mut row_key: &[u8]) -> Option<Self> {
-        row_key.try_get_u8().ok()?;
+    /// `None` if the row is no version's.
+    pub fn from_row_key(row_key: &[u8]) -> Option<Self> {
+        let mut row_key = row_key.strip_prefix(&[VERSION])?;
         Some(Self { revision: row_key.try_get_i64().ok()?, change: row_key.try_get_u32().ok()? })
     }
 }
@@ -176,6 +177,17 @@ impl Latest {
         }))
     }
 
+    /// The revision of the key's first change after `revision`. Every version after that must
+    /// still be there.
+    pub fn first_change_after(self, view: &impl View, revision: i64) -> Result<Option<i64>, Error> {
+        let (mut trail, mut first) = (self.trail, None);
+        while let Some(later) = trail.furthest_after(revision) {
+            first = Some(later.revision);
+            trail = Version::links(view, later)?;
+        }
+        Ok(first)
+    }
+
     pub fn save(&self, draft: &mut Draft, key: &[u8]) {
         draft.replace(&latest_key(key), self.loaded, &encode(self), Bytes::new());
     }
@@ -208,15 +220,9 @@ impl Latest {
         }
         let mut trail = self.trail;
         while let Some(later) = trail.furthest_after(revision) {
-            trail = Version::load(view, later)?.ok_or_else(inconsistent)?.earlier;
-            // A link that does not lead back could be followed for ever.
-            if trail.0.iter().any(|&earlier| earlier >= later) {
-                return Err(inconsistent());
-            }
+            trail = Version::links(view, later)?;
         }
-        let Some(stamp) = trail.newest() else { return Ok(None) };
-        let facts = Version::load(view, stamp)?.and_then(|version| version.facts);
-        Ok(facts.map(|facts| Record { stamp, facts }))
+        trail.newest().map_or(Ok(None), |stamp| Record::load(view, stamp))
     }
 
     fn decode(row_key: &[u8], row: &Row) -> Result<Self, Error> {
@@ -227,6 +233,18 @@ impl Latest {
 impl Version {
     fn load(view: &impl View, stamp: Stamp) -> Result<Option<Self>, Error> {
         view.get(&stamp.row_key())?.map(|row| decode(&row)).transpose()
+    }
+
+    pub fn links(view: &impl View, stamp: Stamp) -> Result<Trail, Error> {
+        let trail = Self::load(view, stamp)?.map(|version| version.earlier);
+        // A link that does not lead back could be followed for ever.
+        trail
+            .filter(|trail| trail.0.iter().all(|&earlier| earlier < stamp))
+            .ok_or_else(inconsistent)
+    }
+
+    pub fn from_head(head: &[u8]) -> Result<Self, Error> {
+        postcard::from_bytes(head).map_err(|_| inconsistent())
     }
 
     /// In the order they were written.
@@ -258,6 +276,12 @@ impl Version {
 }
 
 impl Record {
+    /// `None` if that version is a delete, or gone.
+    pub fn load(view: &impl View, stamp: Stamp) -> Result<Option<Self>, Error> {
+        let facts = Version::load(view, stamp)?.and_then(|version| version.facts);
+        Ok(facts.map(|facts| Self { stamp, facts }))
+    }
+
     pub fn value(&self, view: &impl View) -> Result<Bytes, Error> {
         view.body(&view.get(&self.stamp.row_key())?.ok_or_else(inconsistent)?)
     }

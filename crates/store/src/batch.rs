@@ -9,6 +9,7 @@
 //! each body that is not empty while copying it, so appliers need not read bodies at all.
 //! No bytes at all are a valid batch too, which changes nothing.
 
+use bytes::Bytes;
 use paxos::Slot;
 use serde::{Deserialize, Serialize};
 
@@ -64,6 +65,17 @@ impl Totals {
 /// The trim point in force after `entry`, if it says.
 pub fn trim_point(entry: &dealing::Entry) -> Option<Slot> {
     Some(decode(entry.tag.slot, entry.batch.expose()).ok()?.totals?.trim)
+}
+
+/// A key, with the head and the body of its new row unless it was deleted.
+pub type Written<'a> = (&'a [u8], Option<(&'a [u8], Bytes)>);
+
+/// What `entry` writes, in the order of the keys. That includes the old rows that cleaning moves.
+pub fn writes(entry: &dealing::Entry) -> Result<impl Iterator<Item = Written<'_>>> {
+    let batch = entry.batch.expose();
+    let writes = decode(entry.tag.slot, batch)?.writes.into_iter();
+    Ok(writes
+        .map(|Write { key, put }| (key, put.map(|put| (put.head, batch.slice(put.place.span()))))))
 }
 
 pub(crate) fn entry_bytes(batch_bytes: usize) -> u64 {

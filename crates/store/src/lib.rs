@@ -37,7 +37,7 @@ use bytes::Bytes;
 
 pub use applier::Applier;
 pub use batch::KEY_BYTES_MAX;
-pub use batch::trim_point;
+pub use batch::{Written, trim_point, writes};
 pub use chore::{Chore, Slice};
 pub use draft::Draft;
 pub use error::{Error, Result};

@@ -40,6 +40,11 @@ impl Snapshot {
         self.state.mark.chain.end()
     }
 
+    /// The same store as it is now.
+    pub fn renewed(&self) -> Self {
+        Self { state: self.shared.state(), shared: self.shared.clone() }
+    }
+
     /// The trim point when it was taken.
     pub fn trim(&self) -> Slot {
         self.state.mark.chain.start()

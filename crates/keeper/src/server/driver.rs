@@ -10,7 +10,7 @@ use store::{Applier, Folder, Reader, Scribe};
 use tokio::sync::{oneshot, watch};
 
 use super::workers::Workers;
-use super::{ReadResult, WriteResult};
+use super::{Applied, ReadResult, WriteResult};
 use crate::messages::Message;
 use crate::{Input, Keeper, Output, Settings, Status, Ticket};
 
@@ -60,6 +60,7 @@ pub(super) struct Driver {
     farewells: Option<Vec<oneshot::Sender<()>>>,
     status: watch::Sender<Arc<Status>>,
     status_at: Duration,
+    applied: watch::Sender<Applied>,
 }
 
 impl Driver {
@@ -70,6 +71,7 @@ impl Driver {
         links: Links,
         workers: Workers,
         status: watch::Sender<Arc<Status>>,
+        applied: watch::Sender<Applied>,
     ) -> Self {
         Self {
             reader: store.2.clone(),
@@ -86,6 +88,7 @@ impl Driver {
             farewells: None,
             status,
             status_at: Duration::ZERO,
+            applied,
         }
     }
 
@@ -116,6 +119,9 @@ impl Driver {
             {
                 farewells.drain(..).for_each(|farewell| _ = farewell.send(()));
             }
+            let end = self.reader.applied();
+            self.applied
+                .send_if_modified(|applied| std::mem::replace(&mut applied.end, end) != end);
             if busy {
                 std::thread::sleep(
                     (now + BUSY_POLL_INTERVAL).saturating_sub(self.started.elapsed()),
@@ -180,6 +186,7 @@ impl Driver {
     fn start_over(&mut self, slot: Slot, inbox: &mpsc::Receiver<Mail>) -> store::Result<()> {
         tracing::warn!(%slot, "starting over with an empty store");
         self.status.send_replace(Arc::default());
+        self.applied.send_modify(|applied| applied.store += 1);
         // The old keeper's jobs must be out of the folder, and their results must not reach the
         // new one. Whatever else comes meanwhile is lost, as it may always be.
         while self.jobs_running > 0 {

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use config::Cluster;
 use dealing::Dealer;
 use net::{Event, Identity};
-use paxos::{KeeperId, ShardId};
+use paxos::{KeeperId, ShardId, Slot};
 use store::{Folder, Reader, Snapshot, StateMachine};
 use tokio::sync::{oneshot, watch};
 
@@ -29,7 +29,16 @@ const RETIREMENT_MAX: Duration = Duration::from_secs(2);
 pub struct Handle {
     mailbox: mpsc::Sender<Mail>,
     status: watch::Receiver<Arc<Status>>,
+    applied: watch::Receiver<Applied>,
     stopped: watch::Receiver<Option<String>>,
+}
+
+/// How far a keeper's store has come.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Applied {
+    /// Counts the times it has started over. A snapshot's store stands still after the next.
+    pub store: u32,
+    pub end: Slot,
 }
 
 type WriteResult = Result<Bytes, Refusal>;
@@ -71,9 +80,11 @@ pub async fn start(
     let (mailbox, inbox) = mpsc::channel();
     let (publish, status) = watch::channel(Arc::<Status>::default());
     let (stop, stopped) = watch::channel(None);
-    let handle = Handle { mailbox: mailbox.clone(), status, stopped };
+    let (apply, applied) = watch::channel(Applied::default());
+    let handle = Handle { mailbox: mailbox.clone(), status, applied, stopped };
     let links = connect(&cluster, &identity, &settings, &handle).await?;
-    let driver = Driver::new(settings, folder, store, links, Workers::start(mailbox)?, publish);
+    let driver =
+        Driver::new(settings, folder, store, links, Workers::start(mailbox)?, publish, apply);
 
     let (fail, failed) = oneshot::channel();
     std::thread::Builder::new()
@@ -117,6 +128,11 @@ impl Handle {
         _ = tokio::time::timeout(RETIREMENT_MAX, may_leave).await;
     }
 
+    /// Changes as soon as more of the log has been applied, and closes when the keeper stops.
+    pub fn applied(&self) -> watch::Receiver<Applied> {
+        self.applied.clone()
+    }
+
     /// At most a heartbeat old.
     pub fn status(&self) -> Arc<Status> {
         self.status.borrow().clone()
@@ -139,7 +155,7 @@ fn open(folder: &Folder) -> store::Result<driver::Store> {
     folder.open().or_else(|error| match error {
         store::Error::Damaged(_) => {
             tracing::error!(%error, "the store is only a cache, and will be refilled");
-            folder.start_over(paxos::Slot(0))
+            folder.start_over(Slot(0))
         }
         error => Err(error),
     })

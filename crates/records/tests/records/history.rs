@@ -67,7 +67,8 @@ fn a_full_disk_refuses_puts_and_is_freed_by_deletes() {
     assert_eq!(rig.rows(), 3);
 }
 
-struct Counting(Snapshot, Cell<usize>);
+/// Counts lookups and scanned rows.
+pub struct Counting(pub Snapshot, pub Cell<usize>);
 
 impl View for Counting {
     fn get(&self, key: &[u8]) -> store::Result<Option<Row>> {

@@ -5,3 +5,4 @@ mod history;
 mod limits;
 mod model;
 mod rig;
+mod watch;

@@ -1,0 +1,94 @@
+//! [`Sleepers`] are the watches that have seen everything, filed so that a change costs a few
+//! lookups however many there are.
+//!
+//! Each is filed under its *stem*, the prefix that all keys of its range share. A changed key is
+//! looked up once for each length that some stem has, and those are few: watches are mostly on
+//! keys of the same shape.
+
+use std::collections::{BTreeMap, HashMap};
+
+use bytes::Bytes;
+use etcd_proto::WatchCreateRequest;
+use records::watch::Change;
+use tokio::sync::oneshot;
+
+#[derive(Default)]
+pub struct Sleepers {
+    by_stem_length: BTreeMap<usize, HashMap<Bytes, HashMap<u64, Sleeper>>>,
+    last_number: u64,
+}
+
+struct Sleeper {
+    watch: WatchCreateRequest,
+    /// Is sent a revision up to which nothing concerned the watch.
+    alarm: oneshot::Sender<i64>,
+}
+
+/// Where a sleeper is filed.
+pub struct Bed {
+    stem: Bytes,
+    number: u64,
+}
+
+impl Sleepers {
+    pub fn is_empty(&self) -> bool {
+        self.by_stem_length.is_empty()
+    }
+
+    pub fn add(&mut self, watch: WatchCreateRequest) -> (Bed, oneshot::Receiver<i64>) {
+        self.last_number += 1;
+        let bed = Bed { stem: stem(&watch), number: self.last_number };
+        let (alarm, woken) = oneshot::channel();
+        let stems = self.by_stem_length.entry(bed.stem.len()).or_default();
+        stems.entry(bed.stem.clone()).or_default().insert(bed.number, Sleeper { watch, alarm });
+        (bed, woken)
+    }
+
+    /// Wakes one, unless that has been done already.
+    pub fn wake(&mut self, bed: &Bed, quiet_until: i64) {
+        let Some(stems) = self.by_stem_length.get_mut(&bed.stem.len()) else { return };
+        let Some(sleepers) = stems.get_mut(&bed.stem) else { return };
+        if let Some(sleeper) = sleepers.remove(&bed.number) {
+            _ = sleeper.alarm.send(quiet_until);
+        }
+        if sleepers.is_empty() {
+            stems.remove(&bed.stem);
+        }
+        if stems.is_empty() {
+            self.by_stem_length.remove(&bed.stem.len());
+        }
+    }
+
+    pub fn wake_concerned(&mut self, change: &Change, quiet_until: i64) {
+        let mut beds = Vec::new();
+        for (&length, stems) in self.by_stem_length.range(..=change.key.len()) {
+            let Some((stem, sleepers)) = stems.get_key_value(&change.key[..length]) else {
+                continue;
+            };
+            let concerned = sleepers.iter().filter(|(_, sleeper)| change.concerns(&sleeper.watch));
+            beds.extend(concerned.map(|(&number, _)| Bed { stem: stem.clone(), number }));
+        }
+        beds.iter().for_each(|bed| self.wake(bed, quiet_until));
+    }
+
+    pub fn wake_all(&mut self, quiet_until: i64) {
+        let stems = std::mem::take(&mut self.by_stem_length).into_values();
+        for sleeper in stems.flat_map(HashMap::into_values).flat_map(HashMap::into_values) {
+            _ = sleeper.alarm.send(quiet_until);
+        }
+    }
+}
+
+fn stem(WatchCreateRequest { key, range_end, .. }: &WatchCreateRequest) -> Bytes {
+    match &range_end[..] {
+        [] => key.clone(),
+        [0] => Bytes::new(),
+        end => {
+            let shared = key.iter().zip(end).take_while(|(ours, theirs)| ours == theirs).count();
+            // The end of a prefix's range is the prefix with its last byte raised by one.
+            let is_prefix =
+                key.get(shared).is_some_and(|&last| last < u8::MAX && end[shared..] == [last + 1]);
+            key.slice(..shared + usize::from(is_prefix))
+        }
+    }
+}

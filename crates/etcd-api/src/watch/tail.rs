@@ -1,0 +1,186 @@
+//! A [`Tail`] follows this keeper's log for as long as anyone watches it, and wakes the watches
+//! that each batch concerns. Each batch is read once, on a thread that no write waits for.
+//!
+//! It starts from a confirmed snapshot, so an old or empty disk has caught up by then. It has its
+//! place confirmed again every second, and ends if that fails or the store starts over: watchers
+//! must not take a keeper that hears nothing for a cluster in which nothing happens.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use etcd_proto::WatchCreateRequest;
+use keeper::{Handle, Refusal};
+use parking_lot::Mutex;
+use records::watch::{Recent, Run};
+use store::Snapshot;
+use tonic::Status;
+
+use super::sleepers::{Bed, Sleepers};
+use crate::errors;
+use crate::kv::off_thread;
+
+const CONFIRM_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a tail goes on after its last use.
+const LINGER: Duration = Duration::from_secs(10);
+const READ_BYTES: usize = 4 << 20;
+
+/// `None` once it has ended.
+pub struct Tail(Mutex<Option<State>>);
+
+struct State {
+    /// No older than `recent`.
+    snapshot: Snapshot,
+    recent: Recent,
+    sleepers: Sleepers,
+    used_at: Instant,
+}
+
+/// What a watch learns by waiting.
+pub struct Lull {
+    /// Nothing concerns it up to this revision.
+    pub quiet_until: i64,
+    /// Whether something may after that.
+    pub has_news: bool,
+}
+
+impl Tail {
+    /// `snapshot` is confirmed and at `revision`. `store` was the keeper's before it was asked for.
+    pub fn start(keeper: Handle, store: u32, snapshot: Snapshot, revision: i64) -> Arc<Self> {
+        let recent = Recent::after(revision);
+        let state =
+            State { snapshot, recent, sleepers: Sleepers::default(), used_at: Instant::now() };
+        let tail = Arc::new(Self(Mutex::new(Some(state))));
+        tokio::spawn(tail.clone().run(keeper, store));
+        tail
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.0.lock().is_none()
+    }
+
+    /// What [`records::watch::page`] needs for a page from `revision` on.
+    pub fn since(&self, revision: i64) -> Result<(Snapshot, Option<Recent>), Status> {
+        self.with(|state| (state.snapshot.clone(), state.recent.since(revision)))
+    }
+
+    /// Returns as soon as there may be news for `watch`, or else after `impatience`.
+    pub async fn wait(
+        &self,
+        watch: &WatchCreateRequest,
+        impatience: impl Future<Output = ()>,
+    ) -> Result<Lull, Status> {
+        let sleep = self.with(|state| match state.recent.quiet_until(watch) {
+            quiet_until if quiet_until < state.recent.revision() => Err(quiet_until),
+            _ => Ok(state.sleepers.add(watch.clone())),
+        })?;
+        let (bed, mut woken) = match sleep {
+            Ok(asleep) => asleep,
+            Err(quiet_until) => return Ok(Lull { quiet_until, has_news: true }),
+        };
+        let sleep = Sleep { tail: self, bed };
+        tokio::select! {
+            biased;
+            until = &mut woken => return Ok(Lull { quiet_until: until.map_err(|_| ended())?, has_news: true }),
+            () = impatience => drop(sleep),
+        }
+        let quiet_until = woken.await.map_err(|_| ended())?;
+        self.with(|state| Lull { quiet_until, has_news: quiet_until < state.recent.revision() })
+    }
+
+    async fn run(self: Arc<Self>, keeper: Handle, store: u32) {
+        tokio::select! {
+            _ = self.follow(&keeper, store) => {}
+            _ = self.confirm(&keeper) => {}
+        }
+        // The sleepers wake to find their alarms gone.
+        *self.0.lock() = None;
+    }
+
+    async fn follow(self: &Arc<Self>, keeper: &Handle, store: u32) -> Option<()> {
+        let mut applied = keeper.applied();
+        let (mut seen, mut revision) = self
+            .0
+            .lock()
+            .as_ref()
+            .map(|state| (state.snapshot.clone(), state.recent.revision()))?;
+        loop {
+            let end = seen.applied();
+            let now = *applied.wait_for(|now| now.store != store || now.end > end).await.ok()?;
+            if now.store != store {
+                return None;
+            }
+            let tail = self.clone();
+            // The store remembers its fault, and the keeper acts on it.
+            (seen, revision) = off_thread(move || tail.advance(&seen, revision)).await.ok()?;
+        }
+    }
+
+    async fn confirm(&self, keeper: &Handle) {
+        let is_in_use =
+            |state: &State| !state.sleepers.is_empty() || state.used_at.elapsed() < LINGER;
+        while self.0.lock().as_ref().is_some_and(is_in_use) {
+            tokio::time::sleep(CONFIRM_INTERVAL).await;
+            if let Err(Refusal::NoLeader | Refusal::TimedOut) = keeper.read().await {
+                return;
+            }
+        }
+    }
+
+    /// Takes in all that was applied since `seen`, which keeps those entries from being trimmed.
+    fn advance(&self, seen: &Snapshot, mut revision: i64) -> store::Result<(Snapshot, i64)> {
+        let (now, mut slot) = (seen.renewed(), seen.applied());
+        while slot < now.applied() {
+            let entries = seen.entries(slot, READ_BYTES)?;
+            for entry in entries.iter().take((now.applied() - slot) as usize) {
+                slot = slot + 1;
+                let Some(run) = Run::read(entry, revision)? else { continue };
+                revision = run.revision();
+                if let Some(state) = &mut *self.0.lock() {
+                    state.snapshot = now.clone();
+                    state.add(run);
+                }
+            }
+        }
+        // An older one would hold on to segments that cleaning is done with.
+        if let Some(state) = &mut *self.0.lock() {
+            state.snapshot = now.clone();
+        }
+        Ok((now, revision))
+    }
+
+    fn with<T>(&self, act: impl FnOnce(&mut State) -> T) -> Result<T, Status> {
+        let mut state = self.0.lock();
+        let state = state.as_mut().ok_or_else(ended)?;
+        state.used_at = Instant::now();
+        Ok(act(state))
+    }
+}
+
+impl State {
+    fn add(&mut self, run: Run) {
+        let before = self.recent.revision();
+        match run.changes() {
+            Some(changes) => {
+                changes.iter().for_each(|change| self.sleepers.wake_concerned(change, before))
+            }
+            None => self.sleepers.wake_all(before),
+        }
+        self.recent.push(run);
+    }
+}
+
+/// Ends a sleep that no change has ended, also if its watch is cancelled.
+struct Sleep<'a> {
+    tail: &'a Tail,
+    bed: Bed,
+}
+
+impl Drop for Sleep<'_> {
+    fn drop(&mut self) {
+        _ = self.tail.with(|state| state.sleepers.wake(&self.bed, state.recent.revision()));
+    }
+}
+
+fn ended() -> Status {
+    errors::refused(Refusal::NoLeader)
+}

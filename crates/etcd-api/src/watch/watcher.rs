@@ -1,0 +1,166 @@
+//! A [`Watcher`] is one watch, from its creation to its last response.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use etcd_proto::{ResponseHeader, WatchCreateRequest, WatchResponse};
+use prost::Message;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until};
+use tonic::Status;
+
+use super::source::Page;
+use super::{Call, cancelled, revision};
+use crate::grpc::STALL_TIMEOUT;
+use crate::quota::Lane;
+
+/// etcd waits ten minutes. Under a heavy load our history may be far shorter than that, and a quiet
+/// watch can be resumed only from a revision that its client has heard of.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+/// The tail is seldom further behind a confirmed read than this.
+const GOAL_PAUSE: Duration = Duration::from_millis(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// A response is cut into fragments of about this size, for a watch that asks for that.
+const FRAGMENT_BYTES: usize = 2 << 20;
+
+pub struct Watcher {
+    call: Arc<Call>,
+    /// Its start revision moves on, and is always the first that the client has not been told of.
+    watch: WatchCreateRequest,
+    progress_requests: watch::Receiver<()>,
+    /// Progress is to be reported on reaching this revision.
+    progress_goal: Option<i64>,
+    spoke_at: Instant,
+    _room: Lane,
+}
+
+impl Watcher {
+    pub fn new(call: Arc<Call>, mut watch: WatchCreateRequest, room: Lane) -> Self {
+        watch.start_revision = watch.start_revision.max(1);
+        let progress_requests = call.progress_requests.subscribe();
+        Self {
+            call,
+            watch,
+            progress_requests,
+            progress_goal: None,
+            spoke_at: Instant::now(),
+            _room: room,
+        }
+    }
+
+    /// Returns its last response. A shard that does not answer ends the whole call, so that the
+    /// client tries another keeper, unless that would break off watches that are doing well.
+    pub async fn run(mut self) -> Result<WatchResponse, Status> {
+        let call = self.call.clone();
+        loop {
+            let served = call.served.clone();
+            if let Ok(last) = self.follow().await {
+                return Ok(last);
+            }
+            drop(served);
+            loop {
+                if call.requires_leader || Arc::strong_count(&call.served) == 1 {
+                    return Err(call.unavailable());
+                }
+                sleep(RETRY_PAUSE).await;
+                if call.connection.api.begin_watch(&self.watch).await.is_ok() {
+                    break;
+                }
+            }
+        }
+    }
+
+    async fn follow(&mut self) -> Result<WatchResponse, Status> {
+        let call = self.call.clone();
+        loop {
+            if self.progress_requests.borrow_and_update().has_changed() {
+                self.progress_goal =
+                    Some(revision(&call.connection.api.begin_watch(&self.watch).await?));
+            }
+            let lull = call.connection.api.await_news(&self.watch, self.impatience()).await?;
+            self.pass(lull.quiet_until).await;
+            if !lull.has_news {
+                continue;
+            }
+            let turn = call.pages.wait().await;
+            let mut page =
+                call.connection.api.read_page(&self.watch, &call.connection.quota).await?;
+            if let Err(reason) = call.check_rights(&self.watch) {
+                page.response = cancelled(reason);
+            }
+            page.response.watch_id = self.watch.watch_id;
+            if page.response.canceled {
+                return Ok(page.response);
+            }
+            page.lanes.push(turn);
+            let through = revision(&page.response);
+            self.send(page).await;
+            self.pass(through).await;
+        }
+    }
+
+    /// Ends when there is progress to report, or has been a request for it.
+    fn impatience(&self) -> impl Future<Output = ()> + use<> {
+        let mut requests = self.progress_requests.clone();
+        let due = match self.progress_goal {
+            Some(_) => Instant::now() + GOAL_PAUSE,
+            None => self.spoke_at + PROGRESS_INTERVAL,
+        };
+        let has_timer = self.watch.progress_notify || self.progress_goal.is_some();
+        async move {
+            tokio::select! {
+                _ = requests.changed() => {}
+                () = sleep_until(due), if has_timer => {}
+            }
+        }
+    }
+
+    async fn send(&mut self, Page { response, lanes, is_long }: Page) {
+        if !response.events.is_empty() {
+            let responses = if self.watch.fragment { fragments(response) } else { vec![response] };
+            let patience = if is_long { STALL_TIMEOUT } else { Duration::MAX };
+            self.call.send(responses, patience, lanes).await;
+            self.spoke_at = Instant::now();
+        }
+    }
+
+    /// Moves past `revision`, of which the client has all events, and says so if that is due.
+    /// Each watch answers for itself, since revisions differ from shard to shard.
+    async fn pass(&mut self, revision: i64) {
+        let is_asked = self.progress_goal.take_if(|goal| *goal <= revision).is_some();
+        let is_due = self.watch.progress_notify && self.spoke_at.elapsed() >= PROGRESS_INTERVAL;
+        if is_asked || is_due {
+            self.spoke_at = Instant::now();
+        }
+        // A client resumes after the revision it was last told, even if it had asked for a later one.
+        if revision + 1 < self.watch.start_revision {
+            return;
+        }
+        self.watch.start_revision = revision + 1;
+        if is_asked || is_due {
+            let header = Some(ResponseHeader { revision, ..Default::default() });
+            self.call
+                .tell(WatchResponse { header, watch_id: self.watch.watch_id, ..Default::default() })
+                .await;
+        }
+    }
+}
+
+fn fragments(mut whole: WatchResponse) -> Vec<WatchResponse> {
+    let events = std::mem::take(&mut whole.events);
+    let (mut fragments, mut bytes) = (Vec::new(), 0);
+    let mut open = whole.clone();
+    for event in events {
+        bytes += event.encoded_len();
+        if bytes > FRAGMENT_BYTES && !open.events.is_empty() {
+            fragments.push(WatchResponse {
+                fragment: true,
+                ..std::mem::replace(&mut open, whole.clone())
+            });
+            bytes = event.encoded_len();
+        }
+        open.events.push(event);
+    }
+    fragments.push(open);
+    fragments
+}

@@ -1,0 +1,200 @@
+//! What changed in a range of keys since some revision, as etcd's watch events.
+//!
+//! Every change is a version, and versions lie in the order they were written, so writes do
+//! nothing more for the sake of watchers. One that keeps up is served from [`Recent`], which is
+//! filled from the log's end. One that is further behind is served from the store's history.
+
+mod recent;
+
+use bytes::Bytes;
+use etcd_proto::event::EventType;
+use etcd_proto::watch_create_request::FilterType;
+use etcd_proto::{Event, KeyValue, WatchCreateRequest, WatchResponse};
+use store::{Error, View};
+
+use crate::range::{header, key_value};
+use crate::rows::{Counters, Facts, Latest, Record, Stamp, Version};
+use crate::{Budget, Failure};
+pub use recent::{Recent, Run};
+
+/// A page ends with the first revision that takes it past either of these.
+const PAGE_BYTES: usize = 1 << 20;
+const PAGE_CHANGES: usize = 4096;
+/// In a range of no more keys, asking each when it next changed beats passing over all changes.
+const FEW_KEYS: usize = 256;
+
+/// A put or a delete of one key.
+#[derive(Clone)]
+pub struct Change {
+    pub key: Bytes,
+    stamp: Stamp,
+    /// `None` for a delete.
+    facts: Option<Facts>,
+    previous: Option<Stamp>,
+    /// `None` if it is still to be read.
+    value: Option<Bytes>,
+}
+
+impl Change {
+    fn new(stamp: Stamp, version: Version, value: Option<Bytes>) -> Self {
+        Self {
+            previous: version.earlier.newest(),
+            key: version.key,
+            stamp,
+            facts: version.facts,
+            value,
+        }
+    }
+
+    /// Whether `watch` is yet to be told of it.
+    pub fn concerns(&self, watch: &WatchCreateRequest) -> bool {
+        let is_in_range = match &watch.range_end[..] {
+            [] => self.key == watch.key,
+            [0] => self.key >= watch.key,
+            end => self.key >= watch.key && self.key < end,
+        };
+        let filter = if self.facts.is_some() { FilterType::Noput } else { FilterType::Nodelete };
+        is_in_range
+            && self.stamp.revision >= watch.start_revision
+            && !watch.filters.contains(&filter.into())
+    }
+
+    fn event(&self, view: &impl View, with_previous: bool) -> Result<Event, Error> {
+        let Self { key, stamp, .. } = self;
+        let (kind, kv) = match self.facts.map(|facts| Record { stamp: *stamp, facts }) {
+            Some(record) => {
+                let value = self.value.clone().map_or_else(|| record.value(view), Ok)?;
+                (EventType::Put, key_value(key.clone(), &record, value))
+            }
+            None => (
+                EventType::Delete,
+                KeyValue { key: key.clone(), mod_revision: stamp.revision, ..Default::default() },
+            ),
+        };
+        let mut prev_kv = None;
+        let creates = kv.create_revision == stamp.revision;
+        let mut previous = self.previous.filter(|_| with_previous && !creates);
+        // A transaction may put a key and then delete it. Both replace what was there before it.
+        while let Some(twin) = previous.filter(|previous| previous.revision == stamp.revision) {
+            previous = Version::links(view, twin)?.newest();
+        }
+        if let Some(previous) = previous
+            && let Some(record) = Record::load(view, previous)?
+        {
+            prev_kv = Some(key_value(key.clone(), &record, record.value(view)?));
+        }
+        Ok(Event { r#type: kind.into(), kv: Some(kv), prev_kv })
+    }
+}
+
+/// The revision of `view` in a header, or a cancellation if `watch` starts before its history.
+pub fn begin(view: &impl View, watch: &WatchCreateRequest) -> Result<WatchResponse, Error> {
+    let counters = Counters::load(view)?;
+    let first = if watch.start_revision == 0 { 0 } else { first_revision(view, &counters, watch)? };
+    Ok(if watch.start_revision < first {
+        compacted(&counters, first)
+    } else {
+        WatchResponse { header: header(counters.revision), ..Default::default() }
+    })
+}
+
+/// The first events from the watch's start revision on. They are all there are up to the revision
+/// in the header. If some are no longer known, the page is a cancellation instead.
+///
+/// `recent` comes from [`Recent::since`], and `view` must be no older.
+pub fn page(
+    view: &impl View,
+    recent: Option<&Recent>,
+    watch: &WatchCreateRequest,
+    budget: Budget,
+) -> Result<WatchResponse, Failure> {
+    let counters = Counters::load(view)?;
+    let page = Page { view, watch, compacted: counters.compacted, budget };
+    if let Some(recent) = recent {
+        return page.fill(recent.changes(watch.start_revision).cloned().map(Ok), recent.revision());
+    }
+    let first = first_revision(view, &counters, watch)?;
+    if watch.start_revision < first {
+        return Ok(compacted(&counters, first));
+    }
+    let revision = first_concern(view, watch)?.unwrap_or(counters.revision + 1);
+    let changes = Version::scan(view, Stamp { revision, change: 0 })
+        .map(|found| found.map(|(stamp, _, version)| Change::new(stamp, version, None)));
+    page.fill(changes, counters.revision)
+}
+
+struct Page<'a, V> {
+    view: &'a V,
+    watch: &'a WatchCreateRequest,
+    compacted: i64,
+    budget: Budget,
+}
+
+impl<V: View> Page<'_, V> {
+    /// `changes` are all that may concern the watch, up to revision `last`.
+    fn fill(
+        mut self,
+        changes: impl Iterator<Item = Result<Change, Error>>,
+        mut last: i64,
+    ) -> Result<WatchResponse, Failure> {
+        let (mut events, mut bytes) = (Vec::new(), 0);
+        for (passed, change) in changes.enumerate() {
+            let change = change?;
+            let Stamp { revision, change: place } = change.stamp;
+            if place == 0 && (bytes >= PAGE_BYTES || passed >= PAGE_CHANGES) {
+                last = revision - 1;
+                break;
+            }
+            if change.concerns(self.watch) {
+                // As in etcd, the previous value is left out once its revision is compacted.
+                let event =
+                    change.event(self.view, self.watch.prev_kv && revision > self.compacted)?;
+                let event_bytes = size_of::<Event>() + prost::Message::encoded_len(&event);
+                self.budget.respond(event_bytes)?;
+                bytes += event_bytes;
+                events.push(event);
+            }
+        }
+        Ok(WatchResponse { header: header(last), events, ..Default::default() })
+    }
+}
+
+/// The first revision from which `watch` may start. That is the compacted one, unless the sweep
+/// has taken a delete from it: etcd 3.4 would then leave a gap.
+fn first_revision(
+    view: &impl View,
+    counters: &Counters,
+    watch: &WatchCreateRequest,
+) -> Result<i64, Error> {
+    let Counters { compacted, swept, .. } = *counters;
+    if watch.start_revision > compacted || swept.revision < compacted {
+        return Ok(compacted);
+    }
+    let mut kept = 0;
+    for found in Version::scan(view, Stamp { change: 0, ..swept }).take(swept.change as usize) {
+        kept += u32::from(found?.0 < swept);
+    }
+    Ok(compacted + i64::from(kept < swept.change))
+}
+
+/// A revision before which nothing concerns `watch`, or `None` if nothing does at all.
+fn first_concern(view: &impl View, watch: &WatchCreateRequest) -> Result<Option<i64>, Error> {
+    let keys = Latest::scan(view, &watch.key, &watch.range_end).take(FEW_KEYS + 1);
+    let keys: Vec<_> = keys.collect::<Result<_, _>>()?;
+    if keys.len() > FEW_KEYS {
+        return Ok(Some(watch.start_revision));
+    }
+    let firsts = keys
+        .into_iter()
+        .map(|(_, latest)| latest.first_change_after(view, watch.start_revision - 1));
+    itertools::process_results(firsts, |firsts| firsts.flatten().min())
+}
+
+fn compacted(counters: &Counters, first: i64) -> WatchResponse {
+    WatchResponse {
+        header: header(counters.revision),
+        canceled: true,
+        compact_revision: first,
+        ..Default::default()
+    }
+}

@@ -1,0 +1,134 @@
+//! A watch gets every event of its range, in whole revisions, or is told that it cannot.
+
+use std::cell::Cell;
+
+use config::Tuning;
+use etcd_proto::{WatchCreateRequest, WatchResponse};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use records::watch::{Recent, Run, begin, page};
+use records::{Request, Retention};
+use store::{Snapshot, View};
+
+use crate::history::Counting;
+use crate::rig::*;
+
+/// A revision, a key, and its version, which is zero for a delete.
+type Told = (i64, String, i64);
+
+fn watch(key: &str, range_end: &str, start_revision: i64) -> WatchCreateRequest {
+    let (key, range_end) = (bytes(key), bytes(range_end));
+    WatchCreateRequest { key, range_end, start_revision, ..Default::default() }
+}
+
+fn told(page: &WatchResponse) -> Vec<Told> {
+    let records = page.events.iter().map(|event| event.kv.clone().unwrap());
+    records
+        .map(|kv| (kv.mod_revision, String::from_utf8(kv.key.into()).unwrap(), kv.version))
+        .collect()
+}
+
+/// Every page up to the view's revision.
+fn pages(
+    view: &impl View,
+    recent: Option<&Recent>,
+    mut watch: WatchCreateRequest,
+) -> Vec<Vec<Told>> {
+    let mut pages = Vec::new();
+    while watch.start_revision <= records::revision(view).unwrap() {
+        let part = recent.map(|recent| recent.since(watch.start_revision).unwrap());
+        let page = page(view, part.as_ref(), &watch, UNLIMITED).unwrap();
+        assert!(!page.canceled);
+        watch.start_revision = page.header.unwrap().revision + 1;
+        pages.push(told(&page));
+    }
+    pages
+}
+
+/// Commits `requests` in one go, and adds what they did to `recent`.
+fn write(
+    rig: &mut Rig,
+    recent: &mut Recent,
+    requests: impl IntoIterator<Item = Request>,
+) -> Snapshot {
+    let before = rig.reader.snapshot();
+    rig.write_all(requests);
+    for entry in before.entries(before.applied(), usize::MAX).unwrap() {
+        if let Some(run) = Run::read(&entry, recent.revision()).unwrap() {
+            recent.push(run);
+        }
+    }
+    rig.reader.snapshot()
+}
+
+#[test]
+fn the_log_tells_what_history_would_have_though_it_is_swept_and_cleaned() {
+    let tuning =
+        Tuning { segment_bytes: 16 << 10, log_bytes_floor: 64 << 10, ..Default::default() };
+    let mut forgetful = Rig::tuned(Retention { bytes: 8 << 10, ..FOREVER }, tuning);
+    let (mut faithful, mut recent) = (Rig::new(FOREVER), Recent::after(1));
+    let mut rng = StdRng::seed_from_u64(0);
+    for _ in 0..1500 {
+        let request = |_| match (rng.random_range(0..10), rng.random_range(100..400)) {
+            (0, key) => delete(key, &(key + 5).to_string()),
+            (1, key) => txn([put(key, "a"), delete(key + 1, ""), put(key + 2, "b")]),
+            (_, key) => put(key, vec![0; 100]),
+        };
+        let requests: Vec<_> = (0..4).map(request).collect();
+        faithful.write_all(requests.clone());
+        write(&mut forgetful, &mut recent, requests);
+    }
+    let (history, swept) = (faithful.reader.snapshot(), forgetful.reader.snapshot());
+    assert!(swept.trim().0 > 0 && begin(&swept, &watch("1", "", 5000)).unwrap().canceled);
+    for (key, end, start) in [("\0", "\0", 2), ("2", "3", 700), ("250", "", 2), ("3", "\0", 5000)] {
+        let watch = watch(key, end, start);
+        let expected = pages(&history, None, watch.clone()).concat();
+        assert_eq!(pages(&swept, Some(&recent), watch.clone()).concat(), expected);
+        assert_eq!(recent.quiet_until(&watch), expected[0].0 - 1);
+    }
+}
+
+#[test]
+fn a_page_ends_only_between_revisions() {
+    let (mut rig, mut recent) = (Rig::new(FOREVER), Recent::after(1));
+    let large = || txn(["a", "b", "c"].map(|key| put(key, vec![0; 400_000])));
+    let view = write(&mut rig, &mut recent, [large(), large()]);
+    for recent in [None, Some(&recent)] {
+        let pages = pages(&view, recent, watch("a", "z", 2));
+        assert_eq!(pages.iter().map(Vec::len).collect::<Vec<_>>(), [3, 3]);
+    }
+}
+
+#[test]
+fn the_compacted_revision_is_told_whole_or_not_at_all() {
+    let mut rig = Rig::new(FOREVER);
+    rig.write_all([put("a", ""), put("b", ""), compact(3)]);
+    rig.settle();
+    assert_eq!(pages(&rig.reader.snapshot(), None, watch("a", "z", 3)), [[(3, "b".into(), 1)]]);
+    assert_eq!(begin(&rig.reader.snapshot(), &watch("a", "z", 2)).unwrap().compact_revision, 3);
+
+    rig.write_all([txn([put("b", ""), delete("a", "")]), compact(4)]);
+    rig.settle();
+    let (view, watch) = (rig.reader.snapshot(), watch("a", "", 4));
+    assert_eq!(begin(&view, &watch).unwrap().compact_revision, 5);
+    assert_eq!(page(&view, None, &watch, UNLIMITED).unwrap().compact_revision, 5);
+}
+
+#[test]
+fn a_change_swept_in_its_own_batch_cancels_and_leaves_no_gap() {
+    let (mut rig, mut recent) = (Rig::new(Retention { bytes: 0, ..FOREVER }), Recent::after(1));
+    let view = write(&mut rig, &mut recent, (0..100).map(|_| put("a", "value")));
+    assert!(recent.since(2).is_none());
+    assert_eq!(recent.quiet_until(&watch("a", "", 2)), 1);
+    assert!(page(&view, None, &watch("a", "", 2), UNLIMITED).unwrap().canceled);
+}
+
+#[test]
+fn a_quiet_watch_catches_up_without_passing_over_all_changes() {
+    let mut rig = Rig::new(FOREVER);
+    rig.write_all((0..20_000).map(|n| put(n, "")).chain([put("patient/1", "")]));
+    let view = Counting(rig.reader.snapshot(), Cell::new(0));
+    let pages = pages(&view, None, watch("patient/", "patient0", 1));
+    assert_eq!(pages, [[(20_002, "patient/1".into(), 1)]]);
+    assert!(view.1.get() < 20, "{} lookups", view.1.get());
+}

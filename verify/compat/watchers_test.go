@@ -1,0 +1,105 @@
+// Watchers that are many, slow or cut off, with the stock client where it can play the part.
+
+package compat
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"blindlog/verify/cluster"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+func putMany(t *testing.T, client *clientv3.Client, count int, key func(int) string, value string) {
+	var puts errgroup.Group
+	puts.SetLimit(8)
+	for i := range count {
+		puts.Go(func() error {
+			_, err := client.Put(bounded(t), key(i), value)
+			return err
+		})
+	}
+	must(t, puts.Wait())
+}
+
+func TestEachOfManyWatchesGetsItsOwnEvents(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	client := connect(t, c, c.Keepers()[0])
+	folder := func(i int) string { return fmt.Sprintf("patient/%d/", i) }
+	var watches []clientv3.WatchChan
+	for i := range 300 {
+		watches = append(watches, client.Watch(bounded(t), folder(i), clientv3.WithPrefix(), clientv3.WithProgressNotify()))
+	}
+	putMany(t, client, len(watches), func(i int) string { return folder(i) + "name" }, "")
+	must(t, client.RequestProgress(bounded(t)))
+	for i, watch := range watches {
+		var keys []string
+		for response := range watch {
+			for _, event := range response.Events {
+				keys = append(keys, string(event.Kv.Key))
+			}
+			if response.IsProgressNotify() && response.Header.Revision == int64(1+len(watches)) {
+				break
+			}
+		}
+		if len(keys) != 1 || keys[0] != folder(i)+"name" {
+			t.Fatalf("the watch on %s was told of %q", folder(i), keys)
+		}
+	}
+}
+
+// It reads nothing while more is written than a keeper holds for watchers, or keeps as history.
+func TestStalledWatcherHoldsUpNobodyAndMissesNothingUntold(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{Tuning: map[string]any{"history_bytes": "8MiB"}})
+	client := connect(t, c, c.Keepers()[0])
+	stalled := openCall(t, pb.NewWatchClient(client.ActiveConnection()))
+	stalled.create(t, &pb.WatchCreateRequest{Key: []byte("scan")})
+	quiet := client.Watch(bounded(t), "quiet")
+	putMany(t, client, 140, func(int) string { return "scan" }, strings.Repeat("v", 1<<20))
+	_, err := client.Put(bounded(t), "quiet", "")
+	must(t, err)
+	if response := <-quiet; len(response.Events) != 1 {
+		t.Errorf("a quiet watch was told %+v", response)
+	}
+
+	next := int64(2)
+	last := stalled.until(t, func(r *pb.WatchResponse) bool {
+		for _, event := range r.Events {
+			if event.Kv.ModRevision != next {
+				t.Fatalf("got revision %d for %d", event.Kv.ModRevision, next)
+			}
+			next++
+		}
+		return r.Canceled
+	})
+	if last.CompactRevision <= next {
+		t.Errorf("cancelled at %d with %+v", next, last)
+	}
+}
+
+func TestCutOffKeeperSendsItsWatchersAway(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{Tuning: map[string]any{"request_timeout": "2s"}})
+	keeper := c.Keepers()[0]
+	client := connect(t, c, keeper)
+	strict := client.Watch(clientv3.WithRequireLeader(bounded(t)), "k")
+	bare := openCall(t, pb.NewWatchClient(client.ActiveConnection()))
+	bare.create(t, &pb.WatchCreateRequest{Key: []byte("k")})
+	c.Isolate(cluster.Nodes{keeper})
+	if response := <-strict; !errors.Is(response.Err(), rpctypes.ErrNoLeader) {
+		t.Errorf("a watch that requires a leader was told %+v", response)
+	}
+	if _, err := bare.stream.Recv(); status.Code(err) != codes.Unavailable || errors.Is(err, rpctypes.ErrGRPCNoLeader) {
+		t.Errorf("%v would not make a stock client resume elsewhere", err)
+	}
+}

@@ -58,6 +58,9 @@ pub struct Percentiles {
     pub p99_ms: f64,
     pub p99_9_ms: f64,
     pub max_ms: f64,
+    /// Under overload: how long those that got an answer waited, and how long the others did.
+    pub answered_p99_ms: f64,
+    pub failed_p99_ms: f64,
 }
 
 /// A load, a verification or a read-back.

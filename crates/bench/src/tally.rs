@@ -65,12 +65,13 @@ impl Tally {
     }
 
     pub fn count(&mut self, operation: Operation, outcome: &Outcome, timing: Timing) {
-        let latency = outcome.is_ok().then(|| timing.ended.saturating_sub(timing.due));
+        let took = timing.ended.saturating_sub(timing.due);
+        let latency = if outcome.is_ok() { Ok(took) } else { Err(took) };
         self.recent.add_latency(operation, latency);
         if let Some(due) = self.measured(timing.due) {
             self.whole.add_latency(operation, latency);
             self.seconds[due.as_secs() as usize].add_latency(operation, latency);
-            self.lateness.add(Some(timing.began.saturating_sub(timing.due)));
+            self.lateness.add(Ok(timing.began.saturating_sub(timing.due)));
             if let Err(failure) = outcome {
                 self.add_failure(failure.to_string());
             }
@@ -156,7 +157,7 @@ impl Period {
         }
     }
 
-    fn add_latency(&mut self, operation: Operation, latency: Option<Duration>) {
+    fn add_latency(&mut self, operation: Operation, latency: Result<Duration, Duration>) {
         if operation.is_write() { self.writes.add(latency) } else { self.reads.add(latency) }
     }
 

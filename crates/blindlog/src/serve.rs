@@ -18,7 +18,8 @@ pub struct Args {
     /// The name of the node to run. Its data folder may be missing, empty or out of date
     #[arg(long, value_name = "NAME")]
     pub node: String,
-    /// Threads for network traffic, at most one per core [default: 8 for a keeper, else 1]
+    /// Threads for links to other nodes; a keeper has as many again for its clients
+    /// [default: 4 for a keeper, else 1; at most one per core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
     /// How to write the log, which goes to stderr
@@ -30,7 +31,7 @@ pub fn run(args: Args) -> Result<()> {
     let cluster = Cluster::load(&args.config)?;
     let node = find_node(&cluster, &args.node)?.clone();
     let threads = args.threads.map(NonZeroUsize::get).unwrap_or(match node.role {
-        Role::Keeper => 8,
+        Role::Keeper => 4,
         Role::Acceptor => 1,
     });
     tracing::info!("{} of cluster {} is starting on {}", node.name, cluster.id, node.address);

@@ -10,6 +10,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use h2::RecvStream;
 use records::Request::{Compact, DeleteRange, Put, Range, Txn};
+use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
@@ -31,6 +32,8 @@ const CALL_WINDOW_BYTES: u32 = 128 << 10;
 /// Room for every call's window, so that calls waiting for memory cannot hold up the others.
 const CONNECTION_WINDOW_BYTES: u32 = 2 * CALLS_MAX * CALL_WINDOW_BYTES;
 const HEADER_BYTES_MAX: u32 = 16 << 10;
+/// rustls would otherwise make a system call for each 4 KiB that it reads.
+const SOCKET_CALL_BYTES: usize = 32 << 10;
 
 pub struct Connection {
     pub api: Arc<Api>,
@@ -45,8 +48,13 @@ enum Method {
     Status,
 }
 
-pub async fn serve(api: Arc<Api>, tcp: TcpStream, address: SocketAddr) -> anyhow::Result<()> {
+pub async fn serve(
+    api: Arc<Api>,
+    tcp: std::net::TcpStream,
+    address: SocketAddr,
+) -> anyhow::Result<()> {
     tcp.set_nodelay(true)?;
+    let tcp = BufReader::with_capacity(SOCKET_CALL_BYTES, TcpStream::from_std(tcp)?);
     let handshakes = async {
         let tls = TlsAcceptor::from(api.gate.identity.client_port_tls()).accept(tcp).await;
         let tls = tls.inspect_err(|error| {

@@ -4,6 +4,8 @@ use keeper::Refusal;
 use records::{Failure, Rejection};
 use tonic::{Code, Status};
 
+const BUSY: &str = "etcdserver: too many requests";
+
 pub fn refused(refusal: Refusal) -> Status {
     match refusal {
         Refusal::NoLeader => Status::unavailable("etcdserver: no leader"),
@@ -14,7 +16,11 @@ pub fn refused(refusal: Refusal) -> Status {
 
 /// The request certainly had no effect.
 pub fn busy() -> Status {
-    Status::resource_exhausted("etcdserver: too many requests")
+    Status::resource_exhausted(BUSY)
+}
+
+pub fn is_busy(status: &Status) -> bool {
+    status.message() == BUSY
 }
 
 /// A write may have taken effect, or may yet.

@@ -35,9 +35,9 @@ impl Api {
     pub async fn kv(&self, request: Request, quota: &ConnectionQuota) -> Result<Answer, Status> {
         request.validate().map_err(errors::rejected)?;
         if request.is_read_only() {
-            self.read(request, quota).await
+            self.quota.reads.pass(&quota.party, self.read(request, quota)).await
         } else {
-            self.write(request, quota).await
+            self.quota.writes.pass(&quota.party, self.write(request, quota)).await
         }
     }
 

@@ -13,8 +13,11 @@ mod kv;
 mod quota;
 mod readers;
 mod rights;
+mod threads;
+mod throttle;
 mod watch;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,6 +30,7 @@ use tokio::task::JoinSet;
 use quota::KeeperQuota;
 use readers::Readers;
 use rights::Gate;
+use threads::Threads;
 
 /// Accepting fails when file descriptors run out, which only waiting can cure.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -64,12 +68,14 @@ pub async fn serve(cluster: Cluster, name: &str, keeper: keeper::Handle) -> anyh
         tails: watch::Tails::default(),
     });
 
+    let watched = api.clone();
+    let mut threads = Threads::start(move || watched.quota.is_busy())?;
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
-            accepted = port.accept() => match accepted {
+            accepted = accept(&port) => match accepted {
                 Ok((tcp, from)) => {
-                    connections.spawn(connection::serve(api.clone(), tcp, from));
+                    connections.spawn_on(connection::serve(api.clone(), tcp, from), threads.pick());
                 }
                 Err(error) => {
                     tracing::warn!("cannot accept a client: {error}");
@@ -81,4 +87,10 @@ pub async fn serve(cluster: Cluster, name: &str, keeper: keeper::Handle) -> anyh
             },
         }
     }
+}
+
+/// The socket is not yet tied to the thread that will serve it.
+async fn accept(port: &TcpListener) -> std::io::Result<(std::net::TcpStream, SocketAddr)> {
+    let (tcp, from) = port.accept().await?;
+    Ok((tcp.into_std()?, from))
 }

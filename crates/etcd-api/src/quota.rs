@@ -10,6 +10,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tonic::Status;
 
 use crate::errors;
+use crate::throttle::{Party, Throttle};
 
 const KEEPER_REQUEST_BYTES: usize = 512 << 20;
 const CONNECTION_REQUEST_BYTES: usize = 8 << 20;
@@ -26,6 +27,9 @@ const CONNECTION_WATCH_BYTES: usize = 128 << 20;
 const WATCH_BYTES: usize = 4 << 10;
 const CONNECTION_WATCH_PAGES: usize = 16;
 
+/// With this many calls under way, a short pause adds little to the time that each takes.
+const BUSY_CALLS: usize = 128;
+
 /// A call that finds no room for this long is refused.
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -34,12 +38,15 @@ pub type Lane = OwnedSemaphorePermit;
 
 pub struct KeeperQuota {
     request_bytes: Semaphore,
+    pub writes: Throttle,
+    pub reads: Throttle,
     pub short_reads: Lanes,
     pub long_reads: Lanes,
 }
 
 pub struct ConnectionQuota {
     request_bytes: Semaphore,
+    pub party: Party,
     /// For short reads, and for writes that may return many records.
     pub short_calls: Lanes,
     pub long_reads: Lanes,
@@ -53,9 +60,15 @@ impl KeeperQuota {
     pub fn new() -> Self {
         Self {
             request_bytes: Semaphore::new(KEEPER_REQUEST_BYTES),
+            writes: Throttle::default(),
+            reads: Throttle::default(),
             short_reads: Lanes::new(KEEPER_SHORT_READS),
             long_reads: Lanes::new(KEEPER_LONG_READS),
         }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.writes.calls() + self.reads.calls() >= BUSY_CALLS
     }
 }
 
@@ -63,6 +76,7 @@ impl ConnectionQuota {
     pub fn new() -> Self {
         Self {
             request_bytes: Semaphore::new(CONNECTION_REQUEST_BYTES),
+            party: Party::default(),
             short_calls: Lanes::new(CONNECTION_SHORT_CALLS),
             long_reads: Lanes::new(1),
             watch_bytes: Arc::new(Semaphore::new(CONNECTION_WATCH_BYTES)),

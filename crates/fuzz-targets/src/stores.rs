@@ -136,8 +136,9 @@ impl Store {
     /// Writes, cleans, saves, starts again and reads everything.
     fn exercise(mut self) -> store::Result<()> {
         let mut executor = Executor::new(self.reader.clone(), Arc::new(PutRows), store_options());
+        let mut sifter = store::Sifter::new(&executor);
         for _ in 0..3 {
-            let slice = executor.next_chore().map(|chore| chore.run()).transpose()?;
+            let slice = sifter.sift(&executor)?;
             self.run(&mut executor, vec![join([b"c".into(), b"head".into()]).into()], slice)?;
             self.scribe.tick(Duration::from_secs(60));
             self.scribe.work()?;

@@ -23,7 +23,7 @@ use rand::RngExt;
 use rand_distr::Zipf;
 use records::{Budget, Records, Request, Retention};
 use rustix::time::{ClockId, clock_gettime};
-use store::{Applier, Executor, Folder, Options, Reader, Result, Work};
+use store::{Applier, Executor, Folder, Options, Reader, Result, Sifter, Work};
 
 const RECORDS_PER_PATIENT: u64 = 10;
 /// How many runs a round trip of 25 ms holds.
@@ -55,6 +55,7 @@ struct Args {
 struct Leader<'a> {
     args: &'a Args,
     executor: Executor,
+    sifter: Sifter,
     applier: Applier,
     reader: Reader,
     in_flight: VecDeque<Vec<Entry>>,
@@ -72,8 +73,7 @@ impl Leader<'_> {
             while self.reader.usage().unwritten_bytes > 64 << 20 {
                 thread::sleep(Duration::from_millis(1));
             }
-            let chore = self.executor.next_chore();
-            let slice = chore.map(|chore| timed(&mut cleaning, || chore.run())).transpose()?;
+            let slice = timed(&mut cleaning, || self.sifter.sift(&self.executor))?;
             let count =
                 if self.executor.clients_must_wait() { 0 } else { self.args.commands_per_run };
             let commands = (done..done + count).map(|put| {
@@ -161,8 +161,8 @@ fn load(args: &Args, options: &Options, retention: Retention) -> Result<()> {
     let executor =
         Executor::new(reader.clone(), Arc::new(Records::new(retention)), options.clone());
     let (done, scribe_micros) = (AtomicBool::new(false), &AtomicU64::new(0));
-    let in_flight = VecDeque::new();
-    let mut leader = Leader { args, executor, applier, reader, in_flight, scribe_micros };
+    let (sifter, in_flight) = (Sifter::new(&executor), VecDeque::new());
+    let mut leader = Leader { args, executor, sifter, applier, reader, in_flight, scribe_micros };
 
     let patients = Zipf::new((args.keys / RECORDS_PER_PATIENT) as f64, args.skew);
     let (patients, mut rng) = (patients.expect("at least one patient"), rand::rng());

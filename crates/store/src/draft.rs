@@ -155,10 +155,10 @@ impl Draft {
         self.totals.log_bytes = self.totals.log_bytes.saturating_sub(bytes);
     }
 
-    /// Writes a row again that was alive at `judged_at`, unless it has died since: a delete in
+    /// Writes a row again that was alive when it was sifted, unless it has died since: a delete in
     /// flight must not be undone.
-    pub(crate) fn rewrite(&mut self, old: OldRow, judged_at: Slot) -> Result<()> {
-        let OldRow { slot, key, row } = old;
+    pub(crate) fn rewrite(&mut self, old: OldRow) -> Result<()> {
+        let OldRow { slot, key, row, judged_at } = old;
         let is_alive = match self.ahead.get(&key) {
             Some(last) => last.is_some_and(|last| last.is_from(slot)),
             None => self.committed.still_holds(&key, slot, judged_at)?,

@@ -7,18 +7,18 @@ use bytes::Bytes;
 use dealing::Plaintext;
 
 use crate::cleaner::Cleaner;
-use crate::{Chore, Draft, Options, Reader, Result, Slice, Snapshot, StateMachine};
+use crate::{Draft, Options, Reader, Result, Slice, Snapshot, StateMachine};
 
 /// Lives for one term of leadership. Its batches must take consecutive slots, starting with the
 /// first one that was not applied when it was made; if one of them is lost, so is the executor.
 ///
 /// It holds a snapshot from one run to the next, so run it several times a second even if idle.
 pub struct Executor {
-    reader: Reader,
+    pub(crate) reader: Reader,
     machine: Arc<dyn StateMachine>,
-    options: Options,
+    pub(crate) options: Options,
     draft: Draft,
-    cleaner: Cleaner,
+    pub(crate) cleaner: Cleaner,
 }
 
 pub struct Work {
@@ -26,6 +26,7 @@ pub struct Work {
     /// slots that the executor takes for its own.
     pub committed: Snapshot,
     pub commands: Vec<Bytes>,
+    /// From this executor's [`Sifter`](crate::Sifter).
     pub slice: Option<Slice>,
     pub now: SystemTime,
     /// Whether any disk that the log depends on is nearly full.
@@ -53,16 +54,6 @@ impl Executor {
         self.reader.shared.watch(executed)
     }
 
-    /// The next piece of cleaning, if one is due and the last one is done with.
-    pub fn next_chore(&mut self) -> Option<Chore> {
-        self.cleaner.next_chore(&self.reader, self.draft.totals())
-    }
-
-    /// The piece that follows `slice`, if it is due too. It may run while `slice` is executed.
-    pub fn chore_after(&self, slice: &Slice) -> Option<Chore> {
-        self.cleaner.chore_after(slice, &self.reader, self.draft.totals())
-    }
-
     /// Whether the log is at its limit, so that commands must wait for the next slice.
     pub fn clients_must_wait(&self) -> bool {
         self.cleaner.clients_must_wait(self.draft.totals())
@@ -75,7 +66,7 @@ impl Executor {
         let history_bytes = self.machine.history_bytes(&self.draft)?;
         self.cleaner.count(work.now, before, self.draft.totals(), history_bytes);
         // In slots after the commands', so that no reply waits for a slice's bytes.
-        if let Some(slice) = work.slice.filter(|slice| self.cleaner.expects(slice)) {
+        if let Some(slice) = work.slice {
             self.rewrite(slice, &mut executed)?;
         }
         self.cleaner.squeeze(work.low_on_space, self.draft.totals(), self.draft.slot());
@@ -108,7 +99,7 @@ impl Executor {
     }
 
     fn rewrite(&mut self, slice: Slice, executed: &mut Vec<Executed>) -> Result<()> {
-        let trim = self.cleaner.advance(&slice);
+        let (trim, before) = (self.cleaner.advance(&slice), self.draft.totals());
         // In smaller batches the entries' own overhead would be garbage enough to clean for ever.
         let bytes_max =
             self.options.batch_bytes_max.max(4096 + 32 * self.options.block_bytes as usize);
@@ -116,7 +107,7 @@ impl Executor {
             if self.draft.open_bytes() >= bytes_max {
                 executed.push(self.seal(Vec::new())?);
             }
-            self.draft.rewrite(row, slice.judged_at)?;
+            self.draft.rewrite(row)?;
         }
         if let Some((to, bytes)) = trim {
             self.draft.trim(to, bytes);
@@ -124,6 +115,8 @@ impl Executor {
         if trim.is_some() || self.draft.open_bytes() > 0 {
             executed.push(self.seal(Vec::new())?);
         }
+        let (after, trimmed) = (self.draft.totals(), trim.map_or(0, |(_, bytes)| bytes));
+        self.cleaner.count_rewritten(after.log_bytes + trimmed - before.log_bytes, after);
         Ok(())
     }
 

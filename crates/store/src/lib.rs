@@ -25,12 +25,14 @@ mod entries;
 mod error;
 mod executor;
 mod folder;
+mod forecast;
 pub mod index;
 mod merge;
 mod options;
 mod reader;
 mod row;
 mod scribe;
+mod sifter;
 mod snapshot;
 
 use bytes::Bytes;
@@ -48,6 +50,7 @@ pub use options::Options;
 pub use reader::{Reader, Usage};
 pub use row::{Footprint, Row};
 pub use scribe::Scribe;
+pub use sifter::Sifter;
 pub use snapshot::Snapshot;
 
 /// Code that reads and writes the map. It runs only on the leader, and only what it writes is

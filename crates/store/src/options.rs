@@ -19,7 +19,7 @@ pub struct Options {
     pub block_bytes: u32,
     pub log_bytes_floor: u64,
     pub log_to_live_ratio: f64,
-    /// How much of the log one chore reads.
+    /// How much of the log one chore reads, at least.
     pub chore_bytes: usize,
     /// How fast cleaning goes on top of the pace that clients set.
     pub idle_cleaning_bytes_per_second: u64,

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use dealing::Plaintext;
 use paxos::{Ballot, KeeperId, Leader, Slot};
-use store::{Executed, Executor, Slice, Work};
+use store::{Executed, Executor, Sifter, Slice, Work};
 
 use super::{Context, Finished};
 use crate::messages::{MESSAGE_BYTES, Message, Outcome, Refusal, Ticket, Write, fill};
@@ -35,7 +35,7 @@ pub(super) struct Intake {
     last_batch_commands: u32,
     /// The last run made slots, so housekeeping may have more to do.
     was_productive: bool,
-    cleaning: Cleaning,
+    sifter: Sifter,
     /// Even a failed compare waits here, since it has read uncommitted state.
     replies: VecDeque<(Slot, Client, Bytes)>,
 }
@@ -46,25 +46,20 @@ struct Queued {
     deadline: Duration,
 }
 
-enum Cleaning {
-    Idle,
-    Sifting,
-    Sifted(Slice),
-}
-
 impl Intake {
     pub fn new(cx: &Context) -> Self {
         let (machine, options) = (cx.settings.machine.clone(), cx.settings.store.clone());
+        let executor = Box::new(Executor::new(cx.log.reader().clone(), machine, options));
         Self {
             queue: VecDeque::new(),
             queue_bytes: 0,
             closed: false,
-            executor: Some(Box::new(Executor::new(cx.log.reader().clone(), machine, options))),
+            sifter: Sifter::new(&executor),
+            executor: Some(executor),
             executing: Vec::new(),
             executed_at: Duration::ZERO,
             last_batch_commands: 0,
             was_productive: false,
-            cleaning: Cleaning::Idle,
             replies: VecDeque::new(),
         }
     }
@@ -119,6 +114,7 @@ impl Intake {
         batches: Vec<Executed>,
         first: Slot,
     ) -> Vec<Plaintext> {
+        self.sifter.consult(&executor);
         self.executor = Some(executor);
         self.was_productive = !batches.is_empty();
         let mut clients = self.executing.drain(..);
@@ -134,8 +130,8 @@ impl Intake {
         proposals
     }
 
-    pub fn finish_sifting(&mut self, slice: Slice) {
-        self.cleaning = Cleaning::Sifted(slice);
+    pub fn finish_sifting(&mut self, slices: Vec<Slice>) {
+        self.sifter.finish(slices);
     }
 
     pub fn end(mut self, leader: &Leader, cx: &mut Context) {
@@ -161,10 +157,7 @@ impl Intake {
     }
 
     fn sift(&mut self, ballot: Ballot, cx: &mut Context) {
-        if let (Cleaning::Idle, Some(executor)) = (&self.cleaning, &mut self.executor)
-            && let Some(chore) = executor.next_chore()
-        {
-            self.cleaning = Cleaning::Sifting;
+        if let Some(chore) = self.sifter.next_chore() {
             cx.run(Lane::Any, ballot, move || Ok(Finished::Sifted(chore.run()?)));
         }
     }
@@ -186,12 +179,15 @@ impl Intake {
 
         // A lone write goes at once. Under load, a batch gathers for one interval or until full.
         let has_work = admissible > 0 && !self.queue.is_empty();
-        let pause = if matches!(self.cleaning, Cleaning::Sifted(_))
+        // A slice goes along with it: a run of its own would cost every acceptor another sync.
+        let pause = if admissible == 0 && self.sifter.has_slice()
             || has_work && self.queue_bytes >= tuning.batch_bytes_max
         {
             Duration::ZERO
         } else if has_work {
             tuning.batch_interval.min(GATHERING_PER_COMMAND * self.last_batch_commands)
+        } else if self.sifter.has_slice() {
+            tuning.batch_interval
         } else if self.was_productive {
             tuning.batch_interval * 3
         } else {
@@ -207,21 +203,11 @@ impl Intake {
         self.executing = clients;
         self.executed_at = cx.now;
         self.last_batch_commands = count.max(1) as u32;
-        let slice = match std::mem::replace(&mut self.cleaning, Cleaning::Idle) {
-            Cleaning::Sifted(slice) => Some(slice),
-            unfinished => {
-                self.cleaning = unfinished;
-                None
-            }
-        };
+        let slice = self.sifter.take_slice();
         let low_on_space = leader.is_low_on_space() || cx.log.reader().usage().low_on_space;
         let committed = cx.log.reader().snapshot();
         let work = Work { committed, commands, slice, now: wall_clock, low_on_space };
         let mut executor = self.executor.take().expect("checked above");
-        if let Some(chore) = work.slice.as_ref().and_then(|slice| executor.chore_after(slice)) {
-            self.cleaning = Cleaning::Sifting;
-            cx.run(Lane::Any, leader.ballot(), move || Ok(Finished::Sifted(chore.run()?)));
-        }
         cx.run(Lane::Executor, leader.ballot(), move || {
             let batches = executor.run(work)?;
             Ok(Finished::Executed { executor, batches })

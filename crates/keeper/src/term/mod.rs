@@ -51,7 +51,7 @@ enum Stage {
 pub(crate) enum Finished {
     Rebuilt(usize, Run),
     Executed { executor: Box<Executor>, batches: Vec<Executed> },
-    Sifted(Slice),
+    Sifted(Vec<Slice>),
     Courier(courier::Finished),
 }
 
@@ -198,8 +198,8 @@ impl Term {
                 let batches = intake.finish_executing(executor, batches, cx.log.end());
                 self.propose(batches, cx);
             }
-            (Finished::Sifted(slice), Stage::Serving { intake, .. }) => {
-                intake.finish_sifting(slice)
+            (Finished::Sifted(slices), Stage::Serving { intake, .. }) => {
+                intake.finish_sifting(slices)
             }
             (Finished::Courier(finished), _) => self.courier.finish(finished, &mut self.leader, cx),
             _ => unreachable!("a stage outlasts its jobs"),

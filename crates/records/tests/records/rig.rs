@@ -12,7 +12,7 @@ use etcd_proto::*;
 use paxos::{ClusterId, DealingId, ShardId, Slot, Tag};
 use prost::Message;
 use records::{Budget, Failure, Records, Rejection, Request, Retention};
-use store::{Applier, Executor, Folder, Options, Reader, Scribe, View, Work};
+use store::{Applier, Executor, Folder, Options, Reader, Scribe, Sifter, View, Work};
 use tempfile::TempDir;
 
 pub const FOREVER: Retention = Retention { age: Duration::MAX, bytes: u64::MAX };
@@ -27,6 +27,7 @@ pub struct Rig {
     /// The bytes of all batches so far.
     pub logged_bytes: usize,
     executor: Executor,
+    sifter: Sifter,
     applier: Applier,
     scribe: Scribe,
     in_flight: VecDeque<Entry>,
@@ -45,10 +46,12 @@ impl Rig {
         let folder = TempDir::new().unwrap();
         let (applier, scribe, reader) =
             Folder::lock(folder.path(), options.clone()).unwrap().open().unwrap();
+        let executor = Executor::new(reader.clone(), Arc::new(Records::new(retention)), options);
         Self {
             now: SystemTime::UNIX_EPOCH + Duration::from_secs(1_800_000_000),
             low_on_space: false,
-            executor: Executor::new(reader.clone(), Arc::new(Records::new(retention)), options),
+            sifter: Sifter::new(&executor),
+            executor,
             reader,
             logged_bytes: 0,
             applier,
@@ -61,7 +64,7 @@ impl Rig {
 
     /// Executes, along with any housekeeping and cleaning that is due, but commits nothing.
     pub fn execute(&mut self, commands: Vec<Bytes>) -> Vec<Outcome> {
-        let slice = self.executor.next_chore().map(|chore| chore.run().unwrap());
+        let slice = self.sifter.sift(&self.executor).unwrap();
         let committed = self.reader.snapshot();
         let work =
             Work { committed, commands, slice, now: self.now, low_on_space: self.low_on_space };

@@ -114,8 +114,8 @@ fn a_delete_in_flight_is_not_undone_by_a_slice() {
     let slice = loop {
         rig.execute(vec![vec![put("hot", 8000)]], None);
         rig.commit(1);
-        if let Some(chore) = rig.executor.next_chore() {
-            break chore.run().unwrap();
+        if let Some(slice) = rig.sifter.sift(&rig.executor).unwrap() {
+            break slice;
         }
     };
     rig.execute(vec![vec![delete("doomed")]], None);
@@ -130,7 +130,7 @@ fn a_chore_may_run_after_the_next_leader_has_trimmed_its_entries() {
     let chore = loop {
         rig.execute(vec![vec![put("hot", 8000)]], None);
         rig.commit(1);
-        if let Some(chore) = rig.executor.next_chore() {
+        if let Some(chore) = rig.sifter.next_chore() {
             break chore;
         }
     };

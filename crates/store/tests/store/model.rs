@@ -7,7 +7,7 @@ use paxos::{Chain, Slot};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use segments::MemoryDisk;
-use store::{Error, Folder, Options, Slice, Snapshot};
+use store::{Error, Folder, Options, Snapshot};
 
 use crate::rig::{Rig, in_memory, options};
 use crate::script::{Map, Step, contents};
@@ -45,7 +45,6 @@ struct Run {
     rng: StdRng,
     rig: Rig,
     disk: Option<Arc<MemoryDisk>>,
-    slice: Option<Slice>,
     /// An earlier snapshot, what it showed, and whether its store has been replaced since.
     held: Option<(Snapshot, Map, bool)>,
 }
@@ -54,7 +53,7 @@ impl Run {
     fn new(seed: u64, folder: Folder, disk: Option<Arc<MemoryDisk>>) -> Self {
         println!("seed {seed}");
         let rig = Rig::new(folder, small());
-        Self { rng: StdRng::seed_from_u64(seed), rig, disk, slice: None, held: None }
+        Self { rng: StdRng::seed_from_u64(seed), rig, disk, held: None }
     }
 
     fn go(mut self, steps: usize) {
@@ -74,15 +73,13 @@ impl Run {
             0..350 => {
                 let commands = (0..self.rng.random_range(0..5)).map(|_| self.command()).collect();
                 self.rig.pass(Duration::from_millis(1));
-                let slice = self.slice.take();
-                let next = slice.as_ref().and_then(|slice| self.rig.executor.chore_after(slice));
-                self.slice = next.map(|chore| chore.run().unwrap());
+                let slice = self.rig.sifter.take_slice();
                 self.rig.execute(commands, slice);
             }
             350..550 => self.rig.commit(self.rng.random_range(0..8)),
             550..800 => {
-                if let Some(chore) = self.rig.executor.next_chore() {
-                    self.slice = Some(chore.run().unwrap());
+                if let Some(chore) = self.rig.sifter.next_chore() {
+                    self.rig.sifter.finish(chore.run().unwrap());
                 }
             }
             800..920 => self.rig.scribe.work().unwrap(),

@@ -10,7 +10,7 @@ use dealing::{Entry, Plaintext, Seed};
 use paxos::{ClusterId, DealingId, ShardId, Slot, Tag};
 use segments::MemoryDisk;
 use store::index::MemoryIndex;
-use store::{Applier, Executor, Folder, Options, Reader, Scribe, Slice, Work};
+use store::{Applier, Executor, Folder, Options, Reader, Scribe, Sifter, Slice, Work};
 
 use crate::script::{Map, Script, Step, contents, encode, follow};
 
@@ -20,6 +20,7 @@ pub struct Rig {
     pub scribe: Scribe,
     pub reader: Reader,
     pub executor: Executor,
+    pub sifter: Sifter,
     pub folder: Folder,
     /// Every committed entry, trimmed or not.
     pub log: Vec<Entry>,
@@ -55,8 +56,10 @@ pub fn files(folder: &Path) -> Vec<PathBuf> {
 impl Rig {
     pub fn new(folder: Folder, options: Options) -> Self {
         let (applier, scribe, reader) = folder.open().unwrap();
+        let executor = Executor::new(reader.clone(), Arc::new(Script), options.clone());
         Self {
-            executor: Executor::new(reader.clone(), Arc::new(Script), options.clone()),
+            sifter: Sifter::new(&executor),
+            executor,
             options,
             applier,
             scribe,
@@ -87,6 +90,7 @@ impl Rig {
         self.propose(Plaintext::default(), Vec::new());
         self.commit(1);
         self.executor = Executor::new(self.reader.clone(), Arc::new(Script), self.options.clone());
+        self.sifter = Sifter::new(&self.executor);
     }
 
     /// Checks each reply, and leaves the batches in flight.
@@ -108,6 +112,7 @@ impl Rig {
             self.propose(executed.batch, batched);
         }
         assert!(commands.next().is_none(), "a command got no slot");
+        self.sifter.consult(&self.executor);
     }
 
     pub fn commit(&mut self, batches: usize) {
@@ -159,8 +164,8 @@ impl Rig {
 
     fn do_chores(&mut self) -> usize {
         let mut chores = 0;
-        while let Some(chore) = self.executor.next_chore() {
-            self.execute(Vec::new(), Some(chore.run().unwrap()));
+        while let Some(slice) = self.sifter.sift(&self.executor).unwrap() {
+            self.execute(Vec::new(), Some(slice));
             self.commit(usize::MAX);
             chores += 1;
         }

@@ -23,6 +23,11 @@ use crate::{Options, Slice};
 /// the log overshoot by 1/32 of the live bytes at worst.
 const PACE_MAX: f64 = 32.0;
 
+/// The least paces. The first holds a log level at twice its live bytes, and the second brings
+/// one back under its limit in about a pass.
+const PACE_OVER_AIM: f64 = 2.0;
+const PACE_OVER_LIMIT: f64 = 4.0;
+
 /// The part of the room, as a divisor, that lies between the aim and the limit.
 const MARGIN: u64 = 16;
 
@@ -91,7 +96,8 @@ impl Cleaner {
             let for_time = self.options.idle_cleaning_bytes_per_second as f64
                 * elapsed.unwrap_or_default().as_secs_f64();
             let topped_up = self.owed_bytes.saturating_add(for_time as i64).min(most);
-            let for_clients = (self.pace(after).max(2.0) * written as f64) as i64;
+            let least = if log_bytes > limit { PACE_OVER_LIMIT } else { PACE_OVER_AIM };
+            let for_clients = (self.pace(after).max(least) * written as f64) as i64;
             if log_bytes >= self.ceiling {
                 // A second pass would find no more garbage, and clients would wait for it in vain.
                 let one_pass = (log_bytes as i64).max(most);

@@ -72,6 +72,62 @@ fn the_disk_levels_off_within_the_bound_and_clients_never_wait() {
     }
 }
 
+/// The most that 50 writes in a row logged, for each of their own bytes, and the peak on disk.
+fn worst_of_hot_writes(rig: &mut Rig, disk: &dyn Disk) -> (f64, u64) {
+    let (mut burst, mut peak) = (0, 0);
+    for _ in 0..40 {
+        let first = rig.log.len();
+        for _ in 0..50 {
+            rig.write(vec![put(0, 8000)]);
+            peak = peak.max(bytes_on(disk));
+        }
+        burst = rig.log[first..].iter().map(|entry| entry.batch.len()).sum::<usize>().max(burst);
+    }
+    (burst as f64 / (50.0 * 8000.0), peak)
+}
+
+#[test]
+fn the_cold_rows_of_a_bulk_load_are_rewritten_at_an_even_pace() {
+    let (folder, disk, _) = in_memory(&scaled());
+    let mut rig = Rig::new(folder, scaled());
+    fill(&mut rig, 500);
+    let (burst, _) = worst_of_hot_writes(&mut rig, &*disk);
+    assert!(burst < 3.5, "{burst:.1} bytes logged per byte");
+}
+
+/// Rows that were overwritten once and then left alone are expected to die, and do not.
+#[test]
+fn the_bound_has_slack_even_when_the_forecast_is_wrong() {
+    for (rows, new_leader) in [(120, false), (120, true), (500, false), (500, true)] {
+        let (folder, disk, _) = in_memory(&scaled());
+        let mut rig = Rig::new(folder, scaled());
+        (0..3 * rows).for_each(|write| _ = rig.write(vec![put(write % rows, 8000)]));
+        if new_leader {
+            rig.change_leader();
+        }
+        let bound = scaled().log_bytes_floor.max(2 * 8000 * rows as u64);
+        let (_, peak) = worst_of_hot_writes(&mut rig, &*disk);
+        println!("{rows} rows: peak {peak} of {bound}");
+        assert!(peak < bound - bound / 25);
+    }
+}
+
+#[test]
+fn deleting_much_of_a_full_log_holds_no_client_up() {
+    let mut rig = rig();
+    fill(&mut rig, 1000);
+    (0..2000).for_each(|write| _ = rig.write(vec![put(write % 10, 8000)]));
+    rig.write((500..1000).map(delete).collect());
+    for _ in 0..1000 {
+        let first = rig.log.len();
+        rig.execute((0..8).map(|row| vec![put(row, 1000)]).collect(), None);
+        assert!(!rig.executor.clients_must_wait());
+        rig.write(Vec::new());
+        assert!(rig.log.len() - first < 12, "cleaning crowds clients out");
+    }
+    assert!(rig.reader.usage().log_bytes < 2 * rig.reader.usage().live_bytes);
+}
+
 #[test]
 fn tiny_writes_synced_one_by_one_stay_within_the_bound() {
     let options = Options { block_bytes: 4096, chore_bytes: 64 << 10, ..options(2 * SEGMENT, 8) };

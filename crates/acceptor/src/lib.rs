@@ -19,9 +19,7 @@ mod storage;
 mod workers;
 
 use std::io;
-use std::path::PathBuf;
 
-use paxos::ShardId;
 use paxos::acceptor::Seat;
 
 pub use contents::Contents;
@@ -50,11 +48,6 @@ impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
         Self::Disk(error.into())
     }
-}
-
-/// Where, within all that a node stores, one shard's ledger and shares are.
-pub fn shard_folder(data_dir: PathBuf, shard: ShardId) -> PathBuf {
-    data_dir.join(format!("shard-{shard}"))
 }
 
 fn describe(Seat { cluster, shard, number }: &Seat) -> String {

@@ -1,4 +1,4 @@
-//! The acceptor as a process. The rules run on the network's threads, under one lock, and never
+//! The acceptor as a process. Each shard's rules run on the network's threads, under one lock, and never
 //! wait for the disk; that is left to three threads, so that none holds up another:
 //!
 //! ```text
@@ -8,6 +8,7 @@
 //!                       scrubber
 //! ```
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc;
@@ -21,10 +22,12 @@ use paxos::acceptor::{Effect, Seat};
 use paxos::{Acceptor, Incarnation, Reply, Request, ShardId, Sharing};
 use segments::RealDisk;
 use serde_json::json;
+use tenancy::{Landlord, Tenancy};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use crate::status::{State, Status};
 use crate::workers::{self, Job};
-use crate::{Options, Shelf, Storage, shard_folder};
+use crate::{Options, Shelf, Storage};
 
 /// A leader keeps at most 32 MiB in flight, but each new session may add as much again.
 const QUEUE_BYTES_MAX: u64 = 128 << 20;
@@ -40,65 +43,109 @@ struct Server {
     queued_bytes: Arc<AtomicU64>,
 }
 
+/// The process, which has a [`Server`] for each of its shards.
+struct Host {
+    identity: Identity,
+    listener: net::Listener,
+    servers: Arc<Mutex<BTreeMap<ShardId, Arc<Server>>>>,
+    faults: UnboundedSender<anyhow::Error>,
+}
+
+/// What keeps one shard's threads going, and the threads.
+struct Tenant {
+    service: net::Service,
+    scrubbing: mpsc::Sender<()>,
+    threads: Vec<std::thread::JoinHandle<()>>,
+}
+
 /// Runs the acceptor called `name`. Returns only on a fault that it must not carry on after.
 pub async fn serve(cluster: Cluster, name: &str) -> anyhow::Result<()> {
-    let (number, node) = (cluster.acceptors().find(|(_, node)| node.name == name))
+    (cluster.node(name).and_then(|node| node.share))
         .with_context(|| format!("{} has no acceptor called {name}", cluster.path().display()))?;
     let identity = Identity::load(&cluster, name)?;
-    let seat = Seat { cluster: cluster.id, shard: ShardId(0), number };
-    let folder = shard_folder(cluster.data_dir(name), seat.shard);
-    let tuning = cluster.tuning_of(node);
-    let options = Options {
-        // A file then spans as many slots as a keeper's does, and is freed by as few trims.
-        segment_bytes: match cluster.sharing {
-            Sharing::Ssms => tuning.segment_bytes.div_ceil(cluster.quorums().threshold() as u64),
-            Sharing::Shamir => tuning.segment_bytes,
-        },
-        reserve_bytes: tuning.reserve_bytes,
-        quota_bytes: tuning.quota_bytes,
+    let servers = Arc::<Mutex<BTreeMap<ShardId, Arc<Server>>>>::default();
+    let watched = servers.clone();
+    let status = move || {
+        let servers = watched.lock().clone();
+        json!({ "shards": BTreeMap::from_iter(servers.iter().map(|(id, it)| (id, it.status()))) })
     };
-    let disk = Arc::new(RealDisk::open(&folder)?);
-    let (storage, ledger, committed) =
-        tokio::task::spawn_blocking(move || Storage::open(disk, seat, options))
-            .await?
-            .with_context(|| format!("cannot start from {}", folder.display()))?;
-    let shelf = storage.shelf().clone();
-    tracing::info!(
-        "{name} starts unproven, holding {} slots",
-        shelf.span().end - shelf.span().start
-    );
+    let listener = net::listen(&identity, status).await?;
+    let (faults, mut fault) = unbounded_channel();
+    let host = Host { identity: identity.clone(), listener, servers, faults };
+    let tenancy = Tenancy::begin(&identity, host).await?;
+    Err(tokio::select! {
+        error = identity.revoked() => error.into(),
+        error = tenancy.follow() => error,
+        Some(error) = fault.recv() => error,
+    })
+}
 
-    let (faults, mut fault) = tokio::sync::mpsc::unbounded_channel();
-    let spawn = |name: &str, work: Box<dyn FnOnce() -> crate::Result<()> + Send>| {
-        let faults = faults.clone();
-        let thread = std::thread::Builder::new().name(name.into());
-        thread.spawn(move || drop(work().map_err(|error| faults.send(error))))
-    };
-    let (writer, jobs) = mpsc::channel();
-    let (fetcher, fetches) = mpsc::sync_channel(FETCHES_MAX);
-    let (_serving, stopped) = mpsc::channel();
-    let (to_fetch, to_scrub) = (shelf.clone(), shelf.clone());
-    spawn("writer", Box::new(move || workers::write(storage, jobs, fetcher)))?;
-    spawn("fetcher", Box::new(move || workers::fetch(to_fetch, fetches)))?;
-    spawn("scrubber", Box::new(move || workers::scrub(to_scrub, &tuning, stopped)))?;
+impl Landlord for Host {
+    type Tenant = Tenant;
 
-    let incarnation = Incarnation(rand::random());
-    let rules = Mutex::new(Acceptor::new(seat, incarnation, ledger, committed, Duration::ZERO));
-    let started = Instant::now();
-    let server = Arc::new(Server { rules, started, shelf, writer, queued_bytes: Arc::default() });
-    let watched = server.clone();
-    let _listener = net::listen(
-        &identity,
-        move || watched.status(),
-        move |_, request, replies| server.handle(request, replies),
-    )
-    .await?;
+    async fn open(
+        &self,
+        cluster: &Cluster,
+        shard: ShardId,
+        _: config::Seat,
+    ) -> anyhow::Result<Tenant> {
+        let node = self.identity.node();
+        let seat = Seat { cluster: cluster.id, shard, number: node.share.expect("an acceptor") };
+        let (folder, tuning) = (cluster.shard_dir(&node.name, shard), cluster.tuning_of(node));
+        let options = Options {
+            // A file then spans as many slots as a keeper's does, and is freed by as few trims.
+            segment_bytes: match cluster.sharing {
+                Sharing::Ssms => {
+                    tuning.segment_bytes.div_ceil(cluster.quorums().threshold() as u64)
+                }
+                Sharing::Shamir => tuning.segment_bytes,
+            },
+            reserve_bytes: tuning.reserve_bytes,
+            quota_bytes: tuning.quota_bytes,
+        };
+        let disk = Arc::new(RealDisk::open(&folder)?);
+        let (storage, ledger, committed) =
+            tokio::task::spawn_blocking(move || Storage::open(disk, seat, options))
+                .await?
+                .with_context(|| format!("cannot start from {}", folder.display()))?;
+        let shelf = storage.shelf().clone();
+        let slots = shelf.span().end - shelf.span().start;
+        tracing::info!("{} starts unproven, holding {slots} slots", node.name);
 
-    tokio::select! {
-        error = identity.revoked() => Err(error.into()),
-        Some(error) = fault.recv() => {
-            Err(anyhow!(error).context(format!("stopping, because {} failed", folder.display())))
-        }
+        let spawn = |name: &str, work: Box<dyn FnOnce() -> crate::Result<()> + Send>| {
+            let (faults, span) = (self.faults.clone(), tracing::Span::current());
+            let failure = format!("stopping, because {} failed", folder.display());
+            std::thread::Builder::new().name(name.into()).spawn(move || {
+                if let Err(error) = span.in_scope(work) {
+                    _ = faults.send(anyhow!(error).context(failure));
+                }
+            })
+        };
+        let (writer, jobs) = mpsc::channel();
+        let (fetcher, fetches) = mpsc::sync_channel(FETCHES_MAX);
+        let (scrubbing, stopped) = mpsc::channel();
+        let (to_fetch, to_scrub) = (shelf.clone(), shelf.clone());
+        let threads = vec![
+            spawn("writer", Box::new(move || workers::write(storage, jobs, fetcher)))?,
+            spawn("fetcher", Box::new(move || workers::fetch(to_fetch, fetches)))?,
+            spawn("scrubber", Box::new(move || workers::scrub(to_scrub, &tuning, stopped)))?,
+        ];
+
+        let incarnation = Incarnation(rand::random());
+        let rules = Mutex::new(Acceptor::new(seat, incarnation, ledger, committed, Duration::ZERO));
+        let started = Instant::now();
+        let server =
+            Arc::new(Server { rules, started, shelf, writer, queued_bytes: Arc::default() });
+        self.servers.lock().insert(shard, server.clone());
+        let service =
+            self.listener.serve(shard, move |_, request, replies| server.handle(request, replies));
+        Ok(Tenant { service, scrubbing, threads })
+    }
+
+    async fn close(&self, shard: ShardId, Tenant { service, scrubbing, threads }: Tenant) {
+        drop((service, scrubbing, self.servers.lock().remove(&shard)));
+        let join = move || threads.into_iter().for_each(|thread| drop(thread.join()));
+        _ = tokio::task::spawn_blocking(join).await;
     }
 }
 
@@ -126,10 +173,10 @@ impl Server {
         }
     }
 
-    fn status(&self) -> serde_json::Value {
+    fn status(&self) -> Status {
         let rules = self.rules.lock();
         let span = self.shelf.span();
-        json!(Status {
+        Status {
             state: if rules.is_proven() { State::Voting } else { State::CatchingUp },
             start: span.start,
             end: span.end,
@@ -137,6 +184,6 @@ impl Server {
             damaged_slots: self.shelf.damaged_slots(),
             disk_bytes: self.shelf.bytes_on_disk(),
             low_on_space: self.shelf.health().low_on_space,
-        })
+        }
     }
 }

@@ -42,13 +42,17 @@ async fn lead(cluster: &Cluster) {
     let node = cluster.node(NAME).unwrap();
     let (events, mut inbox) = tokio::sync::mpsc::unbounded_channel();
     let identity = Identity::load(cluster, "keeper-a1").unwrap();
-    let link = net::dial(&identity, node, move |event| drop(events.send(event)));
+    let link = net::dial(
+        &identity,
+        net::Peer::Seat(ShardId(0), cluster.shards()[0].seat_of(NAME).unwrap()),
+        move |event| drop(events.send(event)),
+    );
     assert!(matches!(inbox.recv().await, Some(Event::Connected)));
     let mut reply = async || match inbox.recv().await {
         Some(Event::Message(reply)) => reply,
         _ => panic!("the connection broke"),
     };
-    let status = async || net::ask_status(cluster, node).await.unwrap();
+    let status = async || net::ask_status(cluster, node).await.unwrap()["shards"]["0"].take();
 
     link.send(Request::Prepare(Prepare { ballot: BALLOT, attempt: 0 }));
     let Reply::Promise(promise) = reply().await else { panic!("no promise") };

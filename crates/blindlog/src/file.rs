@@ -5,8 +5,9 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use config::Cluster;
-use toml_edit::{DocumentMut, Table, Value};
+use config::{Cluster, Shard};
+use paxos::Slot;
+use toml_edit::{Array, DocumentMut, InlineTable, Table, Value};
 
 pub struct ClusterFile {
     pub document: DocumentMut,
@@ -29,6 +30,22 @@ impl ClusterFile {
             .with_context(|| format!("{} has no [[{kind}]] named {name}", self.path.display()))
     }
 
+    pub fn set_shard(&mut self, shard: &Shard) -> Result<()> {
+        let tables = self.document.get_mut("shard").and_then(|item| item.as_array_of_tables_mut());
+        let table = tables.and_then(|tables| tables.get_mut(shard.id.0.into()));
+        let table = table.with_context(|| format!("shard {} has no [[shard]] table", shard.id))?;
+        set(table, "keepers", Array::from_iter(&shard.keepers));
+        set(table, "acceptors", Array::from_iter(&shard.acceptors));
+        set(table, "epoch", i64::try_from(shard.epoch)?);
+        match &shard.moving {
+            Some(it) => {
+                set(table, "moving", InlineTable::from_iter([("from", &it.from), ("to", &it.to)]))
+            }
+            None => drop(table.remove("moving")),
+        }
+        Ok(())
+    }
+
     pub fn moved_to(self, path: PathBuf) -> Self {
         Self { path, ..self }
     }
@@ -44,6 +61,12 @@ impl ClusterFile {
         net::pki::write_whole(&self.path.canonicalize()?, &text, mode)?;
         Ok(cluster)
     }
+}
+
+/// One slot for each shard, in a list unless there is only one.
+pub fn slots(slots: &[Slot]) -> Result<Value> {
+    let numbers = slots.iter().map(|slot| i64::try_from(slot.0)).collect::<Result<Vec<_>, _>>()?;
+    Ok(if let [only] = numbers[..] { only.into() } else { Array::from_iter(numbers).into() })
 }
 
 /// Sets a key, and keeps the comments around it.

@@ -1,5 +1,7 @@
 //! The `blindlog` program. Each command has a module of its own.
 
+mod apply;
+mod census;
 mod certify;
 mod dev;
 mod file;
@@ -7,6 +9,7 @@ mod inspect;
 mod logging;
 mod output;
 mod plan;
+mod rebalance;
 mod recover;
 mod replace;
 mod serve;
@@ -46,6 +49,10 @@ enum Command {
     Bench(Box<bench::Args>),
     /// Replace or move a node while the cluster runs, and revoke its old certificate
     Replace(replace::Args),
+    /// Send an edited cluster.toml to every node, which follow it without a restart
+    Apply(apply::Args),
+    /// Move shards onto new machines, or off old ones, while the cluster runs
+    Rebalance(rebalance::Args),
     /// Salvage a lost cluster's records into a new one, from three or more acceptors' folders
     Recover(recover::Args),
 }
@@ -66,6 +73,8 @@ fn main() -> ExitCode {
         Command::Certify(args) => certify::run(args),
         Command::Bench(args) => run_on(1, bench::run(*args)),
         Command::Recover(args) => recover::run(args),
+        Command::Apply(args) => run_on(1, apply::run(args)),
+        Command::Rebalance(args) => run_on(1, rebalance::run(args)),
         Command::Replace(args) => run_on(1, replace::run(args)),
     };
     match outcome {

@@ -4,7 +4,6 @@
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use config::{Cluster, Node, Role};
@@ -49,10 +48,11 @@ async fn play_role(cluster: Cluster, node: &Node) -> Result<()> {
     match node.role {
         Role::Acceptor => acceptor::serve(cluster, &node.name).await,
         Role::Keeper => {
-            let records = Records::new(Retention::from(&cluster.tuning));
-            let keeper = keeper::start(cluster.clone(), &node.name, Arc::new(records)).await?;
+            let retention = Retention::from(&cluster.tuning_of(node));
+            let keeper =
+                keeper::start(cluster, &node.name, move || Records::new(retention)).await?;
             tokio::select! {
-                outcome = etcd_api::serve(cluster, &node.name, keeper.clone()) => outcome,
+                outcome = etcd_api::serve(keeper.clone()) => outcome,
                 fault = keeper.stopped() => Err(fault),
             }
         }

@@ -9,6 +9,7 @@ use config::Cluster;
 use keeper::{AcceptorState, Lag};
 use serde_json::{Value, json};
 
+use crate::census::{Answer, Census, Overview};
 use crate::output::{counted, say, table};
 use crate::survey::{Seen, State, Survey};
 
@@ -24,56 +25,118 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let cluster = Cluster::load(&args.config)?;
-    let survey = Survey::take(&cluster).await;
-    // A certificate missing here says nothing about the nodes, so they must not be called down.
-    if let Err(error @ net::Error::File { .. }) = &survey.nodes[0].answer {
-        anyhow::bail!("{error}");
-    }
+    let census = Census::take(&cluster).await;
+    census.check_own_certificate()?;
+    let overview = census.overview();
     if args.json {
-        say(format!("{:#}", to_json(&survey)));
-    } else {
-        let rows = survey.nodes.iter().map(|seen| row(&survey, seen));
-        say(table(["NODE", "ZONE", "STATE", "SLOTS BEHIND", "LOG", ""], rows));
-        say(format!("\n{}", survey.verdict()));
+        say(format!("{:#}", to_json(&census, &overview)));
+        return Ok(());
     }
+    let rows = census.answers.iter().map(|answer| row(&overview, answer));
+    say(table(["NODE", "ZONE", "STATE", "SLOTS BEHIND", "LOG", ""], rows));
+    if overview.shards.len() > 1 {
+        let rows = overview.shards.iter().map(shard_row);
+        say(format!("\n{}", table(["SHARD", "LEADER", "SLOTS", "RECORDS", "SPARE", ""], rows)));
+    }
+    say(format!("\n{}", overview.verdict()));
     Ok(())
 }
 
-fn to_json(survey: &Survey) -> Value {
-    let nodes = survey.nodes.iter().map(|seen| {
-        let (key, value) = match &seen.answer {
-            Ok(details) => ("details", details.clone()),
+fn to_json(census: &Census, overview: &Overview) -> Value {
+    let nodes = census.answers.iter().map(|answer| {
+        let (key, value) = match &answer.said {
+            Ok(said) => ("details", details(said, overview)),
             Err(error) => ("error", json!(error.to_string())),
         };
         json!({
-            "name": seen.node.name,
-            "role": seen.node.role,
-            "zone": seen.node.zone,
-            "state": seen.state,
-            "slots_behind": lag(survey, seen).map(|lag| lag.slots),
+            "name": answer.node.name,
+            "role": answer.node.role,
+            "zone": answer.node.zone,
+            "state": overview.state_of(answer),
+            "slots_behind": slots_behind(overview, answer),
             key: value,
         })
     });
+    let shards = overview.shards.iter().map(|survey| {
+        let nodes = survey.nodes.iter().map(|it| json!({ "name": it.node.name, "state": it.state }));
+        json!({
+            "id": survey.shard.id,
+            "serving": survey.is_serving(),
+            "leader": survey.leader().map(|(node, _)| &node.name),
+            "moving": survey.shard.moving.as_ref().map(|it| json!({ "from": it.from, "to": it.to })),
+            "nodes": nodes.collect::<Value>(),
+        })
+    });
     json!({
-        "cluster": survey.cluster.id.to_string(),
-        "serving": survey.serving_leader().is_some() && survey.failures_to_spare().is_some(),
-        "failures_to_spare": survey.failures_to_spare(),
-        "verdict": survey.verdict(),
+        "cluster": census.cluster.id.to_string(),
+        "serving": overview.is_serving(),
+        "failures_to_spare": overview.failures_to_spare(),
+        "verdict": overview.verdict(),
         "nodes": nodes.collect::<Value>(),
+        "shards": shards.collect::<Value>(),
     })
 }
 
-fn row(survey: &Survey, seen: &Seen) -> [String; 6] {
-    let log_bytes = seen.keeper.as_ref().map(|status| status.log_bytes);
-    let log_bytes = log_bytes.or(seen.acceptor.as_ref().map(|status| status.disk_bytes));
+/// With one shard, its figures are the node's.
+fn details(said: &Value, overview: &Overview) -> Value {
+    let mut details = said.as_object().cloned().unwrap_or_default();
+    if let [_] = overview.shards[..] {
+        details.remove("shards");
+        details.extend(said["shards"]["0"].as_object().cloned().unwrap_or_default());
+    }
+    details.into()
+}
+
+fn row(overview: &Overview, answer: &Answer) -> [String; 6] {
+    let seats = Vec::from_iter(overview.seats_of(answer.node));
+    let log_bytes = seats.iter().filter_map(|(_, seen)| {
+        let log_bytes = seen.keeper.as_ref().map(|status| status.log_bytes);
+        log_bytes.or(seen.acceptor.as_ref().map(|status| status.disk_bytes))
+    });
+    let remarks = match (&answer.said, &seats[..]) {
+        (Err(error), _) if error.is_nobody_listening() => "not running".to_owned(),
+        (Err(error), _) => error.to_string(),
+        (Ok(_), [(survey, seen)]) if overview.shards.len() == 1 => remarks(survey, seen).join("; "),
+        (Ok(_), _) => match seats.iter().filter(|(_, seen)| seen.state == State::Leader).count() {
+            0 => counted(seats.len(), "shard"),
+            led => format!("{}, leads {led}", counted(seats.len(), "shard")),
+        },
+    };
     [
-        seen.node.name.clone(),
-        seen.node.zone.clone(),
-        seen.state.to_string(),
-        lag(survey, seen).map(|lag| lag.slots.to_string()).unwrap_or_default(),
-        log_bytes.map(|bytes| ByteSize(bytes).to_string()).unwrap_or_default(),
-        remarks(survey, seen).join("; "),
+        answer.node.name.clone(),
+        answer.node.zone.clone(),
+        overview.state_of(answer).to_string(),
+        slots_behind(overview, answer).map(|slots| slots.to_string()).unwrap_or_default(),
+        log_bytes
+            .reduce(u64::saturating_add)
+            .map(|it| ByteSize(it).to_string())
+            .unwrap_or_default(),
+        remarks,
     ]
+}
+
+fn shard_row(survey: &Survey) -> [String; 6] {
+    let moving =
+        survey.shard.moving.iter().map(|it| format!("moving from {} to {}", it.from, it.to));
+    let troubles = survey.nodes.iter().filter_map(|seen| {
+        let remarks = Some(troubles(survey, seen).join(", ")).filter(|it| !it.is_empty());
+        let state = (!seen.state.is_sound()).then(|| seen.state.to_string());
+        Some(format!("{}: {}", seen.node.name, remarks.or(state)?))
+    });
+    let of_leader = |say: fn(&keeper::Status) -> String| survey.leader().map(|(_, it)| say(it));
+    [
+        survey.shard.id.to_string(),
+        survey.leader().map(|(node, _)| node.name.clone()).unwrap_or_default(),
+        of_leader(|it| format!("{}..{}", it.trim, it.committed)).unwrap_or_default(),
+        of_leader(|it| ByteSize(it.live_bytes).to_string()).unwrap_or_default(),
+        survey.spares().map(|(one, other)| one.min(other).to_string()).unwrap_or_default(),
+        Vec::from_iter(moving.chain(troubles)).join("; "),
+    ]
+}
+
+fn slots_behind(overview: &Overview, answer: &Answer) -> Option<u64> {
+    let lags = overview.seats_of(answer.node).filter_map(|(survey, seen)| lag(survey, seen));
+    lags.map(|lag| lag.slots).reduce(u64::saturating_add)
 }
 
 fn lag(survey: &Survey, seen: &Seen) -> Option<Lag> {
@@ -87,18 +150,19 @@ fn lag(survey: &Survey, seen: &Seen) -> Option<Lag> {
 }
 
 fn remarks(survey: &Survey, seen: &Seen) -> Vec<String> {
+    let leading = seen.keeper.iter().filter(|_| seen.state == State::Leader);
+    let leading =
+        leading.map(|it| format!("ballot {}, slots {}..{}", it.ballot, it.trim, it.committed));
+    leading.chain(troubles(survey, seen)).collect()
+}
+
+fn troubles(survey: &Survey, seen: &Seen) -> Vec<String> {
     let mut remarks = Vec::new();
-    match &seen.answer {
-        Err(error) if error.is_nobody_listening() => remarks.push("not running".to_owned()),
-        Err(error) => remarks.push(error.to_string()),
-        Ok(_) if seen.state == State::CatchingUp => remarks.extend(progress(survey, seen)),
-        Ok(_) => {}
+    if seen.state == State::CatchingUp {
+        remarks.extend(progress(survey, seen));
     }
-    if let Some(keeper::Status { ballot, trim, committed, waiting_for, .. }) = &seen.keeper {
-        if seen.state == State::Leader {
-            remarks.push(format!("ballot {ballot}, slots {trim}..{committed}"));
-        }
-        remarks.extend(waiting_for.iter().map(|what| format!("waiting for {what}")));
+    if let Some(what) = seen.keeper.as_ref().and_then(|status| status.waiting_for.as_ref()) {
+        remarks.push(format!("waiting for {what}"));
     }
     if seen.damaged_slots() > 0 {
         remarks.push(counted(seen.damaged_slots() as usize, "damaged slot"));
@@ -115,7 +179,8 @@ fn remarks(survey: &Survey, seen: &Seen) -> Vec<String> {
     remarks
 }
 
-fn progress(survey: &Survey, seen: &Seen) -> Option<String> {
+/// Of a node that is catching up.
+pub fn progress(survey: &Survey, seen: &Seen) -> Option<String> {
     if survey.leaders_view(seen.node).is_some_and(|view| view.state == AcceptorState::Down) {
         return Some("the leader cannot reach it".to_owned());
     }

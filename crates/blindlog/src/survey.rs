@@ -1,20 +1,16 @@
-//! Asks every node how it is, and reconciles their answers. It needs no leader and no quorum.
+//! A [`Survey`] reconciles what the nodes of one shard say. It needs no leader and no quorum.
 
 use std::fmt;
-use std::time::Duration;
 
-use config::{Cluster, Node, Role};
-use futures_util::future::join_all;
+use config::{Cluster, Node, Role, Shard};
 use keeper::{AcceptorState, AcceptorStatus};
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 
-use crate::output::counted;
-
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+use crate::census::{Answer, Census};
 
 pub struct Survey<'a> {
     pub cluster: &'a Cluster,
+    pub shard: &'a Shard,
     pub nodes: Vec<Seen<'a>>,
 }
 
@@ -22,12 +18,11 @@ pub struct Seen<'a> {
     pub node: &'a Node,
     /// What the node says, unless the leader knows better.
     pub state: State,
-    /// Set if it is a keeper, and answered.
+    /// Set if it is a keeper, and reported on this shard.
     pub keeper: Option<keeper::Status>,
-    /// Set if it is an acceptor, and answered.
+    /// Set if it is an acceptor, and reported on this shard.
     pub acceptor: Option<acceptor::Status>,
-    /// All that the node said, or why it said nothing.
-    pub answer: net::Result<Value>,
+    pub answer: &'a Answer<'a>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -41,17 +36,9 @@ pub enum State {
 }
 
 impl<'a> Survey<'a> {
-    pub async fn take(cluster: &'a Cluster) -> Self {
-        let answers = join_all(cluster.nodes().iter().map(async |node| {
-            let answer = tokio::time::timeout(ANSWER_TIMEOUT, net::ask_status(cluster, node));
-            answer.await.unwrap_or(Err(net::Error::Silent))
-        }));
-        Self::of(cluster, answers.await)
-    }
-
-    pub fn of(cluster: &'a Cluster, answers: Vec<net::Result<Value>>) -> Self {
-        let nodes = cluster.nodes().iter().zip(answers).map(Seen::new).collect();
-        let mut survey = Self { cluster, nodes };
+    pub fn of(census: &'a Census, shard: &'a Shard) -> Self {
+        let nodes = shard.members().map(|name| Seen::new(census.answer_of(name), shard)).collect();
+        let mut survey = Self { cluster: census.cluster, shard, nodes };
         let states: Vec<_> = survey.nodes.iter().map(|seen| survey.judge(seen)).collect();
         survey.nodes.iter_mut().zip(states).for_each(|(seen, state)| seen.state = state);
         survey
@@ -81,22 +68,8 @@ impl<'a> Survey<'a> {
         self.leader()?.1.acceptors.iter().find(|view| Some(view.id) == acceptor.share)
     }
 
-    /// How many more machines, whichever they are, may fail. `None` if too many already have.
-    pub fn failures_to_spare(&self) -> Option<usize> {
-        self.spares().map(|(acceptors, keepers)| acceptors.min(keepers))
-    }
-
-    /// One line: how much more the cluster can take, or what it waits for.
-    pub fn verdict(&self) -> String {
-        let (Some(_), Some((acceptors, keepers))) = (self.serving_leader(), self.spares()) else {
-            return format!("Waiting for {}.", self.awaited());
-        };
-        let margin = match acceptors.min(keepers) {
-            0 => "one more failure could stop it".to_owned(),
-            spare => format!("it can take {}", counted(spare, "more failure")),
-        };
-        let spares = [counted(acceptors, "acceptor"), counted(keepers, "keeper")].join(" and ");
-        format!("The cluster is serving, and {margin} ({spares} to spare).")
+    pub fn is_serving(&self) -> bool {
+        self.serving_leader().is_some() && self.spares().is_some()
     }
 
     fn judge(&self, seen: &Seen) -> State {
@@ -110,7 +83,8 @@ impl<'a> Survey<'a> {
         }
     }
 
-    fn spares(&self) -> Option<(usize, usize)> {
+    /// How many acceptors may fail, and how many keepers.
+    pub fn spares(&self) -> Option<(usize, usize)> {
         let voters = || self.nodes.iter().filter(|seen| seen.state == State::Voting);
         let damaged = voters().filter(|seen| seen.damaged_slots() > 0).count();
         // A damaged acceptor still votes, but may be no help in recovering a slot.
@@ -123,7 +97,8 @@ impl<'a> Survey<'a> {
         quorums.acceptors() - quorums.crashes_tolerated()
     }
 
-    fn awaited(&self) -> String {
+    /// Why it is not serving.
+    pub fn awaited(&self) -> String {
         let down = |role| -> Vec<_> {
             let down = self.of_role(role).filter(|seen| seen.state == State::Down);
             down.map(|seen| seen.node.name.as_str()).collect()
@@ -131,7 +106,7 @@ impl<'a> Survey<'a> {
         let (keepers, acceptors) = (down(Role::Keeper), down(Role::Acceptor));
         let missing = acceptors.len().saturating_sub(self.cluster.quorums().crashes_tolerated());
         let mut by_authority = self.leader().into_iter().chain(self.keepers());
-        if keepers.len() == self.cluster.keepers().count() {
+        if keepers.len() == self.shard.keepers.len() {
             format!("a keeper: {} are all down", keepers.join(", "))
         } else if missing > 0 {
             format!("{missing} of {} to come back", acceptors.join(", "))
@@ -146,17 +121,13 @@ impl<'a> Survey<'a> {
 }
 
 impl<'a> Seen<'a> {
-    /// The generation of `node` that this one admits.
-    pub fn generation_of(&self, node: &Node) -> Option<u64> {
-        self.answer.as_ref().ok()?["generations"][&node.name].as_u64()
-    }
-
     pub fn damaged_slots(&self) -> u64 {
         self.acceptor.as_ref().map_or(0, |status| status.damaged_slots)
     }
 
-    fn new((node, mut answer): (&'a Node, net::Result<Value>)) -> Self {
-        let said = |role| answer.as_ref().ok().filter(|_| node.role == role);
+    fn new(answer: &'a Answer, shard: &Shard) -> Self {
+        let node = answer.node;
+        let said = |role| answer.about(shard.id).filter(|_| node.role == role);
         let keeper = said(Role::Keeper).and_then(|said| keeper::Status::deserialize(said).ok());
         let acceptor =
             said(Role::Acceptor).and_then(|said| acceptor::Status::deserialize(said).ok());
@@ -164,10 +135,7 @@ impl<'a> Seen<'a> {
             (Some(keeper::State::Leader), _) => State::Leader,
             (Some(keeper::State::Standby), _) => State::Standby,
             (_, Some(acceptor::State::Voting)) => State::Voting,
-            (None, None) => {
-                answer = answer.and(Err(wire::Malformed.into()));
-                State::Down
-            }
+            (None, None) if answer.said.is_err() || answer.about(shard.id).is_some() => State::Down,
             _ => State::CatchingUp,
         };
         Self { node, state, keeper, acceptor, answer }
@@ -183,69 +151,5 @@ impl State {
 impl fmt::Display for State {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.serialize(f)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use config::DevCluster;
-    use paxos::{AcceptorId, ClusterId, Sharing};
-    use serde_json::json;
-
-    use super::*;
-
-    /// Surveys a healthy cluster after `change` has edited its answers, where null means silence.
-    fn survey(change: impl FnOnce(&mut [Value])) -> (Vec<State>, String) {
-        let dev = DevCluster { id: ClusterId(1), base_port: 1, sharing: Sharing::Ssms, wan: false };
-        let cluster = Cluster::parse(&dev.to_toml(), "cluster.toml").unwrap();
-        let voter = acceptor::Status { state: acceptor::State::Voting, ..Default::default() };
-        let standby = keeper::Status { state: keeper::State::Standby, ..Default::default() };
-        let views = (1..=7).map(|id| AcceptorStatus {
-            id: AcceptorId(id),
-            state: AcceptorState::Voting,
-            lag: Default::default(),
-            damaged_slots: 0,
-            forged_shares: 0,
-        });
-        let (state, acceptors) = (keeper::State::Leader, views.collect());
-        let leader = keeper::Status { state, ballot: 4, acceptors, ..Default::default() };
-        let mut answers = vec![json!(leader), json!(standby), json!(standby)];
-        answers.resize(10, json!(voter));
-        change(&mut answers);
-        let heard =
-            |answer: Value| if answer.is_null() { Err(net::Error::Silent) } else { Ok(answer) };
-        let survey = Survey::of(&cluster, answers.into_iter().map(heard).collect());
-        (survey.nodes.iter().map(|seen| seen.state).collect(), survey.verdict())
-    }
-
-    #[test]
-    fn only_the_latest_leader_is_believed() {
-        let (states, _) = survey(|answers| {
-            answers[1] = answers[0].clone();
-            answers[1]["ballot"] = json!(3);
-            answers[1]["acceptors"][0]["state"] = json!("down");
-            answers[0]["acceptors"][1]["state"] = json!("catching-up");
-            answers[5]["state"] = json!("catching-up");
-            answers[6] = answers[0].clone();
-        });
-        use State::*;
-        assert_eq!(states[..7], [Leader, Standby, Standby, Voting, CatchingUp, CatchingUp, Down]);
-    }
-
-    #[test]
-    fn the_verdict_counts_the_scarcer_role() {
-        let verdict = |down: &[usize]| {
-            survey(|answers| down.iter().for_each(|&at| answers[at] = Value::Null)).1
-        };
-        assert!(verdict(&[]).contains("can take 2 more failures"));
-        assert!(verdict(&[1]).contains("can take 1 more failure (2 acceptors and 1 keeper"));
-        assert!(verdict(&[8, 9]).contains("one more failure could stop it"));
-        assert!(
-            verdict(&[7, 8, 9]).contains("Waiting for 1 of acceptor-5, acceptor-6, acceptor-7")
-        );
-        assert!(verdict(&[0]).contains("Waiting for the keepers to elect"));
-        assert!(verdict(&[0, 1, 2]).contains("Waiting for a keeper"));
-        let (_, damaged) = survey(|answers| answers[4]["damaged_slots"] = json!(1));
-        assert!(damaged.contains("can take 1 more failure"));
     }
 }

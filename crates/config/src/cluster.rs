@@ -5,25 +5,30 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use paxos::{AcceptorId, ClusterId, KeeperId, Quorums, Sharing, Slot};
+use itertools::Itertools;
+use paxos::{ClusterId, Quorums, ShardId, Sharing, Slot};
 
 use crate::layout::{Layout, Wan};
-use crate::{Client, KeyId, Node, Role, Tuning, Violation, Zone, rules};
+use crate::{Client, KeyId, Node, Partitioning, Role, Shard, Tuning, Violation, Zone, rules};
 
 #[derive(Clone, Debug)]
 pub struct Cluster {
     pub id: ClusterId,
     pub sharing: Sharing,
-    /// The slots that `blindlog recover` brought over from a lost cluster.
-    pub inherited_slots: Slot,
+    /// Raised by each change that is to spread from node to node.
+    pub edition: u64,
+    pub partitioning: Partitioning,
     pub tuning: Tuning,
     pub revoked_keys: BTreeSet<KeyId>,
     clients: BTreeMap<String, Client>,
+    inherited_slots: Vec<Slot>,
     quorums: Quorums,
     zones: Vec<Zone>,
     nodes: Vec<Node>,
+    shards: Vec<Shard>,
     wan: Wan,
     path: PathBuf,
+    text: String,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -48,29 +53,37 @@ impl Cluster {
     /// Reads `text` as if it were the file at `path`.
     pub fn parse(text: &str, path: impl Into<PathBuf>) -> Result<Self, Error> {
         let path = path.into();
-        let layout: Layout = match toml::from_str(text) {
+        let mut layout: Layout = match toml::from_str(text) {
             Ok(layout) => layout,
             Err(cause) => return Err(Error::Malformed { path, cause: Box::new(cause) }),
         };
+        (0..=u16::MAX).zip(&mut layout.shards).for_each(|(id, shard)| shard.id = ShardId(id));
         let quorums = match rules::check(&layout) {
             Ok(quorums) => quorums,
             Err(violations) => return Err(Error::Refused { path, violations }),
         };
-        let clients = layout.clients.into_iter().map(|it| (it.name.clone(), it)).collect();
-        let revoked_keys = layout.revoked_keys;
-        let Layout { id, sharing, inherited_slots, zones, nodes, wan, tuning, .. } = layout;
+        if layout.shards.is_empty() {
+            layout.shards.push(Shard::of_all(&layout.nodes));
+        }
         Ok(Self {
-            id,
-            sharing,
-            inherited_slots,
-            tuning,
-            revoked_keys,
-            clients,
+            id: layout.id,
+            sharing: layout.sharing,
+            edition: layout.edition,
+            partitioning: Partitioning {
+                shards: layout.shards.len(),
+                depth: layout.partition_depth,
+            },
+            tuning: layout.tuning,
+            inherited_slots: layout.inherited_slots,
             quorums,
-            zones,
-            nodes,
-            wan,
+            zones: layout.zones,
+            nodes: layout.nodes,
+            shards: layout.shards,
+            wan: layout.wan,
             path,
+            text: text.to_owned(),
+            revoked_keys: layout.revoked_keys,
+            clients: layout.clients.into_iter().map(|it| (it.name.clone(), it)).collect(),
         })
     }
 
@@ -91,28 +104,23 @@ impl Cluster {
         self.nodes.iter().find(|node| node.name == name)
     }
 
-    /// In the order of the file, which gives them their ids.
-    pub fn keepers(&self) -> impl Iterator<Item = (KeeperId, &Node)> {
-        let ids = (0..=u8::MAX).map(KeeperId);
-        ids.zip(self.nodes.iter().filter(|node| node.role == Role::Keeper))
+    /// The whole pool, in the order of the file.
+    pub fn keepers(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(|node| node.role == Role::Keeper)
     }
 
-    /// In the order of their share numbers.
-    pub fn acceptors(&self) -> impl Iterator<Item = (AcceptorId, &Node)> {
-        self.quorums.acceptor_ids().map(|id| {
-            let holder = self.nodes.iter().find(|node| node.share == Some(id));
-            (id, holder.expect("every share has a holder"))
-        })
+    /// There is at least one, and their number never changes.
+    pub fn shards(&self) -> &[Shard] {
+        &self.shards
     }
 
-    /// `None` unless `name` is a keeper's.
-    pub fn keeper_id(&self, name: &str) -> Option<KeeperId> {
-        self.keepers().find(|(_, node)| node.name == name).map(|(id, _)| id)
+    pub fn shard(&self, id: ShardId) -> &Shard {
+        &self.shards[usize::from(id.0)]
     }
 
-    /// `None` unless `name` is an acceptor's.
-    pub fn acceptor_id(&self, name: &str) -> Option<AcceptorId> {
-        self.node(name)?.share
+    /// The nodes that `shard` lists: its keepers by seat, then its acceptors by share number.
+    pub fn members<'a>(&'a self, shard: &'a Shard) -> impl Iterator<Item = &'a Node> {
+        shard.members().map(|name| self.node(name).expect("checked when read"))
     }
 
     pub fn clients(&self) -> impl Iterator<Item = &Client> {
@@ -123,9 +131,28 @@ impl Cluster {
         self.clients.get(name)
     }
 
-    /// `[tuning]`, with what `node` sets for itself.
+    /// Among how many shards `node` divides its memory and its disk. It goes by the busiest node
+    /// of its role, so that a new machine leaves room for the seats that it is about to be given.
+    pub fn tenants_of(&self, node: &Node) -> usize {
+        let seats = self.shards.iter().flat_map(Shard::members).counts();
+        let peers = self.nodes.iter().filter(|other| other.role == node.role);
+        peers.filter_map(|other| seats.get(other.name.as_str()).copied()).max().unwrap_or(1)
+    }
+
+    /// `[tuning]` for one of `node`'s shards, with what the node sets for itself.
     pub fn tuning_of(&self, node: &Node) -> Tuning {
-        Tuning { quota_bytes: node.quota_bytes.or(self.tuning.quota_bytes), ..self.tuning.clone() }
+        let quota_bytes = node.quota_bytes.or(self.tuning.quota_bytes);
+        Tuning { quota_bytes, ..self.tuning.clone() }.divided_among(self.tenants_of(node))
+    }
+
+    /// The slots that `blindlog recover` brought over from a lost cluster.
+    pub fn inherited_slots(&self, shard: ShardId) -> Slot {
+        self.inherited_slots.get(usize::from(shard.0)).copied().unwrap_or_default()
+    }
+
+    /// The file, comments and all.
+    pub fn text(&self) -> &str {
+        &self.text
     }
 
     /// The file that this was read from.
@@ -136,6 +163,11 @@ impl Cluster {
     /// All that the node stores.
     pub fn data_dir(&self, name: &str) -> PathBuf {
         self.path.with_file_name("data").join(name)
+    }
+
+    /// All that the node stores of one shard.
+    pub fn shard_dir(&self, name: &str, shard: ShardId) -> PathBuf {
+        shard_folder(&self.data_dir(name), shard)
     }
 
     pub fn pki_dir(&self) -> PathBuf {
@@ -151,6 +183,11 @@ impl Cluster {
     pub fn injected_delay(&self, from: &Node, to: &Node) -> Duration {
         self.round_trip(from, to).filter(|_| self.wan.inject).unwrap_or_default() / 2
     }
+}
+
+/// Where one shard is, within a node's data folder or a copy of it.
+pub fn shard_folder(data_dir: &Path, shard: ShardId) -> PathBuf {
+    data_dir.join(format!("shard-{shard}"))
 }
 
 fn bullets(violations: &[Violation]) -> String {

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use paxos::{AcceptorId, ClusterId, Sharing, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::{Client, KeyId, Tuning, units};
+use crate::{Client, KeyId, Shard, Tuning, units};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -16,12 +17,17 @@ pub struct Layout {
     pub id: ClusterId,
     pub sharing: Sharing,
     #[serde(default)]
-    pub inherited_slots: Slot,
+    pub edition: u64,
+    pub partition_depth: Option<NonZeroUsize>,
+    #[serde(default, deserialize_with = "units::slots")]
+    pub inherited_slots: Vec<Slot>,
     pub quorums: QuorumSizes,
     #[serde(rename = "zone")]
     pub zones: Vec<Zone>,
     #[serde(rename = "node")]
     pub nodes: Vec<Node>,
+    #[serde(default, rename = "shard")]
+    pub shards: Vec<Shard>,
     #[serde(default)]
     pub wan: Wan,
     #[serde(default)]
@@ -53,8 +59,10 @@ pub struct Zone {
     /// count against it until every slot dealt before the move has been trimmed.
     #[serde(default)]
     pub former_shares: Vec<AcceptorId>,
-    /// The trim point at which `former_shares` stop counting. `blindlog replace` keeps it.
-    pub former_until: Option<Slot>,
+    /// The trim point of each shard at which `former_shares` stop counting, once that is known.
+    /// `blindlog replace` keeps it.
+    #[serde(default, deserialize_with = "units::slots")]
+    pub former_until: Vec<Slot>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -78,7 +86,7 @@ pub struct Node {
     listen: Option<String>,
     #[serde(default, deserialize_with = "units::some_address")]
     client_listen: Option<String>,
-    /// Every acceptor has one, and no keeper.
+    /// Every acceptor has one, for all its shards, and no keeper.
     pub share: Option<AcceptorId>,
     /// Counts the node's replacements. Raising it revokes the certificates of those before.
     #[serde(default)]

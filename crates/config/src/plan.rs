@@ -138,9 +138,11 @@ impl<'a> Plan<'a> {
         let quorums = self.cluster.quorums();
         let crashes = quorums.crashes_tolerated();
         writeln!(f, "\nLatency floor")?;
-        for (_, leader) in self.cluster.keepers().unique_by(|(_, keeper)| &keeper.zone) {
+        for leader in self.cluster.keepers().unique_by(|keeper| &keeper.zone) {
             write!(f, "  Led from {}: ", leader.zone)?;
-            let trips = self.cluster.acceptors().map(|(_, to)| self.cluster.round_trip(leader, to));
+            let members = self.cluster.members(&self.cluster.shards()[0]);
+            let acceptors = members.filter(|node| node.role == Role::Acceptor);
+            let trips = acceptors.map(|to| self.cluster.round_trip(leader, to));
             let Some(mut trips) = trips.collect::<Option<Vec<Duration>>>() else {
                 writeln!(f, "unknown until [wan] gives its round trip to each acceptor's zone.")?;
                 continue;

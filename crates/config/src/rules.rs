@@ -2,13 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use paxos::{AcceptorId, QuorumError, Quorums};
+use itertools::Itertools;
+use paxos::{AcceptorId, QuorumError, Quorums, ShardId};
 
 use crate::layout::{Layout, QuorumSizes};
-use crate::{Node, Role, Zone};
+use crate::{Move, Node, Role, Shard, Zone};
 
 /// As many as a `KeeperId` can tell apart.
 const KEEPERS_MAX: usize = 256;
+
+/// Each shard has threads, files and connections of its own on every node that holds it.
+pub const SHARDS_MAX: usize = 1024;
 
 /// A node's certificate is filed under its name, beside these.
 const RESERVED_NAMES: [&str; 2] = ["ca", "client"];
@@ -57,6 +61,12 @@ pub enum Violation {
     SharedMachine { machine: String, nodes: Vec<String> },
     #[error("no client could ask for status or change this file; give one `admin = true`")]
     NoAdministrator,
+    #[error("too many shards: {0}; use at most {SHARDS_MAX}")]
+    TooManyShards(usize),
+    #[error("shard {shard} {problem}")]
+    Seating { shard: ShardId, problem: String },
+    #[error("`{key}` has {found} slots; give one for each of the {shards} shards")]
+    NotOnePerShard { key: &'static str, found: usize, shards: usize },
 }
 
 /// Reports all that is wrong at once, so that a file can be fixed in one pass.
@@ -73,6 +83,7 @@ pub fn check(layout: &Layout) -> Result<Quorums, Vec<Violation>> {
     keepers_are_trusted_and_enough(layout, quorums, &mut found);
     machines_are_apart(layout, &mut found);
     clients_are_distinct_and_one_administers(layout, &mut found);
+    shards_are_seated(layout, quorums, &mut found);
     if found.is_empty() { Ok(quorums) } else { Err(found) }
 }
 
@@ -86,7 +97,10 @@ fn names_are_distinct(layout: &Layout, found: &mut Vec<Violation>) {
     found.extend(duplicates("the zone name", zones.iter().map(|zone| &zone.name)));
     found.extend(duplicates("the node name", nodes.iter().map(|node| &node.name)));
     found.extend(duplicates("the address", addresses));
-    found.extend(duplicates("the share number", nodes.iter().filter_map(|node| node.share)));
+    // Nodes may have the same number only if the file says which of them each shard uses.
+    if layout.shards.is_empty() {
+        found.extend(duplicates("the share number", nodes.iter().filter_map(|node| node.share)));
+    }
     found.extend(duplicates("the link between", links));
     for node in nodes {
         if RESERVED_NAMES.contains(&node.name.as_str()) || node.name.ends_with("-key") {
@@ -209,6 +223,49 @@ fn clients_are_distinct_and_one_administers(layout: &Layout, found: &mut Vec<Vio
     if !layout.clients.iter().any(|client| client.admin) {
         found.push(Violation::NoAdministrator);
     }
+}
+
+fn shards_are_seated(layout: &Layout, quorums: Quorums, found: &mut Vec<Violation>) {
+    let shards = layout.shards.len().max(1);
+    if shards > SHARDS_MAX {
+        return found.push(Violation::TooManyShards(shards));
+    }
+    for shard in &layout.shards {
+        let problem = seating_problem(shard, &layout.nodes, quorums);
+        found.extend(problem.map(|problem| Violation::Seating { shard: shard.id, problem }));
+    }
+    let former = layout.zones.iter().map(|zone| ("former_until", zone.former_until.len()));
+    for (key, count) in former.chain([("inherited_slots", layout.inherited_slots.len())]) {
+        if count != 0 && count != shards {
+            found.push(Violation::NotOnePerShard { key, found: count, shards });
+        }
+    }
+}
+
+fn seating_problem(shard: &Shard, nodes: &[Node], quorums: Quorums) -> Option<String> {
+    let part = |name: &str| nodes.iter().find(|n| n.name == name).map(|n| (n.role, n.share));
+    let (keepers, acceptors) = (quorums.crashes_tolerated() + 1, quorums.acceptors());
+    if shard.keepers.len() < keepers || shard.acceptors.len() != acceptors {
+        return Some(format!("must list at least {keepers} keepers, and {acceptors} acceptors"));
+    }
+    if let Some(name) = shard.members().duplicates().next() {
+        return Some(format!("lists {name} twice; give each seat a node of its own"));
+    }
+    if let Some(name) = shard.keepers.iter().find(|name| part(name) != Some((Role::Keeper, None))) {
+        return Some(format!("lists {name} as a keeper; name a [[node]] that is one"));
+    }
+    for (share, name) in quorums.acceptor_ids().zip(&shard.acceptors) {
+        if part(name) != Some((Role::Acceptor, Some(share))) {
+            return Some(format!(
+                "gives share {share} to {name}; name a [[node]] with `share = {share}`"
+            ));
+        }
+    }
+    let Move { from, to } = shard.moving.as_ref()?;
+    let is_listed = |name: &str| shard.members().contains(name);
+    (part(from) != part(to) || is_listed(from) == is_listed(to)).then(|| {
+        format!("cannot move from {from} to {to}; they must be alike, and one of them listed")
+    })
 }
 
 fn duplicates(what: &'static str, values: impl Iterator<Item: ToString>) -> Vec<Violation> {

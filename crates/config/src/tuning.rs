@@ -97,3 +97,21 @@ impl Default for Tuning {
         }
     }
 }
+
+impl Tuning {
+    /// The budgets above are a machine's. Each shard gets a fixed part, so that one that is stuck
+    /// cannot fill the others' room.
+    pub(crate) fn divided_among(self, shards: usize) -> Self {
+        let part = |bytes: u64| bytes.div_ceil(shards as u64);
+        // Less than a few batches would stall the pipeline.
+        let buffer = |bytes: usize| (bytes / shards).max(bytes.min(4 * self.batch_bytes_max));
+        Self {
+            window_bytes: buffer(self.window_bytes),
+            queue_bytes: buffer(self.queue_bytes),
+            index_cache_bytes: part(self.index_cache_bytes),
+            scrub_bytes_per_second: part(self.scrub_bytes_per_second),
+            quota_bytes: self.quota_bytes.map(part),
+            ..self
+        }
+    }
+}

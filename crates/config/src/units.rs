@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use paxos::ClusterId;
+use paxos::{ClusterId, Slot};
 use serde::de::{Deserialize, Deserializer, Error};
 
 /// A span of time such as "700ms", which may be zero.
@@ -35,6 +35,16 @@ pub fn count<'de, D: Deserializer<'de>, T: TryFrom<u64>>(input: D) -> Result<T, 
     count
         .and_then(|count| u64::from(count).try_into().ok())
         .ok_or_else(|| Error::custom("write a number above zero"))
+}
+
+/// One slot for each shard, in a list unless there is only one.
+pub fn slots<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<Slot>, D::Error> {
+    let list = match toml::Value::deserialize(input)? {
+        list @ toml::Value::Array(_) => list,
+        one => vec![one].into(),
+    };
+    list.try_into()
+        .map_err(|_| Error::custom("write a slot's number, or a list of one for each shard"))
 }
 
 /// Hexadecimal, because TOML's integers stop at 63 bits.

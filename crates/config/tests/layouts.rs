@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use config::{Cluster, DevCluster, Load, Plan, Tuning};
+use config::{Cluster, DevCluster, Load, Plan, Seat, Tuning};
 use paxos::{AcceptorId, ClusterId, KeeperId, Quorums, Sharing};
 
 const DEV: DevCluster =
@@ -49,16 +49,16 @@ fn the_dev_cluster_is_larkspur() {
     assert_eq!((cluster.id, cluster.sharing), (DEV.id, Sharing::Ssms));
     assert_eq!(cluster.quorums(), Quorums::new(7, 3, 5, 5).unwrap());
     assert_eq!(cluster.tuning.election_timeout, Tuning::default().election_timeout);
-    let clients: Vec<_> = cluster.keepers().filter_map(|(_, k)| k.client.as_deref()).collect();
+    let clients: Vec<_> = cluster.keepers().filter_map(|k| k.client.as_deref()).collect();
     assert_eq!(clients, ["127.0.0.1:4000", "127.0.0.1:4001", "127.0.0.1:4002"]);
-    assert_eq!(cluster.keeper_id("keeper-b1"), Some(KeeperId(2)));
-    assert_eq!(cluster.acceptor_id("acceptor-7"), Some(AcceptorId(7)));
-    assert_eq!((cluster.keeper_id("acceptor-7"), cluster.acceptor_id("keeper-b1")), (None, None));
+    let [shard] = cluster.shards() else { panic!("not one shard") };
+    assert_eq!(shard.seat_of("keeper-b1"), Some(Seat::Keeper(KeeperId(2))));
+    assert_eq!(shard.seat_of("acceptor-7"), Some(Seat::Acceptor(AcceptorId(7))));
     assert_eq!(cluster.data_dir("keeper-a1"), Path::new("here/data/keeper-a1"));
     assert_eq!(cluster.pki_dir(), Path::new("here/pki"));
 
     let leader = cluster.node("keeper-b1").unwrap();
-    let delays = cluster.acceptors().map(|(_, to)| cluster.injected_delay(leader, to));
+    let delays = cluster.members(shard).skip(3).map(|to| cluster.injected_delay(leader, to));
     let expected = [1000, 0, 5000, 5000, 10_000, 10_000, 17_500].map(Duration::from_micros);
     assert_eq!(delays.collect::<Vec<_>>(), expected);
 }
@@ -96,8 +96,7 @@ fn tuning_takes_human_units() {
 #[test]
 fn a_share_number_is_what_the_file_says_not_a_position() {
     let cluster = parse(&edited(&[("share = 2", "share = 1"), ("share = 1", "share = 2")]));
-    let (id, node) = cluster.acceptors().next().unwrap();
-    assert_eq!((id, node.name.as_str()), (AcceptorId(1), "acceptor-2"));
+    assert_eq!(cluster.shards()[0].holder(Seat::Acceptor(AcceptorId(1))), Some("acceptor-2"));
 }
 
 #[test]

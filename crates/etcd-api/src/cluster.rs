@@ -3,15 +3,19 @@
 
 use std::time::Duration;
 
+use config::{Cluster, Seat};
 use etcd_proto::alarm_request::AlarmAction;
 use etcd_proto::{AlarmMember, AlarmRequest, AlarmResponse, AlarmType};
 use etcd_proto::{Member, MemberListResponse, ResponseHeader, StatusResponse};
+use etcd_proto::{TxnRequest, TxnResponse};
 use keeper::Refusal;
-use paxos::KeeperId;
+use paxos::ShardId;
+use records::Request;
 use tonic::Status;
 
-use crate::kv::off_thread;
-use crate::{Api, errors};
+use crate::kv::Answer;
+use crate::quota::ConnectionQuota;
+use crate::{Api, errors, grpc};
 
 /// The etcd release whose answers ours are tested against. Some clients pick features by it.
 const ETCD_VERSION: &str = "3.4.23";
@@ -20,19 +24,19 @@ const STATUS_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Api {
     /// All of a response's header but its revision.
-    pub fn header(&self) -> ResponseHeader {
+    pub fn header(&self, shard: ShardId) -> ResponseHeader {
         ResponseHeader {
-            cluster_id: self.cluster.id.0,
-            member_id: member_id(self.id),
-            raft_term: self.keeper.status().ballot,
+            cluster_id: self.cluster.id.0.wrapping_add(shard.0.into()),
+            member_id: self.member_id,
+            raft_term: self.host.ballot(shard),
             revision: 0,
         }
     }
 
     pub fn member_list(&self) -> MemberListResponse {
-        let url = |address: &String| format!("https://{address}");
-        let members = self.cluster.keepers().map(|(id, node)| Member {
-            id: member_id(id),
+        let (cluster, url) = (self.host.layout(), |address: &String| format!("https://{address}"));
+        let members = cluster.keepers().map(|node| Member {
+            id: member_id(&cluster, &node.name),
             name: node.name.clone(),
             peer_urls: vec![url(&node.address)],
             client_urls: node.client.iter().map(url).collect(),
@@ -41,48 +45,61 @@ impl Api {
     }
 
     /// The one alarm rises and clears by itself.
-    pub async fn alarm(&self, request: AlarmRequest) -> Result<AlarmResponse, Status> {
+    pub async fn alarm(
+        &self,
+        request: AlarmRequest,
+        quota: &ConnectionQuota,
+    ) -> Result<Answer, Status> {
         if request.action != AlarmAction::Get as i32 {
             return Err(errors::unsupported("raising or disarming alarms"));
         }
-        let header = Some(self.confirmed_revision().await?);
-        let alarm = AlarmMember { member_id: member_id(self.id), alarm: AlarmType::Nospace.into() };
-        let alarms = Vec::from_iter(self.keeper.status().low_on_space.then_some(alarm));
-        Ok(AlarmResponse { header, alarms })
+        let keepers = self.host.shards();
+        let shard = keepers.keys().next().copied().unwrap_or_default();
+        let header = self.confirmed_header(shard, quota).await?;
+        let alarm = AlarmMember { member_id: self.member_id, alarm: AlarmType::Nospace.into() };
+        let is_low = keepers.values().any(|keeper| keeper.status().low_on_space);
+        let alarms = Vec::from_iter(is_low.then_some(alarm));
+        Ok(Answer { shard, ..Answer::of(&AlarmResponse { header, alarms }) })
     }
 
-    /// If no revision can be confirmed, it gives none, and says why.
-    pub async fn status(&self) -> StatusResponse {
-        let header = tokio::time::timeout(STATUS_PATIENCE, self.confirmed_revision()).await;
+    /// The sizes are of all the shards here, and the rest is of the first. If no revision can be
+    /// confirmed, it gives none, and says why.
+    pub async fn status(&self, quota: &ConnectionQuota) -> Answer {
+        let keepers = self.host.shards();
+        let shard = keepers.keys().next().copied().unwrap_or_default();
+        let header =
+            tokio::time::timeout(STATUS_PATIENCE, self.confirmed_header(shard, quota)).await;
         let header = header.unwrap_or_else(|_| Err(errors::refused(Refusal::NoLeader)));
-        let status = self.keeper.status();
-        StatusResponse {
+        let all = Vec::from_iter(keepers.values().map(keeper::Handle::status));
+        let (status, cluster) = (all.first().cloned().unwrap_or_default(), self.host.layout());
+        let leader = status.leader.and_then(|id| cluster.shard(shard).holder(Seat::Keeper(id)));
+        let response = StatusResponse {
             errors: Vec::from_iter(header.as_ref().err().map(|error| error.message().to_owned())),
-            header: header.ok(),
+            header: header.ok().flatten(),
             version: ETCD_VERSION.to_owned(),
             // `etcdctl` divides by it.
-            db_size: status.log_bytes.max(1) as i64,
-            db_size_in_use: status.live_bytes as i64,
-            leader: status.leader.map_or(0, member_id),
+            db_size: all.iter().map(|it| it.log_bytes).sum::<u64>().max(1) as i64,
+            db_size_in_use: all.iter().map(|it| it.live_bytes).sum::<u64>() as i64,
+            leader: leader.map_or(0, |name| member_id(&cluster, name)),
             raft_term: status.ballot,
             raft_index: status.committed.0,
             raft_applied_index: status.applied.0,
-        }
+        };
+        Answer { shard, ..Answer::of(&response) }
     }
 
-    async fn confirmed_revision(&self) -> Result<ResponseHeader, Status> {
-        let snapshot = self.keeper.read().await.map_err(errors::refused)?;
-        let thread = self.quota.short_reads.enter().await?;
-        let revision = off_thread(move || {
-            let _thread = thread;
-            records::revision(&snapshot)
-        });
-        let revision = revision.await.map_err(|fault| errors::failed(fault.into()))?;
-        Ok(ResponseHeader { revision, ..Default::default() })
+    /// An empty transaction reads nothing but the revision.
+    async fn confirmed_header(
+        &self,
+        shard: ShardId,
+        quota: &ConnectionQuota,
+    ) -> Result<Option<ResponseHeader>, Status> {
+        let answer = self.read(shard, Request::Txn(TxnRequest::default()), quota).await?;
+        Ok(grpc::decode::<TxnResponse>(answer.map_err(errors::rejected)?.response)?.header)
     }
 }
 
-/// Zero means "none" to etcd's clients.
-fn member_id(keeper: KeeperId) -> u64 {
-    u64::from(keeper.0) + 1
+/// A keeper's place in the file, from 1: zero means "none" to etcd's clients.
+pub fn member_id(cluster: &Cluster, name: &str) -> u64 {
+    cluster.keepers().position(|keeper| keeper.name == name).map_or(0, |at| at as u64 + 1)
 }

@@ -112,8 +112,8 @@ impl Connection {
             _ = poll_fn(|context| to.poll_reset(context)) => return,
         };
         match answer {
-            Ok(Answer { response, lanes }) => {
-                grpc::respond(to, &self.api.header(), response).await;
+            Ok(Answer { shard, response, lanes }) => {
+                grpc::respond(to, &self.api.header(shard), response).await;
                 drop(lanes);
             }
             Err(status) => grpc::fail(to, status),
@@ -135,10 +135,10 @@ impl Connection {
                 api.kv(request, quota).await
             }
             Method::MemberList => Ok(Answer::of(&api.member_list())),
-            Method::Alarm => Ok(Answer::of(&api.alarm(decode(message)?).await?)),
+            Method::Alarm => api.alarm(decode(message)?, quota).await,
             Method::Status => {
                 api.gate.check(caller, Need::Administration)?;
-                Ok(Answer::of(&api.status().await))
+                Ok(api.status(quota).await)
             }
         }
     }

@@ -36,7 +36,8 @@ pub fn rejected(rejection: Rejection) -> Status {
     use Rejection::*;
     let code = match rejection {
         EmptyKey | KeyNotFound | ValueProvided | LeaseProvided | InvalidSort
-        | TooManyOperations | DuplicateKey | RequestTooLarge | KeyTooLong => Code::InvalidArgument,
+        | TooManyOperations | DuplicateKey | RequestTooLarge | KeyTooLong | SpansShards
+        | CompactsShards => Code::InvalidArgument,
         Compacted | FutureRevision => Code::OutOfRange,
         NoSpace | ResponseTooLarge | TooManyKeys => Code::ResourceExhausted,
         LeaseNotFound => Code::NotFound,

@@ -4,11 +4,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use etcd_proto::RangeRequest;
+use paxos::ShardId;
 use records::{Budget, Failure, Rejection, Request};
 use store::Snapshot;
 use tonic::Status;
 
 use crate::quota::{ConnectionQuota, Lane};
+use crate::remote::{Outcome, sorted_out};
 use crate::{Api, errors};
 
 /// Every read is tried as a short one. The few that exceed this start over in lanes of their own,
@@ -20,6 +23,7 @@ pub const LONG_READ: Budget = Budget { keys: usize::MAX, response_bytes: 256 << 
 const FEW_RECORDS: usize = 2;
 
 pub struct Answer {
+    pub shard: ShardId,
     pub response: Bytes,
     /// Held until the response is sent, so that unread responses cannot pile up.
     pub lanes: Vec<Lane>,
@@ -27,35 +31,71 @@ pub struct Answer {
 
 impl Answer {
     pub fn of(response: &impl prost::Message) -> Self {
-        Self { response: response.encode_to_vec().into(), lanes: Vec::new() }
+        Self { shard: ShardId(0), response: response.encode_to_vec().into(), lanes: Vec::new() }
     }
 }
 
 impl Api {
     pub async fn kv(&self, request: Request, quota: &ConnectionQuota) -> Result<Answer, Status> {
         request.validate().map_err(errors::rejected)?;
-        if request.is_read_only() {
-            self.quota.reads.pass(&quota.party, self.read(request, quota)).await
-        } else {
-            self.quota.writes.pass(&quota.party, self.write(request, quota)).await
+        match request {
+            Request::Range(range) if range.serializable => {
+                let atomic = Request::Range(RangeRequest { serializable: false, ..range.clone() });
+                match self.in_one_shard(atomic, quota).await? {
+                    Err(Rejection::SpansShards) => return self.scatter(range, quota).await,
+                    outcome => outcome,
+                }
+            }
+            request => self.in_one_shard(request, quota).await?,
+        }
+        .map_err(errors::rejected)
+    }
+
+    async fn in_one_shard(&self, request: Request, quota: &ConnectionQuota) -> Outcome<Answer> {
+        match self.shard_of(&request) {
+            Ok(shard) if request.is_read_only() => {
+                self.quota.reads[usize::from(shard.0)]
+                    .pass(&quota.party, self.read(shard, request, quota))
+                    .await
+            }
+            Ok(shard) => {
+                self.quota.writes[usize::from(shard.0)]
+                    .pass(&quota.party, self.write(shard, request, quota))
+                    .await
+            }
+            Err(rejection) => Ok(Err(rejection)),
         }
     }
 
-    async fn write(&self, request: Request, quota: &ConnectionQuota) -> Result<Answer, Status> {
+    async fn write(
+        &self,
+        shard: ShardId,
+        request: Request,
+        quota: &ConnectionQuota,
+    ) -> Outcome<Answer> {
+        self.mark_branches(&request).await?;
         let mut lanes = Vec::new();
         if request.returned_records_max() > FEW_RECORDS {
             lanes.push(quota.short_calls.enter().await?);
         }
         let command = request.encode();
         drop(request);
-        let reply = self.keeper.write(command).await.map_err(errors::refused)?;
+        let reply = self.host.write(shard, command).await.map_err(errors::refused)?;
         let outcome = records::decode_reply(reply).ok_or_else(errors::unknown_outcome)?;
-        Ok(Answer { response: outcome.map_err(errors::rejected)?, lanes })
+        Ok(outcome.map(|response| Answer { shard, response, lanes }))
     }
 
-    async fn read(&self, request: Request, quota: &ConnectionQuota) -> Result<Answer, Status> {
-        let snapshot = self.keeper.read().await.map_err(errors::refused)?;
-        let read = Arc::new(Read { snapshot, request });
+    pub async fn read(
+        &self,
+        shard: ShardId,
+        request: Request,
+        quota: &ConnectionQuota,
+    ) -> Outcome<Answer> {
+        let Some(keeper) = self.host.shard(shard) else {
+            return self.read_remotely(shard, &request, quota).await;
+        };
+        let snapshot = keeper.read().await.map_err(errors::refused)?;
+        let read = Arc::new(Read { shard, snapshot, request });
 
         let (ours, thread) =
             (quota.short_calls.enter().await?, self.quota.short_reads.enter().await?);
@@ -66,15 +106,16 @@ impl Api {
         });
         match outcome.await {
             Err(Failure::Rejected(Rejection::TooManyKeys | Rejection::ResponseTooLarge)) => {}
-            outcome => return outcome.map_err(errors::failed),
+            outcome => return sorted_out(outcome),
         }
 
         let lanes = vec![quota.long_reads.enter().await?, self.quota.long_reads.enter().await?];
-        off_thread(move || read.run(LONG_READ, lanes)).await.map_err(errors::failed)
+        sorted_out(off_thread(move || read.run(LONG_READ, lanes)).await)
     }
 }
 
 struct Read {
+    shard: ShardId,
     snapshot: Snapshot,
     request: Request,
 }
@@ -82,7 +123,11 @@ struct Read {
 impl Read {
     /// Takes the lanes along, because a read runs on even if its client gives up.
     fn run(&self, budget: Budget, lanes: Vec<Lane>) -> Result<Answer, Failure> {
-        Ok(Answer { response: records::read(&self.snapshot, &self.request, budget)?, lanes })
+        Ok(Answer {
+            shard: self.shard,
+            response: records::read(&self.snapshot, &self.request, budget)?,
+            lanes,
+        })
     }
 }
 

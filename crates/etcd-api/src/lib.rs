@@ -12,7 +12,10 @@ mod grpc;
 mod kv;
 mod quota;
 mod readers;
+mod remote;
 mod rights;
+mod routing;
+mod scatter;
 mod threads;
 mod throttle;
 mod watch;
@@ -23,13 +26,13 @@ use std::time::Duration;
 
 use anyhow::Context;
 use config::Cluster;
-use paxos::KeeperId;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
 use quota::KeeperQuota;
 use readers::Readers;
 use rights::Gate;
+use routing::Branches;
 use threads::Threads;
 
 /// Accepting fails when file descriptors run out, which only waiting can cure.
@@ -37,36 +40,36 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 /// What all connections share.
 struct Api {
-    cluster: Cluster,
-    id: KeeperId,
-    keeper: keeper::Handle,
+    /// As it was at the start, for what never changes.
+    cluster: Arc<Cluster>,
+    member_id: u64,
+    host: keeper::Host,
+    branches: Branches,
     gate: Gate,
     quota: KeeperQuota,
     readers: Readers,
     tails: watch::Tails,
 }
 
-/// Serves the clients of the keeper called `name`. Returns only if it cannot open the port.
-pub async fn serve(cluster: Cluster, name: &str, keeper: keeper::Handle) -> anyhow::Result<()> {
-    let gate = Gate::new(net::Identity::load(&cluster, name)?);
-    let (id, address) = cluster
-        .keepers()
-        .find_map(|(id, node)| {
-            Some((id, node.client_listen_address().filter(|_| node.name == name)?))
-        })
-        .with_context(|| format!("{name} is not a keeper"))?;
+/// Serves a keeper's clients. Returns only if it cannot open the port.
+pub async fn serve(host: keeper::Host) -> anyhow::Result<()> {
+    let gate = Gate::new(host.identity().clone());
+    let (cluster, node) = (host.layout(), host.identity().node().clone());
+    let address = node.client_listen_address().expect("every keeper has one");
     let port = TcpListener::bind(address)
         .await
         .with_context(|| format!("cannot listen for clients on {address}"))?;
     let api = Arc::new(Api {
+        member_id: cluster::member_id(&cluster, &node.name),
+        quota: KeeperQuota::new(cluster.shards().len()),
         cluster,
-        id,
-        keeper,
+        host,
+        branches: Branches::default(),
         gate,
-        quota: KeeperQuota::new(),
         readers: Readers::default(),
         tails: watch::Tails::default(),
     });
+    api.clone().answer_other_keepers();
 
     let watched = api.clone();
     let mut threads = Threads::start(move || watched.quota.is_busy())?;

@@ -3,9 +3,12 @@
 //! A call first waits for its connection's quota, behind that connection's own calls. So a greedy
 //! client queues behind itself, and holds only a small part of the keeper's quota at any time.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use paxos::ShardId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tonic::Status;
 
@@ -38,10 +41,13 @@ pub type Lane = OwnedSemaphorePermit;
 
 pub struct KeeperQuota {
     request_bytes: Semaphore,
-    pub writes: Throttle,
-    pub reads: Throttle,
+    /// By shard, so that one that is stuck does not close the door on the others.
+    pub writes: Vec<Throttle>,
+    pub reads: Vec<Throttle>,
     pub short_reads: Lanes,
     pub long_reads: Lanes,
+    /// Reads of all shards, each of which is made of short or long ones.
+    pub scatters: Lanes,
 }
 
 pub struct ConnectionQuota {
@@ -52,23 +58,28 @@ pub struct ConnectionQuota {
     pub long_reads: Lanes,
     watch_bytes: Arc<Semaphore>,
     pub watch_pages: Lanes,
+    pub scatters: Lanes,
+    remote_reads: Mutex<HashMap<ShardId, Lanes>>,
 }
 
+#[derive(Clone)]
 pub struct Lanes(Arc<Semaphore>);
 
 impl KeeperQuota {
-    pub fn new() -> Self {
+    pub fn new(shards: usize) -> Self {
+        let throttles = || (0..shards).map(|_| Throttle::default()).collect();
         Self {
             request_bytes: Semaphore::new(KEEPER_REQUEST_BYTES),
-            writes: Throttle::default(),
-            reads: Throttle::default(),
+            writes: throttles(),
+            reads: throttles(),
             short_reads: Lanes::new(KEEPER_SHORT_READS),
             long_reads: Lanes::new(KEEPER_LONG_READS),
+            scatters: Lanes::new(KEEPER_LONG_READS),
         }
     }
 
     pub fn is_busy(&self) -> bool {
-        self.writes.calls() + self.reads.calls() >= BUSY_CALLS
+        self.writes.iter().chain(&self.reads).map(Throttle::calls).sum::<usize>() >= BUSY_CALLS
     }
 }
 
@@ -81,7 +92,15 @@ impl ConnectionQuota {
             long_reads: Lanes::new(1),
             watch_bytes: Arc::new(Semaphore::new(CONNECTION_WATCH_BYTES)),
             watch_pages: Lanes::new(CONNECTION_WATCH_PAGES),
+            scatters: Lanes::new(1),
+            remote_reads: Mutex::default(),
         }
+    }
+
+    /// These are held while another keeper answers, so a shard that is stuck must have its own.
+    pub fn remote_reads(&self, shard: ShardId) -> Lanes {
+        let new = || Lanes::new(CONNECTION_SHORT_CALLS);
+        self.remote_reads.lock().entry(shard).or_insert_with(new).clone()
     }
 
     /// Room for one more watch, until the result is dropped.

@@ -32,6 +32,6 @@ mod term;
 pub use keeper::{Input, Keeper};
 pub use messages::{Refusal, Ticket};
 pub use outbox::{Done, Job, Lane, Output};
-pub use server::{Applied, Handle, start};
+pub use server::{Answerer, Applied, Handle, Host, start};
 pub use settings::Settings;
 pub use status::{AcceptorState, AcceptorStatus, Lag, State, Status};

@@ -4,19 +4,21 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use config::{Cluster, Node};
+use config::{Cluster, Node, Seat};
 use futures_util::future::{TryFutureExt, try_join_all};
+use paxos::ShardId;
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
 use serde_json::Value;
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio_rustls::TlsConnector;
+use tracing::Instrument;
 use wire::Message;
 
 use crate::badge::Badge;
 use crate::hello::{self, Part, Purpose};
-use crate::link::{self, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Stream};
+use crate::link::{self, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Seats, Stream};
 use crate::outbox::Outbox;
 use crate::tls::Credentials;
 use crate::{Error, Identity, Result, Sender, pki};
@@ -24,6 +26,15 @@ use crate::{Error, Identity, Result, Sender, pki};
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 /// Different reasons logged for one outage. Behind a proxy, two may alternate with every attempt.
 const COMPLAINTS_MAX: usize = 8;
+
+/// Whom a link leads to.
+#[derive(Clone, Debug)]
+pub enum Peer {
+    /// Whoever holds this seat, for that shard's messages.
+    Seat(ShardId, Seat),
+    /// The keeper of this name, for calls about shards in which the caller has no seat.
+    Keeper(String),
+}
 
 /// What happens on a link. Messages are lost only around a `Disconnected`.
 #[derive(Debug, PartialEq, Eq)]
@@ -37,17 +48,17 @@ pub enum Event<M> {
 /// dropped. Call it within a tokio runtime, whose threads run `on_event`: that must not block.
 pub fn dial<Out: Message, In: Message + 'static>(
     identity: &Identity,
-    peer: &Node,
+    peer: Peer,
     on_event: impl FnMut(Event<In>) + Send + 'static,
 ) -> Sender<Out> {
     let outbox = Arc::new(Outbox::default());
     let mut dialer = JoinSet::new();
-    dialer.spawn(redial(identity.clone(), peer.name.clone(), outbox.clone(), on_event));
+    dialer.spawn(redial(identity.clone(), peer, outbox.clone(), on_event).in_current_span());
     Sender::new(outbox, dialer)
 }
 
 /// Asks a node how it is, with the cluster's client certificate. The answer is the node's own
-/// status, plus `generations`: the generation that it admits for each node, by name.
+/// status, plus the `edition` that it follows, and the `generations` that it admits, by name.
 pub async fn ask_status(cluster: &Cluster, node: &Node) -> Result<Value> {
     let tls = Credentials::load(cluster, pki::CLIENT)?.for_dialing()?;
     let (_, status) = call(tls, cluster, node, Purpose::Status).await?;
@@ -56,21 +67,30 @@ pub async fn ask_status(cluster: &Cluster, node: &Node) -> Result<Value> {
 
 async fn redial<In: Message>(
     identity: Identity,
-    name: String,
+    to: Peer,
     outbox: Arc<Outbox>,
     mut on_event: impl FnMut(Event<In>),
 ) {
     let mut complaints = HashSet::new();
     loop {
         let cluster = identity.directory.now();
-        let peer = cluster.node(&name).expect("the set of nodes never changes");
-        match connect(&identity, &cluster, peer).await {
+        let Some((peer, seats)) = to.find(&cluster, &identity.node) else {
+            tokio::time::sleep(REDIAL_PAUSE).await;
+            continue;
+        };
+        let name = &peer.name;
+        match connect(&identity, &cluster, peer, seats).await {
             Ok(streams) => {
                 tracing::info!("connected to {name}");
                 complaints.clear();
-                let link = Link::open(&identity, peer, &outbox);
+                identity.offered.forget(name);
+                let link = Link::open(&identity, peer, seats, &outbox);
                 on_event(Event::Connected);
-                let error = link.run(streams, |message| on_event(Event::Message(message))).await;
+                let deliver = |frame| {
+                    on_event(Event::Message(wire::decode(frame)?));
+                    Ok(())
+                };
+                let error = link.run(streams, deliver).await;
                 on_event(Event::Disconnected);
                 tracing::warn!("lost the connection to {name}: {error}");
             }
@@ -78,6 +98,7 @@ async fn redial<In: Message>(
                 if complaints.len() < COMPLAINTS_MAX && complaints.insert(error.to_string()) =>
             {
                 tracing::warn!("cannot reach {name} at {}: {error}", peer.address);
+                identity.offered.forget(name);
             }
             Err(_) => {}
         }
@@ -85,17 +106,36 @@ async fn redial<In: Message>(
     }
 }
 
-async fn connect(identity: &Identity, cluster: &Cluster, peer: &Node) -> Result<Vec<Stream>> {
+impl Peer {
+    /// `None` while there is nobody to call, or `own` has no business to.
+    fn find<'a>(&self, cluster: &'a Cluster, own: &Node) -> Option<(&'a Node, Option<Seats>)> {
+        Some(match *self {
+            Self::Keeper(ref name) => (cluster.node(name)?, None),
+            Self::Seat(shard, seat) => {
+                let peer = cluster.node(cluster.shard(shard).holder(seat)?)?;
+                (peer, Some(Seats::find(cluster, shard, own, peer).ok()?))
+            }
+        })
+    }
+}
+
+async fn connect(
+    identity: &Identity,
+    cluster: &Cluster,
+    peer: &Node,
+    seats: Option<Seats>,
+) -> Result<Vec<Stream>> {
     let (link, count) = (rand::random(), cluster.tuning.streams_per_link);
+    let shard = seats.map(|Seats { shard, .. }| (shard, cluster.shard(shard).epoch));
     let calls = (0..count).map(|index| {
-        let purpose = Purpose::Link(Part { link, index, count });
+        let purpose = Purpose::Link(Part { link, index, count, shard });
         call(identity.keyring.now().dialing.clone(), cluster, peer, purpose)
             .map_ok(|(stream, _)| stream)
     });
     try_join_all(calls).await
 }
 
-async fn call(
+pub(crate) async fn call(
     tls: Arc<ClientConfig>,
     cluster: &Cluster,
     peer: &Node,

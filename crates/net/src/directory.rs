@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use config::Cluster;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::{Error, Result};
+use crate::{Error, Result, pki};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -23,6 +24,30 @@ impl Directory {
 
     pub fn now(&self) -> Arc<Cluster> {
         self.0.borrow().clone()
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<Arc<Cluster>> {
+        self.0.clone()
+    }
+
+    /// Stores `text` as the cluster's file, if it is a later edition and one that may follow.
+    pub fn adopt(&self, text: &str) -> Result<()> {
+        static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+        let _turn = ONE_AT_A_TIME.lock();
+        let now = self.now();
+        let path = now.path().canonicalize().map_err(|error| Error::file(now.path(), error))?;
+        let new = Cluster::parse(text, &path).map_err(|error| Error::Layout(error.to_string()))?;
+        // The file may be ahead of what has been noticed so far.
+        let stored = Cluster::load(&path).ok().filter(|stored| now.may_become(stored).is_ok());
+        let latest = stored.as_ref().unwrap_or(&now);
+        latest.may_become(&new).map_err(|error| Error::Layout(error.to_string()))?;
+        if new.edition > latest.edition {
+            pki::write_whole(&path, text, 0o644)
+        } else if latest.text() == text {
+            Ok(())
+        } else {
+            Err(Error::Layout(format!("it has a different file of edition {}", new.edition)))
+        }
     }
 
     /// Returns once the configuration fails `check`.
@@ -46,23 +71,13 @@ fn poll(publisher: &watch::Sender<Arc<Cluster>>) {
             seen = text;
             let old = publisher.borrow().clone();
             match Cluster::load(&path) {
-                Ok(new) if may_follow(&old, &new) => drop(publisher.send_replace(Arc::new(new))),
-                Ok(_) => tracing::warn!(
-                    "ignoring {}: it describes other nodes, or would bring back a revoked one",
-                    path.display()
-                ),
+                Ok(new) => match old.may_become(&new) {
+                    Ok(()) => drop(publisher.send_replace(Arc::new(new))),
+                    Err(error) => tracing::warn!("ignoring {}: {error}", path.display()),
+                },
                 Err(error) => tracing::warn!("keeping the configuration as it was: {error}"),
             }
         }
         std::thread::sleep(POLL_INTERVAL);
     }
-}
-
-/// A running node can follow replacements, but no change to who is who.
-fn may_follow(old: &Cluster, new: &Cluster) -> bool {
-    old.id == new.id
-        && old.nodes().len() == new.nodes().len()
-        && old.nodes().iter().zip(new.nodes()).all(|(old, new)| {
-            old.name == new.name && old.share == new.share && old.generation <= new.generation
-        })
 }

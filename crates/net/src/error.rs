@@ -3,6 +3,8 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use paxos::ShardId;
+
 pub type Result<T> = std::result::Result<T, Error>;
 
 #[derive(Debug, thiserror::Error)]
@@ -39,6 +41,12 @@ pub enum Error {
     Refused(String),
     #[error("the peer has moved to another address")]
     Moved,
+    #[error("{name} is not serving shard {shard}")]
+    Unseated { name: String, shard: ShardId },
+    #[error("the caller's table of shard {0} is out of date")]
+    Outdated(ShardId),
+    #[error("{0}")]
+    Layout(String),
     #[error("the peer does not answer")]
     Silent,
     #[error("the peer reads too slowly, and its queue is full")]

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use config::Cluster;
-use paxos::ClusterId;
+use paxos::{ClusterId, ShardId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -12,16 +12,18 @@ use crate::frame::{self, Frame};
 use crate::{Error, Result};
 
 /// Raised whenever the encoding of any message between nodes changes.
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 const BYTES_MAX: usize = 1 << 20;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Purpose {
     /// Answered with the node's status, and nothing more.
     Status,
     /// Answered with null, and followed by messages both ways.
     Link(Part),
+    /// The text of a `cluster.toml`. Answered with null once it is stored.
+    Layout(String),
 }
 
 /// One of the connections that make up a link.
@@ -31,6 +33,8 @@ pub struct Part {
     pub link: u64,
     pub index: u8,
     pub count: u8,
+    /// The shard, and the epoch of the caller's table of it. `None` for keepers' calls to each other.
+    pub shard: Option<(ShardId, u64)>,
 }
 
 #[derive(Serialize, Deserialize)]

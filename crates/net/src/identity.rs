@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use config::{Cluster, Node};
 use rustls::ServerConfig;
+use tokio::sync::watch;
 
 use crate::badge::Bearer;
 use crate::directory::Directory;
 use crate::keyring::{Keyring, Proof};
+use crate::spread::Offered;
 use crate::{Error, Result, pki};
 
 /// A node's certificate, and its view of the configuration. Both follow their files.
@@ -16,6 +18,7 @@ pub struct Identity {
     pub(crate) node: Node,
     pub(crate) directory: Directory,
     pub(crate) keyring: Keyring,
+    pub(crate) offered: Offered,
 }
 
 impl Identity {
@@ -23,7 +26,17 @@ impl Identity {
     pub fn load(cluster: &Cluster, name: &str) -> Result<Self> {
         let node = cluster.node(name).ok_or_else(|| Error::UnknownNode(name.to_owned()))?;
         let directory = Directory::follow(cluster);
-        Ok(Self { node: node.clone(), keyring: Keyring::follow(&directory, name)?, directory })
+        let keyring = Keyring::follow(&directory, name)?;
+        Ok(Self { node: node.clone(), keyring, directory, offered: Offered::default() })
+    }
+
+    pub fn node(&self) -> &Node {
+        &self.node
+    }
+
+    /// The configuration as it changes.
+    pub fn layout(&self) -> watch::Receiver<Arc<Cluster>> {
+        self.directory.subscribe()
     }
 
     /// The configuration as it stands now.

@@ -4,7 +4,9 @@
 //! each checks the other's certificate against the configuration as it stands *now*, so:
 //!
 //! - a message goes only to the very node that it was meant for, whoever answers at its address;
-//! - only a keeper can make a node hear a message, and an administrator can only [`ask_status`];
+//! - only a keeper can make a node hear a message; an administrator can [`ask_status`] and
+//!   [`offer_layout`];
+//! - a shard's messages pass only between nodes that hold its seats, on connections of their own;
 //! - a node that `cluster.toml` says was replaced, or whose key it revokes, is cut off in a second.
 //!
 //! A link loses messages when its connection breaks, and never duplicates or reorders them.
@@ -22,15 +24,17 @@ mod link;
 mod listen;
 mod outbox;
 pub mod pki;
+mod spread;
 mod stripes;
 mod tls;
 
-pub use dial::{Event, ask_status, dial};
+pub use dial::{Event, Peer, ask_status, dial};
 pub use error::{Error, Result};
 pub use identity::Identity;
 pub use keyring::Proof;
-pub use listen::{Listener, listen};
+pub use listen::{Listener, Service, listen};
 pub use outbox::Sender;
+pub use spread::offer_layout;
 
 /// All that reads a peer's bytes before they are a message.
 #[cfg(feature = "fuzz")]

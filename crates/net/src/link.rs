@@ -1,13 +1,15 @@
 //! An established connection, the same at both ends: reads, writes, and watches for silence.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use config::{Cluster, Node};
+use bytes::Bytes;
+use config::{Cluster, Node, Seat};
+use paxos::ShardId;
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::TcpStream;
-use wire::Message;
 
 use crate::badge::Bearer;
 use crate::delay::FineTimer;
@@ -34,35 +36,61 @@ pub fn socket(tcp: TcpStream) -> Result<Socket> {
     Ok(BufReader::with_capacity(SOCKET_CALL_BYTES, tcp))
 }
 
+/// Where the two ends of a shard's link sit. The link lasts only while both stay there.
+#[derive(Clone, Copy)]
+pub struct Seats {
+    pub shard: ShardId,
+    pub own: Seat,
+    pub peer: Seat,
+}
+
+impl Seats {
+    pub fn find(cluster: &Cluster, shard: ShardId, own: &Node, peer: &Node) -> Result<Self> {
+        let table = cluster.shards().get(usize::from(shard.0));
+        let seat = |Node { name, .. }: &Node| {
+            let unseated = || Error::Unseated { name: name.clone(), shard };
+            table.and_then(|table| table.seat_of(name)).ok_or_else(unseated)
+        };
+        Ok(Self { shard, own: seat(own)?, peer: seat(peer)? })
+    }
+}
+
 pub struct Link<'a> {
     identity: &'a Identity,
     peer: &'a Node,
     own: Bearer,
     /// One for each stream: the peer may have renewed its certificate between two of them.
     proofs: Vec<Proof>,
+    seats: Option<Seats>,
     outbox: Opened<'a>,
     silent_intervals: AtomicU32,
 }
 
 impl<'a> Link<'a> {
     /// From here on, what is sent to `outbox` is kept for `peer`, whose badge has been checked.
-    pub fn open(identity: &'a Identity, peer: &'a Node, outbox: &'a Outbox) -> Self {
+    pub fn open(
+        identity: &'a Identity,
+        peer: &'a Node,
+        seats: Option<Seats>,
+        outbox: &'a Outbox,
+    ) -> Self {
         let delay = identity.directory.now().injected_delay(&identity.node, peer);
         Self {
             identity,
             peer,
             own: Bearer::of(&identity.node),
             proofs: Vec::new(),
+            seats,
             outbox: outbox.open(delay),
             silent_intervals: AtomicU32::new(0),
         }
     }
 
     /// Carries messages both ways until something goes wrong, and returns what did.
-    pub async fn run<In: Message>(
+    pub async fn run(
         mut self,
         streams: Vec<Stream>,
-        deliver: impl FnMut(In),
+        deliver: impl FnMut(Bytes) -> Result<()>,
     ) -> Error {
         let proofs = streams.iter().map(|stream| Proof::of_peer(stream.get_ref().1));
         self.proofs = proofs.collect::<Result<_>>().expect("their badges have been checked");
@@ -77,19 +105,23 @@ impl<'a> Link<'a> {
         }
     }
 
-    async fn read<In: Message>(
+    async fn read(
         &self,
         mut reader: impl AsyncRead + Unpin,
-        mut deliver: impl FnMut(In),
+        mut deliver: impl FnMut(Bytes) -> Result<()>,
     ) -> Result<Infallible> {
+        let mut checked = None;
         loop {
             let on_progress = || self.silent_intervals.store(0, Relaxed);
             let frame = frame::read(&mut reader, Frame::BYTES_MAX, on_progress).await?;
             // Once this node has reported a revocation, the peer's replacement may start. Nothing
             // that arrives from then on may count, however late this task is told.
-            self.check(&self.identity.directory.now())?;
+            let cluster = self.identity.directory.now();
+            if checked.as_ref().is_none_or(|checked| !Arc::ptr_eq(checked, &cluster)) {
+                self.check(checked.insert(cluster))?;
+            }
             if !frame.is_empty() {
-                deliver(wire::decode(frame)?);
+                deliver(frame)?;
             }
             // Buffered frames are read without waiting, and must not starve the writer.
             tokio::task::coop::consume_budget().await;
@@ -114,6 +146,13 @@ impl<'a> Link<'a> {
 
     fn check(&self, cluster: &Cluster) -> Result<()> {
         self.own.node(cluster)?;
+        if let Some(Seats { shard, own, peer }) = self.seats {
+            for (seat, Node { name, .. }) in [(own, &self.identity.node), (peer, self.peer)] {
+                if cluster.shard(shard).holder(seat) != Some(name) {
+                    return Err(Error::Unseated { name: name.clone(), shard });
+                }
+            }
+        }
         self.proofs.iter().try_for_each(|proof| {
             let is_there = proof.badge.holder(cluster)?.address == self.peer.address;
             if is_there { Ok(()) } else { Err(Error::Moved) }

@@ -4,18 +4,20 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use config::{Cluster, Node};
+use bytes::Bytes;
+use config::{Cluster, Node, Role, Seat};
 use parking_lot::Mutex;
-use paxos::KeeperId;
+use paxos::{KeeperId, ShardId};
 use serde_json::Value;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 use wire::Message;
 
 use crate::badge::Badge;
 use crate::hello::{self, Part, Purpose};
-use crate::link::{self, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Stream};
+use crate::link::{self, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Seats, Stream};
 use crate::outbox::Outbox;
 use crate::{Error, Identity, Result, Sender};
 
@@ -27,38 +29,102 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// Dropping it closes the port and every connection.
 #[must_use = "the port closes when this is dropped"]
 pub struct Listener {
+    routes: Routes,
     _task: JoinSet<()>,
 }
 
-/// Answers at the node's address. Keepers' messages go to `on_message`, with a sender that replies
-/// on the same connection. Administrators get `status`, a JSON object. Neither callback may block.
-pub async fn listen<In: Message + 'static, Out: Message + 'static>(
+/// Dropping it ends the links that it serves, and refuses new ones.
+#[must_use = "the service ends when this is dropped"]
+pub struct Service {
+    routes: Routes,
+    shard: Option<ShardId>,
+    _alive: watch::Sender<()>,
+}
+
+type Routes = Arc<Mutex<HashMap<Option<ShardId>, Route>>>;
+
+#[derive(Clone)]
+struct Route {
+    /// Makes the reader of a new link, given the caller's seat and the way back.
+    open: Arc<dyn Fn(Option<Seat>, Arc<Outbox>) -> Reader + Send + Sync>,
+    alive: watch::Receiver<()>,
+}
+
+type Reader = Box<dyn FnMut(Bytes) -> Result<()> + Send>;
+
+/// Answers at the node's address. Administrators get `status`, a JSON object, which must not block.
+pub async fn listen(
     identity: &Identity,
     status: impl Fn() -> Value + Send + Sync + 'static,
-    on_message: impl Fn(KeeperId, In, &Sender<Out>) + Send + Sync + 'static,
 ) -> Result<Listener> {
     let address = identity.node.listen_address();
     let port = TcpListener::bind(address)
         .await
         .map_err(|problem| Error::Bind { address: address.to_owned(), problem })?;
+    let routes = Routes::default();
     let server = Server {
         identity: identity.clone(),
         status: Box::new(status),
-        on_message: Box::new(on_message),
+        routes: routes.clone(),
         gatherings: Mutex::default(),
     };
     let mut task = JoinSet::new();
     task.spawn(Arc::new(server).accept(port));
-    Ok(Listener { _task: task })
+    Ok(Listener { routes, _task: task })
 }
 
-type OnMessage<In, Out> = dyn Fn(KeeperId, In, &Sender<Out>) + Send + Sync;
+impl Listener {
+    /// Gives the messages of `shard`'s keepers to `on_message`, which must not block, with a
+    /// sender that replies on the same link.
+    pub fn serve<In: Message + 'static, Out: Message + 'static>(
+        &self,
+        shard: ShardId,
+        on_message: impl Fn(KeeperId, In, &Sender<Out>) + Send + Sync + 'static,
+    ) -> Service {
+        self.route(Some(shard), move |seat, message, replies| match seat {
+            Some(Seat::Keeper(from)) => on_message(from, message, replies),
+            _ => unreachable!("only a shard's keepers are admitted to it"),
+        })
+    }
 
-struct Server<In, Out> {
+    /// The same for links to [`Peer::Keeper`](crate::Peer::Keeper), which any keeper may open.
+    pub fn serve_calls<In: Message + 'static, Out: Message + 'static>(
+        &self,
+        on_message: impl Fn(In, &Sender<Out>) + Send + Sync + 'static,
+    ) -> Service {
+        self.route(None, move |_, message, replies| on_message(message, replies))
+    }
+
+    fn route<In: Message + 'static, Out: Message + 'static>(
+        &self,
+        shard: Option<ShardId>,
+        on_message: impl Fn(Option<Seat>, In, &Sender<Out>) + Send + Sync + 'static,
+    ) -> Service {
+        let on_message = Arc::new(on_message);
+        let open = Arc::new(move |seat, outbox| -> Reader {
+            let (on_message, replies) = (on_message.clone(), Sender::new(outbox, JoinSet::new()));
+            Box::new(move |frame| {
+                on_message(seat, wire::decode(frame)?, &replies);
+                Ok(())
+            })
+        });
+        let (_alive, alive) = watch::channel(());
+        self.routes.lock().insert(shard, Route { open, alive });
+        Service { routes: self.routes.clone(), shard, _alive }
+    }
+}
+
+impl Drop for Service {
+    fn drop(&mut self) {
+        self.routes.lock().remove(&self.shard);
+    }
+}
+
+struct Server {
     identity: Identity,
     status: Box<dyn Fn() -> Value + Send + Sync>,
-    on_message: Box<OnMessage<In, Out>>,
-    gatherings: Mutex<HashMap<(KeeperId, u64), Gathering>>,
+    routes: Routes,
+    gatherings: Mutex<HashMap<(String, u64), Gathering>>,
 }
 
 /// The connections so far of one attempt at a link. A keeper may be making several at once.
@@ -67,12 +133,15 @@ struct Gathering {
     streams: BTreeMap<u8, Stream>,
 }
 
-enum Caller {
-    Client,
-    Keeper(KeeperId, Box<Node>, Part),
+/// A keeper that has been admitted to a link.
+struct Caller {
+    node: Node,
+    part: Part,
+    seats: Option<Seats>,
+    route: Route,
 }
 
-impl<In: Message + 'static, Out: Message + 'static> Server<In, Out> {
+impl Server {
     async fn accept(self: Arc<Self>, port: TcpListener) {
         let mut connections = JoinSet::new();
         let mut quiet_until = Instant::now();
@@ -104,30 +173,34 @@ impl<In: Message + 'static, Out: Message + 'static> Server<In, Out> {
     async fn serve(self: Arc<Self>, tcp: TcpStream) -> Result<()> {
         let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, self.handshake(tcp));
         let (stream, caller) = handshake.await.unwrap_or(Err(Error::Silent))?;
-        if let Caller::Keeper(id, node, part) = caller
-            && let Some(streams) = self.gather(id, part, stream)
+        if let Some(Caller { node, part, seats, mut route }) = caller
+            && let Some(streams) = self.gather(&node, part, stream)
         {
             let outbox = Arc::new(Outbox::default());
-            let replies = Sender::new(outbox.clone(), JoinSet::new());
-            let link = Link::open(&self.identity, &node, &outbox);
-            let error = link.run(streams, |message| (self.on_message)(id, message, &replies)).await;
+            let link = Link::open(&self.identity, &node, seats, &outbox);
+            let reader = (route.open)(seats.map(|seats| seats.peer), outbox.clone());
+            let error = tokio::select! {
+                error = link.run(streams, reader) => error,
+                _ = route.alive.changed() => Error::Closed,
+            };
             tracing::info!("the connection from {} ended: {error}", node.name);
         }
         Ok(())
     }
 
     /// Returns all of a link's connections, in order, once this one completes them.
-    fn gather(&self, keeper: KeeperId, part: Part, stream: Stream) -> Option<Vec<Stream>> {
+    fn gather(&self, keeper: &Node, part: Part, stream: Stream) -> Option<Vec<Stream>> {
         let mut gatherings = self.gatherings.lock();
         gatherings.retain(|_, it| !it.streams.is_empty() && it.began.elapsed() < HANDSHAKE_TIMEOUT);
         let new = || Gathering { began: Instant::now(), streams: BTreeMap::new() };
-        let streams = &mut gatherings.entry((keeper, part.link)).or_insert_with(new).streams;
+        let streams =
+            &mut gatherings.entry((keeper.name.clone(), part.link)).or_insert_with(new).streams;
         streams.insert(part.index, stream);
         (streams.len() == usize::from(part.count))
             .then(|| std::mem::take(streams).into_values().collect())
     }
 
-    async fn handshake(&self, tcp: TcpStream) -> Result<(Stream, Caller)> {
+    async fn handshake(&self, tcp: TcpStream) -> Result<(Stream, Option<Caller>)> {
         let acceptor = TlsAcceptor::from(self.identity.keyring.now().peer_port.clone());
         let mut stream = acceptor.accept(link::socket(tcp)?).await?;
         let (_, session) = stream.get_mut();
@@ -136,36 +209,61 @@ impl<In: Message + 'static, Out: Message + 'static> Server<In, Out> {
         let mut stream = Stream::from(stream);
 
         let cluster = self.identity.directory.now();
-        let purpose = hello::hear(&mut stream, &cluster).await;
-        let caller = purpose.and_then(|purpose| admit(&cluster, &badge, purpose));
-        let answer = match &caller {
-            Ok(Caller::Client) => Ok(self.status(&cluster)),
-            Ok(Caller::Keeper(..)) => Ok(Value::Null),
-            Err(error) => Err(error.to_string()),
+        let (answer, caller) = match hello::hear(&mut stream, &cluster).await {
+            Ok(Purpose::Status) => (self.status(&cluster, &badge), None),
+            Ok(Purpose::Layout(text)) => (self.adopt(&cluster, &badge, text).await, None),
+            Ok(Purpose::Link(part)) => match self.admit(&cluster, &badge, part) {
+                Ok(caller) => (Ok(Value::Null), Some(caller)),
+                Err(error) => (Err(error), None),
+            },
+            Err(error) => (Err(error), None),
         };
-        let answered = hello::answer(&mut stream, answer).await;
-        caller.and_then(|caller| answered.map(|()| (stream, caller)))
+        let said = answer.as_ref().cloned().map_err(Error::to_string);
+        let answered = hello::answer(&mut stream, said).await;
+        answer.and(answered).map(|()| (stream, caller))
     }
 
-    fn status(&self, cluster: &Cluster) -> Value {
+    fn status(&self, cluster: &Cluster, badge: &Badge) -> Result<Value> {
+        badge.administrator(cluster)?;
         let mut status = (self.status)();
         if let Some(fields) = status.as_object_mut() {
             let generations = cluster.nodes().iter().map(|node| (&*node.name, node.generation));
             fields.insert("generations".to_owned(), generations.collect());
             fields.insert("certificate".to_owned(), serde_json::json!(self.identity.certificate()));
+            fields.insert("edition".to_owned(), cluster.edition.into());
         }
-        status
+        Ok(status)
+    }
+
+    async fn adopt(&self, cluster: &Cluster, badge: &Badge, text: String) -> Result<Value> {
+        if badge.administrator(cluster).is_err() {
+            as_keeper(cluster, badge, "change the configuration")?;
+        }
+        let directory = self.identity.directory.clone();
+        let adopted = tokio::task::spawn_blocking(move || directory.adopt(&text)).await;
+        adopted.unwrap_or(Err(Error::Closed)).map(|()| Value::Null)
+    }
+
+    fn admit(&self, cluster: &Cluster, badge: &Badge, part: Part) -> Result<Caller> {
+        let (node, own) = (as_keeper(cluster, badge, "send messages")?, &self.identity.node);
+        let shard = part.shard.map(|(shard, _)| shard);
+        let seats = shard.map(|shard| Seats::find(cluster, shard, own, node)).transpose()?;
+        // A keeper with an old table would count the votes of a seat's former holder, while
+        // another counts the new one's. Turned away by the rest, it can make no quorum.
+        if let Some((shard, epoch)) = part.shard
+            && epoch < cluster.shard(shard).epoch
+        {
+            return Err(Error::Outdated(shard));
+        }
+        let route = self.routes.lock().get(&shard).cloned().ok_or_else(|| match shard {
+            Some(shard) => Error::Unseated { name: own.name.clone(), shard },
+            None => Error::Forbidden { who: badge.to_string(), what: "forward calls here" },
+        })?;
+        Ok(Caller { node: node.clone(), part, seats, route })
     }
 }
 
-fn admit(cluster: &Cluster, badge: &Badge, purpose: Purpose) -> Result<Caller> {
-    let forbidden = |what| Error::Forbidden { who: badge.to_string(), what };
-    match purpose {
-        Purpose::Status => badge.administrator(cluster).map(|()| Caller::Client),
-        Purpose::Link(part) => {
-            let holder = badge.holder(cluster)?;
-            let id = cluster.keeper_id(&holder.name).ok_or_else(|| forbidden("send messages"))?;
-            Ok(Caller::Keeper(id, holder.clone().into(), part))
-        }
-    }
+fn as_keeper<'a>(cluster: &'a Cluster, badge: &Badge, what: &'static str) -> Result<&'a Node> {
+    let holder = Some(badge.holder(cluster)?).filter(|node| node.role == Role::Keeper);
+    holder.ok_or_else(|| Error::Forbidden { who: badge.to_string(), what })
 }

@@ -7,6 +7,7 @@
 //!
 //! This is trusted code: it sees keys and values. It trusts the store, and no request.
 
+mod branch;
 mod range;
 mod rejection;
 mod request;
@@ -21,9 +22,10 @@ use bytes::Bytes;
 use prost::Message;
 use store::{Draft, StateMachine, View};
 
+pub use branch::{check_range, mark_branch};
 pub use range::Budget;
 pub use rejection::{Failure, Rejection, decode_reply};
-pub use request::Request;
+pub use request::{Request, Span};
 pub use rows::KEY_BYTES_MAX;
 pub use sweep::Retention;
 
@@ -44,7 +46,12 @@ impl Records {
     }
 
     fn try_execute(&self, command: Bytes, draft: &mut Draft) -> Result<Bytes, Failure> {
+        if command.first() == Some(&branch::BRANCH) {
+            branch::mark(&command, draft)?;
+            return Ok(rejection::accept(&()));
+        }
         let request = Request::decode(command)?;
+        request.check_branches(draft)?;
         let mut writing = Writing::begin(draft)?;
         let reply = match &request {
             Request::Range(range) => rejection::accept(&writing.range(range)?),
@@ -90,6 +97,7 @@ impl StateMachine for Records {
 
 /// Answers a request that [is read-only](Request::is_read_only) with etcd's encoded response.
 pub fn read(view: &impl View, request: &Request, mut budget: Budget) -> Result<Bytes, Failure> {
+    request.check_branches(view)?;
     let mut reading = Reading { view, counters: Counters::load(view)?, budget: &mut budget };
     let response = match request {
         Request::Range(range) => reading.range(range)?.encode_to_vec(),

@@ -40,6 +40,13 @@ pub enum Rejection {
     TooManyKeys,
     #[error("blindlog: malformed request")]
     Malformed,
+    #[error(
+        "blindlog: the request spans shards, so it cannot be atomic; keep it within one partition, \
+         or make a range `serializable` and of no past revision, to read each shard in turn"
+    )]
+    SpansShards,
+    #[error("blindlog: each shard has revisions of its own, and compacts its history by itself")]
+    CompactsShards,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -18,7 +18,25 @@ pub enum Request {
     Compact(CompactionRequest),
 }
 
+/// One key, or with an `end` a range of them, that a request names.
+pub struct Span<'a> {
+    pub key: &'a [u8],
+    pub end: &'a [u8],
+    pub is_put: bool,
+}
+
 impl Request {
+    /// Of both branches and all comparisons, at any depth.
+    pub fn spans(&self) -> Vec<Span<'_>> {
+        match self {
+            Self::Range(range) => vec![Span::of(&range.key, &range.range_end)],
+            Self::Put(put) => vec![Span::put(put)],
+            Self::DeleteRange(delete) => vec![Span::of(&delete.key, &delete.range_end)],
+            Self::Txn(txn) => spans_of(txn),
+            Self::Compact(_) => Vec::new(),
+        }
+    }
+
     /// Whether it leaves the records alone, whichever way its comparisons go.
     pub fn is_read_only(&self) -> bool {
         match self {
@@ -64,7 +82,7 @@ impl Request {
     }
 
     /// Keys and values are slices of `command`.
-    pub(crate) fn decode(mut command: Bytes) -> Result<Self, Rejection> {
+    pub fn decode(mut command: Bytes) -> Result<Self, Rejection> {
         let request = match command.try_get_u8() {
             Ok(b'r') => Message::decode(command).map(Self::Range),
             Ok(b'p') => Message::decode(command).map(Self::Put),
@@ -75,6 +93,29 @@ impl Request {
         };
         request.map_err(|_| Rejection::Malformed)
     }
+}
+
+impl<'a> Span<'a> {
+    fn of(key: &'a [u8], end: &'a [u8]) -> Self {
+        Self { key, end, is_put: false }
+    }
+
+    fn put(put: &'a PutRequest) -> Self {
+        Self { key: &put.key, end: &[], is_put: true }
+    }
+}
+
+fn spans_of(txn: &TxnRequest) -> Vec<Span<'_>> {
+    let mut spans = Vec::from_iter(txn.compare.iter().map(|it| Span::of(&it.key, &it.range_end)));
+    for operation in txn.success.iter().chain(&txn.failure).flat_map(|it| &it.request) {
+        match operation {
+            Operation::RequestRange(range) => spans.push(Span::of(&range.key, &range.range_end)),
+            Operation::RequestPut(put) => spans.push(Span::put(put)),
+            Operation::RequestDeleteRange(it) => spans.push(Span::of(&it.key, &it.range_end)),
+            Operation::RequestTxn(inner) => spans.extend(spans_of(inner)),
+        }
+    }
+    spans
 }
 
 fn command(kind: u8, request: &impl Message) -> Bytes {

@@ -2,6 +2,7 @@
 //!
 //! | row key     | head         | body      |
 //! |-------------|--------------|-----------|
+//! | `b` + partition |          |           |
 //! | `c`         | [`Counters`] |           |
 //! | `k` + key   | [`Latest`]   |           |
 //! | `v` + stamp | [`Version`]  | the value |

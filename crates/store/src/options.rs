@@ -57,4 +57,14 @@ impl Options {
             quota_bytes: tuning.quota_bytes,
         }
     }
+
+    /// For one of `shards` stores that share a machine's memory.
+    pub fn among(self, shards: usize) -> Self {
+        let part = |bytes: u64| bytes.div_ceil(shards as u64);
+        Self {
+            checkpoint_bytes: part(self.checkpoint_bytes),
+            recent_bytes: part(self.recent_bytes),
+            ..self
+        }
+    }
 }

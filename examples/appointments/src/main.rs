@@ -10,9 +10,7 @@
 
 mod diary;
 
-use std::sync::Arc;
-
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use config::Cluster;
 use diary::Diary;
 use tokio::io::{AsyncBufReadExt, BufReader, stdin};
@@ -24,12 +22,13 @@ async fn main() -> Result<()> {
     let [_, config, name] = &std::env::args().collect::<Vec<_>>()[..] else {
         bail!("usage: appointments CLUSTER_TOML KEEPER_NAME");
     };
-    let keeper = keeper::start(Cluster::load(config)?, name, Arc::new(Diary)).await?;
+    let host = keeper::start(Cluster::load(config)?, name, || Diary).await?;
+    let (_, keeper) = host.shards().pop_first().context("this keeper has no seat in any shard")?;
     let mut requests = BufReader::new(stdin()).lines();
     loop {
         let request = tokio::select! {
             request = requests.next_line() => request?,
-            fault = keeper.stopped() => return Err(fault),
+            fault = host.stopped() => return Err(fault),
         };
         let Some(request) = request else { return Ok(()) };
         match answer(&keeper, &request).await {

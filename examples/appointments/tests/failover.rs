@@ -29,11 +29,11 @@ fn bookings_keep_their_ids_and_times_when_leaders_die() {
     net::pki::create(&cluster).unwrap();
 
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    for (_, node) in cluster.acceptors() {
+    for node in cluster.nodes().iter().filter(|node| node.share.is_some()) {
         let (cluster, name) = (cluster.clone(), node.name.clone());
         runtime.spawn(async move { acceptor::serve(cluster, &name).await.unwrap() });
     }
-    let names: Vec<_> = cluster.keepers().map(|(_, node)| node.name.as_str()).collect();
+    let names: Vec<_> = cluster.keepers().map(|node| node.name.as_str()).collect();
     let mut keepers: Vec<_> = names.iter().map(|name| Keeper::start(&cluster, name)).collect();
 
     // Each keeper in turn leads, books, and is killed.

@@ -30,7 +30,7 @@ pub fn from_args(args: &Args) -> anyhow::Result<Vec<Endpoint>> {
         let [ca, certificate, key] =
             ["ca.pem", "client.pem", "client-key.pem"].map(|name| cluster.pki_dir().join(name));
         let tls = connector(&ca, Some((&certificate, &key)))?;
-        let addresses = cluster.keepers().filter_map(|(_, keeper)| keeper.client.as_deref());
+        let addresses = cluster.keepers().filter_map(|keeper| keeper.client.as_deref());
         return addresses.map(|text| Endpoint::parse(text, Some(tls.clone()))).collect();
     }
     let identity = args.cert.as_deref().zip(args.key.as_deref());

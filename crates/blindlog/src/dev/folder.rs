@@ -65,7 +65,10 @@ fn create(args: &Args, path: PathBuf) -> Result<Cluster> {
          another --dir",
         data.display()
     );
-    let text = template(args, ClusterId(rand::random()));
+    let mut text = template(args, ClusterId(rand::random()));
+    if let Some(count @ 2..) = args.shards {
+        text = config::with_shards(&text, count.into())?;
+    }
     let cluster = Cluster::parse(&text, &path)?;
     check_ports(&cluster, "choose other ports with --base-port")?;
     pki::write_whole(&path, &text, 0o644)?;
@@ -77,6 +80,10 @@ fn resume(args: &Args, path: PathBuf) -> Result<Cluster> {
     let cluster = Cluster::load(&path)?;
     if let Some(sharing) = args.sharing.filter(|&sharing| sharing != cluster.sharing) {
         bail!("--sharing {sharing}: this cluster uses {} for life; {ADVICE}", cluster.sharing);
+    }
+    let shards = cluster.shards().len();
+    if let Some(count) = args.shards.filter(|&count| usize::from(count) != shards) {
+        bail!("--shards {count}: this cluster has {shards} for life; {ADVICE}");
     }
     let first = super::client_addresses(&cluster).next().expect("there are keepers");
     if let Some(port) = args.base_port.filter(|port| !first.ends_with(&format!(":{port}"))) {

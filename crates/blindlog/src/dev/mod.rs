@@ -16,13 +16,16 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use self::folder::Folder;
 use self::processes::Processes;
+use crate::census::{Census, Overview};
 use crate::output::{say, table};
-use crate::survey::Survey;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(5);
 /// Whoever waits for `ready` may kill nodes at once, so stragglers get this long to join first.
 const STRAGGLER_GRACE: Duration = Duration::from_secs(3);
+
+/// Each shard has 40 threads and 33 links on this one machine.
+const SHARDS_MAX: i64 = 64;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,6 +38,9 @@ pub struct Args {
     /// How a new cluster splits records: ssms shares are a third the size of shamir's [default: ssms]
     #[arg(long, value_name = "ssms|shamir")]
     sharing: Option<Sharing>,
+    /// How many logs a new cluster has. A key's partition is the key up to its last "/" [default: 1]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=SHARDS_MAX))]
+    shards: Option<u16>,
     /// Delay messages, for this run, as if the zones were far apart
     #[arg(long, value_name = "PROFILE")]
     wan: Option<WanProfile>,
@@ -72,8 +78,8 @@ async fn start_and_watch(
     }
     describe(args, folder);
     let announce = async {
-        let leader = until_ready(&folder.cluster).await;
-        say(format!("ready: {leader} leads. Ctrl-C stops the cluster, and keeps its data."));
+        let leaders = until_ready(&folder.cluster).await;
+        say(format!("ready: {leaders}. Ctrl-C stops the cluster, and keeps its data."));
     };
     let ((), never) = tokio::join!(announce, processes.report_deaths(folder));
     Ok(never)
@@ -123,32 +129,38 @@ fn client_addresses(cluster: &Cluster) -> impl Iterator<Item = &str> {
     cluster.nodes().iter().filter_map(|node| node.client.as_deref())
 }
 
-/// Returns the leader's name once a write would succeed, without making one.
+/// Says who leads, once a write would succeed, without making one.
 async fn until_ready(cluster: &Cluster) -> String {
     let mut remind_at = Instant::now() + REMINDER_INTERVAL;
     let mut writable_since = None;
     loop {
-        let survey = Survey::take(cluster).await;
-        if let Some((leader, _)) = survey.serving_leader()
-            && keepers_take_requests(&survey).await
+        let census = Census::take(cluster).await;
+        let overview = census.overview();
+        let leaders = overview.shards.iter().map(|shard| Some(&shard.serving_leader()?.0.name));
+        if let Some(leaders) = leaders.collect::<Option<Vec<_>>>()
+            && keepers_take_requests(&overview).await
         {
-            let is_whole = survey.nodes.iter().all(|seen| seen.state.is_sound());
+            let mut seats = overview.shards.iter().flat_map(|shard| &shard.nodes);
+            let is_whole = seats.all(|seen| seen.state.is_sound());
             if is_whole
                 || writable_since.get_or_insert_with(Instant::now).elapsed() > STRAGGLER_GRACE
             {
-                return leader.name.clone();
+                return match leaders[..] {
+                    [only] => format!("{only} leads"),
+                    _ => format!("all {} shards have leaders", leaders.len()),
+                };
             }
         } else if Instant::now() > remind_at {
             remind_at += REMINDER_INTERVAL;
-            say(format!("starting: {}", survey.verdict()));
+            say(format!("starting: {}", overview.verdict()));
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 
 /// Whether each keeper that is up listens to clients, and knows where to forward their writes.
-async fn keepers_take_requests(survey: &Survey<'_>) -> bool {
-    for (node, status) in survey.keepers() {
+async fn keepers_take_requests(overview: &Overview<'_>) -> bool {
+    for (node, status) in overview.shards.iter().flat_map(|shard| shard.keepers()) {
         let address = node.client.as_deref().expect("every keeper has one");
         if status.leader.is_none() || TcpStream::connect(address).await.is_err() {
             return false;

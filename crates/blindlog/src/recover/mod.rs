@@ -6,21 +6,21 @@
 
 mod remains;
 
+use std::collections::BTreeSet;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use config::Cluster;
+use config::{Cluster, Shard};
 use dealing::{Entry, Seed};
 use indicatif::ProgressBar;
-use paxos::{ClusterId, DealingId, ShardId, Slot, Tag};
+use paxos::{ClusterId, DealingId, Slot, Tag};
 use store::Folder;
 
 use self::remains::Remains;
 use crate::file::{self, ClusterFile};
 use crate::output::{counted, say};
 
-const SHARD: ShardId = ShardId(0);
 /// How much is applied between two syncs.
 const UNWRITTEN_BYTES_MAX: u64 = 32 << 20;
 
@@ -32,7 +32,7 @@ pub struct Args {
     /// A new folder, on a trusted machine, for the new cluster
     #[arg(long, value_name = "DIR")]
     into: PathBuf,
-    /// Acceptors' data folders, as many as there are and at least three. They are only read
+    /// Acceptors' data folders, as many as there are and at least three of each shard. They are only read
     #[arg(required = true, value_name = "FOLDER")]
     folders: Vec<PathBuf>,
 }
@@ -46,7 +46,8 @@ struct Salvaged {
 
 pub fn run(args: Args) -> Result<()> {
     let lost = Cluster::load(&args.config)?;
-    let remains = Remains::open(&lost, &args.folders)?;
+    let shards = lost.shards().iter().map(|shard| Remains::open(&lost, shard.id, &args.folders));
+    let shards = shards.collect::<Result<Vec<_>>>()?;
     let is_new = args.into.read_dir().map_or(true, |mut files| files.next().is_none());
     ensure!(is_new, "{} is not empty; choose a new folder for --into", args.into.display());
 
@@ -54,27 +55,38 @@ pub fn run(args: Args) -> Result<()> {
     let mut file = ClusterFile::read(&args.config)?.moved_to(args.into.join("cluster.toml"));
     file::set(&mut file.document, "id", ClusterId(rand::random()).to_string());
     let cluster = file.parse()?;
-    let (_, keeper) = cluster.keepers().next().expect("there are keepers");
-    let data = cluster.data_dir(&keeper.name);
-    let salvaged = salvage(&remains, &cluster, &acceptor::shard_folder(data, SHARD))?;
-    file::set(&mut file.document, "inherited_slots", i64::try_from(salvaged.end.0)?);
+    let (mut ends, mut verdicts) = (Vec::new(), Vec::new());
+    for (shard, remains) in cluster.shards().iter().zip(&shards) {
+        let label = if shards.len() > 1 { format!("Shard {}: ", shard.id) } else { String::new() };
+        let salvaged =
+            salvage(remains, &cluster, shard).with_context(|| format!("shard {}", shard.id))?;
+        verdicts.push(label + &verdict(&salvaged, remains, &lost));
+        ends.push(salvaged.end);
+        if shard.moving.is_some() {
+            file.set_shard(&Shard { moving: None, ..shard.clone() })?;
+        }
+    }
+    file::set(&mut file.document, "inherited_slots", file::slots(&ends)?);
     net::pki::create(&cluster)?;
     fs::write(cluster.path(), file.document.to_string())?;
 
-    say(verdict(&salvaged, &remains, &lost, args.folders.len()));
+    say(verdicts.join("\n\n"));
+    let keepers =
+        BTreeSet::from_iter(cluster.shards().iter().map(|shard| shard.keepers[0].as_str()));
     say(format!(
-        "\nThe new cluster is in {into}, with certificates of its own. Only {keeper} has data; the \
+        "\nThe new cluster is in {into}, with certificates of its own. The data is in the folder of {keepers}; the \
          other nodes start empty, and writes begin once the acceptors have their shares.\nChange \
          addresses in its cluster.toml as needed, then `blindlog serve` each node, or:\n\n  \
          blindlog dev --dir {into}",
         into = args.into.display(),
-        keeper = keeper.name,
+        keepers = Vec::from_iter(keepers).join(" and "),
     ));
     Ok(())
 }
 
-fn salvage(remains: &Remains, cluster: &Cluster, path: &Path) -> Result<Salvaged> {
-    let folder = Folder::lock(path, store::Options::new(cluster.id, SHARD, &cluster.tuning))
+fn salvage(remains: &Remains, cluster: &Cluster, shard: &Shard) -> Result<Salvaged> {
+    let path = cluster.shard_dir(&shard.keepers[0], shard.id);
+    let folder = Folder::lock(&path, store::Options::new(cluster.id, shard.id, &cluster.tuning))
         .with_context(|| format!("cannot create {}", path.display()))?;
     for start in remains.trim_points() {
         if let Some(salvaged) = replay(remains, start, cluster.id, &folder)? {
@@ -118,7 +130,8 @@ fn replay(
     Ok((reader.is_whole() && end > start).then_some(Salvaged { end, revision, committed_revision }))
 }
 
-fn verdict(salvaged: &Salvaged, remains: &Remains, lost: &Cluster, given: usize) -> String {
+fn verdict(salvaged: &Salvaged, remains: &Remains, lost: &Cluster) -> String {
+    let given = remains.count();
     let Salvaged { end, revision, committed_revision } = *salvaged;
     let mut lines = vec![format!("Salvaged every write up to revision {revision}.")];
     if committed_revision < revision {

@@ -29,9 +29,17 @@ pub struct Replay<'a> {
 }
 
 impl Remains {
-    pub fn open(cluster: &Cluster, paths: &[PathBuf]) -> Result<Self> {
+    pub fn open(cluster: &Cluster, shard: ShardId, paths: &[PathBuf]) -> Result<Self> {
         let mut folders: Vec<Contents> = Vec::new();
         for path in paths {
+            let path = &config::shard_folder(path, shard);
+            // A machine holds only some of the shards, unless there is but one.
+            if cluster.shards().len() > 1
+                && !path.exists()
+                && path.parent().is_some_and(Path::is_dir)
+            {
+                continue;
+            }
             let folder = read(path).with_context(|| format!("cannot read {}", path.display()))?;
             let (seat, path) = (folder.seat, path.display());
             let id = cluster.id;
@@ -47,9 +55,13 @@ impl Remains {
         let (given, needed) = (folders.len(), cluster.quorums().threshold());
         ensure!(
             given >= needed,
-            "it takes {needed} acceptors' folders to read anything, not {given}"
+            "it takes {needed} acceptors' folders to read anything of shard {shard}, not {given}"
         );
         Ok(Self { folders, dealer: Dealer::new(cluster.sharing, cluster.quorums()) })
+    }
+
+    pub fn count(&self) -> usize {
+        self.folders.len()
     }
 
     /// The slots from which a replay could yield the whole state, the latest first.
@@ -108,6 +120,6 @@ impl Replay<'_> {
 }
 
 fn read(path: &Path) -> Result<Contents> {
-    let disk = RealDisk::open_read_only(acceptor::shard_folder(path.to_owned(), ShardId(0)))?;
+    let disk = RealDisk::open_read_only(path)?;
     Ok(Contents::read(Arc::new(disk))?)
 }

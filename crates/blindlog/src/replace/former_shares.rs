@@ -14,6 +14,7 @@ use config::{Cluster, Node, Role};
 use paxos::Slot;
 use toml_edit::Array;
 
+use crate::census::Census;
 use crate::file::{self, ClusterFile};
 use crate::output::say;
 use crate::survey::Survey;
@@ -34,25 +35,29 @@ pub fn record(file: &mut ClusterFile, cluster: &Cluster, leaving: &Node) -> Resu
 }
 
 /// Steps 2 and 3, wherever the survey allows them.
-pub fn review(file: &mut ClusterFile, survey: &Survey) -> Result<()> {
-    for zone in survey.cluster.zones().iter().filter(|zone| !zone.former_shares.is_empty()) {
+pub fn review(file: &mut ClusterFile, census: &Census) -> Result<()> {
+    let shards = census.overview().shards;
+    for zone in census.cluster.zones().iter().filter(|zone| !zone.former_shares.is_empty()) {
         let entry = file.entry("zone", &zone.name)?;
-        match (zone.former_until, trim_point(survey)) {
-            (Some(until), Some(trim)) if trim >= until => {
-                entry.remove("former_shares");
-                entry.remove("former_until");
-                say(format!("All that {} was sent of its former shares is trimmed.", zone.name));
+        let mut bounds = shards.iter().zip(&zone.former_until);
+        if zone.former_until.is_empty() {
+            let bounds = shards.iter().map(|survey| bound_of_slots_sent(census, survey));
+            if let Some(bounds) = bounds.collect::<Option<Vec<_>>>() {
+                file::set(entry, "former_until", file::slots(&bounds)?);
             }
-            (Some(until), trim) => say(format!(
-                "The former shares of {} count until the cluster's trim point reaches slot {until}{}.",
+        } else if let Some((survey, until)) =
+            bounds.find(|&(it, &until)| trim_point(it) < Some(until))
+        {
+            say(format!(
+                "The former shares of {} count until shard {}'s trim point reaches slot {until}{}.",
                 zone.name,
-                trim.map_or(String::new(), |trim| format!("; it is at {trim}")),
-            )),
-            (None, _) => {
-                if let Some(bound) = bound_of_slots_sent(survey) {
-                    file::set(entry, "former_until", i64::try_from(bound.0)?);
-                }
-            }
+                survey.shard.id,
+                trim_point(survey).map_or(String::new(), |trim| format!("; it is at {trim}")),
+            ));
+        } else {
+            entry.remove("former_shares");
+            entry.remove("former_until");
+            say(format!("All that {} was sent of its former shares is trimmed.", zone.name));
         }
     }
     Ok(())
@@ -75,9 +80,9 @@ fn trim_point(survey: &Survey) -> Option<Slot> {
 
 /// No replaced machine has been, or will be, sent a slot at or above this. Unknown while a keeper
 /// might still be sending to one.
-fn bound_of_slots_sent(survey: &Survey) -> Option<Slot> {
+fn bound_of_slots_sent(census: &Census, survey: &Survey) -> Option<Slot> {
     let nodes = survey.cluster.nodes();
-    let mut keepers = survey.of_role(Role::Keeper);
+    let mut keepers = census.of_role(Role::Keeper);
     if !keepers.all(|keeper| nodes.iter().all(|node| super::has_revoked(keeper, node))) {
         return None;
     }
@@ -103,7 +108,9 @@ mod tests {
             let keepers = vec![json!(keeper::Status { state, trim, ..Default::default() }); 3];
             let acceptor = |&at| json!(acceptor::Status { start: Slot(at), ..Default::default() });
             let answers = keepers.into_iter().chain(starts.iter().map(acceptor));
-            trim_point(&Survey::of(&cluster, answers.map(Ok).collect()))
+            let answers = answers.map(|said| Ok(json!({ "shards": { "0": said } })));
+            let answers = answers.chain(std::iter::repeat_with(|| Err(net::Error::Silent)));
+            trim_point(&Census::of(&cluster, answers.take(10).collect()).overview().shards[0])
         };
         assert_eq!(with_acceptors_at(&[0, 10, 10, 10, 10, 10, 0]), Some(Slot(9)));
         assert_eq!(with_acceptors_at(&[0, 9, 9, 4, 9, 9, 0]), Some(Slot(4)));

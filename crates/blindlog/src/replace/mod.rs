@@ -6,18 +6,18 @@
 
 mod former_shares;
 
-use std::fs::File;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail};
 use config::{Cluster, Node, Role};
 use net::pki::{self, Authority};
 
+use crate::apply::Publisher;
+use crate::census::{Answer, Census};
 use crate::file::{self, ClusterFile};
 use crate::output::say;
 use crate::serve::find_node;
-use crate::survey::{Seen, Survey};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
 
@@ -50,28 +50,24 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    // Two of these at once could issue two certificates of one generation.
-    let pki_dir = Cluster::load(&args.config)?.pki_dir();
-    let lock = File::open(&pki_dir).with_context(|| pki_dir.display().to_string())?;
-    lock.try_lock().context("another `blindlog replace` is running")?;
-
+    // Two of these at once could issue two certificates of one generation, and so could a
+    // stale copy of the file.
+    let mut publisher = Publisher::begin(&args.config).await?;
     let before = Cluster::load(&args.config)?;
     let old = find_node(&before, &args.node)?;
     let authority = Authority::load(&before)?;
-    let survey = Survey::take(&before).await;
-    check_file_is_current(&survey)?;
+    let census = Census::take(&before).await;
 
     let mut file = ClusterFile::read(&args.config)?;
-    former_shares::review(&mut file, &survey)?;
+    former_shares::review(&mut file, &census)?;
     move_node(&mut file, &args, old)?;
     if args.zone.as_ref().is_some_and(|zone| *zone != old.zone) {
         former_shares::record(&mut file, &before, old)?;
     }
-    let cluster = file.save().context("nothing was changed")?;
+    let (cluster, _) = publisher.publish(file).await?;
     let new = find_node(&cluster, &args.node)?;
     say(format!(
-        "{:?} now revokes generation {} of {}.\nIf other machines have copies of that file, \
-         replace each with it now. Nodes notice within a second.",
+        "{:?} now revokes generation {} of {}, and has been sent to every node in reach.",
         args.config, old.generation, old.name
     ));
 
@@ -84,23 +80,8 @@ pub async fn run(args: Args) -> Result<()> {
     // A keeper's status can be a heartbeat old, and this one must postdate the revocation.
     tokio::time::sleep(POLL_INTERVAL).await;
     let mut file = ClusterFile::read(&args.config)?;
-    former_shares::review(&mut file, &Survey::take(&cluster).await)?;
-    file.save().map(drop)
-}
-
-/// A stale copy would reuse a generation, and forget where shares have been.
-fn check_file_is_current(survey: &Survey) -> Result<()> {
-    for keeper in survey.of_role(Role::Keeper) {
-        for node in survey.cluster.nodes() {
-            ensure!(
-                keeper.generation_of(node) <= Some(node.generation.into()),
-                "{} knows of a later {} than this cluster.toml does; use its copy of the file",
-                keeper.node.name,
-                node.name
-            );
-        }
-    }
-    Ok(())
+    former_shares::review(&mut file, &Census::take(&cluster).await)?;
+    publisher.publish(file).await.map(drop)
 }
 
 fn move_node(file: &mut ClusterFile, args: &Args, old: &Node) -> Result<()> {
@@ -122,9 +103,9 @@ async fn wait_for_revocation(cluster: &Cluster, new: &Node, timeout: Duration) -
     let mut announced = String::new();
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
-        let survey = Survey::take(cluster).await;
+        let census = Census::take(cluster).await;
         let unaware = |role| {
-            let others = survey.of_role(role).filter(|seen| seen.node.name != new.name);
+            let others = census.of_role(role).filter(|seen| seen.node.name != new.name);
             let unaware = others.filter(|seen| !has_revoked(seen, new));
             unaware.map(|seen| seen.node.name.as_str()).collect::<Vec<_>>().join(", ")
         };
@@ -151,9 +132,9 @@ async fn wait_for_revocation(cluster: &Cluster, new: &Node, timeout: Duration) -
 }
 
 /// Whether `seen` will have nothing more to do with the generations before `node`'s.
-fn has_revoked(seen: &Seen, node: &Node) -> bool {
+fn has_revoked(seen: &Answer, node: &Node) -> bool {
     // A node of this machine that is not running will read this very file when it starts.
-    let is_stopped_here = seen.answer.as_ref().is_err_and(net::Error::is_nobody_listening)
+    let is_stopped_here = seen.said.as_ref().is_err_and(net::Error::is_nobody_listening)
         && pki::LOOPBACK.contains(&seen.node.host());
     is_stopped_here || seen.generation_of(node) >= Some(node.generation.into())
 }

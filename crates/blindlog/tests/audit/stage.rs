@@ -99,7 +99,7 @@ impl Stage {
 
     /// Spoils `bytes` wherever the node has stored them.
     pub fn flip_bit(&self, name: &str, bytes: &[u8]) {
-        let folder = acceptor::shard_folder(self.home(name).data_dir(name), Default::default());
+        let folder = self.home(name).shard_dir(name, Default::default());
         for entry in fs::read_dir(folder).unwrap() {
             let path = entry.unwrap().path();
             // Segments are renamed and trimmed all the while.
@@ -162,7 +162,7 @@ impl Stage {
 
     pub fn etcdctl(&self, holder: &str, words: &[&str]) -> Result<String, String> {
         let cluster = self.cluster();
-        let endpoints = cluster.keepers().map(|(_, it)| it.client.clone().unwrap());
+        let endpoints = cluster.keepers().map(|it| it.client.clone().unwrap());
         let mut command = Command::new("etcdctl");
         command.current_dir(cluster.pki_dir());
         command.arg(format!("--endpoints={}", endpoints.collect::<Vec<_>>().join(",")));

@@ -86,6 +86,11 @@ impl Tap {
         let mut outer = tls.accept(socket).await?;
         let hello = read_frame(&mut outer).await?;
         self.recording.lock().hellos.push(hello.clone());
+        // The acceptor inside has addresses and generations of its own, which must not be replaced.
+        if serde_json::from_slice::<serde_json::Value>(&hello)?["purpose"]["layout"].is_string() {
+            write_frame(&mut outer, &Bytes::from_static(br#"{"Ok":null}"#)).await?;
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
 
         let caller = if asks_for_status(&hello) { net::pki::CLIENT } else { "keeper-a1" };
         let address = &self.inside.node(&self.name()).unwrap().address;

@@ -48,7 +48,7 @@ fn no_certificate_is_issued_while_a_keeper_might_still_trust_the_old_one() {
     site.await_state("acceptor-7", &["voting"]);
 
     site.configure(|_| stale);
-    assert_refused(site.run("replace --node acceptor-6"), "knows of a later acceptor-7");
+    assert_refused(site.run("replace --node acceptor-6"), "start from its copy");
 }
 
 #[test]

@@ -114,7 +114,7 @@ async fn deliver(api: &Api, mut letters: mpsc::Receiver<Letter>, to: &mut Outgoi
         };
         let Some(letter) = letter else { return Some(()) };
         for response in &letter.responses {
-            to.send(&api.header(), response.clone(), letter.patience).await?;
+            to.send(&api.header(paxos::ShardId(0)), response.clone(), letter.patience).await?;
         }
     }
 }

@@ -93,8 +93,11 @@ impl Api {
         &self,
         watch: &WatchCreateRequest,
     ) -> Result<(Arc<Tail>, WatchResponse), Status> {
-        let store = self.keeper.applied().borrow().store;
-        let snapshot = self.keeper.read().await.map_err(errors::refused)?;
+        let keeper =
+            self.host.shard(paxos::ShardId(0)).filter(|_| self.cluster.shards().len() == 1);
+        let keeper = keeper.ok_or_else(|| errors::unsupported("Watch with shards"))?;
+        let store = keeper.applied().borrow().store;
+        let snapshot = keeper.read().await.map_err(errors::refused)?;
         let (thread, watch) = (self.quota.short_reads.wait().await, watch.clone());
         let read = self.readers.run(move || {
             let _thread = thread;
@@ -103,7 +106,7 @@ impl Api {
         let (snapshot, begun) = read.await.map_err(|fault| errors::failed(fault.into()))?;
         let mut tail = self.tails.0.lock();
         tail.take_if(|tail| tail.has_ended());
-        let start = || Tail::start(self.keeper.clone(), store, snapshot, super::revision(&begun));
+        let start = || Tail::start(keeper.clone(), store, snapshot, super::revision(&begun));
         Ok((tail.get_or_insert_with(start).clone(), begun))
     }
 }

@@ -30,12 +30,14 @@ pub(super) enum Mail {
     /// Answered once the keeper may be stopped.
     Retire(oneshot::Sender<()>),
     Input(Input),
+    /// The seat has gone to another node.
+    Close,
 }
 
 pub(super) struct Links {
     pub acceptors: BTreeMap<AcceptorId, net::Sender<Request>>,
     pub keepers: BTreeMap<KeeperId, KeeperLinks>,
-    pub _listener: net::Listener,
+    pub _service: net::Service,
 }
 
 /// Two connections, so that a heartbeat or a client's answer never queues behind megabytes.
@@ -52,6 +54,7 @@ pub(super) struct Driver {
     links: Links,
     workers: Workers,
     jobs_running: usize,
+    is_closed: bool,
     started: Instant,
     last_ticket: Ticket,
     writers: HashMap<Ticket, oneshot::Sender<WriteResult>>,
@@ -81,6 +84,7 @@ impl Driver {
             links,
             workers,
             jobs_running: 0,
+            is_closed: false,
             started: Instant::now(),
             last_ticket: Ticket(rand::random::<u64>() >> 1),
             writers: HashMap::new(),
@@ -92,10 +96,10 @@ impl Driver {
         }
     }
 
-    /// Returns only when the store has failed.
-    pub fn run(mut self, inbox: &mpsc::Receiver<Mail>) -> store::Error {
+    /// Returns when it is closed, or the store has failed.
+    pub fn run(mut self, inbox: &mpsc::Receiver<Mail>) -> store::Result<()> {
         let (mut mail_lately, mut busy) = (0, false);
-        loop {
+        while !self.is_closed {
             let timeout = self.keeper.wake_at().saturating_sub(self.started.elapsed());
             let first = inbox.recv_timeout(timeout).ok();
             let now = self.started.elapsed();
@@ -109,9 +113,7 @@ impl Driver {
                 self.status_at = now + self.settings.timing().heartbeat / 2;
                 self.status.send_replace(Arc::new(self.keeper.status(now)));
             }
-            if let Err(error) = self.carry_out(outputs, inbox) {
-                return error;
-            }
+            self.carry_out(outputs, inbox)?;
             if let Some(farewells) = &mut self.farewells
                 && self.writers.is_empty()
                 && self.readers.is_empty()
@@ -128,6 +130,8 @@ impl Driver {
                 );
             }
         }
+        self.await_jobs(inbox);
+        Ok(())
     }
 
     fn take_in(&mut self, mail: Mail, now: Duration) {
@@ -147,6 +151,7 @@ impl Driver {
                 Input::Retire
             }
             Mail::Input(input) => input,
+            Mail::Close => return self.is_closed = true,
         };
         self.jobs_running -= usize::from(matches!(input, Input::Done(_)));
         self.keeper.handle(input, now);
@@ -187,12 +192,7 @@ impl Driver {
         tracing::warn!(%slot, "starting over with an empty store");
         self.status.send_replace(Arc::default());
         self.applied.send_modify(|applied| applied.store += 1);
-        // The old keeper's jobs must be out of the folder, and their results must not reach the
-        // new one. Whatever else comes meanwhile is lost, as it may always be.
-        while self.jobs_running > 0 {
-            let is_done = matches!(inbox.recv(), Ok(Mail::Input(Input::Done(_))));
-            self.jobs_running -= usize::from(is_done);
-        }
+        self.await_jobs(inbox);
         self.writers.clear();
         self.readers.clear();
         let store = self.folder.start_over(slot)?;
@@ -203,6 +203,18 @@ impl Driver {
             self.keeper.handle(Input::Retire, now);
         }
         Ok(())
+    }
+
+    /// This keeper's jobs must be out of the folder, and their results must not reach the next
+    /// one. Whatever else comes meanwhile is lost, as it may always be.
+    fn await_jobs(&mut self, inbox: &mpsc::Receiver<Mail>) {
+        while self.jobs_running > 0 {
+            match inbox.recv() {
+                Ok(Mail::Input(Input::Done(_))) => self.jobs_running -= 1,
+                Ok(Mail::Close) => self.is_closed = true,
+                _ => {}
+            }
+        }
     }
 
     fn next_ticket(&mut self) -> Ticket {

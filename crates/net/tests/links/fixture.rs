@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
 use config::{Cluster, DevCluster, Node};
-use net::{Event, Identity, Listener, Sender};
-use paxos::{ClusterId, KeeperId, Sharing};
+use net::{Event, Identity, Peer, Sender};
+use paxos::{ClusterId, KeeperId, ShardId, Sharing};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
@@ -80,20 +80,25 @@ impl Fixture {
     }
 
     /// Sends every parcel back, and reports who sent which.
-    pub async fn echo(&self, name: &str) -> (Listener, UnboundedReceiver<(KeeperId, u64)>) {
+    pub async fn echo(
+        &self,
+        name: &str,
+    ) -> (impl Sized + use<>, UnboundedReceiver<(KeeperId, u64)>) {
         let (report, heard) = unbounded_channel();
         let on_message = move |from, parcel: Parcel, replies: &Sender<Parcel>| {
             let _ = report.send((from, parcel.number));
             replies.send(parcel);
         };
         let status = || serde_json::json!({ "state": "echoing" });
-        (net::listen(&self.identity(name), status, on_message).await.unwrap(), heard)
+        let listener = net::listen(&self.identity(name), status).await.unwrap();
+        ((listener.serve(ShardId(0), on_message), listener), heard)
     }
 
     pub fn dial(&self, from: &str, to: &str) -> (Sender<Parcel>, Events) {
         let (report, events) = unbounded_channel();
         let on_event = move |event| drop(report.send(event));
-        (net::dial(&self.identity(from), self.node(to), on_event), events)
+        let peer = Peer::Seat(ShardId(0), self.cluster.shards()[0].seat_of(to).unwrap());
+        (net::dial(&self.identity(from), peer, on_event), events)
     }
 
     pub async fn connect(&self, from: &str, to: &str) -> (Sender<Parcel>, Events) {

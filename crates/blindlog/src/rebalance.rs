@@ -1,0 +1,162 @@
+//! `blindlog rebalance`: moves seats from busy machines to idle ones, while the cluster runs.
+//!
+//! To its shard a move is one node that fails and comes back empty, so a shard makes one at a
+//! time, and only while all its other nodes are well. Each step is an edition of `cluster.toml`
+//! (see [`config::Shard`]), so an interrupted run carries on when it is started again.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use config::{Cluster, Move, Role, Shard};
+use paxos::ShardId;
+
+use crate::apply::Publisher;
+use crate::census::Census;
+use crate::file::ClusterFile;
+use crate::output::{counted, say};
+use crate::serve::find_node;
+use crate::status::progress;
+use crate::survey::{Seen, Survey};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const REPORT_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cluster's cluster.toml, which already lists any new machines, and they are running
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Move every shard off this node, so that it can be removed. May be repeated
+    #[arg(long, value_name = "NAME")]
+    drain: Vec<String>,
+    /// How many shards may be moving at once
+    #[arg(long, value_name = "N", default_value = "4")]
+    at_once: NonZeroUsize,
+    /// Only print the moves
+    #[arg(long)]
+    dry_run: bool,
+}
+
+/// One shard's part of the work.
+struct Errand {
+    queue: VecDeque<Move>,
+    /// The edition in which its table last changed, or a later one.
+    changed_in: u64,
+}
+
+/// The shard's next table, or what that waits for.
+type Step = Result<Shard, String>;
+
+pub async fn run(args: Args) -> Result<()> {
+    let mut cluster = Cluster::load(&args.config)?;
+    let mut errands = plan(&cluster, &args.drain)?;
+    if args.dry_run {
+        return Ok(());
+    }
+    let mut publisher = Publisher::begin(&args.config).await?;
+    let total: usize = errands.values().map(|errand| errand.queue.len()).sum();
+    let (began, mut reported, mut done) = (Instant::now(), Instant::now(), 0);
+    while done < total {
+        let mut file = ClusterFile::read(&args.config)?;
+        let census = Census::take(&cluster).await;
+        let mut moving = cluster.shards().iter().filter(|shard| shard.moving.is_some()).count();
+        let (mut changed, mut waits) = (Vec::new(), Vec::new());
+        for (&id, errand) in &mut errands {
+            let survey = Survey::of(&census, cluster.shard(id));
+            let is_new = survey.shard.moving.is_none();
+            let Some(next @ Move { from, to }) = errand.queue.front() else { continue };
+            if is_new && moving >= args.at_once.get() {
+                continue;
+            }
+            match step(&census, &survey, next, errand.changed_in) {
+                Err(wait) => waits.push(format!("  shard {id}, {from} to {to}: {wait}")),
+                Ok(shard) => {
+                    moving += usize::from(is_new);
+                    if shard.moving.is_none() {
+                        done += 1;
+                        say(format!("[{done}/{total}] shard {id} has moved from {from} to {to}"));
+                        errand.queue.pop_front();
+                    }
+                    file.set_shard(&Shard { epoch: shard.epoch + 1, ..shard })?;
+                    changed.push(id);
+                }
+            }
+        }
+        if !changed.is_empty() {
+            (cluster, _) = publisher.publish(file).await?;
+            changed.iter().for_each(|id| {
+                _ = errands.entry(*id).and_modify(|it| it.changed_in = cluster.edition)
+            });
+        }
+        if reported.elapsed() > REPORT_INTERVAL && !waits.is_empty() {
+            say(waits.join("\n"));
+            reported = Instant::now();
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    let took = humantime::format_duration(Duration::from_secs(began.elapsed().as_secs()));
+    say(format!("The shards are spread evenly, after {} in {took}.", counted(total, "move")));
+    Ok(())
+}
+
+fn plan(cluster: &Cluster, drained: &[String]) -> Result<BTreeMap<ShardId, Errand>> {
+    drained.iter().try_for_each(|name| find_node(cluster, name).map(drop))?;
+    let begun = cluster.shards().iter().filter_map(|it| Some((it.id, it.moving.clone()?)));
+    let (mut errands, mut shards) = (BTreeMap::new(), cluster.shards().to_vec());
+    for (id, moving) in begun.chain(config::rebalance(cluster, drained)) {
+        say(format!("shard {id}: {} to {}", moving.from, moving.to));
+        shards[usize::from(id.0)].reseat(&moving);
+        let new = || Errand { queue: VecDeque::new(), changed_in: cluster.edition };
+        errands.entry(id).or_insert_with(new).queue.push_back(moving);
+    }
+    let mut seated = shards.iter().flat_map(Shard::members);
+    if let Some(name) = seated.find(|name| drained.iter().any(|it| it == name)) {
+        bail!(
+            "no node can take every seat of {name}; add one like it in its zone. Nothing was moved"
+        );
+    }
+    Ok(errands)
+}
+
+fn step(census: &Census, survey: &Survey, next: &Move, changed_in: u64) -> Step {
+    let (Move { from, to }, mut shard) = (next, survey.shard.clone());
+    let others = || survey.nodes.iter().filter(|seen| seen.node.name != *from);
+    let is_unaware = |seen: &&Seen| seen.answer.edition() < Some(changed_in);
+    if census.answer_of(to).said.is_err() {
+        return Err(format!("waiting for {to} to be started"));
+    }
+    if shard.moving.is_none() {
+        wait_for(
+            "to be well",
+            others().filter(|it| !it.state.is_sound() || it.damaged_slots() > 0),
+        )?;
+        shard.moving = Some(next.clone());
+    } else if shard.members().any(|name| name == from) {
+        // No keeper may count the old acceptor's votes once the new one has any. And the acceptors
+        // must be ready to turn away a keeper that is restored with an old file; one can be spared.
+        let (keepers, acceptors): (Vec<_>, Vec<_>) =
+            others().filter(is_unaware).partition(|seen| seen.node.role == Role::Keeper);
+        wait_for("to confirm", keepers.into_iter().chain(acceptors.into_iter().skip(1)))?;
+        let leader = survey.serving_leader().ok_or("waiting for a leader")?;
+        let is_busy = |it: &&Seen| {
+            it.node.name == *from && it.keeper.is_some() && (is_unaware(it) || it.node == leader.0)
+        };
+        wait_for("to hand over", survey.nodes.iter().filter(is_busy))?;
+        shard.reseat(next);
+    } else {
+        let newcomer = others().find(|seen| seen.node.name == *to).expect("it is listed");
+        if !newcomer.state.is_sound() || !survey.is_serving() {
+            return Err(progress(survey, newcomer).unwrap_or_else(|| "catching up".into()));
+        }
+        shard.moving = None;
+    }
+    Ok(shard)
+}
+
+fn wait_for<'a>(what: &str, nodes: impl Iterator<Item = &'a Seen<'a>>) -> Result<(), String> {
+    let names = Vec::from_iter(nodes.map(|seen| seen.node.name.as_str()));
+    if names.is_empty() { Ok(()) } else { Err(format!("waiting for {} {what}", names.join(", "))) }
+}

@@ -1,0 +1,71 @@
+//! What may change from one edition of `cluster.toml` to the next, while the nodes run.
+
+use paxos::{AcceptorId, ShardId};
+
+use crate::{Cluster, rules};
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Break {
+    #[error("{0} is fixed for the life of a cluster")]
+    Fixed(&'static str),
+    #[error("it is edition {new}, and edition {old} is in force; start from a node's copy")]
+    Older { old: u64, new: u64 },
+    #[error("{0} cannot change its role or share number; add a node with another name")]
+    Recast(String),
+    #[error("it would bring back a revoked generation of {0}")]
+    Revived(String),
+    #[error(
+        "the table of shard {0} was edited or is out of date; only `blindlog rebalance` may change it"
+    )]
+    Reseated(ShardId),
+    #[error("{provider} has been sent share {share}; list it in its zone's `former_shares`")]
+    Forgotten { provider: String, share: AcceptorId },
+}
+
+impl Cluster {
+    /// A node that was away may skip editions, so nothing here needs the two to be adjacent.
+    pub fn may_become(&self, new: &Self) -> Result<(), Break> {
+        let keepers = |it: &Self| Vec::from_iter(it.shards().iter().map(|it| it.keepers.len()));
+        for (what, is_same) in [
+            ("the id", self.id == new.id),
+            ("the sharing", self.sharing == new.sharing),
+            ("[quorums]", self.quorums() == new.quorums()),
+            ("the number of shards, and `partition_depth`,", self.partitioning == new.partitioning),
+            ("the number of keepers in a shard", keepers(self) == keepers(new)),
+        ] {
+            require(is_same, || Break::Fixed(what))?;
+        }
+        require(self.edition <= new.edition, || Break::Older {
+            old: self.edition,
+            new: new.edition,
+        })?;
+        for (old, new) in self.nodes().iter().filter_map(|old| Some((old, new.node(&old.name)?))) {
+            require((old.role, old.share) == (new.role, new.share), || {
+                Break::Recast(old.name.clone())
+            })?;
+            require(old.generation <= new.generation, || Break::Revived(old.name.clone()))?;
+        }
+        for (old, new) in self.shards().iter().zip(new.shards()) {
+            require(old == new || old.epoch < new.epoch, || Break::Reseated(old.id))?;
+        }
+        self.remembers_removed_nodes(new)
+    }
+
+    /// `blindlog replace` keeps this record for a node that moves. This is for one that is deleted.
+    fn remembers_removed_nodes(&self, new: &Self) -> Result<(), Break> {
+        let seen = rules::shares_seen_by_untrusted(new.zones(), new.nodes());
+        let is_next = new.edition <= self.edition + 1;
+        for node in self.nodes().iter().filter(|node| is_next && new.node(&node.name).is_none()) {
+            let zone = self.zones().iter().find(|zone| zone.name == node.zone && !zone.trusted);
+            if let (Some(share), Some(provider)) = (node.share, zone.map(|zone| zone.provider())) {
+                let is_listed = seen.get(provider).is_some_and(|seen| seen.contains_key(&share));
+                require(is_listed, || Break::Forgotten { provider: provider.into(), share })?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn require(holds: bool, otherwise: impl FnOnce() -> Break) -> Result<(), Break> {
+    if holds { Ok(()) } else { Err(otherwise()) }
+}

@@ -1,0 +1,116 @@
+//! Seating shards on a pool of machines, and what may change while they run.
+
+use config::{Break, Cluster, DevCluster, Move, Role, rebalance, with_shards};
+use itertools::Itertools;
+use paxos::{ClusterId, ShardId, Sharing};
+
+const DEV: DevCluster =
+    DevCluster { id: ClusterId(1), base_port: 4000, sharing: Sharing::Ssms, wan: false };
+
+/// The nodes of `dev` again, under other names.
+fn more_nodes(copies: std::ops::Range<usize>) -> String {
+    let dev = parse(&DEV.to_toml());
+    let nodes = copies.cartesian_product(dev.nodes()).map(|(copy, node)| {
+        let (name, role, zone) = (format!("{}-{copy}", node.name), node.role, &node.zone);
+        let own = node.share.map_or(format!("client = \"{name}:2\""), |it| format!("share = {it}"));
+        format!("\n[[node]]\nname = {name:?}\nrole = \"{role}\"\nzone = {zone:?}\naddress = \"{name}:1\"\n{own}\n")
+    });
+    nodes.collect()
+}
+
+fn pool(tens: usize, shards: usize) -> String {
+    with_shards(&(DEV.to_toml() + &more_nodes(1..tens)), shards).unwrap()
+}
+
+fn parse(text: &str) -> Cluster {
+    Cluster::parse(text, "cluster.toml").unwrap()
+}
+
+fn assert_even_and_at_both_sites(cluster: &Cluster, moves: &[(ShardId, Move)]) {
+    let mut shards = cluster.shards().to_vec();
+    moves.iter().for_each(|(id, moving)| shards[usize::from(id.0)].reseat(moving));
+    let seats = shards.iter().flat_map(|shard| shard.members()).counts();
+    for role in [Role::Keeper, Role::Acceptor] {
+        let nodes = cluster.nodes().iter().filter(|node| node.role == role);
+        let loads = nodes.map(|node| seats.get(&*node.name).copied().unwrap_or(0));
+        let (least, most) = loads.minmax().into_option().unwrap();
+        assert!(most - least <= 1, "{role}s hold {least} to {most} of {} shards", shards.len());
+    }
+    for shard in &shards {
+        assert!(shard.members().all_unique());
+        assert!(!cluster.members(shard).take(3).map(|keeper| &keeper.zone).all_equal());
+    }
+}
+
+#[test]
+fn seats_and_first_keepers_are_spread_evenly() {
+    for (tens, shards) in [1, 2, 3, 8].into_iter().cartesian_product([2, 3, 7, 24, 48]) {
+        let cluster = parse(&pool(tens, shards));
+        assert_even_and_at_both_sites(&cluster, &[]);
+        let leads = cluster.shards().iter().map(|shard| &shard.keepers[0]).counts();
+        assert_eq!(leads.values().max(), Some(&shards.div_ceil(3 * tens)));
+        assert_eq!(rebalance(&cluster, &[]), []);
+    }
+}
+
+#[test]
+fn growing_moves_no_more_seats_than_the_new_machines_take() {
+    for (before, after, shards) in [(1, 2, 6), (2, 3, 12), (4, 8, 24)] {
+        let cluster = parse(&(pool(before, shards) + &more_nodes(before..after)));
+        let moves = rebalance(&cluster, &[]);
+        assert_even_and_at_both_sites(&cluster, &moves);
+        assert_eq!(moves.len(), 10 * (after - before) * shards / after);
+    }
+}
+
+#[test]
+fn draining_empties_a_node() {
+    let drained = ["keeper-b1".to_owned(), "acceptor-3".to_owned()];
+    let moves = rebalance(&parse(&pool(2, 4)), &drained);
+    for name in &drained {
+        assert_eq!(moves.iter().filter(|(_, moving)| moving.from == *name).count(), 2);
+        assert!(moves.iter().all(|(_, moving)| moving.to != *name));
+    }
+}
+
+#[test]
+fn a_bad_table_is_refused_with_its_shard() {
+    let edits = [
+        (
+            "\"acceptor-3\", \"acceptor-4\"",
+            "\"acceptor-4\", \"acceptor-3\"",
+            "shard 0 gives share 3",
+        ),
+        ("keepers = [\"keeper-a1\", ", "keepers = [", "shard 0 must list at least 3"),
+        ("keepers = [\"keeper-a1\"", "keepers = [\"keeper-a2\"", "lists keeper-a2 twice"),
+        ("keepers = [\"keeper-a1\"", "keepers = [\"nobody\"", "lists nobody as a keeper"),
+        (
+            "# 1\n",
+            "\nmoving = { from = \"acceptor-3-1\", to = \"acceptor-4\" }\n",
+            "shard 1 cannot move",
+        ),
+        // In no one shard would provider-a have three numbers, but one rule covers them all.
+        (
+            "\"acceptor-7-1\"\nrole = \"acceptor\"\nzone = \"provider-c",
+            "\"acceptor-7-1\"\nrole = \"acceptor\"\nzone = \"provider-a",
+            "could read",
+        ),
+    ];
+    for (old, new, complaint) in edits {
+        let error = Cluster::parse(&pool(2, 2).replacen(old, new, 1), "cluster.toml").unwrap_err();
+        assert!(error.to_string().contains(complaint), "{error}");
+    }
+}
+
+#[test]
+fn a_running_cluster_follows_only_safe_changes() {
+    let old = pool(2, 2);
+    let change = |new: String| parse(&old).may_become(&parse(&new));
+    assert_eq!(change(old.clone() + &more_nodes(2..3)), Ok(()));
+    let reseated = old.replace("[\"acceptor-1\", ", "[\"acceptor-1-1\", ");
+    assert_eq!(change(reseated), Err(Break::Reseated(ShardId(0))));
+    assert!(matches!(change(pool(2, 3)), Err(Break::Fixed(_))));
+    assert!(matches!(change(format!("partition_depth = 2\n{old}")), Err(Break::Fixed(_))));
+    let later = parse(&format!("edition = 2\n{old}"));
+    assert_eq!(later.may_become(&parse(&old)), Err(Break::Older { old: 2, new: 0 }));
+}

@@ -1,0 +1,127 @@
+//! Reads of a shard that this keeper does not hold: both ends of the one extra hop.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use paxos::ShardId;
+use records::{Budget, Failure, Rejection, Request};
+use serde::{Deserialize, Serialize};
+use tonic::Status;
+
+use crate::kv::{Answer, SHORT_READ};
+use crate::quota::ConnectionQuota;
+use crate::{Api, errors};
+
+/// As many as may run at once must fit in a link's queue together.
+const LONG_READ: Budget = Budget { keys: usize::MAX, response_bytes: 48 << 20 };
+
+#[derive(Serialize, Deserialize)]
+enum Question {
+    Read {
+        is_long: bool,
+        #[serde(skip)]
+        request: Bytes,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+enum Reply {
+    Answered(#[serde(skip)] Bytes),
+    Rejected(Rejection),
+    Failed { code: i32, message: String },
+}
+
+/// An answer, or what is wrong with the request; or else what is wrong with the cluster.
+pub type Outcome<T> = Result<Result<T, Rejection>, Status>;
+
+impl Api {
+    pub async fn read_remotely(
+        &self,
+        shard: ShardId,
+        request: &Request,
+        quota: &ConnectionQuota,
+    ) -> Outcome<Answer> {
+        let request = request.encode();
+        let read = async |is_long, lane| {
+            let response =
+                self.ask(shard, Question::Read { is_long, request: request.clone() }).await?;
+            Ok(response.map(|response| Answer { shard, response, lanes: vec![lane] }))
+        };
+        match read(false, quota.remote_reads(shard).enter().await?).await {
+            Ok(Err(Rejection::TooManyKeys | Rejection::ResponseTooLarge)) => {
+                read(true, quota.long_reads.enter().await?).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    pub fn answer_other_keepers(self: Arc<Self>) {
+        self.host.clone().answer_with(Box::new(move |keeper, question| {
+            let api = self.clone();
+            Box::pin(async move {
+                encode(match api.answer_remotely(keeper, question).await {
+                    Ok(Ok(response)) => Reply::Answered(response),
+                    Ok(Err(rejection)) => Reply::Rejected(rejection),
+                    Err(status) => Reply::Failed {
+                        code: status.code().into(),
+                        message: status.message().into(),
+                    },
+                })
+            })
+        }));
+    }
+
+    async fn ask(&self, shard: ShardId, question: Question) -> Outcome<Bytes> {
+        let reply = self.host.ask(shard, encode(question)).await.map_err(errors::refused)?;
+        match wire::decode(reply).unwrap_or(Reply::Rejected(Rejection::Malformed)) {
+            Reply::Answered(response) => Ok(Ok(response)),
+            Reply::Rejected(rejection) => Ok(Err(rejection)),
+            Reply::Failed { code, message } => Err(Status::new(code.into(), message)),
+        }
+    }
+
+    async fn answer_remotely(&self, keeper: keeper::Handle, question: Bytes) -> Outcome<Bytes> {
+        let malformed = || errors::rejected(Rejection::Malformed);
+        let Question::Read { is_long, request } =
+            wire::decode(question).map_err(|_| malformed())?;
+        let request = Request::decode(request).map_err(errors::rejected)?;
+        let snapshot = keeper.read().await.map_err(errors::refused)?;
+        let (lanes, budget) = match is_long {
+            true => (&self.quota.long_reads, LONG_READ),
+            false => (&self.quota.short_reads, SHORT_READ),
+        };
+        let thread = lanes.enter().await?;
+        let read = self.readers.run(move || {
+            let _thread = thread;
+            records::read(&snapshot, &request, budget)
+        });
+        sorted_out(read.await)
+    }
+}
+
+pub fn sorted_out<T>(read: Result<T, Failure>) -> Outcome<T> {
+    match read {
+        Ok(answer) => Ok(Ok(answer)),
+        Err(Failure::Rejected(rejection)) => Ok(Err(rejection)),
+        Err(fault) => Err(errors::failed(fault)),
+    }
+}
+
+fn encode(message: impl wire::Message) -> Bytes {
+    wire::encode(message).concat().into()
+}
+
+impl wire::Message for Question {
+    fn visit_bulk(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
+        let Self::Read { request, .. } = self;
+        visit(request);
+    }
+}
+
+impl wire::Message for Reply {
+    fn visit_bulk(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
+        if let Self::Answered(response) = self {
+            visit(response);
+        }
+    }
+}

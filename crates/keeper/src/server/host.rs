@@ -1,0 +1,173 @@
+//! A [`Host`] is a keeper's process: a keeper for each shard in which it has a seat, and a way to
+//! the leaders of the rest.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Context, anyhow};
+use bytes::Bytes;
+use config::{Cluster, Role, Seat};
+use net::Identity;
+use parking_lot::RwLock;
+use paxos::ShardId;
+use store::StateMachine;
+use tenancy::{Landlord, Tenancy};
+use tokio::sync::watch;
+
+use super::calls::{self, Answerer, Switchboard};
+use super::shard::{self, Running};
+use super::{Handle, WriteResult, balance};
+use crate::State;
+
+#[derive(Clone)]
+pub struct Host(Arc<Shared>);
+
+struct Shared {
+    identity: Identity,
+    layout: watch::Receiver<Arc<Cluster>>,
+    shards: RwLock<BTreeMap<ShardId, Handle>>,
+    switchboard: Switchboard,
+    stop: watch::Sender<Option<String>>,
+}
+
+struct Opener {
+    host: Host,
+    listener: Arc<net::Listener>,
+    machine: Box<dyn Fn() -> Arc<dyn StateMachine> + Send + Sync>,
+}
+
+/// Starts the keeper called `name`, which then runs until [`Host::stopped`] returns. Each of its
+/// shards gets a state machine from `machine`.
+pub async fn start<M: StateMachine>(
+    cluster: Cluster,
+    name: &str,
+    machine: impl Fn() -> M + Send + Sync + 'static,
+) -> anyhow::Result<Host> {
+    (cluster.node(name).filter(|node| node.role == Role::Keeper))
+        .with_context(|| format!("{name} is not a keeper"))?;
+    let identity = Identity::load(&cluster, name)?;
+    let host = Host(Arc::new(Shared {
+        layout: identity.layout(),
+        shards: RwLock::default(),
+        switchboard: Switchboard::default(),
+        stop: watch::Sender::new(None),
+        identity: identity.clone(),
+    }));
+    let (asked, called) = (host.clone(), host.clone());
+    let listener = Arc::new(net::listen(&identity, move || asked.status()).await?);
+    let calls = listener.serve_calls(move |call, back| calls::answer(&called, call, back));
+    let machine = Box::new(move || Arc::new(machine()) as Arc<dyn StateMachine>);
+    let tenancy =
+        Tenancy::begin(&identity, Opener { host: host.clone(), listener, machine }).await?;
+
+    let running = host.clone();
+    tokio::spawn(async move {
+        let _calls = calls;
+        running.stop(tokio::select! {
+            error = identity.revoked() => error.to_string(),
+            error = tenancy.follow() => format!("{error:#}"),
+            never = identity.spread_layout() => match never {},
+            never = balance::keep_balanced(&running) => match never {},
+            never = running.0.switchboard.keep_in_touch(&identity) => match never {},
+        });
+    });
+    Ok(host)
+}
+
+impl Host {
+    /// Has the leader of `shard` execute `command`, and returns its reply once that is committed.
+    pub async fn write(&self, shard: ShardId, command: Bytes) -> WriteResult {
+        match self.seat(shard) {
+            Some(keeper) => keeper.write(command).await,
+            None => self.0.switchboard.write(&self.layout(), shard, command).await,
+        }
+    }
+
+    /// The keeper here that can answer reads of `shard`. If there is none, [`Host::ask`] another.
+    pub fn shard(&self, shard: ShardId) -> Option<Handle> {
+        self.seat(shard).filter(|keeper| {
+            keeper.status().state != State::CatchingUp || self.remote_ballot(shard).is_none()
+        })
+    }
+
+    /// Every keeper that runs here.
+    pub fn shards(&self) -> BTreeMap<ShardId, Handle> {
+        self.0.shards.read().clone()
+    }
+
+    /// Puts `question`, which must change nothing, to the leader of `shard`.
+    pub async fn ask(&self, shard: ShardId, question: Bytes) -> WriteResult {
+        self.0.switchboard.ask(&self.layout(), shard, question).await
+    }
+
+    /// Says how this keeper answers what others [ask](Host::ask). Only the first call counts.
+    pub fn answer_with(&self, answerer: Answerer) {
+        _ = self.0.switchboard.answerer.set(answerer);
+    }
+
+    /// The number of the ballot at which `shard` is led, or 0.
+    pub fn ballot(&self, shard: ShardId) -> u64 {
+        let own = self.0.shards.read().get(&shard).map(|keeper| keeper.status().ballot);
+        own.or_else(|| self.remote_ballot(shard)).unwrap_or(0)
+    }
+
+    pub fn identity(&self) -> &Identity {
+        &self.0.identity
+    }
+
+    /// The configuration as it stands now.
+    pub fn layout(&self) -> Arc<Cluster> {
+        self.0.layout.borrow().clone()
+    }
+
+    pub fn status(&self) -> serde_json::Value {
+        let shards = self.shards().into_iter().map(|(id, keeper)| (id, (*keeper.status()).clone()));
+        serde_json::json!({ "shards": BTreeMap::from_iter(shards) })
+    }
+
+    /// Returns when the keeper cannot go on, and the process should end.
+    pub async fn stopped(&self) -> anyhow::Error {
+        let mut stopped = self.0.stop.subscribe();
+        let reason = stopped.wait_for(Option::is_some).await.expect("the sender is ours").clone();
+        anyhow!(reason.unwrap_or_default())
+    }
+
+    /// A keeper that is leaving takes no new requests, so that it has none when it goes.
+    pub(super) fn seat(&self, shard: ShardId) -> Option<Handle> {
+        let keeper = self.0.shards.read().get(&shard).cloned()?;
+        let is_leaving =
+            self.0.layout.borrow().shard(shard).is_leaving(&self.identity().node().name);
+        (!is_leaving).then_some(keeper)
+    }
+
+    pub(super) fn switchboard(&self) -> &Switchboard {
+        &self.0.switchboard
+    }
+
+    fn remote_ballot(&self, shard: ShardId) -> Option<u64> {
+        self.0.switchboard.leading_ballot(&self.layout(), shard)
+    }
+
+    fn stop(&self, reason: String) {
+        self.0.stop.send_modify(|first| _ = first.get_or_insert(reason));
+    }
+}
+
+impl Landlord for Opener {
+    type Tenant = Running;
+
+    async fn open(&self, cluster: &Cluster, shard: ShardId, seat: Seat) -> anyhow::Result<Running> {
+        let Seat::Keeper(id) = seat else { unreachable!("a node keeps its role") };
+        let (host, identity) = (self.host.clone(), self.host.identity());
+        let settings = shard::settings(cluster, identity.node(), shard, id, (self.machine)());
+        let on_failure = move |reason| host.stop(reason);
+        let running = Running::start(settings, identity, &self.listener, on_failure).await?;
+        self.host.0.shards.write().insert(shard, running.handle.clone());
+        Ok(running)
+    }
+
+    async fn close(&self, shard: ShardId, running: Running) {
+        self.host.0.shards.write().remove(&shard);
+        running.close().await;
+    }
+}

@@ -1,0 +1,134 @@
+//! Starts and stops the keeper of one shard: its store, its links and its thread.
+
+use std::sync::{Arc, mpsc};
+
+use anyhow::Context;
+use config::{Cluster, Node, Seat};
+use dealing::Dealer;
+use net::{Event, Identity, Peer};
+use paxos::{KeeperId, ShardId};
+use store::{Folder, StateMachine};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use super::driver::{self, Driver, KeeperLinks, Links, Mail};
+use super::workers::Workers;
+use super::{Applied, Handle};
+use crate::messages::Message;
+use crate::{Input, Settings, Status};
+
+pub(super) struct Running {
+    pub handle: Handle,
+    thread: std::thread::JoinHandle<()>,
+    _retirement: JoinSet<()>,
+}
+
+pub(super) fn settings(
+    cluster: &Cluster,
+    node: &Node,
+    shard: ShardId,
+    id: KeeperId,
+    machine: Arc<dyn StateMachine>,
+) -> Settings {
+    let tuning = cluster.tuning_of(node);
+    Settings {
+        id,
+        keepers: cluster.shard(shard).keepers.len(),
+        cluster: cluster.id,
+        shard,
+        inherited_slots: cluster.inherited_slots(shard),
+        quorums: cluster.quorums(),
+        dealer: Arc::new(Dealer::new(cluster.sharing, cluster.quorums())),
+        machine,
+        store: store::Options::new(cluster.id, shard, &tuning).among(cluster.tenants_of(node)),
+        tuning,
+    }
+}
+
+impl Running {
+    pub async fn start(
+        settings: Settings,
+        identity: &Identity,
+        listener: &net::Listener,
+        on_failure: impl FnOnce(String) + Send + 'static,
+    ) -> anyhow::Result<Self> {
+        let path = identity.layout().borrow().shard_dir(&identity.node().name, settings.shard);
+        let failure = format!("stopping, because {} failed", path.display());
+        let options = settings.store.clone();
+        let (folder, store) = tokio::task::spawn_blocking(move || {
+            let open =
+                || Folder::lock(&path, options).and_then(|folder| Ok((open(&folder)?, folder)));
+            let (store, folder) = open().with_context(|| format!("opening {}", path.display()))?;
+            anyhow::Ok((folder, store))
+        })
+        .await??;
+
+        let (mailbox, inbox) = mpsc::channel();
+        let (publish, status) = watch::channel(Arc::<Status>::default());
+        let (apply, applied) = watch::channel(Applied::default());
+        let handle = Handle { mailbox: mailbox.clone(), status, applied };
+        let mut _retirement = JoinSet::new();
+        _retirement.spawn(retire_when_leaving(identity.clone(), settings.shard, handle.clone()));
+        let links = connect(identity, listener, &settings, &handle);
+        let driver =
+            Driver::new(settings, folder, store, links, Workers::start(mailbox)?, publish, apply);
+        let span = tracing::Span::current();
+        let thread = std::thread::Builder::new().name("keeper".into()).spawn(move || {
+            if let Err(error) = span.in_scope(|| driver.run(&inbox)) {
+                on_failure(format!("{failure}: {error}"));
+            }
+        })?;
+        Ok(Self { handle, thread, _retirement })
+    }
+
+    pub async fn close(self) {
+        _ = self.handle.mailbox.send(Mail::Close);
+        _ = tokio::task::spawn_blocking(move || self.thread.join()).await;
+    }
+}
+
+async fn retire_when_leaving(identity: Identity, shard: ShardId, handle: Handle) {
+    let is_leaving =
+        |cluster: &Arc<Cluster>| cluster.shard(shard).is_leaving(&identity.node().name);
+    if identity.layout().wait_for(is_leaving).await.is_ok() {
+        handle.retire().await;
+    }
+}
+
+fn open(folder: &Folder) -> store::Result<driver::Store> {
+    folder.open().or_else(|error| match error {
+        store::Error::Damaged(_) => {
+            tracing::error!(%error, "the store is only a cache, and will be refilled");
+            folder.start_over(paxos::Slot(0))
+        }
+        error => Err(error),
+    })
+}
+
+fn connect(
+    identity: &Identity,
+    listener: &net::Listener,
+    settings: &Settings,
+    handle: &Handle,
+) -> Links {
+    let (shard, told) = (settings.shard, handle.clone());
+    let service = listener.serve::<Message, Message>(shard, move |from, message, _| {
+        told.deliver(Input::FromKeeper(from, message));
+    });
+    let acceptors = settings.quorums.acceptor_ids().map(|id| {
+        let handle = handle.clone();
+        let sender = net::dial(identity, Peer::Seat(shard, Seat::Acceptor(id)), move |event| {
+            handle.deliver(match event {
+                Event::Message(reply) => Input::FromAcceptor(id, reply),
+                Event::Connected | Event::Disconnected => Input::AcceptorReconnected(id),
+            });
+        });
+        (id, sender)
+    });
+    // Each keeper speaks on the connections that it dialled, so nothing comes back on these.
+    let dial =
+        |id| net::dial(identity, Peer::Seat(shard, Seat::Keeper(id)), |_: Event<Message>| {});
+    let others = settings.keeper_ids().filter(|&id| id != settings.id);
+    let keepers = others.map(|id| (id, KeeperLinks { urgent: dial(id), bulk: dial(id) }));
+    Links { acceptors: acceptors.collect(), keepers: keepers.collect(), _service: service }
+}

@@ -1,0 +1,63 @@
+//! Carries each new edition of `cluster.toml` to every node, those that were away included.
+//!
+//! An administrator offers it to all who are in reach, and keepers go on offering it to the rest.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use config::{Cluster, Node};
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+
+use crate::dial::call;
+use crate::hello::Purpose;
+use crate::tls::Credentials;
+use crate::{Error, Identity, Result, pki};
+
+const OFFER_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The last edition that each node has answered an offer of.
+#[derive(Clone, Default)]
+pub(crate) struct Offered(Arc<Mutex<HashMap<String, u64>>>);
+
+impl Offered {
+    /// For a node that may have restarted with an old copy.
+    pub fn forget(&self, name: &str) {
+        self.0.lock().remove(name);
+    }
+}
+
+/// Has `node` store the file of `cluster`. It acts on it within a second.
+pub async fn offer_layout(cluster: &Cluster, node: &Node) -> Result<()> {
+    let tls = Credentials::load(cluster, pki::CLIENT)?.for_dialing()?;
+    call(tls, cluster, node, Purpose::Layout(cluster.text().to_owned())).await.map(drop)
+}
+
+impl Identity {
+    /// For a keeper, for as long as it runs.
+    pub async fn spread_layout(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(OFFER_INTERVAL).await;
+            let cluster = self.directory.now();
+            let offered = |node: &Node| self.offered.0.lock().get(&node.name).copied();
+            let behind = cluster.nodes().iter().filter(|node| {
+                node.name != self.node.name && offered(node).unwrap_or(0) < cluster.edition
+            });
+            join_all(behind.map(|node| self.offer(&cluster, node))).await;
+        }
+    }
+
+    async fn offer(&self, cluster: &Cluster, node: &Node) {
+        let purpose = Purpose::Layout(cluster.text().to_owned());
+        match call(self.keyring.now().dialing.clone(), cluster, node, purpose).await {
+            Ok(_) => {}
+            Err(error @ Error::Refused(_)) => {
+                tracing::debug!("{} keeps its own cluster.toml: {error}", node.name);
+            }
+            Err(_) => return,
+        }
+        self.offered.0.lock().insert(node.name.clone(), cluster.edition);
+    }
+}

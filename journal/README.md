@@ -8,12 +8,15 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [one-dealing-id-per-term](one-dealing-id-per-term.md): why a whole log's tags fit in one promise.
 - [admission-and-cold-start](admission-and-cold-start.md): trusting acceptors again when all have restarted.
 - [elections](elections.md): why acceptors, and not keepers, notice a dead leader.
+- [handover](handover.md): changing the leader, and restarting every node, unnoticed by clients.
+- [site-key](site-key.md): secrecy from all providers at once, and why the key is for life.
 - [share-format](share-format.md): what a share is made of, settled before the first write.
 - [replacing-a-node](replacing-a-node.md): revoking a certificate, and when a provider's old share stops counting.
 
 ## Storage
 
 - [segment-format](segment-format.md): log files that a torn write cannot spoil.
+- [format-versions](format-versions.md): telling a later format from damage.
 - [direct-io](direct-io.md): direct against buffered writes, and preallocation.
 - [recycling-segments](recycling-segments.md): reusing trimmed files instead of freeing them.
 - [keeper-index](keeper-index.md): merge trees against a B-tree.

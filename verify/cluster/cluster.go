@@ -26,6 +26,7 @@ const Patience = 90 * time.Second
 // Options say how a cluster differs from the one `blindlog dev` starts.
 type Options struct {
 	Sharing string         // "ssms" (also when empty) or "shamir"
+	WAN     bool           // the delays of the larkspur profile
 	Tuning  map[string]any // keys of cluster.toml's [tuning] table
 }
 
@@ -104,7 +105,7 @@ func (c *Cluster) boot(options Options) (err error) {
 	if c.Dir, err = os.MkdirTemp("", "blindlog-verify-"); err != nil {
 		return err
 	}
-	if err := c.generate(options.Sharing); err != nil {
+	if err := c.generate(options); err != nil {
 		return err
 	}
 	if err := c.configure(options.Tuning); err != nil {
@@ -118,10 +119,13 @@ func (c *Cluster) boot(options Options) (err error) {
 
 // generate lets `blindlog dev` write the configuration and the certificates, and then ends it:
 // from there on each node is run by `blindlog serve`, as in production.
-func (c *Cluster) generate(sharing string) error {
+func (c *Cluster) generate(options Options) error {
 	dev := exec.Command(Binary(), "dev", "--dir", c.Dir, "--base-port", strconv.Itoa(c.ports.first))
-	if sharing != "" {
-		dev.Args = append(dev.Args, "--sharing", sharing)
+	if options.Sharing != "" {
+		dev.Args = append(dev.Args, "--sharing", options.Sharing)
+	}
+	if options.WAN {
+		dev.Args = append(dev.Args, "--wan", "larkspur")
 	}
 	var complaints strings.Builder
 	dev.Stderr = &complaints

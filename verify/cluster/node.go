@@ -24,6 +24,7 @@ type Node struct {
 	dir     string
 	process *os.Process
 	exited  chan struct{}
+	outcome error // how the process ended, once exited is closed
 }
 
 // Nodes is a group that things happen to together.
@@ -69,7 +70,7 @@ func (n *Node) start() error {
 	exited := make(chan struct{})
 	n.process, n.exited = serve.Process, exited
 	go func() {
-		_ = serve.Wait()
+		n.outcome = serve.Wait()
 		fmt.Fprintf(log, "--- ended at %s: %v\n", time.Now().UTC().Format(time.RFC3339Nano), serve.ProcessState)
 		log.Close()
 		close(exited)
@@ -98,6 +99,21 @@ func (nodes Nodes) Kill() {
 			n.process = nil
 		}
 	}
+}
+
+// Stop asks the node to end, as a service manager would, and requires it to do so with success.
+func (n *Node) Stop(signal syscall.Signal) error {
+	Nodes{n}.signal(signal)
+	select {
+	case <-n.exited:
+	case <-time.After(Patience):
+		return fmt.Errorf("%s still runs %v after %v", n, Patience, signal)
+	}
+	n.process = nil
+	if n.outcome != nil {
+		return fmt.Errorf("%s ended with %w", n, n.outcome)
+	}
+	return nil
 }
 
 // Freeze stops the processes with their connections left open, and waits until no thread runs.

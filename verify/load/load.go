@@ -64,7 +64,7 @@ type team struct {
 	lastSeen                 [history.FolderKeys]history.Record
 }
 
-// Start begins sending. Each of the clients must reach exactly one server.
+// Start begins sending. A client counts as one server, however many it reaches.
 func Start(servers []clientv3.KV, options Options) *Load {
 	ctx, stop := context.WithCancel(context.Background())
 	l := &Load{servers: servers, began: time.Now(), stop: stop, lastError: make([]error, len(servers))}

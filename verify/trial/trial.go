@@ -24,7 +24,9 @@ import (
 type Options struct {
 	Sharing string
 	Tuning  map[string]any // on top of eagerCleaning
+	WAN     bool
 	Load    load.Options
+	Roaming bool   // the load's clients know all keepers, as an application's do, and not one each
 	Seed    uint64 // decides the requests and the faults, though not how they interleave
 }
 
@@ -62,7 +64,7 @@ func (r *Report) Add(other Report) {
 func Run(options Options, script func(*Trial)) (Report, error) {
 	tuning := maps.Clone(eagerCleaning)
 	maps.Copy(tuning, options.Tuning)
-	c, err := cluster.Start(cluster.Options{Sharing: options.Sharing, Tuning: tuning})
+	c, err := cluster.Start(cluster.Options{Sharing: options.Sharing, WAN: options.WAN, Tuning: tuning})
 	if err != nil {
 		return Report{}, err
 	}
@@ -75,7 +77,15 @@ func Run(options Options, script func(*Trial)) (Report, error) {
 			return Report{}, err
 		}
 		defer client.Close()
-		t.clients, servers = append(t.clients, client), append(servers, client)
+		t.clients = append(t.clients, client)
+		if options.Roaming {
+			if client, err = c.Client(); err != nil {
+				c.Stop()
+				return Report{}, err
+			}
+			defer client.Close()
+		}
+		servers = append(servers, client)
 	}
 	options.Load.Seed = options.Seed
 	t.Load = load.Start(servers, options.Load)

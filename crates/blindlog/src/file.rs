@@ -15,9 +15,13 @@ pub struct ClusterFile {
 }
 
 impl ClusterFile {
+    pub fn new(text: &str, path: PathBuf) -> Result<Self> {
+        Ok(Self { document: text.parse()?, path })
+    }
+
     pub fn read(path: &Path) -> Result<Self> {
         let text = fs::read_to_string(path).with_context(|| path.display().to_string())?;
-        Ok(Self { document: text.parse()?, path: path.to_owned() })
+        Self::new(&text, path.to_owned())
     }
 
     /// The `[[node]]` or `[[zone]]` of this name.
@@ -43,6 +47,15 @@ impl ClusterFile {
             }
             None => drop(table.remove("moving")),
         }
+        Ok(())
+    }
+
+    /// Makes a site key in `pki/`, and names it in the file. Only for a cluster without shares.
+    pub fn create_site_key(&mut self) -> Result<()> {
+        let check = keeper::site_key::create(&keeper::site_key::path(&self.parse()?))?;
+        let mut value = Value::from(check.to_string());
+        value.decor_mut().set_suffix("  # of pki/site.key: keepers need that, and escrow a copy");
+        self.document["site_key_check"] = value.into();
         Ok(())
     }
 

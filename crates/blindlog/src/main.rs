@@ -13,6 +13,8 @@ mod rebalance;
 mod recover;
 mod replace;
 mod serve;
+mod signals;
+mod stamp;
 mod status;
 mod survey;
 

@@ -1,13 +1,18 @@
 //! `blindlog serve`: runs one node until it is stopped, replaced, or meets a fault it cannot mend.
 //!
-//! All that a node has acknowledged is already on disk, so a signal simply ends the process.
+//! All that a node has acknowledged is already on disk, so it may be killed at any moment.
+//! SIGTERM and SIGINT are gentler only to clients: a keeper first hands over, and answers them.
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use config::{Cluster, Node, Role};
 use records::{Records, Retention};
+
+/// Enough to catch up after a restart. A keeper that needs longer can at least forward writes.
+const CATCHING_UP_MAX: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -34,6 +39,7 @@ pub fn run(args: Args) -> Result<()> {
         Role::Acceptor => 1,
     });
     tracing::info!("{} of cluster {} is starting on {}", node.name, cluster.id, node.address);
+    crate::stamp::claim(&cluster.data_dir(&node.name), &cluster)?;
     crate::run_on(threads, play_role(cluster, &node))
 }
 
@@ -45,16 +51,39 @@ pub fn find_node<'a>(cluster: &'a Cluster, name: &str) -> Result<&'a Node> {
 }
 
 async fn play_role(cluster: Cluster, node: &Node) -> Result<()> {
+    let mut stop_request = std::pin::pin!(crate::signals::stop_request()?);
     match node.role {
-        Role::Acceptor => acceptor::serve(cluster, &node.name).await,
+        Role::Acceptor => tokio::select! {
+            outcome = acceptor::serve(cluster, &node.name) => outcome,
+            () = stop_request => Ok(()),
+        },
         Role::Keeper => {
-            let retention = Retention::from(&cluster.tuning_of(node));
-            let keeper =
-                keeper::start(cluster, &node.name, move || Records::new(retention)).await?;
+            let keeper = tokio::select! {
+                keeper = start_keeper(cluster, node) => keeper?,
+                () = &mut stop_request => return Ok(()),
+            };
+            let retired = async {
+                stop_request.await;
+                tracing::info!("asked to stop");
+                keeper.retire().await;
+            };
             tokio::select! {
-                outcome = etcd_api::serve(keeper.clone()) => outcome,
+                outcome = etcd_api::serve(keeper.clone(), retired) => outcome,
                 fault = keeper.stopped() => Err(fault),
             }
         }
     }
+}
+
+/// Clients come back as soon as the port opens, and until it has caught up they are better off
+/// with the other keepers.
+async fn start_keeper(cluster: Cluster, node: &Node) -> Result<keeper::Host> {
+    let retention = Retention::from(&cluster.tuning_of(node));
+    let host = keeper::start(cluster, &node.name, move || Records::new(retention)).await?;
+    let is_behind = |shard: &keeper::Handle| shard.status().state == keeper::State::CatchingUp;
+    let began = Instant::now();
+    while host.shards().values().any(is_behind) && began.elapsed() < CATCHING_UP_MAX {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    Ok(host)
 }

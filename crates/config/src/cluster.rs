@@ -8,13 +8,16 @@ use std::{fs, io};
 use itertools::Itertools;
 use paxos::{ClusterId, Quorums, ShardId, Sharing, Slot};
 
-use crate::layout::{Layout, Wan};
-use crate::{Client, KeyId, Node, Partitioning, Role, Shard, Tuning, Violation, Zone, rules};
+use crate::layout::{FORMAT, Layout, Preamble, Wan};
+use crate::{
+    Client, KeyId, Node, Partitioning, Role, Shard, SiteKeyCheck, Tuning, Violation, Zone, rules,
+};
 
 #[derive(Clone, Debug)]
 pub struct Cluster {
     pub id: ClusterId,
     pub sharing: Sharing,
+    pub site_key_check: Option<SiteKeyCheck>,
     /// Raised by each change that is to spread from node to node.
     pub edition: u64,
     pub partitioning: Partitioning,
@@ -37,6 +40,8 @@ pub enum Error {
     Unreadable { path: PathBuf, cause: io::Error },
     #[error("{path}: {cause}")]
     Malformed { path: PathBuf, cause: Box<toml::de::Error> },
+    #[error("{path} has format = {found}, and this blindlog reads only format {FORMAT}")]
+    Format { path: PathBuf, found: u32 },
     #[error("{path} is refused:{}", bullets(violations))]
     Refused { path: PathBuf, violations: Vec<Violation> },
 }
@@ -53,6 +58,11 @@ impl Cluster {
     /// Reads `text` as if it were the file at `path`.
     pub fn parse(text: &str, path: impl Into<PathBuf>) -> Result<Self, Error> {
         let path = path.into();
+        if let Ok(Preamble { format: Some(found) }) = toml::from_str(text)
+            && found != FORMAT
+        {
+            return Err(Error::Format { path, found });
+        }
         let mut layout: Layout = match toml::from_str(text) {
             Ok(layout) => layout,
             Err(cause) => return Err(Error::Malformed { path, cause: Box::new(cause) }),
@@ -68,6 +78,7 @@ impl Cluster {
         Ok(Self {
             id: layout.id,
             sharing: layout.sharing,
+            site_key_check: layout.site_key_check,
             edition: layout.edition,
             partitioning: Partitioning {
                 shards: layout.shards.len(),
@@ -89,6 +100,19 @@ impl Cluster {
 
     pub fn quorums(&self) -> Quorums {
         self.quorums
+    }
+
+    /// All that stored shares depend on besides the id, and so can never change, in words that
+    /// are fit for a file's name. Nodes compare it with each other's, and with their folders'.
+    pub fn charter(&self) -> String {
+        let Self { sharing, quorums, .. } = self;
+        let (threshold, acceptors) = (quorums.threshold(), quorums.acceptors());
+        let (prepare, accept) = (quorums.prepare(), quorums.accept());
+        let key = self.site_key_check.map_or("no-site-key".into(), |it| format!("site-key-{it}"));
+        let Partitioning { shards, depth } = self.partitioning;
+        let depth = depth.map(|depth| format!("-depth-{depth}")).unwrap_or_default();
+        let quorums = format!("{threshold}-of-{acceptors}.quorums-{prepare}-{accept}");
+        format!("{sharing}.{quorums}.shards-{shards}{depth}.{key}")
     }
 
     pub fn zones(&self) -> &[Zone] {

@@ -6,16 +6,33 @@ use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use paxos::{AcceptorId, ClusterId, Sharing, Slot};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use crate::{Client, KeyId, Shard, Tuning, units};
 
+/// Raised whenever a file could be misread by an earlier release. A new key needs no such thing,
+/// since one that is unknown is refused.
+pub const FORMAT: u32 = 1;
+
+/// All that a file of any format has in common.
+#[derive(Deserialize)]
+pub struct Preamble {
+    /// The first, unless given.
+    pub format: Option<u32>,
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Layout {
+    /// Already checked, as [`Preamble`].
+    #[serde(default, rename = "format")]
+    _format: IgnoredAny,
     #[serde(deserialize_with = "units::cluster_id")]
     pub id: ClusterId,
     pub sharing: Sharing,
+    #[serde(default, deserialize_with = "units::site_key_check")]
+    pub site_key_check: Option<SiteKeyCheck>,
     #[serde(default)]
     pub edition: u64,
     pub partition_depth: Option<NonZeroUsize>,
@@ -46,6 +63,10 @@ pub struct QuorumSizes {
     pub prepare: u8,
     pub accept: u8,
 }
+
+/// Says that shares are dealt under a site key, and which. It is no secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SiteKeyCheck(pub u64);
 
 /// A place whose machines may fail, or be read, all at once.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -156,6 +177,12 @@ impl Wan {
     pub fn round_trip(&self, from: &str, to: &str) -> Option<Duration> {
         let link = self.links.iter().find(|l| l.between == [from, to] || l.between == [to, from]);
         link.map(|link| link.round_trip).or((from == to).then_some(Duration::ZERO))
+    }
+}
+
+impl fmt::Display for SiteKeyCheck {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
     }
 }
 

@@ -20,7 +20,7 @@ mod units;
 pub use clients::{ADMINISTRATOR, Client, KeyId};
 pub use cluster::{Cluster, Error, shard_folder};
 pub use dev::DevCluster;
-pub use layout::{Node, Role, Zone};
+pub use layout::{Node, Role, SiteKeyCheck, Zone};
 pub use partition::Partitioning;
 pub use placement::{rebalance, with_shards};
 pub use plan::{Load, Plan};

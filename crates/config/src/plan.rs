@@ -107,6 +107,16 @@ impl<'a> Plan<'a> {
         let threshold = self.cluster.quorums().threshold();
         let providers = rules::shares_seen_by_untrusted(self.cluster.zones(), self.cluster.nodes());
         writeln!(f, "\nSecrecy")?;
+        if self.cluster.site_key_check.is_some() {
+            writeln!(
+                f,
+                "  Without the site key, not even all acceptors together can read anything."
+            )?;
+            writeln!(
+                f,
+                "  If every copy of that key is lost, so are the records. If it leaks, the rest holds:"
+            )?;
+        }
         writeln!(
             f,
             "  Any keeper can read records, and so can any {threshold} acceptors together."

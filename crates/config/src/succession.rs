@@ -29,6 +29,7 @@ impl Cluster {
         for (what, is_same) in [
             ("the id", self.id == new.id),
             ("the sharing", self.sharing == new.sharing),
+            ("the site key", self.site_key_check == new.site_key_check),
             ("[quorums]", self.quorums() == new.quorums()),
             ("the number of shards, and `partition_depth`,", self.partitioning == new.partitioning),
             ("the number of keepers in a shard", keepers(self) == keepers(new)),

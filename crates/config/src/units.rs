@@ -6,6 +6,8 @@ use bytesize::ByteSize;
 use paxos::{ClusterId, Slot};
 use serde::de::{Deserialize, Deserializer, Error};
 
+use crate::SiteKeyCheck;
+
 /// A span of time such as "700ms", which may be zero.
 pub fn delay<'de, D: Deserializer<'de>>(input: D) -> Result<Duration, D::Error> {
     humantime::parse_duration(&text(input)?)
@@ -49,11 +51,14 @@ pub fn slots<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<Slot>, D::Error>
 
 /// Hexadecimal, because TOML's integers stop at 63 bits.
 pub fn cluster_id<'de, D: Deserializer<'de>>(input: D) -> Result<ClusterId, D::Error> {
-    let digits = String::deserialize(input)?;
-    match u64::from_str_radix(&digits, 16) {
-        Ok(id) if digits.len() == 16 => Ok(ClusterId(id)),
-        _ => Err(Error::custom("write the cluster's id as 16 hexadecimal digits")),
-    }
+    hexadecimal(input, "the cluster's id").map(ClusterId)
+}
+
+pub fn site_key_check<'de, D: Deserializer<'de>>(
+    input: D,
+) -> Result<Option<SiteKeyCheck>, D::Error> {
+    hexadecimal(input, "the site key's check, and never the key itself,")
+        .map(|it| Some(SiteKeyCheck(it)))
 }
 
 /// A name becomes a folder and the DNS name in a certificate, so it must be fit for both.
@@ -91,6 +96,14 @@ pub fn host_of(address: &str) -> Option<&str> {
         None => Some(host).filter(|host| {
             !host.is_empty() && host.chars().all(|c| c.is_ascii_alphanumeric() || "-._".contains(c))
         }),
+    }
+}
+
+fn hexadecimal<'de, D: Deserializer<'de>>(input: D, what: &str) -> Result<u64, D::Error> {
+    let digits = String::deserialize(input)?;
+    match u64::from_str_radix(&digits, 16) {
+        Ok(number) if digits.len() == 16 => Ok(number),
+        _ => Err(Error::custom(format!("write {what} as 16 hexadecimal digits"))),
     }
 }
 

@@ -9,7 +9,7 @@ use paxos::{AcceptorId, Quorums, Share, Sharing, Tag};
 use crate::entry::SEED_BYTES;
 use crate::keys::{Keys, SEAL_BYTES};
 use crate::polynomial::{Point, interpolate};
-use crate::{Entry, Seed};
+use crate::{Entry, Seed, SiteKey};
 
 /// Follows the batch, with as many zeros as fill the last stripe. There are at most 255 stripes.
 const PADDING: [u8; 255] = {
@@ -18,10 +18,11 @@ const PADDING: [u8; 255] = {
     padding
 };
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone)]
 pub struct Dealer {
     sharing: Sharing,
     pub(crate) quorums: Quorums,
+    site_key: Option<SiteKey>,
 }
 
 /// One entry being dealt. It seals each anchor once, and only if some share needs it.
@@ -35,7 +36,12 @@ pub struct Dealing<'a> {
 
 impl Dealer {
     pub fn new(sharing: Sharing, quorums: Quorums) -> Self {
-        Self { sharing, quorums }
+        Self { sharing, quorums, site_key: None }
+    }
+
+    /// Its shares can be rebuilt only by a dealer with the same key.
+    pub fn with_site_key(self, site_key: SiteKey) -> Self {
+        Self { site_key: Some(site_key), ..self }
     }
 
     /// Every acceptor's share, by acceptor index. No share keeps another's memory alive.
@@ -53,7 +59,7 @@ impl Dealer {
     }
 
     pub(crate) fn keys(&self, seed: &Seed, tag: Tag) -> Keys {
-        Keys::derive(seed, tag, self.sharing, self.threshold())
+        Keys::derive(seed, self.site_key.as_ref(), tag, self.sharing, self.threshold())
     }
 
     pub(crate) fn is_share_number(&self, number: AcceptorId) -> bool {

@@ -5,9 +5,9 @@ use aws_lc_rs::hkdf::{HKDF_SHA256, KeyType, Salt};
 use paxos::{Sharing, Tag};
 use zeroize::Zeroizing;
 
-use crate::Seed;
 use crate::entry::SEED_BYTES;
 use crate::polynomial::{Point, interpolate};
+use crate::{Seed, SiteKey};
 
 /// What sealing adds to a stripe: GCM's authenticator.
 pub const SEAL_BYTES: usize = 16;
@@ -25,12 +25,20 @@ pub struct Keys {
 }
 
 impl Keys {
-    pub fn derive(seed: &Seed, tag: Tag, sharing: Sharing, threshold: u8) -> Self {
+    pub fn derive(
+        seed: &Seed,
+        site_key: Option<&SiteKey>,
+        tag: Tag,
+        sharing: Sharing,
+        threshold: u8,
+    ) -> Self {
         let mode = match sharing {
             Sharing::Shamir => 1,
             Sharing::Ssms => 2,
         };
-        let root = Salt::new(HKDF_SHA256, SALT).extract(&seed.0);
+        let secret =
+            Zeroizing::new([&seed.0[..], site_key.map_or(&[][..], SiteKey::expose)].concat());
+        let root = Salt::new(HKDF_SHA256, SALT).extract(&secret);
         let expand = |label: &[u8; 4], out: &mut [u8]| {
             let info = [label.as_slice(), &[mode, threshold], &tag.to_bytes()];
             let filled = root.expand(&info, Length(out.len())).and_then(|bytes| bytes.fill(out));
@@ -112,7 +120,7 @@ mod tests {
         out.clear();
         assert_eq!(stripe.as_ptr().addr(), out.as_ptr().addr() + 8);
 
-        let keys = Keys::derive(&Seed([7; SEED_BYTES]), Tag::default(), Sharing::Ssms, 3);
+        let keys = Keys::derive(&Seed([7; SEED_BYTES]), None, Tag::default(), Sharing::Ssms, 3);
         keys.seal(1, &stripe, &[0x80], &mut out);
         assert_eq!(keys.open(1, &mut out), Some(1));
     }

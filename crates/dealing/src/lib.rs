@@ -19,7 +19,8 @@
 //!
 //! The masks and the sealing key come from the seed by HKDF-SHA-256, each under its own label
 //! and bound to the mode, t and the tag. To seal is to encrypt by AES-256-GCM, with x as the
-//! nonce and the tag as associated data. The batch is first padded to fill its stripes.
+//! nonce and the tag as associated data. The batch is first padded to fill its stripes. If there
+//! is a [`SiteKey`], HKDF takes the seed followed by that key, and nothing else differs.
 //!
 //! # Why t - 1 shares reveal nothing but a length
 //!
@@ -36,13 +37,21 @@
 //!
 //! It must open under the key of the rebuilt seed, which fewer than t acceptors can disturb but
 //! not learn or choose. Any t that collude can read a dealing, and could replace it too.
+//!
+//! # What a site key adds
+//!
+//! Any t shares still give the seed and the sealed batch. But the sealing key then takes 256
+//! more bits that were never dealt, so all n shares together can neither open the batch, nor test
+//! a guess at it, nor seal another.
 
 mod dealer;
 mod entry;
 mod keys;
 mod polynomial;
 mod rebuild;
+mod site_key;
 
 pub use dealer::Dealer;
 pub use entry::{Entry, Plaintext, Seed};
 pub use rebuild::{RebuildError, Rebuilt};
+pub use site_key::SiteKey;

@@ -12,6 +12,7 @@ from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
 SEED = bytes(range(32))
+SITE_KEY = bytes(range(100, 132))
 TAG = struct.pack(">QHQQQ", 0x0102030405060708, 9, 10, 11, 12)
 
 
@@ -38,10 +39,10 @@ def value_at(x, anchors):
     return total
 
 
-def deal(mode, n, t, batch):
+def deal(mode, n, t, batch, site_key):
     def derive(label, length):
         info = label + bytes([{"shamir": 1, "ssms": 2}[mode], t]) + TAG
-        return HKDF(SHA256(), length, b"blindlog dealing 1", info).derive(SEED)
+        return HKDF(SHA256(), length, b"blindlog dealing 1", info).derive(SEED + site_key)
 
     def seal(x, plain):
         return AESGCM(derive(b"seal", 32)).encrypt(x.to_bytes(12, "big"), plain, TAG)
@@ -60,9 +61,14 @@ def deal(mode, n, t, batch):
     return {x: value_at(x, of_batch) + value_at(x, of_seed) for x in range(1, n + 1)}
 
 
+def vector(mode, n, t, size, site_key=b""):
+    stored = hashlib.sha256()
+    for x, body in deal(mode, n, t, bytes(i % 251 for i in range(size)), site_key).items():
+        stored.update(struct.pack(">I", zlib.crc32(TAG + bytes([x]) + body)) + body)
+    print(mode + "+site-key" * bool(site_key), n, t, size, stored.hexdigest())
+
+
 for mode in ["shamir", "ssms"]:
     for n, t, size in [(7, 3, 0), (7, 3, 2), (7, 3, 99), (7, 3, 30001), (3, 2, 99), (12, 5, 99)]:
-        stored = hashlib.sha256()
-        for x, body in deal(mode, n, t, bytes(i % 251 for i in range(size))).items():
-            stored.update(struct.pack(">I", zlib.crc32(TAG + bytes([x]) + body)) + body)
-        print(mode, n, t, size, stored.hexdigest())
+        vector(mode, n, t, size)
+    vector(mode, 7, 3, 99, SITE_KEY)

@@ -81,13 +81,18 @@ fn a_share_is_49_bytes_more_than_its_part_of_the_batch() {
 #[test]
 fn the_format_is_the_one_already_on_disks() {
     let vectors = include_str!("golden.txt").lines().collect_vec();
-    assert_eq!(vectors.len(), 12);
+    assert_eq!(vectors.len(), 14);
     for vector in vectors {
         let [sharing, n, t, batch_bytes, expected] = vector.split(' ').collect_array().unwrap();
         let [n, t, batch_bytes] = [n, t, batch_bytes].map(|number| number.parse().unwrap());
         let seed = postcard::from_bytes(&Vec::from_iter(0..32)).unwrap();
         let batch = Plaintext::new((0..251).cycle().take(batch_bytes).collect::<Vec<u8>>());
-        let shares = dealer(sharing.parse().unwrap(), n, t).deal(&Entry { tag: TAG, seed, batch });
+        let site_key = dealing::SiteKey::from_bytes(&Vec::from_iter(100..132)).unwrap();
+        let dealer = match sharing.strip_suffix("+site-key") {
+            Some(sharing) => dealer(sharing.parse().unwrap(), n, t).with_site_key(site_key),
+            None => dealer(sharing.parse().unwrap(), n, t),
+        };
+        let shares = dealer.deal(&Entry { tag: TAG, seed, batch });
         let stored = shares.iter().map(|s| [&s.checksum.to_be_bytes(), &s.body[..]].concat());
         let hash = digest(&SHA256, &stored.concat());
         assert_eq!(format!("{:02x}", hash.as_ref().iter().format("")), expected, "{vector}");

@@ -80,11 +80,20 @@ pub async fn serve(
     let pings = http.ping_pong().expect("taken once");
     let connection = Arc::new(Connection { api, caller, quota: ConnectionQuota::new() });
     let calls = async {
-        while let Some(call) = http.accept().await {
-            let (request, responder) = call?;
+        let (mut closing, mut is_open) = (std::pin::pin!(connection.api.until_closing()), true);
+        loop {
+            let call = tokio::select! {
+                call = http.accept() => call,
+                // GOAWAY. Calls that cross it on the wire are still taken, and answered.
+                () = &mut closing, if is_open => {
+                    is_open = false;
+                    http.graceful_shutdown();
+                    continue;
+                }
+            };
+            let Some((request, responder)) = call.transpose()? else { return Ok(()) };
             tokio::spawn(connection.clone().serve_call(request, responder));
         }
-        Ok(())
     };
     tokio::select! {
         closed = calls => closed,

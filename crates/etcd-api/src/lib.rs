@@ -38,6 +38,9 @@ use threads::Threads;
 /// Accepting fails when file descriptors run out, which only waiting can cure.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
+/// How long calls that are under way may delay the end: longer than the leader queues a write.
+const CLOSING_MAX: Duration = Duration::from_secs(3);
+
 /// What all connections share.
 struct Api {
     /// As it was at the start, for what never changes.
@@ -49,10 +52,13 @@ struct Api {
     quota: KeeperQuota,
     readers: Readers,
     tails: watch::Tails,
+    /// Turns true when clients should go to another keeper.
+    closing: tokio::sync::watch::Sender<bool>,
 }
 
-/// Serves a keeper's clients. Returns only if it cannot open the port.
-pub async fn serve(host: keeper::Host) -> anyhow::Result<()> {
+/// Serves a keeper's clients. Once `stop` is ready, it sends them elsewhere, answers the calls
+/// that are under way, and returns.
+pub async fn serve(host: keeper::Host, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
     let gate = Gate::new(host.identity().clone());
     let (cluster, node) = (host.layout(), host.identity().node().clone());
     let address = node.client_listen_address().expect("every keeper has one");
@@ -68,14 +74,17 @@ pub async fn serve(host: keeper::Host) -> anyhow::Result<()> {
         gate,
         readers: Readers::default(),
         tails: watch::Tails::default(),
+        closing: tokio::sync::watch::Sender::new(false),
     });
     api.clone().answer_other_keepers();
 
     let watched = api.clone();
     let mut threads = Threads::start(move || watched.quota.is_busy())?;
     let mut connections = JoinSet::new();
+    let mut stop = std::pin::pin!(stop);
     loop {
         tokio::select! {
+            () = &mut stop => break,
             accepted = accept(&port) => match accepted {
                 Ok((tcp, from)) => {
                     connections.spawn_on(connection::serve(api.clone(), tcp, from), threads.pick());
@@ -89,6 +98,19 @@ pub async fn serve(host: keeper::Host) -> anyhow::Result<()> {
                 tracing::debug!("a client's connection ended: {error:#}");
             },
         }
+    }
+    drop(port);
+    api.closing.send_replace(true);
+    let all_closed = async { while connections.join_next().await.is_some() {} };
+    if tokio::time::timeout(CLOSING_MAX, all_closed).await.is_err() {
+        tracing::warn!("cutting off {} connections that are still in use", connections.len());
+    }
+    Ok(())
+}
+
+impl Api {
+    async fn until_closing(&self) {
+        _ = self.closing.subscribe().wait_for(|&closing| closing).await;
     }
 }
 

@@ -5,8 +5,8 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use paxos::leader::Shortfall;
 use paxos::{AcceptorId, Election, KeeperId, Reply, Request, Slot};
-use rand::Rng;
 use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use store::{Applier, Reader, Scribe};
 
 use crate::Settings;
@@ -99,6 +99,13 @@ impl Keeper {
         }
     }
 
+    /// Follows [`Output::StartOver`]. Clients' writes never depended on the store, and go on
+    /// waiting. Their reads did, and are forgotten with all else.
+    pub fn start_over(&mut self, store: (Applier, Scribe, Reader), now: Duration) {
+        let fresh = Self::new(self.settings.clone(), store, StdRng::from_rng(&mut self.rng), now);
+        *self = Self { writes: std::mem::take(&mut self.writes), retired: self.retired, ..fresh };
+    }
+
     pub fn handle(&mut self, input: Input, now: Duration) {
         match input {
             Input::Write(ticket, command) => {
@@ -132,7 +139,7 @@ impl Keeper {
         loop {
             self.advance(now, wall_clock);
             if self.out.loopback.is_empty() {
-                return std::mem::take(&mut self.out.outputs);
+                return self.out.take();
             }
             for message in std::mem::take(&mut self.out.loopback) {
                 self.handle_message(self.settings.id, message, now);

@@ -26,6 +26,7 @@ mod peers;
 mod progress;
 mod server;
 mod settings;
+pub mod site_key;
 mod status;
 mod term;
 

@@ -15,7 +15,8 @@ pub enum Output {
     Wrote(Ticket, Result<Bytes, Refusal>),
     /// On success, any snapshot of the store taken from now on is fresh enough for the read.
     MayRead(Ticket, Result<(), Refusal>),
-    /// Drop this keeper, empty its store, and make a new one whose log begins at this slot.
+    /// Always the last. Drop the jobs' results, empty the store, and give the keeper a new one whose
+    /// log begins at this slot: see [`Keeper::start_over`](crate::Keeper::start_over).
     StartOver(Slot),
     /// The store failed in a way that starting over would not mend.
     Stop(store::Error),
@@ -48,7 +49,7 @@ pub(crate) enum Finished {
 
 pub(crate) struct Outbox {
     id: KeeperId,
-    pub outputs: Vec<Output>,
+    outputs: Vec<Output>,
     /// Messages to this very keeper.
     pub loopback: Vec<Message>,
     pub wake_at: Duration,
@@ -67,6 +68,19 @@ impl Outbox {
 
     pub fn push(&mut self, output: Output) {
         self.outputs.push(output);
+    }
+
+    /// Of all that follows a decision to start over, only what concerns clients' writes is kept.
+    pub fn take(&mut self) -> Vec<Output> {
+        let mut outputs = std::mem::take(&mut self.outputs);
+        if let Some(at) = outputs.iter().position(|output| matches!(output, Output::StartOver(_))) {
+            let (start_over, later) = (outputs.remove(at), outputs.split_off(at));
+            outputs.extend(later.into_iter().filter(|output| {
+                matches!(output, Output::Wrote(..) | Output::ToKeeper(_, Message::Submit { .. }))
+            }));
+            outputs.push(start_over);
+        }
+        outputs
     }
 
     pub fn send(&mut self, to: KeeperId, message: Message) {

@@ -14,6 +14,8 @@ use crate::{Error, Result};
 /// Raised whenever the encoding of any message between nodes changes.
 const VERSION: u32 = 2;
 const BYTES_MAX: usize = 1 << 20;
+/// More than any true one has. A false one ends up in the log.
+const CHARTER_CHARS_MAX: usize = 120;
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -41,6 +43,9 @@ pub struct Part {
 struct Hello {
     version: u32,
     cluster: ClusterId,
+    /// See [`Cluster::charter`]. Another version may leave it out, and should hear of that first.
+    #[serde(default)]
+    charter: String,
     /// Its shape may depend on the version.
     purpose: Value,
 }
@@ -54,7 +59,11 @@ pub async fn greet(
     purpose: Purpose,
 ) -> Result<Value> {
     let purpose = serde_json::json!(purpose);
-    write(stream, &Hello { version: VERSION, cluster: cluster.id, purpose }).await?;
+    write(
+        stream,
+        &Hello { version: VERSION, cluster: cluster.id, charter: cluster.charter(), purpose },
+    )
+    .await?;
     read::<Answer>(stream).await?.map_err(Error::Refused)
 }
 
@@ -63,6 +72,8 @@ pub async fn hear(stream: &mut (impl AsyncRead + Unpin), cluster: &Cluster) -> R
     let hello: Hello = read(stream).await?;
     agree("protocol version", hello.version, VERSION)?;
     agree("cluster id", hello.cluster, cluster.id)?;
+    let charter = hello.charter.escape_debug().take(CHARTER_CHARS_MAX).collect();
+    agree("charter", charter, cluster.charter())?;
     Ok(serde_json::from_value(hello.purpose).map_err(|_| wire::Malformed)?)
 }
 

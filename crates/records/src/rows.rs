@@ -308,3 +308,26 @@ fn decode<T: DeserializeOwned>(row: &Row) -> Result<T, Error> {
 fn inconsistent() -> Error {
     Error::damaged("a row of the record store is missing or malformed")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// If this fails, raise the format of the store's batches and that of the data folder.
+    #[test]
+    fn rows_are_spelled_as_those_already_on_disks() {
+        let stamp = Stamp { revision: 1, change: 2 };
+        let facts = Some(Facts { create_revision: 3, version: 4, value_bytes: 5 });
+        let trail = Trail([stamp].into_iter().collect());
+        let counters = Counters { revision: 6, compacted: 7, swept: stamp, history_bytes: 8 };
+        let latest = Latest { facts, writes: 9, trail: trail.clone(), ..Latest::default() };
+        let (key, replaced) = (Bytes::from("a"), Footprint::default());
+        let version = Version { key, facts, earlier: trail, replaced, written_at_seconds: 10 };
+
+        assert_eq!(encode(&counters)[..], [12, 14, 2, 2, 8]);
+        assert_eq!(latest_key(b"a")[..], *b"ka");
+        assert_eq!(encode(&latest)[..], [1, 6, 8, 5, 9, 1, 2, 2, 0]);
+        assert_eq!(stamp.row_key(), *b"v\0\0\0\0\0\0\0\x01\0\0\0\x02");
+        assert_eq!(encode(&version)[..], [1, b'a', 1, 6, 8, 5, 1, 2, 2, 0, 10]);
+    }
+}

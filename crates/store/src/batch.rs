@@ -17,6 +17,8 @@ use crate::entries::ENTRY_OVERHEAD_BYTES;
 use crate::row::{Body, Place};
 use crate::{Error, Result, Row};
 
+/// Also raised when the state machine spells its rows in a new way. Batches outlive the folder of
+/// any one keeper, and a row that is misread would pass for damage, or for a record.
 const FORMAT: u8 = 2;
 
 /// The index takes keys of up to 64 KiB, less its own prefix.

@@ -168,6 +168,22 @@ fn the_folder_of_another_seat_is_refused_and_left_as_it_was() {
 }
 
 #[test]
+fn a_ledger_of_a_later_format_is_refused_and_left_as_it_was() {
+    // An upgrade may have been cut short between the two copies.
+    for upgraded in [&["ledger.a"][..], &["ledger.b"], &["ledger.a", "ledger.b"]] {
+        let (disk, _) = filled();
+        let covered = [&2_u32.to_le_bytes()[..], b"unheard of"].concat();
+        let front = [crc32fast::hash(&covered), covered.len() as u32].map(u32::to_le_bytes);
+        let later = [front.as_flattened(), &covered].concat();
+        upgraded.iter().for_each(|name| disk.edit(name, |bytes| bytes.clone_from(&later)));
+
+        let before = disk.list().unwrap();
+        assert!(matches!(Node::start_with(&disk, SEAT, OPTIONS), Err(Error::Version(2))));
+        assert_eq!(disk.list().unwrap(), before);
+    }
+}
+
+#[test]
 fn a_full_disk_takes_no_shares_but_promises_and_the_trim_that_frees_it() {
     for quota_bytes in [None, Some(8000)] {
         let (disk, mut leader) = filled();

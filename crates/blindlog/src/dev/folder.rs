@@ -69,10 +69,13 @@ fn create(args: &Args, path: PathBuf) -> Result<Cluster> {
     if let Some(count @ 2..) = args.shards {
         text = config::with_shards(&text, count.into())?;
     }
-    let cluster = Cluster::parse(&text, &path)?;
-    check_ports(&cluster, "choose other ports with --base-port")?;
-    pki::write_whole(&path, &text, 0o644)?;
-    Ok(cluster)
+    let mut file = ClusterFile::new(&text, path.clone())?;
+    check_ports(&file.parse()?, "choose other ports with --base-port")?;
+    if args.site_key {
+        file.create_site_key()?;
+    }
+    pki::write_whole(&path, &file.document.to_string(), 0o644)?;
+    file.parse()
 }
 
 fn resume(args: &Args, path: PathBuf) -> Result<Cluster> {
@@ -85,6 +88,11 @@ fn resume(args: &Args, path: PathBuf) -> Result<Cluster> {
     if let Some(count) = args.shards.filter(|&count| usize::from(count) != shards) {
         bail!("--shards {count}: this cluster has {shards} for life; {ADVICE}");
     }
+    if args.site_key && cluster.site_key_check.is_none() {
+        bail!("--site-key: this cluster was made without one, and cannot take one now; {ADVICE}");
+    }
+    // Otherwise only the keepers' logs would say what is wrong.
+    keeper::site_key::dealer(&cluster, &keeper::site_key::path(&cluster))?;
     let first = super::client_addresses(&cluster).next().expect("there are keepers");
     if let Some(port) = args.base_port.filter(|port| !first.ends_with(&format!(":{port}"))) {
         bail!("--base-port {port}: this cluster's ports start at {first}; {ADVICE}");

@@ -12,7 +12,6 @@ use config::Cluster;
 use net::pki;
 use paxos::Sharing;
 use tokio::net::TcpStream;
-use tokio::signal::unix::{SignalKind, signal};
 
 use self::folder::Folder;
 use self::processes::Processes;
@@ -41,6 +40,9 @@ pub struct Args {
     /// How many logs a new cluster has. A key's partition is the key up to its last "/" [default: 1]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=SHARDS_MAX))]
     shards: Option<u16>,
+    /// Give a new cluster a site key, without which even all seven shares reveal nothing
+    #[arg(long)]
+    site_key: bool,
     /// Delay messages, for this run, as if the zones were far apart
     #[arg(long, value_name = "PROFILE")]
     wan: Option<WanProfile>,
@@ -54,14 +56,12 @@ enum WanProfile {
 
 pub async fn run(args: Args) -> Result<()> {
     // Caught from before the first child exists, so that none is ever left behind.
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
+    let stop_request = crate::signals::stop_request()?;
     let folder = Folder::open(&args)?;
     let mut processes = Processes::default();
     let outcome = tokio::select! {
         biased;
-        _ = interrupt.recv() => Ok(()),
-        _ = terminate.recv() => Ok(()),
+        () = stop_request => Ok(()),
         Err(error) = start_and_watch(&args, &folder, &mut processes) => Err(error),
     };
     processes.stop().await;
@@ -89,7 +89,7 @@ fn describe(args: &Args, folder: &Folder) {
     let cluster = &folder.cluster;
     let quorums = cluster.quorums();
     say(format!(
-        "Cluster {} in {}: {} sharing, {}.\nAny {} of the {} shares rebuild a record, and a write \
+        "Cluster {} in {}: {} sharing, {}.\nAny {} of the {} shares rebuild a record{}, and a write \
          needs {} votes.\n",
         cluster.id,
         args.dir.display(),
@@ -97,6 +97,7 @@ fn describe(args: &Args, folder: &Folder) {
         if args.wan.is_some() { "larkspur WAN delays" } else { "no WAN delays" },
         quorums.threshold(),
         quorums.acceptors(),
+        if cluster.site_key_check.is_some() { " with the site key" } else { "" },
         quorums.accept(),
     ));
     let rows = cluster.nodes().iter().map(|node| {

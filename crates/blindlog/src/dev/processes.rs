@@ -6,18 +6,13 @@
 use std::convert::Infallible;
 use std::fs::{self, File};
 use std::process::Stdio;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
-use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 
 use super::Folder;
 use crate::output::say;
-
-/// How long a node may take over SIGTERM before it is killed.
-const STOP_GRACE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Processes(Vec<(String, Child)>);
@@ -54,17 +49,8 @@ impl Processes {
         std::future::pending().await
     }
 
+    /// Kills them: all that was acknowledged is on disk, and nobody is left to hand over to.
     pub async fn stop(mut self) {
-        join_all(self.0.iter_mut().map(async |(_, child)| {
-            let Some(pid) = child.id().and_then(|pid| Pid::from_raw(pid as i32)) else { return };
-            // A frozen process must be woken to take its SIGTERM.
-            for signal in [Signal::TERM, Signal::CONT] {
-                let _ = kill_process(pid, signal);
-            }
-            if tokio::time::timeout(STOP_GRACE, child.wait()).await.is_err() {
-                let _ = child.kill().await;
-            }
-        }))
-        .await;
+        join_all(self.0.iter_mut().map(|(_, child)| child.kill())).await;
     }
 }

@@ -14,12 +14,14 @@ use anyhow::{Context, Result, bail, ensure};
 use config::{Cluster, Shard};
 use dealing::{Entry, Seed};
 use indicatif::ProgressBar;
+use keeper::site_key;
 use paxos::{ClusterId, DealingId, Slot, Tag};
 use store::Folder;
 
 use self::remains::Remains;
 use crate::file::{self, ClusterFile};
 use crate::output::{counted, say};
+use crate::stamp;
 
 /// How much is applied between two syncs.
 const UNWRITTEN_BYTES_MAX: u64 = 32 << 20;
@@ -32,6 +34,12 @@ pub struct Args {
     /// A new folder, on a trusted machine, for the new cluster
     #[arg(long, value_name = "DIR")]
     into: PathBuf,
+    /// The lost cluster's site key, if it had one [default: pki/site.key beside --config]
+    #[arg(long, value_name = "FILE")]
+    site_key: Option<PathBuf>,
+    /// Give the new cluster a fresh site key. Otherwise it keeps the old one, or stays without
+    #[arg(long)]
+    new_site_key: bool,
     /// Acceptors' data folders, as many as there are and at least three of each shard. They are only read
     #[arg(required = true, value_name = "FOLDER")]
     folders: Vec<PathBuf>,
@@ -46,8 +54,13 @@ struct Salvaged {
 
 pub fn run(args: Args) -> Result<()> {
     let lost = Cluster::load(&args.config)?;
-    let shards = lost.shards().iter().map(|shard| Remains::open(&lost, shard.id, &args.folders));
-    let shards = shards.collect::<Result<Vec<_>>>()?;
+    let lost_key = args.site_key.unwrap_or_else(|| site_key::path(&lost));
+    let dealer = site_key::dealer(&lost, &lost_key)?;
+    for folder in &args.folders {
+        stamp::check(folder, &lost)?;
+    }
+    let open = |shard: &Shard| Remains::open(&lost, shard.id, dealer.clone(), &args.folders);
+    let shards = lost.shards().iter().map(open).collect::<Result<Vec<_>>>()?;
     let is_new = args.into.read_dir().map_or(true, |mut files| files.next().is_none());
     ensure!(is_new, "{} is not empty; choose a new folder for --into", args.into.display());
 
@@ -68,11 +81,19 @@ pub fn run(args: Args) -> Result<()> {
     }
     file::set(&mut file.document, "inherited_slots", file::slots(&ends)?);
     net::pki::create(&cluster)?;
+    if args.new_site_key {
+        file.create_site_key()?;
+    } else if lost.site_key_check.is_some() {
+        net::pki::write_whole(&site_key::path(&cluster), &fs::read_to_string(lost_key)?, 0o600)?;
+    }
+    let keepers =
+        BTreeSet::from_iter(cluster.shards().iter().map(|shard| shard.keepers[0].as_str()));
+    for keeper in &keepers {
+        stamp::claim(&cluster.data_dir(keeper), &file.parse()?)?;
+    }
     fs::write(cluster.path(), file.document.to_string())?;
 
     say(verdicts.join("\n\n"));
-    let keepers =
-        BTreeSet::from_iter(cluster.shards().iter().map(|shard| shard.keepers[0].as_str()));
     say(format!(
         "\nThe new cluster is in {into}, with certificates of its own. The data is in the folder of {keepers}; the \
          other nodes start empty, and writes begin once the acceptors have their shares.\nChange \
@@ -81,6 +102,12 @@ pub fn run(args: Args) -> Result<()> {
         into = args.into.display(),
         keepers = Vec::from_iter(keepers).join(" and "),
     ));
+    if args.new_site_key {
+        say(format!(
+            "\nGive {} to each keeper, and put a copy in escrow.",
+            site_key::path(&cluster).display()
+        ));
+    }
     Ok(())
 }
 

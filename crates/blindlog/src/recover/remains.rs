@@ -29,7 +29,12 @@ pub struct Replay<'a> {
 }
 
 impl Remains {
-    pub fn open(cluster: &Cluster, shard: ShardId, paths: &[PathBuf]) -> Result<Self> {
+    pub fn open(
+        cluster: &Cluster,
+        shard: ShardId,
+        dealer: Dealer,
+        paths: &[PathBuf],
+    ) -> Result<Self> {
         let mut folders: Vec<Contents> = Vec::new();
         for path in paths {
             let path = &config::shard_folder(path, shard);
@@ -57,7 +62,7 @@ impl Remains {
             given >= needed,
             "it takes {needed} acceptors' folders to read anything of shard {shard}, not {given}"
         );
-        Ok(Self { folders, dealer: Dealer::new(cluster.sharing, cluster.quorums()) })
+        Ok(Self { folders, dealer })
     }
 
     pub fn count(&self) -> usize {

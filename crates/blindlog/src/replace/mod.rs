@@ -156,4 +156,7 @@ fn explain_start(cluster: &Cluster, new: &Node) {
         cluster.path(),
         new.name,
     ));
+    if new.role == config::Role::Keeper && cluster.site_key_check.is_some() {
+        say("As a keeper, it also needs pki/site.key, from another keeper or from escrow.");
+    }
 }

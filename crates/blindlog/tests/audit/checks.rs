@@ -9,7 +9,7 @@ use std::fmt;
 use anyhow::{Result, ensure};
 use aws_lc_rs::digest::{SHA1_FOR_LEGACY_USE_ONLY, SHA256, SHA512, digest};
 use bytes::Bytes;
-use dealing::{Dealer, Entry};
+use dealing::{Dealer, Entry, SiteKey};
 use itertools::Itertools;
 use paxos::{Request, Share, Tag};
 
@@ -34,7 +34,12 @@ const WORD: usize = 8;
 
 #[derive(Clone)]
 pub struct Evidence {
+    /// The keepers' own, with the site key if there is one.
     pub dealer: Dealer,
+    /// What anyone can make from `cluster.toml`.
+    pub keyless_dealer: Dealer,
+    /// As bytes and as the file's text, or nothing.
+    pub site_key: Vec<Vec<u8>>,
     /// One for each machine, oldest first.
     pub recordings: Vec<Recording>,
     pub saved: Vec<(String, String)>,
@@ -45,8 +50,12 @@ pub struct Evidence {
 impl Evidence {
     pub fn gather(stage: &Stage, twin: String) -> Self {
         let cluster = stage.cluster();
+        let path = keeper::site_key::path(&cluster);
+        let spellings = |text: Vec<u8>| vec![hex::decode(text.trim_ascii()).unwrap(), text];
         Self {
-            dealer: Dealer::new(cluster.sharing, cluster.quorums()),
+            dealer: keeper::site_key::dealer(&cluster, &path).unwrap(),
+            keyless_dealer: Dealer::new(cluster.sharing, cluster.quorums()),
+            site_key: std::fs::read(path).map(spellings).unwrap_or_default(),
             recordings: stage.taps.iter().map(|tap| tap.recording()).collect(),
             saved: stage.saved.lock().clone(),
             twin,
@@ -109,12 +118,13 @@ pub fn resent_shares_are_identical(evidence: &Evidence) -> Result<()> {
     Ok(())
 }
 
-/// No piece of a key, value or seed, nor of a common hash of one of those or of a whole batch.
+/// No piece of a key, value, seed or site key, nor of a common hash of one of those or of a batch.
 pub fn no_secret_appears(evidence: &Evidence) -> Result<()> {
     let entries = evidence.pool(&evidence.recordings);
     let saved = evidence.saved.iter().flat_map(|(key, value)| [key, value]);
     let mut secrets: Vec<Vec<u8>> = saved.map(|text| text.clone().into_bytes()).collect();
     secrets.extend(entries.iter().map(|(entry, _)| seed_of(entry)));
+    secrets.extend(evidence.site_key.clone());
     let batches = entries.iter().map(|(entry, _)| &entry.batch.expose()[..]);
     let hashed = secrets.iter().map(Vec::as_slice).chain(batches);
     let hashes = hashed.cartesian_product([&SHA1_FOR_LEGACY_USE_ONLY, &SHA256, &SHA512]);
@@ -172,6 +182,26 @@ pub fn any_three_rebuild(evidence: &Evidence) -> Result<()> {
         for (key, value) in &latest {
             let found = entries.iter().any(|(entry, _)| holds(entry, value) && holds(entry, key));
             ensure!(found, "{names} cannot rebuild a record");
+        }
+    }
+    Ok(())
+}
+
+/// Under a site key. The providers pool everything and steal the trusted sites' shares as well,
+/// which gives them the seed. They even guess the whole batch right, and cannot tell that they have.
+pub fn all_shares_together_reveal_nothing(evidence: &Evidence) -> Result<()> {
+    let keyless = &evidence.keyless_dealer;
+    let guessing = keyless.clone().with_site_key(SiteKey::random(&mut rand::rng()));
+    let recorded = evidence.recordings.iter().flat_map(Recording::shares).unique();
+    for mut shares in recorded.into_group_map_by(|share| share.tag).into_values() {
+        let entry = evidence.dealer.rebuild(&shares).map(|it| it.entry).ok();
+        shares.extend(entry.iter().flat_map(|entry| evidence.dealer.deal(entry)));
+        let words: HashSet<_> = shares.iter().flat_map(|it| it.body.chunks_exact(WORD)).collect();
+        for dealer in [keyless, &guessing] {
+            ensure!(dealer.rebuild(&shares).is_err(), "{:?} opens without the key", shares[0]);
+            let guessed = entry.iter().flat_map(|entry| dealer.deal(entry)).collect_vec();
+            let mut guessed = guessed.iter().flat_map(|share| share.body.chunks_exact(WORD));
+            ensure!(!guessed.any(|it| words.contains(it)), "{:?} confirms a guess", shares[0]);
         }
     }
     Ok(())

@@ -66,6 +66,24 @@ pub fn each_is_caught(clean: &Evidence) {
     });
 }
 
+pub fn each_of_a_site_key_is_caught(clean: &Evidence) {
+    let (entry, _) = clean.pool(&clean.recordings).remove(0);
+    let unkeyed = clean.keyless_dealer.deal(&entry);
+    // Three of them can be rebuilt, and one is enough to test a guess against.
+    for count in [3, 1] {
+        let mut evidence = clean.clone();
+        unkeyed[..count].iter().for_each(|share| send(&mut evidence, 0, share.clone()));
+        let missed = all_shares_together_reveal_nothing(&evidence).is_ok();
+        assert!(!missed, "the audit missed {count} shares dealt without the key");
+    }
+    assert!(!clean.site_key.is_empty());
+    for spelling in &clean.site_key {
+        let mut evidence = clean.clone();
+        send(&mut evidence, 0, Share::new(entry.tag, AcceptorId(1), spelling.clone().into()));
+        assert!(no_secret_appears(&evidence).is_err(), "the audit missed the site key");
+    }
+}
+
 fn send(evidence: &mut Evidence, machine: usize, share: Share) {
     let session = Session { ballot: Ballot::default(), incarnation: Incarnation(0) };
     let frame = wire::encode(Request::Mend(session, vec![share])).concat();

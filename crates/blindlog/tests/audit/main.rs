@@ -20,16 +20,23 @@ use stage::{KEEPERS, Stage, eventually};
 
 #[test]
 fn providers_learn_nothing_under_ssms() {
-    audit(Sharing::Ssms);
+    audit(Stage::start(Sharing::Ssms, false));
 }
 
 #[test]
 fn providers_learn_nothing_under_shamir() {
-    audit(Sharing::Shamir);
+    audit(Stage::start(Sharing::Shamir, false));
 }
 
-fn audit(sharing: Sharing) {
-    let mut stage = Stage::start(sharing);
+#[test]
+fn providers_learn_nothing_even_all_together_under_a_site_key() {
+    let evidence = audit(Stage::start(Sharing::Ssms, true));
+    checks::all_shares_together_reveal_nothing(&evidence).unwrap();
+    leaks::each_of_a_site_key_is_caught(&evidence);
+}
+
+fn audit(mut stage: Stage) -> Evidence {
+    let charter = stage.cluster().charter();
     let twin = text(3000);
     for _ in 0..2 {
         stage.put("patient/saved-twice", &twin);
@@ -43,9 +50,10 @@ fn audit(sharing: Sharing) {
 
     let evidence = Evidence::gather(&stage, twin);
     drop(stage);
-    println!("{sharing}: {evidence}");
+    println!("{charter}: {evidence}");
     checks::ALL.iter().for_each(|check| check(&evidence).unwrap());
     leaks::each_is_caught(&evidence);
+    evidence
 }
 
 fn fail_over_while_writing(stage: &mut Stage) {

@@ -9,7 +9,7 @@ use std::process::{Child, Command};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use config::{Cluster, DevCluster};
+use config::{Cluster, DevCluster, SiteKeyCheck};
 use parking_lot::Mutex;
 use paxos::{ClusterId, Sharing};
 use serde::Deserialize;
@@ -41,13 +41,14 @@ pub struct Stage {
     pub saved: Mutex<Vec<(String, String)>>,
     processes: Mutex<BTreeMap<String, Process>>,
     dev: DevCluster,
+    site_key_check: Option<SiteKeyCheck>,
     folder: tempfile::TempDir,
 }
 
 struct Process(Child);
 
 impl Stage {
-    pub fn start(sharing: Sharing) -> Self {
+    pub fn start(sharing: Sharing, has_site_key: bool) -> Self {
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let mut stage = Self {
             runtime: runtime.worker_threads(1).enable_all().build().unwrap(),
@@ -55,9 +56,12 @@ impl Stage {
             saved: Mutex::default(),
             processes: Mutex::default(),
             dev: DevCluster { id: ClusterId(7), base_port: BASE_PORT, sharing, wan: false },
+            site_key_check: None,
             folder: tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
         };
-        let cluster = configure(stage.dev, stage.folder.path());
+        let site_key = stage.folder.path().join("pki/site.key");
+        stage.site_key_check = has_site_key.then(|| keeper::site_key::create(&site_key).unwrap());
+        let cluster = configure(stage.dev, stage.site_key_check, stage.folder.path());
         for node in cluster.nodes() {
             if cluster.zones().iter().any(|zone| zone.name == node.zone && !zone.trusted) {
                 stage.install_tap(&node.name);
@@ -184,7 +188,7 @@ impl Stage {
 
     fn install_tap(&mut self, name: &str) {
         let folder = self.folder.path().join(format!("machine-{}", self.taps.len()));
-        let (outside, inside) = (self.cluster(), configure(self.dev, &folder));
+        let (outside, inside) = (self.cluster(), configure(self.dev, self.site_key_check, &folder));
         let tap = Tap::open(&outside, outside.node(name).unwrap(), inside);
         self.taps.push(self.runtime.block_on(tap));
     }
@@ -213,11 +217,12 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     }
 }
 
-fn configure(dev: DevCluster, folder: &Path) -> Cluster {
+fn configure(dev: DevCluster, site_key: Option<SiteKeyCheck>, folder: &Path) -> Cluster {
     let text = dev.to_toml().replace("127.0.0.1", &private_host().to_string());
     let (layout, _) = text.split_once("[tuning]").unwrap();
+    let check = site_key.map(|check| format!("site_key_check = \"{check}\"\n")).unwrap_or_default();
     fs::create_dir_all(folder).unwrap();
-    fs::write(folder.join("cluster.toml"), [layout, TUNING].concat()).unwrap();
+    fs::write(folder.join("cluster.toml"), [&check, layout, TUNING].concat()).unwrap();
     let cluster = Cluster::load(folder.join("cluster.toml")).unwrap();
     net::pki::create(&cluster).unwrap();
     cluster

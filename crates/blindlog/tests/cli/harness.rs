@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use config::DevCluster;
@@ -20,7 +21,7 @@ pub struct Site {
     pub base_port: u16,
     folder: tempfile::TempDir,
     /// The range's last port, held to tell other tests that the range is taken.
-    _claim: TcpListener,
+    claim: Arc<TcpListener>,
 }
 
 /// A process that is stopped when the test ends, however it ends.
@@ -30,10 +31,18 @@ impl Site {
     pub fn new() -> Self {
         let claim =
             |base| Some((base, TcpListener::bind(("127.0.0.1", base + PORTS_EACH - 1)).ok()?));
-        let (base_port, _claim) =
-            (22520..23000).step_by(PORTS_EACH.into()).find_map(claim).unwrap();
-        let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-        Self { base_port, folder, _claim }
+        let mut found = None;
+        eventually("free ports", || {
+            found = (22520..23000).step_by(PORTS_EACH.into()).find_map(claim);
+            found.is_some()
+        });
+        let (base_port, claim) = found.unwrap();
+        Self { base_port, folder: new_folder(), claim: Arc::new(claim) }
+    }
+
+    /// Another folder, for a cluster that takes this one's place on the same ports.
+    pub fn successor(&self) -> Self {
+        Self { base_port: self.base_port, folder: new_folder(), claim: self.claim.clone() }
     }
 
     pub fn path(&self, file: &str) -> PathBuf {
@@ -141,6 +150,10 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
 pub fn assert_refused(outcome: Result<String, String>, reason: &str) {
     let complaint = outcome.unwrap_err();
     assert!(complaint.contains(reason), "{complaint}");
+}
+
+fn new_folder() -> tempfile::TempDir {
+    tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
 }
 
 fn finish(mut command: Command) -> Result<String, String> {

@@ -1,7 +1,9 @@
 //! The commands, run as a user would run them, on real processes. Needs `etcdctl`.
 
 mod dev;
+mod formats;
 mod harness;
 mod inspect;
 mod recover;
 mod replace;
+mod site_key;

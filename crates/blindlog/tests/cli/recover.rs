@@ -41,7 +41,7 @@ fn three_folders_become_a_new_cluster_with_the_same_records_and_revisions() {
     let before = everything(&lost);
     dev.stop(Signal::TERM);
 
-    let mut new = Site::new();
+    let new = lost.successor();
     assert_refused(recover(&lost, &new, &[3, 5]), "it takes 3 acceptors' folders");
     assert_refused(recover(&lost, &new, &[3, 5, 5]), "a second copy of share 5");
     let report = recover(&lost, &new, &[3, 5, 7]).unwrap();
@@ -49,7 +49,6 @@ fn three_folders_become_a_new_cluster_with_the_same_records_and_revisions() {
     assert!(!report.contains("MISSING"), "{report}");
     assert_refused(recover(&lost, &new, &[3, 5, 7]), "is not empty");
 
-    new.base_port = lost.base_port;
     let mut dev = new.dev("");
     assert_eq!(everything(&new), before);
     new.etcdctl("put after salvage").unwrap();
@@ -76,11 +75,11 @@ fn a_folder_that_lags_is_reported_as_a_loss_and_another_makes_it_good() {
     lost.etcdctl("put later 3").unwrap();
     dev.stop(Signal::TERM);
 
-    let report = recover(&lost, &Site::new(), &[3, 5, 7]).unwrap();
+    let report = recover(&lost, &lost.successor(), &[3, 5, 7]).unwrap();
     assert!(report.contains("up to revision 2."), "{report}");
     assert!(report.contains("ACKNOWLEDGED WRITES ARE MISSING"), "{report}");
 
-    let report = recover(&lost, &Site::new(), &[3, 4, 5, 7]).unwrap();
+    let report = recover(&lost, &lost.successor(), &[3, 4, 5, 7]).unwrap();
     assert!(report.contains("up to revision 4."), "{report}");
     assert!(report.contains("Revisions 4 to 4 are intact"), "{report}");
 }

@@ -127,6 +127,10 @@ impl Watches {
             let step = tokio::select! {
                 Some(ended) = self.tasks.join_next() => self.bury(ended).await,
                 request = requests.next(), if self.cancelled.is_empty() => self.obey(request).await,
+                // With any text but `no leader`, stock clients resume at another keeper.
+                () = self.call.connection.api.until_closing() => {
+                    Err(Status::unavailable("blindlog: this keeper is stopping; watch at another"))
+                }
             };
             if let Err(status) = step {
                 return status;

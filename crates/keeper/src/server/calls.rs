@@ -152,6 +152,14 @@ impl Switchboard {
         }
     }
 
+    /// A write that is on its way here when the process ends has an unknown outcome. So once this
+    /// keeper offers no seats, it stays until the others have asked again.
+    pub async fn let_callers_leave(&self) {
+        if !self.remotes.read().is_empty() {
+            tokio::time::sleep(POLL_INTERVAL * 3).await;
+        }
+    }
+
     async fn call(
         &self,
         cluster: &Cluster,
@@ -249,21 +257,25 @@ pub(super) fn answer(host: &Host, call: Call, back: &net::Sender<Return>) {
     };
     let (host, back) = (host.clone(), back.clone());
     tokio::spawn(async move {
-        let outcome = match (host.seat(shard), kind, host.switchboard().answerer.get()) {
-            (Some(keeper), Kind::Write, _) => {
-                keeper.write(body).await.map_or_else(Outcome::Refused, Outcome::Done)
-            }
-            (Some(keeper), Kind::Question, Some(answer)) => {
-                Outcome::Done(answer(keeper, body).await)
-            }
-            _ => Outcome::NotHere,
-        };
+        let outcome =
+            match (host.seat_for_other_keepers(shard), kind, host.switchboard().answerer.get()) {
+                (Some(keeper), Kind::Write, _) => {
+                    keeper.write(body).await.map_or_else(Outcome::Refused, Outcome::Done)
+                }
+                (Some(keeper), Kind::Question, Some(answer)) => {
+                    Outcome::Done(answer(keeper, body).await)
+                }
+                _ => Outcome::NotHere,
+            };
         back.send(Return::Outcome(id, outcome));
     });
 }
 
 pub(super) fn seats_of(host: &Host) -> Seats {
-    host.shards().into_keys().filter_map(|id| Some((id, standing(&host.seat(id)?)))).collect()
+    host.shards()
+        .into_keys()
+        .filter_map(|id| Some((id, standing(&host.seat_for_other_keepers(id)?))))
+        .collect()
 }
 
 fn standing(keeper: &Handle) -> Standing {

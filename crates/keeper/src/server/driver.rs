@@ -59,11 +59,17 @@ pub(super) struct Driver {
     last_ticket: Ticket,
     writers: HashMap<Ticket, oneshot::Sender<WriteResult>>,
     readers: HashMap<Ticket, oneshot::Sender<ReadResult>>,
-    /// Present once the keeper has retired: those who wait to hear that it may be stopped.
-    farewells: Option<Vec<oneshot::Sender<()>>>,
+    retirement: Option<Retirement>,
     status: watch::Sender<Arc<Status>>,
     status_at: Duration,
     applied: watch::Sender<Applied>,
+}
+
+#[derive(Default)]
+struct Retirement {
+    farewells: Vec<oneshot::Sender<()>>,
+    /// The last request to arrive before the keeper was relieved. Later ones may never cease.
+    last_owed: Option<Ticket>,
 }
 
 impl Driver {
@@ -89,7 +95,7 @@ impl Driver {
             last_ticket: Ticket(rand::random::<u64>() >> 1),
             writers: HashMap::new(),
             readers: HashMap::new(),
-            farewells: None,
+            retirement: None,
             status,
             status_at: Duration::ZERO,
             applied,
@@ -114,13 +120,7 @@ impl Driver {
                 self.status.send_replace(Arc::new(self.keeper.status(now)));
             }
             self.carry_out(outputs, inbox)?;
-            if let Some(farewells) = &mut self.farewells
-                && self.writers.is_empty()
-                && self.readers.is_empty()
-                && self.keeper.may_leave(now)
-            {
-                farewells.drain(..).for_each(|farewell| _ = farewell.send(()));
-            }
+            self.say_farewell_if_due(now);
             let end = self.reader.applied();
             self.applied
                 .send_if_modified(|applied| std::mem::replace(&mut applied.end, end) != end);
@@ -147,7 +147,7 @@ impl Driver {
                 Input::Read(ticket)
             }
             Mail::Retire(farewell) => {
-                self.farewells.get_or_insert_default().push(farewell);
+                self.retirement.get_or_insert_default().farewells.push(farewell);
                 Input::Retire
             }
             Mail::Input(input) => input,
@@ -192,28 +192,42 @@ impl Driver {
         tracing::warn!(%slot, "starting over with an empty store");
         self.status.send_replace(Arc::default());
         self.applied.send_modify(|applied| applied.store += 1);
-        self.await_jobs(inbox);
-        self.writers.clear();
+        let kept = self.await_jobs(inbox);
         self.readers.clear();
         let store = self.folder.start_over(slot)?;
         self.reader = store.2.clone();
         let now = self.started.elapsed();
-        self.keeper = Keeper::new(self.settings.clone(), store, rand::make_rng(), now);
-        if self.farewells.is_some() {
-            self.keeper.handle(Input::Retire, now);
-        }
+        self.keeper.start_over(store, now);
+        kept.into_iter().for_each(|mail| self.take_in(mail, now));
         Ok(())
     }
 
     /// This keeper's jobs must be out of the folder, and their results must not reach the next
-    /// one. Whatever else comes meanwhile is lost, as it may always be.
-    fn await_jobs(&mut self, inbox: &mpsc::Receiver<Mail>) {
+    /// one. Returns the mail that clients wait for. The rest is lost, as it may always be.
+    fn await_jobs(&mut self, inbox: &mpsc::Receiver<Mail>) -> Vec<Mail> {
+        let mut kept = Vec::new();
         while self.jobs_running > 0 {
             match inbox.recv() {
                 Ok(Mail::Input(Input::Done(_))) => self.jobs_running -= 1,
-                Ok(Mail::Close) => self.is_closed = true,
-                _ => {}
+                Ok(mail @ Mail::Input(Input::FromKeeper(_, Message::Outcomes(_)))) => {
+                    kept.push(mail)
+                }
+                Ok(Mail::Input(_)) | Err(_) => {}
+                Ok(mail) => kept.push(mail),
             }
+        }
+        kept
+    }
+
+    fn say_farewell_if_due(&mut self, now: Duration) {
+        let Some(retirement) = self.retirement.as_mut().filter(|_| self.keeper.may_leave(now))
+        else {
+            return;
+        };
+        let last_owed = *retirement.last_owed.get_or_insert(self.last_ticket);
+        if self.writers.keys().chain(self.readers.keys()).all(|&ticket| ticket > last_owed) {
+            retirement.farewells.drain(..).for_each(|farewell| _ = farewell.send(()));
+            retirement.last_owed = None;
         }
     }
 

@@ -3,21 +3,24 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, anyhow};
 use bytes::Bytes;
 use config::{Cluster, Role, Seat};
+use dealing::Dealer;
 use net::Identity;
 use parking_lot::RwLock;
 use paxos::ShardId;
 use store::StateMachine;
 use tenancy::{Landlord, Tenancy};
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 
 use super::calls::{self, Answerer, Switchboard};
 use super::shard::{self, Running};
 use super::{Handle, WriteResult, balance};
-use crate::State;
+use crate::{State, site_key};
 
 #[derive(Clone)]
 pub struct Host(Arc<Shared>);
@@ -27,12 +30,14 @@ struct Shared {
     layout: watch::Receiver<Arc<Cluster>>,
     shards: RwLock<BTreeMap<ShardId, Handle>>,
     switchboard: Switchboard,
+    is_retired: AtomicBool,
     stop: watch::Sender<Option<String>>,
 }
 
 struct Opener {
     host: Host,
     listener: Arc<net::Listener>,
+    dealer: Arc<Dealer>,
     machine: Box<dyn Fn() -> Arc<dyn StateMachine> + Send + Sync>,
 }
 
@@ -45,11 +50,13 @@ pub async fn start<M: StateMachine>(
 ) -> anyhow::Result<Host> {
     (cluster.node(name).filter(|node| node.role == Role::Keeper))
         .with_context(|| format!("{name} is not a keeper"))?;
+    let dealer = Arc::new(site_key::dealer(&cluster, &site_key::path(&cluster))?);
     let identity = Identity::load(&cluster, name)?;
     let host = Host(Arc::new(Shared {
         layout: identity.layout(),
         shards: RwLock::default(),
         switchboard: Switchboard::default(),
+        is_retired: AtomicBool::new(false),
         stop: watch::Sender::new(None),
         identity: identity.clone(),
     }));
@@ -58,7 +65,7 @@ pub async fn start<M: StateMachine>(
     let calls = listener.serve_calls(move |call, back| calls::answer(&called, call, back));
     let machine = Box::new(move || Arc::new(machine()) as Arc<dyn StateMachine>);
     let tenancy =
-        Tenancy::begin(&identity, Opener { host: host.clone(), listener, machine }).await?;
+        Tenancy::begin(&identity, Opener { host: host.clone(), listener, dealer, machine }).await?;
 
     let running = host.clone();
     tokio::spawn(async move {
@@ -125,6 +132,15 @@ impl Host {
         serde_json::json!({ "shards": BTreeMap::from_iter(shards) })
     }
 
+    /// [Retires](Handle::retire) from every shard, and returns once the other keepers can do
+    /// without this process. Its own clients are still served.
+    pub async fn retire(&self) {
+        self.0.is_retired.store(true, Ordering::Relaxed);
+        let each = self.shards().into_values().map(|keeper| async move { keeper.retire().await });
+        JoinSet::from_iter(each).join_all().await;
+        self.0.switchboard.let_callers_leave().await;
+    }
+
     /// Returns when the keeper cannot go on, and the process should end.
     pub async fn stopped(&self) -> anyhow::Error {
         let mut stopped = self.0.stop.subscribe();
@@ -138,6 +154,10 @@ impl Host {
         let is_leaving =
             self.0.layout.borrow().shard(shard).is_leaving(&self.identity().node().name);
         (!is_leaving).then_some(keeper)
+    }
+
+    pub(super) fn seat_for_other_keepers(&self, shard: ShardId) -> Option<Handle> {
+        self.seat(shard).filter(|_| !self.0.is_retired.load(Ordering::Relaxed))
     }
 
     pub(super) fn switchboard(&self) -> &Switchboard {
@@ -159,7 +179,14 @@ impl Landlord for Opener {
     async fn open(&self, cluster: &Cluster, shard: ShardId, seat: Seat) -> anyhow::Result<Running> {
         let Seat::Keeper(id) = seat else { unreachable!("a node keeps its role") };
         let (host, identity) = (self.host.clone(), self.host.identity());
-        let settings = shard::settings(cluster, identity.node(), shard, id, (self.machine)());
+        let settings = shard::settings(
+            cluster,
+            identity.node(),
+            shard,
+            id,
+            self.dealer.clone(),
+            (self.machine)(),
+        );
         let on_failure = move |reason| host.stop(reason);
         let running = Running::start(settings, identity, &self.listener, on_failure).await?;
         self.host.0.shards.write().insert(shard, running.handle.clone());

@@ -63,9 +63,8 @@ impl Handle {
         self.deliver(Input::HandOver(to));
     }
 
-    /// Gives up leading and relaying for good. Returns once neither another keeper nor a client
-    /// waits for this one, or after a short while. Requests are still served, so the caller
-    /// should stop making them.
+    /// Gives up leading and relaying for good. Returns once no other keeper needs this one and
+    /// the requests made until then are answered, or after a short while. It serves later ones too.
     pub async fn retire(&self) {
         let (farewell, may_leave) = oneshot::channel();
         _ = self.mailbox.send(Mail::Retire(farewell));

@@ -28,6 +28,7 @@ pub(super) fn settings(
     node: &Node,
     shard: ShardId,
     id: KeeperId,
+    dealer: Arc<Dealer>,
     machine: Arc<dyn StateMachine>,
 ) -> Settings {
     let tuning = cluster.tuning_of(node);
@@ -38,7 +39,7 @@ pub(super) fn settings(
         shard,
         inherited_slots: cluster.inherited_slots(shard),
         quorums: cluster.quorums(),
-        dealer: Arc::new(Dealer::new(cluster.sharing, cluster.quorums())),
+        dealer,
         machine,
         store: store::Options::new(cluster.id, shard, &tuning).among(cluster.tenants_of(node)),
         tuning,

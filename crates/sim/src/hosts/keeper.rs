@@ -22,6 +22,8 @@ use crate::network::Packet;
 use crate::oracle::{Call, Operation};
 use crate::scenario::{CLUSTER, SHARD};
 
+type Store = (Applier, Scribe, Reader);
+
 pub struct KeeperHost {
     pub id: KeeperId,
     pub machine: Machine,
@@ -81,7 +83,9 @@ impl KeeperHost {
             Ok(store) => self.run(folder, store, cx),
             Err(error @ store::Error::Damaged(_)) => {
                 assert!(self.harmed, "P5: a sound disk does not open: {error}");
-                self.start_over(folder, Slot(0), cx);
+                if let Some(store) = self.start_over(&folder, Slot(0), cx) {
+                    self.run(folder, store, cx);
+                }
             }
             Err(error) => self.machine.fail(error, cx),
         }
@@ -186,7 +190,7 @@ impl KeeperHost {
         assert!(self.harmed, "P1: a sound store cannot be read: {error}");
     }
 
-    fn run(&mut self, folder: Folder, store: (Applier, Scribe, Reader), cx: &mut Context) {
+    fn run(&mut self, folder: Folder, store: Store, cx: &mut Context) {
         let scenario = &cx.scenario;
         let settings = Settings {
             id: self.id,
@@ -216,17 +220,14 @@ impl KeeperHost {
         self.poll_by(cx.now, cx);
     }
 
-    fn start_over(&mut self, folder: Folder, slot: Slot, cx: &mut Context) {
+    fn start_over(&mut self, folder: &Folder, slot: Slot, cx: &mut Context) -> Option<Store> {
         let cause = if slot == Slot(0) { "after damage" } else { "behind the trim point" };
         tracing::info!(%slot, "a keeper started over {cause}");
         assert!(slot > Slot(0) || self.harmed, "P5: a keeper gave up on a sound store");
         self.machine.life += 1;
         let store = folder.start_over(slot);
         self.harmed = store.is_err();
-        match store {
-            Ok(store) => self.run(folder, store, cx),
-            Err(error) => self.machine.fail(error, cx),
-        }
+        store.map_err(|error| self.machine.fail(error, cx)).ok()
     }
 
     fn note_answer(&mut self, is_ok: bool, waited: Duration) {
@@ -283,7 +284,14 @@ impl KeeperHost {
                         }
                     }
                 }
-                Output::StartOver(slot) => return self.start_over(process.folder, slot, cx),
+                Output::StartOver(slot) => {
+                    let Some(store) = self.start_over(&process.folder, slot, cx) else { return };
+                    (process.reader, process.jobs, process.ballot) = (store.2.clone(), 0, None);
+                    process.waiting.retain(|_, waiting| matches!(waiting.call, Call::Write(_)));
+                    process.keeper.start_over(store, now);
+                    self.process = Some(Process { poll_at: Duration::MAX, ..process });
+                    return self.poll_by(cx.now, cx);
+                }
                 Output::Stop(error) => return self.machine.fail(error, cx),
             }
         }

@@ -48,6 +48,28 @@ fn a_keeper_that_starts_over_is_not_outrun_by_the_trim_point() {
 }
 
 #[test]
+fn a_keeper_that_starts_over_still_answers_its_clients_writes() {
+    let tuning =
+        Tuning { segment_bytes: 600, log_bytes_floor: 0, history_bytes: 0, ..Tuning::default() };
+    let mut story = calm(tuning, |scenario| scenario.workload.pause_max = 4 * MS);
+    story.require_service("the first start");
+    let standby = KeeperId((story.leader().0 + 1) % 3);
+    story.world.kill(Node::Keeper(standby));
+    story.wait(500 * MS);
+
+    // Only the one write is sent, and it is under way before the keeper hears of the trim point.
+    story.world.cx.scenario.workload.pause_max = Duration::from_hours(1);
+    story.wait(10 * MS);
+    story.world.start(Node::Keeper(standby));
+    let (index, called_at) = (usize::from(standby.0), story.world.cx.now);
+    let status = |world: &World| world.keepers[index].status(&world.cx).unwrap();
+    let applied = status(&story.world).applied;
+    story.world.call(index, true);
+    story.require("the write's answer", |world| world.keepers[index].served[0] == called_at);
+    story.require("it to have started over", |world| status(world).trim > applied);
+}
+
+#[test]
 fn an_overloaded_leader_still_serves_a_standby_whose_clock_is_fast() {
     let tuning = Tuning { window_slots: 1, batch_commands_max: 1, ..Tuning::default() };
     let mut story = calm(tuning, |scenario| {

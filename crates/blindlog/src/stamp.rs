@@ -1,0 +1,63 @@
+//! Each data folder has a stamp: an empty file whose name says how all else in it is to be read.
+//!
+//! ```text
+//! v1.ssms.3-of-7.quorums-5-5.shards-1.no-site-key.stamp
+//! ```
+//!
+//! A node takes bytes that it cannot decode for damage, and replaces them. So it must learn that a
+//! folder is merely not for it before it opens anything, and from something that rot cannot
+//! change. A folder that has lost its stamp is stamped again.
+
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use config::Cluster;
+
+/// Raised whenever anything that a node stores changes its format: segments, ledger and shares,
+/// a keeper's entries, batches and rows, or its index, by a new release of that library too.
+const DATA_FORMAT: &str = "v1";
+const EXTENSION: &str = ".stamp";
+
+/// Checks the folder, and stamps it if it has no stamp.
+pub fn claim(folder: &Path, cluster: &Cluster) -> Result<()> {
+    if check(folder, cluster)? {
+        return Ok(());
+    }
+    let stamp = || {
+        fs::create_dir_all(folder)?;
+        File::create(folder.join(format!("{DATA_FORMAT}.{}{EXTENSION}", cluster.charter())))?;
+        File::open(folder)?.sync_all()
+    };
+    stamp().with_context(|| format!("cannot write to {}", folder.display()))
+}
+
+/// Fails if the folder's stamp is not ours. Returns whether it has one, and changes nothing.
+pub fn check(folder: &Path, cluster: &Cluster) -> Result<bool> {
+    let (shown, charter) = (folder.display(), cluster.charter());
+    let files = match fs::read_dir(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
+        files => files.with_context(|| format!("cannot read {shown}"))?,
+    };
+    let mut is_stamped = false;
+    for file in files {
+        let name = file?.file_name();
+        let stamp = name.to_str().and_then(|name| name.strip_suffix(EXTENSION)?.split_once('.'));
+        let Some((format, found)) = stamp else { continue };
+        ensure!(
+            format == DATA_FORMAT,
+            "{shown} is in data format {format}, and this blindlog reads only {DATA_FORMAT}. \
+             Nothing was changed; run the release that wrote it"
+        );
+        ensure!(
+            found == charter,
+            "{shown} was written as {found}, but {} now says {charter}. All of that is \
+             fixed for a cluster's life. Nothing was changed; put the file \
+             back as it was",
+            cluster.path().display()
+        );
+        is_stamped = true;
+    }
+    Ok(is_stamped)
+}

@@ -1,7 +1,7 @@
 //! An acceptor: it keeps one share of each slot, and can read none of them.
 //!
 //! The rules are in [`paxos::acceptor`]. [`Storage`] carries out what they decide, on any
-//! [`segments::Disk`], and [`serve`] puts both behind a port. Nothing here links the code that
+//! [`segments::Disk`], and [`start`] puts both behind a port. Nothing here links the code that
 //! rebuilds records.
 //!
 //! No reply leaves before the writes that it depends on are synced. The disk is not trusted
@@ -25,7 +25,7 @@ use paxos::acceptor::Seat;
 pub use contents::Contents;
 pub use entry::Entry;
 pub use exhibit::{Exhibit, exhibits, is_own_file};
-pub use server::serve;
+pub use server::{Running, start};
 pub use shelf::Shelf;
 pub use status::{State, Status};
 pub use storage::{Options, Storage};

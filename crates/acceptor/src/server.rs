@@ -23,7 +23,7 @@ use paxos::{Acceptor, Incarnation, Reply, Request, ShardId, Sharing};
 use segments::RealDisk;
 use serde_json::json;
 use tenancy::{Landlord, Tenancy};
-use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::status::{State, Status};
 use crate::workers::{self, Job};
@@ -43,11 +43,13 @@ struct Server {
     queued_bytes: Arc<AtomicU64>,
 }
 
+type Servers = Arc<Mutex<BTreeMap<ShardId, Arc<Server>>>>;
+
 /// The process, which has a [`Server`] for each of its shards.
 struct Host {
     identity: Identity,
     listener: net::Listener,
-    servers: Arc<Mutex<BTreeMap<ShardId, Arc<Server>>>>,
+    servers: Servers,
     faults: UnboundedSender<anyhow::Error>,
 }
 
@@ -58,26 +60,49 @@ struct Tenant {
     threads: Vec<std::thread::JoinHandle<()>>,
 }
 
-/// Runs the acceptor called `name`. Returns only on a fault that it must not carry on after.
-pub async fn serve(cluster: Cluster, name: &str) -> anyhow::Result<()> {
+/// An acceptor whose shards are open. It runs while [`Running::stopped`] is awaited.
+pub struct Running {
+    identity: Identity,
+    servers: Servers,
+    tenancy: Tenancy<Host>,
+    fault: UnboundedReceiver<anyhow::Error>,
+}
+
+/// Starts the acceptor called `name`.
+pub async fn start(cluster: Cluster, name: &str) -> anyhow::Result<Running> {
     (cluster.node(name).and_then(|node| node.share))
         .with_context(|| format!("{} has no acceptor called {name}", cluster.path().display()))?;
-    let identity = Identity::load(&cluster, name)?;
-    let servers = Arc::<Mutex<BTreeMap<ShardId, Arc<Server>>>>::default();
-    let watched = servers.clone();
-    let status = move || {
-        let servers = watched.lock().clone();
+    let (identity, servers) = (Identity::load(&cluster, name)?, Servers::default());
+    let listener = net::listen(&identity, status_of(servers.clone())).await?;
+    let (faults, fault) = unbounded_channel();
+    let host = Host { identity: identity.clone(), listener, servers: servers.clone(), faults };
+    Ok(Running { tenancy: Tenancy::begin(&identity, host).await?, identity, servers, fault })
+}
+
+impl Running {
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    pub fn status_source(&self) -> impl Fn() -> serde_json::Value + use<> {
+        status_of(self.servers.clone())
+    }
+
+    /// Returns only on a fault that it must not carry on after.
+    pub async fn stopped(mut self) -> anyhow::Error {
+        tokio::select! {
+            error = self.identity.revoked() => error.into(),
+            error = self.tenancy.follow() => error,
+            Some(error) = self.fault.recv() => error,
+        }
+    }
+}
+
+fn status_of(servers: Servers) -> impl Fn() -> serde_json::Value {
+    move || {
+        let servers = servers.lock().clone();
         json!({ "shards": BTreeMap::from_iter(servers.iter().map(|(id, it)| (id, it.status()))) })
-    };
-    let listener = net::listen(&identity, status).await?;
-    let (faults, mut fault) = unbounded_channel();
-    let host = Host { identity: identity.clone(), listener, servers, faults };
-    let tenancy = Tenancy::begin(&identity, host).await?;
-    Err(tokio::select! {
-        error = identity.revoked() => error.into(),
-        error = tenancy.follow() => error,
-        Some(error) = fault.recv() => error,
-    })
+    }
 }
 
 impl Landlord for Host {

@@ -31,8 +31,9 @@ async fn an_acceptor_votes_serves_its_shares_and_has_rot_mended() {
     std::fs::write(folder.path().join("cluster.toml"), layout + tuning).unwrap();
     let cluster = Cluster::load(folder.path().join("cluster.toml")).unwrap();
     net::pki::create(&cluster).unwrap();
+    let acceptor = acceptor::start(cluster.clone(), NAME).await.unwrap();
     tokio::select! {
-        stopped = acceptor::serve(cluster.clone(), NAME) => panic!("{stopped:?}"),
+        stopped = acceptor.stopped() => panic!("{stopped:?}"),
         () = lead(&cluster) => {}
         () = tokio::time::sleep(Duration::from_secs(120)) => panic!("the acceptor hangs"),
     }

@@ -30,11 +30,23 @@ pub struct Overview<'a> {
 
 impl<'a> Census<'a> {
     pub async fn take(cluster: &'a Cluster) -> Self {
-        let answers = join_all(cluster.nodes().iter().map(async |node| {
-            let answer = tokio::time::timeout(ANSWER_TIMEOUT, net::ask_status(cluster, node));
-            answer.await.unwrap_or(Err(net::Error::Silent))
-        }));
-        Self::of(cluster, answers.await)
+        Self::gather(cluster, |node| net::ask_status(cluster, node)).await
+    }
+
+    pub async fn take_as(keeper: &'a net::Identity, cluster: &'a Cluster) -> Self {
+        Self::gather(cluster, |node| keeper.ask_status(cluster, node)).await
+    }
+
+    async fn gather<Asking>(cluster: &'a Cluster, ask: impl Fn(&'a Node) -> Asking) -> Self
+    where
+        Asking: Future<Output = net::Result<Value>>,
+    {
+        let mut asking = Vec::new();
+        for node in cluster.nodes() {
+            asking.push(tokio::time::timeout(ANSWER_TIMEOUT, ask(node)));
+        }
+        let answers = join_all(asking).await.into_iter();
+        Self::of(cluster, answers.map(|it| it.unwrap_or(Err(net::Error::Silent))).collect())
     }
 
     pub fn of(cluster: &'a Cluster, answers: Vec<net::Result<Value>>) -> Self {

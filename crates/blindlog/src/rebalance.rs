@@ -17,8 +17,8 @@ use crate::apply::Publisher;
 use crate::census::Census;
 use crate::file::ClusterFile;
 use crate::output::{counted, say};
+use crate::report::Progress;
 use crate::serve::find_node;
-use crate::status::progress;
 use crate::survey::{Seen, Survey};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -149,7 +149,8 @@ fn step(census: &Census, survey: &Survey, next: &Move, changed_in: u64) -> Step 
     } else {
         let newcomer = others().find(|seen| seen.node.name == *to).expect("it is listed");
         if !newcomer.state.is_sound() || !survey.is_serving() {
-            return Err(progress(survey, newcomer).unwrap_or_else(|| "catching up".into()));
+            let progress = Progress::of([(survey, newcomer)]);
+            return Err(progress.map_or("catching up".into(), |it| it.describe()));
         }
         shard.moving = None;
     }

@@ -11,6 +11,8 @@ use anyhow::{Context, Result};
 use config::{Cluster, Node, Role};
 use records::{Records, Retention};
 
+use crate::monitor;
+
 /// Enough to catch up after a restart. A keeper that needs longer can at least forward writes.
 const CATCHING_UP_MAX: Duration = Duration::from_secs(3);
 
@@ -54,7 +56,7 @@ async fn play_role(cluster: Cluster, node: &Node) -> Result<()> {
     let mut stop_request = std::pin::pin!(crate::signals::stop_request()?);
     match node.role {
         Role::Acceptor => tokio::select! {
-            outcome = acceptor::serve(cluster, &node.name) => outcome,
+            outcome = run_acceptor(cluster, node) => outcome,
             () = stop_request => Ok(()),
         },
         Role::Keeper => {
@@ -75,6 +77,12 @@ async fn play_role(cluster: Cluster, node: &Node) -> Result<()> {
     }
 }
 
+async fn run_acceptor(cluster: Cluster, node: &Node) -> Result<()> {
+    let acceptor = acceptor::start(cluster, &node.name).await?;
+    monitor::start(acceptor.identity(), acceptor.status_source());
+    Err(acceptor.stopped().await)
+}
+
 /// Clients come back as soon as the port opens, and until it has caught up they are better off
 /// with the other keepers.
 async fn start_keeper(cluster: Cluster, node: &Node) -> Result<keeper::Host> {
@@ -85,5 +93,7 @@ async fn start_keeper(cluster: Cluster, node: &Node) -> Result<keeper::Host> {
     while host.shards().values().any(is_behind) && began.elapsed() < CATCHING_UP_MAX {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
+    let watched = host.clone();
+    monitor::start(host.identity(), move || watched.status());
     Ok(host)
 }

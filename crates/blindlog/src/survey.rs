@@ -105,18 +105,36 @@ impl<'a> Survey<'a> {
         };
         let (keepers, acceptors) = (down(Role::Keeper), down(Role::Acceptor));
         let missing = acceptors.len().saturating_sub(self.cluster.quorums().crashes_tolerated());
-        let mut by_authority = self.leader().into_iter().chain(self.keepers());
+        // The others only know that they are waiting for the candidate.
+        let candidates = self.keepers().filter(|(_, said)| !said.acceptors.is_empty());
+        let mut by_authority = self.leader().into_iter().chain(candidates).chain(self.keepers());
         if keepers.len() == self.shard.keepers.len() {
             format!("a keeper: {} are all down", keepers.join(", "))
         } else if missing > 0 {
             format!("{missing} of {} to come back", acceptors.join(", "))
-        } else if let Some(reason) = by_authority.find_map(|(_, said)| said.waiting_for.clone()) {
+        } else if let Some(reason) = by_authority.find_map(|(_, said)| self.awaited_by(said)) {
             reason
         } else if self.leader().is_some() {
             format!("{} acceptors to be fit to vote", self.votes_needed())
         } else {
             "the keepers to elect a leader".to_owned()
         }
+    }
+
+    /// What one keeper waits for, with the names that it does not know.
+    pub fn awaited_by(&self, keeper: &keeper::Status) -> Option<String> {
+        let mut reason = keeper.waiting_for.clone()?;
+        let behind = keeper.acceptors.iter().filter(|view| view.state == AcceptorState::CatchingUp);
+        let behind = Vec::from_iter(
+            behind.map(|view| view.id).filter(|_| keeper.state == keeper::State::Leader),
+        );
+        for (what, ids) in [("no answer from", &keeper.unheard), ("still catching up:", &behind)] {
+            let names = ids.iter().filter_map(|id| self.shard.acceptors.get(id.index()));
+            if !ids.is_empty() {
+                reason += &format!("; {what} {}", Vec::from_iter(names.cloned()).join(", "));
+            }
+        }
+        Some(reason)
     }
 }
 

@@ -11,7 +11,7 @@
 use std::fmt;
 
 use paxos::{AcceptorId, KeeperId, ShardId};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::{Node, Role};
 
@@ -30,7 +30,7 @@ pub struct Shard {
     pub moving: Option<Move>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Move {
     pub from: String,

@@ -18,6 +18,7 @@ use tonic::Status;
 
 use crate::grpc::{self, Incoming, Responder, decode};
 use crate::kv::Answer;
+use crate::metering;
 use crate::quota::ConnectionQuota;
 use crate::rights::{Caller, Need};
 use crate::{Api, errors, watch};
@@ -115,11 +116,13 @@ impl Connection {
             // Boxed, so that every other call's task need not have room for it.
             return Box::pin(watch::serve(self, call, to)).await;
         }
+        let mut meter = meters::Request::begin(metering::method(call.uri().path()));
         let answer = tokio::select! {
             biased;
-            answer = self.answer(call) => answer,
+            answer = self.answer(call, &mut meter) => answer,
             _ = poll_fn(|context| to.poll_reset(context)) => return,
         };
+        meter.end(metering::outcome(&answer));
         match answer {
             Ok(Answer { shard, response, lanes }) => {
                 grpc::respond(to, &self.api.header(shard), response).await;
@@ -129,7 +132,11 @@ impl Connection {
         }
     }
 
-    async fn answer(&self, call: http::Request<RecvStream>) -> Result<Answer, Status> {
+    async fn answer(
+        &self,
+        call: http::Request<RecvStream>,
+        meter: &mut meters::Request,
+    ) -> Result<Answer, Status> {
         let Self { api, caller, quota } = self;
         let method = Method::at(call.uri().path())?;
         // Before a revoked client can take up memory.
@@ -141,7 +148,7 @@ impl Connection {
             Method::Kv(decode) => {
                 let request = decode(message)?;
                 api.gate.check(caller, Need::Request(&request))?;
-                api.kv(request, quota).await
+                api.kv(request, quota, meter).await
             }
             Method::MemberList => Ok(Answer::of(&api.member_list())),
             Method::Alarm => api.alarm(decode(message)?, quota).await,

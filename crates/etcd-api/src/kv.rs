@@ -36,29 +36,41 @@ impl Answer {
 }
 
 impl Api {
-    pub async fn kv(&self, request: Request, quota: &ConnectionQuota) -> Result<Answer, Status> {
+    pub async fn kv(
+        &self,
+        request: Request,
+        quota: &ConnectionQuota,
+        meter: &mut meters::Request,
+    ) -> Result<Answer, Status> {
         request.validate().map_err(errors::rejected)?;
         match request {
             Request::Range(range) if range.serializable => {
                 let atomic = Request::Range(RangeRequest { serializable: false, ..range.clone() });
-                match self.in_one_shard(atomic, quota).await? {
+                match self.in_one_shard(atomic, quota, meter).await? {
                     Err(Rejection::SpansShards) => return self.scatter(range, quota).await,
                     outcome => outcome,
                 }
             }
-            request => self.in_one_shard(request, quota).await?,
+            request => self.in_one_shard(request, quota, meter).await?,
         }
         .map_err(errors::rejected)
     }
 
-    async fn in_one_shard(&self, request: Request, quota: &ConnectionQuota) -> Outcome<Answer> {
+    async fn in_one_shard(
+        &self,
+        request: Request,
+        quota: &ConnectionQuota,
+        meter: &mut meters::Request,
+    ) -> Outcome<Answer> {
         match self.shard_of(&request) {
             Ok(shard) if request.is_read_only() => {
+                meter.route(shard.0, meters::Kind::Read);
                 self.quota.reads[usize::from(shard.0)]
                     .pass(&quota.party, self.read(shard, request, quota))
                     .await
             }
             Ok(shard) => {
+                meter.route(shard.0, meters::Kind::Write);
                 self.quota.writes[usize::from(shard.0)]
                     .pass(&quota.party, self.write(shard, request, quota))
                     .await

@@ -10,6 +10,7 @@ mod connection;
 mod errors;
 mod grpc;
 mod kv;
+mod metering;
 mod quota;
 mod readers;
 mod remote;

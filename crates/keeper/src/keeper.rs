@@ -182,6 +182,7 @@ impl Keeper {
             low_on_space: usage.low_on_space
                 || self.term.as_ref().is_some_and(|term| term.leader().is_low_on_space()),
             waiting_for: self.waiting_for(now),
+            unheard: self.unheard(now),
             acceptors: self.term.as_ref().map(Term::acceptors).unwrap_or_default(),
         }
     }
@@ -361,6 +362,7 @@ impl Keeper {
             committed: self.log.committed().end(),
             eligible: self.is_eligible(now),
             current: self.progress.is_keeping_up() && leader.is_some(),
+            lacks_votes: self.term.as_ref().is_some_and(|term| !term.leader().has_quorum()),
             retired: self.retired,
             done_with: self.writes.done_with(),
         };
@@ -377,46 +379,43 @@ impl Keeper {
         }
     }
 
+    fn unheard(&self, now: Duration) -> Vec<AcceptorId> {
+        let Some(term) = &self.term else {
+            let all = self.settings.quorums.acceptor_ids();
+            return all.filter(|&id| !self.election.is_answering(id, now)).collect();
+        };
+        let down = term.acceptors().into_iter().filter(|it| it.state == AcceptorState::Down);
+        down.map(|it| it.id).collect()
+    }
+
     fn waiting_for(&self, now: Duration) -> Option<String> {
         let quorums = self.settings.quorums;
-        let name = |ids: Vec<AcceptorId>| {
-            ids.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ")
-        };
         let Some(term) = &self.term else {
-            let silent = quorums.acceptor_ids().filter(|&id| !self.election.is_answering(id, now));
             return match self.peers.leader(now) {
-                Some((_, lead)) if lead.serving => None,
+                Some((leader, lead)) if lead.serving => {
+                    let mut beacons = self.peers.alive(now);
+                    let lacks_votes = beacons.any(|(id, it)| id == leader && it.lacks_votes);
+                    lacks_votes.then(|| format!("{} voting acceptors", quorums.accept()))
+                }
                 Some(_) => Some("the new leader to recover the log".into()),
                 None if self.election.is_vacant(Duration::ZERO, now) => Some("a leader".into()),
-                None => Some(format!(
-                    "{} acceptors to elect a leader; no answer from {}",
-                    quorums.prepare(),
-                    name(silent.collect())
-                )),
+                None => Some(format!("{} acceptors to elect a leader", quorums.prepare())),
             };
         };
-        let acceptors = term.acceptors();
-        let those =
-            |state| name(acceptors.iter().filter(|it| it.state == state).map(|it| it.id).collect());
-        let down = those(AcceptorState::Down);
         Some(match term.stuck() {
             Some((Shortfall::Promises, _)) => {
-                format!("promises from {} acceptors; no answer from [{down}]", quorums.prepare())
+                format!("promises from {} acceptors", quorums.prepare())
             }
-            Some((Shortfall::Shares(slot), _)) if down.is_empty() => format!(
+            Some((Shortfall::Shares(slot), _)) if self.unheard(now).is_empty() => format!(
                 "slot {slot}, which may have been acknowledged but has too few shares left; \
                  restore a lost disk, or salvage with `blindlog recover`"
             ),
             Some((Shortfall::Shares(slot), _)) => format!(
-                "one of acceptors [{down}]: slot {slot} may have been acknowledged, and those in \
-                 reach can neither rebuild it nor rule that out"
+                "one more acceptor: slot {slot} may have been acknowledged, and those in reach can \
+                 neither rebuild it nor rule that out"
             ),
             None if term.is_recovering() => "the log to be rebuilt from the acceptors".into(),
-            None if !term.leader().has_quorum() => format!(
-                "{} voting acceptors; down: [{down}], catching up: [{}]",
-                quorums.accept(),
-                those(AcceptorState::CatchingUp)
-            ),
+            None if !term.leader().has_quorum() => format!("{} voting acceptors", quorums.accept()),
             None if !term.lead().serving => "the recovered slots to commit".into(),
             None => return None,
         })

@@ -56,6 +56,8 @@ pub struct Beacon {
     pub eligible: bool,
     /// It is keeping up with a leader, and so can relay the feed.
     pub current: bool,
+    /// It leads, but too few acceptors vote for a write to commit. Only operators are told this.
+    pub lacks_votes: bool,
     /// It is about to go away, and will neither campaign nor relay.
     pub retired: bool,
     /// It will submit nothing more to the term of this ballot, and awaits no outcome from it.

@@ -23,6 +23,8 @@ pub struct Status {
     pub low_on_space: bool,
     /// Why a write sent here would not succeed just now.
     pub waiting_for: Option<String>,
+    /// The acceptors that do not answer this keeper.
+    pub unheard: Vec<AcceptorId>,
     /// Empty unless this keeper leads, or is about to.
     pub acceptors: Vec<AcceptorStatus>,
 }

@@ -65,6 +65,14 @@ pub async fn ask_status(cluster: &Cluster, node: &Node) -> Result<Value> {
     Ok(status)
 }
 
+impl Identity {
+    /// [`ask_status`], with a keeper's own certificate.
+    pub async fn ask_status(&self, cluster: &Cluster, node: &Node) -> Result<Value> {
+        let tls = self.keyring.now().dialing.clone();
+        call(tls, cluster, node, Purpose::Status).await.map(|(_, status)| status)
+    }
+}
+
 async fn redial<In: Message>(
     identity: Identity,
     to: Peer,

@@ -224,7 +224,9 @@ impl Server {
     }
 
     fn status(&self, cluster: &Cluster, badge: &Badge) -> Result<Value> {
-        badge.administrator(cluster)?;
+        if as_keeper(cluster, badge, "ask for status").is_err() {
+            badge.administrator(cluster)?;
+        }
         let mut status = (self.status)();
         if let Some(fields) = status.as_object_mut() {
             let generations = cluster.nodes().iter().map(|node| (&*node.name, node.generation));

@@ -116,7 +116,9 @@ impl Executor {
             executed.push(self.seal(Vec::new())?);
         }
         let (after, trimmed) = (self.draft.totals(), trim.map_or(0, |(_, bytes)| bytes));
-        self.cleaner.count_rewritten(after.log_bytes + trimmed - before.log_bytes, after);
+        let rewritten = after.log_bytes + trimmed - before.log_bytes;
+        self.cleaner.count_rewritten(rewritten, after);
+        meters::cleaned_bytes(self.options.shard.0).inc_by(rewritten);
         Ok(())
     }
 

@@ -63,7 +63,7 @@ impl<L: Landlord> Tenancy<L> {
         for shard in cluster.shards() {
             let span = match cluster.shards().len() {
                 1 => tracing::Span::none(),
-                _ => tracing::info_span!("shard", id = shard.id.0),
+                _ => tracing::error_span!("log", shard = shard.id.0),
             };
             self.settle_shard(&cluster, shard).instrument(span).await?;
         }

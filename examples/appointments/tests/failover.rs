@@ -31,7 +31,9 @@ fn bookings_keep_their_ids_and_times_when_leaders_die() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     for node in cluster.nodes().iter().filter(|node| node.share.is_some()) {
         let (cluster, name) = (cluster.clone(), node.name.clone());
-        runtime.spawn(async move { acceptor::serve(cluster, &name).await.unwrap() });
+        runtime.spawn(async move {
+            panic!("{}", acceptor::start(cluster, &name).await.unwrap().stopped().await)
+        });
     }
     let names: Vec<_> = cluster.keepers().map(|node| node.name.as_str()).collect();
     let mut keepers: Vec<_> = names.iter().map(|name| Keeper::start(&cluster, name)).collect();

@@ -107,9 +107,10 @@ fn describe(args: &Args, folder: &Folder) {
             format!("{} ({})", node.zone, if is_trusted { "trusted" } else { "untrusted" }),
             node.share.map_or("records".to_owned(), |share| format!("share {share}")),
             node.client.clone().unwrap_or_default(),
+            node.monitor.as_ref().map(|at| format!("http://{at}/metrics")).unwrap_or_default(),
         ]
     });
-    say(table(["NODE", "ZONE", "HOLDS", "CLIENTS"], rows));
+    say(table(["NODE", "ZONE", "HOLDS", "CLIENTS", "METRICS"], rows));
 
     let endpoints: Vec<_> = client_addresses(cluster).map(|at| format!("https://{at}")).collect();
     say(format!(
@@ -124,6 +125,10 @@ fn describe(args: &Args, folder: &Folder) {
         std::env::current_exe().unwrap_or_else(|_| "blindlog".into()),
         cluster.path(),
     ));
+    let mut keepers = cluster.nodes().iter().filter(|node| node.client.is_some());
+    if let Some(address) = keepers.find_map(|node| node.monitor.as_ref()) {
+        say(format!("Or watch them in a browser: http://{address}/\n"));
+    }
 }
 
 fn client_addresses(cluster: &Cluster) -> impl Iterator<Item = &str> {

@@ -4,6 +4,7 @@ mod dev;
 mod formats;
 mod harness;
 mod inspect;
+mod monitor;
 mod recover;
 mod replace;
 mod site_key;

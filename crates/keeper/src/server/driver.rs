@@ -105,6 +105,7 @@ impl Driver {
     /// Returns when it is closed, or the store has failed.
     pub fn run(mut self, inbox: &mpsc::Receiver<Mail>) -> store::Result<()> {
         let (mut mail_lately, mut busy) = (0, false);
+        let elections_won = meters::elections_won(self.settings.shard.0);
         while !self.is_closed {
             let timeout = self.keeper.wake_at().saturating_sub(self.started.elapsed());
             let first = inbox.recv_timeout(timeout).ok();
@@ -117,7 +118,11 @@ impl Driver {
             if now >= self.status_at {
                 busy = std::mem::take(&mut mail_lately) > BUSY_MAIL;
                 self.status_at = now + self.settings.timing().heartbeat / 2;
-                self.status.send_replace(Arc::new(self.keeper.status(now)));
+                let status = self.keeper.status(now);
+                let before = self.status.send_replace(Arc::new(status));
+                let is_leader = |status: &Status| status.state == crate::State::Leader;
+                elections_won
+                    .inc_by((is_leader(&self.status.borrow()) && !is_leader(&before)).into());
             }
             self.carry_out(outputs, inbox)?;
             self.say_farewell_if_due(now);

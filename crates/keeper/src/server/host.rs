@@ -129,7 +129,10 @@ impl Host {
 
     pub fn status(&self) -> serde_json::Value {
         let shards = self.shards().into_iter().map(|(id, keeper)| (id, (*keeper.status()).clone()));
-        serde_json::json!({ "shards": BTreeMap::from_iter(shards) })
+        serde_json::json!({
+            "shards": BTreeMap::from_iter(shards),
+            "traffic": meters::Traffic::so_far(),
+        })
     }
 
     /// [Retires](Handle::retire) from every shard, and returns once the other keepers can do

@@ -51,7 +51,7 @@ async fn each_certificate_opens_only_its_own_doors() {
     raw::issue_acceptor_that_may_call(&fixture, "acceptor-4");
     let _echoes = (fixture.echo("acceptor-1").await, fixture.echo("keeper-b1").await);
     for (holder, may_link, may_ask) in [
-        ("keeper-a1", true, false),
+        ("keeper-a1", true, true),
         ("client", false, true),
         ("acceptor-3", false, false),
         ("acceptor-4", false, false),

@@ -165,6 +165,7 @@ impl File for RealFile {
     fn uncache(&self, _offset: u64, _length: usize) {}
 
     fn write_at(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
+        let _timer = meters::WRITE_SECONDS.start_timer();
         match &self.direct {
             None => self.cached.write_all_at(blocks, offset),
             Some(direct) if blocks.as_ptr().addr().is_multiple_of(BLOCK_BYTES) => {
@@ -179,6 +180,7 @@ impl File for RealFile {
     }
 
     fn sync(&self) -> io::Result<()> {
+        let _timer = meters::SYNC_SECONDS.start_timer();
         self.cached.sync_data()
     }
 }

@@ -1,0 +1,141 @@
+//! [`Gauges`] say how things stand. They are made afresh from statuses at each scrape, so they cost
+//! nothing in between, and a shard that has moved away leaves no stale series.
+
+use std::collections::BTreeMap;
+
+use config::{Cluster, Seat};
+use keeper::AcceptorState;
+use net::Identity;
+use paxos::ShardId;
+use prometheus::proto::MetricFamily;
+use prometheus::{GaugeVec, Opts, Registry};
+
+use crate::report::Report;
+
+/// Each name follows `blindlog_`.
+const HELP: &[(&str, &str)] = &[
+    ("node_info", "Always 1. The labels say which node this is."),
+    ("certificate_expiry_seconds", "When this node's certificate expires, since 1970."),
+    // Of the whole cluster, as one keeper sees it.
+    ("serving", "Whether the shard can commit a write."),
+    ("failures_to_spare", "How many more machines the shard can lose. 0 if it is not serving."),
+    // Of this node's own seats.
+    ("caught_up", "Whether this node leads, stands by or votes, and is not catching up."),
+    ("ballot", "The latest leader's ballot. It rises with each election."),
+    ("trim_slot", "The first slot still kept. It rises as cleaning frees space."),
+    ("end_slot", "The first slot that a keeper has not seen committed, or an acceptor lacks."),
+    ("log_bytes", "The size of this node's log."),
+    ("low_on_space", "Whether this disk is nearly full or, at a leader, too many acceptors' are."),
+    ("damaged_slots", "Shares on this acceptor that have rotted, and are not yet mended."),
+    ("leading", "Whether this keeper leads."),
+    ("live_bytes", "How much of this keeper's log is alive. Cleaning frees the rest."),
+    ("in_flight_slots", "Slots proposed here and not yet committed."),
+    ("lag_slots", "How far this keeper is behind the commit point."),
+    ("catch_up_seconds", "How long this keeper needs to catch up. Absent unless it is gaining."),
+    // Of a leader's acceptors.
+    ("acceptor_voting", "Whether the leader counts this acceptor's votes."),
+    ("acceptor_lag_slots", "How far this acceptor is behind the commit point."),
+    ("acceptor_catch_up_seconds", "How long it needs to catch up. Absent unless it is gaining."),
+    ("acceptor_damaged_slots", "Shares that this acceptor reports as damaged."),
+    ("acceptor_forged_shares", "Wrong shares with valid checksums that it gave this leader."),
+];
+
+#[derive(Default)]
+pub struct Gauges(BTreeMap<&'static str, GaugeVec>);
+
+impl Gauges {
+    pub fn of_node(identity: &Identity) -> Self {
+        let (node, mut gauges) = (identity.node(), Self::default());
+        let labels = [
+            ("cluster", &*identity.cluster().id.to_string()),
+            ("node", &node.name),
+            ("role", &node.role.to_string()),
+            ("zone", &node.zone),
+            ("version", env!("CARGO_PKG_VERSION")),
+        ];
+        gauges.set(&labels, [("node_info", 1)]);
+        gauges.set(&[], [("certificate_expiry_seconds", identity.certificate().expires)]);
+        gauges
+    }
+
+    pub fn add_survey(&mut self, report: &Report) {
+        for shard in &report.shards {
+            let to_spare = shard.failures_to_spare.filter(|_| shard.serving).unwrap_or(0);
+            let values =
+                [("serving", shard.serving.into()), ("failures_to_spare", to_spare as u64)];
+            self.set(&[("shard", &shard.id.to_string())], values);
+        }
+    }
+
+    pub fn add_acceptor(&mut self, shards: &BTreeMap<ShardId, acceptor::Status>) {
+        for (shard, status) in shards {
+            let values = [
+                ("caught_up", (status.state == acceptor::State::Voting).into()),
+                ("ballot", status.promised),
+                ("trim_slot", status.start.0),
+                ("end_slot", status.end.0),
+                ("log_bytes", status.disk_bytes),
+                ("low_on_space", status.low_on_space.into()),
+                ("damaged_slots", status.damaged_slots),
+            ];
+            self.set(&[("shard", &shard.to_string())], values);
+        }
+    }
+
+    pub fn add_keeper(&mut self, cluster: &Cluster, shards: &BTreeMap<ShardId, keeper::Status>) {
+        for (&id, status) in shards {
+            let shard = ("shard", &*id.to_string());
+            let values = [
+                ("caught_up", (status.state != keeper::State::CatchingUp).into()),
+                ("leading", (status.state == keeper::State::Leader).into()),
+                ("ballot", status.ballot),
+                ("trim_slot", status.trim.0),
+                ("end_slot", status.committed.0),
+                ("in_flight_slots", status.in_flight),
+                ("lag_slots", status.lag.slots),
+                ("log_bytes", status.log_bytes),
+                ("live_bytes", status.live_bytes),
+                ("low_on_space", status.low_on_space.into()),
+            ];
+            self.set(&[shard], values);
+            self.set(&[shard], status.lag.seconds_left.map(|it| ("catch_up_seconds", it)));
+
+            for view in &status.acceptors {
+                let Some(name) = cluster.shard(id).holder(Seat::Acceptor(view.id)) else {
+                    continue;
+                };
+                let values = [
+                    ("acceptor_voting", (view.state == AcceptorState::Voting).into()),
+                    ("acceptor_lag_slots", view.lag.slots),
+                    ("acceptor_damaged_slots", view.damaged_slots),
+                    ("acceptor_forged_shares", view.forged_shares),
+                ];
+                let left = view.lag.seconds_left.map(|it| ("acceptor_catch_up_seconds", it));
+                self.set(&[shard, ("acceptor", name)], values.into_iter().chain(left));
+            }
+        }
+    }
+
+    pub fn gather(self) -> Vec<MetricFamily> {
+        let registry = Registry::new();
+        for gauge in self.0.into_values() {
+            registry.register(Box::new(gauge)).expect("the names differ");
+        }
+        registry.gather()
+    }
+
+    fn set(
+        &mut self,
+        labels: &[(&str, &str)],
+        values: impl IntoIterator<Item = (&'static str, u64)>,
+    ) {
+        let (keys, labels): (Vec<_>, Vec<_>) = labels.iter().copied().unzip();
+        for (name, value) in values {
+            let gauge = self.0.entry(name).or_insert_with(|| {
+                let (_, help) = HELP.iter().find(|(it, _)| *it == name).expect("each has its help");
+                GaugeVec::new(Opts::new(name, *help).namespace("blindlog"), &keys).expect("valid")
+            });
+            gauge.with_label_values(&labels).set(value as f64);
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! A node's `monitor` port: metrics, health and readiness, and on a keeper the status page.
+//!
+//! Anyone may call it. So it only reads, tells nothing of records, and however often it is asked,
+//! troubles the other nodes at most once a second.
+
+mod gauges;
+mod http;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use config::Role;
+use hyper::{Response, StatusCode};
+use meters::Traffic;
+use net::Identity;
+use paxos::ShardId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use tokio::sync::Mutex;
+
+use self::http::{TEXT, reply};
+use crate::census::Census;
+use crate::report::Report;
+
+/// A little less than the page's second, so that each of its polls gets a new one.
+const SURVEY_LIFE: Duration = Duration::from_millis(900);
+
+const PAGE: [(&str, &str, &str); 5] = [
+    ("/", "text/html", include_str!("page/index.html")),
+    ("/page.css", "text/css", include_str!("page/page.css")),
+    ("/page.js", "text/javascript", include_str!("page/page.js")),
+    ("/charts.js", "text/javascript", include_str!("page/charts.js")),
+    ("/element.js", "text/javascript", include_str!("page/element.js")),
+];
+
+struct Monitor {
+    identity: Identity,
+    own_status: Box<dyn Fn() -> Value + Send + Sync>,
+    latest: Mutex<Option<(Instant, Arc<Picture>)>>,
+}
+
+/// All that the page shows.
+#[derive(Serialize)]
+struct Picture {
+    #[serde(flatten)]
+    report: Report,
+    asked_by: String,
+    at_ms: u128,
+    zones: Vec<Value>,
+    latency_bounds: &'static [f64],
+    /// By keeper.
+    traffic: BTreeMap<String, Traffic>,
+}
+
+/// Serves until the process ends, if the node has a `monitor` address.
+pub fn start(identity: &Identity, own_status: impl Fn() -> Value + Send + Sync + 'static) {
+    let Some(address) = identity.node().monitor.clone() else { return };
+    let (identity, own_status) = (identity.clone(), Box::new(own_status));
+    let monitor = Monitor { identity, own_status, latest: Mutex::default() };
+    tokio::spawn(http::serve(address, Arc::new(monitor)));
+}
+
+impl Monitor {
+    async fn answer(&self, path: &str) -> Response<String> {
+        let is_keeper = self.identity.node().role == Role::Keeper;
+        match path {
+            "/health" => reply(StatusCode::OK, TEXT, "alive\n"),
+            "/ready" => match self.unreadiness() {
+                None => reply(StatusCode::OK, TEXT, "ready\n"),
+                Some(reason) => reply(StatusCode::SERVICE_UNAVAILABLE, TEXT, reason + "\n"),
+            },
+            "/metrics" => reply(StatusCode::OK, prometheus::TEXT_FORMAT, self.metrics().await),
+            "/status.json" if is_keeper => {
+                let picture = serde_json::to_string(&*self.picture().await);
+                reply(StatusCode::OK, "application/json", picture.expect("all keys are strings"))
+            }
+            _ => match PAGE.iter().find(|(at, ..)| is_keeper && *at == path) {
+                Some((_, kind, text)) => reply(StatusCode::OK, kind, *text),
+                None => reply(
+                    StatusCode::NOT_FOUND,
+                    TEXT,
+                    "Every node has /metrics, /health and /ready. Keepers have a status page at /.\n",
+                ),
+            },
+        }
+    }
+
+    fn unreadiness(&self) -> Option<String> {
+        match self.identity.node().role {
+            Role::Keeper => keepers_unreadiness(&self.own_shards()),
+            Role::Acceptor => {
+                let mut shards = self.own_shards::<acceptor::Status>().into_iter();
+                let (shard, _) = shards.find(|(_, it)| it.state != acceptor::State::Voting)?;
+                Some(format!("shard {shard} is catching up"))
+            }
+        }
+    }
+
+    async fn metrics(&self) -> String {
+        let mut gauges = gauges::Gauges::of_node(&self.identity);
+        match self.identity.node().role {
+            Role::Acceptor => gauges.add_acceptor(&self.own_shards()),
+            Role::Keeper => {
+                gauges.add_survey(&self.picture().await.report);
+                gauges.add_keeper(&self.identity.cluster(), &self.own_shards());
+            }
+        }
+        let families = [gauges.gather(), prometheus::gather()].concat();
+        prometheus::TextEncoder::new().encode_to_string(&families).expect("they are well formed")
+    }
+
+    fn own_shards<Status: DeserializeOwned>(&self) -> BTreeMap<ShardId, Status> {
+        serde_json::from_value((self.own_status)()["shards"].take()).expect("it is our own")
+    }
+
+    /// Callers queue at the lock, and all who waited for a survey share it.
+    async fn picture(&self) -> Arc<Picture> {
+        let asked = Instant::now();
+        let mut latest = self.latest.lock().await;
+        if let Some((_, picture)) = latest.as_ref().filter(|(until, _)| asked < *until) {
+            return picture.clone();
+        }
+        let began = Instant::now();
+        let picture = Arc::new(self.survey().await);
+        *latest = Some((Instant::now().max(began + SURVEY_LIFE), picture.clone()));
+        picture
+    }
+
+    async fn survey(&self) -> Picture {
+        let (cluster, now) = (self.identity.cluster(), SystemTime::now());
+        let census = Census::take_as(&self.identity, &cluster).await;
+        let traffic = census.of_role(Role::Keeper).filter_map(|answer| {
+            let traffic = Traffic::deserialize(&answer.said.as_ref().ok()?["traffic"]).ok()?;
+            Some((answer.node.name.clone(), traffic))
+        });
+        let zones =
+            cluster.zones().iter().map(|it| json!({ "name": it.name, "trusted": it.trusted }));
+        Picture {
+            report: Report::of(&census),
+            asked_by: self.identity.node().name.clone(),
+            at_ms: now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis(),
+            zones: zones.collect(),
+            latency_bounds: &meters::LATENCY_BOUNDS,
+            traffic: traffic.collect(),
+        }
+    }
+}
+
+/// A shard that has stopped counts only if all have. Otherwise a load balancer would take all its
+/// keepers away from the shards that still serve.
+fn keepers_unreadiness(shards: &BTreeMap<ShardId, keeper::Status>) -> Option<String> {
+    let mut serving = shards.iter().filter(|(_, it)| it.waiting_for.is_none()).peekable();
+    if serving.peek().is_none() {
+        return Some(format!("waiting for {}", shards.values().next()?.waiting_for.as_ref()?));
+    }
+    let (shard, _) = serving.find(|(_, it)| it.state == keeper::State::CatchingUp)?;
+    Some(format!("shard {shard} is catching up"))
+}
+
+#[cfg(test)]
+mod tests {
+    use keeper::State::{CatchingUp, Standby};
+
+    use super::*;
+
+    #[test]
+    fn one_stopped_shard_leaves_a_keeper_ready_for_the_others() {
+        let is_ready = |shards: &[(keeper::State, Option<&str>)]| {
+            let statuses = shards.iter().map(|&(state, waiting_for)| keeper::Status {
+                state,
+                waiting_for: waiting_for.map(Into::into),
+                ..Default::default()
+            });
+            keepers_unreadiness(&(0..9).map(ShardId).zip(statuses).collect()).is_none()
+        };
+        let stopped = (CatchingUp, Some("a leader"));
+        assert!(is_ready(&[(Standby, None), stopped]));
+        assert!(!is_ready(&[stopped, stopped]));
+        assert!(!is_ready(&[(Standby, None), (CatchingUp, None)]));
+    }
+}

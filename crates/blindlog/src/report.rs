@@ -1,0 +1,205 @@
+//! A [`Report`] is a census as operators are told it: by `status`, the status page and metrics.
+//!
+//! It is also made inside keepers, from what untrusted acceptors say. So sums saturate, and no
+//! text of a node's gets in but a keeper's, or an error that has been escaped and cut short.
+
+use std::time::Duration;
+
+use config::{Move, Role};
+use keeper::{AcceptorState, Lag};
+use net::pki;
+use paxos::ShardId;
+use serde::{Deserialize, Serialize};
+
+use crate::census::{Answer, Census, Overview};
+use crate::output::counted;
+use crate::survey::{Seen, State, Survey};
+
+#[derive(Serialize)]
+pub struct Report {
+    pub cluster: String,
+    pub serving: bool,
+    pub failures_to_spare: Option<usize>,
+    pub verdict: String,
+    pub nodes: Vec<NodeReport>,
+    pub shards: Vec<ShardReport>,
+}
+
+/// Figures are summed over the node's shards.
+#[derive(Serialize)]
+pub struct NodeReport {
+    pub name: String,
+    pub role: Role,
+    pub zone: String,
+    pub share: Option<u8>,
+    pub state: State,
+    pub slots_behind: Option<u64>,
+    pub log_bytes: Option<u64>,
+    /// Of the shards in which it is catching up.
+    pub percent_done: Option<u64>,
+    /// Empty if all is well with it.
+    pub warnings: Vec<String>,
+}
+
+#[derive(Serialize)]
+pub struct ShardReport {
+    pub id: ShardId,
+    pub serving: bool,
+    pub waiting_for: Option<String>,
+    pub failures_to_spare: Option<usize>,
+    pub leader: Option<String>,
+    pub moving: Option<Move>,
+    pub nodes: Vec<SeatReport>,
+}
+
+#[derive(Serialize)]
+pub struct SeatReport {
+    pub name: String,
+    pub state: State,
+}
+
+type Seat<'a> = (&'a Survey<'a>, &'a Seen<'a>);
+
+impl Report {
+    pub fn of(census: &Census) -> Self {
+        let overview = census.overview();
+        Self {
+            cluster: census.cluster.id.to_string(),
+            serving: overview.is_serving(),
+            failures_to_spare: overview.failures_to_spare(),
+            verdict: overview.verdict(),
+            nodes: census.answers.iter().map(|it| NodeReport::of(&overview, it)).collect(),
+            shards: overview.shards.iter().map(ShardReport::of).collect(),
+        }
+    }
+}
+
+impl NodeReport {
+    fn of(overview: &Overview, answer: &Answer) -> Self {
+        let seats = Vec::from_iter(overview.seats_of(answer.node));
+        let behind = seats.iter().filter(|(_, seen)| seen.state == State::CatchingUp);
+        let progress = Progress::of(behind.copied());
+        let log_bytes = seats.iter().filter_map(|(_, seen)| {
+            let log_bytes = seen.keeper.as_ref().map(|status| status.log_bytes);
+            log_bytes.or(seen.acceptor.as_ref().map(|status| status.disk_bytes))
+        });
+        let warnings = match &answer.said {
+            Ok(_) => {
+                progress.iter().map(Progress::describe).chain(troubles(answer, &seats)).collect()
+            }
+            Err(error) => vec![silence(error, &seats)],
+        };
+        Self {
+            name: answer.node.name.clone(),
+            role: answer.node.role,
+            zone: answer.node.zone.clone(),
+            share: answer.node.share.map(|share| share.0),
+            state: overview.state_of(answer),
+            slots_behind: sum(seats.iter().filter_map(|&seat| Some(lag(seat)?.slots))),
+            log_bytes: sum(log_bytes),
+            percent_done: progress.map(|it| it.percent),
+            warnings,
+        }
+    }
+}
+
+impl ShardReport {
+    fn of(survey: &Survey) -> Self {
+        let seat = |seen: &Seen| SeatReport { name: seen.node.name.clone(), state: seen.state };
+        Self {
+            id: survey.shard.id,
+            serving: survey.is_serving(),
+            waiting_for: (!survey.is_serving()).then(|| survey.awaited()),
+            failures_to_spare: survey.spares().map(|(acceptors, keepers)| acceptors.min(keepers)),
+            leader: survey.leader().map(|(node, _)| node.name.clone()),
+            moving: survey.shard.moving.clone(),
+            nodes: survey.nodes.iter().map(seat).collect(),
+        }
+    }
+}
+
+/// How far a node has come with catching up.
+pub struct Progress {
+    percent: u64,
+    left: Option<Duration>,
+}
+
+impl Progress {
+    /// `None` if no leader is sending it anything.
+    pub fn of<'a>(seats: impl IntoIterator<Item = Seat<'a>>) -> Option<Self> {
+        let (mut done, mut whole, mut seconds_left) = (0, 0, None);
+        for seat @ (survey, _) in seats.into_iter().filter(|&seat| !is_cut_off(seat)) {
+            if let (Some((_, leader)), Some(lag)) = (survey.leader(), lag(seat)) {
+                let slots = leader.committed - leader.trim;
+                done += u128::from(slots.saturating_sub(lag.slots));
+                whole += u128::from(slots);
+                seconds_left = seconds_left.max(lag.seconds_left);
+            }
+        }
+        let percent = (done * 100).checked_div(whole)? as u64;
+        Some(Self { percent, left: seconds_left.map(Duration::from_secs) })
+    }
+
+    pub fn describe(&self) -> String {
+        match self.left.map(humantime::format_duration) {
+            Some(left) => format!("{}% done, about {left} left", self.percent),
+            None => format!("{}% done", self.percent),
+        }
+    }
+}
+
+fn silence(error: &net::Error, seats: &[Seat]) -> String {
+    let is_voting = |(survey, seen): &Seat| {
+        survey.leaders_view(seen.node).is_some_and(|view| view.state == AcceptorState::Voting)
+    };
+    match error {
+        _ if seats.iter().any(is_voting) => {
+            format!("the leader reaches it, but from here: {error}")
+        }
+        _ if error.is_nobody_listening() => "not running".to_owned(),
+        net::Error::Silent => "no answer within a second".to_owned(),
+        _ => error.to_string(),
+    }
+}
+
+fn troubles(answer: &Answer, seats: &[Seat]) -> Vec<String> {
+    let keepers = || seats.iter().filter_map(|(_, seen)| seen.keeper.as_ref());
+    let views = seats.iter().filter_map(|(survey, seen)| survey.leaders_view(seen.node));
+    let count = |count: Option<u64>, noun| {
+        count.filter(|&count| count > 0).map(|count| counted(count as usize, noun))
+    };
+    let is_low = keepers().any(|status| status.low_on_space)
+        || seats.iter().any(|(_, seen)| seen.acceptor.as_ref().is_some_and(|it| it.low_on_space));
+    // A shard that has stopped says why in its own line.
+    let left_out = seats.iter().filter(|(survey, _)| survey.is_serving());
+    let left_out = left_out.filter_map(|(survey, seen)| survey.awaited_by(seen.keeper.as_ref()?));
+    let certificate = (answer.said.as_ref().ok())
+        .and_then(|said| pki::Summary::deserialize(&said["certificate"]).ok())
+        .filter(pki::Summary::expires_soon);
+    let troubles = [
+        seats.iter().copied().any(is_cut_off).then(|| "the leader cannot reach it".to_owned()),
+        left_out.map(|what| format!("waiting for {what}")).next(),
+        count(sum(seats.iter().map(|(_, seen)| seen.damaged_slots())), "damaged slot"),
+        count(sum(views.map(|view| view.forged_shares)), "forged share")
+            .map(|forgeries| format!("returned {forgeries}: replace it")),
+        is_low.then(|| "low on space".to_owned()),
+        certificate.map(|it| format!("its certificate expires on {}", it.expiry_date())),
+    ];
+    troubles.into_iter().flatten().collect()
+}
+
+fn is_cut_off((survey, seen): Seat) -> bool {
+    survey.leaders_view(seen.node).is_some_and(|view| view.state == AcceptorState::Down)
+}
+
+fn lag((survey, seen): Seat) -> Option<Lag> {
+    match seen.state {
+        State::Down | State::Leader => None,
+        _ => (survey.leaders_view(seen.node).map(|view| view.lag))
+            .or(seen.keeper.as_ref().map(|status| status.lag)),
+    }
+}
+
+fn sum(figures: impl Iterator<Item = u64>) -> Option<u64> {
+    figures.reduce(u64::saturating_add)
+}

@@ -1,0 +1,179 @@
+//! What a process counts as it happens, in Prometheus's default registry. How things stand is not
+//! kept here, but read from the node's status at each scrape.
+//!
+//! Labels are shard numbers and words from the source code, so nothing of a record can get in.
+
+use std::sync::LazyLock;
+use std::time::Instant;
+
+use prometheus::core::Collector;
+use prometheus::{Histogram, HistogramVec, IntCounter, IntCounterVec, exponential_buckets};
+use prometheus::{register_histogram, register_histogram_vec, register_int_counter_vec};
+use serde::{Deserialize, Serialize};
+
+/// In seconds, and finest where a write across a WAN is expected to fall.
+pub const LATENCY_BOUNDS: [f64; 20] = [
+    0.001, 0.002, 0.005, 0.01, 0.015, 0.02, 0.025, 0.03, 0.035, 0.04, 0.05, 0.06, 0.08, 0.1, 0.15,
+    0.25, 0.5, 1.0, 2.5, 5.0,
+];
+
+const UNIQUE: &str = "each name is registered once";
+
+/// Of every log on the node's disk.
+pub static SYNC_SECONDS: LazyLock<Histogram> = LazyLock::new(|| {
+    let bounds = exponential_buckets(0.000_125, 2.0, 16).expect("they rise");
+    register_histogram!("blindlog_fsync_seconds", "How long a sync of a file takes.", bounds)
+        .expect(UNIQUE)
+});
+
+/// Writes bypass the cache, so a slow disk often shows here and not in the sync that follows.
+pub static WRITE_SECONDS: LazyLock<Histogram> = LazyLock::new(|| {
+    let bounds = exponential_buckets(0.000_125, 2.0, 16).expect("they rise");
+    register_histogram!("blindlog_disk_write_seconds", "How long a write to a file takes.", bounds)
+        .expect(UNIQUE)
+});
+
+static REQUESTS: LazyLock<IntCounterVec> = LazyLock::new(|| {
+    let help = "Requests from this keeper's clients.";
+    register_int_counter_vec!("blindlog_requests_total", help, &["shard", "method", "outcome"])
+        .expect(UNIQUE)
+});
+
+static REQUEST_SECONDS: LazyLock<HistogramVec> = LazyLock::new(|| {
+    let help = "How long this keeper takes over a read or a write that succeeds.";
+    let bounds = LATENCY_BOUNDS.to_vec();
+    register_histogram_vec!("blindlog_request_seconds", help, &["shard", "kind"], bounds)
+        .expect(UNIQUE)
+});
+
+static ELECTIONS_WON: LazyLock<IntCounterVec> = LazyLock::new(|| {
+    let help = "Times that this keeper has begun to lead.";
+    register_int_counter_vec!("blindlog_elections_won_total", help, &["shard"]).expect(UNIQUE)
+});
+
+static CLEANED_BYTES: LazyLock<IntCounterVec> = LazyLock::new(|| {
+    let help = "What this keeper, as leader, has written to the log again in order to trim it.";
+    register_int_counter_vec!("blindlog_cleaned_bytes_total", help, &["shard"]).expect(UNIQUE)
+});
+
+pub fn cleaned_bytes(shard: u16) -> IntCounter {
+    CLEANED_BYTES.with_label_values(&[shard.to_string()])
+}
+
+pub fn elections_won(shard: u16) -> IntCounter {
+    ELECTIONS_WON.with_label_values(&[shard.to_string()])
+}
+
+/// One client's request. It is counted when dropped, so that none is missed.
+pub struct Request {
+    began: Instant,
+    method: &'static str,
+    route: Option<(u16, Kind)>,
+    outcome: Outcome,
+}
+
+#[derive(Clone, Copy)]
+pub enum Kind {
+    Read,
+    Write,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Outcome {
+    Ok,
+    /// The request was at fault.
+    Invalid,
+    Denied,
+    /// There was no room for it.
+    Busy,
+    /// There was no leader, or no answer in time.
+    Unavailable,
+    /// The client gave up first.
+    Abandoned,
+}
+
+impl Request {
+    pub fn begin(method: &'static str) -> Self {
+        Self { began: Instant::now(), method, route: None, outcome: Outcome::Abandoned }
+    }
+
+    /// A request that ends before this, or is not for one shard, has an empty `shard` label.
+    pub fn route(&mut self, shard: u16, kind: Kind) {
+        self.route = Some((shard, kind));
+    }
+
+    pub fn end(mut self, outcome: Outcome) {
+        self.outcome = outcome;
+    }
+}
+
+impl Drop for Request {
+    fn drop(&mut self) {
+        let shard = self.route.map(|(shard, _)| shard.to_string()).unwrap_or_default();
+        REQUESTS.with_label_values(&[&shard, self.method, self.outcome.label()]).inc();
+        if let (Some((_, kind)), Outcome::Ok) = (self.route, self.outcome) {
+            let seconds = self.began.elapsed().as_secs_f64();
+            REQUEST_SECONDS.with_label_values(&[&shard, kind.label()]).observe(seconds);
+        }
+    }
+}
+
+impl Kind {
+    fn label(self) -> &'static str {
+        match self {
+            Self::Read => "read",
+            Self::Write => "write",
+        }
+    }
+}
+
+impl Outcome {
+    fn label(self) -> &'static str {
+        match self {
+            Self::Ok => "ok",
+            Self::Invalid => "invalid",
+            Self::Denied => "denied",
+            Self::Busy => "busy",
+            Self::Unavailable => "unavailable",
+            Self::Abandoned => "abandoned",
+        }
+    }
+}
+
+/// A keeper's requests since it started, over all shards: what the status page draws.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Traffic {
+    /// How many took no longer than each of [`LATENCY_BOUNDS`], and then how many there were.
+    pub writes: Vec<u64>,
+    pub reads: Vec<u64>,
+    /// Through no fault of their own.
+    pub failed: u64,
+}
+
+impl Traffic {
+    pub fn so_far() -> Self {
+        let latencies = |kind: Kind| {
+            let mut totals = vec![0; LATENCY_BOUNDS.len() + 1];
+            for series in labelled(&*REQUEST_SECONDS, &[kind.label()]) {
+                let histogram = series.get_histogram();
+                let counts = histogram.get_bucket().iter().map(|bucket| bucket.cumulative_count());
+                let counts = counts.chain([histogram.get_sample_count()]);
+                totals.iter_mut().zip(counts).for_each(|(total, count)| *total += count);
+            }
+            totals
+        };
+        let failures =
+            [Outcome::Busy, Outcome::Unavailable, Outcome::Abandoned].map(Outcome::label);
+        let failed = labelled(&*REQUESTS, &failures).map(|it| it.get_counter().get_value() as u64);
+        Self { writes: latencies(Kind::Write), reads: latencies(Kind::Read), failed: failed.sum() }
+    }
+}
+
+/// The series that have a label with one of these values.
+fn labelled(
+    family: &impl Collector,
+    values: &[&str],
+) -> impl Iterator<Item = prometheus::proto::Metric> {
+    let series = family.collect().into_iter().flat_map(|mut family| family.take_metric());
+    series.filter(|it| it.get_label().iter().any(|label| values.contains(&label.value())))
+}

@@ -1,0 +1,99 @@
+# Example Prometheus rules. They assume one cluster, whose nodes are the targets of a job called
+# "blindlog". docs/operations.md says what to do about each.
+groups:
+  - name: blindlog
+    rules:
+      # Each keeper reports what it can see. One that is cut off sees the worst, so take the best.
+      - alert: BlindlogNotServing
+        expr: max by (shard) (blindlog_serving) == 0 or absent(blindlog_serving)
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: Writes are refused. `blindlog status` says what the cluster is waiting for.
+
+      - alert: BlindlogNothingToSpare
+        expr: max by (shard) (blindlog_failures_to_spare) == 0 and max by (shard) (blindlog_serving) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: One more failure could stop shard {{ $labels.shard }}.
+
+      - alert: BlindlogForgedShares
+        expr: blindlog_acceptor_forged_shares > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.acceptor }} returned forged shares. Replace it."
+
+      - alert: BlindlogRequestsFailing
+        expr: |
+          sum(rate(blindlog_requests_total{outcome=~"busy|unavailable|abandoned"}[5m]))
+            / sum(rate(blindlog_requests_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of requests are refused or time out."
+
+      - alert: BlindlogLowOnSpace
+        expr: max by (instance) (blindlog_low_on_space) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is low on space, or leads acceptors that are."
+
+      - alert: BlindlogNodeDown
+        expr: up{job="blindlog"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      # The leader's view needs no scrape of the providers' machines, nor any trust in them.
+      - alert: BlindlogAcceptorNotVoting
+        expr: min by (acceptor) (blindlog_acceptor_voting) == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.acceptor }} is down, or is still catching up."
+
+      - alert: BlindlogNotCaughtUp
+        expr: min by (instance) (blindlog_caught_up) == 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has been catching up for an hour."
+
+      - alert: BlindlogDamagedShares
+        expr: max by (acceptor) (blindlog_acceptor_damaged_slots) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.acceptor }} has rot that is not being mended. Check its disk."
+
+      - alert: BlindlogSlowWrites
+        expr: |
+          histogram_quantile(0.99,
+            sum by (shard, le) (rate(blindlog_request_seconds_bucket{kind="write"}[5m]))) > 0.05
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: p99 of writes to shard {{ $labels.shard }} is {{ $value | humanizeDuration }}.
+
+      - alert: BlindlogSlowDisk
+        expr: |
+          histogram_quantile(0.99, rate(blindlog_fsync_seconds_bucket[5m])) > 0.03
+            or histogram_quantile(0.99, rate(blindlog_disk_write_seconds_bucket[5m])) > 0.03
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: The disk of {{ $labels.instance }} is slow.
+
+      - alert: BlindlogFrequentElections
+        expr: sum by (shard) (increase(blindlog_elections_won_total[1h])) > 6
+        labels: {severity: ticket}
+        annotations:
+          summary: Shard {{ $labels.shard }} keeps changing its leader. Check the keepers' network and CPU.
+
+      - alert: BlindlogCertificateExpiring
+        expr: blindlog_certificate_expiry_seconds - time() < 30 * 24 * 3600
+        labels: {severity: ticket}
+        annotations:
+          summary: The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}.

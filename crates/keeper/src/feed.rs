@@ -14,7 +14,7 @@ use crate::Settings;
 use crate::log::{Excerpt, Log, weight};
 use crate::messages::{Feed, Follow, Message};
 use crate::outbox::{Finished, Lane, Outbox, Output};
-use crate::pace::{Allowance, Pace};
+use crate::pace::{Pace, allowance};
 use crate::peers::Peers;
 
 #[derive(Default)]
@@ -219,8 +219,4 @@ impl Subscription {
             }
         }
     }
-}
-
-pub(crate) fn allowance(log: &Log, settings: &Settings, now: Duration) -> Allowance {
-    Allowance::new(log.committed_bytes(), settings.tuning.catch_up_bytes_per_second, now)
 }

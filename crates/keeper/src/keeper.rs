@@ -63,6 +63,7 @@ macro_rules! context {
         &mut Context {
             settings: &$keeper.settings,
             log: &mut $keeper.log,
+            peers: &$keeper.peers,
             rng: &mut $keeper.rng,
             out: &mut $keeper.out,
             now: $now,
@@ -181,6 +182,7 @@ impl Keeper {
             live_bytes: usage.live_bytes,
             low_on_space: usage.low_on_space
                 || self.term.as_ref().is_some_and(|term| term.leader().is_low_on_space()),
+            slowing_writes: self.term.as_ref().is_some_and(Term::is_slowing_writes),
             waiting_for: self.waiting_for(now),
             unheard: self.unheard(now),
             acceptors: self.term.as_ref().map(Term::acceptors).unwrap_or_default(),
@@ -319,7 +321,7 @@ impl Keeper {
         }
         let Some(term) = self.term.as_mut().filter(|term| term.lead().closing) else { return };
         let (ballot, cx) = (term.lead().ballot, context!(self, now));
-        if let Some(successor) = term.successor(&self.peers, cx) {
+        if let Some(successor) = term.successor(cx) {
             self.term.take().expect("checked above").end(cx);
             self.abstain_until = now + self.settings.tuning.election_timeout / 2;
             self.out.send(successor, Message::TakeOver(ballot));

@@ -1,7 +1,10 @@
-//! [`Pace`] lets a node catch up at the live load plus a fixed rate: so it always gains, and
+//! [`Pace`] lets a node catch up at the live load plus a fixed rate: so it may always gain, and
 //! never by taking the whole link or disk from clients.
 
 use std::time::Duration;
+
+use crate::Settings;
+use crate::log::Log;
 
 /// How much may be sent at once after a quiet spell.
 const BURST_BYTES: u64 = 32 << 20;
@@ -15,11 +18,9 @@ pub(crate) struct Pace {
 #[derive(Clone, Copy)]
 pub(crate) struct Allowance(u64);
 
-impl Allowance {
-    pub fn new(committed_bytes: u64, extra_bytes_per_second: u64, now: Duration) -> Self {
-        let extra = now.as_secs_f64() * extra_bytes_per_second as f64;
-        Self(committed_bytes.saturating_add(extra as u64).saturating_add(BURST_BYTES))
-    }
+pub(crate) fn allowance(log: &Log, settings: &Settings, now: Duration) -> Allowance {
+    let extra = now.as_secs_f64() * settings.tuning.catch_up_bytes_per_second as f64;
+    Allowance(log.committed_bytes().saturating_add(extra as u64).saturating_add(BURST_BYTES))
 }
 
 impl Pace {

@@ -46,6 +46,12 @@ impl Peers {
         fit.into_iter().map(|(id, _)| id).collect()
     }
 
+    /// The standbys that are not keeping up, and how far each has come.
+    pub fn laggards(&self, now: Duration) -> impl Iterator<Item = (KeeperId, Slot)> {
+        let behind = self.alive(now).filter(|(_, beacon)| beacon.lead.is_none() && !beacon.current);
+        behind.map(|(id, beacon)| (id, beacon.committed))
+    }
+
     /// The furthest commit point that any keeper has told of, however long ago.
     pub fn committed(&self) -> Slot {
         self.beacons.iter().flatten().map(|(beacon, _)| beacon.committed).max().unwrap_or_default()

@@ -21,6 +21,8 @@ pub struct Status {
     pub live_bytes: u64,
     /// Whether this keeper's disk is nearly full or, if it leads, too many acceptors' are.
     pub low_on_space: bool,
+    /// Whether it leads, and has halved its rate so that a node can catch up.
+    pub slowing_writes: bool,
     /// Why a write sent here would not succeed just now.
     pub waiting_for: Option<String>,
     /// The acceptors that do not answer this keeper.

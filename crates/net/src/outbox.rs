@@ -33,14 +33,6 @@ impl<M: Message> Sender<M> {
         self.outbox.push(Frame::new(wire::encode(message)));
     }
 
-    /// Bytes not yet handed to the connection, for a bulk sender that paces itself.
-    pub fn queued_bytes(&self) -> usize {
-        match &*self.outbox.state.lock() {
-            State::Open(queue) => queue.bytes,
-            State::Closed | State::Failed(_) => 0,
-        }
-    }
-
     pub(crate) fn new(outbox: Arc<Outbox>, dialer: JoinSet<()>) -> Self {
         Self { outbox, _dialer: Arc::new(dialer), message: PhantomData }
     }

@@ -13,11 +13,10 @@ use paxos::leader::{AcceptorView, Standing};
 use paxos::{AcceptorId, Ballot, Leader, Quorums, Round, Share, Slot};
 
 use super::Context;
-use crate::feed::allowance;
 use crate::log::weight;
 use crate::messages::{MESSAGE_BYTES, fill};
 use crate::outbox::Lane;
-use crate::pace::Pace;
+use crate::pace::{Pace, allowance};
 use crate::progress::Progress;
 use crate::status::{AcceptorState, AcceptorStatus};
 
@@ -142,6 +141,13 @@ impl Courier {
             tracing::error!(%acceptor, %slot, "an acceptor returned a forged share");
         }
         *count += 1;
+    }
+
+    /// The acceptors that are in touch but not keeping up, and how far each has come.
+    pub fn laggards(&self, leader: &Leader) -> impl Iterator<Item = (AcceptorId, Slot)> {
+        let behind = self.routes.iter().enumerate().filter(|(_, it)| !it.progress.is_keeping_up());
+        let ids = behind.map(|(index, _)| AcceptorId::from_index(index));
+        ids.filter_map(|id| Some((id, leader.acceptor(id)?.matched.max(leader.chain().start()))))
     }
 
     pub fn statuses(&self, leader: &Leader) -> Vec<AcceptorStatus> {

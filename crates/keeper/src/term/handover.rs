@@ -13,7 +13,6 @@ use std::time::Duration;
 use paxos::{Ballot, KeeperId};
 
 use super::Context;
-use crate::peers::Peers;
 
 pub(super) struct Handover {
     to: KeeperId,
@@ -28,15 +27,9 @@ impl Handover {
 
     /// Who should campaign, once the term of `ballot` may end. `is_drained` says that all which
     /// it executed is committed and answered.
-    pub fn poll(
-        &mut self,
-        ballot: Ballot,
-        is_drained: bool,
-        peers: &Peers,
-        cx: &Context,
-    ) -> Option<KeeperId> {
+    pub fn poll(&mut self, ballot: Ballot, is_drained: bool, cx: &Context) -> Option<KeeperId> {
         // If the one first chosen has failed since, any other beats waiting for an election.
-        let fit = peers.successors(cx.now);
+        let fit = cx.peers.successors(cx.now);
         let chosen = fit.iter().find(|&&id| id == self.to).or(fit.first());
         let successor = chosen.copied().unwrap_or(self.to);
         if !is_drained {
@@ -44,7 +37,7 @@ impl Handover {
         }
         // A keeper that saw the next leader first would give up on what it had sent to this one.
         // And a successor that has the whole log need fetch nothing back from the acceptors.
-        let is_ready = peers.alive(cx.now).all(|(id, beacon)| {
+        let is_ready = cx.peers.alive(cx.now).all(|(id, beacon)| {
             beacon.done_with >= Some(ballot)
                 && (id != successor || beacon.committed >= cx.log.end())
         });

@@ -9,6 +9,7 @@ use dealing::Plaintext;
 use paxos::{Ballot, KeeperId, Leader, Slot};
 use store::{Executed, Executor, Sifter, Slice, Work};
 
+use super::brake::{Brake, Gauges, Laggards};
 use super::{Context, Finished};
 use crate::messages::{MESSAGE_BYTES, Message, Outcome, Refusal, Ticket, Write, fill};
 use crate::outbox::{Lane, Outbox};
@@ -36,6 +37,7 @@ pub(super) struct Intake {
     /// The last run made slots, so housekeeping may have more to do.
     was_productive: bool,
     sifter: Sifter,
+    brake: Brake,
     /// Even a failed compare waits here, since it has read uncommitted state.
     replies: VecDeque<(Slot, Client, Bytes)>,
 }
@@ -60,6 +62,7 @@ impl Intake {
             executed_at: Duration::ZERO,
             last_batch_commands: 0,
             was_productive: false,
+            brake: Brake::new(cx.settings.timing().stall, cx.now),
             replies: VecDeque::new(),
         }
     }
@@ -92,6 +95,22 @@ impl Intake {
         self.executor.is_some() && self.replies.is_empty()
     }
 
+    pub fn adjust_brake(
+        &mut self,
+        leader: &Leader,
+        laggards: impl FnOnce() -> Laggards,
+        now: Duration,
+    ) {
+        let writes_queued = self.queue.len();
+        let writes_held = writes_queued + self.executing.len() + self.replies.len();
+        let gauges = Gauges { committed: leader.committed(), writes_held, writes_queued };
+        self.brake.observe(gauges, laggards, now);
+    }
+
+    pub fn is_slowing_writes(&self) -> bool {
+        self.brake.is_on()
+    }
+
     pub fn poll(&mut self, leader: &Leader, wall_clock: SystemTime, cx: &mut Context) {
         let mut outcomes = self.take_committed(leader.committed());
         while self.queue.front().is_some_and(|queued| queued.deadline <= cx.now) {
@@ -117,6 +136,11 @@ impl Intake {
         self.sifter.consult(&executor);
         self.executor = Some(executor);
         self.was_productive = !batches.is_empty();
+        if !batches.is_empty() {
+            let bytes = batches.iter().map(|executed| executed.batch.len()).sum();
+            let end = first + batches.len() as u64;
+            self.brake.count_run(self.executed_at, end, self.executing.len(), bytes);
+        }
         let mut clients = self.executing.drain(..);
         let mut proposals = Vec::with_capacity(batches.len());
         for Executed { batch, replies } in batches {
@@ -193,7 +217,7 @@ impl Intake {
         } else {
             HOUSEKEEPING_INTERVAL
         };
-        if !cx.out.is_due(self.executed_at + pause, cx.now) {
+        if !cx.out.is_due(self.brake.opens_at().max(self.executed_at + pause), cx.now) {
             return;
         }
 

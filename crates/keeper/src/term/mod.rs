@@ -1,6 +1,7 @@
 //! A [`Term`] is this keeper leading under one ballot. [`paxos::Leader`] decides; the term does
 //! what that takes with real bytes. Dropping it drops all that was executed ahead of commit.
 
+mod brake;
 mod courier;
 mod handover;
 mod intake;
@@ -21,6 +22,7 @@ use crate::messages::{Lead, Write};
 use crate::outbox::{self, Lane, Outbox, Output};
 use crate::peers::Peers;
 use crate::status::AcceptorStatus;
+use brake::Node;
 use courier::Courier;
 use handover::Handover;
 use intake::Intake;
@@ -59,6 +61,7 @@ pub(crate) enum Finished {
 pub(crate) struct Context<'a> {
     pub settings: &'a Settings,
     pub log: &'a mut Log,
+    pub peers: &'a Peers,
     pub rng: &'a mut StdRng,
     pub out: &'a mut Outbox,
     pub now: Duration,
@@ -110,6 +113,10 @@ impl Term {
         }
     }
 
+    pub fn is_slowing_writes(&self) -> bool {
+        matches!(&self.stage, Stage::Serving { intake, .. } if intake.is_slowing_writes())
+    }
+
     pub fn acceptors(&self) -> Vec<AcceptorStatus> {
         self.courier.statuses(&self.leader)
     }
@@ -151,10 +158,10 @@ impl Term {
     }
 
     /// Who should campaign, if a handover has come so far that the term may end.
-    pub fn successor(&mut self, peers: &Peers, cx: &Context) -> Option<KeeperId> {
+    pub fn successor(&mut self, cx: &Context) -> Option<KeeperId> {
         let Stage::Serving { intake, .. } = &self.stage else { return None };
         let is_drained = intake.is_idle() && cx.log.committed().end() == cx.log.end();
-        self.handover.as_mut()?.poll(self.leader.ballot(), is_drained, peers, cx)
+        self.handover.as_mut()?.poll(self.leader.ballot(), is_drained, cx)
     }
 
     pub fn poll(&mut self, wall_clock: SystemTime, cx: &mut Context) {
@@ -170,6 +177,13 @@ impl Term {
             self.stage = Stage::Serving { intake, read_points: ReadPoints::default() };
         }
         if let Stage::Serving { intake, read_points } = &mut self.stage {
+            let laggards = || {
+                let acceptors = self.courier.laggards(&self.leader);
+                let acceptors = acceptors.map(|(id, at)| (Node::Acceptor(id), at));
+                let standbys = cx.peers.laggards(cx.now).map(|(id, at)| (Node::Standby(id), at));
+                acceptors.chain(standbys).collect()
+            };
+            intake.adjust_brake(&self.leader, laggards, cx.now);
             intake.poll(&self.leader, wall_clock, cx);
             read_points.poll(&mut self.leader, cx);
         }

@@ -195,10 +195,11 @@ impl Intake {
         if slots_free == 0 || bytes_free == 0 {
             return;
         }
+        let turn = self.brake.next_turn();
         let admissible = if executor.clients_must_wait() {
             0
         } else {
-            slots_free.saturating_mul(tuning.batch_commands_max)
+            slots_free.saturating_mul(tuning.batch_commands_max).min(turn.writes_max)
         };
 
         // A lone write goes at once. Under load, a batch gathers for one interval or until full.
@@ -217,7 +218,7 @@ impl Intake {
         } else {
             HOUSEKEEPING_INTERVAL
         };
-        if !cx.out.is_due(self.brake.opens_at().max(self.executed_at + pause), cx.now) {
+        if !cx.out.is_due(turn.at.max(self.executed_at + pause), cx.now) {
             return;
         }
 

@@ -17,8 +17,10 @@ use paxos::{AcceptorId, KeeperId, Slot};
 const SPANS_ON_MAX: u32 = 8;
 /// The rest doubles each time that braking did not help, up to about two minutes.
 const SPANS_OFF_MAX: u32 = 32;
-/// The longest pause after one run of the executor, however large, as a part of a span.
-const PAUSES_PER_SPAN: u32 = 7;
+/// The pause after one run of the executor is never longer, however large its writes.
+const PAUSE_MAX: Duration = Duration::from_millis(500);
+/// A run that began late by no more than this does not delay the next.
+const LATENESS_MAX: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Node {
@@ -37,6 +39,15 @@ pub(super) struct Gauges {
     pub writes_held: usize,
     /// and those of them that wait to be executed.
     pub writes_queued: usize,
+}
+
+/// What the executor's next run may be.
+#[derive(Clone, Copy)]
+pub(super) struct Turn {
+    pub at: Duration,
+    /// Runs keep their usual size. If they grew with the queue, clients would move in one convoy,
+    /// and a lag counted in slots would mean nothing.
+    pub writes_max: usize,
 }
 
 pub(super) struct Brake {
@@ -59,13 +70,14 @@ struct Span {
     laggards: Laggards,
     bytes: usize,
     writes: usize,
+    runs_with_writes: usize,
     /// The time that writes have been held, summed over all of them.
     held: Duration,
 }
 
 enum State {
     Off { spans_left: u32, last_bytes_per_second: f64 },
-    On { spans: u32, bytes_per_second: f64, queued_max: usize, opens_at: Duration },
+    On { spans: u32, bytes_per_second: f64, queued_max: usize, next: Turn },
 }
 
 impl Brake {
@@ -85,11 +97,10 @@ impl Brake {
         matches!(self.state, State::On { .. })
     }
 
-    /// The executor must not run before this.
-    pub fn opens_at(&self) -> Duration {
+    pub fn next_turn(&self) -> Turn {
         match self.state {
-            State::Off { .. } => Duration::ZERO,
-            State::On { opens_at, .. } => opens_at,
+            State::Off { .. } => Turn { at: Duration::ZERO, writes_max: usize::MAX },
+            State::On { next, .. } => next,
         }
     }
 
@@ -97,10 +108,11 @@ impl Brake {
     pub fn count_run(&mut self, began: Duration, end: Slot, writes: usize, bytes: usize) {
         self.span.bytes += bytes;
         self.span.writes += writes;
+        self.span.runs_with_writes += usize::from(writes > 0);
         self.timing.get_or_insert((end, began));
-        if let State::On { bytes_per_second, opens_at, .. } = &mut self.state {
+        if let State::On { bytes_per_second, next, .. } = &mut self.state {
             let pause = Duration::from_secs_f64(bytes as f64 / *bytes_per_second);
-            *opens_at = began + pause.min(self.span_length / PAUSES_PER_SPAN);
+            next.at = next.at.max(began.saturating_sub(LATENESS_MAX)) + pause.min(PAUSE_MAX);
         }
     }
 
@@ -146,7 +158,10 @@ impl Brake {
                         spans: 0,
                         bytes_per_second: (rate / 2.0).max(1.0),
                         queued_max: (2.0 * span.held.as_secs_f64() / seconds).ceil() as usize,
-                        opens_at: *now,
+                        next: Turn {
+                            at: *now,
+                            writes_max: span.writes.div_ceil(span.runs_with_writes),
+                        },
                     };
                 }
             }

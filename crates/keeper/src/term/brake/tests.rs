@@ -55,8 +55,9 @@ fn run(clients: Clients, behind: u64, seconds: u32, pace: impl Fn(bool) -> u64) 
         let behind = (laggard < committed).then_some((Node::Acceptor(AcceptorId(7)), laggard));
         brake.observe(gauges, || behind.into_iter().collect(), now);
         outcome.braked += MS * u32::from(brake.is_on());
-        let writes = queued.min(WINDOW - in_flight.len());
-        if writes > 0 && brake.opens_at() <= now {
+        let turn = brake.next_turn();
+        let writes = queued.min(WINDOW - in_flight.len()).min(turn.writes_max);
+        if writes > 0 && turn.at <= now {
             queued -= writes;
             in_flight.extend(std::iter::repeat_n(now, writes));
             brake.count_run(now, committed + in_flight.len() as u64, writes, writes * 8192);

@@ -58,6 +58,11 @@ impl Dealer {
         Share::new(entry.tag, number, dealing.body(number))
     }
 
+    /// How many times larger a batch is than a share of it, give or take a few bytes.
+    pub fn batch_to_share_ratio(&self) -> u64 {
+        self.stripes().count() as u64
+    }
+
     pub(crate) fn keys(&self, seed: &Seed, tag: Tag) -> Keys {
         Keys::derive(seed, self.site_key.as_ref(), tag, self.sharing, self.threshold())
     }

@@ -362,6 +362,7 @@ impl Keeper {
         let beacon = Beacon {
             lead: self.term.as_ref().map(Term::lead),
             committed: self.log.committed().end(),
+            committed_bytes: self.log.committed_bytes(),
             eligible: self.is_eligible(now),
             current: self.progress.is_keeping_up() && leader.is_some(),
             lacks_votes: self.term.as_ref().is_some_and(|term| !term.leader().has_quorum()),

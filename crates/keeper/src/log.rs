@@ -23,7 +23,7 @@ const UNWRITTEN_BYTES_MAX: u64 = 256 << 20;
 /// How often the scribe is told the time, by which it scrubs and checks for free space.
 const SCRIBE_TICK: Duration = Duration::from_millis(100);
 /// What an entry costs besides its batch.
-const ENTRY_BYTES: usize = 128;
+pub(crate) const ENTRY_BYTES: usize = 128;
 
 pub(crate) struct Log {
     reader: Reader,

@@ -52,6 +52,8 @@ pub enum Refusal {
 pub struct Beacon {
     pub lead: Option<Lead>,
     pub committed: Slot,
+    /// All that it has committed since it started.
+    pub committed_bytes: u64,
     /// It reaches enough acceptors to lead, and its disk keeps up.
     pub eligible: bool,
     /// It is keeping up with a leader, and so can relay the feed.

@@ -46,10 +46,10 @@ impl Peers {
         fit.into_iter().map(|(id, _)| id).collect()
     }
 
-    /// The standbys that are not keeping up, and how far each has come.
-    pub fn laggards(&self, now: Duration) -> impl Iterator<Item = (KeeperId, Slot)> {
+    /// The standbys that are not keeping up, and the bytes that each has taken.
+    pub fn laggards(&self, now: Duration) -> impl Iterator<Item = (KeeperId, u64)> {
         let behind = self.alive(now).filter(|(_, beacon)| beacon.lead.is_none() && !beacon.current);
-        behind.map(|(id, beacon)| (id, beacon.committed))
+        behind.map(|(id, beacon)| (id, beacon.committed_bytes))
     }
 
     /// The furthest commit point that any keeper has told of, however long ago.

@@ -16,16 +16,27 @@ pub struct Outflow {
     /// The end and size of each message not yet acknowledged.
     in_flight: VecDeque<(Slot, usize)>,
     in_flight_bytes: usize,
+    acknowledged_bytes: u64,
     progress_at: Duration,
 }
 
 impl Outflow {
     pub fn new(next: Slot) -> Self {
-        Self { next, in_flight: VecDeque::new(), in_flight_bytes: 0, progress_at: Duration::ZERO }
+        Self {
+            next,
+            in_flight: VecDeque::new(),
+            in_flight_bytes: 0,
+            acknowledged_bytes: 0,
+            progress_at: Duration::ZERO,
+        }
     }
 
     pub fn next(&self) -> Slot {
         self.next
+    }
+
+    pub fn acknowledged_bytes(&self) -> u64 {
+        self.acknowledged_bytes
     }
 
     pub fn has_room(&self) -> bool {
@@ -45,6 +56,7 @@ impl Outflow {
         self.next = self.next.max(end);
         while let Some((_, bytes)) = self.in_flight.pop_front_if(|(sent, _)| *sent <= end) {
             self.in_flight_bytes -= bytes;
+            self.acknowledged_bytes += bytes as u64;
             self.progress_at = now;
         }
     }

@@ -13,6 +13,7 @@ use paxos::leader::{AcceptorView, Standing};
 use paxos::{AcceptorId, Ballot, Leader, Quorums, Round, Share, Slot};
 
 use super::Context;
+use super::brake::Node;
 use crate::log::weight;
 use crate::messages::{MESSAGE_BYTES, fill};
 use crate::outbox::Lane;
@@ -143,11 +144,13 @@ impl Courier {
         *count += 1;
     }
 
-    /// The acceptors that are in touch but not keeping up, and how far each has come.
-    pub fn laggards(&self, leader: &Leader) -> impl Iterator<Item = (AcceptorId, Slot)> {
-        let behind = self.routes.iter().enumerate().filter(|(_, it)| !it.progress.is_keeping_up());
-        let ids = behind.map(|(index, _)| AcceptorId::from_index(index));
-        ids.filter_map(|id| Some((id, leader.acceptor(id)?.matched.max(leader.chain().start()))))
+    /// The acceptors that are in touch but not keeping up, and the log's bytes that each has taken.
+    pub fn laggards(&self, leader: &Leader, cx: &Context) -> impl Iterator<Item = (Node, u64)> {
+        let ratio = cx.settings.dealer.batch_to_share_ratio();
+        let ids = cx.settings.quorums.acceptor_ids();
+        ids.filter(|id| !self.routes[id.index()].progress.is_keeping_up()).filter_map(move |id| {
+            Some((Node::Acceptor(id), leader.acceptor(id)?.acknowledged_bytes * ratio))
+        })
     }
 
     pub fn statuses(&self, leader: &Leader) -> Vec<AcceptorStatus> {

@@ -9,8 +9,9 @@ use dealing::Plaintext;
 use paxos::{Ballot, KeeperId, Leader, Slot};
 use store::{Executed, Executor, Sifter, Slice, Work};
 
-use super::brake::{Brake, Gauges, Laggards};
+use super::brake::{Brake, Laggards};
 use super::{Context, Finished};
+use crate::log::ENTRY_BYTES;
 use crate::messages::{MESSAGE_BYTES, Message, Outcome, Refusal, Ticket, Write, fill};
 use crate::outbox::{Lane, Outbox};
 
@@ -101,10 +102,8 @@ impl Intake {
         laggards: impl FnOnce() -> Laggards,
         now: Duration,
     ) {
-        let writes_queued = self.queue.len();
-        let writes_held = writes_queued + self.executing.len() + self.replies.len();
-        let gauges = Gauges { committed: leader.committed(), writes_held, writes_queued };
-        self.brake.observe(gauges, laggards, now);
+        let writes_held = self.queue.len() + self.executing.len() + self.replies.len();
+        self.brake.observe(leader.committed(), writes_held, laggards, now);
     }
 
     pub fn is_slowing_writes(&self) -> bool {
@@ -137,7 +136,7 @@ impl Intake {
         self.executor = Some(executor);
         self.was_productive = !batches.is_empty();
         if !batches.is_empty() {
-            let bytes = batches.iter().map(|executed| executed.batch.len()).sum();
+            let bytes = batches.iter().map(|executed| executed.batch.len() + ENTRY_BYTES).sum();
             let end = first + batches.len() as u64;
             self.brake.count_run(self.executed_at, end, self.executing.len(), bytes);
         }
@@ -195,7 +194,7 @@ impl Intake {
         if slots_free == 0 || bytes_free == 0 {
             return;
         }
-        let turn = self.brake.next_turn();
+        let turn = self.brake.next_turn(self.queue.len());
         let admissible = if executor.clients_must_wait() {
             0
         } else {

@@ -178,10 +178,9 @@ impl Term {
         }
         if let Stage::Serving { intake, read_points } = &mut self.stage {
             let laggards = || {
-                let acceptors = self.courier.laggards(&self.leader);
-                let acceptors = acceptors.map(|(id, at)| (Node::Acceptor(id), at));
-                let standbys = cx.peers.laggards(cx.now).map(|(id, at)| (Node::Standby(id), at));
-                acceptors.chain(standbys).collect()
+                let standbys =
+                    cx.peers.laggards(cx.now).map(|(id, bytes)| (Node::Standby(id), bytes));
+                self.courier.laggards(&self.leader, cx).chain(standbys).collect()
             };
             intake.adjust_brake(&self.leader, laggards, cx.now);
             intake.poll(&self.leader, wall_clock, cx);

@@ -75,6 +75,7 @@ pub struct AcceptorView<'a> {
     pub matched: Slot,
     /// The first slot not yet sent to it.
     pub next: Option<Slot>,
+    pub acknowledged_bytes: u64,
     pub answered: Round,
     pub damaged: &'a [Range<Slot>],
 }
@@ -138,6 +139,7 @@ impl Leader {
             standing: link.standing,
             matched: link.matched,
             next: link.outflow.as_ref().map(|outflow| outflow.next()),
+            acknowledged_bytes: link.outflow.as_ref().map_or(0, |it| it.acknowledged_bytes()),
             answered: link.answered,
             damaged: &link.damaged,
         })

@@ -4,9 +4,9 @@
 //! is behind, and no faster than the others, would stay behind for ever. So the leader halves its
 //! rate for a while, as long as the node uses the time to gain.
 //!
-//! Any acceptor can pretend to be such a node, so the harm is bounded. The brake is never applied
-//! to a cluster with headroom, lets go as soon as writes pile up behind it, and is off for at
-//! least a third of the time.
+//! Any acceptor can pretend to be such a node, so the harm is bounded. The brake is not applied to
+//! a cluster with headroom, gives way when writes pile up behind it, and is off for at least a
+//! third of the time. See `journal/catching-up-at-saturation.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,25 +28,13 @@ pub(crate) enum Node {
     Standby(KeeperId),
 }
 
-/// The nodes that are in touch but not keeping up, and how far each has come.
-pub(crate) type Laggards = BTreeMap<Node, Slot>;
-
-/// How the leader stands just now.
-#[derive(Clone, Copy)]
-pub(super) struct Gauges {
-    pub committed: Slot,
-    /// Writes that have arrived and are not yet answered,
-    pub writes_held: usize,
-    /// and those of them that wait to be executed.
-    pub writes_queued: usize,
-}
+/// The nodes that are in touch but not keeping up, each with a running count of the log's bytes
+/// that it has taken. Slots would not do: their size changes with the load.
+pub(crate) type Laggards = BTreeMap<Node, u64>;
 
 /// What the executor's next run may be.
-#[derive(Clone, Copy)]
 pub(super) struct Turn {
     pub at: Duration,
-    /// Runs keep their usual size. If they grew with the queue, clients would move in one convoy,
-    /// and a lag counted in slots would mean nothing.
     pub writes_max: usize,
 }
 
@@ -59,25 +47,31 @@ pub(super) struct Brake {
     /// The end of the run that is being timed, and when it began.
     timing: Option<(Slot, Duration)>,
     state: State,
-    next_rest: u32,
+    spans_off_next: u32,
 }
 
 /// What has happened since the last decision.
 #[derive(Default)]
 struct Span {
     began: Duration,
-    committed: Slot,
     laggards: Laggards,
     bytes: usize,
     writes: usize,
     runs_with_writes: usize,
-    /// The time that writes have been held, summed over all of them.
+    /// The time from arrival to answer, summed over all writes.
     held: Duration,
 }
 
 enum State {
     Off { spans_left: u32, last_bytes_per_second: f64 },
-    On { spans: u32, bytes_per_second: f64, queued_max: usize, next: Turn },
+    On { spans: u32, usual: Usual, next_run_at: Duration },
+}
+
+/// The load just before the brake was applied.
+struct Usual {
+    bytes_per_second: f64,
+    writes_per_run: usize,
+    writes_held: usize,
 }
 
 impl Brake {
@@ -89,7 +83,7 @@ impl Brake {
             quickest: span_length,
             timing: None,
             state: State::Off { spans_left: 0, last_bytes_per_second: 0.0 },
-            next_rest: 1,
+            spans_off_next: 1,
         }
     }
 
@@ -97,11 +91,15 @@ impl Brake {
         matches!(self.state, State::On { .. })
     }
 
-    pub fn next_turn(&self) -> Turn {
-        match self.state {
-            State::Off { .. } => Turn { at: Duration::ZERO, writes_max: usize::MAX },
-            State::On { next, .. } => next,
-        }
+    pub fn next_turn(&self, writes_queued: usize) -> Turn {
+        let State::On { usual, next_run_at, .. } = &self.state else {
+            return Turn { at: Duration::ZERO, writes_max: usize::MAX };
+        };
+        // Clients that wait for their answers slow down. Others would only end up being refused.
+        let excess = writes_queued.saturating_sub(2 * usual.writes_held);
+        let at = if excess > 0 { Duration::ZERO } else { *next_run_at };
+        // If runs grew with the queue, clients would move in one convoy.
+        Turn { at, writes_max: usual.writes_per_run.max(excess) }
     }
 
     /// Counts a run of the executor that made the slots up to `end`.
@@ -110,74 +108,76 @@ impl Brake {
         self.span.writes += writes;
         self.span.runs_with_writes += usize::from(writes > 0);
         self.timing.get_or_insert((end, began));
-        if let State::On { bytes_per_second, next, .. } = &mut self.state {
-            let pause = Duration::from_secs_f64(bytes as f64 / *bytes_per_second);
-            next.at = next.at.max(began.saturating_sub(LATENESS_MAX)) + pause.min(PAUSE_MAX);
+        if let State::On { usual, next_run_at, .. } = &mut self.state {
+            let pause = Duration::from_secs_f64(2.0 * bytes as f64 / usual.bytes_per_second);
+            let due = began.saturating_sub(LATENESS_MAX).max(*next_run_at);
+            *next_run_at = (due + pause).min(began + PAUSE_MAX);
         }
     }
 
-    pub fn observe(&mut self, gauges: Gauges, laggards: impl FnOnce() -> Laggards, now: Duration) {
+    /// `writes_held` have arrived at the leader, and are not yet answered.
+    pub fn observe(
+        &mut self,
+        committed: Slot,
+        writes_held: usize,
+        laggards: impl FnOnce() -> Laggards,
+        now: Duration,
+    ) {
         let elapsed = now - std::mem::replace(&mut self.observed_at, now);
-        self.span.held += elapsed * gauges.writes_held as u32;
-        if let Some((_, began)) = self.timing.take_if(|(end, _)| *end <= gauges.committed) {
+        self.span.held += elapsed * writes_held as u32;
+        if let Some((_, began)) = self.timing.take_if(|(end, _)| *end <= committed) {
             self.quickest = self.quickest.min(now - began);
         }
-        // Clients that wait for their answers slow down. Others would only end up being refused.
-        let is_piling_up =
-            matches!(self.state, State::On { queued_max, .. } if gauges.writes_queued > queued_max);
-        if is_piling_up || now - self.span.began >= self.span_length {
-            let (committed, laggards) = (gauges.committed, laggards());
-            let next = Span { began: now, committed, laggards, ..Span::default() };
+        if now - self.span.began >= self.span_length {
+            let next = Span { began: now, laggards: laggards(), ..Span::default() };
             let span = std::mem::replace(&mut self.span, next);
-            self.decide(&span, is_piling_up);
+            self.decide(&span);
         }
     }
 
-    fn decide(&mut self, span: &Span, is_piling_up: bool) {
-        let Span { began: now, committed, laggards, .. } = &self.span;
-        let (seconds, slots) = ((*now - span.began).as_secs_f64(), *committed - span.committed);
-        let advances: Vec<(Node, u64)> = (laggards.iter())
-            .filter_map(|(node, &at)| Some((*node, at - *span.laggards.get(node)?)))
-            .collect();
+    fn decide(&mut self, span: &Span) {
+        let Span { began: now, laggards, .. } = &self.span;
+        let seconds = (*now - span.began).as_secs_f64();
+        let bytes_per_second = span.bytes as f64 / seconds;
+        // How fast each went, where 1 is as fast as the log grew.
+        let mut paces = laggards.iter().filter_map(|(node, bytes)| {
+            Some((node, bytes.saturating_sub(*span.laggards.get(node)?) as f64 / span.bytes as f64))
+        });
         if laggards.is_empty() {
-            self.next_rest = 1;
+            self.spans_off_next = 1;
         }
         match &mut self.state {
             State::Off { spans_left, last_bytes_per_second } => {
-                // One slow span may have been an outage, and is no measure of the cluster.
-                let latest = span.bytes as f64 / seconds;
-                let rate = std::mem::replace(last_bytes_per_second, latest).max(latest);
                 *spans_left = spans_left.saturating_sub(1);
+                let before = std::mem::replace(last_bytes_per_second, bytes_per_second);
                 let is_saturated =
-                    span.writes > 0 && span.held > self.quickest * 2 * span.writes as u32;
-                // At under half the pace it is past helping, and a third faster it needs no help.
-                let stuck = advances.iter().find(|it| 2 * it.1 > slots && 3 * it.1 < 4 * slots);
+                    span.writes > 0 && span.held > 2 * self.quickest * span.writes as u32;
+                // A slower node is past helping, and a faster one needs no help.
+                let stuck = paces.find(|(_, pace)| (0.5..1.33).contains(pace));
                 if let Some((node, _)) = stuck.filter(|_| *spans_left == 0 && is_saturated) {
                     tracing::info!(?node, "slowing writes, so that a node can catch up");
-                    self.state = State::On {
-                        spans: 0,
-                        bytes_per_second: (rate / 2.0).max(1.0),
-                        queued_max: (2.0 * span.held.as_secs_f64() / seconds).ceil() as usize,
-                        next: Turn {
-                            at: *now,
-                            writes_max: span.writes.div_ceil(span.runs_with_writes),
-                        },
+                    let usual = Usual {
+                        // One slow span may have been an outage.
+                        bytes_per_second: bytes_per_second.max(before),
+                        writes_per_run: span.writes.div_ceil(span.runs_with_writes),
+                        writes_held: (span.held.as_secs_f64() / seconds).ceil() as usize,
                     };
+                    self.state = State::On { spans: 0, usual, next_run_at: *now };
                 }
             }
-            State::On { spans, .. } => {
+            State::On { spans, usual, .. } => {
                 *spans += 1;
-                let helps = !is_piling_up && advances.iter().any(|it| it.1 > slots);
+                let has_slowed = bytes_per_second < 0.9 * usual.bytes_per_second;
+                let helps = has_slowed && paces.any(|(_, pace)| pace > 1.0);
                 if helps && *spans < SPANS_ON_MAX {
                     return;
                 }
                 let mut spans_left = spans.div_ceil(2);
                 if !helps && !laggards.is_empty() {
-                    self.next_rest = (self.next_rest * 2).min(SPANS_OFF_MAX);
-                    spans_left = spans_left.max(self.next_rest);
+                    self.spans_off_next = (2 * self.spans_off_next).min(SPANS_OFF_MAX);
+                    spans_left = spans_left.max(self.spans_off_next);
                 }
-                let behind = laggards.len();
-                tracing::info!(behind, is_piling_up, "no longer slowing writes");
+                tracing::info!(nodes_behind = laggards.len(), "no longer slowing writes");
                 self.state = State::Off { spans_left, last_bytes_per_second: 0.0 };
             }
         }

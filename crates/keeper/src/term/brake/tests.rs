@@ -1,15 +1,22 @@
-//! The brake in a model cluster: a write is a slot, and the quorum and the laggard each store so
-//! many a millisecond.
+//! The brake in a model cluster: a write is a slot and a byte, and the quorum and the laggard each
+//! store so many a millisecond.
 
 use std::collections::VecDeque;
 
 use super::*;
 
 const MS: Duration = Duration::from_millis(1);
-const ROUND_TRIP: Duration = Duration::from_millis(20);
 const CAPACITY: u64 = 10;
 const WINDOW: usize = 1000;
 const QUEUE_MAX: usize = 4000;
+
+struct Model {
+    clients: Clients,
+    /// How long a commit takes after the first second. Until then it takes 20 ms.
+    round_trip: Duration,
+    slots_behind: u64,
+    seconds: u32,
+}
 
 enum Clients {
     /// Each sends its next write when the last is answered.
@@ -24,53 +31,20 @@ struct Outcome {
     /// What was committed, as a part of what the quorum can store.
     throughput: f64,
     braked: Duration,
+    refused: usize,
 }
 
-/// `pace` is how many slots the laggard stores in a millisecond, given whether the brake is on.
-fn run(clients: Clients, behind: u64, seconds: u32, pace: impl Fn(bool) -> u64) -> Outcome {
-    let mut brake = Brake::new(3500 * MS, Duration::ZERO);
-    let (mut committed, mut laggard) = (Slot(behind), Slot(0));
-    let (mut queued, mut in_flight) = (0, VecDeque::new());
-    let mut outcome = Outcome::default();
-    for now in (0..seconds * 1000).map(|tick| tick * MS) {
-        for _ in 0..CAPACITY {
-            let stored = in_flight.pop_front_if(|sent| *sent + ROUND_TRIP <= now);
-            committed = committed + u64::from(stored.is_some());
-        }
-        laggard = committed.min(laggard + pace(brake.is_on()));
-        if laggard == committed {
-            outcome.caught_up_after.get_or_insert(now);
-        }
-        queued += match clients {
-            // They begin one by one, so that the first meets no queue.
-            Clients::Waiting(count) => {
-                count.min(1 + 20 * now.as_millis() as usize) - queued - in_flight.len()
-            }
-            Clients::Arriving(count) => count,
-        };
-        queued = queued.min(QUEUE_MAX);
-
-        let gauges =
-            Gauges { committed, writes_held: queued + in_flight.len(), writes_queued: queued };
-        let behind = (laggard < committed).then_some((Node::Acceptor(AcceptorId(7)), laggard));
-        brake.observe(gauges, || behind.into_iter().collect(), now);
-        outcome.braked += MS * u32::from(brake.is_on());
-        let turn = brake.next_turn();
-        let writes = queued.min(WINDOW - in_flight.len()).min(turn.writes_max);
-        if writes > 0 && turn.at <= now {
-            queued -= writes;
-            in_flight.extend(std::iter::repeat_n(now, writes));
-            brake.count_run(now, committed + in_flight.len() as u64, writes, writes * 8192);
-        }
-    }
-    let most = u64::from(seconds) * 1000 * CAPACITY;
-    Outcome { throughput: (committed.0 - behind) as f64 / most as f64, ..outcome }
-}
+const SATURATED: Model = Model {
+    clients: Clients::Waiting(800),
+    round_trip: Duration::from_millis(20),
+    slots_behind: 100_000,
+    seconds: 60,
+};
 
 #[test]
 fn a_node_no_faster_than_the_quorum_catches_up_with_a_saturated_cluster() {
     for clients in [Clients::Waiting(800), Clients::Arriving(20)] {
-        let outcome = run(clients, 100_000, 60, |_| CAPACITY);
+        let outcome = Model { clients, ..SATURATED }.run(|_| CAPACITY);
         assert!(outcome.caught_up_after.is_some_and(|it| it < 35_000 * MS), "{outcome:?}");
         assert!(outcome.braked < 30_000 * MS, "{outcome:?}");
     }
@@ -79,42 +53,82 @@ fn a_node_no_faster_than_the_quorum_catches_up_with_a_saturated_cluster() {
 #[test]
 fn a_node_that_gains_by_itself_or_is_past_helping_slows_nobody() {
     for pace in [0, 4, 15] {
-        assert_eq!(run(Clients::Waiting(800), 100_000, 60, |_| pace).braked, Duration::ZERO);
+        assert_eq!(SATURATED.run(|_| pace).braked, Duration::ZERO);
     }
 }
 
 #[test]
 fn a_cluster_with_headroom_is_never_slowed() {
     for clients in [Clients::Waiting(180), Clients::Arriving(9)] {
-        assert_eq!(run(clients, 100_000, 60, |_| 9).braked, Duration::ZERO);
+        assert_eq!(Model { clients, ..SATURATED }.run(|_| 9).braked, Duration::ZERO);
     }
 }
 
 #[test]
 fn a_node_that_wastes_the_help_soon_costs_next_to_nothing() {
-    let outcome = run(Clients::Waiting(800), 100_000, 900, |on| if on { 4 } else { CAPACITY });
+    let outcome = Model { seconds: 900, ..SATURATED }.run(|on| if on { 4 } else { CAPACITY });
     assert!(outcome.braked > Duration::ZERO && outcome.throughput > 0.97, "{outcome:?}");
 }
 
 #[test]
 fn a_node_that_exploits_the_brake_for_ever_takes_at_most_a_third() {
-    let outcome = run(Clients::Waiting(800), 1_000_000, 900, |_| 6);
+    let outcome = Model { slots_behind: 1_000_000, seconds: 900, ..SATURATED }.run(|_| 6);
     assert!((0.66..0.7).contains(&outcome.throughput), "{outcome:?}");
 }
 
+/// The quorum has moved further away, which looks like saturation.
 #[test]
-fn it_lets_go_before_clients_that_do_not_slow_down_are_refused() {
-    let mut brake = Brake::new(3500 * MS, Duration::ZERO);
-    let observe = |brake: &mut Brake, slot, writes_queued, now| {
-        let gauges = Gauges { committed: Slot(slot + 500), writes_held: 100, writes_queued };
-        brake.observe(gauges, || [(Node::Standby(KeeperId(1)), Slot(slot))].into(), now * MS);
-        brake.count_run(now * MS, Slot(0), 1000, 1000);
-    };
-    for (slot, now) in [(0, 0), (0, 1), (1000, 3500), (2000, 7000)] {
-        observe(&mut brake, slot, 0, now);
+fn clients_that_do_not_slow_down_are_not_refused_for_a_laggards_sake() {
+    let model =
+        Model { clients: Clients::Arriving(9), round_trip: 50 * MS, seconds: 900, ..SATURATED };
+    let outcome = model.run(|_| 9);
+    assert!(outcome.braked > Duration::ZERO && outcome.braked < 45_000 * MS, "{outcome:?}");
+    assert_eq!(outcome.refused, 0);
+}
+
+impl Model {
+    /// `pace` is how many slots the laggard stores in a millisecond, given whether the brake is on.
+    fn run(self, pace: impl Fn(bool) -> u64) -> Outcome {
+        let mut brake = Brake::new(3500 * MS, Duration::ZERO);
+        let (mut committed, mut laggard) = (Slot(self.slots_behind), Slot(0));
+        let (mut queued, mut in_flight) = (0, VecDeque::new());
+        let mut outcome = Outcome::default();
+        for now in (0..self.seconds * 1000).map(|tick| tick * MS) {
+            let round_trip = if now < 1000 * MS { 20 * MS } else { self.round_trip };
+            for _ in 0..CAPACITY {
+                let stored = in_flight.pop_front_if(|sent| *sent + round_trip <= now);
+                committed = committed + u64::from(stored.is_some());
+            }
+            laggard = committed.min(laggard + pace(brake.is_on()));
+            if laggard == committed {
+                outcome.caught_up_after.get_or_insert(now);
+            }
+            queued += match self.clients {
+                // They begin a few at a time, so that the first meet no queue.
+                Clients::Waiting(count) => (count - queued - in_flight.len()).min(20),
+                Clients::Arriving(count) => count,
+            };
+            outcome.refused += queued.saturating_sub(QUEUE_MAX);
+            queued = queued.min(QUEUE_MAX);
+
+            let behind =
+                (laggard < committed).then_some((Node::Acceptor(AcceptorId(7)), laggard.0));
+            brake.observe(
+                committed,
+                queued + in_flight.len(),
+                || behind.into_iter().collect(),
+                now,
+            );
+            outcome.braked += MS * u32::from(brake.is_on());
+            let turn = brake.next_turn(queued);
+            let writes = queued.min(WINDOW - in_flight.len()).min(turn.writes_max);
+            if writes > 0 && turn.at <= now {
+                queued -= writes;
+                in_flight.extend(std::iter::repeat_n(now, writes));
+                brake.count_run(now, committed + in_flight.len() as u64, writes, writes);
+            }
+        }
+        let most = u64::from(self.seconds) * 1000 * CAPACITY;
+        Outcome { throughput: (committed.0 - self.slots_behind) as f64 / most as f64, ..outcome }
     }
-    observe(&mut brake, 2001, 200, 7001);
-    assert!(brake.is_on());
-    observe(&mut brake, 2002, 201, 7002);
-    assert!(!brake.is_on());
 }

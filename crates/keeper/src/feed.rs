@@ -147,9 +147,11 @@ impl Follower {
         now: Duration,
         out: &mut Outbox,
     ) {
-        let end = self.outflow.next() + entries.len() as u64;
-        self.outflow.sent(end, entries.iter().map(weight).sum(), now);
-        out.send(id, Message::Feed(Feed { subscription: self.subscription, trim, entries }));
+        for entries in Outflow::parcels(entries, weight) {
+            let end = self.outflow.next() + entries.len() as u64;
+            self.outflow.sent(end, entries.iter().map(weight).sum(), now);
+            out.send(id, Message::Feed(Feed { subscription: self.subscription, trim, entries }));
+        }
     }
 }
 

@@ -10,6 +10,10 @@ const IN_FLIGHT_BYTES_MAX: usize = 32 << 20;
 /// Charged on top of each message, so that empty ones cannot pile up either.
 const MESSAGE_BYTES: usize = 256;
 
+/// A peer is given up on if it acknowledges nothing for a second, and all that is in flight is then
+/// sent again. So even a slow link must carry a message in well under that.
+const PARCEL_BYTES: usize = 1 << 20;
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Outflow {
     next: Slot,
@@ -29,6 +33,20 @@ impl Outflow {
             acknowledged_bytes: 0,
             progress_at: Duration::ZERO,
         }
+    }
+
+    /// Cuts consecutive slots into messages of about a megabyte.
+    pub fn parcels<T>(slots: Vec<T>, size: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
+        let (mut parcels, mut bytes) = (Vec::<Vec<T>>::new(), PARCEL_BYTES);
+        for slot in slots {
+            if bytes >= PARCEL_BYTES {
+                parcels.push(Vec::new());
+                bytes = 0;
+            }
+            bytes += size(&slot);
+            parcels.last_mut().expect("one was just pushed").push(slot);
+        }
+        parcels
     }
 
     pub fn next(&self) -> Slot {
@@ -81,6 +99,13 @@ mod tests {
         assert!(!outflow.has_room());
         outflow.acknowledge(Slot(2), SECOND);
         assert!(outflow.has_room());
+    }
+
+    #[test]
+    fn a_backlog_leaves_in_messages_that_a_slow_link_carries_in_time() {
+        let [half, large] = [PARCEL_BYTES / 2, PARCEL_BYTES * 2];
+        let parcels = Outflow::parcels(vec![half, half, large, half], |&bytes| bytes);
+        assert_eq!(parcels, [vec![half, half], vec![large], vec![half]]);
     }
 
     #[test]

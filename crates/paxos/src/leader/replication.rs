@@ -22,7 +22,9 @@ impl Leader {
         let Some(next) = self.wanted_by(id) else { return };
         shares.retain(|share| share.tag.slot >= next);
         if shares.first().is_some_and(|share| share.tag.slot == next) {
-            self.send_accept(id, shares, now);
+            for parcel in Outflow::parcels(shares, |share| share.body.len()) {
+                self.send_accept(id, parcel, now);
+            }
         }
     }
 

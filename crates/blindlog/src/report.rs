@@ -80,7 +80,7 @@ impl NodeReport {
         let behind = seats.iter().filter(|(_, seen)| seen.state == State::CatchingUp);
         let progress = Progress::of(behind.copied());
         let log_bytes = seats.iter().filter_map(|(_, seen)| {
-            let log_bytes = seen.keeper.as_ref().map(|status| status.log_bytes);
+            let log_bytes = seen.keeper.as_ref().map(|status| status.disk_bytes);
             log_bytes.or(seen.acceptor.as_ref().map(|status| status.disk_bytes))
         });
         let warnings = match &answer.said {
@@ -170,6 +170,8 @@ fn troubles(answer: &Answer, seats: &[Seat]) -> Vec<String> {
     };
     let is_low = keepers().any(|status| status.low_on_space)
         || seats.iter().any(|(_, seen)| seen.acceptor.as_ref().is_some_and(|it| it.low_on_space));
+    let is_slowing =
+        seats.iter().any(|(_, seen)| seen.keeper.as_ref().is_some_and(|it| it.slowing_writes));
     // A shard that has stopped says why in its own line.
     let left_out = seats.iter().filter(|(survey, _)| survey.is_serving());
     let left_out = left_out.filter_map(|(survey, seen)| survey.awaited_by(seen.keeper.as_ref()?));
@@ -183,6 +185,7 @@ fn troubles(answer: &Answer, seats: &[Seat]) -> Vec<String> {
         count(sum(views.map(|view| view.forged_shares)), "forged share")
             .map(|forgeries| format!("returned {forgeries}: replace it")),
         is_low.then(|| "low on space".to_owned()),
+        is_slowing.then(|| "slowing writes for a node that catches up".to_owned()),
         certificate.map(|it| format!("its certificate expires on {}", it.expiry_date())),
     ];
     troubles.into_iter().flatten().collect()

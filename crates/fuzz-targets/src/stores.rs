@@ -124,7 +124,14 @@ impl Store {
         slice: Option<store::Slice>,
     ) -> store::Result<Vec<Bytes>> {
         let (now, committed) = (SystemTime::UNIX_EPOCH, self.reader.snapshot());
-        let work = Work { commands, slice, now, committed, low_on_space: false };
+        let work = Work {
+            commands,
+            slice,
+            now,
+            committed,
+            low_on_space: false,
+            standby_low_on_space: false,
+        };
         let mut replies = Vec::new();
         for executed in executor.run(work)? {
             self.apply(executed.batch.expose())?;

@@ -49,6 +49,8 @@ pub struct Keeper {
     subscription: Subscription,
     progress: Progress,
     election: Election,
+    /// Since when it has known of no leader that serves.
+    unserved_since: Option<Duration>,
     probe_at: Duration,
     /// Set to let another keeper try first.
     abstain_until: Duration,
@@ -90,6 +92,7 @@ impl Keeper {
             subscription: Subscription::new(rng.next_u64(), now),
             progress: Progress::default(),
             election: Election::new(settings.quorums, settings.tuning.election_timeout / 2),
+            unserved_since: None,
             probe_at: now,
             abstain_until: now,
             retired: false,
@@ -180,6 +183,7 @@ impl Keeper {
             lag: self.progress.lag(),
             log_bytes: usage.log_bytes,
             live_bytes: usage.live_bytes,
+            disk_bytes: self.log.reader().bytes_on_disk(),
             low_on_space: usage.low_on_space
                 || self.term.as_ref().is_some_and(|term| term.leader().is_low_on_space()),
             slowing_writes: self.term.as_ref().is_some_and(Term::is_slowing_writes),
@@ -253,13 +257,9 @@ impl Keeper {
 
     fn advance(&mut self, now: Duration, wall_clock: SystemTime) {
         if let Some(fault) = self.log.reader().fault().or_else(|| self.job_failure.clone()) {
-            return self.out.push(match fault {
-                store::Error::Damaged(_) => {
-                    tracing::error!(%fault, "the store is only a cache, and will be refilled");
-                    Output::StartOver(Slot(0))
-                }
-                fault => Output::Stop(fault),
-            });
+            return self
+                .out
+                .push(restart_point(fault).map_or_else(Output::Stop, Output::StartOver));
         }
         self.resign_if_due(now);
         self.campaign_if_due(now);
@@ -278,6 +278,14 @@ impl Keeper {
         let Self { log, peers, settings, out, .. } = self;
         self.writes.poll(serving, now, out);
         self.reads.poll(serving, log, settings, now, out);
+        self.unserved_since = serving.is_none().then(|| self.unserved_since.unwrap_or(now));
+        let is_outage = self.unserved_since.is_some_and(|since| now - since > settings.patience());
+        if is_outage {
+            self.writes.refuse_unsent(out);
+        }
+        if is_outage || self.progress.needs_longer_than(settings.tuning.request_timeout) {
+            self.reads.refuse_all(out);
+        }
         self.followers.poll(log, settings, now, out);
         self.subscription.poll(log, peers, settings, now, out);
         log.poll(now, out);
@@ -366,6 +374,7 @@ impl Keeper {
             eligible: self.is_eligible(now),
             current: self.progress.is_keeping_up() && leader.is_some(),
             lacks_votes: self.term.as_ref().is_some_and(|term| !term.leader().has_quorum()),
+            low_on_space: self.log.reader().usage().low_on_space,
             retired: self.retired,
             done_with: self.writes.done_with(),
         };
@@ -423,4 +432,11 @@ impl Keeper {
             None => return None,
         })
     }
+}
+
+/// Where a store that has met `fault` starts over, if that would mend it.
+pub(crate) fn restart_point(fault: store::Error) -> store::Result<Slot> {
+    let store::Error::Damaged(_) = fault else { return Err(fault) };
+    tracing::error!(%fault, "the store is only a cache, and will be refilled");
+    Ok(Slot(0))
 }

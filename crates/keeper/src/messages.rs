@@ -60,6 +60,7 @@ pub struct Beacon {
     pub current: bool,
     /// It leads, but too few acceptors vote for a write to commit. Only operators are told this.
     pub lacks_votes: bool,
+    pub low_on_space: bool,
     /// It is about to go away, and will neither campaign nor relay.
     pub retired: bool,
     /// It will submit nothing more to the term of this ballot, and awaits no outcome from it.

@@ -52,6 +52,10 @@ impl Peers {
         behind.map(|(id, beacon)| (id, beacon.committed_bytes))
     }
 
+    pub fn any_is_low_on_space(&self, now: Duration) -> bool {
+        self.alive(now).any(|(_, beacon)| beacon.low_on_space)
+    }
+
     /// The furthest commit point that any keeper has told of, however long ago.
     pub fn committed(&self) -> Slot {
         self.beacons.iter().flatten().map(|(beacon, _)| beacon.committed).max().unwrap_or_default()

@@ -16,11 +16,14 @@ pub(crate) struct Progress {
     slots_behind: u64,
     /// How fast the gap shrinks, smoothed over a few periods.
     slots_gained_per_second: f64,
+    /// How fast the node itself moved in the last period.
+    slots_per_second: Option<f64>,
 }
 
 #[derive(Clone, Copy)]
 struct Sample {
     at: Duration,
+    position: Slot,
     committed: Slot,
     slots_behind: u64,
 }
@@ -28,20 +31,27 @@ struct Sample {
 impl Progress {
     pub fn observe(&mut self, position: Slot, committed: Slot, now: Duration) {
         self.slots_behind = committed - position;
-        let latest = Sample { at: now, committed, slots_behind: self.slots_behind };
+        let latest = Sample { at: now, position, committed, slots_behind: self.slots_behind };
         let sample = *self.sample.get_or_insert(latest);
         self.keeping_up |= position >= sample.committed;
         if now - sample.at >= PERIOD {
             self.keeping_up = position >= sample.committed;
             let gained = sample.slots_behind as f64 - self.slots_behind as f64;
-            let rate = gained / (now - sample.at).as_secs_f64();
-            self.slots_gained_per_second += (rate - self.slots_gained_per_second) / 3.0;
+            let seconds = (now - sample.at).as_secs_f64();
+            self.slots_gained_per_second += (gained / seconds - self.slots_gained_per_second) / 3.0;
+            self.slots_per_second = Some((position - sample.position) as f64 / seconds);
             self.sample = Some(latest);
         }
     }
 
     pub fn is_keeping_up(&self) -> bool {
         self.keeping_up
+    }
+
+    /// Whether the node is too far behind to get to the present commit point within `time`.
+    pub fn needs_longer_than(&self, time: Duration) -> bool {
+        let reach = self.slots_per_second.map(|speed| speed * time.as_secs_f64());
+        !self.keeping_up && reach.is_some_and(|slots| slots < self.slots_behind as f64)
     }
 
     pub fn lag(&self) -> Lag {

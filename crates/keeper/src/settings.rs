@@ -1,6 +1,7 @@
 //! What a keeper is told once, at its start.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use config::Tuning;
 use dealing::Dealer;
@@ -25,6 +26,12 @@ pub struct Settings {
 impl Settings {
     pub(crate) fn timing(&self) -> Timing {
         Timing::for_election_timeout(self.tuning.election_timeout)
+    }
+
+    /// Well over a failover. Once an outage has lasted this long, requests are refused at once:
+    /// while they wait they hold streams and memory that other shards' requests need.
+    pub(crate) fn patience(&self) -> Duration {
+        self.tuning.election_timeout * 3
     }
 
     pub(crate) fn keeper_ids(&self) -> impl Iterator<Item = KeeperId> + use<> {

@@ -17,8 +17,11 @@ pub struct Status {
     /// Slots proposed or recovered here, and not yet committed.
     pub in_flight: u64,
     pub lag: Lag,
+    /// These two describe the whole log up to `applied`, however much of it is here yet.
     pub log_bytes: u64,
     pub live_bytes: u64,
+    /// The log's files on this keeper.
+    pub disk_bytes: u64,
     /// Whether this keeper's disk is nearly full or, if it leads, too many acceptors' are.
     pub low_on_space: bool,
     /// Whether it leads, and has halved its rate so that a node can catch up.

@@ -84,8 +84,14 @@ impl Leader<'_> {
             done += count;
 
             let committed = self.reader.snapshot();
-            let work =
-                Work { committed, commands, slice, now: SystemTime::now(), low_on_space: false };
+            let work = Work {
+                committed,
+                commands,
+                slice,
+                now: SystemTime::now(),
+                low_on_space: false,
+                standby_low_on_space: false,
+            };
             let first = self.reader.applied() + self.in_flight.iter().flatten().count() as u64;
             let executed = timed(&mut executing, || self.executor.run(work))?;
             let entries = executed.into_iter().zip(0..).map(|(executed, n)| {

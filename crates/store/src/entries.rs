@@ -50,6 +50,10 @@ impl Entries {
         self.tail.read().unwritten_bytes
     }
 
+    pub fn bytes_on_disk(&self) -> u64 {
+        self.log.bytes_on_disk()
+    }
+
     /// Writes and syncs the entries that `log` lacks below `end`, then lets go of all but the
     /// newest `keep_bytes` of those that it has.
     pub fn write_out(&self, log: &mut segments::Log, end: Slot, keep_bytes: u64) -> Result<()> {

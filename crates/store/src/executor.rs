@@ -31,6 +31,9 @@ pub struct Work {
     pub now: SystemTime,
     /// Whether any disk that the log depends on is nearly full.
     pub low_on_space: bool,
+    /// The log can do without a standby, so one that is nearly full gets cleaning, but stops no
+    /// write and costs no history.
+    pub standby_low_on_space: bool,
 }
 
 /// One slot's batch, and the replies that may leave once it is committed.
@@ -69,7 +72,8 @@ impl Executor {
         if let Some(slice) = work.slice {
             self.rewrite(slice, &mut executed)?;
         }
-        self.cleaner.squeeze(work.low_on_space, self.draft.totals(), self.draft.slot());
+        let is_tight = work.low_on_space || work.standby_low_on_space;
+        self.cleaner.squeeze(is_tight, self.draft.totals(), self.draft.slot());
         Ok(executed)
     }
 

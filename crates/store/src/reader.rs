@@ -79,6 +79,11 @@ impl Reader {
         }
     }
 
+    /// The log's files. [`Usage::log_bytes`] is what they would hold if the store were whole.
+    pub fn bytes_on_disk(&self) -> u64 {
+        self.shared.entries.bytes_on_disk()
+    }
+
     /// The first failure that anyone met. After one, the store takes no more entries.
     pub fn fault(&self) -> Option<Error> {
         self.shared.check().err()

@@ -36,8 +36,8 @@ pub struct Scribe {
     /// The trim point, as far as the entries that are synced tell it.
     synced_trim: Slot,
     trimmed: Slot,
-    /// How long ago that was, unless no trimmed entry lingers on the disk.
-    rested: Option<Duration>,
+    /// How long ago that was.
+    rested: Duration,
     scrubbed: Slot,
     scrub_credit_bytes: u64,
     ticked: bool,
@@ -55,7 +55,7 @@ impl Scribe {
             saving_to: state.checkpoint.mark().chain.end(),
             synced_trim: state.mark.chain.start(),
             trimmed: Slot(0),
-            rested: None,
+            rested: Duration::ZERO,
             scrubbed: Slot(0),
             scrub_credit_bytes: 0,
             ticked: true,
@@ -71,7 +71,7 @@ impl Scribe {
         let earned = self.shared.options.scrub_bytes_per_second as f64 * elapsed.as_secs_f64();
         self.scrub_credit_bytes =
             self.scrub_credit_bytes.saturating_add(earned as u64).min(8 * SCRUB_STEP_BYTES);
-        self.rested = self.rested.map(|rested| rested + elapsed);
+        self.rested += elapsed;
         self.ticked = true;
     }
 
@@ -161,9 +161,10 @@ impl Scribe {
         let below = self.trimmable(&self.shared.state());
         if below > self.trimmed {
             log.trim(below.0)?;
-            (self.trimmed, self.rested) = (below, Some(Duration::ZERO));
-        } else if self.ticked && self.rested >= Some(REST_BEFORE_PURGE) && !log.purge()? {
-            self.rested = None;
+            (self.trimmed, self.rested) = (below, Duration::ZERO);
+        } else if self.ticked && self.rested >= REST_BEFORE_PURGE {
+            // At every tick, since one that finds nothing to do may only have lacked room.
+            log.purge()?;
         }
         Ok(())
     }

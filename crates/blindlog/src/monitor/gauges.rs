@@ -93,7 +93,7 @@ impl Gauges {
                 ("end_slot", status.committed.0),
                 ("in_flight_slots", status.in_flight),
                 ("lag_slots", status.lag.slots),
-                ("log_bytes", status.log_bytes),
+                ("log_bytes", status.disk_bytes),
                 ("live_bytes", status.live_bytes),
                 ("low_on_space", status.low_on_space.into()),
             ];

@@ -51,6 +51,12 @@ impl Reads {
         }
     }
 
+    pub fn refuse_all(&mut self, out: &mut Outbox) {
+        for read in self.waiting.drain(..) {
+            out.push(Output::MayRead(read.ticket, Err(Refusal::NoLeader)));
+        }
+    }
+
     pub fn poll(
         &mut self,
         leader: Option<(KeeperId, Ballot)>,

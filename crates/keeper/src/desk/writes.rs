@@ -87,6 +87,12 @@ impl Writes {
         }
     }
 
+    pub fn refuse_unsent(&mut self, out: &mut Outbox) {
+        for waiting in std::mem::take(&mut self.unsent).into_values() {
+            self.answer(waiting, Err(Refusal::NoLeader), out);
+        }
+    }
+
     fn next_to_send(&mut self) -> Vec<Write> {
         let count = fill(self.unsent.values().map(|waiting| waiting.write.weight()), MESSAGE_BYTES);
         let mut writes = Vec::with_capacity(count);

@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use super::driver::{self, Driver, KeeperLinks, Links, Mail};
 use super::workers::Workers;
 use super::{Applied, Handle};
+use crate::keeper::restart_point;
 use crate::messages::Message;
 use crate::{Input, Settings, Status};
 
@@ -97,13 +98,7 @@ async fn retire_when_leaving(identity: Identity, shard: ShardId, handle: Handle)
 }
 
 fn open(folder: &Folder) -> store::Result<driver::Store> {
-    folder.open().or_else(|error| match error {
-        store::Error::Damaged(_) => {
-            tracing::error!(%error, "the store is only a cache, and will be refilled");
-            folder.start_over(paxos::Slot(0))
-        }
-        error => Err(error),
-    })
+    folder.open().or_else(|fault| folder.start_over(restart_point(fault)?))
 }
 
 fn connect(

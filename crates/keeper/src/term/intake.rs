@@ -30,6 +30,7 @@ pub(super) struct Intake {
     queue: VecDeque<Queued>,
     queue_bytes: usize,
     closed: bool,
+    had_quorum_at: Duration,
     /// None while a job has it.
     executor: Option<Box<Executor>>,
     executing: Vec<Client>,
@@ -57,6 +58,7 @@ impl Intake {
             queue: VecDeque::new(),
             queue_bytes: 0,
             closed: false,
+            had_quorum_at: cx.now,
             sifter: Sifter::new(&executor),
             executor: Some(executor),
             executing: Vec::new(),
@@ -112,7 +114,11 @@ impl Intake {
 
     pub fn poll(&mut self, leader: &Leader, wall_clock: SystemTime, cx: &mut Context) {
         let mut outcomes = self.take_committed(leader.committed());
-        while self.queue.front().is_some_and(|queued| queued.deadline <= cx.now) {
+        if leader.has_quorum() {
+            self.had_quorum_at = cx.now;
+        }
+        let is_outage = cx.now - self.had_quorum_at > cx.settings.patience();
+        while self.queue.front().is_some_and(|queued| is_outage || queued.deadline <= cx.now) {
             let refusal = if leader.has_quorum() { Refusal::Busy } else { Refusal::NoLeader };
             outcomes.push((self.dequeue().0, Outcome::Refused(refusal)));
         }
@@ -229,8 +235,16 @@ impl Intake {
         self.last_batch_commands = count.max(1) as u32;
         let slice = self.sifter.take_slice();
         let low_on_space = leader.is_low_on_space() || cx.log.reader().usage().low_on_space;
+        let standby_low_on_space = cx.peers.any_is_low_on_space(cx.now);
         let committed = cx.log.reader().snapshot();
-        let work = Work { committed, commands, slice, now: wall_clock, low_on_space };
+        let work = Work {
+            committed,
+            commands,
+            slice,
+            now: wall_clock,
+            low_on_space,
+            standby_low_on_space,
+        };
         let mut executor = self.executor.take().expect("checked above");
         cx.run(Lane::Executor, leader.ballot(), move || {
             let batches = executor.run(work)?;

@@ -66,8 +66,14 @@ impl Rig {
     pub fn execute(&mut self, commands: Vec<Bytes>) -> Vec<Outcome> {
         let slice = self.sifter.sift(&self.executor).unwrap();
         let committed = self.reader.snapshot();
-        let work =
-            Work { committed, commands, slice, now: self.now, low_on_space: self.low_on_space };
+        let work = Work {
+            committed,
+            commands,
+            slice,
+            now: self.now,
+            low_on_space: self.low_on_space,
+            standby_low_on_space: false,
+        };
         let mut replies = Vec::new();
         for executed in self.executor.run(work).unwrap() {
             let (slot, dealing) = (self.next_slot, DealingId::default());

@@ -165,6 +165,11 @@ impl KeeperHost {
         self.machine.disk.rot(&mut *cx.dice);
     }
 
+    #[cfg(test)]
+    pub fn clients_waiting(&self) -> usize {
+        self.process.as_ref().map_or(0, |process| process.waiting.len())
+    }
+
     pub fn ballot(&self) -> Option<Ballot> {
         self.process.as_ref()?.ballot
     }

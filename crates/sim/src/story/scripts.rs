@@ -98,6 +98,65 @@ fn a_new_leader_displaces_what_the_last_left_behind_without_waiting_for_a_write(
     });
 }
 
+/// With three acceptors down the leader stays, and with five it steps down.
+#[test]
+fn requests_wait_out_a_failover_but_are_refused_at_once_in_a_long_outage() {
+    for down in [3, 5] {
+        let mut story = calm(Tuning::default(), |_| {});
+        story.require_service("the first start");
+        let (leader, since) = (story.leader(), story.world.cx.now);
+        let standby = usize::from(leader.0 + 1) % 3;
+        story.world.kill(Node::Keeper(leader));
+        story.wait(500 * MS);
+        [true, false].into_iter().for_each(|is_write| story.world.call(standby, is_write));
+        story.wait(1500 * MS);
+        assert!(story.world.keepers[standby].served.iter().all(|&called| called > since));
+
+        story.world.condemned = (1..=down).map(acceptor).collect();
+        (1..=down).for_each(|id| story.world.kill(acceptor(id)));
+        story.wait(8000 * MS);
+        for keeper in 0..3 {
+            [true, false].into_iter().for_each(|is_write| story.world.call(keeper, is_write));
+        }
+        story.wait(50 * MS);
+        assert!(story.world.keepers.iter().all(|host| host.clients_waiting() == 0));
+    }
+}
+
+#[test]
+fn a_keeper_that_is_far_behind_refuses_reads_at_once() {
+    let mut story = calm(Tuning::default(), |_| {});
+    story.require_service("the first start");
+    let standby = usize::from(story.leader().0 + 1) % 3;
+    story.world.keepers[standby].machine.disk_stalled_until = story.world.cx.now + 4000 * MS;
+    story.world.call(standby, true);
+    story.wait(1500 * MS);
+    story.world.call(standby, false);
+    story.wait(50 * MS);
+    assert_eq!(story.world.keepers[standby].clients_waiting(), 0);
+    story.require_service("its disk has come back");
+}
+
+#[test]
+fn a_standby_that_is_low_on_space_gets_the_log_cleaned_and_stops_no_write() {
+    let tuning = Tuning {
+        segment_bytes: 2000,
+        history_bytes: 0,
+        reserve_bytes: 1 << 30,
+        ..Tuning::default()
+    };
+    let mut story = calm(tuning, |scenario| scenario.workload.pause_max = 10 * MS);
+    story.require_service("the first start");
+    story.wait(1000 * MS);
+    let standby = usize::from(story.leader().0 + 1) % 3;
+    let trim = |world: &World| world.keepers[standby].status(&world.cx).unwrap().trim;
+    assert_eq!(trim(&story.world), Slot(0));
+
+    story.world.keepers[standby].machine.disk.set_capacity(1 << 29);
+    story.require("the garbage to go", |world| trim(world) > Slot(0));
+    story.require_service("a standby ran low");
+}
+
 /// The newcomer's provider may once have had another share of the slots that were trimmed.
 #[test]
 fn a_leader_with_an_old_disk_deals_a_newcomer_no_trimmed_slot() {

@@ -214,6 +214,19 @@ fn low_space_is_won_back_by_deletes_and_nothing_spins() {
 }
 
 #[test]
+fn a_store_that_has_just_started_over_shows_only_what_is_on_its_own_disk() {
+    let mut rig = Rig::new(in_memory(&scaled()).0, scaled());
+    while rig.reader.chain().start() == Slot(0) {
+        rig.write(vec![put("hot", 8000)]);
+    }
+    let trim = rig.reader.chain().start();
+    let (mut applier, mut scribe, reader) = rig.folder.start_over(trim).unwrap();
+    applier.apply(vec![rig.log[trim.0 as usize].clone()]).unwrap();
+    scribe.work().unwrap();
+    assert!((8000..20_000).contains(&reader.bytes_on_disk()));
+}
+
+#[test]
 fn a_snapshot_keeps_its_segments_until_it_is_dropped() {
     let (folder, disk, _) = in_memory(&scaled());
     let mut rig = Rig::new(folder, scaled());
@@ -266,6 +279,29 @@ fn one_pass_erases_a_deleted_row_from_every_file() {
         std::thread::sleep(Duration::from_millis(100));
     }
     panic!("{} segments and {} index files hold the row", holders("log"), holders("index"));
+}
+
+#[test]
+fn a_purge_that_lacked_room_is_done_once_there_is_some() {
+    let (folder, disk, _) = in_memory(&scaled());
+    let mut rig = Rig::new(folder, scaled());
+    let oldest_on_disk = || segments::Reader::open(disk.clone()).unwrap().span().start;
+    let mut rng = StdRng::seed_from_u64(0);
+    while oldest_on_disk() == rig.reader.chain().start().0 {
+        rig.write(vec![put("hot", rng.random_range(0..8000))]);
+        rig.idle();
+    }
+    let bytes = || disk.list().unwrap().iter().map(|(_, bytes)| bytes).sum::<u64>();
+    let mut bytes_after_a_rest = |capacity_bytes| {
+        disk.set_capacity(capacity_bytes);
+        for _ in 0..60 {
+            rig.pass(Duration::from_secs(1));
+            rig.settle();
+        }
+        bytes()
+    };
+    let cramped = bytes_after_a_rest(bytes() + scaled().segment_bytes);
+    assert!(bytes_after_a_rest(1 << 40) < cramped);
 }
 
 /// A merge tree drops deletes that reach its bottom, which is wrong while another lies beneath.

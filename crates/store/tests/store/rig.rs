@@ -101,6 +101,7 @@ impl Rig {
             slice,
             now: self.now,
             low_on_space: self.low_on_space,
+            standby_low_on_space: false,
         };
         let mut commands = commands.into_iter();
         for executed in self.executor.run(work).unwrap() {

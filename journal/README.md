@@ -12,6 +12,8 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [site-key](site-key.md): secrecy from all providers at once, and why the key is for life.
 - [share-format](share-format.md): what a share is made of, settled before the first write.
 - [replacing-a-node](replacing-a-node.md): revoking a certificate, and when a provider's old share stops counting.
+- [client-rights](client-rights.md): keeping rights in a file that also goes to the providers.
+- [certificates](certificates.md): changing them under load without breaking a link.
 
 ## Storage
 

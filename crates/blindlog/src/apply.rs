@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use config::Cluster;
 use futures_util::future::join_all;
 
+use crate::bundle;
 use crate::census::Census;
 use crate::file::{self, ClusterFile};
 use crate::output::{counted, say};
@@ -27,10 +28,17 @@ pub struct Publisher {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let (cluster, absent) =
-        Publisher::begin(&args.config).await?.publish(ClusterFile::read(&args.config)?).await?;
+    let publisher = Publisher::begin(&args.config).await?;
+    apply(publisher, ClusterFile::read(&args.config)?).await
+}
+
+pub async fn apply(mut publisher: Publisher, file: ClusterFile) -> Result<()> {
+    let (cluster, absent) = publisher.publish(file).await?;
+    if bundle::path(&cluster, "").exists() {
+        bundle::refresh(&cluster)?;
+    }
     let present = cluster.nodes().len() - absent.len();
-    ensure!(present > 0, "no node could be reached; run this again once they can");
+    ensure!(present > 0, "no node could be reached; run `blindlog apply` once they can");
     say(format!("{} took edition {}.", counted(present, "node"), cluster.edition));
     if !absent.is_empty() {
         say(format!("Keepers will pass it to {} once they can be reached.", absent.join(", ")));
@@ -64,10 +72,17 @@ impl Publisher {
         self.edition = file.parse().context("nothing was changed")?.edition.max(self.edition + 1);
         file::set(&mut file.document, "edition", i64::try_from(self.edition)?);
         let cluster = file.save()?;
-        let offers = cluster.nodes().iter().map(|node| net::offer_layout(&cluster, node));
-        let outcomes = cluster.nodes().iter().zip(join_all(offers).await);
+        // Keepers first: where nodes share a file, an acceptor's copy must not take its place.
+        let mut outcomes = Vec::new();
+        for role in [config::Role::Keeper, config::Role::Acceptor] {
+            let nodes = Vec::from_iter(cluster.nodes().iter().filter(|node| node.role == role));
+            let offers = join_all(nodes.iter().map(|node| net::offer_layout(&cluster, node)));
+            outcomes.extend(std::iter::zip(nodes.clone(), offers.await));
+        }
         let mut absent = Vec::new();
-        for (node, error) in outcomes.filter_map(|(node, outcome)| Some((node, outcome.err()?))) {
+        for (node, error) in
+            outcomes.into_iter().filter_map(|(node, outcome)| Some((node, outcome.err()?)))
+        {
             if matches!(error, net::Error::Refused(_)) && node.role == config::Role::Keeper {
                 bail!("{} would not take {}: {error}", node.name, cluster.path().display());
             }

@@ -1,10 +1,12 @@
 //! The `blindlog` program. Each command has a module of its own.
 
 mod apply;
+mod bundle;
 mod census;
-mod certify;
+mod cert;
 mod dev;
 mod file;
+mod init;
 mod inspect;
 mod logging;
 mod monitor;
@@ -39,6 +41,8 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 enum Command {
     /// Run a whole cluster on this machine, to try blindlog or to develop against it
     Dev(dev::Args),
+    /// Turn a description of sites and hosts into a cluster.toml, and a bundle for each machine
+    Init(init::Args),
     /// Run one node of a cluster
     Serve(serve::Args),
     /// Show how each node is, and how many more failures the cluster can take
@@ -47,8 +51,9 @@ enum Command {
     Inspect(inspect::Args),
     /// Check a layout, and explain what it survives and what it costs
     Plan(plan::Args),
-    /// Issue the certificates for a new cluster on real machines
-    Certify(certify::Args),
+    /// Issue, renew and revoke the certificates of nodes and clients
+    #[command(subcommand)]
+    Cert(cert::Command),
     /// Offer load to a cluster, or to etcd, check every answer, and report latency
     Bench(Box<bench::Args>),
     /// Replace or move a node while the cluster runs, and revoke its old certificate
@@ -74,7 +79,8 @@ fn main() -> ExitCode {
         Command::Status(args) => run_on(1, status::run(args)),
         Command::Inspect(args) => inspect::run(args),
         Command::Plan(args) => plan::run(args),
-        Command::Certify(args) => certify::run(args),
+        Command::Init(args) => init::run(args),
+        Command::Cert(command) => run_on(1, cert::run(command)),
         Command::Bench(args) => run_on(1, bench::run(*args)),
         Command::Recover(args) => recover::run(args),
         Command::Apply(args) => run_on(1, apply::run(args)),

@@ -46,6 +46,19 @@ const NO_END: &[u8] = &[0xff];
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct KeyId(pub u64);
 
+/// The text of a valid `cluster.toml`, less what acceptors must not learn. Prefixes are parts of
+/// keys, and a comment may quote them; all that an acceptor needs of clients is who administers.
+pub fn without_rights(text: &str) -> String {
+    let mut file: toml::Table = text.parse().expect("it is a valid cluster.toml");
+    if let Some(clients) = file.get_mut("client").and_then(toml::Value::as_array_mut) {
+        clients.retain(|client| client.get("admin") == Some(&true.into()));
+        for client in clients.iter_mut().filter_map(toml::Value::as_table_mut) {
+            client.retain(|key, _| ["name", "admin"].contains(&key));
+        }
+    }
+    format!("# An acceptor's copy, without clients' rights. Edit the administrator's.\n\n{file}")
+}
+
 impl Client {
     /// What a file without any `[[client]]` means.
     pub(crate) fn administrator_alone() -> Vec<Self> {

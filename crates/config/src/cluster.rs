@@ -9,9 +9,9 @@ use itertools::Itertools;
 use paxos::{ClusterId, Quorums, ShardId, Sharing, Slot};
 
 use crate::layout::{FORMAT, Layout, Preamble, Wan};
-use crate::{
-    Client, KeyId, Node, Partitioning, Role, Shard, SiteKeyCheck, Tuning, Violation, Zone, rules,
-};
+use crate::lines::{Finding, locate};
+use crate::{Client, KeyId, Node, Partitioning, Role, Shard, SiteKeyCheck, Tuning, Zone};
+use crate::{clients, rules};
 
 #[derive(Clone, Debug)]
 pub struct Cluster {
@@ -42,8 +42,8 @@ pub enum Error {
     Malformed { path: PathBuf, cause: Box<toml::de::Error> },
     #[error("{path} has format = {found}, and this blindlog reads only format {FORMAT}")]
     Format { path: PathBuf, found: u32 },
-    #[error("{path} is refused:{}", bullets(violations))]
-    Refused { path: PathBuf, violations: Vec<Violation> },
+    #[error("{path} is refused:{}", bullets(findings))]
+    Refused { path: PathBuf, findings: Vec<Finding> },
 }
 
 impl Cluster {
@@ -70,7 +70,9 @@ impl Cluster {
         (0..=u16::MAX).zip(&mut layout.shards).for_each(|(id, shard)| shard.id = ShardId(id));
         let quorums = match rules::check(&layout) {
             Ok(quorums) => quorums,
-            Err(violations) => return Err(Error::Refused { path, violations }),
+            Err(violations) => {
+                return Err(Error::Refused { path, findings: locate(violations, text) });
+            }
         };
         if layout.shards.is_empty() {
             layout.shards.push(Shard::of_all(&layout.nodes));
@@ -174,9 +176,12 @@ impl Cluster {
         self.inherited_slots.get(usize::from(shard.0)).copied().unwrap_or_default()
     }
 
-    /// The file, comments and all.
-    pub fn text(&self) -> &str {
-        &self.text
+    /// The file, or as much of it as a node of this role may know.
+    pub fn text_for(&self, role: Role) -> String {
+        match role {
+            Role::Keeper => self.text.clone(),
+            Role::Acceptor => clients::without_rights(&self.text),
+        }
     }
 
     /// The file that this was read from.
@@ -214,6 +219,6 @@ pub fn shard_folder(data_dir: &Path, shard: ShardId) -> PathBuf {
     data_dir.join(format!("shard-{shard}"))
 }
 
-fn bullets(violations: &[Violation]) -> String {
-    violations.iter().map(|violation| format!("\n  - {violation}")).collect()
+fn bullets(findings: &[Finding]) -> String {
+    findings.iter().map(|finding| format!("\n  - {finding}")).collect()
 }

@@ -6,8 +6,10 @@
 
 mod clients;
 mod cluster;
+mod description;
 mod dev;
 mod layout;
+mod lines;
 mod partition;
 mod placement;
 mod plan;
@@ -19,6 +21,7 @@ mod units;
 
 pub use clients::{ADMINISTRATOR, Client, KeyId};
 pub use cluster::{Cluster, Error, shard_folder};
+pub use description::{EXAMPLE_DESCRIPTION, lay_out};
 pub use dev::DevCluster;
 pub use layout::{Node, Role, SiteKeyCheck, Zone};
 pub use partition::Partitioning;

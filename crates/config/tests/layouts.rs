@@ -64,6 +64,25 @@ fn the_dev_cluster_is_larkspur() {
 }
 
 #[test]
+fn a_broken_rule_is_reported_at_its_lines() {
+    for (old, new, mark) in [
+        ("accept = 5", "accept = 4", "[quorums]"),
+        ("zone = \"provider-c\"", "zone = \"nowhere\"", "nowhere"),
+        ("share = 7", "share = 9", "share = 9"),
+        ("4019", "4018", "4018"),
+        ("pretend-acceptor-1", "pretend-keeper-a1", "pretend-keeper-a1"),
+        ("zone = \"provider-c\"", "zone = \"provider-b\"", "zone = \"provider-b\""),
+        ("admin = true", "", "[[client]]"),
+    ] {
+        let text = edited(&[(old, new)]);
+        let lines = (1..).zip(text.lines()).filter(|(_, line)| line.contains(mark));
+        let lines = Vec::from_iter(lines.map(|(number, _): (usize, _)| number.to_string()));
+        let label = if lines.len() == 1 { "line" } else { "lines" };
+        assert_refused(&[(old, new)], &[&format!("- {label} {}: ", lines.join(", "))]);
+    }
+}
+
+#[test]
 fn nothing_is_delayed_unless_asked_for() {
     for text in
         [DevCluster { wan: false, ..DEV }.to_toml(), edited(&[("inject = true", "inject = false")])]

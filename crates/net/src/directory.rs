@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use config::Cluster;
+use config::{Cluster, Role};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -43,7 +43,7 @@ impl Directory {
         latest.may_become(&new).map_err(|error| Error::Layout(error.to_string()))?;
         if new.edition > latest.edition {
             pki::write_whole(&path, text, 0o644)
-        } else if latest.text() == text {
+        } else if [Role::Keeper, Role::Acceptor].iter().any(|&role| latest.text_for(role) == text) {
             Ok(())
         } else {
             Err(Error::Layout(format!("it has a different file of edition {}", new.edition)))

@@ -17,7 +17,7 @@ pub enum Error {
     UnknownNode(String),
     #[error("the configuration has no [[client]] named {0}")]
     UnknownClient(String),
-    #[error("cannot listen on {address}: {problem}")]
+    #[error("cannot listen on {address}: {problem}{}", nat_advice(problem))]
     Bind { address: String, problem: io::Error },
     #[error("the certificate was not issued by blindlog")]
     NoBadge,
@@ -61,6 +61,13 @@ pub enum Error {
     Closed,
     #[error(transparent)]
     Io(io::Error),
+}
+
+fn nat_advice(problem: &io::Error) -> &'static str {
+    match problem.kind() {
+        io::ErrorKind::AddrNotAvailable => "; behind NAT, give its [[node]] a `listen` address",
+        _ => "",
+    }
 }
 
 impl Error {

@@ -56,7 +56,7 @@ impl Identity {
 
     /// Returns once no authority that this node trusts vouches for `proof`.
     pub async fn distrusts(&self, proof: &Proof) -> Error {
-        self.keyring.until_distrusted(std::slice::from_ref(proof)).await
+        self.keyring.until_broken(|own| proof.check(own)).await
     }
 
     /// Returns once the configuration says that this node has been replaced.

@@ -29,7 +29,7 @@ pub struct Keys {
     pub client_port: Arc<ServerConfig>,
 }
 
-/// What the other end of a connection showed in the handshake.
+/// What the other end of a connection has shown that it holds the key of.
 pub struct Proof {
     pub badge: Badge,
     chain: Vec<CertificateDer<'static>>,
@@ -50,15 +50,13 @@ impl Keyring {
         self.0.borrow().clone()
     }
 
-    /// Returns once no trusted authority vouches for one of `proofs`.
-    pub async fn until_distrusted(&self, proofs: &[Proof]) -> Error {
+    /// Calls `check` now and at each change, and returns once it fails.
+    pub async fn until_broken(&self, mut check: impl FnMut(&Credentials) -> Result<()>) -> Error {
         let mut receiver = self.0.clone();
         loop {
             let keys = receiver.borrow_and_update().clone();
-            for proof in proofs {
-                if let Err(error) = keys.credentials.verify(&proof.chain, proof.shown_at) {
-                    return error;
-                }
+            if let Err(error) = check(&keys.credentials) {
+                return error;
             }
             receiver.changed().await.expect("the thread outlives every receiver");
         }
@@ -81,11 +79,17 @@ impl Keys {
 
 impl Proof {
     pub fn of_peer(connection: &rustls::CommonState) -> Result<Self> {
-        Ok(Self {
-            badge: Badge::of_peer(connection)?,
-            chain: connection.peer_certificates().unwrap_or_default().to_vec(),
-            shown_at: UnixTime::now(),
-        })
+        Self::of(connection.peer_certificates().unwrap_or_default())
+    }
+
+    pub(crate) fn of(chain: &[CertificateDer<'static>]) -> Result<Self> {
+        let badge = Badge::read(chain.first().ok_or(Error::NoBadge)?)?;
+        Ok(Self { badge, chain: chain.to_vec(), shown_at: UnixTime::now() })
+    }
+
+    /// Checks that an authority which `own` trusts vouches for it. It may have expired since.
+    pub(crate) fn check(&self, own: &Credentials) -> Result<()> {
+        own.verify(&self.chain, self.shown_at)
     }
 }
 

@@ -24,6 +24,7 @@ mod link;
 mod listen;
 mod outbox;
 pub mod pki;
+mod renewal;
 mod spread;
 mod stripes;
 mod tls;

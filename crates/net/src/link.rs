@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use config::{Cluster, Node, Seat};
+use parking_lot::Mutex;
 use paxos::ShardId;
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::TcpStream;
@@ -16,7 +17,9 @@ use crate::delay::FineTimer;
 use crate::frame::{self, Frame};
 use crate::keyring::Proof;
 use crate::outbox::{Opened, Outbox};
+use crate::renewal::{Challenge, is_renewal};
 use crate::stripes::Stripes;
+use crate::tls::Credentials;
 use crate::{Error, Identity, Result};
 
 pub type Socket = BufReader<TcpStream>;
@@ -60,7 +63,7 @@ pub struct Link<'a> {
     peer: &'a Node,
     own: Bearer,
     /// One for each stream: the peer may have renewed its certificate between two of them.
-    proofs: Vec<Proof>,
+    proofs: Mutex<Vec<Proof>>,
     seats: Option<Seats>,
     outbox: Opened<'a>,
     silent_intervals: AtomicU32,
@@ -79,7 +82,7 @@ impl<'a> Link<'a> {
             identity,
             peer,
             own: Bearer::of(&identity.node),
-            proofs: Vec::new(),
+            proofs: Mutex::default(),
             seats,
             outbox: outbox.open(delay),
             silent_intervals: AtomicU32::new(0),
@@ -88,26 +91,29 @@ impl<'a> Link<'a> {
 
     /// Carries messages both ways until something goes wrong, and returns what did.
     pub async fn run(
-        mut self,
+        self,
         streams: Vec<Stream>,
         deliver: impl FnMut(Bytes) -> Result<()>,
     ) -> Error {
         let proofs = streams.iter().map(|stream| Proof::of_peer(stream.get_ref().1));
-        self.proofs = proofs.collect::<Result<_>>().expect("their badges have been checked");
+        *self.proofs.lock() =
+            proofs.collect::<Result<_>>().expect("their badges have been checked");
+        let challenge = Challenge::of(&streams).expect("their handshakes are over");
         let (reader, writer) = tokio::io::split(Stripes::new(streams));
         tokio::select! {
-            Err(error) = self.read(reader, deliver) => error,
+            Err(error) = self.read(reader, &challenge, deliver) => error,
             Err(error) = self.write(writer) => error,
             error = self.ping() => error,
             error = self.outbox.failure() => error,
             error = self.identity.directory.until_broken(|cluster| self.check(cluster)) => error,
-            error = self.identity.keyring.until_distrusted(&self.proofs) => error,
+            error = self.follow_keyring(&challenge) => error,
         }
     }
 
     async fn read(
         &self,
         mut reader: impl AsyncRead + Unpin,
+        challenge: &Challenge,
         mut deliver: impl FnMut(Bytes) -> Result<()>,
     ) -> Result<Infallible> {
         let mut checked = None;
@@ -120,7 +126,9 @@ impl<'a> Link<'a> {
             if checked.as_ref().is_none_or(|checked| !Arc::ptr_eq(checked, &cluster)) {
                 self.check(checked.insert(cluster))?;
             }
-            if !frame.is_empty() {
+            if is_renewal(&frame) {
+                self.take_renewal(challenge, &frame);
+            } else if !frame.is_empty() {
                 deliver(frame)?;
             }
             // Buffered frames are read without waiting, and must not starve the writer.
@@ -139,9 +147,33 @@ impl<'a> Link<'a> {
     async fn ping(&self) -> Error {
         while self.silent_intervals.fetch_add(1, Relaxed) < SILENT_INTERVALS_MAX {
             tokio::time::sleep(PING_INTERVAL).await;
-            self.outbox.ping();
+            self.outbox.push(Frame::PING);
         }
         Error::Silent
+    }
+
+    /// Shows the peer each new certificate, and returns once the peer's is no longer trusted.
+    async fn follow_keyring(&self, challenge: &Challenge) -> Error {
+        let mut shown = self.identity.certificate().key;
+        let on_change = |own: &Credentials| {
+            if std::mem::replace(&mut shown, own.badge.key) != own.badge.key
+                && let Some(renewal) = challenge.answer(own)
+            {
+                self.outbox.push(renewal);
+            }
+            self.proofs.lock().iter().try_for_each(|proof| proof.check(own))
+        };
+        self.identity.keyring.until_broken(on_change).await
+    }
+
+    /// One that fails changes nothing: the link lasts as long as the earlier certificate does.
+    fn take_renewal(&self, challenge: &Challenge, frame: &Bytes) {
+        if let Ok(proof) = challenge.check(frame, &self.identity.keyring.now().credentials)
+            && proof.badge.bearer == Bearer::of(self.peer)
+            && proof.badge.check(&self.identity.cluster()).is_ok()
+        {
+            *self.proofs.lock() = vec![proof];
+        }
     }
 
     fn check(&self, cluster: &Cluster) -> Result<()> {
@@ -153,7 +185,7 @@ impl<'a> Link<'a> {
                 }
             }
         }
-        self.proofs.iter().try_for_each(|proof| {
+        self.proofs.lock().iter().try_for_each(|proof| {
             let is_there = proof.badge.holder(cluster)?.address == self.peer.address;
             if is_there { Ok(()) } else { Err(Error::Moved) }
         })

@@ -100,8 +100,9 @@ impl Queue {
 }
 
 impl Opened<'_> {
-    pub fn ping(&self) {
-        self.0.push(Ok(Frame::PING));
+    /// For what the link itself has to say.
+    pub fn push(&self, frame: Frame) {
+        self.0.push(Ok(frame));
     }
 
     /// Waits for a frame, and returns when it falls due.

@@ -32,7 +32,7 @@ impl Offered {
 /// Has `node` store the file of `cluster`. It acts on it within a second.
 pub async fn offer_layout(cluster: &Cluster, node: &Node) -> Result<()> {
     let tls = Credentials::load(cluster, pki::CLIENT)?.for_dialing()?;
-    call(tls, cluster, node, Purpose::Layout(cluster.text().to_owned())).await.map(drop)
+    call(tls, cluster, node, Purpose::Layout(cluster.text_for(node.role))).await.map(drop)
 }
 
 impl Identity {
@@ -50,7 +50,7 @@ impl Identity {
     }
 
     async fn offer(&self, cluster: &Cluster, node: &Node) {
-        let purpose = Purpose::Layout(cluster.text().to_owned());
+        let purpose = Purpose::Layout(cluster.text_for(node.role));
         match call(self.keyring.now().dialing.clone(), cluster, node, purpose).await {
             Ok(_) => {}
             Err(error @ Error::Refused(_)) => {

@@ -24,7 +24,7 @@ use crate::{Error, Result, pki};
 pub struct Credentials {
     pub badge: Badge,
     pub summary: Summary,
-    own: Arc<SingleCertAndKey>,
+    pub certified: Arc<CertifiedKey>,
     trust: Trust,
 }
 
@@ -57,9 +57,9 @@ impl Credentials {
         let authority = authorities.chunks(1).rfind(vouches).expect("one of them did just now");
         let summary = Summary::of(&[&chain, authority].concat(), &authorities)?;
         let secret = PrivateKeyDer::from_pem_file(key).map_err(|error| Error::file(key, error))?;
-        let own = CertifiedKey::from_der(chain, secret, &trust.provider)
+        let certified = CertifiedKey::from_der(chain, secret, &trust.provider)
             .map_err(|error| Error::file(key, error))?;
-        Ok(Self { badge, summary, own: Arc::new(own.into()), trust })
+        Ok(Self { badge, summary, certified: Arc::new(certified), trust })
     }
 
     /// Checks that a trusted authority vouched for the first certificate at that time.
@@ -71,7 +71,7 @@ impl Credentials {
         let mut config = ClientConfig::builder_with_provider(self.trust.provider.clone())
             .with_protocol_versions(&[&TLS13])?
             .with_webpki_verifier(self.trust.of_servers.clone())
-            .with_client_cert_resolver(self.own.clone());
+            .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(self.certified.clone())));
         // All nodes share one host name, so a session would be offered to the wrong one.
         config.resumption = Resumption::disabled();
         Ok(Arc::new(config))
@@ -99,7 +99,7 @@ impl Credentials {
         Ok(ServerConfig::builder_with_provider(self.trust.provider.clone())
             .with_protocol_versions(versions)?
             .with_client_cert_verifier(verifier)
-            .with_cert_resolver(self.own.clone()))
+            .with_cert_resolver(Arc::new(SingleCertAndKey::from(self.certified.clone()))))
     }
 }
 

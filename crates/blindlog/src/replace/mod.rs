@@ -11,10 +11,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use config::{Cluster, Node, Role};
-use net::pki::{self, Authority};
+use net::pki;
 
 use crate::apply::Publisher;
 use crate::census::{Answer, Census};
+use crate::cert::Issuer;
 use crate::file::{self, ClusterFile};
 use crate::output::say;
 use crate::serve::find_node;
@@ -23,7 +24,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(300);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The cluster's cluster.toml, with the authority's key in pki/ beside it
+    /// The administrator's cluster.toml, with pki/ beside it
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     /// The keeper or acceptor to replace
@@ -32,6 +33,9 @@ pub struct Args {
     /// Where other nodes will find the replacement
     #[arg(long, value_name = "HOST:PORT")]
     address: Option<String>,
+    /// Where it will listen instead, behind NAT
+    #[arg(long, value_name = "HOST:PORT")]
+    listen: Option<String>,
     /// Where clients will find the replacement, if it is a keeper
     #[arg(long, value_name = "HOST:PORT")]
     client: Option<String>,
@@ -55,7 +59,7 @@ pub async fn run(args: Args) -> Result<()> {
     let mut publisher = Publisher::begin(&args.config).await?;
     let before = Cluster::load(&args.config)?;
     let old = find_node(&before, &args.node)?;
-    let authority = Authority::load(&before)?;
+    let issuer = Issuer::of(&before)?;
     let census = Census::take(&before).await;
 
     let mut file = ClusterFile::read(&args.config)?;
@@ -74,7 +78,7 @@ pub async fn run(args: Args) -> Result<()> {
     if !args.old_is_dead {
         wait_for_revocation(&cluster, new, *args.timeout).await?;
     }
-    authority.issue(&cluster, &new.name, pki::LIFETIME)?;
+    issuer.issue(&cluster, &[&new.name], pki::LIFETIME)?;
     explain_start(&cluster, new);
 
     // A keeper's status can be a heartbeat old, and this one must postdate the revocation.
@@ -87,10 +91,19 @@ pub async fn run(args: Args) -> Result<()> {
 fn move_node(file: &mut ClusterFile, args: &Args, old: &Node) -> Result<()> {
     let entry = file.entry("node", &old.name)?;
     file::set(entry, "generation", i64::from(old.generation) + 1);
-    let Args { address, client, zone, machine, .. } = args;
-    for (key, value) in
-        [("address", address), ("client", client), ("zone", zone), ("machine", machine)]
-    {
+    let Args { address, listen, client, zone, machine, .. } = args;
+    for (dialled, key) in [(address, "listen"), (client, "client_listen")] {
+        if dialled.is_some() {
+            entry.remove(key);
+        }
+    }
+    for (key, value) in [
+        ("address", address),
+        ("listen", listen),
+        ("client", client),
+        ("zone", zone),
+        ("machine", machine),
+    ] {
         if let Some(value) = value {
             file::set(entry, key, value);
         }
@@ -141,22 +154,18 @@ fn has_revoked(seen: &Answer, node: &Node) -> bool {
 
 fn explain_start(cluster: &Cluster, new: &Node) {
     say(format!(
-        "\n{} generation {} may now start, at {} in {}. On another machine it needs these \
-         files and no others, laid out alike:\n\n  {}\n  {}\n  {}\n  {}\n\nThere, or here, run:\n\n  \
-         blindlog serve --config {:?} --node {}\n\nIt catches up by itself; `blindlog status` shows \
-         how far it has come.",
+        "\n{} generation {} may start at {} in {}, from that bundle and nothing else. There, or \
+         here, run:\n\n  blindlog serve --config cluster.toml --node {0}\n\nIt catches up by itself; \
+         `blindlog status --config {:?}` shows how far it has come.",
         new.name,
         new.generation,
         new.address,
         new.zone,
-        cluster.path().display(),
-        pki::certificate_path(cluster, pki::AUTHORITY).display(),
-        pki::certificate_path(cluster, &new.name).display(),
-        pki::key_path(cluster, &new.name).display(),
         cluster.path(),
-        new.name,
     ));
-    if new.role == config::Role::Keeper && cluster.site_key_check.is_some() {
+    let lacks_site_key =
+        cluster.site_key_check.is_some() && !keeper::site_key::path(cluster).exists();
+    if new.role == Role::Keeper && lacks_site_key {
         say("As a keeper, it also needs pki/site.key, from another keeper or from escrow.");
     }
 }

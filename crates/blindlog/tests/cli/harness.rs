@@ -75,7 +75,11 @@ impl Site {
     }
 
     pub fn serve(&self, name: &str) -> Running {
-        Running(self.command(&format!("serve --node {name}")).spawn().unwrap())
+        self.spawn(&format!("serve --node {name}"))
+    }
+
+    pub fn spawn(&self, words: &str) -> Running {
+        Running(self.command(words).spawn().unwrap())
     }
 
     pub fn etcdctl(&self, words: &str) -> Result<String, String> {
@@ -110,7 +114,8 @@ impl Site {
         let mut command = Command::new(env!("CARGO_BIN_EXE_blindlog"));
         let place = match words.split(' ').next() {
             Some("dev") => Some("--dir=."),
-            Some("inspect") => None,
+            Some("inspect" | "init") => None,
+            _ if words.contains("--config") => None,
             _ => Some("--config=cluster.toml"),
         };
         command.current_dir(self.folder.path()).args(words.split_whitespace()).args(place);
@@ -120,8 +125,12 @@ impl Site {
 }
 
 impl Running {
+    pub fn is_alive(&mut self) -> bool {
+        self.0.try_wait().unwrap().is_none()
+    }
+
     pub fn stop(&mut self, signal: Signal) -> ExitStatus {
-        if self.0.try_wait().unwrap().is_none() {
+        if self.is_alive() {
             kill_process(Pid::from_child(&self.0), signal).unwrap();
         }
         self.0.wait().unwrap()

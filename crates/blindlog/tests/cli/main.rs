@@ -5,6 +5,7 @@ mod formats;
 mod harness;
 mod inspect;
 mod monitor;
+mod production;
 mod recover;
 mod replace;
 mod site_key;

@@ -11,7 +11,7 @@ use rustls::pki_types::CertificateDer;
 use time::OffsetDateTime;
 
 use super::{AUTHORITY, certificate_path, key_path, profile, read_certificates};
-use super::{save, summary, to_pem, write_whole};
+use super::{save, summary, trusted, write_whole};
 use crate::badge::key_id;
 use crate::{Error, Result};
 
@@ -52,7 +52,7 @@ impl Authority {
 
     /// A new one, which nobody trusts until it takes over.
     pub fn generate(cluster: &Cluster) -> Result<Self> {
-        let key = KeyPair::generate()?;
+        let key = profile::new_key()?;
         // Some clients try only the first authority of a name.
         let id = key_id(&key.subject_public_key_info());
         let mut params = profile::named(&format!("blindlog {} authority {id}", cluster.id), &[])?;
@@ -65,12 +65,8 @@ impl Authority {
 
     /// Becomes the one that issues for the cluster. Earlier ones stay trusted.
     pub fn take_over(&self, cluster: &Cluster) -> Result<()> {
-        let path = certificate_path(cluster, AUTHORITY);
-        let mut trusted = if path.exists() { read_certificates(&path)? } else { Vec::new() };
-        trusted.retain(|earlier| *earlier != self.certificate);
-        trusted.push(self.certificate.clone());
         write_whole(&key_path(cluster, AUTHORITY), &self.issuer.key().serialize_pem(), 0o600)?;
-        write_whole(&path, &to_pem(&trusted), 0o644)
+        trusted::add(cluster, self.certificate.clone())
     }
 
     /// Gives a node or a client a new key and a certificate, which for a node is of its present
@@ -79,7 +75,7 @@ impl Authority {
         let mut params = profile::of(cluster, holder)?;
         params.use_authority_key_identifier_extension = true;
         make_valid(&mut params, lifetime.min(AUTHORITY_LIFETIME));
-        let key = KeyPair::generate()?;
+        let key = profile::new_key()?;
         let certificate = params.signed_by(&key, &self.issuer)?;
         save(cluster, &[certificate.into()], &key.serialize_pem())
     }

@@ -6,25 +6,31 @@
 
 mod authority;
 mod profile;
+mod requests;
 mod summary;
+mod trusted;
 
 use std::fs::{self, File, Permissions};
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use config::Cluster;
+use config::{Cluster, KeyId};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
 pub use authority::{Authority, LIFETIME};
 pub use profile::LOOPBACK;
+pub use requests::{accept, request};
 pub use summary::Summary;
+pub use trusted::{has_outside_authority, issuing_authority};
+pub use trusted::{retire_earlier_authorities, trust_outside_authority};
 
 use crate::badge::Badge;
 use crate::{Error, Result};
 
 pub(crate) use profile::ANY_NODE;
+pub(crate) use summary::parse;
 
 pub const AUTHORITY: &str = "ca";
 pub const CLIENT: &str = config::ADMINISTRATOR;
@@ -63,11 +69,26 @@ pub fn create(cluster: &Cluster) -> Result<()> {
     authority.take_over(cluster)
 }
 
+/// The keys of all the certificates that `holder` has ever been given.
+pub fn issued_keys(cluster: &Cluster, holder: &str) -> Result<Vec<KeyId>> {
+    let folder = issued_path(cluster, holder);
+    let files = fs::read_dir(&folder).and_then(Iterator::collect::<std::io::Result<Vec<_>>>);
+    let key_in = |file: &fs::DirEntry| Ok(Badge::read(&read_certificates(&file.path())?[0])?.key);
+    match files {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        files => files.map_err(|error| Error::file(&folder, error))?.iter().map(key_in).collect(),
+    }
+}
+
+fn issued_path(cluster: &Cluster, holder: &str) -> PathBuf {
+    cluster.pki_dir().join("issued").join(holder)
+}
+
 /// Files a certificate and its key, in place of the holder's last.
 fn save(cluster: &Cluster, chain: &[CertificateDer], key: &str) -> Result<()> {
     let (badge, text) = (Badge::read(&chain[0])?, to_pem(chain));
     let holder = badge.bearer.name();
-    let record = cluster.pki_dir().join(format!("issued/{holder}-{}.pem", badge.key));
+    let record = issued_path(cluster, holder).join(format!("{}.pem", badge.key));
     write_whole(&record, &text, 0o644)?;
     write_whole(&key_path(cluster, holder), key, 0o600)?;
     write_whole(&certificate_path(cluster, holder), &text, 0o644)

@@ -11,7 +11,9 @@
 
 use config::{Cluster, Role};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
-use rcgen::{CertificateParams, DistinguishedName, DnType, IsCa, KeyUsagePurpose, SanType};
+use rcgen::{
+    CertificateParams, DistinguishedName, DnType, IsCa, KeyPair, KeyUsagePurpose, SanType,
+};
 
 use crate::badge::Bearer;
 use crate::{Error, Result};
@@ -44,6 +46,11 @@ pub fn of(cluster: &Cluster, holder: &str) -> Result<CertificateParams> {
     params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     params.extended_key_usages = uses;
     Ok(params)
+}
+
+/// Every stock client has this curve, and a renewal on an open link relies on it.
+pub fn new_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
 }
 
 pub fn named(name: &str, hosts: &[&str]) -> Result<CertificateParams> {

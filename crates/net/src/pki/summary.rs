@@ -2,13 +2,14 @@
 
 use std::time::{Duration, SystemTime};
 
-use config::KeyId;
+use config::{Cluster, KeyId};
 use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 use x509_parser::certificate::X509Certificate;
 
 use crate::Result;
 use crate::badge::key_id;
+use crate::tls::Credentials;
 
 const NOTICE: Duration = Duration::from_secs(30 * 24 * 3600);
 
@@ -24,6 +25,11 @@ pub struct Summary {
 }
 
 impl Summary {
+    /// Fails unless the holder's files go together, and its certificate is valid now.
+    pub fn of_holder(cluster: &Cluster, holder: &str) -> Result<Self> {
+        Ok(Credentials::load(cluster, holder)?.summary)
+    }
+
     /// `path` leads from the holder's certificate to the authority that vouches for it.
     pub(crate) fn of(path: &[CertificateDer], trusted: &[CertificateDer]) -> Result<Self> {
         let id = |certificate| parse(certificate).map(|it| key_id(it.public_key().raw));

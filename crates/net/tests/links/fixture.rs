@@ -95,10 +95,14 @@ impl Fixture {
     }
 
     pub fn dial(&self, from: &str, to: &str) -> (Sender<Parcel>, Events) {
+        self.dial_as(&self.identity(from), to)
+    }
+
+    pub fn dial_as(&self, identity: &Identity, to: &str) -> (Sender<Parcel>, Events) {
         let (report, events) = unbounded_channel();
         let on_event = move |event| drop(report.send(event));
         let peer = Peer::Seat(ShardId(0), self.cluster.shards()[0].seat_of(to).unwrap());
-        (net::dial(&self.identity(from), peer, on_event), events)
+        (net::dial(identity, peer, on_event), events)
     }
 
     pub async fn connect(&self, from: &str, to: &str) -> (Sender<Parcel>, Events) {

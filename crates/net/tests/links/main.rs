@@ -3,4 +3,5 @@
 mod delivery;
 mod fixture;
 mod raw;
+mod renewal;
 mod roles;

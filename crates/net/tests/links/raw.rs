@@ -99,7 +99,7 @@ pub fn issue_acceptor_that_may_call(fixture: &Fixture, name: &str) {
     std::fs::write(pki::key_path(&fixture.cluster, name), key.serialize_pem()).unwrap();
 }
 
-async fn read_frame(stream: &mut Stream) -> io::Result<Vec<u8>> {
+pub async fn read_frame(stream: &mut Stream) -> io::Result<Vec<u8>> {
     let mut body = vec![0; stream.read_u32_le().await? as usize];
     stream.read_exact(&mut body).await?;
     Ok(body)

@@ -1,0 +1,61 @@
+//! A bundle is all that one machine or one client needs, and no secret of any other.
+//!
+//! Bundles are copies of files in the administrator's folder, and are rewritten when those change.
+
+use std::fs::{self, DirBuilder};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use config::{Cluster, Role};
+use net::pki;
+
+pub fn path(cluster: &Cluster, holder: &str) -> PathBuf {
+    cluster.path().with_file_name("bundles").join(holder)
+}
+
+/// Writes a bundle for everyone who has a certificate.
+pub fn refresh(cluster: &Cluster) -> Result<()> {
+    for holder in pki::holders(cluster).filter(|it| pki::key_path(cluster, it).exists()) {
+        write(cluster, holder).with_context(|| format!("the bundle of {holder}"))?;
+    }
+    Ok(())
+}
+
+fn write(cluster: &Cluster, holder: &str) -> Result<()> {
+    let folder = path(cluster, holder);
+    DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
+    let node = cluster.node(holder);
+    // Every client finds its files under the same names.
+    let names = pki::files_of(cluster, if node.is_some() { holder } else { pki::CLIENT });
+    for (from, name) in pki::files_of(cluster, holder).iter().zip(names) {
+        copy(from, &folder.join("pki").join(name.file_name().expect("it is a file")))?;
+    }
+
+    let site_key = keeper::site_key::path(cluster);
+    if node.is_some_and(|node| node.role == Role::Keeper) && site_key.exists() {
+        copy(&site_key, &folder.join("pki/site.key"))?;
+    }
+
+    let administers = cluster.client(holder).is_some_and(|client| client.admin);
+    if let Some(role) = node.map(|node| node.role).or(administers.then_some(Role::Keeper)) {
+        put(&folder.join("cluster.toml"), &cluster.text_for(role), 0o644)?;
+    }
+    if node.is_some() {
+        let unit = format!(include_str!("blindlog.service"), node = holder);
+        put(&folder.join("blindlog.service"), &unit, 0o644)?;
+    }
+    Ok(())
+}
+
+fn copy(from: &Path, to: &Path) -> Result<()> {
+    put(to, &fs::read_to_string(from)?, fs::metadata(from)?.permissions().mode())
+}
+
+/// Leaves alone what has not changed, so that tools which copy bundles can too.
+fn put(path: &Path, text: &str, mode: u32) -> Result<()> {
+    if !fs::read(path).is_ok_and(|old| old == text.as_bytes()) {
+        pki::write_whole(path, text, mode)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,201 @@
+//! `blindlog cert`: issues, renews and revokes certificates, in the administrator's folder.
+//!
+//! Nothing here reaches into a machine. New files go into `bundles/`, for the operator to copy,
+//! and nodes pick them up as they run. A step that would cut off a running node is refused.
+
+mod list;
+mod revoke;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use config::Cluster;
+use net::pki::{self, Authority};
+
+use crate::bundle;
+use crate::output::{counted, say};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show each certificate, when it expires, and whether its node has it yet
+    List(Folder),
+    /// Give nodes or clients a new key and certificate. With no name, all who have none yet
+    Issue {
+        #[command(flatten)]
+        holders: Holders,
+        #[command(flatten)]
+        lifetime: Lifetime,
+    },
+    /// Take in certificates that an outside authority has signed
+    Accept {
+        #[command(flatten)]
+        folder: Folder,
+        /// Each in PEM form, followed by any intermediate authorities
+        #[arg(required = true, value_name = "CERTIFICATE")]
+        files: Vec<PathBuf>,
+    },
+    /// Revoke certificates, on open connections too
+    Revoke {
+        #[command(flatten)]
+        holders: Holders,
+        /// Spare the latest certificate of each
+        #[arg(long)]
+        earlier: bool,
+    },
+    /// Let a new authority do the issuing. Earlier ones stay trusted until `retire-authorities`
+    NewAuthority {
+        #[command(flatten)]
+        folder: Folder,
+        #[command(flatten)]
+        source: AuthoritySource,
+    },
+    /// Stop trusting every authority but the one that issues
+    RetireAuthorities(Folder),
+}
+
+#[derive(clap::Args)]
+pub struct Folder {
+    /// The administrator's cluster.toml, with pki/ beside it
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct Holders {
+    #[command(flatten)]
+    folder: Folder,
+    /// Nodes or clients, as named in cluster.toml
+    #[arg(value_name = "NAME")]
+    names: Vec<String>,
+    /// Every node and client
+    #[arg(long, conflicts_with = "names")]
+    all: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Lifetime {
+    /// How long new certificates last, such as 90days [default: 2years]
+    #[arg(long, value_name = "TIME")]
+    valid_for: Option<humantime::Duration>,
+}
+
+#[derive(clap::Args)]
+pub struct AuthoritySource {
+    /// The certificate of an existing CA, to use instead of a new one
+    #[arg(long, value_name = "FILE")]
+    ca: Option<PathBuf>,
+    /// That CA's key. Without it, blindlog writes signing requests for the CA to answer
+    #[arg(long, value_name = "FILE", requires = "ca")]
+    ca_key: Option<PathBuf>,
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::List(folder) => list::show(&folder.load()?).await,
+        Command::Issue { holders, lifetime } => {
+            let cluster = holders.folder.load()?;
+            let mut names = holders.of(&cluster)?;
+            if names.is_empty() {
+                let is_new = |name: &&str| !pki::certificate_path(&cluster, name).exists();
+                names.extend(pki::holders(&cluster).filter(is_new));
+                ensure!(!names.is_empty(), "all have certificates; to renew, give names or --all");
+            }
+            Issuer::of(&cluster)?.issue(&cluster, &names, lifetime.get())
+        }
+        Command::Accept { folder, files } => {
+            let cluster = folder.load()?;
+            files.iter().try_for_each(|file| hand_out(&cluster, &[&pki::accept(&cluster, file)?]))
+        }
+        Command::Revoke { holders, earlier } => {
+            let cluster = holders.folder.load()?;
+            revoke::keys(&cluster, &holders.of(&cluster)?, earlier).await
+        }
+        Command::NewAuthority { folder, source } => {
+            let cluster = folder.load()?;
+            source.take_over(&cluster)?;
+            bundle::refresh(&cluster)?;
+            say("Copy pki/ca.pem to every node and client. Then run `blindlog cert issue --all`.");
+            Ok(())
+        }
+        Command::RetireAuthorities(folder) => revoke::authorities(&folder.load()?).await,
+    }
+}
+
+/// How a folder comes by certificates.
+pub enum Issuer {
+    Here(Box<Authority>),
+    ByRequest,
+}
+
+impl Issuer {
+    pub fn of(cluster: &Cluster) -> Result<Self> {
+        if pki::has_outside_authority(cluster) {
+            return Ok(Self::ByRequest);
+        }
+        Ok(Self::Here(Authority::load(cluster)?.into()))
+    }
+
+    pub fn issue(&self, cluster: &Cluster, holders: &[&str], lifetime: Duration) -> Result<()> {
+        if let Self::Here(authority) = self {
+            holders.iter().try_for_each(|holder| authority.issue(cluster, holder, lifetime))?;
+            return hand_out(cluster, holders);
+        }
+        say("Have your CA sign these requests, keeping all their extensions:");
+        for holder in holders {
+            say(format!("  {}", pki::request(cluster, holder)?.display()));
+        }
+        say(format!("Then run `blindlog cert accept --config {:?} FILE...`.", cluster.path()));
+        Ok(())
+    }
+}
+
+fn hand_out(cluster: &Cluster, holders: &[&str]) -> Result<()> {
+    bundle::refresh(cluster)?;
+    say(match holders {
+        [one] => format!("{one} has a new certificate, in {:?}.", bundle::path(cluster, one)),
+        _ => format!(
+            "There are {}, each in its holder's folder under {:?}.",
+            counted(holders.len(), "new certificate"),
+            bundle::path(cluster, "")
+        ),
+    });
+    Ok(())
+}
+
+impl Folder {
+    fn load(&self) -> Result<Cluster> {
+        Ok(Cluster::load(&self.config)?)
+    }
+}
+
+impl Holders {
+    fn of<'a>(&'a self, cluster: &'a Cluster) -> Result<Vec<&'a str>> {
+        let known: Vec<_> = pki::holders(cluster).collect();
+        for name in &self.names {
+            ensure!(
+                known.contains(&name.as_str()),
+                "{} has no node or client named {name}; add a [[client]], or choose one of {}",
+                cluster.path().display(),
+                known.join(", ")
+            );
+        }
+        Ok(if self.all { known } else { self.names.iter().map(String::as_str).collect() })
+    }
+}
+
+impl Lifetime {
+    pub fn get(&self) -> Duration {
+        self.valid_for.map_or(pki::LIFETIME, Into::into)
+    }
+}
+
+impl AuthoritySource {
+    pub fn take_over(&self, cluster: &Cluster) -> net::Result<()> {
+        match (&self.ca, &self.ca_key) {
+            (Some(certificate), Some(key)) => Authority::read(certificate, key)?.take_over(cluster),
+            (Some(certificate), None) => pki::trust_outside_authority(cluster, certificate),
+            (None, _) => Authority::generate(cluster)?.take_over(cluster),
+        }
+    }
+}

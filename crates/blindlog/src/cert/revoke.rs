@@ -1,0 +1,76 @@
+//! Withdraws trust from keys and from authorities, unless a running node still depends on them.
+
+use anyhow::{Context, Result, ensure};
+use config::Cluster;
+use net::pki::{self, Summary};
+use toml_edit::{Array, Value};
+
+use super::list;
+use crate::apply::{self, Publisher};
+use crate::bundle;
+use crate::file::ClusterFile;
+use crate::output::{counted, say};
+
+const STOP_OR_UPDATE: &str = "copy the pki/ of its bundle to it, or stop it, and try again";
+
+pub async fn keys(cluster: &Cluster, holders: &[&str], spare_latest: bool) -> Result<()> {
+    ensure!(!holders.is_empty(), "name the clients or nodes whose certificates to revoke");
+    let publisher = Publisher::begin(cluster.path()).await?;
+    let in_use = list::in_use(cluster).await;
+    let own = Summary::of_holder(cluster, pki::CLIENT).ok().map(|own| own.key);
+    let mut doomed = Vec::new();
+    for &holder in holders {
+        ensure!(
+            spare_latest || cluster.node(holder).is_none(),
+            "{holder} is a node. After renewing its certificate, add --earlier. If its machine is \
+             lost or not to be trusted, use `blindlog replace`"
+        );
+        let latest = spare_latest.then(|| Summary::of_holder(cluster, holder)).transpose()?;
+        for key in pki::issued_keys(cluster, holder)? {
+            if cluster.revoked_keys.contains(&key)
+                || latest.as_ref().is_some_and(|it| it.key == key)
+            {
+                continue;
+            }
+            ensure!(
+                Some(key) != own,
+                "that would lock this folder out; issue anew, then --earlier"
+            );
+            let is_in_use =
+                in_use.get(holder).is_some_and(|it| it.as_ref().is_none_or(|it| it.key == key));
+            ensure!(!is_in_use, "{holder} may still use an earlier certificate; {STOP_OR_UPDATE}");
+            doomed.push(key);
+        }
+    }
+
+    let mut file = ClusterFile::read(cluster.path())?;
+    let revoked = file.document.entry("revoked_keys").or_insert(Array::new().into());
+    let revoked = revoked.as_array_mut().context("revoked_keys is not an array")?;
+    for key in &doomed {
+        revoked.push_formatted(Value::from(key.to_string()).decorated("\n    ", ""));
+        revoked.set_trailing_comma(true);
+        revoked.set_trailing("\n");
+    }
+    say(format!("Revoking {}.", counted(doomed.len(), "key")));
+    apply::apply(publisher, file).await
+}
+
+pub async fn authorities(cluster: &Cluster) -> Result<()> {
+    let (in_use, authority) = (list::in_use(cluster).await, pki::issuing_authority(cluster)?);
+    for holder in pki::holders(cluster) {
+        let is_earlier = |certificate: &Summary| certificate.authority != authority;
+        let latest = Summary::of_holder(cluster, holder).ok();
+        ensure!(
+            !latest.is_some_and(|it| is_earlier(&it) && !cluster.revoked_keys.contains(&it.key)),
+            "{holder} has no certificate from the new authority; run `blindlog cert issue` first"
+        );
+        ensure!(
+            !in_use.get(holder).is_some_and(|it| it.as_ref().is_none_or(is_earlier)),
+            "{holder} may still use a certificate from an earlier authority; {STOP_OR_UPDATE}"
+        );
+    }
+    pki::retire_earlier_authorities(cluster)?;
+    bundle::refresh(cluster)?;
+    say("pki/ca.pem now trusts one authority. Copy it to every node and client.");
+    Ok(())
+}

@@ -1,0 +1,200 @@
+//! From a description to machines that have only their bundles, and on through new certificates.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::net::TcpStream;
+use std::path::Path;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use config::Cluster;
+
+use crate::harness::{Running, Site, assert_refused, eventually};
+
+/// The example, with a loopback address for each host.
+fn describe(site: &Site) {
+    let mut text = site.run("init --example").unwrap();
+    let port = site.base_port;
+    let sites = ["10.1.0.11", "10.1.0.12", "10.1.0.21", "10.2.0.11", "10.2.0.21"];
+    let named = ["b1.example.net", "b2.example.net", "c1.example.net"];
+    for (number, host) in (1..).zip(sites.iter().chain(&named)) {
+        text = text.replace(host, &format!("127.0.1.{number}"));
+    }
+    // These listen on every address, and so need ports of their own.
+    text = text.replace("203.0.113.1", &format!("127.0.2.1:{}", port + 3));
+    text = text.replace("203.0.113.2", &format!("127.0.2.2:{}", port + 4));
+    let ports = format!("client = {port}, peer = {}, monitor = {}", port + 1, port + 2);
+    fs::write(site.path("hospital.toml"), format!("ports = {{ {ports} }}\n{text}")).unwrap();
+}
+
+fn node_names(site: &Site) -> Vec<String> {
+    let cluster = Cluster::load(site.path("admin/cluster.toml")).unwrap();
+    cluster.nodes().iter().map(|node| node.name.clone()).collect()
+}
+
+fn admin(site: &Site, words: &str) -> Result<String, String> {
+    site.run(&format!("{words} --config=admin/cluster.toml"))
+}
+
+fn shell(site: &Site, script: &str) -> String {
+    let output =
+        Command::new("sh").current_dir(site.path("")).args(["-ec", script]).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// Gives each machine a folder, and runs there what its unit says to.
+fn start_from_bundles(site: &Site) -> Vec<Running> {
+    shell(site, "cp -r admin/bundles machines");
+    let start = |name: &String| {
+        let unit =
+            fs::read_to_string(site.path(&format!("machines/{name}/blindlog.service"))).unwrap();
+        let words =
+            unit.lines().find_map(|it| it.strip_prefix("ExecStart=/usr/local/bin/blindlog "));
+        site.spawn(&words.unwrap().replace("/var/lib/blindlog", &format!("machines/{name}")))
+    };
+    let running = node_names(site).iter().map(start).collect();
+    await_health(site);
+    running
+}
+
+fn await_health(site: &Site) {
+    eventually("full health", || admin(site, "status").unwrap().contains("2 more failures"));
+}
+
+/// Copies each bundle's certificates to its machine, and waits until every node shows them.
+fn hand_out(site: &Site) {
+    shell(site, "for it in $(ls machines); do cp admin/bundles/$it/pki/* machines/$it/pki; done");
+    eventually("the nodes to reload", || {
+        let list = admin(site, "cert list").unwrap();
+        !list.contains("lacks") && !list.contains("does not answer")
+    });
+}
+
+/// `etcdctl`, with the files in a client's folder.
+fn call(site: &Site, folder: &str, words: &str) -> bool {
+    let mut etcdctl = Command::new("etcdctl");
+    etcdctl.current_dir(site.path(folder).join("pki")).args(words.split(' '));
+    etcdctl.args(["--cacert=ca.pem", "--cert=client.pem", "--key=client-key.pem"]);
+    etcdctl.arg(format!("--endpoints=https://127.0.1.1:{}", site.base_port));
+    etcdctl.output().unwrap().status.success()
+}
+
+fn files_under(folder: &Path) -> BTreeSet<String> {
+    let listing = Command::new("find").arg(folder).args(["-type", "f", "-printf", "%P\n"]).output();
+    String::from_utf8(listing.unwrap().stdout).unwrap().lines().map(str::to_owned).collect()
+}
+
+#[test]
+fn a_bundle_holds_no_secret_but_its_own() {
+    let site = Site::new();
+    describe(&site);
+    site.run("init hospital.toml --dir admin --site-key").unwrap();
+    assert_refused(site.run("init hospital.toml --dir admin"), "not empty");
+    admin(&site, "plan").unwrap();
+
+    for name in node_names(&site) {
+        let bundle = site.path(&format!("admin/bundles/{name}"));
+        let expected =
+            format!("blindlog.service cluster.toml pki/ca.pem pki/{name}.pem pki/{name}-key.pem");
+        let expected = expected + if name.starts_with("keeper") { " pki/site.key" } else { "" };
+        assert_eq!(files_under(&bundle), expected.split(' ').map(str::to_owned).collect());
+        let all = shell(&site, &format!("cd {bundle:?}; cat *.* pki/*"));
+        assert_eq!(all.matches("BEGIN PRIVATE KEY").count(), 1);
+        assert!(all.contains(&shell(&site, &format!("cat admin/pki/{name}-key.pem"))));
+        let site_key = shell(&site, "cat admin/pki/site.key");
+        for about_records in ["prescription/", "pharmacy", site_key.trim()] {
+            assert_eq!(all.contains(about_records), name.starts_with("keeper"), "{name}");
+        }
+    }
+    let expected = ["pki/ca.pem", "pki/client.pem", "pki/client-key.pem"].map(str::to_owned);
+    assert_eq!(files_under(&site.path("admin/bundles/pharmacy")), expected.into());
+}
+
+#[test]
+fn every_certificate_and_the_authority_are_changed_under_load() {
+    let site = Site::new();
+    describe(&site);
+    shell(&site, "sed -i 's/^# shards = .*/shards = 2/' hospital.toml");
+    site.run("init hospital.toml --dir admin --valid-for 10days --site-key").unwrap();
+    let mut nodes = start_from_bundles(&site);
+    TcpStream::connect(("127.0.3.3", site.base_port + 3)).expect("it should listen behind NAT");
+    assert!(call(&site, "machines/pharmacy", "put prescription/1 aspirin"));
+    assert!(!call(&site, "machines/pharmacy", "put patient/1 forged"));
+    shell(&site, "cp admin/cluster.toml machines/pharmacy");
+    let status = site.run("status --config=machines/pharmacy/cluster.toml").unwrap();
+    assert!(status.contains("pharmacy may not administer"), "{status}");
+    assert!(admin(&site, "cert list").unwrap().contains("EXPIRES SOON"));
+
+    admin(&site, "cert new-authority").unwrap();
+    hand_out(&site);
+    shell(&site, "cp -r machines/pharmacy old-pharmacy");
+    admin(&site, "cert issue client pharmacy").unwrap();
+
+    let is_done = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            // It fails if any answer is wrong, or any acknowledged write is missing.
+            let bench = "bench --rate=500 --connections=6 --warm-up=0s --duration=3s --read-back";
+            for run in (0..40).take_while(|_| !is_done.load(Relaxed)) {
+                admin(&site, &format!("{bench} --prefix={run}")).unwrap();
+            }
+        });
+        let names = node_names(&site).join(" ");
+        admin(&site, &format!("cert issue {names}")).unwrap();
+        assert_refused(admin(&site, &format!("cert revoke --earlier {names}")), "may still use");
+        assert_refused(admin(&site, "cert retire-authorities"), "may still use");
+        hand_out(&site);
+        admin(&site, &format!("cert revoke --earlier {names}")).unwrap();
+        assert!(shell(&site, "cat machines/acceptor-7/cluster.toml").contains("revoked_keys"));
+        assert!(!shell(&site, "cat machines/acceptor-*/cluster.toml").contains("prescription"));
+        eventually("a read", || call(&site, "old-pharmacy", "get prescription/1"));
+        admin(&site, "cert retire-authorities").unwrap();
+        hand_out(&site);
+        await_health(&site);
+        is_done.store(true, Relaxed);
+    });
+
+    assert!(call(&site, "machines/pharmacy", "get prescription/1"));
+    assert!(!call(&site, "old-pharmacy", "get prescription/1 --command-timeout=1s"));
+    assert!(!admin(&site, "cert list").unwrap().contains("EXPIRES SOON"));
+    assert!(nodes.iter_mut().all(Running::is_alive));
+}
+
+const OPENSSL_CA: &str = "
+    openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=root -keyout root.key -out root.pem
+    openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=issuing -keyout issuing.key \
+        -out issuing.pem -CA root.pem -CAkey root.key";
+
+#[test]
+fn an_existing_ca_signs_requests_and_later_hands_over_a_key() {
+    let site = Site::new();
+    describe(&site);
+    shell(&site, OPENSSL_CA);
+    site.run("init hospital.toml --dir admin --ca root.pem").unwrap();
+    let sign = |name: &str, extensions: &str| {
+        let script = format!(
+            "openssl req -x509 -in admin/pki/requests/{name}.csr -CA issuing.pem -CAkey issuing.key \
+             -days 20 {extensions} | cat - issuing.pem > signed.pem"
+        );
+        shell(&site, &format!("export OPENSSL_CONF=/dev/null; {script}"));
+        admin(&site, "cert accept signed.pem")
+    };
+    assert_refused(sign("acceptor-3", ""), "lacks the request's alternative names");
+    let id = Cluster::load(site.path("admin/cluster.toml")).unwrap().id;
+    let posing =
+        format!("-addext subjectAltName=IP:127.0.1.1,URI:blindlog://{id}/acceptor/acceptor-3/0");
+    assert_refused(sign("acceptor-3", &posing), "names a host");
+    for name in node_names(&site).iter().map(String::as_str).chain(["client", "pharmacy"]) {
+        sign(name, "-copy_extensions copy").unwrap();
+    }
+    let _nodes = start_from_bundles(&site);
+    assert!(call(&site, "machines/pharmacy", "put prescription/1 aspirin"));
+
+    assert_refused(admin(&site, "cert new-authority --ca root.pem --ca-key issuing.key"), "no CA");
+    admin(&site, "cert new-authority --ca issuing.pem --ca-key issuing.key").unwrap();
+    hand_out(&site);
+    admin(&site, "cert issue --all").unwrap();
+    hand_out(&site);
+    assert!(call(&site, "machines/pharmacy", "get prescription/1"));
+}

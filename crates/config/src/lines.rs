@@ -1,0 +1,127 @@
+//! Finds the lines of `cluster.toml` that a [`Violation`] is about.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use itertools::Itertools;
+use serde::Deserialize;
+use toml::{Spanned, Value};
+
+use crate::Violation;
+
+/// A broken rule, and where to mend it. Something that is missing may have no line.
+#[derive(Debug)]
+pub struct Finding {
+    pub violation: Violation,
+    pub lines: BTreeSet<usize>,
+}
+
+type Table = Spanned<BTreeMap<String, Spanned<Value>>>;
+
+#[derive(Deserialize)]
+struct Tables {
+    quorums: Table,
+    zone: Vec<Table>,
+    node: Vec<Table>,
+    #[serde(default)]
+    client: Vec<Table>,
+    #[serde(default)]
+    shard: Vec<Table>,
+    wan: Option<Table>,
+    inherited_slots: Option<Spanned<Value>>,
+}
+
+/// `text` must have been read as a layout.
+pub fn locate(violations: Vec<Violation>, text: &str) -> Vec<Finding> {
+    let tables = toml::from_str::<Tables>(text).ok();
+    let findings = violations.into_iter().map(|violation| {
+        let offsets = tables.iter().flat_map(|tables| tables.offsets(&violation));
+        Finding { lines: offsets.map(|offset| line_at(text, offset)).collect(), violation }
+    });
+    findings.collect()
+}
+
+pub fn line_at(text: &str, offset: usize) -> usize {
+    1 + text[..offset].matches('\n').count()
+}
+
+impl Tables {
+    fn offsets(&self, violation: &Violation) -> Vec<usize> {
+        use Violation::*;
+        let all = || self.zone.iter().chain(&self.node).chain(&self.client);
+        let named = |name: &str, keys| at(all().filter(|it| has(it, "name", name)), keys);
+        let run_by = |provider: &str| {
+            let key = |zone: &Table| {
+                if zone.get_ref().contains_key("provider") { "provider" } else { "name" }
+            };
+            self.zone.iter().filter(|zone| has(zone, key(zone), provider)).collect_vec()
+        };
+        match violation {
+            Arithmetic(_) | ShareUnheld(_) => at([&self.quorums], &[]),
+            Duplicate { what: "the link between", .. } => at(&self.wan, &["links"]),
+            Duplicate { value, .. } | ReservedName(value) => {
+                let with = |key| at(all().filter(|it| has(it, key, value)), &[key]);
+                ["name", "address", "client", "share"].into_iter().flat_map(with).collect()
+            }
+            UnknownZone { user, .. } if user == "[wan]" => at(&self.wan, &["links"]),
+            UnknownZone { user: node, .. } | KeeperUntrusted { keeper: node, .. } => {
+                named(node, &["zone"])
+            }
+            MissingKey { node, .. } => named(node, &[]),
+            StrayKey { node, key, .. } => named(node, std::slice::from_ref(key)),
+            NoSuchShare { user, .. } => named(user, &["share", "former_shares"]),
+            MixedTrust { provider } => at(run_by(provider), &["trusted"]),
+            ProviderCanRead { provider, .. } => {
+                let zones = run_by(provider);
+                let is_there = |node: &&Table| {
+                    zones
+                        .iter()
+                        .any(|zone| zone.get_ref().get("name") == node.get_ref().get("zone"))
+                };
+                at(self.node.iter().filter(is_there), &["zone"])
+            }
+            TooFewKeepers { .. } => {
+                at(self.node.iter().filter(|it| has(it, "role", "keeper")), &[])
+            }
+            SharedMachine { nodes, .. } => {
+                nodes.iter().flat_map(|node| named(node, &["machine", "address"])).collect()
+            }
+            NoAdministrator => at(self.client.first(), &[]),
+            Seating { shard, .. } => at(self.shard.get(usize::from(shard.0)), &[]),
+            NotOnePerShard { key: "inherited_slots", .. } => {
+                self.inherited_slots.iter().map(|it| it.span().start).collect()
+            }
+            NotOnePerShard { key, .. } => {
+                at(self.zone.iter().filter(|it| it.get_ref().contains_key(*key)), &[key])
+            }
+            TooManyKeepers(_) | TooManyShards(_) => Vec::new(),
+        }
+    }
+}
+
+fn has(table: &Table, key: &str, wanted: &str) -> bool {
+    table.get_ref().get(key).is_some_and(|value| match value.get_ref() {
+        Value::String(text) => text.eq_ignore_ascii_case(wanted),
+        other => other.as_integer().is_some_and(|number| wanted.parse() == Ok(number)),
+    })
+}
+
+/// In each table, the first of `keys` that it has, or else its heading.
+fn at<'a>(tables: impl IntoIterator<Item = &'a Table>, keys: &[&str]) -> Vec<usize> {
+    let offset = |table: &Table| {
+        let value = keys.iter().find_map(|&key| table.get_ref().get(key));
+        value.map_or(table.span(), Spanned::span).start
+    };
+    tables.into_iter().map(offset).collect()
+}
+
+impl fmt::Display for Finding {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.lines.len() {
+            0 => {}
+            1 => write!(f, "line {}: ", self.lines.iter().format(""))?,
+            _ => write!(f, "lines {}: ", self.lines.iter().format(", "))?,
+        }
+        self.violation.fmt(f)
+    }
+}

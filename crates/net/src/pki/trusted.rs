@@ -1,0 +1,57 @@
+//! Changes to `ca.pem`. The last authority in it is the one that issues.
+
+use std::io::ErrorKind;
+use std::path::Path;
+
+use config::{Cluster, KeyId};
+use rustls::pki_types::CertificateDer;
+
+use super::{AUTHORITY, certificate_path, key_path, read_certificates};
+use super::{requests, summary, to_pem, write_whole};
+use crate::badge::key_id;
+use crate::{Error, Result};
+
+/// Lets the first authority in `file` take over, without its key. Earlier ones stay trusted.
+pub fn trust_outside_authority(cluster: &Cluster, file: &Path) -> Result<()> {
+    let certificate = read_certificates(file)?.remove(0);
+    if !summary::parse(&certificate)?.is_ca() {
+        return Err(Error::file(file, "its first certificate is not a CA's"));
+    }
+    let requests = requests::folder(cluster);
+    std::fs::create_dir_all(&requests).map_err(|error| Error::file(&requests, error))?;
+    add(cluster, certificate)?;
+    let key = key_path(cluster, AUTHORITY);
+    match std::fs::remove_file(&key) {
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(Error::file(&key, error)),
+        _ => Ok(()),
+    }
+}
+
+/// Otherwise the authority's key is in this folder, or has gone missing.
+pub fn has_outside_authority(cluster: &Cluster) -> bool {
+    requests::folder(cluster).exists() && !key_path(cluster, AUTHORITY).exists()
+}
+
+pub fn issuing_authority(cluster: &Cluster) -> Result<KeyId> {
+    Ok(key_id(summary::parse(&last(cluster)?)?.public_key().raw))
+}
+
+pub fn retire_earlier_authorities(cluster: &Cluster) -> Result<()> {
+    write(cluster, &[last(cluster)?])
+}
+
+pub(super) fn add(cluster: &Cluster, certificate: CertificateDer<'static>) -> Result<()> {
+    let path = certificate_path(cluster, AUTHORITY);
+    let mut trusted = if path.exists() { read_certificates(&path)? } else { Vec::new() };
+    trusted.retain(|earlier| *earlier != certificate);
+    trusted.push(certificate);
+    write(cluster, &trusted)
+}
+
+fn last(cluster: &Cluster) -> Result<CertificateDer<'static>> {
+    Ok(read_certificates(&certificate_path(cluster, AUTHORITY))?.pop().expect("there is one"))
+}
+
+fn write(cluster: &Cluster, trusted: &[CertificateDer]) -> Result<()> {
+    write_whole(&certificate_path(cluster, AUTHORITY), &to_pem(trusted), 0o644)
+}

@@ -33,8 +33,9 @@ type Options struct {
 // Trial is what a script acts on. Its methods end the script at the first broken promise.
 type Trial struct {
 	*cluster.Cluster
-	Load   *load.Load
-	Random *rand.Rand
+	Load     *load.Load
+	Watchers *load.Watchers
+	Random   *rand.Rand
 
 	clients   []*clientv3.Client // one for each keeper
 	timeline  []string
@@ -46,6 +47,7 @@ type Trial struct {
 type Report struct {
 	Requests, Saved, Refused, Unknown int
 	Faults                            int
+	Events, Watches, Compacted        int             // a watch that fell behind the history counts as compacted
 	Resumptions                       []time.Duration // from a fault within the budget to saved writes
 }
 
@@ -56,6 +58,9 @@ func (r *Report) Add(other Report) {
 	r.Refused += other.Refused
 	r.Unknown += other.Unknown
 	r.Faults += other.Faults
+	r.Events += other.Events
+	r.Watches += other.Watches
+	r.Compacted += other.Compacted
 	r.Resumptions = append(r.Resumptions, other.Resumptions...)
 }
 
@@ -70,6 +75,7 @@ func Run(options Options, script func(*Trial)) (Report, error) {
 	}
 	t := &Trial{Cluster: c, Random: rand.New(rand.NewPCG(options.Seed, 0))}
 	var servers []clientv3.KV
+	var watchers []clientv3.Watcher
 	for _, keeper := range c.Keepers() {
 		client, err := c.Client(keeper)
 		if err != nil {
@@ -77,7 +83,7 @@ func Run(options Options, script func(*Trial)) (Report, error) {
 			return Report{}, err
 		}
 		defer client.Close()
-		t.clients = append(t.clients, client)
+		t.clients, watchers = append(t.clients, client), append(watchers, client)
 		if options.Roaming {
 			if client, err = c.Client(); err != nil {
 				c.Stop()
@@ -89,14 +95,17 @@ func Run(options Options, script func(*Trial)) (Report, error) {
 	}
 	options.Load.Seed = options.Seed
 	t.Load = load.Start(servers, options.Load)
+	t.Watchers = t.Load.Watch(watchers)
 
 	failure := t.play(script)
+	t.Watchers.Stop()
 	t.Load.Stop()
 	if exits := t.unexpectedExits(); exits != nil && fmt.Sprint(failure) != exits.Error() {
 		failure = errors.Join(failure, exits)
 	}
 	c.Stop()
 	failure = errors.Join(failure, history.Check(t.Load.History(), c.Dir), t.panics(), t.leaks())
+	failure = errors.Join(failure, history.CheckWatches(t.Load.History(), t.Watchers.History()))
 	t.count()
 	if failure == nil {
 		return t.report, os.RemoveAll(c.Dir)
@@ -128,6 +137,7 @@ func (t *Trial) play(script func(*Trial)) (failure error) {
 	t.Restore()
 	t.Load.Stop()
 	t.ReadBack(t.Keepers())
+	t.Must(t.Watchers.AwaitCaughtUp(cluster.Patience))
 	return nil
 }
 
@@ -272,6 +282,15 @@ func (t *Trial) leaks() error {
 }
 
 func (t *Trial) count() {
+	for _, watch := range t.Watchers.History() {
+		t.report.Watches++
+		if watch.Compacted {
+			t.report.Compacted++
+		}
+		for _, response := range watch.Responses {
+			t.report.Events += len(response.Events)
+		}
+	}
 	for _, o := range t.Load.History() {
 		t.report.Requests++
 		switch {

@@ -114,13 +114,17 @@ func (w *Watch) followsOn() error {
 
 // hasAll requires exactly the events of each acknowledged change, and one for each record read.
 func (w *Watch) hasAll(told map[int64][]Event, operations []*Operation) error {
-	isDue := func(revision int64) bool { return w.Created < revision && revision <= w.Through() }
+	through := w.Through()
+	isDue := func(revision int64) bool { return w.Created < revision && revision <= through }
 	for _, o := range operations {
 		if o.Outcome != Answered || o.Shard != w.Shard {
 			continue
 		}
 		if o.Returned < w.Opened && o.Revision > w.Created {
 			return fmt.Errorf("a watch began in the past: before it came %v", o)
+		}
+		if o.Revision < w.Created {
+			continue
 		}
 		if events := told[o.Revision]; o.Saved() && (isDue(o.Revision) || events != nil) && !o.explains(events) {
 			return fmt.Errorf("events missed or changed: %v was told as %+v", o, events)

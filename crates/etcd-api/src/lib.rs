@@ -69,12 +69,12 @@ pub async fn serve(host: keeper::Host, stop: impl Future<Output = ()>) -> anyhow
     let api = Arc::new(Api {
         member_id: cluster::member_id(&cluster, &node.name),
         quota: KeeperQuota::new(cluster.shards().len()),
+        tails: watch::Tails::new(cluster.shards().len()),
         cluster,
         host,
         branches: Branches::default(),
         gate,
         readers: Readers::default(),
-        tails: watch::Tails::default(),
         closing: tokio::sync::watch::Sender::new(false),
     });
     api.clone().answer_other_keepers();

@@ -1,4 +1,4 @@
-//! Reads of a shard that this keeper does not hold: both ends of the one extra hop.
+//! Reads and watches of a shard that this keeper does not hold: both ends of the one extra hop.
 
 use std::sync::Arc;
 
@@ -10,17 +10,24 @@ use tonic::Status;
 
 use crate::kv::{Answer, SHORT_READ};
 use crate::quota::ConnectionQuota;
+use crate::watch::{Ask, Source};
 use crate::{Api, errors};
 
 /// As many as may run at once must fit in a link's queue together.
-const LONG_READ: Budget = Budget { keys: usize::MAX, response_bytes: 48 << 20 };
+pub const LONG_READ: Budget = Budget { keys: usize::MAX, response_bytes: 48 << 20 };
 
 #[derive(Serialize, Deserialize)]
-enum Question {
+pub enum Question {
     Read {
         is_long: bool,
         #[serde(skip)]
         request: Bytes,
+    },
+    Watch {
+        shard: ShardId,
+        ask: Ask,
+        #[serde(skip)]
+        watch: Bytes,
     },
 }
 
@@ -71,7 +78,7 @@ impl Api {
         }));
     }
 
-    async fn ask(&self, shard: ShardId, question: Question) -> Outcome<Bytes> {
+    pub async fn ask(&self, shard: ShardId, question: Question) -> Outcome<Bytes> {
         let reply = self.host.ask(shard, encode(question)).await.map_err(errors::refused)?;
         match wire::decode(reply).unwrap_or(Reply::Rejected(Rejection::Malformed)) {
             Reply::Answered(response) => Ok(Ok(response)),
@@ -82,8 +89,12 @@ impl Api {
 
     async fn answer_remotely(&self, keeper: keeper::Handle, question: Bytes) -> Outcome<Bytes> {
         let malformed = || errors::rejected(Rejection::Malformed);
-        let Question::Read { is_long, request } =
-            wire::decode(question).map_err(|_| malformed())?;
+        let (is_long, request) = match wire::decode(question).map_err(|_| malformed())? {
+            Question::Read { is_long, request } => (is_long, request),
+            Question::Watch { shard, ask, watch } => {
+                return Source { api: self, shard }.answer(keeper, ask, watch).await;
+            }
+        };
         let request = Request::decode(request).map_err(errors::rejected)?;
         let snapshot = keeper.read().await.map_err(errors::refused)?;
         let (lanes, budget) = match is_long {
@@ -113,7 +124,7 @@ fn encode(message: impl wire::Message) -> Bytes {
 
 impl wire::Message for Question {
     fn visit_bulk(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
-        let Self::Read { request, .. } = self;
+        let (Self::Read { request, .. } | Self::Watch { watch: request, .. }) = self;
         visit(request);
     }
 }

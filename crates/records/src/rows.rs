@@ -101,12 +101,20 @@ pub struct Record {
 
 impl Counters {
     pub fn load(view: &impl View) -> Result<Self, Error> {
-        let first = Self { revision: 1, compacted: -1, swept: Stamp::default(), history_bytes: 0 };
-        view.get(COUNTERS)?.map_or(Ok(first), |row| decode(&row))
+        Self::decode(view.get(COUNTERS)?)
+    }
+
+    pub fn before_batch(draft: &Draft) -> Result<Self, Error> {
+        Self::decode(draft.under_open(COUNTERS)?)
     }
 
     pub fn save(&self, draft: &mut Draft) {
         draft.put(COUNTERS, &encode(self), Bytes::new());
+    }
+
+    fn decode(row: Option<Row>) -> Result<Self, Error> {
+        let first = Self { revision: 1, compacted: -1, swept: Stamp::default(), history_bytes: 0 };
+        row.map_or(Ok(first), |row| decode(&row))
     }
 }
 
@@ -305,7 +313,7 @@ fn decode<T: DeserializeOwned>(row: &Row) -> Result<T, Error> {
     postcard::from_bytes(row.head()).map_err(|_| inconsistent())
 }
 
-fn inconsistent() -> Error {
+pub fn inconsistent() -> Error {
     Error::damaged("a row of the record store is missing or malformed")
 }
 

@@ -67,6 +67,8 @@ pub fn sweep(draft: &mut Draft, retention: Retention, piece: usize) -> Result<()
     let mut counters = Counters::load(draft)?;
     let bytes_max = if draft.low_on_space() { 0 } else { retention.bytes };
     let expiry = draft.now().checked_sub(retention.age).map_or(0, seconds);
+    // Watchers read the log, so every version must get there before it is deleted.
+    let logged = Counters::before_batch(draft)?.revision;
 
     let mut passed = Vec::new();
     let mut key_bytes = 0;
@@ -75,7 +77,7 @@ pub fn sweep(draft: &mut Draft, retention: Retention, piece: usize) -> Result<()
         let is_due = stamp.revision <= counters.compacted
             || counters.history_bytes > bytes_max
             || version.written_at_seconds < expiry;
-        if !is_due || key_bytes > PIECE_KEY_BYTES_MAX {
+        if !is_due || stamp.revision > logged || key_bytes > PIECE_KEY_BYTES_MAX {
             break;
         }
         counters.compacted = counters.compacted.max(stamp.revision);

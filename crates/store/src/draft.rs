@@ -79,6 +79,12 @@ impl Draft {
         Ok(())
     }
 
+    /// Like [`View::get`], but as it was before the batch that is being written.
+    pub fn under_open(&self, key: &[u8]) -> Result<Option<Row>> {
+        let known = self.ahead.get(key).or_else(|| self.prefetched.get(key).cloned());
+        known.map_or_else(|| self.committed.get(key), Ok)
+    }
+
     /// Undoes all that this command has written.
     pub fn discard(&mut self) {
         while let Some((key, before)) = self.undo.pop() {
@@ -216,11 +222,6 @@ impl Draft {
             }
         };
         self.undo.push((key.into(), before));
-    }
-
-    fn under_open(&self, key: &[u8]) -> Result<Option<Row>> {
-        let known = self.ahead.get(key).or_else(|| self.prefetched.get(key).cloned());
-        known.map_or_else(|| self.committed.get(key), Ok)
     }
 }
 

@@ -23,9 +23,10 @@ use etcd_proto::watch_request::RequestUnion::{CancelRequest, CreateRequest, Prog
 use etcd_proto::{WatchCreateRequest, WatchRequest, WatchResponse};
 use h2::RecvStream;
 use keeper::Refusal;
+use paxos::ShardId;
 use prost::Message;
 use tokio::sync::{mpsc, watch};
-use tokio::task::{AbortHandle, JoinSet};
+use tokio::task::{AbortHandle, JoinError, JoinSet};
 use tonic::Status;
 
 use crate::connection::Connection;
@@ -33,11 +34,13 @@ use crate::grpc::{self, Outgoing, Requests, Responder};
 use crate::quota::{Lane, Lanes};
 use crate::rights::Need;
 use crate::{Api, errors};
-pub use source::Tails;
+pub use source::{Ask, Source, Tails};
 use watcher::Watcher;
 
 /// The id in the answer to a request that made no watch.
 const NO_WATCH: i64 = -1;
+const SPANS_SHARDS: &str = "blindlog: the watch spans shards, whose changes are in no common order; \
+                            watch each partition by itself";
 /// Pages that one call may have in hand. A stalled call leaves room for its connection's others.
 const CALL_PAGES: usize = 4;
 
@@ -55,18 +58,21 @@ struct Call {
 
 /// Responses that go out back to back, and the room that they take.
 struct Letter {
+    shard: ShardId,
     responses: Vec<Bytes>,
     /// How long the client may leave them unread.
     patience: Duration,
     _lanes: Vec<Lane>,
 }
 
+/// A watch's last response, or a reason to end the whole call.
+type Ending = Result<WatchResponse, Status>;
+
 /// Creates and ends the watches of one call.
 struct Watches {
     call: Arc<Call>,
-    /// Each ends with its watch's last response, or with a reason to end the call.
-    tasks: JoinSet<Result<WatchResponse, Status>>,
-    by_id: HashMap<i64, AbortHandle>,
+    tasks: JoinSet<Ending>,
+    by_id: HashMap<i64, (ShardId, AbortHandle)>,
     /// The watches that the client has cancelled, until their tasks have ended.
     cancelled: HashMap<tokio::task::Id, i64>,
     next_id: i64,
@@ -114,7 +120,7 @@ async fn deliver(api: &Api, mut letters: mpsc::Receiver<Letter>, to: &mut Outgoi
         };
         let Some(letter) = letter else { return Some(()) };
         for response in &letter.responses {
-            to.send(&api.header(paxos::ShardId(0)), response.clone(), letter.patience).await?;
+            to.send(&api.header(letter.shard), response.clone(), letter.patience).await?;
         }
     }
 }
@@ -142,7 +148,7 @@ impl Watches {
         match grpc::decode::<WatchRequest>(request?)?.request_union {
             Some(CreateRequest(watch)) => self.create(watch).await?,
             Some(CancelRequest(cancel)) => {
-                if let Some(task) = self.by_id.get(&cancel.watch_id) {
+                if let Some((_, task)) = self.by_id.get(&cancel.watch_id) {
                     task.abort();
                     self.cancelled.insert(task.id(), cancel.watch_id);
                 }
@@ -159,70 +165,66 @@ impl Watches {
         if watch.key.is_empty() {
             watch.key = Bytes::from_static(&[0]);
         }
-        let room = match self.admit(&watch) {
-            Ok(room) => room,
+        let refusal =
+            |reason: &str| WatchResponse { watch_id: NO_WATCH, created: true, ..cancelled(reason) };
+        let (shard, room) = match self.admit(&watch) {
+            Ok(admitted) => admitted,
             Err(reason) => {
-                call.tell(WatchResponse { watch_id: NO_WATCH, created: true, ..cancelled(reason) })
-                    .await;
+                call.tell(ShardId(0), refusal(reason)).await;
                 return Ok(());
             }
         };
+        let source = Source { api: &call.connection.api, shard };
+        let begun = source.begin(&watch).await.map_err(|_| call.unavailable())?;
+        if !begun.cancel_reason.is_empty() {
+            call.tell(shard, refusal(&begun.cancel_reason)).await;
+            return Ok(());
+        }
         if watch.watch_id == 0 {
             let mut ids = self.next_id..;
             watch.watch_id = ids.find(|id| !self.by_id.contains_key(id)).expect("few are in use");
             self.next_id = ids.start;
         }
-        let watch_id = watch.watch_id;
-        let begun =
-            call.connection.api.begin_watch(&watch).await.map_err(|_| call.unavailable())?;
-        call.tell(WatchResponse {
-            header: begun.header,
-            watch_id,
-            created: true,
-            ..Default::default()
-        })
-        .await;
+        let (header, watch_id) = (begun.header, watch.watch_id);
+        call.tell(shard, WatchResponse { header, watch_id, created: true, ..Default::default() })
+            .await;
         if begun.canceled {
-            call.tell(WatchResponse { watch_id, ..begun }).await;
+            call.tell(shard, WatchResponse { watch_id, ..begun }).await;
             return Ok(());
         }
         if watch.start_revision == 0 {
             watch.start_revision = revision(&begun) + 1;
         }
-        self.by_id.insert(watch_id, self.tasks.spawn(Watcher::new(call, watch, room).run()));
+        let task = self.tasks.spawn(Watcher::new(call, shard, watch, room).run());
+        self.by_id.insert(watch_id, (shard, task));
         Ok(())
     }
 
-    /// The texts are etcd's.
-    fn admit(&self, watch: &WatchCreateRequest) -> Result<Lane, &'static str> {
+    /// The texts are etcd's, where it has one.
+    fn admit(&self, watch: &WatchCreateRequest) -> Result<(ShardId, Lane), &'static str> {
+        let Connection { api, quota, .. } = &*self.call.connection;
         self.call.check_rights(watch)?;
         if !matches!(watch.range_end[..], [] | [0]) && watch.key >= watch.range_end {
-            Err("mvcc: watcher range is empty")
-        } else if watch.watch_id != 0 && self.by_id.contains_key(&watch.watch_id) {
-            Err("mvcc: duplicate watch ID provided on the WatchStream")
-        } else {
-            self.call
-                .connection
-                .quota
-                .watch(watch.encoded_len())
-                .ok_or("etcdserver: too many requests")
+            return Err("mvcc: watcher range is empty");
         }
+        if watch.watch_id != 0 && self.by_id.contains_key(&watch.watch_id) {
+            return Err("mvcc: duplicate watch ID provided on the WatchStream");
+        }
+        let shard = api.cluster.partitioning.shard_of_range(&watch.key, &watch.range_end);
+        let room = quota.watch(watch.encoded_len());
+        Ok((shard.ok_or(SPANS_SHARDS)?, room.ok_or("etcdserver: too many requests")?))
     }
 
-    async fn bury(
-        &mut self,
-        ended: Result<Result<WatchResponse, Status>, tokio::task::JoinError>,
-    ) -> Result<(), Status> {
+    async fn bury(&mut self, ended: Result<Ending, JoinError>) -> Result<(), Status> {
         let last = match ended {
-            Ok(last) => last?,
+            Ok(ending) => ending?,
             Err(aborted) => {
-                let watch_id = self.cancelled[&aborted.id()];
-                WatchResponse { watch_id, ..cancelled("") }
+                WatchResponse { watch_id: self.cancelled[&aborted.id()], ..cancelled("") }
             }
         };
-        let task = self.by_id.remove(&last.watch_id).expect("a task has its id until it ends");
+        let (shard, task) = self.by_id.remove(&last.watch_id).expect("an id outlasts its task");
         self.cancelled.remove(&task.id());
-        self.call.tell(last).await;
+        self.call.tell(shard, last).await;
         Ok(())
     }
 }
@@ -235,14 +237,20 @@ impl Call {
             .map_err(|_| "rpc error: code = PermissionDenied desc = etcdserver: permission denied")
     }
 
-    async fn tell(&self, response: WatchResponse) {
-        self.send(vec![response], Duration::MAX, Vec::new()).await;
+    async fn tell(&self, shard: ShardId, response: WatchResponse) {
+        self.send(shard, vec![response], Duration::MAX, Vec::new()).await;
     }
 
-    async fn send(&self, responses: Vec<WatchResponse>, patience: Duration, lanes: Vec<Lane>) {
+    async fn send(
+        &self,
+        shard: ShardId,
+        responses: Vec<WatchResponse>,
+        patience: Duration,
+        lanes: Vec<Lane>,
+    ) {
         let responses = responses.into_iter().map(|it| it.encode_to_vec().into()).collect();
         // If the client has gone, the call is about to be dropped.
-        _ = self.outbox.send(Letter { responses, patience, _lanes: lanes }).await;
+        _ = self.outbox.send(Letter { shard, responses, patience, _lanes: lanes }).await;
     }
 
     /// Stock clients pass `no leader` on to their caller. On any other text they resume their

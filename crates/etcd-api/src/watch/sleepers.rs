@@ -71,8 +71,8 @@ impl Sleepers {
         beds.iter().for_each(|bed| self.wake(bed, quiet_until));
     }
 
-    pub fn wake_all(&mut self, quiet_until: i64) {
-        let stems = std::mem::take(&mut self.by_stem_length).into_values();
+    pub fn wake_all(self, quiet_until: i64) {
+        let stems = self.by_stem_length.into_values();
         for sleeper in stems.flat_map(HashMap::into_values).flat_map(HashMap::into_values) {
             _ = sleeper.alarm.send(quiet_until);
         }

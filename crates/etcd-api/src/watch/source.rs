@@ -1,112 +1,245 @@
-//! The three questions that a watch asks of its shard. No answer depends on an earlier one: all
-//! that a watch has seen is in its start revision.
+//! The three questions that a watch asks of its shard: here if this keeper holds the shard, and
+//! else at its leader. No answer depends on an earlier one, since all that a watch has seen is in
+//! its start revision. So each may come from another keeper.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use bytes::Bytes;
 use etcd_proto::{WatchCreateRequest, WatchResponse};
+use keeper::Handle;
 use parking_lot::Mutex;
-use records::{Failure, Rejection};
+use paxos::ShardId;
+use prost::Message;
+use records::{Budget, Failure, Rejection};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 use tonic::Status;
 
 use super::tail::{Lull, Tail};
-use crate::kv::{LONG_READ, SHORT_READ, off_thread};
-use crate::quota::{ConnectionQuota, Lane};
-use crate::{Api, errors};
+use super::{SPANS_SHARDS, cancelled};
+use crate::kv::{LONG_READ, SHORT_READ};
+use crate::quota::{ConnectionQuota, Lane, Lanes};
+use crate::remote::{self, Outcome, Question, sorted_out};
+use crate::{Api, errors, grpc};
+
+/// The longest wait for something that cannot wake a watch.
+const POLL: Duration = Duration::from_secs(1);
+
+/// One for each shard, while anyone watches it here.
+pub struct Tails(Vec<Mutex<Option<Arc<Tail>>>>);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Ask {
+    Begin,
+    Wait(Duration),
+    Page { is_long: bool },
+}
+
+/// A shard, wherever it is.
+#[derive(Clone, Copy)]
+pub struct Source<'a> {
+    pub api: &'a Api,
+    pub shard: ShardId,
+}
+
+/// A shard that this keeper holds.
+struct Local<'a> {
+    api: &'a Api,
+    shard: ShardId,
+    keeper: Handle,
+}
 
 /// Some events, and the room that they take.
 pub struct Page {
     pub response: WatchResponse,
     pub lanes: Vec<Lane>,
-    /// Whether others may be waiting for its lanes.
+    /// Whether other connections may be waiting for its lanes.
     pub is_long: bool,
 }
 
-#[derive(Default)]
-pub struct Tails(Mutex<Option<Arc<Tail>>>);
+impl Tails {
+    pub fn new(shards: usize) -> Self {
+        Self((0..shards).map(|_| Mutex::default()).collect())
+    }
+}
 
-impl Api {
+impl<'a> Source<'a> {
     /// As [`records::watch::begin`], after every write that was acknowledged before the call.
-    pub(super) async fn begin_watch(
-        &self,
-        watch: &WatchCreateRequest,
-    ) -> Result<WatchResponse, Status> {
-        Ok(self.confirm(watch).await?.1)
+    pub async fn begin(self, watch: &WatchCreateRequest) -> Result<WatchResponse, Status> {
+        let begun = match self.local() {
+            Some(local) => local.begin(watch).await?,
+            None => self.ask_for_response(Ask::Begin, watch).await?,
+        };
+        Ok(begun.unwrap_or_else(refusal))
     }
 
-    pub(super) async fn await_news(
-        &self,
+    /// Returns as soon as there may be news for `watch`, and at the latest after `patience`, or
+    /// within a second of `nudge`.
+    pub async fn wait(
+        self,
         watch: &WatchCreateRequest,
-        impatience: impl Future<Output = ()>,
+        patience: Duration,
+        nudge: impl Future<Output = ()>,
     ) -> Result<Lull, Status> {
-        self.tail(watch).await?.wait(watch, impatience).await
+        match self.local() {
+            Some(local) => local.wait(watch, patience, nudge).await,
+            None => {
+                let lull = self
+                    .ask(Ask::Wait(patience.min(POLL)), watch)
+                    .await?
+                    .map_err(errors::rejected)?;
+                postcard::from_bytes(&lull).map_err(|_| errors::rejected(Rejection::Malformed))
+            }
+        }
     }
 
     /// As [`records::watch::page`]. Like a read, it is first tried as a short one.
-    pub(super) async fn read_page(
-        &self,
+    pub async fn page(
+        self,
         watch: &WatchCreateRequest,
         quota: &ConnectionQuota,
     ) -> Result<Page, Status> {
-        let tail = self.tail(watch).await?;
-        let reader = |budget| {
-            let ((snapshot, recent), watch) = (tail.since(watch.start_revision)?, watch.clone());
-            Ok::<_, Status>(move || {
-                records::watch::page(&snapshot, recent.as_ref(), &watch, budget)
-            })
+        let read = async |is_long, budget| match self.local() {
+            Some(local) => local.page(watch, budget, &self.api.quota.short_reads).await,
+            None => self.ask_for_response(Ask::Page { is_long }, watch).await,
         };
-        let (ours, thread) = (quota.watch_pages.wait().await, self.quota.short_reads.wait().await);
-        let read = reader(SHORT_READ)?;
-        let short = self.readers.run(move || {
+        let mut lanes = vec![quota.watch_pages.wait().await];
+        let mut page = read(false, SHORT_READ).await?;
+        let is_long = matches!(page, Err(Rejection::ResponseTooLarge));
+        if is_long {
+            lanes.extend([quota.long_reads.wait().await, self.api.quota.long_reads.wait().await]);
+            page = read(true, LONG_READ).await?;
+        }
+        Ok(Page { response: page.unwrap_or_else(refusal), lanes, is_long })
+    }
+
+    /// The other end of [`Self::ask`].
+    pub async fn answer(self, keeper: Handle, ask: Ask, watch: Bytes) -> Outcome<Bytes> {
+        let Self { api, shard } = self;
+        let (local, watch) = (Local { api, shard, keeper }, grpc::decode(watch)?);
+        let response = match ask {
+            Ask::Begin => local.begin(&watch).await?,
+            Ask::Wait(patience) => {
+                let lull = local.wait(&watch, patience, std::future::pending()).await?;
+                return Ok(Ok(postcard::to_stdvec(&lull).expect("a Vec has room").into()));
+            }
+            Ask::Page { is_long: false } => {
+                local.page(&watch, SHORT_READ, &api.quota.short_reads).await?
+            }
+            Ask::Page { is_long: true } => {
+                local.page(&watch, remote::LONG_READ, &api.quota.long_reads).await?
+            }
+        };
+        Ok(response.map(|response| response.encode_to_vec().into()))
+    }
+
+    fn local(self) -> Option<Local<'a>> {
+        let Self { api, shard } = self;
+        api.host.shard(shard).map(|keeper| Local { api, shard, keeper })
+    }
+
+    async fn ask(self, ask: Ask, watch: &WatchCreateRequest) -> Outcome<Bytes> {
+        let (shard, watch) = (self.shard, watch.encode_to_vec().into());
+        self.api.ask(shard, Question::Watch { shard, ask, watch }).await
+    }
+
+    async fn ask_for_response(
+        self,
+        ask: Ask,
+        watch: &WatchCreateRequest,
+    ) -> Outcome<WatchResponse> {
+        match self.ask(ask, watch).await? {
+            Ok(response) => grpc::decode(response).map(Ok),
+            Err(rejection) => Ok(Err(rejection)),
+        }
+    }
+}
+
+impl Local<'_> {
+    async fn begin(&self, watch: &WatchCreateRequest) -> Outcome<WatchResponse> {
+        let (_, snapshot) = self.confirm().await?;
+        let watch = watch.clone();
+        let begin = move || records::watch::begin(&snapshot, &watch);
+        sorted_out(self.read(&self.api.quota.short_reads, begin).await)
+    }
+
+    async fn wait(
+        &self,
+        watch: &WatchCreateRequest,
+        patience: Duration,
+        nudge: impl Future<Output = ()>,
+    ) -> Result<Lull, Status> {
+        // No change announces that a range has come to span shards. The next page will tell.
+        let may_branch =
+            self.api.cluster.partitioning.has_branches() && !watch.range_end.is_empty();
+        let impatience = async {
+            tokio::select! {
+                () = nudge => {}
+                () = sleep(if may_branch { patience.min(POLL) } else { patience }) => {}
+            }
+        };
+        let lull = self.tail().await?.wait(watch, impatience).await?;
+        Ok(Lull { has_news: lull.has_news || may_branch, ..lull })
+    }
+
+    async fn page(
+        &self,
+        watch: &WatchCreateRequest,
+        budget: Budget,
+        lanes: &Lanes,
+    ) -> Outcome<WatchResponse> {
+        let (snapshot, recent) = self.tail().await?.since(watch.start_revision)?;
+        let watch = watch.clone();
+        let page = move || records::watch::page(&snapshot, recent.as_ref(), &watch, budget);
+        sorted_out(self.read(lanes, page).await)
+    }
+
+    async fn tail(&self) -> Result<Arc<Tail>, Status> {
+        let running = self.place().lock().clone().filter(|tail| !tail.has_ended());
+        match running {
+            Some(tail) => Ok(tail),
+            None => Ok(self.confirm().await?.0),
+        }
+    }
+
+    /// Gives a confirmed snapshot, and a tail through which all that follows it will pass.
+    async fn confirm(&self) -> Result<(Arc<Tail>, store::Snapshot), Status> {
+        let store = self.keeper.applied().borrow().store;
+        let snapshot = self.keeper.read().await.map_err(errors::refused)?;
+        let first = snapshot.clone();
+        let read = self.read(&self.api.quota.short_reads, move || records::revision(&first));
+        let revision = read.await.map_err(|fault| errors::failed(Failure::Fault(fault)))?;
+        let mut tail = self.place().lock();
+        tail.take_if(|tail| tail.has_ended());
+        let start = || Tail::start(self.keeper.clone(), store, snapshot.clone(), revision);
+        Ok((tail.get_or_insert_with(start).clone(), snapshot))
+    }
+
+    fn place(&self) -> &Mutex<Option<Arc<Tail>>> {
+        &self.api.tails.0[usize::from(self.shard.0)]
+    }
+
+    async fn read<T: Send + 'static>(
+        &self,
+        lanes: &Lanes,
+        read: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let thread = lanes.wait().await;
+        let read = self.api.readers.run(move || {
             let _thread = thread;
             read()
         });
-        match short.await {
-            Err(Failure::Rejected(Rejection::ResponseTooLarge)) => drop(ours),
-            outcome => {
-                let response = outcome.map_err(errors::failed)?;
-                return Ok(Page { response, lanes: vec![ours], is_long: false });
-            }
-        }
-
-        let lanes = vec![quota.long_reads.wait().await, self.quota.long_reads.wait().await];
-        let read = reader(LONG_READ)?;
-        let (outcome, lanes) = off_thread(move || (read(), lanes)).await;
-        let response = match outcome {
-            Err(Failure::Rejected(Rejection::ResponseTooLarge)) => {
-                super::cancelled("blindlog: one revision's events are too large to send")
-            }
-            outcome => outcome.map_err(errors::failed)?,
-        };
-        Ok(Page { response, lanes, is_long: true })
+        read.await
     }
+}
 
-    async fn tail(&self, watch: &WatchCreateRequest) -> Result<Arc<Tail>, Status> {
-        let running = self.tails.0.lock().clone().filter(|tail| !tail.has_ended());
-        match running {
-            Some(tail) => Ok(tail),
-            None => Ok(self.confirm(watch).await?.0),
+fn refusal(rejection: Rejection) -> WatchResponse {
+    match rejection {
+        Rejection::SpansShards => cancelled(SPANS_SHARDS),
+        Rejection::ResponseTooLarge => {
+            cancelled("blindlog: one revision's events are too large to send")
         }
-    }
-
-    /// Also sees to it that all that follows the confirmed revision passes through a tail.
-    async fn confirm(
-        &self,
-        watch: &WatchCreateRequest,
-    ) -> Result<(Arc<Tail>, WatchResponse), Status> {
-        let keeper =
-            self.host.shard(paxos::ShardId(0)).filter(|_| self.cluster.shards().len() == 1);
-        let keeper = keeper.ok_or_else(|| errors::unsupported("Watch with shards"))?;
-        let store = keeper.applied().borrow().store;
-        let snapshot = keeper.read().await.map_err(errors::refused)?;
-        let (thread, watch) = (self.quota.short_reads.wait().await, watch.clone());
-        let read = self.readers.run(move || {
-            let _thread = thread;
-            records::watch::begin(&snapshot, &watch).map(|begun| (snapshot, begun))
-        });
-        let (snapshot, begun) = read.await.map_err(|fault| errors::failed(fault.into()))?;
-        let mut tail = self.tails.0.lock();
-        tail.take_if(|tail| tail.has_ended());
-        let start = || Tail::start(keeper.clone(), store, snapshot, super::revision(&begun));
-        Ok((tail.get_or_insert_with(start).clone(), begun))
+        rejection => cancelled(&rejection.to_string()),
     }
 }

@@ -1,9 +1,9 @@
 //! A [`Tail`] follows this keeper's log for as long as anyone watches it, and wakes the watches
 //! that each batch concerns. Each batch is read once, on a thread that no write waits for.
 //!
-//! It starts from a confirmed snapshot, so an old or empty disk has caught up by then. It has its
-//! place confirmed again every second, and ends if that fails or the store starts over: watchers
-//! must not take a keeper that hears nothing for a cluster in which nothing happens.
+//! It starts from a confirmed snapshot, so an old or empty disk has caught up by then. While the log
+//! stands still it has its place confirmed every second, because a keeper that hears nothing must
+//! not pass for a cluster in which nothing happens. It ends if that fails, or the store starts over.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,7 +12,9 @@ use etcd_proto::WatchCreateRequest;
 use keeper::{Handle, Refusal};
 use parking_lot::Mutex;
 use records::watch::{Recent, Run};
+use serde::{Deserialize, Serialize};
 use store::Snapshot;
+use tokio::time::{sleep, timeout};
 use tonic::Status;
 
 use super::sleepers::{Bed, Sleepers};
@@ -20,6 +22,8 @@ use crate::errors;
 use crate::kv::off_thread;
 
 const CONFIRM_INTERVAL: Duration = Duration::from_secs(1);
+/// Long enough for an election.
+const CONFIRM_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a tail goes on after its last use.
 const LINGER: Duration = Duration::from_secs(10);
 const READ_BYTES: usize = 4 << 20;
@@ -36,6 +40,7 @@ struct State {
 }
 
 /// What a watch learns by waiting.
+#[derive(Serialize, Deserialize)]
 pub struct Lull {
     /// Nothing concerns it up to this revision.
     pub quiet_until: i64,
@@ -78,52 +83,53 @@ impl Tail {
             Err(quiet_until) => return Ok(Lull { quiet_until, has_news: true }),
         };
         let sleep = Sleep { tail: self, bed };
-        tokio::select! {
+        let quiet_until = tokio::select! {
             biased;
-            until = &mut woken => return Ok(Lull { quiet_until: until.map_err(|_| ended())?, has_news: true }),
-            () = impatience => drop(sleep),
-        }
-        let quiet_until = woken.await.map_err(|_| ended())?;
-        self.with(|state| Lull { quiet_until, has_news: quiet_until < state.recent.revision() })
+            quiet_until = &mut woken => quiet_until,
+            () = impatience => {
+                drop(sleep);
+                woken.await
+            }
+        };
+        let quiet_until = quiet_until.map_err(|_| ended())?;
+        let has_news = self.with(|state| quiet_until < state.recent.revision()).unwrap_or(false);
+        Ok(Lull { quiet_until, has_news })
     }
 
     async fn run(self: Arc<Self>, keeper: Handle, store: u32) {
-        tokio::select! {
-            _ = self.follow(&keeper, store) => {}
-            _ = self.confirm(&keeper) => {}
+        self.follow(&keeper, store).await;
+        if let Some(state) = self.0.lock().take() {
+            state.sleepers.wake_all(state.recent.revision());
         }
-        // The sleepers wake to find their alarms gone.
-        *self.0.lock() = None;
     }
 
     async fn follow(self: &Arc<Self>, keeper: &Handle, store: u32) -> Option<()> {
         let mut applied = keeper.applied();
-        let (mut seen, mut revision) = self
-            .0
-            .lock()
-            .as_ref()
-            .map(|state| (state.snapshot.clone(), state.recent.revision()))?;
-        loop {
+        let first = |state: &State| (state.snapshot.clone(), state.recent.revision());
+        let (mut seen, mut revision) = self.0.lock().as_ref().map(first)?;
+        let is_in_use =
+            |state: &State| !state.sleepers.is_empty() || state.used_at.elapsed() < LINGER;
+        while self.0.lock().as_ref().is_some_and(is_in_use) {
             let end = seen.applied();
-            let now = *applied.wait_for(|now| now.store != store || now.end > end).await.ok()?;
-            if now.store != store {
-                return None;
-            }
+            let news = async {
+                applied.wait_for(|now| now.store != store || now.end > end).await.map(|now| *now)
+            };
+            let confirmation = async {
+                sleep(CONFIRM_INTERVAL).await;
+                matches!(
+                    timeout(CONFIRM_PATIENCE, keeper.read()).await,
+                    Ok(Ok(_) | Err(Refusal::Busy))
+                )
+            };
+            tokio::select! {
+                now = news => now.ok().filter(|now| now.store == store)?,
+                is_confirmed = confirmation => if is_confirmed { continue } else { break },
+            };
             let tail = self.clone();
             // The store remembers its fault, and the keeper acts on it.
             (seen, revision) = off_thread(move || tail.advance(&seen, revision)).await.ok()?;
         }
-    }
-
-    async fn confirm(&self, keeper: &Handle) {
-        let is_in_use =
-            |state: &State| !state.sleepers.is_empty() || state.used_at.elapsed() < LINGER;
-        while self.0.lock().as_ref().is_some_and(is_in_use) {
-            tokio::time::sleep(CONFIRM_INTERVAL).await;
-            if let Err(Refusal::NoLeader | Refusal::TimedOut) = keeper.read().await {
-                return;
-            }
-        }
+        None
     }
 
     /// Takes in all that was applied since `seen`, which keeps those entries from being trimmed.
@@ -159,12 +165,7 @@ impl Tail {
 impl State {
     fn add(&mut self, run: Run) {
         let before = self.recent.revision();
-        match run.changes() {
-            Some(changes) => {
-                changes.iter().for_each(|change| self.sleepers.wake_concerned(change, before))
-            }
-            None => self.sleepers.wake_all(before),
-        }
+        run.changes().iter().for_each(|change| self.sleepers.wake_concerned(change, before));
         self.recent.push(run);
     }
 }

@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use etcd_proto::{ResponseHeader, WatchCreateRequest, WatchResponse};
+use paxos::ShardId;
 use prost::Message;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 use tonic::Status;
 
-use super::source::Page;
+use super::source::{Page, Source};
 use super::{Call, cancelled, revision};
 use crate::grpc::STALL_TIMEOUT;
 use crate::quota::Lane;
@@ -19,12 +20,15 @@ use crate::quota::Lane;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 /// The tail is seldom further behind a confirmed read than this.
 const GOAL_PAUSE: Duration = Duration::from_millis(2);
+/// A shard that gives no answer for this long is not just changing its leader.
+const OUTAGE: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A response is cut into fragments of about this size, for a watch that asks for that.
 const FRAGMENT_BYTES: usize = 2 << 20;
 
 pub struct Watcher {
     call: Arc<Call>,
+    shard: ShardId,
     /// Its start revision moves on, and is always the first that the client has not been told of.
     watch: WatchCreateRequest,
     progress_requests: watch::Receiver<()>,
@@ -35,11 +39,12 @@ pub struct Watcher {
 }
 
 impl Watcher {
-    pub fn new(call: Arc<Call>, mut watch: WatchCreateRequest, room: Lane) -> Self {
+    pub fn new(call: Arc<Call>, shard: ShardId, mut watch: WatchCreateRequest, room: Lane) -> Self {
         watch.start_revision = watch.start_revision.max(1);
         let progress_requests = call.progress_requests.subscribe();
         Self {
             call,
+            shard,
             watch,
             progress_requests,
             progress_goal: None,
@@ -52,66 +57,67 @@ impl Watcher {
     /// client tries another keeper, unless that would break off watches that are doing well.
     pub async fn run(mut self) -> Result<WatchResponse, Status> {
         let call = self.call.clone();
+        let source = Source { api: &call.connection.api, shard: self.shard };
         loop {
             let served = call.served.clone();
-            if let Ok(last) = self.follow().await {
-                return Ok(last);
-            }
+            let asked_at = loop {
+                let asked_at = Instant::now();
+                match self.step(source).await {
+                    Ok(None) => {}
+                    Ok(Some(last)) => return Ok(last),
+                    Err(_) => break asked_at,
+                }
+            };
             drop(served);
             loop {
-                if call.requires_leader || Arc::strong_count(&call.served) == 1 {
+                let is_alone = Arc::strong_count(&call.served) == 1;
+                if asked_at.elapsed() > OUTAGE && (call.requires_leader || is_alone) {
                     return Err(call.unavailable());
                 }
                 sleep(RETRY_PAUSE).await;
-                if call.connection.api.begin_watch(&self.watch).await.is_ok() {
+                if source.begin(&self.watch).await.is_ok() {
                     break;
                 }
             }
         }
     }
 
-    async fn follow(&mut self) -> Result<WatchResponse, Status> {
-        let call = self.call.clone();
-        loop {
-            if self.progress_requests.borrow_and_update().has_changed() {
-                self.progress_goal =
-                    Some(revision(&call.connection.api.begin_watch(&self.watch).await?));
-            }
-            let lull = call.connection.api.await_news(&self.watch, self.impatience()).await?;
-            self.pass(lull.quiet_until).await;
-            if !lull.has_news {
-                continue;
-            }
-            let turn = call.pages.wait().await;
-            let mut page =
-                call.connection.api.read_page(&self.watch, &call.connection.quota).await?;
-            if let Err(reason) = call.check_rights(&self.watch) {
+    /// Waits for news and sends a page of it. Returns the watch's last response, if it has ended.
+    async fn step(&mut self, source: Source<'_>) -> Result<Option<WatchResponse>, Status> {
+        if self.progress_requests.borrow_and_update().has_changed() {
+            self.progress_goal = Some(revision(&source.begin(&self.watch).await?));
+        }
+        let mut requests = self.progress_requests.clone();
+        let nudge = async { _ = requests.changed().await };
+        let lull = source.wait(&self.watch, self.patience(), nudge).await?;
+        let mut through = lull.quiet_until;
+        self.watch.start_revision = self.watch.start_revision.max(through + 1);
+        if lull.has_news {
+            let turn = self.call.pages.wait().await;
+            let mut page = source.page(&self.watch, &self.call.connection.quota).await?;
+            if let Err(reason) = self.call.check_rights(&self.watch) {
                 page.response = cancelled(reason);
             }
             page.response.watch_id = self.watch.watch_id;
             if page.response.canceled {
-                return Ok(page.response);
+                return Ok(Some(page.response));
             }
             page.lanes.push(turn);
-            let through = revision(&page.response);
+            through = revision(&page.response);
             self.send(page).await;
-            self.pass(through).await;
         }
+        self.pass(through).await;
+        Ok(None)
     }
 
-    /// Ends when there is progress to report, or has been a request for it.
-    fn impatience(&self) -> impl Future<Output = ()> + use<> {
-        let mut requests = self.progress_requests.clone();
-        let due = match self.progress_goal {
-            Some(_) => Instant::now() + GOAL_PAUSE,
-            None => self.spoke_at + PROGRESS_INTERVAL,
-        };
-        let has_timer = self.watch.progress_notify || self.progress_goal.is_some();
-        async move {
-            tokio::select! {
-                _ = requests.changed() => {}
-                () = sleep_until(due), if has_timer => {}
+    /// How long until there may be progress to report.
+    fn patience(&self) -> Duration {
+        match self.progress_goal {
+            Some(_) => GOAL_PAUSE,
+            None if self.watch.progress_notify => {
+                PROGRESS_INTERVAL.saturating_sub(self.spoke_at.elapsed())
             }
+            None => Duration::MAX,
         }
     }
 
@@ -119,7 +125,7 @@ impl Watcher {
         if !response.events.is_empty() {
             let responses = if self.watch.fragment { fragments(response) } else { vec![response] };
             let patience = if is_long { STALL_TIMEOUT } else { Duration::MAX };
-            self.call.send(responses, patience, lanes).await;
+            self.call.send(self.shard, responses, patience, lanes).await;
             self.spoke_at = Instant::now();
         }
     }
@@ -139,9 +145,9 @@ impl Watcher {
         self.watch.start_revision = revision + 1;
         if is_asked || is_due {
             let header = Some(ResponseHeader { revision, ..Default::default() });
-            self.call
-                .tell(WatchResponse { header, watch_id: self.watch.watch_id, ..Default::default() })
-                .await;
+            let progress =
+                WatchResponse { header, watch_id: self.watch.watch_id, ..Default::default() };
+            self.call.tell(self.shard, progress).await;
         }
     }
 }

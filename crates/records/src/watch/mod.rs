@@ -14,7 +14,7 @@ use store::{Error, View};
 
 use crate::range::{header, key_value};
 use crate::rows::{Counters, Facts, Latest, Record, Stamp, Version};
-use crate::{Budget, Failure};
+use crate::{Budget, Failure, check_range};
 pub use recent::{Recent, Run};
 
 /// A page ends with the first revision that takes it past either of these.
@@ -88,7 +88,8 @@ impl Change {
 }
 
 /// The revision of `view` in a header, or a cancellation if `watch` starts before its history.
-pub fn begin(view: &impl View, watch: &WatchCreateRequest) -> Result<WatchResponse, Error> {
+pub fn begin(view: &impl View, watch: &WatchCreateRequest) -> Result<WatchResponse, Failure> {
+    check_range(view, &watch.key, &watch.range_end)?;
     let counters = Counters::load(view)?;
     let first = if watch.start_revision == 0 { 0 } else { first_revision(view, &counters, watch)? };
     Ok(if watch.start_revision < first {
@@ -108,6 +109,7 @@ pub fn page(
     watch: &WatchCreateRequest,
     budget: Budget,
 ) -> Result<WatchResponse, Failure> {
+    check_range(view, &watch.key, &watch.range_end)?;
     let counters = Counters::load(view)?;
     let page = Page { view, watch, compacted: counters.compacted, budget };
     if let Some(recent) = recent {

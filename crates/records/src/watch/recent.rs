@@ -11,7 +11,7 @@ use etcd_proto::WatchCreateRequest;
 use store::Error;
 
 use super::{Change, PAGE_CHANGES};
-use crate::rows::{Stamp, Version};
+use crate::rows::{Stamp, Version, inconsistent};
 
 /// Values are slices of their batches, which the store keeps in memory for longer anyway.
 const BYTES_MAX: usize = 64 << 20;
@@ -29,25 +29,20 @@ pub struct Run {
     changes: Vec<Change>,
     last: i64,
     bytes: usize,
-    /// False if the sweep took some before they ever reached the log, as on a full disk.
-    is_whole: bool,
 }
 
 impl Run {
     /// `revision` is the last one before `entry`. Gives `None` if the entry adds none.
     pub fn read(entry: &Entry, revision: i64) -> Result<Option<Self>, Error> {
-        let mut run =
-            Self { changes: Vec::new(), last: revision, bytes: entry.batch.len(), is_whole: true };
+        let mut run = Self { changes: Vec::new(), last: revision, bytes: entry.batch.len() };
         for (row_key, row) in store::writes(entry)? {
             // An older version is only being moved or swept.
             let stamp = Stamp::from_row_key(row_key).filter(|stamp| stamp.revision > revision);
             let Some(stamp) = stamp else { continue };
             run.last = stamp.revision;
-            run.is_whole &= row.is_some();
-            if let Some((head, value)) = row {
-                run.bytes += size_of::<Change>() + head.len();
-                run.changes.push(Change::new(stamp, Version::from_head(head)?, Some(value)));
-            }
+            let (head, value) = row.ok_or_else(inconsistent)?;
+            run.bytes += size_of::<Change>() + head.len();
+            run.changes.push(Change::new(stamp, Version::from_head(head)?, Some(value)));
         }
         Ok((run.last > revision).then_some(run))
     }
@@ -56,9 +51,8 @@ impl Run {
         self.last
     }
 
-    /// `None` if some are unknown.
-    pub fn changes(&self) -> Option<&[Change]> {
-        self.is_whole.then_some(&self.changes)
+    pub fn changes(&self) -> &[Change] {
+        &self.changes
     }
 }
 
@@ -73,10 +67,6 @@ impl Recent {
 
     /// `run` must follow the last one.
     pub fn push(&mut self, run: Run) {
-        if !run.is_whole {
-            *self = Self::after(run.last);
-            return;
-        }
         self.last = run.last;
         self.bytes += run.bytes;
         self.runs.push_back(Arc::new(run));

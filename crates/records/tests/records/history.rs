@@ -36,14 +36,16 @@ fn history_expires_by_age_and_an_idle_store_writes_nothing() {
 
 #[test]
 fn history_stays_at_its_size_under_full_batches() {
-    let mut rig = Rig::new(Retention { bytes: 100_000, ..FOREVER });
+    // More than one batch, since the newest is never swept.
+    let mut rig = Rig::new(Retention { bytes: 500_000, ..FOREVER });
+    rig.write_all((0..4000).map(|n| put(n % 50, vec![0; 61])));
     for _ in 0..20 {
         rig.write_all((0..4000).map(|n| put(n % 50, vec![0; 61])));
         let versions = rig.rows() - 1 - 2 * 50;
-        assert!((900..=1100).contains(&versions), "{versions} past versions of 100 bytes");
+        assert!((4500..=5500).contains(&versions), "{versions} past versions of 100 bytes");
     }
-    assert_eq!(rig.value_at("7", rig.revision() - 1100), Err(Rejection::Compacted));
-    assert!(rig.value_at("7", rig.revision() - 900).unwrap().is_some());
+    assert_eq!(rig.value_at("7", rig.revision() - 5500), Err(Rejection::Compacted));
+    assert!(rig.value_at("7", rig.revision() - 4500).unwrap().is_some());
 }
 
 #[test]

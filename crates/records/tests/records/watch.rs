@@ -115,11 +115,12 @@ fn the_compacted_revision_is_told_whole_or_not_at_all() {
 }
 
 #[test]
-fn a_change_swept_in_its_own_batch_cancels_and_leaves_no_gap() {
+fn a_watch_that_keeps_up_is_told_all_though_no_history_is_kept() {
     let (mut rig, mut recent) = (Rig::new(Retention { bytes: 0, ..FOREVER }), Recent::after(1));
-    let view = write(&mut rig, &mut recent, (0..100).map(|_| put("a", "value")));
-    assert!(recent.since(2).is_none());
-    assert_eq!(recent.quiet_until(&watch("a", "", 2)), 1);
+    write(&mut rig, &mut recent, (0..50).flat_map(|_| [put("a", "value"), delete("a", "")]));
+    rig.settle();
+    let view = rig.reader.snapshot();
+    assert_eq!(pages(&view, Some(&recent), watch("a", "", 2)).concat().len(), 100);
     assert!(page(&view, None, &watch("a", "", 2), UNLIMITED).unwrap().canceled);
 }
 

@@ -28,6 +28,10 @@ type Options struct {
 	Sharing string         // "ssms" (also when empty) or "shamir"
 	WAN     bool           // the delays of the larkspur profile
 	Tuning  map[string]any // keys of cluster.toml's [tuning] table
+	Shards  int            // one if zero
+
+	// SpareKeeper adds a fourth keeper with no seat in any shard, which must forward all it is asked.
+	SpareKeeper bool
 }
 
 // Cluster is ten processes, their folder, and a relay on each link between two of them.
@@ -35,6 +39,7 @@ type Cluster struct {
 	Dir   string
 	Nodes Nodes
 
+	shards int
 	ports  *portBlock
 	relays []*relay
 }
@@ -46,7 +51,7 @@ func Start(options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{ports: ports}
+	c := &Cluster{ports: ports, shards: max(1, options.Shards)}
 	if err := c.boot(options); err != nil {
 		c.Stop()
 		return nil, fmt.Errorf("starting a cluster in %s: %w", c.Dir, err)
@@ -108,6 +113,11 @@ func (c *Cluster) boot(options Options) (err error) {
 	if err := c.generate(options); err != nil {
 		return err
 	}
+	if options.SpareKeeper {
+		if err := c.addSpareKeeper(); err != nil {
+			return err
+		}
+	}
 	if err := c.configure(options.Tuning); err != nil {
 		return err
 	}
@@ -126,6 +136,9 @@ func (c *Cluster) generate(options Options) error {
 	}
 	if options.WAN {
 		dev.Args = append(dev.Args, "--wan", "larkspur")
+	}
+	if c.shards > 1 {
+		dev.Args = append(dev.Args, "--shards", strconv.Itoa(c.shards))
 	}
 	var complaints strings.Builder
 	dev.Stderr = &complaints
@@ -149,6 +162,34 @@ func (c *Cluster) generate(options Options) error {
 	}
 	if err := dev.Wait(); !ready {
 		return fmt.Errorf("`blindlog dev` never became ready (%v): %s", err, &complaints)
+	}
+	return nil
+}
+
+// addSpareKeeper names the seats, if `dev` has not, and has all certificates issued anew.
+func (c *Cluster) addSpareKeeper() error {
+	var layout struct{ Node Nodes }
+	var config map[string]any
+	text, err := os.ReadFile(c.Config())
+	if err := errors.Join(err, toml.Unmarshal(text, &layout), toml.Unmarshal(text, &config)); err != nil {
+		return err
+	}
+	if config["shard"] == nil {
+		seats := map[string][]string{}
+		for _, n := range layout.Node {
+			seats[n.Role+"s"] = append(seats[n.Role+"s"], n.Name)
+		}
+		config["shard"] = []any{seats}
+	}
+	config["node"] = append(config["node"].([]any), map[string]any{
+		"name": "keeper-spare", "role": "keeper", "zone": "site-b", "machine": "pretend-spare",
+		"address": loopback(c.ports.first + 100), "client": loopback(c.ports.first + 101),
+	})
+	if err := errors.Join(writeTOML(c.Config(), config), os.RemoveAll(c.PKI(""))); err != nil {
+		return err
+	}
+	if output, err := exec.Command(Binary(), "certify", "--config", c.Config()).CombinedOutput(); err != nil {
+		return fmt.Errorf("`blindlog certify` (%w): %s", err, output)
 	}
 	return nil
 }

@@ -69,7 +69,7 @@ func (c *Cluster) LeaderAmong(keepers Nodes) (leader *Node, err error) {
 	return leader, err
 }
 
-// AwaitHealthy waits until one keeper leads, the others stand by and all acceptors vote.
+// AwaitHealthy waits until a keeper leads (or one for each shard), the others stand by and all acceptors vote.
 func (c *Cluster) AwaitHealthy() error { return c.AwaitInService(c.Nodes) }
 
 // AwaitInService is AwaitHealthy for some of the nodes, which must include a keeper.
@@ -78,7 +78,8 @@ func (c *Cluster) AwaitInService(nodes Nodes) error {
 		following := nodes.Where(func(n *Node) bool {
 			return status[n.Name] == "standby" || status[n.Name] == "voting"
 		})
-		return len(status.leaders(nodes)) == 1 && len(following) == len(nodes)-1
+		leaders := len(status.leaders(nodes))
+		return 1 <= leaders && leaders <= c.shards && leaders+len(following) == len(nodes)
 	})
 }
 

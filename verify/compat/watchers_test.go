@@ -103,3 +103,42 @@ func TestCutOffKeeperSendsItsWatchersAway(t *testing.T) {
 		t.Errorf("%v would not make a stock client resume elsewhere", err)
 	}
 }
+
+func TestOneCallWatchesSeveralShards(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{Shards: 4, SpareKeeper: true})
+	for _, keeper := range []*cluster.Node{c.Keepers()[0], c.Keepers()[3]} {
+		client := connect(t, c, keeper)
+		folder := func(i int) string { return fmt.Sprintf("%s/%d/", keeper, i) }
+		var watches []clientv3.WatchChan
+		for i := range 20 {
+			watches = append(watches, client.Watch(bounded(t), folder(i), clientv3.WithPrefix()))
+		}
+		shards := map[uint64]bool{}
+		for i, watch := range watches {
+			put, err := client.Put(bounded(t), folder(i)+"name", "")
+			must(t, err)
+			told := <-watch
+			if len(told.Events) != 1 || told.Events[0].Kv.ModRevision != put.Header.Revision || told.Header.ClusterId != put.Header.ClusterId {
+				t.Fatalf("%s told %+v of %+v", keeper, told, put)
+			}
+			shards[told.Header.ClusterId] = true
+		}
+		if len(shards) != 4 {
+			t.Errorf("the watches were on %d shards", len(shards))
+		}
+
+		// A key in a partition below the watched one is in another shard, so it must end the watch.
+		_, err := client.Put(bounded(t), folder(0)+"notes/1", "")
+		must(t, err)
+		if told, isOpen := <-watches[0]; isOpen {
+			t.Errorf("a watch that came to span shards was told %+v", told)
+		}
+		for _, prefix := range []string{"", keeper.Name + "/", folder(0)} {
+			told := <-client.Watch(bounded(t), prefix, clientv3.WithPrefix())
+			if !strings.Contains(fmt.Sprint(told.Err()), "the watch spans shards") {
+				t.Errorf("a watch on %q was told %+v", prefix, told)
+			}
+		}
+	}
+}

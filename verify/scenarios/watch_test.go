@@ -6,6 +6,7 @@ package scenarios
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -17,17 +18,43 @@ import (
 	"blindlog/verify/trial"
 )
 
+var allHistory = map[string]any{"history_bytes": "4GiB"}
+
 func TestWatchesOutliveTheirKeepers(t *testing.T) {
-	inBothModes(t, map[string]any{"history_bytes": "4GiB"}, func(t *trial.Trial) {
+	inBothModes(t, allHistory, func(t *trial.Trial) {
 		t.Prepare(t.Keepers())
 		for _, harm := range []trial.Harm{trial.Kill, trial.Isolate, trial.Wipe, trial.RollBack} {
 			t.Survive(harm, cluster.Nodes{t.Leader()})
 		}
-		t.Must(t.Watchers.AwaitCaughtUp(cluster.Patience))
-		for _, watch := range t.Watchers.History() {
-			t.Require(!watch.Compacted, "%v was cancelled, though all history is kept", watch)
-		}
+		requireNoneCompacted(t)
 	})
+}
+
+func TestWatchesThroughAKeeperWithNoSeat(t *testing.T) {
+	t.Parallel()
+	for _, shards := range []int{1, 4} {
+		t.Run(fmt.Sprint(shards, " shards"), func(t *testing.T) {
+			t.Parallel()
+			options := trial.Options{Tuning: allHistory, Load: load.Light, Shards: shards, SpareKeeper: true}
+			report, err := trial.Run(options, func(t *trial.Trial) {
+				for i, harm := range []trial.Harm{trial.Kill, trial.Freeze, trial.Wipe, trial.Isolate} {
+					t.Survive(harm, t.Keepers()[i:i+1])
+				}
+				requireNoneCompacted(t)
+			})
+			t.Logf("%+v", report)
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func requireNoneCompacted(t *trial.Trial) {
+	t.Must(t.Watchers.AwaitCaughtUp(cluster.Patience))
+	for _, watch := range t.Watchers.History() {
+		t.Require(!watch.Compacted, "%v was cancelled, though all history is kept", watch)
+	}
 }
 
 // The control: watchers that are each denied one real event must be caught.

@@ -28,6 +28,9 @@ type Options struct {
 	Load    load.Options
 	Roaming bool   // the load's clients know all keepers, as an application's do, and not one each
 	Seed    uint64 // decides the requests and the faults, though not how they interleave
+
+	Shards      int
+	SpareKeeper bool
 }
 
 // Trial is what a script acts on. Its methods end the script at the first broken promise.
@@ -69,7 +72,9 @@ func (r *Report) Add(other Report) {
 func Run(options Options, script func(*Trial)) (Report, error) {
 	tuning := maps.Clone(eagerCleaning)
 	maps.Copy(tuning, options.Tuning)
-	c, err := cluster.Start(cluster.Options{Sharing: options.Sharing, WAN: options.WAN, Tuning: tuning})
+	c, err := cluster.Start(cluster.Options{
+		Sharing: options.Sharing, WAN: options.WAN, Tuning: tuning, Shards: options.Shards, SpareKeeper: options.SpareKeeper,
+	})
 	if err != nil {
 		return Report{}, err
 	}

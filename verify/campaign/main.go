@@ -2,6 +2,7 @@
 // failures beyond them, and a random soak, all under recorded load.
 //
 //	go run ./campaign -soak 1000 -parallel 4
+//	go run ./campaign -shards 4 -parallel 4
 package main
 
 import (
@@ -31,6 +32,7 @@ func main() {
 	seed := flag.Uint64("seed", 1, "decides the faults and the requests")
 	heavy := flag.Bool("heavy", false, "300 clients that never pause, instead of about 1,000 requests a second")
 	parallel := flag.Int("parallel", 1, "clusters at a time")
+	shards := flag.Int("shards", 1, "logs in each cluster; more than one adds the rounds that move them")
 	only := flag.String("only", "", "run only the rounds whose names match this regular expression")
 	flag.Parse()
 	wanted, err := regexp.Compile(*only)
@@ -48,10 +50,11 @@ func main() {
 	var clusters errgroup.Group
 	clusters.SetLimit(*parallel)
 	began := time.Now()
-	for number, r := range plan(*soakFaults) {
+	for number, r := range plan(*soakFaults, *shards) {
 		// Modes alternate, so two runs with consecutive seeds put every round through both.
 		sharing := []string{"ssms", "shamir"}[(*seed+uint64(number))%2]
-		options := trial.Options{Sharing: sharing, Load: weight, Seed: *seed<<16 + uint64(number)}
+		options := r.layout
+		options.Sharing, options.Load, options.Seed = sharing, weight, *seed<<16+uint64(number)
 		if !wanted.MatchString(r.name()) {
 			continue
 		}
@@ -63,7 +66,7 @@ func main() {
 			fmt.Printf("%6.0fs  %-22s %-6s %3d faults %8d requests  ",
 				time.Since(began).Seconds(), r.name(), sharing, report.Faults, report.Requests)
 			if err != nil {
-				fmt.Printf("FAILED (again: -seed %d -soak %d -heavy=%t -only '^%s$')\n%v\n", *seed, *soakFaults, *heavy, r.name(), err)
+				fmt.Printf("FAILED (again: -seed %d -soak %d -shards %d -heavy=%t -only '^%s$')\n%v\n", *seed, *soakFaults, *shards, *heavy, r.name(), err)
 			} else {
 				fmt.Println("ok")
 			}

@@ -19,6 +19,7 @@ type round struct {
 	part     string
 	number   int
 	episodes []episode
+	layout   trial.Options // its shards and spares
 }
 
 const episodesPerRound = 15
@@ -31,10 +32,10 @@ func (r round) script(t *trial.Trial) {
 	}
 }
 
-func plan(soakFaults int) (rounds []round) {
+func plan(soakFaults, shards int) (rounds []round) {
 	add := func(part string, episodes []episode) {
 		for number, some := range slices.Collect(slices.Chunk(episodes, episodesPerRound)) {
-			rounds = append(rounds, round{part, number, some})
+			rounds = append(rounds, round{part, number, some, trial.Options{Shards: shards}})
 		}
 	}
 	add("pairs", pairsOfMachines())
@@ -42,6 +43,9 @@ func plan(soakFaults int) (rounds []round) {
 	add("zones", zones())
 	add("beyond-budget", beyondBudget())
 	add("soak", slices.Repeat([]episode{randomEpisode}, soakFaults))
+	if shards > 1 {
+		rounds = append(rounds, shardedRounds(shards, soakFaults)...)
+	}
 	return rounds
 }
 
@@ -63,7 +67,7 @@ func forPairs(size int, victims func(t *trial.Trial, i, j int) cluster.Nodes) (e
 		for j := range i {
 			episodes = append(episodes,
 				func(t *trial.Trial) { survive(t, trial.Kill, victims(t, i, j)) },
-				func(t *trial.Trial) { survive(t, oneOf(t, others), victims(t, i, j)) })
+				func(t *trial.Trial) { survive(t, trial.OneOf(t, others), victims(t, i, j)) })
 		}
 	}
 	return episodes
@@ -98,7 +102,7 @@ func beyondBudget() (episodes []episode) {
 }
 
 func randomEpisode(t *trial.Trial) {
-	oneOf(t, []episode{mixedHarms, mixedHarms, mixedHarms, flurry, flurry, cutLinks, coldStart, damagedDisks})(t)
+	trial.OneOf(t, []episode{mixedHarms, mixedHarms, mixedHarms, flurry, flurry, cutLinks, coldStart, damagedDisks})(t)
 }
 
 // Up to two keepers and two acceptors each suffer their own harm, one shortly after another.
@@ -106,8 +110,8 @@ func mixedHarms(t *trial.Trial) {
 	victims := t.Pick(1+t.Random.IntN(2), t.Acceptors()).And(t.Pick(t.Random.IntN(3), t.Keepers())...)
 	t.Prepare(victims)
 	for _, victim := range t.Pick(len(victims), victims) {
-		t.Inflict(oneOf(t, trial.Harms), cluster.Nodes{victim})
-		pause(t, 400*time.Millisecond)
+		t.Inflict(trial.OneOf(t, trial.Harms), cluster.Nodes{victim})
+		t.Pause(400 * time.Millisecond)
 	}
 	endure(t, victims)
 }
@@ -119,13 +123,13 @@ func flurry(t *trial.Trial) {
 	t.Prepare(mayForget)
 	for range 2 + t.Random.IntN(4) {
 		if t.Random.IntN(3) == 0 {
-			t.Inflict(oneOf(t, trial.Harms), t.Pick(1+t.Random.IntN(3), mayForget))
+			t.Inflict(trial.OneOf(t, trial.Harms), t.Pick(1+t.Random.IntN(3), mayForget))
 		} else {
-			t.Inflict(oneOf(t, trial.Outages), t.Pick(1+t.Random.IntN(5), t.Nodes))
+			t.Inflict(trial.OneOf(t, trial.Outages), t.Pick(1+t.Random.IntN(5), t.Nodes))
 		}
-		pause(t, 1500*time.Millisecond)
+		t.Pause(1500 * time.Millisecond)
 		t.Release()
-		pause(t, 500*time.Millisecond)
+		t.Pause(500 * time.Millisecond)
 	}
 	t.Restore()
 }
@@ -143,17 +147,17 @@ func coldStart(t *trial.Trial) {
 	victims := t.Pick(t.Random.IntN(3), t.Acceptors()).And(t.Pick(1+t.Random.IntN(3), t.Keepers())...)
 	t.Prepare(victims)
 	t.Inflict(trial.Kill, t.Nodes)
-	t.Inflict(oneOf(t, []trial.Harm{trial.Wipe, trial.RollBack}), victims)
+	t.Inflict(trial.OneOf(t, []trial.Harm{trial.Wipe, trial.RollBack}), victims)
 	for _, node := range t.Pick(len(t.Nodes), t.Nodes) {
 		t.Revive(cluster.Nodes{node})
-		pause(t, 400*time.Millisecond)
+		t.Pause(400 * time.Millisecond)
 	}
 	t.Restore()
 }
 
 func damagedDisks(t *trial.Trial) {
 	victims := t.Pick(1+t.Random.IntN(2), t.Acceptors()).And(t.Pick(t.Random.IntN(4), t.Keepers())...)
-	t.Spoil(oneOf(t, trial.Damages), victims)
+	t.Spoil(trial.OneOf(t, trial.Damages), victims)
 	t.Recuperate(victims)
 }
 
@@ -170,15 +174,9 @@ func survive(t *trial.Trial, harm trial.Harm, victims cluster.Nodes) {
 func endure(t *trial.Trial, victims cluster.Nodes) {
 	others := t.Keepers().Except(victims...)
 	t.ExpectService(others)
-	if pause(t, 2*time.Second); t.Random.IntN(10) == 0 {
+	if t.Pause(2 * time.Second); t.Random.IntN(10) == 0 {
 		time.Sleep(12 * time.Second)
 	}
 	t.Work(others)
 	t.Restore()
-}
-
-func oneOf[T any](t *trial.Trial, choices []T) T { return choices[t.Random.IntN(len(choices))] }
-
-func pause(t *trial.Trial, longest time.Duration) {
-	time.Sleep(time.Duration(t.Random.Int64N(int64(longest))))
 }

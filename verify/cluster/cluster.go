@@ -28,10 +28,11 @@ type Options struct {
 	Sharing string         // "ssms" (also when empty) or "shamir"
 	WAN     bool           // the delays of the larkspur profile
 	Tuning  map[string]any // keys of cluster.toml's [tuning] table
-	Shards  int            // one if zero
 
-	// SpareKeeper adds a fourth keeper with no seat in any shard, which must forward all it is asked.
-	SpareKeeper bool
+	Shards         int  // one if zero
+	PartitionDepth int  // needs shards
+	Spares         bool // a twin for each node, for Enlarge to add; needs shards
+	SpareKeeper    bool // a fourth keeper with no seat in any shard, which must forward all it is asked
 }
 
 // Cluster is ten processes, their folder, and a relay on each link between two of them.
@@ -39,7 +40,10 @@ type Cluster struct {
 	Dir   string
 	Nodes Nodes
 
-	shards int
+	// Only with shards.
+	Spares   Nodes // not in cluster.toml yet
+	Operator *Node // runs the commands that change the cluster
+
 	ports  *portBlock
 	relays []*relay
 }
@@ -51,7 +55,7 @@ func Start(options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{ports: ports, shards: max(1, options.Shards)}
+	c := &Cluster{ports: ports}
 	if err := c.boot(options); err != nil {
 		c.Stop()
 		return nil, fmt.Errorf("starting a cluster in %s: %w", c.Dir, err)
@@ -93,7 +97,7 @@ func Binary() string {
 
 // Stop ends every process and frees the ports. The folder stays.
 func (c *Cluster) Stop() {
-	c.Nodes.Kill()
+	c.Outside(nil).Kill()
 	for _, r := range c.relays {
 		r.close()
 	}
@@ -118,7 +122,7 @@ func (c *Cluster) boot(options Options) (err error) {
 			return err
 		}
 	}
-	if err := c.configure(options.Tuning); err != nil {
+	if err := c.configure(options); err != nil {
 		return err
 	}
 	if err := errors.Join(c.Nodes.Wipe(), c.Nodes.Start()); err != nil {
@@ -134,11 +138,11 @@ func (c *Cluster) generate(options Options) error {
 	if options.Sharing != "" {
 		dev.Args = append(dev.Args, "--sharing", options.Sharing)
 	}
+	if options.Shards > 1 {
+		dev.Args = append(dev.Args, "--shards", strconv.Itoa(options.Shards))
+	}
 	if options.WAN {
 		dev.Args = append(dev.Args, "--wan", "larkspur")
-	}
-	if c.shards > 1 {
-		dev.Args = append(dev.Args, "--shards", strconv.Itoa(c.shards))
 	}
 	var complaints strings.Builder
 	dev.Stderr = &complaints
@@ -166,37 +170,9 @@ func (c *Cluster) generate(options Options) error {
 	return nil
 }
 
-// addSpareKeeper names the seats, if `dev` has not, and has all certificates issued anew.
-func (c *Cluster) addSpareKeeper() error {
-	var layout struct{ Node Nodes }
-	var config map[string]any
-	text, err := os.ReadFile(c.Config())
-	if err := errors.Join(err, toml.Unmarshal(text, &layout), toml.Unmarshal(text, &config)); err != nil {
-		return err
-	}
-	if config["shard"] == nil {
-		seats := map[string][]string{}
-		for _, n := range layout.Node {
-			seats[n.Role+"s"] = append(seats[n.Role+"s"], n.Name)
-		}
-		config["shard"] = []any{seats}
-	}
-	config["node"] = append(config["node"].([]any), map[string]any{
-		"name": "keeper-spare", "role": "keeper", "zone": "site-b", "machine": "pretend-spare",
-		"address": loopback(c.ports.first + 100), "client": loopback(c.ports.first + 101),
-	})
-	if err := errors.Join(writeTOML(c.Config(), config), os.RemoveAll(c.PKI(""))); err != nil {
-		return err
-	}
-	if output, err := exec.Command(Binary(), "certify", "--config", c.Config()).CombinedOutput(); err != nil {
-		return fmt.Errorf("`blindlog certify` (%w): %s", err, output)
-	}
-	return nil
-}
-
 // configure adds the tuning, and gives each node a copy of cluster.toml in which every other
 // node's address is a relay's.
-func (c *Cluster) configure(tuning map[string]any) error {
+func (c *Cluster) configure(options Options) error {
 	text, err := os.ReadFile(c.Config())
 	if err != nil {
 		return err
@@ -207,12 +183,15 @@ func (c *Cluster) configure(tuning map[string]any) error {
 		return err
 	}
 	c.Nodes = layout.Node
-	if len(tuning) > 0 {
+	if len(options.Tuning) > 0 {
 		merged := map[string]any{}
 		generated, _ := config["tuning"].(map[string]any)
 		maps.Copy(merged, generated)
-		maps.Copy(merged, tuning)
+		maps.Copy(merged, options.Tuning)
 		config["tuning"] = merged
+	}
+	if options.Shards > 1 {
+		return c.configurePool(options, config, string(text))
 	}
 	if err := writeTOML(c.Config(), config); err != nil {
 		return err
@@ -264,9 +243,7 @@ func writeTOML(path string, config map[string]any) error {
 }
 
 // Keepers are the trusted nodes, which serve clients.
-func (c *Cluster) Keepers() Nodes {
-	return c.Nodes.Where(func(n *Node) bool { return n.Role == "keeper" })
-}
+func (c *Cluster) Keepers() Nodes { return c.Nodes.Keepers() }
 
 // Acceptors are the nodes that hold shares.
 func (c *Cluster) Acceptors() Nodes { return c.Nodes.Except(c.Keepers()...) }

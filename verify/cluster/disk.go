@@ -27,7 +27,7 @@ func (nodes Nodes) Wipe() error {
 func (nodes Nodes) SaveImage() error {
 	for _, n := range nodes {
 		Nodes{n}.Freeze()
-		err := replaceFolder(n.image(), n.Data())
+		err := errors.Join(replaceFolder(n.image(), n.Data()), copyFile(n.image()+".toml", n.config()))
 		Nodes{n}.Thaw()
 		if err != nil {
 			return err
@@ -42,6 +42,11 @@ func (nodes Nodes) RollBack() error {
 	for _, n := range nodes {
 		if err := replaceFolder(n.Data(), n.image()); err != nil {
 			return err
+		}
+		if n.storesConfig {
+			if err := copyFile(n.config(), n.image()+".toml"); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -32,7 +32,7 @@ func (c *Cluster) Cut(these, those Nodes) {
 }
 
 // Isolate cuts a group off from all other nodes.
-func (c *Cluster) Isolate(nodes Nodes) { c.Cut(nodes, c.Nodes.Except(nodes...)) }
+func (c *Cluster) Isolate(nodes Nodes) { c.Cut(nodes, c.Outside(nodes)) }
 
 // Heal ends all cuts.
 func (c *Cluster) Heal() {

@@ -18,8 +18,13 @@ type Node struct {
 	Name, Role, Zone string
 	Address          string // where peers reach it
 	Client           string // where clients reach a keeper
+	Share            int    // an acceptor's
 
 	Env []string // added to the environment from its next start on
+
+	public       string   // where the switchboard answers for it
+	storesConfig bool     // its cluster.toml changes, and so is part of its disk
+	command      []string // its arguments, if not those of `serve`
 
 	dir     string
 	process *os.Process
@@ -60,6 +65,9 @@ func (n *Node) start() error {
 	}
 	fmt.Fprintf(log, "--- started by verify at %s\n", time.Now().UTC().Format(time.RFC3339Nano))
 	serve := exec.Command(Binary(), "serve", "--config", n.config(), "--node", n.Name)
+	if n.command != nil {
+		serve = exec.Command(Binary(), n.command...)
+	}
 	serve.Env = append(os.Environ(), n.Env...)
 	serve.Stdout, serve.Stderr = log, log
 	serve.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -148,6 +156,11 @@ func (nodes Nodes) signal(signal syscall.Signal) {
 // Where selects nodes.
 func (nodes Nodes) Where(wanted func(*Node) bool) Nodes {
 	return slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return !wanted(n) })
+}
+
+// Keepers selects the keepers.
+func (nodes Nodes) Keepers() Nodes {
+	return nodes.Where(func(n *Node) bool { return n.Role == "keeper" })
 }
 
 // Except leaves nodes out.

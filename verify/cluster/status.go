@@ -19,48 +19,57 @@ type Details struct {
 	Promised, End     int // an acceptor's
 }
 
-type nodeReport struct {
-	Name, State string
-	Details     Details
+type survey struct {
+	Nodes []struct {
+		Name, State string
+		Details     Details
+	}
+	Shards []Shard
+}
+
+func (s survey) status() Status {
+	status := Status{}
+	for _, node := range s.Nodes {
+		status[node.Name] = node.State
+	}
+	return status
 }
 
 // Status runs `blindlog status --json`.
 func (c *Cluster) Status() (Status, error) {
-	reports, err := c.survey()
-	status := Status{}
-	for _, report := range reports {
-		status[report.Name] = report.State
-	}
-	return status, err
+	report, err := c.survey()
+	return report.status(), err
 }
 
 // Details runs the same command, for each node's figures by name.
 func (c *Cluster) Details() (map[string]Details, error) {
-	reports, err := c.survey()
+	report, err := c.survey()
 	details := map[string]Details{}
-	for _, report := range reports {
-		details[report.Name] = report.Details
+	for _, node := range report.Nodes {
+		details[node.Name] = node.Details
 	}
 	return details, err
 }
 
-func (c *Cluster) survey() ([]nodeReport, error) {
+func (c *Cluster) survey() (report survey, err error) {
 	// An unwell cluster may be reported with a non-zero exit code, so only the output counts.
 	output, exit := exec.Command(Binary(), "status", "--config", c.Config(), "--json").Output()
-	var report struct{ Nodes []nodeReport }
 	if err := json.Unmarshal(output, &report); err != nil {
-		return nil, fmt.Errorf("`blindlog status` (%v): %w", exit, err)
+		return report, fmt.Errorf("`blindlog status` (%v): %w", exit, err)
 	}
-	return report.Nodes, nil
+	return report, nil
 }
 
-// Leader waits until exactly one keeper says that it leads.
+// Leader waits until exactly one keeper says that it leads; with shards, the first of them.
 func (c *Cluster) Leader() (*Node, error) { return c.LeaderAmong(c.Keepers()) }
 
 // LeaderAmong waits until exactly one of these keepers says that it leads.
 func (c *Cluster) LeaderAmong(keepers Nodes) (leader *Node, err error) {
-	err = c.await(fmt.Sprint("one leader among ", keepers), func(status Status) bool {
-		leaders := status.leaders(keepers)
+	err = c.await(fmt.Sprint("one leader among ", keepers), func(report survey) bool {
+		leaders := report.status().leaders(keepers)
+		if c.Sharded() {
+			leaders = keepers.Where(func(n *Node) bool { return n.Name == report.Shards[0].Leader })
+		}
 		if len(leaders) == 1 {
 			leader = leaders[0]
 		}
@@ -69,17 +78,22 @@ func (c *Cluster) LeaderAmong(keepers Nodes) (leader *Node, err error) {
 	return leader, err
 }
 
-// AwaitHealthy waits until a keeper leads (or one for each shard), the others stand by and all acceptors vote.
-func (c *Cluster) AwaitHealthy() error { return c.AwaitInService(c.Nodes) }
+// AwaitHealthy waits until one keeper leads, the others stand by and all acceptors vote.
+func (c *Cluster) AwaitHealthy() error {
+	if c.Sharded() {
+		return c.await("service in every shard", survey.shardsInService)
+	}
+	return c.AwaitInService(c.Nodes)
+}
 
-// AwaitInService is AwaitHealthy for some of the nodes, which must include a keeper.
+// AwaitInService is AwaitHealthy for some of one shard's nodes, which must include a keeper.
 func (c *Cluster) AwaitInService(nodes Nodes) error {
-	return c.await(fmt.Sprint("service from ", nodes), func(status Status) bool {
+	return c.await(fmt.Sprint("service from ", nodes), func(report survey) bool {
+		status := report.status()
 		following := nodes.Where(func(n *Node) bool {
 			return status[n.Name] == "standby" || status[n.Name] == "voting"
 		})
-		leaders := len(status.leaders(nodes))
-		return 1 <= leaders && leaders <= c.shards && leaders+len(following) == len(nodes)
+		return len(status.leaders(nodes)) == 1 && len(following) == len(nodes)-1
 	})
 }
 
@@ -87,14 +101,14 @@ func (s Status) leaders(nodes Nodes) Nodes {
 	return nodes.Where(func(n *Node) bool { return s[n.Name] == "leader" })
 }
 
-func (c *Cluster) await(what string, reached func(Status) bool) error {
+func (c *Cluster) await(what string, reached func(survey) bool) error {
 	for deadline := time.Now().Add(Patience); ; time.Sleep(100 * time.Millisecond) {
-		status, err := c.Status()
-		if err != nil || reached(status) {
+		report, err := c.survey()
+		if err != nil || reached(report) {
 			return err
 		}
 		if time.Now().After(deadline) {
-			return fmt.Errorf("waited %v for %s; status: %v", Patience, what, status)
+			return fmt.Errorf("waited %v for %s; status: %v %v", Patience, what, report.status(), report.Shards)
 		}
 	}
 }

@@ -129,12 +129,17 @@ func answer(r history.Request, header *etcdserverpb.ResponseHeader, found ...*mv
 	return a
 }
 
-// failure holds the server to its word: these three errors say that nothing was done.
+// IsRefusal holds the server to its word: these three errors say that nothing was done.
+func IsRefusal(err error) bool {
+	refusals := []error{rpctypes.ErrGRPCNoLeader, rpctypes.ErrGRPCRequestTooManyRequests, rpctypes.ErrGRPCNoSpace}
+	return slices.ContainsFunc(refusals, func(refusal error) bool {
+		return errors.Is(err, refusal) || errors.Is(err, rpctypes.Error(refusal))
+	})
+}
+
 func failure(err error) (history.Answer, error) {
-	for _, refusal := range []error{rpctypes.ErrGRPCNoLeader, rpctypes.ErrGRPCRequestTooManyRequests, rpctypes.ErrGRPCNoSpace} {
-		if errors.Is(err, refusal) || errors.Is(err, rpctypes.Error(refusal)) {
-			return history.Answer{Outcome: history.Refused}, err
-		}
+	if IsRefusal(err) {
+		return history.Answer{Outcome: history.Refused}, err
 	}
 	return history.Answer{Outcome: history.Unknown}, err
 }

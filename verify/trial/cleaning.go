@@ -6,12 +6,12 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"blindlog/verify/cluster"
-	"blindlog/verify/load"
 )
 
 // eagerCleaning makes compaction run all through a trial, so that faults land in the middle of it.
@@ -21,17 +21,17 @@ var eagerCleaning = map[string]any{
 	"history_bytes":   "256KiB",
 }
 
-// Churn overwrites one record, through the keeper, until that many bytes have been saved.
+// Churn overwrites one record in each shard, through the keeper, until each has saved that many bytes.
 func (t *Trial) Churn(keeper *cluster.Node, bytes int) {
 	const valueBytes, atOnce = 128 << 10, 8
 	for ; bytes > 0; bytes -= atOnce * valueBytes {
 		t.Insist(func(ctx context.Context) error {
 			var puts errgroup.Group
-			for range atOnce {
+			for _, partition := range slices.Repeat(t.Partitions, atOnce) {
 				puts.Go(func() error {
 					value := make([]byte, valueBytes)
 					_, _ = rand.Read(value) // never fails
-					_, err := t.ClientOf(keeper).Put(ctx, load.KeyMark+"churn", string(value))
+					_, err := t.ClientOf(keeper).Put(ctx, partition+"churn", string(value))
 					return err
 				})
 			}
@@ -61,7 +61,13 @@ func (t *Trial) Insist(request func(context.Context) error) {
 // the keepers' files. By then all that was in the log before has been trimmed.
 func (t *Trial) AwaitFullPass(keepers cluster.Nodes) {
 	t.Note("waiting for a full pass of cleaning")
-	key, tracer := load.KeyMark+"tracer", rand.Text()
+	for _, partition := range t.Partitions {
+		t.trace(keepers, partition+"tracer")
+	}
+}
+
+func (t *Trial) trace(keepers cluster.Nodes, key string) {
+	tracer := rand.Text()
 	t.Put(keepers[0], key, tracer)
 	t.Eventually(func() error {
 		if len(keepers.FilesHolding([]byte(tracer))) == 0 {

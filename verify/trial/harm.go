@@ -19,6 +19,8 @@ const (
 	Deafen   Harm = "deafen" // it is heard, but hears nothing
 	Wipe     Harm = "wipe"
 	RollBack Harm = "roll-back" // to the image saved by Prepare
+
+	Reinstall Harm = "reinstall" // wipes it, and puts back its first cluster.toml; needs shards
 )
 
 var (
@@ -41,7 +43,7 @@ func (t *Trial) Inflict(harm Harm, victims cluster.Nodes) {
 	t.Must(t.unexpectedExits())
 	t.Note("%s %v", harm, victims)
 	t.report.Faults++
-	switch others := t.Nodes.Except(victims...); harm {
+	switch others := t.Outside(victims); harm {
 	case Kill:
 		victims.Kill()
 	case Freeze:
@@ -56,6 +58,8 @@ func (t *Trial) Inflict(harm Harm, victims cluster.Nodes) {
 		t.Must(victims.Wipe())
 	case RollBack:
 		t.Must(victims.RollBack())
+	case Reinstall:
+		t.Must(victims.Reinstall())
 	}
 }
 

@@ -29,8 +29,9 @@ type Options struct {
 	Roaming bool   // the load's clients know all keepers, as an application's do, and not one each
 	Seed    uint64 // decides the requests and the faults, though not how they interleave
 
-	Shards      int
-	SpareKeeper bool
+	Shards, PartitionDepth int
+	Spares                 bool // their keepers get their part of the load from the start
+	SpareKeeper            bool
 }
 
 // Trial is what a script acts on. Its methods end the script at the first broken promise.
@@ -39,6 +40,8 @@ type Trial struct {
 	Load     *load.Load
 	Watchers *load.Watchers
 	Random   *rand.Rand
+
+	Partitions []string // a prefix in each shard, outside the recorded history
 
 	clients   []*clientv3.Client // one for each keeper
 	timeline  []string
@@ -72,16 +75,15 @@ func (r *Report) Add(other Report) {
 func Run(options Options, script func(*Trial)) (Report, error) {
 	tuning := maps.Clone(eagerCleaning)
 	maps.Copy(tuning, options.Tuning)
-	c, err := cluster.Start(cluster.Options{
-		Sharing: options.Sharing, WAN: options.WAN, Tuning: tuning, Shards: options.Shards, SpareKeeper: options.SpareKeeper,
-	})
+	c, err := cluster.Start(cluster.Options{Sharing: options.Sharing, WAN: options.WAN, Tuning: tuning,
+		Shards: options.Shards, PartitionDepth: options.PartitionDepth, Spares: options.Spares, SpareKeeper: options.SpareKeeper})
 	if err != nil {
 		return Report{}, err
 	}
-	t := &Trial{Cluster: c, Random: rand.New(rand.NewPCG(options.Seed, 0))}
+	t := &Trial{Cluster: c, Random: rand.New(rand.NewPCG(options.Seed, 0)), Partitions: []string{load.KeyMark}}
 	var servers []clientv3.KV
 	var watchers []clientv3.Watcher
-	for _, keeper := range c.Keepers() {
+	for _, keeper := range c.Machines().Keepers() {
 		client, err := c.Client(keeper)
 		if err != nil {
 			c.Stop()
@@ -102,7 +104,7 @@ func Run(options Options, script func(*Trial)) (Report, error) {
 	t.Load = load.Start(servers, options.Load)
 	t.Watchers = t.Load.Watch(watchers)
 
-	failure := t.play(script)
+	failure := t.play(options.Shards, script)
 	t.Watchers.Stop()
 	t.Load.Stop()
 	if exits := t.unexpectedExits(); exits != nil && fmt.Sprint(failure) != exits.Error() {
@@ -124,7 +126,7 @@ func Run(options Options, script func(*Trial)) (Report, error) {
 
 type brokenPromise struct{ error }
 
-func (t *Trial) play(script func(*Trial)) (failure error) {
+func (t *Trial) play(shards int, script func(*Trial)) (failure error) {
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
@@ -134,6 +136,9 @@ func (t *Trial) play(script func(*Trial)) (failure error) {
 			panic(cause)
 		}
 	}()
+	if t.Sharded() {
+		t.findPartitions(shards)
+	}
 	t.Work(t.Keepers())
 	script(t)
 	if t.abandoned {
@@ -190,6 +195,17 @@ func (t *Trial) ClientOf(keeper *cluster.Node) *clientv3.Client {
 	return t.clients[slices.Index(t.Keepers(), keeper)]
 }
 
+// Clients are those of all the keepers, spares included.
+func (t *Trial) Clients() []*clientv3.Client { return t.clients }
+
+// OneOf draws one of the choices.
+func OneOf[T any](t *Trial, choices []T) T { return choices[t.Random.IntN(len(choices))] }
+
+// Pause sleeps for a random time.
+func (t *Trial) Pause(longest time.Duration) {
+	time.Sleep(time.Duration(t.Random.Int64N(int64(longest))))
+}
+
 // Pick draws some of the nodes at random.
 func (t *Trial) Pick(count int, from cluster.Nodes) cluster.Nodes {
 	from = slices.Clone(from)
@@ -197,10 +213,11 @@ func (t *Trial) Pick(count int, from cluster.Nodes) cluster.Nodes {
 	return from[:count]
 }
 
-// Work waits until each of the keepers has saved a few dozen more writes.
+// Work waits until each of the keepers has saved a few dozen more writes, and one in every shard.
 func (t *Trial) Work(keepers cluster.Nodes) {
 	t.Note("waiting for writes through %v", keepers)
 	t.Must(t.Load.AwaitSaves(t.indexes(keepers), 60, cluster.Patience))
+	t.probeAll(keepers)
 }
 
 // ExpectService requires writes to resume through each of the keepers, and to go on.
@@ -208,6 +225,7 @@ func (t *Trial) ExpectService(keepers cluster.Nodes) {
 	t.Note("expecting writes to resume through %v", keepers)
 	since := time.Now()
 	t.Must(t.Load.AwaitSaves(t.indexes(keepers), 1, cluster.Patience))
+	t.probeAll(keepers)
 	t.report.Resumptions = append(t.report.Resumptions, time.Since(since))
 	t.Work(keepers)
 }
@@ -264,7 +282,7 @@ func (t *Trial) unexpectedExits() error {
 }
 
 func (t *Trial) panics() error {
-	if logs := t.Nodes.FilesHolding([]byte("panicked at")); len(logs) > 0 {
+	if logs := t.Outside(nil).FilesHolding([]byte("panicked at")); len(logs) > 0 {
 		return fmt.Errorf("a panic in %v", logs)
 	}
 	return nil

@@ -1,0 +1,84 @@
+// The rounds that only a cluster of several shards has.
+
+package main
+
+import (
+	"slices"
+
+	"blindlog/verify/cluster"
+	"blindlog/verify/sharded"
+	"blindlog/verify/trial"
+)
+
+const (
+	troublesPerRebalance = 12
+	soakFaultsPerMoves   = 25 // one more round of moves for so many
+)
+
+func shardedRounds(shards, soakFaults int) (rounds []round) {
+	add := func(part string, number int, layout trial.Options, episodes ...episode) {
+		layout.Shards = shards
+		rounds = append(rounds, round{part, number, episodes, layout})
+	}
+	pool := trial.Options{Spares: true}
+	for depth := range 3 {
+		ranges := func(t *trial.Trial) { sharded.RandomRanges(t, depth, 300) }
+		add("ranges", depth, trial.Options{Spares: true, PartitionDepth: depth}, grow, ranges)
+	}
+	add("leaders", 0, trial.Options{}, slices.Repeat([]episode{sharded.LeadersSpread}, episodesPerRound)...)
+	add("nesting", 0, trial.Options{}, nesting(slices.Repeat([]episode{randomEpisode}, episodesPerRound)...))
+	add("stuck-shard", 0, pool, grow, stuckShards)
+	for number := range 2 {
+		add("ghosts", number, pool, ghosts)
+	}
+	for number := range 1 + soakFaults/soakFaultsPerMoves {
+		add("moves", number, pool, nesting(growAndDrain))
+	}
+	return rounds
+}
+
+func nesting(episodes ...episode) episode {
+	return func(t *trial.Trial) { sharded.WhileNesting(t, func() { round{episodes: episodes}.script(t) }) }
+}
+
+func grow(t *trial.Trial) {
+	sharded.Enlarge(t)
+	sharded.Rebalance(t, nil)
+}
+
+// From ten machines to twenty, some faults there, and back to either ten.
+func growAndDrain(t *trial.Trial) {
+	halves := []cluster.Nodes{t.Nodes, t.Spares}
+	sharded.Enlarge(t)
+	sharded.Rebalance(t, nil, troubles(t)...)
+	mixedHarms(t)
+	coldStart(t)
+	sharded.Rebalance(t, trial.OneOf(t, halves), troubles(t)...)
+}
+
+func troubles(t *trial.Trial) (drawn []sharded.Trouble) {
+	kinds := append(slices.Repeat([]sharded.Trouble{sharded.WithinBudget}, 5), sharded.BeyondBudget, sharded.PowerCut)
+	for range troublesPerRebalance {
+		drawn = append(drawn, trial.OneOf(t, kinds))
+	}
+	return drawn
+}
+
+// First the stuck shard has keepers of its own. Then the same three lead it and all the others.
+func stuckShards(t *trial.Trial) {
+	harms := []trial.Harm{trial.Kill, trial.Freeze, trial.Isolate}
+	for _, harm := range harms {
+		sharded.StuckShard(t, harm, t.Keepers())
+		sharded.StuckShard(t, harm, t.Acceptors())
+	}
+	sharded.Rebalance(t, t.Keepers()[:3])
+	for _, harm := range harms {
+		sharded.StuckShard(t, harm, t.Acceptors())
+	}
+}
+
+func ghosts(t *trial.Trial) {
+	first := t.Nodes
+	sharded.Enlarge(t)
+	sharded.Ghosts(t, first)
+}

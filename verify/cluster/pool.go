@@ -1,0 +1,179 @@
+// A cluster of several shards as a pool of machines, which an operator enlarges and drains.
+
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+const firstSparePort = 40 // within the block, above those that `dev` gives out
+
+// Sharded says whether the cluster has several logs.
+func (c *Cluster) Sharded() bool { return c.Operator != nil }
+
+// Machines are the nodes and, after them, the spares.
+func (c *Cluster) Machines() Nodes { return c.Nodes.And(c.Spares...) }
+
+// Outside is all that can be cut off from these nodes.
+func (c *Cluster) Outside(nodes Nodes) Nodes {
+	if c.Sharded() {
+		return c.Machines().And(c.Operator).Except(nodes...)
+	}
+	return c.Nodes.Except(nodes...)
+}
+
+// Named finds a node, or else returns nil.
+func (c *Cluster) Named(name string) *Node {
+	if i := slices.IndexFunc(c.Nodes, func(n *Node) bool { return n.Name == name }); i >= 0 {
+		return c.Nodes[i]
+	}
+	return nil
+}
+
+// addSpareKeeper names the seats, if `dev` has not.
+func (c *Cluster) addSpareKeeper() error {
+	var layout struct{ Node Nodes }
+	var config map[string]any
+	text, err := os.ReadFile(c.Config())
+	if err := errors.Join(err, toml.Unmarshal(text, &layout), toml.Unmarshal(text, &config)); err != nil {
+		return err
+	}
+	if config["shard"] == nil {
+		seats := map[string][]string{}
+		for _, n := range layout.Node {
+			seats[n.Role+"s"] = append(seats[n.Role+"s"], n.Name)
+		}
+		config["shard"] = []any{seats}
+	}
+	config["node"] = append(config["node"].([]any), map[string]any{
+		"name": "keeper-spare", "role": "keeper", "zone": "site-b", "machine": "pretend-spare",
+		"address": loopback(c.ports.first + firstSparePort), "client": loopback(c.ports.first + firstSparePort + 1),
+	})
+	if err := writeTOML(c.Config(), config); err != nil {
+		return err
+	}
+	if output, err := exec.Command(Binary(), "cert", "issue", "--config", c.Config()).CombinedOutput(); err != nil {
+		return fmt.Errorf("`blindlog cert issue` (%w): %s", err, output)
+	}
+	return nil
+}
+
+// configurePool gives each node its own copy of the operator's cluster.toml.
+func (c *Cluster) configurePool(options Options, config map[string]any, text string) error {
+	c.Operator = &Node{Name: "operator", dir: c.Dir}
+	for i, n := range c.Nodes {
+		n.dir, n.storesConfig = c.Dir, true
+		if options.Spares {
+			spare, port := *n, c.ports.first+firstSparePort+2*i
+			spare.Name, spare.Address = n.Name+"x", loopback(port)
+			if n.Role == "keeper" {
+				spare.Client = loopback(port + 1)
+			}
+			c.Spares = append(c.Spares, &spare)
+		}
+	}
+	if err := c.openSwitchboard(text); err != nil {
+		return err
+	}
+	if options.PartitionDepth > 0 {
+		config["partition_depth"] = options.PartitionDepth
+	}
+	config["node"] = c.Nodes.tables()
+	return errors.Join(writeTOML(c.Config(), config), c.handOut(c.Nodes))
+}
+
+func (nodes Nodes) tables() (tables []any) {
+	for _, n := range nodes {
+		table := map[string]any{"name": n.Name, "role": n.Role, "zone": n.Zone, "machine": n.Name, "address": n.public, "listen": n.Address}
+		if n.Role == "keeper" {
+			table["client"] = n.Client
+		} else {
+			table["share"] = n.Share
+		}
+		tables = append(tables, table)
+	}
+	return tables
+}
+
+func (c *Cluster) handOut(nodes Nodes) error {
+	for _, n := range nodes {
+		if err := errors.Join(copyFile(n.config(), c.Config()), copyFile(n.firstConfig(), c.Config())); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *Node) firstConfig() string { return filepath.Join(n.dir, n.Name+".first") }
+
+// Reinstall kills the nodes and leaves each as it was first set up: no data, and its first cluster.toml.
+func (nodes Nodes) Reinstall() error {
+	err := nodes.Wipe()
+	for _, n := range nodes {
+		err = errors.Join(err, copyFile(n.config(), n.firstConfig()))
+	}
+	return err
+}
+
+// Enlarge makes nodes of the spares, as the documents say to, and starts them. They hold nothing yet.
+func (c *Cluster) Enlarge() error {
+	spares := c.Spares
+	c.Nodes, c.Spares = c.Machines(), nil
+	text, err := os.ReadFile(c.Config())
+	added, addedErr := toml.Marshal(map[string]any{"node": spares.tables()})
+	if err := errors.Join(err, addedErr, os.WriteFile(c.Config(), append(text, added...), 0o644)); err != nil {
+		return err
+	}
+	issue := []string{"cert", "issue"}
+	for _, n := range spares {
+		issue = append(issue, n.Name)
+	}
+	if err := errors.Join(c.Operate("apply"), c.Operate(issue...), c.handOut(spares)); err != nil {
+		return err
+	}
+	return spares.Start()
+}
+
+// Operate runs one of the operator's commands to its end.
+func (c *Cluster) Operate(arguments ...string) error {
+	if err := c.BeginOperating(arguments...); err != nil {
+		return err
+	}
+	return c.AwaitOperator(Patience)
+}
+
+// BeginOperating starts a command as the process of c.Operator, which can then suffer like a
+// node's. Starting that node again reruns the command.
+func (c *Cluster) BeginOperating(arguments ...string) error {
+	c.Operator.command = append(slices.Clone(arguments), "--config", c.Config())
+	return Nodes{c.Operator}.Start()
+}
+
+// AwaitOperator requires the command under way to end with success.
+func (c *Cluster) AwaitOperator(patience time.Duration) error {
+	select {
+	case <-c.Operator.exited:
+	case <-time.After(patience):
+		return fmt.Errorf("%v still runs after %v; see %s", c.Operator.command, patience, c.Operator.Log())
+	}
+	if c.Operator.outcome != nil {
+		return fmt.Errorf("%v ended with %w; see %s", c.Operator.command, c.Operator.outcome, c.Operator.Log())
+	}
+	return nil
+}
+
+func copyFile(target, source string) error {
+	content, err := os.ReadFile(source)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(target, content, 0o644)
+}

@@ -1,0 +1,84 @@
+// A shard that cannot answer, beside others that must.
+
+package sharded
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"blindlog/verify/cluster"
+	"blindlog/verify/trial"
+)
+
+const (
+	floodPerKeeper = 300 // requests at a time; with their size, more than a connection's windows
+	floodBytes     = 32 << 10
+
+	// If each waited for even a tenth of a flooding request's timeout, patience would run out.
+	answersInARow = 200
+)
+
+// StuckShard takes three acceptors from the first shard, or else its keepers, and floods it. Each
+// shard that keeps a quorum must go on answering every keeper's client, on the flood's connection.
+func StuckShard(t *trial.Trial, harm trial.Harm, from cluster.Nodes) {
+	all := shards(t)
+	victims := t.Pick(3, from.Where(all[0].Seats))
+	keepers := t.Keepers().Except(victims...)
+	well := slices.DeleteFunc(all, func(shard cluster.Shard) bool { return len(victims.Where(shard.Seats)) == 3 })
+	t.Require(len(well) > 0, "every shard depends on %v", victims)
+	t.Inflict(harm, victims)
+	for _, shard := range well {
+		t.Probe(keepers, shard.ID)
+	}
+
+	ctx, stop := context.WithTimeout(context.Background(), cluster.Patience)
+	var flood sync.WaitGroup
+	var saved atomic.Bool
+	defer flood.Wait()
+	defer stop()
+	ballast := strings.Repeat("x", floodBytes)
+	for _, keeper := range keepers {
+		for i := range floodPerKeeper {
+			flood.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
+					if i%4 == 0 {
+						_, _ = t.ClientOf(keeper).Get(ctx, t.Partitions[0]+"flood")
+					} else if _, err := t.ClientOf(keeper).Put(ctx, t.Partitions[0]+"flood", ballast); err == nil {
+						saved.Store(true)
+					}
+				}
+			})
+		}
+	}
+	var askers errgroup.Group
+	for _, keeper := range keepers {
+		for _, shard := range well {
+			askers.Go(func() error { return askOnAndOn(ctx, t, keeper, shard.ID) })
+		}
+	}
+	t.Must(askers.Wait())
+	stop()
+	flood.Wait()
+	t.Require(!saved.Load(), "a write was acknowledged without a quorum")
+	t.Restore()
+}
+
+// askOnAndOn requires answers in a row, for longer than a flooding request takes to time out.
+func askOnAndOn(ctx context.Context, t *trial.Trial, keeper *cluster.Node, shard int) error {
+	key, began := t.Partitions[shard]+"beside-the-flood", time.Now()
+	steps := []clientv3.Op{clientv3.OpPut(key, ""), clientv3.OpGet(key)}
+	for answers := 0; answers < answersInARow || time.Since(began) < 2*trial.SeveralElections; answers++ {
+		if _, err := t.ClientOf(keeper).Do(ctx, steps[answers%2]); err != nil {
+			return fmt.Errorf("shard %d has a quorum, but after %d answers in %v, %s said: %w", shard, answers, time.Since(began), keeper, err)
+		}
+	}
+	return nil
+}

@@ -4,9 +4,9 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use config::{Cluster, Node, Seat};
+use config::{Cluster, Node, Role, Seat};
 use futures_util::future::{TryFutureExt, try_join_all};
-use paxos::ShardId;
+use paxos::{ShardId, Sharing};
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
 use serde_json::Value;
@@ -133,7 +133,15 @@ async fn connect(
     peer: &Node,
     seats: Option<Seats>,
 ) -> Result<Vec<Stream>> {
-    let (link, count) = (rand::random(), cluster.tuning.streams_per_link);
+    // A crowded network shares itself out by connections, and a keeper is sent whole batches
+    // where an acceptor is sent its part.
+    let count = match (cluster.tuning.streams_per_link, peer.role, cluster.sharing) {
+        (streams @ 2.., Role::Keeper, Sharing::Ssms) => {
+            streams.saturating_mul(cluster.quorums().threshold() as u8)
+        }
+        (streams, ..) => streams,
+    };
+    let link = rand::random();
     let shard = seats.map(|Seats { shard, .. }| (shard, cluster.shard(shard).epoch));
     let calls = (0..count).map(|index| {
         let purpose = Purpose::Link(Part { link, index, count, shard });

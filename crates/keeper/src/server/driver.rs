@@ -5,10 +5,11 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
-use paxos::{AcceptorId, KeeperId, Request, Slot};
+use paxos::{AcceptorId, KeeperId, Reply, Request, Slot};
 use store::{Applier, Folder, Reader, Scribe};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
 
+use super::mailbox::turn_away_during;
 use super::workers::Workers;
 use super::{Applied, ReadResult, WriteResult};
 use crate::messages::Message;
@@ -30,6 +31,12 @@ pub(super) enum Mail {
     /// Answered once the keeper may be stopped.
     Retire(oneshot::Sender<()>),
     Input(Input),
+    /// Holds its place in a [`Pigeonhole`](super::mailbox::Pigeonhole) until it is taken in.
+    Reply {
+        from: AcceptorId,
+        reply: Reply,
+        _room: OwnedSemaphorePermit,
+    },
     /// The seat has gone to another node.
     Close,
 }
@@ -135,7 +142,7 @@ impl Driver {
                 );
             }
         }
-        self.await_jobs(inbox);
+        turn_away_during(inbox, self.jobs_running, || ());
         Ok(())
     }
 
@@ -156,6 +163,7 @@ impl Driver {
                 Input::Retire
             }
             Mail::Input(input) => input,
+            Mail::Reply { from, reply, .. } => Input::FromAcceptor(from, reply),
             Mail::Close => return self.is_closed = true,
         };
         self.jobs_running -= usize::from(matches!(input, Input::Done(_)));
@@ -197,31 +205,17 @@ impl Driver {
         tracing::warn!(%slot, "starting over with an empty store");
         self.status.send_replace(Arc::default());
         self.applied.send_modify(|applied| applied.store += 1);
-        let kept = self.await_jobs(inbox);
         self.readers.clear();
-        let store = self.folder.start_over(slot)?;
+        // The old keeper's jobs must be out of the folder, and their results must not reach the
+        // new one.
+        let (jobs, folder) = (std::mem::take(&mut self.jobs_running), &self.folder);
+        let (store, kept) = turn_away_during(inbox, jobs, || folder.start_over(slot));
+        let store = store?;
         self.reader = store.2.clone();
         let now = self.started.elapsed();
         self.keeper.start_over(store, now);
         kept.into_iter().for_each(|mail| self.take_in(mail, now));
         Ok(())
-    }
-
-    /// This keeper's jobs must be out of the folder, and their results must not reach the next
-    /// one. Returns the mail that clients wait for. The rest is lost, as it may always be.
-    fn await_jobs(&mut self, inbox: &mpsc::Receiver<Mail>) -> Vec<Mail> {
-        let mut kept = Vec::new();
-        while self.jobs_running > 0 {
-            match inbox.recv() {
-                Ok(Mail::Input(Input::Done(_))) => self.jobs_running -= 1,
-                Ok(mail @ Mail::Input(Input::FromKeeper(_, Message::Outcomes(_)))) => {
-                    kept.push(mail)
-                }
-                Ok(Mail::Input(_)) | Err(_) => {}
-                Ok(mail) => kept.push(mail),
-            }
-        }
-        kept
     }
 
     fn say_farewell_if_due(&mut self, now: Duration) {

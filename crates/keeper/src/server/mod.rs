@@ -5,6 +5,7 @@ mod balance;
 mod calls;
 mod driver;
 mod host;
+mod mailbox;
 mod shard;
 mod workers;
 

@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use super::driver::{self, Driver, KeeperLinks, Links, Mail};
+use super::mailbox::Pigeonhole;
 use super::workers::Workers;
 use super::{Applied, Handle};
 use crate::keeper::restart_point;
@@ -112,13 +113,17 @@ fn connect(
         told.deliver(Input::FromKeeper(from, message));
     });
     let acceptors = settings.quorums.acceptor_ids().map(|id| {
-        let handle = handle.clone();
-        let sender = net::dial(identity, Peer::Seat(shard, Seat::Acceptor(id)), move |event| {
-            handle.deliver(match event {
-                Event::Message(reply) => Input::FromAcceptor(id, reply),
-                Event::Connected | Event::Disconnected => Input::AcceptorReconnected(id),
+        let (handle, pigeonhole) = (handle.clone(), Pigeonhole::new(id));
+        let sender =
+            net::dial(identity, Peer::Seat(shard, Seat::Acceptor(id)), move |event| match event {
+                Event::Message(reply) => pigeonhole
+                    .admit(reply)
+                    .into_iter()
+                    .for_each(|mail| _ = handle.mailbox.send(mail)),
+                Event::Connected | Event::Disconnected => {
+                    handle.deliver(Input::AcceptorReconnected(id))
+                }
             });
-        });
         (id, sender)
     });
     // Each keeper speaks on the connections that it dialled, so nothing comes back on these.

@@ -1,0 +1,130 @@
+//! What keeps the keeper's mailbox bounded, though the channel itself is not. Clients are bounded
+//! by their quotas, and other keepers by their windows. That leaves acceptors, which are not
+//! trusted, and the time in which the keeper's thread has no store to work with.
+
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use paxos::{AcceptorId, Reply};
+use tokio::sync::Semaphore;
+
+use super::driver::Mail;
+use crate::messages::Message;
+use crate::{Input, Refusal};
+
+/// Other mail waits behind this many for a millisecond or two. An honest acceptor gets here only
+/// if the keeper's thread stands still for as many of its syncs.
+const REPLIES_MAX: u32 = 2048;
+/// Of the kinds that may be of any size. A keeper asks for one at a time.
+const LARGE_REPLIES_MAX: u32 = 4;
+/// A heartbeat's answer that reports more damage than this counts as large.
+const DAMAGED_RANGES_MAX: usize = 256;
+
+/// How soon the end of slow work is noticed.
+const LOOK_INTERVAL: Duration = Duration::from_millis(5);
+
+/// The room that one acceptor's replies may take in the mailbox.
+pub(super) struct Pigeonhole {
+    owner: AcceptorId,
+    room: Arc<Semaphore>,
+}
+
+impl Pigeonhole {
+    pub fn new(owner: AcceptorId) -> Self {
+        Self { owner, room: Arc::new(Semaphore::new(REPLIES_MAX as usize)) }
+    }
+
+    /// A reply that does not fit is lost, as any may be.
+    pub fn admit(&self, reply: Reply) -> Option<Mail> {
+        let is_large = match &reply {
+            Reply::Promise(_) | Reply::Fetched(..) => true,
+            Reply::Confirmed(_, confirmed) => confirmed.damaged.len() > DAMAGED_RANGES_MAX,
+            Reply::Probed(_) | Reply::Accepted { .. } | Reply::Outbid { .. } | Reply::Lost(_) => {
+                false
+            }
+        };
+        let size = if is_large { REPLIES_MAX / LARGE_REPLIES_MAX } else { 1 };
+        let room = self.room.clone().try_acquire_many_owned(size).ok()?;
+        Some(Mail::Reply { from: self.owner, reply, _room: room })
+    }
+}
+
+/// Waits for the results of `jobs`, drops them, and then does `work` on another thread. Meanwhile
+/// new requests are refused, and peers' messages are lost, as they may always be. Also returns
+/// the mail that must wait: orders, and the outcomes of writes that were sent on before.
+pub(super) fn turn_away_during<T: Send>(
+    inbox: &mpsc::Receiver<Mail>,
+    mut jobs: usize,
+    work: impl FnOnce() -> T + Send,
+) -> (T, Vec<Mail>) {
+    let mut kept = Vec::new();
+    let mut was_a_result = || match inbox.recv_timeout(LOOK_INTERVAL) {
+        Ok(Mail::Input(Input::Done(_))) => true,
+        mail => {
+            kept.extend(mail.ok().and_then(turn_away));
+            false
+        }
+    };
+    while jobs > 0 {
+        jobs -= usize::from(was_a_result());
+    }
+    let result = std::thread::scope(|scope| {
+        let worker = scope.spawn(work);
+        while !worker.is_finished() {
+            was_a_result();
+        }
+        worker.join().expect("a panic aborts the process")
+    });
+    (result, kept)
+}
+
+fn turn_away(mail: Mail) -> Option<Mail> {
+    match mail {
+        Mail::Write(_, answer) => drop(answer.send(Err(Refusal::NoLeader))),
+        Mail::Read(answer) => drop(answer.send(Err(Refusal::NoLeader))),
+        Mail::Input(Input::FromKeeper(_, Message::Outcomes(_))) => return Some(mail),
+        Mail::Reply { .. } | Mail::Input(_) => {}
+        order => return Some(order),
+    }
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use paxos::messages::Fetched;
+    use paxos::{Ballot, Incarnation, Session, Slot};
+    use tokio::sync::oneshot;
+
+    use super::*;
+
+    #[test]
+    fn an_acceptor_that_floods_the_keeper_takes_only_its_own_room() {
+        let session = Session { ballot: Ballot::default(), incarnation: Incarnation(1) };
+        let fetched = Fetched { slots: Slot(0)..Slot(0), shares: Vec::new() };
+        for (reply, most) in [(Reply::Lost(session), 2048), (Reply::Fetched(session, fetched), 4)] {
+            let pigeonhole = Pigeonhole::new(AcceptorId(7));
+            let mut unread: Vec<_> =
+                (0..10_000).filter_map(|_| pigeonhole.admit(reply.clone())).collect();
+            assert_eq!(unread.len(), most);
+            unread.pop();
+            assert!(pigeonhole.admit(reply).is_some());
+        }
+    }
+
+    #[test]
+    fn while_the_store_is_erased_clients_are_refused_and_nothing_piles_up() {
+        let (mailbox, inbox) = mpsc::channel();
+        let erase = || {
+            let ((write, written), (read, may_read)) = (oneshot::channel(), oneshot::channel());
+            let reconnected = Mail::Input(Input::AcceptorReconnected(AcceptorId(1)));
+            let retire = Mail::Retire(oneshot::channel().0);
+            for mail in [reconnected, retire, Mail::Write("put".into(), write), Mail::Read(read)] {
+                mailbox.send(mail).unwrap();
+            }
+            [written.blocking_recv().unwrap().err(), may_read.blocking_recv().unwrap().err()]
+        };
+        let (refusals, kept) = turn_away_during(&inbox, 0, erase);
+        assert_eq!(refusals, [Some(Refusal::NoLeader); 2]);
+        assert!(matches!(kept[..], [Mail::Retire(_)]) && inbox.try_recv().is_err());
+    }
+}

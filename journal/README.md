@@ -23,6 +23,7 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [recycling-segments](recycling-segments.md): reusing trimmed files instead of freeing them.
 - [keeper-index](keeper-index.md): merge trees against a B-tree.
 - [record-rows](record-rows.md): how records and their history lie in the store.
+- [watch](watch.md): where watchers get their events, so that writes pay nothing.
 - [cleaning](cleaning.md): when to rewrite the log, and how fast.
 - [oldest-or-emptiest](oldest-or-emptiest.md): which part of the log to clean first.
 - [size](size.md): memory and restart time as the data grows.

@@ -9,6 +9,7 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [admission-and-cold-start](admission-and-cold-start.md): trusting acceptors again when all have restarted.
 - [elections](elections.md): why acceptors, and not keepers, notice a dead leader.
 - [handover](handover.md): changing the leader, and restarting every node, unnoticed by clients.
+- [catching-up-at-saturation](catching-up-at-saturation.md): slowing clients for a node that cannot gain, and no further.
 - [site-key](site-key.md): secrecy from all providers at once, and why the key is for life.
 - [share-format](share-format.md): what a share is made of, settled before the first write.
 - [replacing-a-node](replacing-a-node.md): revoking a certificate, and when a provider's old share stops counting.

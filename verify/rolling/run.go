@@ -20,11 +20,13 @@ type restart struct {
 	exit, length              time.Duration
 	requests                  int
 	slowestWrite, slowestRead time.Duration
+	longestGap                time.Duration // between two acknowledged writes
 }
 
 func (r restart) String() string {
-	return fmt.Sprintf("%-20s exited in %4d ms; %5.0f requests/s; slowest write %4d ms, read %4d ms", r.node,
-		r.exit.Milliseconds(), float64(r.requests)/r.length.Seconds(), r.slowestWrite.Milliseconds(), r.slowestRead.Milliseconds())
+	return fmt.Sprintf("%-20s exited in %4d ms; %5.0f requests/s; longest gap %4d ms; slowest write %4d ms, read %4d ms", r.node,
+		r.exit.Milliseconds(), float64(r.requests)/r.length.Seconds(),
+		r.longestGap.Milliseconds(), r.slowestWrite.Milliseconds(), r.slowestRead.Milliseconds())
 }
 
 // run requires an answer to every request, on top of all that a trial checks. Each keeper is
@@ -67,7 +69,11 @@ func restartOne(t *trial.Trial, node *cluster.Node, signal syscall.Signal) resta
 	t.Work(t.Keepers())
 
 	r.length = t.Load.Now() - began
+	lastSaved := began
 	for _, o := range t.Load.History()[before:] {
+		if o.Saved() && o.Returned > lastSaved {
+			r.longestGap, lastSaved = max(r.longestGap, o.Returned-lastSaved), o.Returned
+		}
 		slowest := &r.slowestRead
 		if o.Writes() {
 			slowest = &r.slowestWrite

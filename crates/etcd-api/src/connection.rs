@@ -27,6 +27,9 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client that leaves a ping unanswered this long has vanished without closing its connection.
 const PING_INTERVAL: Duration = Duration::from_secs(120);
 
+/// Closing a socket that the client still writes to resets it, and loses answers not yet delivered.
+const LINGER: Duration = Duration::from_millis(100);
+
 /// Further calls wait in the client. At 20 ms each, this is 12,800 a second on one connection.
 const CALLS_MAX: u32 = 256;
 const CALL_WINDOW_BYTES: u32 = 128 << 10;
@@ -92,7 +95,12 @@ pub async fn serve(
                     continue;
                 }
             };
-            let Some((request, responder)) = call.transpose()? else { return Ok(()) };
+            let Some((request, responder)) = call.transpose()? else {
+                if !is_open {
+                    tokio::time::sleep(LINGER).await;
+                }
+                return Ok(());
+            };
             tokio::spawn(connection.clone().serve_call(request, responder));
         }
     };

@@ -29,6 +29,8 @@ pub struct Connection {
 pub enum Error {
     #[error("not sent: connection closed")]
     NotSent(#[source] h2::Error),
+    #[error("not taken: the server is stopping")]
+    TurnedAway,
     #[error("connection lost")]
     Lost(#[from] h2::Error),
     #[error("{}", if .0.message().is_empty() { .0.code().description() } else { .0.message() })]
@@ -55,7 +57,14 @@ impl Connection {
         // This fails if the server has answered already; the response then says why.
         let _ = upload.send_data(frame(request), true);
 
-        let (head, mut download) = response.await?.into_parts();
+        // A server that is stopping says which calls it never took.
+        let was_turned_away = |error: &h2::Error| {
+            error.is_go_away() && error.is_remote() && error.reason() == Some(h2::Reason::NO_ERROR)
+        };
+        let (head, mut download) = match response.await {
+            Err(error) if was_turned_away(&error) => return Err(Error::TurnedAway),
+            response => response?.into_parts(),
+        };
         let mut body = BytesMut::new();
         while let Some(chunk) = download.data().await.transpose()? {
             download.flow_control().release_capacity(chunk.len())?;
@@ -74,7 +83,7 @@ impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         let reason = error.to_string();
         match error {
-            Error::NotSent(_) => Self::Refused(reason),
+            Error::NotSent(_) | Error::TurnedAway => Self::Refused(reason),
             Error::Status(status) if REFUSALS.contains(&status.message()) => Self::Refused(reason),
             Error::Status(_) | Error::Lost(_) => Self::Unknown(reason),
             Error::Malformed => Self::Garbled(reason),

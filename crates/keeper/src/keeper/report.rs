@@ -1,0 +1,84 @@
+//! How a [`Keeper`] describes itself, and what it is waiting for.
+
+use std::time::Duration;
+
+use paxos::AcceptorId;
+use paxos::leader::Shortfall;
+
+use super::Keeper;
+use crate::status::{AcceptorState, State, Status};
+use crate::term::Term;
+
+impl Keeper {
+    pub fn status(&self, now: Duration) -> Status {
+        let leader = self.peers.leader(now);
+        let usage = self.log.reader().usage();
+        let state = match &self.term {
+            Some(term) if term.lead().serving => State::Leader,
+            None if self.progress.is_keeping_up() => State::Standby,
+            _ => State::CatchingUp,
+        };
+        Status {
+            state,
+            leader: leader.map(|(id, _)| id),
+            ballot: leader.map_or(0, |(_, lead)| lead.ballot.number),
+            successors: self.peers.successors(now),
+            trim: self.log.committed().start(),
+            committed: self.log.committed().end(),
+            applied: self.log.applied(),
+            in_flight: self.log.end() - self.log.committed().end(),
+            lag: self.progress.lag(),
+            log_bytes: usage.log_bytes,
+            live_bytes: usage.live_bytes,
+            disk_bytes: self.log.reader().bytes_on_disk(),
+            low_on_space: usage.low_on_space
+                || self.term.as_ref().is_some_and(|term| term.leader().is_low_on_space()),
+            slowing_writes: self.term.as_ref().is_some_and(Term::is_slowing_writes),
+            waiting_for: self.waiting_for(now),
+            unheard: self.unheard(now),
+            acceptors: self.term.as_ref().map(Term::acceptors).unwrap_or_default(),
+        }
+    }
+
+    fn unheard(&self, now: Duration) -> Vec<AcceptorId> {
+        let Some(term) = &self.term else {
+            let all = self.settings.quorums.acceptor_ids();
+            return all.filter(|&id| !self.election.is_answering(id, now)).collect();
+        };
+        let down = term.acceptors().into_iter().filter(|it| it.state == AcceptorState::Down);
+        down.map(|it| it.id).collect()
+    }
+
+    fn waiting_for(&self, now: Duration) -> Option<String> {
+        let quorums = self.settings.quorums;
+        let Some(term) = &self.term else {
+            return match self.peers.leader(now) {
+                Some((leader, lead)) if lead.serving => {
+                    let mut beacons = self.peers.alive(now);
+                    let lacks_votes = beacons.any(|(id, it)| id == leader && it.lacks_votes);
+                    lacks_votes.then(|| format!("{} voting acceptors", quorums.accept()))
+                }
+                Some(_) => Some("the new leader to recover the log".into()),
+                None if self.election.is_vacant(Duration::ZERO, now) => Some("a leader".into()),
+                None => Some(format!("{} acceptors to elect a leader", quorums.prepare())),
+            };
+        };
+        Some(match term.stuck() {
+            Some((Shortfall::Promises, _)) => {
+                format!("promises from {} acceptors", quorums.prepare())
+            }
+            Some((Shortfall::Shares(slot), _)) if self.unheard(now).is_empty() => format!(
+                "slot {slot}, which may have been acknowledged but has too few shares left; \
+                 restore a lost disk, or salvage with `blindlog recover`"
+            ),
+            Some((Shortfall::Shares(slot), _)) => format!(
+                "one more acceptor: slot {slot} may have been acknowledged, and those in reach can \
+                 neither rebuild it nor rule that out"
+            ),
+            None if term.is_recovering() => "the log to be rebuilt from the acceptors".into(),
+            None if !term.leader().has_quorum() => format!("{} voting acceptors", quorums.accept()),
+            None if !term.lead().serving => "the recovered slots to commit".into(),
+            None => return None,
+        })
+    }
+}

@@ -14,7 +14,8 @@ pub struct Tuning {
     /// How long the leader may be silent before another keeper stands for election.
     #[serde(deserialize_with = "units::duration")]
     pub election_timeout: Duration,
-    /// How long a request waits before its client is told that the outcome is unknown.
+    /// How long a request waits before its client is told that the outcome is unknown. While
+    /// answers take more than a fiftieth of this, a crowded keeper refuses requests.
     #[serde(deserialize_with = "units::duration")]
     pub request_timeout: Duration,
     /// How long the leader gathers commands for one batch.

@@ -10,7 +10,6 @@ use anyhow::Context;
 use bytes::Bytes;
 use h2::RecvStream;
 use records::Request::{Compact, DeleteRange, Put, Range, Txn};
-use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
@@ -36,8 +35,6 @@ const CALL_WINDOW_BYTES: u32 = 128 << 10;
 /// Room for every call's window, so that calls waiting for memory cannot hold up the others.
 const CONNECTION_WINDOW_BYTES: u32 = 2 * CALLS_MAX * CALL_WINDOW_BYTES;
 const HEADER_BYTES_MAX: u32 = 16 << 10;
-/// rustls would otherwise make a system call for each 4 KiB that it reads.
-const SOCKET_CALL_BYTES: usize = 32 << 10;
 
 pub struct Connection {
     pub api: Arc<Api>,
@@ -58,7 +55,7 @@ pub async fn serve(
     address: SocketAddr,
 ) -> anyhow::Result<()> {
     tcp.set_nodelay(true)?;
-    let tcp = BufReader::with_capacity(SOCKET_CALL_BYTES, TcpStream::from_std(tcp)?);
+    let tcp = TcpStream::from_std(tcp)?;
     let handshakes = async {
         let tls = TlsAcceptor::from(api.gate.identity.client_port_tls()).accept(tcp).await;
         let tls = tls.inspect_err(|error| {

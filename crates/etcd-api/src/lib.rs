@@ -68,7 +68,7 @@ pub async fn serve(host: keeper::Host, stop: impl Future<Output = ()>) -> anyhow
         .with_context(|| format!("cannot listen for clients on {address}"))?;
     let api = Arc::new(Api {
         member_id: cluster::member_id(&cluster, &node.name),
-        quota: KeeperQuota::new(cluster.shards().len()),
+        quota: KeeperQuota::new(&cluster),
         tails: watch::Tails::new(cluster.shards().len()),
         cluster,
         host,

@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use config::Cluster;
 use parking_lot::Mutex;
 use paxos::ShardId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
@@ -66,8 +67,9 @@ pub struct ConnectionQuota {
 pub struct Lanes(Arc<Semaphore>);
 
 impl KeeperQuota {
-    pub fn new(shards: usize) -> Self {
-        let throttles = || (0..shards).map(|_| Throttle::default()).collect();
+    pub fn new(cluster: &Cluster) -> Self {
+        let throttle = |_| Throttle::new(cluster.tuning.request_timeout);
+        let throttles = || (0..cluster.shards().len()).map(throttle).collect();
         Self {
             request_bytes: Semaphore::new(KEEPER_REQUEST_BYTES),
             writes: throttles(),

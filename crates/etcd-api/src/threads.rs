@@ -1,7 +1,7 @@
 //! The [`Threads`] that serve clients, apart from those that talk to other nodes, so that no
 //! flood of requests can delay a heartbeat.
 //!
-//! Waking a thread costs more than most calls do. So each connection stays on one thread, and
+//! Waking a thread costs about as much as a call does. So each connection stays on one thread, and
 //! while the keeper is busy a thread lets work gather between its turns.
 
 use std::cell::Cell;

@@ -2,7 +2,7 @@
 //!
 //! It has room for so many calls at once. Slow answers take room away and prompt ones give it
 //! back, so a burst is queued whole, while lasting overload is cut down to what can be answered
-//! promptly. A connection may add a call only if it has fewer inside than there is room left.
+//! promptly. A connection may add a call only while it holds little beside the room that is left.
 //! Greedy connections therefore stop short of filling it, and modest ones still find a place.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -14,21 +14,28 @@ use tonic::Status;
 
 use crate::errors;
 
-/// Twice what Larkspur allows at its peak, so that a hiccup takes little room away.
-const PROMPT: Duration = Duration::from_millis(100);
 /// Clients that wait for their answers slow down by themselves, and need no refusals. This is
 /// room for a thousand or so of them, however slow the shard is.
-const ROOM_MIN: f64 = 1536.0;
+const ROOM_MIN: f64 = 2048.0;
 /// About a second's work for a leader. With large calls, its queue is full before this.
 const ROOM_MAX: f64 = 65_536.0;
 /// What one answer changes, so that a burst which fits takes only a quarter of its size away.
 const STEP: f64 = 0.25;
+/// How much room a connection must leave free for each call of its own.
+const ELBOW_ROOM: usize = 4;
+const ROOM_FOR_THE_MODEST: f64 = 128.0;
 
-pub struct Throttle(Mutex<Crowd>);
+pub struct Throttle {
+    /// By default 100 ms: twice what Larkspur allows at its peak.
+    prompt: Duration,
+    crowd: Mutex<Crowd>,
+}
 
 struct Crowd {
     calls: usize,
     room: f64,
+    /// When the room opens fully again, unless there is another slow answer first.
+    calm_at: Instant,
 }
 
 /// How many calls of one connection are inside any throttle.
@@ -40,51 +47,58 @@ struct Visit<'a> {
     throttle: &'a Throttle,
     party: &'a Party,
     began: Instant,
-}
-
-impl Default for Throttle {
-    fn default() -> Self {
-        Self(Mutex::new(Crowd { calls: 0, room: ROOM_MAX }))
-    }
+    /// It met a queue so long that there is no time to close the room step by step.
+    met_a_jam: bool,
 }
 
 impl Throttle {
+    pub fn new(request_timeout: Duration) -> Self {
+        let crowd = Crowd { calls: 0, room: ROOM_MAX, calm_at: Instant::now() };
+        Self { prompt: request_timeout / 50, crowd: Mutex::new(crowd) }
+    }
+
     /// Runs `call`, unless it is refused.
     pub async fn pass<T>(
         &self,
         party: &Party,
         call: impl Future<Output = Result<T, Status>>,
     ) -> Result<T, Status> {
-        let _visit = self.enter(party).ok_or_else(errors::busy)?;
+        let mut visit = self.enter(party).ok_or_else(errors::busy)?;
         let outcome = call.await;
-        if outcome.as_ref().is_err_and(errors::is_busy) {
-            // A queue further on is full, and refuses at a greater cost and without regard to who.
-            let mut crowd = self.0.lock();
-            crowd.room = crowd.room.min(crowd.calls as f64);
-        }
+        visit.met_a_jam =
+            outcome.as_ref().is_err_and(errors::is_busy) || visit.began.elapsed() > self.prompt * 5;
         outcome
     }
 
     pub fn calls(&self) -> usize {
-        self.0.lock().calls
+        self.crowd.lock().calls
     }
 
     fn enter<'a>(&'a self, party: &'a Party) -> Option<Visit<'a>> {
-        let mut crowd = self.0.lock();
-        if crowd.calls + party.0.load(Relaxed) >= crowd.room as usize {
+        let mut crowd = self.crowd.lock();
+        if crowd.calls + ELBOW_ROOM * party.0.load(Relaxed) >= crowd.room as usize {
             return None;
         }
         crowd.calls += 1;
         party.0.fetch_add(1, Relaxed);
-        Some(Visit { throttle: self, party, began: Instant::now() })
+        Some(Visit { throttle: self, party, began: Instant::now(), met_a_jam: false })
     }
 }
 
 impl Drop for Visit<'_> {
     fn drop(&mut self) {
-        let step = if self.began.elapsed() > PROMPT { -STEP } else { STEP };
-        let mut crowd = self.throttle.0.lock();
-        crowd.room = (crowd.room + step).clamp(ROOM_MIN, ROOM_MAX);
+        let (now, prompt) = (Instant::now(), self.throttle.prompt);
+        let mut crowd = self.throttle.crowd.lock();
+        if self.met_a_jam {
+            crowd.room = crowd.room.min(crowd.calls as f64 + ROOM_FOR_THE_MODEST);
+        }
+        if self.met_a_jam || now - self.began > prompt {
+            crowd.room = (crowd.room - STEP).max(ROOM_MIN);
+            crowd.calm_at = now + prompt * 10;
+        } else {
+            crowd.room =
+                if now > crowd.calm_at { ROOM_MAX } else { (crowd.room + STEP).min(ROOM_MAX) };
+        }
         crowd.calls -= 1;
         self.party.0.fetch_sub(1, Relaxed);
     }
@@ -93,6 +107,8 @@ impl Drop for Visit<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const TIMEOUT: Duration = Duration::from_secs(5);
 
     fn parties(count: usize) -> Vec<Party> {
         (0..count).map(|_| Party::default()).collect()
@@ -104,37 +120,48 @@ mod tests {
         turns.filter_map(|party| throttle.enter(party)).collect()
     }
 
-    async fn answer_many(throttle: &Throttle, latency: Duration) {
-        for _ in 0..(ROOM_MAX / STEP) as usize {
-            let call = async {
-                tokio::time::advance(latency).await;
-                Ok(())
-            };
-            throttle.pass(&Party::default(), call).await.unwrap();
-        }
+    async fn answer(throttle: &Throttle, latency: Duration) {
+        let call = async {
+            tokio::time::advance(latency).await;
+            Ok(())
+        };
+        throttle.pass(&Party::default(), call).await.unwrap();
     }
 
     #[tokio::test(start_paused = true)]
     async fn only_lasting_slowness_shortens_the_queue() {
-        let (throttle, clients) = (Throttle::default(), parties(100));
+        let (throttle, clients) = (Throttle::new(TIMEOUT), parties(100));
         assert!(flood(&throttle, &clients).len() > 60_000);
-        answer_many(&throttle, PROMPT * 2).await;
-        assert!((1_500..1_600).contains(&flood(&throttle, &clients).len()));
-        answer_many(&throttle, PROMPT / 2).await;
+        for _ in 0..(ROOM_MAX / STEP) as usize {
+            answer(&throttle, throttle.prompt * 2).await;
+        }
+        assert!((1_900..2_048).contains(&flood(&throttle, &clients).len()));
+        tokio::time::advance(TIMEOUT).await;
+        answer(&throttle, throttle.prompt / 2).await;
         assert!(flood(&throttle, &clients).len() > 60_000);
     }
 
     #[tokio::test]
     async fn a_full_queue_further_on_closes_the_room_at_once() {
-        let (throttle, clients) = (Throttle::default(), parties(100));
+        let (throttle, clients) = (Throttle::new(TIMEOUT), parties(100));
         let refused = throttle.pass(&clients[0], async { Err::<(), _>(errors::busy()) });
         assert!(refused.await.is_err());
-        assert!(flood(&throttle, &clients).len() < 1_600);
+        assert!(flood(&throttle, &clients).len() < 2_048);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_very_late_answer_stops_the_greedy_at_once_and_only_them() {
+        let (throttle, greedy) = (Throttle::new(TIMEOUT), parties(100));
+        let turns = greedy.iter().cycle().take(10_000);
+        let _held: Vec<_> = turns.map(|party| throttle.enter(party).unwrap()).collect();
+        answer(&throttle, throttle.prompt * 6).await;
+        assert!(greedy.iter().all(|party| throttle.enter(party).is_none()));
+        assert!(throttle.enter(&Party::default()).is_some());
     }
 
     #[test]
     fn greedy_connections_leave_room_for_modest_ones() {
-        let (throttle, greedy, modest) = (Throttle::default(), parties(100), parties(100));
+        let (throttle, greedy, modest) = (Throttle::new(TIMEOUT), parties(100), parties(100));
         let _held = flood(&throttle, &greedy);
         assert!(greedy.iter().all(|party| throttle.enter(party).is_none()));
         let admitted: Vec<_> = modest.iter().filter_map(|party| throttle.enter(party)).collect();

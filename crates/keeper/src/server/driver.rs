@@ -21,7 +21,10 @@ const MAIL_PER_POLL: usize = 1024;
 /// Waking a thread costs more than handling a letter does. So once this much has come within half
 /// a heartbeat (8,000 a second), mail is left to gather between polls.
 const BUSY_MAIL: usize = 200;
-const BUSY_POLL_INTERVAL: Duration = Duration::from_micros(300);
+/// A write takes several of the leader's polls, and only two of a standby's. Each poll of a
+/// standby's sends messages, which wake further threads at both ends.
+const BUSY_LEADER_INTERVAL: Duration = Duration::from_micros(300);
+const BUSY_STANDBY_INTERVAL: Duration = Duration::from_millis(1);
 
 pub(super) type Store = (Applier, Scribe, Reader);
 
@@ -111,7 +114,7 @@ impl Driver {
 
     /// Returns when it is closed, or the store has failed.
     pub fn run(mut self, inbox: &mpsc::Receiver<Mail>) -> store::Result<()> {
-        let (mut mail_lately, mut busy) = (0, false);
+        let (mut mail_lately, mut interval) = (0, Duration::ZERO);
         let elections_won = meters::elections_won(self.settings.shard.0);
         while !self.is_closed {
             let timeout = self.keeper.wake_at().saturating_sub(self.started.elapsed());
@@ -123,9 +126,14 @@ impl Driver {
             }
             let outputs = self.keeper.poll(now, SystemTime::now());
             if now >= self.status_at {
-                busy = std::mem::take(&mut mail_lately) > BUSY_MAIL;
                 self.status_at = now + self.settings.timing().heartbeat / 2;
                 let status = self.keeper.status(now);
+                interval = match status.state {
+                    _ if mail_lately <= BUSY_MAIL => Duration::ZERO,
+                    crate::State::Standby => BUSY_STANDBY_INTERVAL,
+                    _ => BUSY_LEADER_INTERVAL,
+                };
+                mail_lately = 0;
                 let before = self.status.send_replace(Arc::new(status));
                 let is_leader = |status: &Status| status.state == crate::State::Leader;
                 elections_won
@@ -136,11 +144,7 @@ impl Driver {
             let end = self.reader.applied();
             self.applied
                 .send_if_modified(|applied| std::mem::replace(&mut applied.end, end) != end);
-            if busy {
-                std::thread::sleep(
-                    (now + BUSY_POLL_INTERVAL).saturating_sub(self.started.elapsed()),
-                );
-            }
+            std::thread::sleep((now + interval).saturating_sub(self.started.elapsed()));
         }
         turn_away_during(inbox, self.jobs_running, || ());
         Ok(())

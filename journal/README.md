@@ -41,6 +41,10 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [benchmark-threads](benchmark-threads.md): offering load without blurring its latency.
 - [benchmark-checking](benchmark-checking.md): checking every answer without keeping a history.
 
+## Running it
+
+- [seeing-it](seeing-it.md): what metrics cost, what the status page showed, and how `inspect` reads a disk.
+
 ## Finding bugs
 
 - [bugs-the-review-found](bugs-the-review-found.md): three ways to lose a committed slot, found by reading.

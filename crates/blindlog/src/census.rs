@@ -132,7 +132,7 @@ impl<'a> Overview<'a> {
         if let Some(first) = stopped.first() {
             let (id, awaited, all) = (first.shard.id, first.awaited(), self.shards.len());
             return match all {
-                1 => format!("Waiting for {awaited}."),
+                1 => format!("The cluster takes no writes. Waiting for {awaited}."),
                 _ => format!(
                     "{} of {all} shards are serving. Shard {id} is waiting for {awaited}.",
                     all - stopped.len()
@@ -163,11 +163,13 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+    use crate::report::Report;
 
     /// Surveys a healthy cluster after `change` has edited its answers, where null means silence.
-    fn survey(change: impl FnOnce(&mut [Value])) -> (Vec<State>, String) {
+    fn report(shards: usize, change: impl FnOnce(&mut [Value])) -> Report {
         let dev = DevCluster { id: ClusterId(1), base_port: 1, sharing: Sharing::Ssms, wan: false };
-        let cluster = Cluster::parse(&dev.to_toml(), "cluster.toml").unwrap();
+        let text = config::with_shards(&dev.to_toml(), shards).unwrap();
+        let cluster = Cluster::parse(&text, "cluster.toml").unwrap();
         let voter = acceptor::Status { state: acceptor::State::Voting, ..Default::default() };
         let standby = keeper::Status { state: keeper::State::Standby, ..Default::default() };
         let views = (1..=7).map(|id| AcceptorStatus {
@@ -184,11 +186,48 @@ mod tests {
         change(&mut answers);
         let heard = |answer: Value| match answer {
             Value::Null => Err(net::Error::Silent),
-            answer => Ok(json!({ "shards": { "0": answer } })),
+            answer => Ok(json!({ "shards": { "0": answer, "1": answer } })),
         };
         let census = Census::of(&cluster, answers.into_iter().map(heard).collect());
-        let shards = census.overview();
-        (census.answers.iter().map(|answer| shards.state_of(answer)).collect(), shards.verdict())
+        Report::of(&census)
+    }
+
+    fn survey(change: impl FnOnce(&mut [Value])) -> (Vec<State>, String) {
+        let report = report(1, change);
+        (report.nodes.iter().map(|node| node.state).collect(), report.verdict)
+    }
+
+    #[test]
+    fn a_candidates_reason_comes_first_and_names_the_acceptors() {
+        let (_, verdict) = survey(|answers| {
+            answers.swap(0, 2);
+            answers[0]["waiting_for"] = json!("the new leader");
+            answers[2]["state"] = json!("catching-up");
+            answers[2]["waiting_for"] = json!("promises");
+            answers[2]["unheard"] = json!([3, 7]);
+        });
+        assert!(
+            verdict.ends_with("for promises; no answer from acceptor-3, acceptor-7."),
+            "{verdict}"
+        );
+    }
+
+    /// A panic here would end the keeper whose page or metrics were asked for.
+    #[test]
+    fn nothing_that_an_acceptor_says_upsets_a_report_or_gets_into_it() {
+        let honest = json!(acceptor::Status::default());
+        for lie in [json!(u64::MAX), json!(-1), json!("<b>lie"), json!([[]]), json!({ "lie": 1 })] {
+            for field in honest.as_object().unwrap().keys() {
+                let report = report(2, |answers| {
+                    answers[0]["acceptors"][0]["lag"] =
+                        json!({ "slots": u64::MAX, "seconds_left": u64::MAX });
+                    answers[0]["acceptors"][0]["state"] = json!("catching-up");
+                    answers[0]["committed"] = json!(9);
+                    answers[3][field] = lie.clone();
+                });
+                assert!(report.serving && !json!(report).to_string().contains("lie"));
+            }
+        }
     }
 
     #[test]

@@ -24,6 +24,11 @@ pub const SEGMENTS: Target = Target {
             let name = str::from_utf8(name).ok()?;
             Some((name, with_right_checksums(name, content.to_vec())))
         });
+        let files = Vec::from_iter(files);
+        for (_, content) in &files {
+            let Ok(exhibits) = acceptor::exhibits(content.clone().into()) else { continue };
+            assert_eq!(exhibits.iter().map(|(length, _)| length).sum::<usize>(), content.len());
+        }
         use_log(disk_with(files)).is_ok()
     },
 };

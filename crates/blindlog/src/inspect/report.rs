@@ -90,6 +90,13 @@ fn fields(tally: &Tally) -> String {
             json!(ledger)
         );
     }
+    if !tally.notes.is_empty() {
+        text += &format!(
+            "\n\n  A stamp's name gives the cluster's settings, and an epoch counts the steps of a \
+             shard's moves:\n\n    {}",
+            tally.notes.join("\n    ")
+        );
+    }
     text
 }
 

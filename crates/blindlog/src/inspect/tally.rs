@@ -25,6 +25,8 @@ pub struct Tally {
     pub sizes: BTreeMap<u32, u64>,
     pub flushes: u64,
     pub last_entry: Option<Entry>,
+    /// The names of the files that are [notes](is_note).
+    pub notes: Vec<String>,
     pub alarms: Vec<String>,
 }
 
@@ -41,6 +43,9 @@ pub struct Holdings {
 impl Tally {
     pub fn add_file(&mut self, name: &Path, written: SystemTime, exhibits: Vec<(usize, Exhibit)>) {
         self.file_times.push(written);
+        if is_note(name, b"") {
+            self.notes.push(format!("{name:?}"));
+        }
         let (scraps_before, mut text_run, mut flushed) = (self.scrap_bytes, 0, None);
         for (length, exhibit) in exhibits {
             let length = length as u64;
@@ -56,6 +61,7 @@ impl Tally {
                     self.add_share(entry);
                 }
                 Exhibit::Framing => self.label_bytes += length,
+                Exhibit::Other(bytes) if is_note(name, &bytes) => self.label_bytes += length,
                 Exhibit::Other(bytes) => {
                     let zeros = bytes.iter().filter(|&&byte| byte == 0).count() as u64;
                     self.zero_bytes += zeros;
@@ -97,5 +103,15 @@ impl Tally {
         *self.sizes.entry(body.len().max(1).ilog2()).or_default() += 1;
         self.shares.add(body);
         self.last_entry = Some(entry);
+    }
+}
+
+/// Beside its shards, a node keeps an empty stamp, and the epoch of each shard that moved here.
+fn is_note(name: &Path, content: &[u8]) -> bool {
+    let is_number = str::from_utf8(content).is_ok_and(|it| it.trim_end().parse::<u64>().is_ok());
+    match name.extension().and_then(|it| it.to_str()) {
+        Some("stamp") => content.is_empty(),
+        Some("epoch") => content.is_empty() || is_number,
+        _ => false,
     }
 }

@@ -97,8 +97,14 @@ fn move_node(file: &mut ClusterFile, args: &Args, old: &Node) -> Result<()> {
             entry.remove(key);
         }
     }
+    // A monitor at the old machine's own address moves with it.
+    let monitor = old.monitor.as_ref().zip(address.as_ref()).and_then(|(monitor, address)| {
+        let port = monitor.strip_prefix(old.host())?.strip_prefix(':')?;
+        Some(format!("{}:{port}", address.rsplit_once(':')?.0))
+    });
     for (key, value) in [
         ("address", address),
+        ("monitor", &monitor),
         ("listen", listen),
         ("client", client),
         ("zone", zone),

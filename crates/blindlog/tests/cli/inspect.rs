@@ -52,6 +52,7 @@ fn inspect_accounts_for_every_byte_and_notices_what_is_planted() {
     };
     assert_refused(inspect_with("1.spare", &segments("acceptor-4")), "numbered 3, 4");
     assert_refused(inspect_with("1.spare", record.as_bytes()), "readable text");
+    inspect_with("../shard-0.epoch", b"3\n").unwrap();
     assert_refused(inspect_with("core", &[1, 2, 3]), "not a file that an acceptor makes");
     assert_refused(site.run("inspect data/keeper-a1"), "not an acceptor's folder");
 }

@@ -70,6 +70,7 @@ fn metrics_and_readiness_follow_the_cluster_and_show_no_record() {
         eventually("the keeper to be unready", || get(&site, port, "/ready").0 == 503);
         assert_eq!(get(&site, port, "/health").0, 200);
     }
+    assert_eq!(total(&site, "low_on_space"), 0.0, "a lack of votes is no lack of space");
 }
 
 #[test]

@@ -65,7 +65,7 @@ impl Leader {
 
     /// Whether a new slot would need an acceptor that is running out of disk.
     pub fn is_low_on_space(&self) -> bool {
-        !self.is_quorum(|link| !link.low_on_space)
+        self.links().any(|link| link.low_on_space) && !self.is_quorum(|link| !link.low_on_space)
     }
 
     pub(super) fn start_replicating_to(&mut self, id: AcceptorId, now: Duration) {

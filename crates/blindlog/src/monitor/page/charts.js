@@ -70,8 +70,9 @@ function draw({ id, format, lowestTop, lines }, now) {
   const top = roundUp(Math.max(lowestTop, ...samples.flatMap((it) => lines.map(([key]) => it[key] ?? 0))));
   const svg = shape("svg", { viewBox: "0 0 1 1", preserveAspectRatio: "none" });
   for (const [key, , colour] of lines.toReversed()) {
-    const points = samples.filter((it) => it[key] !== undefined);
-    if (!points.some((it) => it[key] > 0)) continue;
+    // A flat red line along the bottom would look like trouble.
+    const isNearFailure = (index) => [-1, 0, 1].some((step) => samples[index + step]?.failed > 0);
+    const points = samples.filter((it, index) => (key === "failed" ? isNearFailure(index) : it[key] !== undefined));
     const steps = points.map((it, index) => {
       const place = `${1 - (now - it.at) / SPAN_MS} ${1 - it[key] / top}`;
       return index > 0 && it.at - points[index - 1].at < GAP_MS ? `L${place}` : `M${place}h0`;

@@ -34,6 +34,10 @@ price is that the charts start empty.
 - `Waiting for 1 of acceptor-3, ...` did not say that anything had stopped, and keepers' reasons gave
   share numbers where operators know names.
 
+The page was also looked at with 80 real processes and 48 shards on one overloaded VM. A census was
+41 kB for the page. On that machine nodes often missed its one second, and were shown as down; at
+worst `status` found no shard serving. The limit has not been tried on 80 separate machines.
+
 ## `inspect` carves, and does not open the log
 
 Opening the folder as the acceptor does would have been a few lines, but shows only what the acceptor
@@ -44,3 +48,7 @@ types' own serializer, so a new field cannot be left out.
 
 Its first run was a surprise: at 650 writes a second, 42% of an acceptor's bytes were zeros. Each
 sync starts on a fresh block, and at that load a sync held little more than one share.
+
+Beside an acceptor that was cleaning three shards, twelve runs left at most 0.15% of the bytes as
+scraps, and raised no false alarm. Ten of them missed a file or two that was renamed under them, and
+said so: for an exact count, inspect a stopped node or a snapshot.

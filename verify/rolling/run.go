@@ -63,7 +63,7 @@ func restartOne(t *trial.Trial, node *cluster.Node, signal syscall.Signal) resta
 	t.Must(node.Stop(signal))
 	r.exit = t.Load.Now() - began
 	t.Require(!leads || timesLogged(t, node, "handing over") > handovers, "%s left without handing over", node)
-	t.Work(t.Keepers())
+	t.Work(t.Keepers().Except(node))
 	t.Revive(cluster.Nodes{node})
 	t.Must(t.AwaitHealthy())
 	t.Work(t.Keepers())

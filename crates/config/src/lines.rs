@@ -34,7 +34,7 @@ struct Tables {
 /// `text` must have been read as a layout.
 pub fn locate(violations: Vec<Violation>, text: &str) -> Vec<Finding> {
     let tables = toml::from_str::<Tables>(text).ok();
-    let findings = violations.into_iter().map(|violation| {
+    let findings = violations.into_iter().dedup().map(|violation| {
         let offsets = tables.iter().flat_map(|tables| tables.offsets(&violation));
         Finding { lines: offsets.map(|offset| line_at(text, offset)).collect(), violation }
     });

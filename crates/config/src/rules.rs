@@ -48,10 +48,10 @@ pub enum Violation {
     #[error("{keeper} holds readable records, but {zone} is untrusted; move it to a trusted zone")]
     KeeperUntrusted { keeper: String, zone: String },
     #[error(
-        "too few keepers: with {keepers}, the {crashes} crashes that the quorums tolerate could \
-         leave none to lead; run at least {}", crashes + 1
+        "too few keepers: with {} ({}), the {crashes} crashes that the quorums tolerate could \
+         leave none to lead; run at least {}", keepers.len(), keepers.join(", "), crashes + 1
     )]
-    TooFewKeepers { keepers: usize, crashes: usize },
+    TooFewKeepers { keepers: Vec<String>, crashes: usize },
     #[error("too many keepers: {0}; run at most {KEEPERS_MAX}")]
     TooManyKeepers(usize),
     #[error(
@@ -191,11 +191,12 @@ fn keepers_are_trusted_and_enough(layout: &Layout, quorums: Quorums, found: &mut
             found.push(Violation::KeeperUntrusted { keeper, zone });
         }
     }
-    let (keepers, crashes) = (keepers.len(), quorums.crashes_tolerated());
-    if keepers <= crashes {
+    let crashes = quorums.crashes_tolerated();
+    if keepers.len() <= crashes {
+        let keepers = keepers.iter().map(|keeper| keeper.name.clone()).collect();
         found.push(Violation::TooFewKeepers { keepers, crashes });
-    } else if keepers > KEEPERS_MAX {
-        found.push(Violation::TooManyKeepers(keepers));
+    } else if keepers.len() > KEEPERS_MAX {
+        found.push(Violation::TooManyKeepers(keepers.len()));
     }
 }
 

@@ -1,6 +1,6 @@
 //! Starts from the example description, changes one thing at a time, and reads what comes of it.
 
-use config::{Cluster, EXAMPLE_DESCRIPTION};
+use config::{Cluster, EXAMPLE_DESCRIPTION, Load, Plan};
 use paxos::ClusterId;
 
 fn edited(edits: &[(&str, &str)]) -> String {
@@ -36,6 +36,17 @@ fn with_shards_a_provider_may_have_many_hosts_and_still_two_numbers() {
     assert!(lay_out(&edited(&more)).unwrap_err().contains("or more and set `shards`"));
     let cluster = lay_out(&format!("shards = 6\n{}", edited(&more))).unwrap();
     assert_eq!(cluster.shards().len(), 6);
+    // Six hosts share provider-b's two numbers, and the sites' two acceptors each have all shards.
+    let plan = Plan::new(&cluster, Load::default()).to_string();
+    for line in [
+        "provider-b has seen 2 of the shares",
+        "Without provider-b it keeps running.",
+        "The link to provider-b carries 218.5 MB/s",
+        "The busiest acceptor, with 6 shards, receives 109.2 MB/s",
+        "leading 2 of them, it sends up to 691.8 MB/s",
+    ] {
+        assert!(plan.contains(line), "{line}:\n{plan}");
+    }
     for node in cluster.nodes() {
         assert!(
             cluster.shards().iter().any(|shard| shard.seat_of(&node.name).is_some()),
@@ -57,6 +68,12 @@ fn a_mistake_is_reported_at_its_line_of_the_description() {
         (&[("nat = true", "keepers = [\"k\"]")], &["[\"k\"]"], "keeper-4 holds readable records"),
         (&[("\"pharmacy\"", "\"keeper-1\"")], &["10.1.0.11", "keeper-1"], "would clash"),
         (&[("b2.example.net", "b2 example")], &["b2 example"], "write a host"),
+        (&[("# shards = 12", "shards = 99999")], &[], "use at most 1024"),
+        (
+            &[("# shards", "shards"), ("keepers = [", "#"), ("keepers = [", "#")],
+            &[],
+            "too few keepers",
+        ),
         (&[("write =", "writes =")], &["writes ="], "expected one of"),
         (&[("[\"c1.example.net\"]", "[]")], &[], "6 hosts are listed under `acceptors`; list 7"),
     ] {

@@ -32,10 +32,11 @@ pub struct Target {
     pub feed: fn(&[u8]) -> bool,
 }
 
-pub const TARGETS: [Target; 14] = [
+pub const TARGETS: [Target; 15] = [
     links::FRAMES,
     links::HELLO,
     links::BADGE,
+    links::RENEWAL,
     acceptors::REQUESTS,
     cluster::REPLIES,
     cluster::KEEPER_MESSAGES,

@@ -1,10 +1,10 @@
 //! What a peer can say before any message: its certificate, its hello, and frames.
 
+use std::sync::LazyLock;
+
 use futures_util::FutureExt;
-use net::decoders::{Badge, Frame, Purpose, greet, hear, read_frame};
+use net::decoders::{Badge, Challenge, Credentials, Frame, Purpose, greet, hear, read_frame};
 use net::pki;
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
 use tokio::io::{join, sink};
 
 use crate::Target;
@@ -42,20 +42,27 @@ pub const HELLO: Target = Target {
     },
 };
 
-/// The only seeds that differ from run to run, in their keys and signatures.
+/// The only source of seeds that differ from run to run, in their keys and signatures.
+static HOLDERS: LazyLock<[Credentials; 3]> = LazyLock::new(|| {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = config::Cluster::parse(&DEV.to_toml(), folder.path().join("cluster.toml"));
+    let cluster = cluster.unwrap();
+    pki::create(&cluster).unwrap();
+    [pki::CLIENT, "keeper-a1", "acceptor-3"].map(|it| Credentials::load(&cluster, it).unwrap())
+});
+
 pub const BADGE: Target = Target {
     name: "badge",
-    seeds: || {
-        let folder = tempfile::tempdir().unwrap();
-        let cluster = config::Cluster::parse(&DEV.to_toml(), folder.path().join("cluster.toml"));
-        let cluster = cluster.unwrap();
-        pki::create(&cluster).unwrap();
-        let read = |holder| CertificateDer::from_pem_file(pki::certificate_path(&cluster, holder));
-        [pki::CLIENT, "keeper-a1", "acceptor-3"].map(|it| read(it).unwrap().to_vec()).into()
-    },
+    seeds: || HOLDERS.iter().map(|holder| holder.certified.cert[0].to_vec()).collect(),
     feed: |input| {
         Badge::read(&input.into()).inspect(|badge| _ = badge.expect(&CLUSTER, "acceptor-3")).is_ok()
     },
+};
+
+pub const RENEWAL: Target = Target {
+    name: "renewal",
+    seeds: || HOLDERS.iter().map(|it| Challenge(vec![7]).answer(it).unwrap().concat()).collect(),
+    feed: |input| Challenge(vec![7]).check(&input.to_vec().into(), &HOLDERS[1]).is_ok(),
 };
 
 fn frame(body: &[u8]) -> Vec<u8> {

@@ -43,4 +43,6 @@ pub mod decoders {
     pub use crate::badge::Badge;
     pub use crate::frame::{Frame, read as read_frame};
     pub use crate::hello::{Purpose, greet, hear};
+    pub use crate::renewal::Challenge;
+    pub use crate::tls::Credentials;
 }

@@ -157,7 +157,7 @@ impl<'a> Link<'a> {
         let mut shown = self.identity.certificate().key;
         let on_change = |own: &Credentials| {
             if std::mem::replace(&mut shown, own.badge.key) != own.badge.key
-                && let Some(renewal) = challenge.answer(own)
+                && let Some(Ok(renewal)) = challenge.answer(own).map(Frame::new)
             {
                 self.outbox.push(renewal);
             }

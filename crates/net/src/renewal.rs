@@ -11,7 +11,6 @@ use rustls::SignatureScheme::ECDSA_NISTP256_SHA256;
 use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 
-use crate::frame::Frame;
 use crate::keyring::Proof;
 use crate::link::Stream;
 use crate::tls::Credentials;
@@ -19,10 +18,12 @@ use crate::{Error, Result, pki};
 
 /// No message begins like this: each begins with a varint, and none is so long.
 const MARK: &[u8] = &[0xff; 10];
+/// As much as TLS itself would take of a chain.
+const BYTES_MAX: usize = 64 << 10;
 const LABEL: &[u8] = b"EXPORTER-blindlog-renewal";
 
 /// What a renewal on one link must sign.
-pub struct Challenge(Vec<u8>);
+pub struct Challenge(pub Vec<u8>);
 
 #[derive(Serialize, Deserialize)]
 struct Renewal {
@@ -53,17 +54,18 @@ impl Challenge {
     }
 
     /// `None` unless the key is of the kind that blindlog makes.
-    pub fn answer(&self, own: &Credentials) -> Option<Frame> {
+    pub fn answer(&self, own: &Credentials) -> Option<Vec<Bytes>> {
         let signature =
             own.certified.key.choose_scheme(&[ECDSA_NISTP256_SHA256])?.sign(&self.0).ok()?;
         let chain = own.certified.cert.iter().map(|certificate| certificate.to_vec()).collect();
-        Frame::new([vec![Bytes::from(MARK)], wire::encode(Renewal { chain, signature })].concat())
-            .ok()
+        Some([vec![Bytes::from(MARK)], wire::encode(Renewal { chain, signature })].concat())
     }
 
     /// Checks that the sender has the key of a certificate that `own` trusts.
     pub fn check(&self, frame: &Bytes, own: &Credentials) -> Result<Proof> {
-        let Renewal { chain, signature } = wire::decode(frame.slice(MARK.len()..))?;
+        let body = frame.strip_prefix(MARK).filter(|body| body.len() <= BYTES_MAX);
+        let Renewal { chain, signature } =
+            wire::decode(frame.slice_ref(body.ok_or(wire::Malformed)?))?;
         let chain = Vec::from_iter(chain.into_iter().map(CertificateDer::from));
         let proof = Proof::of(&chain)?;
         proof.check(own)?;

@@ -3,9 +3,13 @@
 use std::cmp::Reverse;
 
 use super::{Description, QUORUMS};
+use crate::SHARDS_MAX;
 
 /// For each place, the numbers of its acceptors.
 pub fn assign(description: &Description) -> Result<Vec<Vec<usize>>, String> {
+    if description.shards.is_some_and(|shards| shards.get() > SHARDS_MAX) {
+        return Err(format!("too many `shards`; use at most {SHARDS_MAX}"));
+    }
     let places = Vec::from_iter(description.places());
     let hosts = |place: usize| places[place].0.acceptors.len();
     let (all_hosts, needed) = ((0..places.len()).map(hosts).sum(), usize::from(QUORUMS.acceptors));

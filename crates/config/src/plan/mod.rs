@@ -1,14 +1,17 @@
 //! A [`Plan`] says in words what a cluster survives and what it costs.
 
+mod cost;
+
 use std::fmt::{self, Formatter};
 use std::time::Duration;
 
-use bytesize::ByteSize;
 use itertools::Itertools;
-use paxos::Sharing;
+
+pub use cost::Load;
 
 use crate::{Cluster, Node, Role, Zone, rules};
 
+const NAMES_SHOWN: usize = 6;
 /// Many small providers make more coalitions than anyone would read, or wait for.
 const COALITIONS_SHOWN: usize = 8;
 const COALITIONS_TRIED: usize = 100_000;
@@ -17,21 +20,6 @@ const COALITIONS_TRIED: usize = 100_000;
 pub struct Plan<'a> {
     cluster: &'a Cluster,
     load: Load,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct Load {
-    pub writes_per_second: u64,
-    pub record_bytes: u64,
-    /// The size of all current records together.
-    pub live_bytes: u64,
-}
-
-/// Larkspur's peak.
-impl Default for Load {
-    fn default() -> Self {
-        Self { writes_per_second: 40_000, record_bytes: 8192, live_bytes: 2_000_000_000_000 }
-    }
 }
 
 impl<'a> Plan<'a> {
@@ -46,8 +34,27 @@ impl<'a> Plan<'a> {
         for zone in zones {
             let trust = if zone.trusted { "trusted" } else { "untrusted" };
             let nodes = self.cluster.nodes().iter().filter(|node| node.zone == zone.name);
-            let names = nodes.map(|node| &node.name).join(", ");
+            let names = match nodes.clone().count() {
+                ..=NAMES_SHOWN => nodes.map(|node| &node.name).join(", "),
+                _ => {
+                    let roles = nodes.map(|node| node.role.to_string()).sorted().rev();
+                    roles
+                        .dedup_with_count()
+                        .map(|(count, role)| format!("{count} {role}s"))
+                        .join(", ")
+                }
+            };
             writeln!(f, "  {:width$}  {trust:9}  {names}", zone.name)?;
+        }
+        let shards = self.cluster.shards();
+        if shards.len() > 1 {
+            writeln!(
+                f,
+                "  Keys are spread over {} shards. Each is a log with {} keepers and {} acceptors of these.",
+                shards.len(),
+                shards[0].keepers.len(),
+                shards[0].acceptors.len()
+            )?;
         }
         for host in self.cluster.nodes().iter().map(Node::host).duplicates() {
             writeln!(f, "  Several nodes are at {host}. This plan believes their `machine` keys.")?;
@@ -73,11 +80,14 @@ impl<'a> Plan<'a> {
         let quorums = self.cluster.quorums();
         let (crashes, losses) = (quorums.crashes_tolerated(), quorums.losses_tolerated());
         writeln!(f, "\nFailures")?;
-        writeln!(f, "  The log keeps running with any {crashes} of its machines down.")?;
+        writeln!(f, "  It keeps running with any {crashes} of its machines down.")?;
         writeln!(
             f,
             "  Acknowledged writes outlive all keepers' disks and {losses} of the acceptors'."
         )?;
+        if self.cluster.shards().len() > 1 {
+            writeln!(f, "  Those counts are per shard, and one that waits holds up no other.")?;
+        }
         let zones = self.cluster.zones();
         for provider in zones.iter().map(Zone::provider).unique() {
             let own = zones.iter().filter(|zone| zone.provider() == provider).collect_vec();
@@ -87,20 +97,37 @@ impl<'a> Plan<'a> {
             let names = own.iter().map(|zone| &zone.name).join(" and ");
             writeln!(f, "  Without {names} {}.", self.outcome_without(&own))?;
         }
+        let sites = zones.iter().filter(|zone| zone.trusted).collect_vec();
+        if sites.len() > 1 {
+            writeln!(f, "  Without all trusted zones {}.", self.outcome_without(&sites))?;
+        }
         Ok(())
     }
 
-    fn outcome_without(&self, lost: &[&Zone]) -> &'static str {
-        let left = self.cluster.nodes().iter().filter(|n| lost.iter().all(|z| z.name != n.zone));
-        let (keepers, acceptors): (Vec<_>, Vec<_>) = left.partition(|n| n.role == Role::Keeper);
-        let quorums = self.cluster.quorums();
-        if quorums.acceptors() - acceptors.len() > quorums.crashes_tolerated() {
-            "it WAITS: too few acceptors are left"
-        } else if keepers.is_empty() {
-            "it WAITS: no keeper is left"
+    fn outcome_without(&self, lost: &[&Zone]) -> String {
+        let (quorums, shards) = (self.cluster.quorums(), self.cluster.shards());
+        let is_lost = |node: &&Node| lost.iter().any(|zone| zone.name == node.zone);
+        let gone = |shard, role| {
+            self.cluster.members(shard).filter(is_lost).filter(|node| node.role == role).count()
+        };
+        let stopped = shards.iter().filter(|shard| {
+            gone(shard, Role::Acceptor) > quorums.crashes_tolerated()
+                || gone(shard, Role::Keeper) == shard.keepers.len()
+        });
+        let extent = match stopped.count() {
+            0 => return "it keeps running".into(),
+            count if count == shards.len() => String::new(),
+            count => format!(" in {count} of {} shards", shards.len()),
+        };
+        let most = shards.iter().map(|shard| gone(shard, Role::Acceptor)).max().unwrap_or(0);
+        let reason = if most > quorums.losses_tolerated() {
+            "too few acceptors are left, and if their disks are gone, writes may be too"
+        } else if most > quorums.crashes_tolerated() {
+            "too few acceptors are left"
         } else {
-            "it keeps running"
-        }
+            "no keeper is left, but new ones can rebuild every record"
+        };
+        format!("it WAITS{extent}: {reason}")
     }
 
     fn secrecy(&self, f: &mut Formatter) -> fmt::Result {
@@ -148,55 +175,34 @@ impl<'a> Plan<'a> {
         let quorums = self.cluster.quorums();
         let crashes = quorums.crashes_tolerated();
         writeln!(f, "\nLatency floor")?;
-        for leader in self.cluster.keepers().unique_by(|keeper| &keeper.zone) {
-            write!(f, "  Led from {}: ", leader.zone)?;
-            let members = self.cluster.members(&self.cluster.shards()[0]);
-            let acceptors = members.filter(|node| node.role == Role::Acceptor);
-            let trips = acceptors.map(|to| self.cluster.round_trip(leader, to));
-            let Some(mut trips) = trips.collect::<Option<Vec<Duration>>>() else {
+        for zone in self.cluster.keepers().map(|keeper| &keeper.zone).unique() {
+            let floors = self.cluster.shards().iter().filter_map(|shard| {
+                let leader = self
+                    .cluster
+                    .members(shard)
+                    .find(|it| it.role == Role::Keeper && it.zone == *zone)?;
+                let acceptors = self.cluster.members(shard).filter(|it| it.role == Role::Acceptor);
+                let trips = acceptors.map(|to| self.cluster.round_trip(leader, to)).sorted();
+                Some(trips.collect::<Option<Vec<Duration>>>().map(|trips| {
+                    let (confirm, accept) = (quorums.confirm(), quorums.accept());
+                    (trips[accept - 1], trips[confirm - 1], trips[accept - 1 + crashes])
+                }))
+            });
+            // The slowest shard's. A zone whose keepers have no seat leads nothing.
+            let Some(slowest) = floors.max_by_key(|floor| (floor.is_none(), *floor)) else {
+                continue;
+            };
+            write!(f, "  Led from {zone}: ")?;
+            let Some((write, read, worst)) = slowest else {
                 writeln!(f, "unknown until [wan] gives its round trip to each acceptor's zone.")?;
                 continue;
             };
-            trips.sort();
-            let (read, write) = (trips[quorums.confirm() - 1], trips[quorums.accept() - 1]);
-            let worst = trips[quorums.accept() - 1 + crashes];
             writeln!(
                 f,
                 "reads {read:?}, writes {write:?}, or {worst:?} with the nearest {crashes} down."
             )?;
         }
         Ok(())
-    }
-
-    fn cost(&self, f: &mut Formatter) -> fmt::Result {
-        let Load { writes_per_second, record_bytes, live_bytes } = self.load;
-        let (sharing, quorums) = (self.cluster.sharing, self.cluster.quorums());
-        let share = match sharing {
-            Sharing::Shamir => 1.0,
-            Sharing::Ssms => 1.0 / quorums.threshold() as f64,
-        };
-        let rate = writes_per_second as f64 * record_bytes as f64;
-        // By default, cleaning lets a log grow to twice its live records.
-        let disk = 2.0 * live_bytes as f64;
-        let (record, live) = (size(record_bytes as f64), size(live_bytes as f64));
-        writeln!(
-            f,
-            "\nCost of {writes_per_second} writes/s of {record}, \
-             with {live} of live records, by {sharing}"
-        )?;
-        writeln!(
-            f,
-            "  The leader sends the acceptors {}.",
-            flow(rate * share * quorums.acceptors() as f64)
-        )?;
-        writeln!(
-            f,
-            "  An acceptor receives {}, and needs {} of disk.",
-            flow(rate * share),
-            size(disk * share)
-        )?;
-        writeln!(f, "  A standby receives {}. A keeper needs {} of disk.", flow(rate), size(disk))?;
-        writeln!(f, "  Cleaning can double the traffic. Keys, headers and the index come on top.")
     }
 }
 
@@ -207,14 +213,6 @@ impl fmt::Display for Plan<'_> {
         self.failures(f)?;
         self.secrecy(f)?;
         self.latency(f)?;
-        self.cost(f)
+        cost::write(self.cluster, self.load, f)
     }
-}
-
-fn size(bytes: f64) -> impl fmt::Display {
-    ByteSize(bytes as u64).display().si()
-}
-
-fn flow(bytes_per_second: f64) -> String {
-    format!("{}/s ({:.2} Gbit/s)", size(bytes_per_second), bytes_per_second * 8.0 / 1e9)
 }

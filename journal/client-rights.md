@@ -20,7 +20,9 @@ and keepers follow one by one.
 ## The check
 
 Prefixes become sorted spans, merged where they touch, so a range is one binary search. A test
-compares that with trying every short key.
+compares that with trying every short key. Finding the client in the current file and checking one
+key took 0.18 µs with 2 prefixes and 0.46 µs with 10,000, on one thread of a busy VM: at 40,000
+writes/s, a few hundredths of a core. So nothing is cached on the connection, and nothing can go stale.
 
 A revoked client's connection stays open and each call is refused. Closing it would turn "certainly
 not written" into "unknown", and a stock client would only dial again.

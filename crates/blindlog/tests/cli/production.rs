@@ -137,7 +137,9 @@ fn every_certificate_and_the_authority_are_changed_under_load() {
             // It fails if any answer is wrong, or any acknowledged write is missing.
             let bench = "bench --rate=500 --connections=6 --warm-up=0s --duration=3s --read-back";
             for run in (0..40).take_while(|_| !is_done.load(Relaxed)) {
-                admin(&site, &format!("{bench} --prefix={run}")).unwrap();
+                let report = admin(&site, &format!("{bench} --json --prefix={run}")).unwrap();
+                let report: serde_json::Value = serde_json::from_str(&report).unwrap();
+                assert!(report["writes_per_second"].as_f64() > Some(0.0), "{report}");
             }
         });
         let names = node_names(&site).join(" ");

@@ -71,9 +71,13 @@ async fn a_renewal_is_of_no_use_on_another_link() {
     }
     revoke(&mut fixture, old);
     // It answers pings, so that nothing but the revocation can end the link.
-    while raw::read_frame(&mut stolen).await.is_ok() {
+    for _ in 0..120 {
+        if raw::read_frame(&mut stolen).await.is_err() {
+            return;
+        }
         _ = stolen.write_all(&raw::frame(&[])).await;
     }
+    panic!("the thief's link outlived its key");
 }
 
 #[tokio::test]

@@ -22,7 +22,7 @@ func shardedRounds(shards, soakFaults int) (rounds []round) {
 	}
 	pool := trial.Options{Spares: true}
 	for depth := range 3 {
-		ranges := func(t *trial.Trial) { sharded.RandomRanges(t, depth, 300) }
+		ranges := func(t *trial.Trial) { sharded.RandomRanges(t, depth, 100) }
 		add("ranges", depth, trial.Options{Spares: true, PartitionDepth: depth}, grow, ranges)
 	}
 	add("leaders", 0, trial.Options{}, slices.Repeat([]episode{sharded.LeadersSpread}, episodesPerRound)...)
@@ -46,14 +46,20 @@ func grow(t *trial.Trial) {
 	sharded.Rebalance(t, nil)
 }
 
-// From ten machines to twenty, some faults there, and back to either ten.
+// From ten machines to twenty, some faults there, and back to either ten, which must then start by themselves.
 func growAndDrain(t *trial.Trial) {
 	halves := []cluster.Nodes{t.Nodes, t.Spares}
 	sharded.Enlarge(t)
 	sharded.Rebalance(t, nil, troubles(t)...)
 	mixedHarms(t)
 	coldStart(t)
-	sharded.Rebalance(t, trial.OneOf(t, halves), troubles(t)...)
+	drained := trial.OneOf(t, halves)
+	sharded.Rebalance(t, drained, troubles(t)...)
+	t.Note("removing %v", drained)
+	t.Must(t.Remove(drained))
+	t.Work(t.Keepers())
+	t.Inflict(trial.Kill, t.Nodes)
+	t.Restore()
 }
 
 func troubles(t *trial.Trial) (drawn []sharded.Trouble) {

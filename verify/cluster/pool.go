@@ -142,6 +142,19 @@ func (c *Cluster) Enlarge() error {
 	return spares.Start()
 }
 
+// Remove takes drained nodes out of cluster.toml, and then kills them.
+func (c *Cluster) Remove(nodes Nodes) error {
+	defer nodes.Kill()
+	c.Nodes = c.Nodes.Except(nodes...)
+	var config map[string]any
+	text, err := os.ReadFile(c.Config())
+	if err := errors.Join(err, toml.Unmarshal(text, &config)); err != nil {
+		return err
+	}
+	config["node"] = c.Nodes.tables()
+	return errors.Join(writeTOML(c.Config(), config), c.Operate("apply"))
+}
+
 // Operate runs one of the operator's commands to its end.
 func (c *Cluster) Operate(arguments ...string) error {
 	if err := c.BeginOperating(arguments...); err != nil {

@@ -34,6 +34,11 @@ func StuckShard(t *trial.Trial, harm trial.Harm, from cluster.Nodes) {
 	keepers := t.Keepers().Except(victims...)
 	well := slices.DeleteFunc(all, func(shard cluster.Shard) bool { return len(victims.Where(shard.Seats)) == 3 })
 	t.Require(len(well) > 0, "every shard depends on %v", victims)
+	began := time.Now()
+	for range 5 {
+		t.Probe(keepers[:1], well[0].ID)
+	}
+	t.Note("for comparison: a write now takes %v", time.Since(began)/5)
 	t.Inflict(harm, victims)
 	for _, shard := range well {
 		t.Probe(keepers, shard.ID)

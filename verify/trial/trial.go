@@ -43,7 +43,8 @@ type Trial struct {
 
 	Partitions []string // a prefix in each shard, outside the recorded history
 
-	clients   []*clientv3.Client // one for each keeper
+	keepers   cluster.Nodes      // all there ever are, in the order of the history's servers
+	clients   []*clientv3.Client // one for each of them
 	timeline  []string
 	report    Report
 	abandoned bool
@@ -83,7 +84,8 @@ func Run(options Options, script func(*Trial)) (Report, error) {
 	t := &Trial{Cluster: c, Random: rand.New(rand.NewPCG(options.Seed, 0)), Partitions: []string{load.KeyMark}}
 	var servers []clientv3.KV
 	var watchers []clientv3.Watcher
-	for _, keeper := range c.Machines().Keepers() {
+	t.keepers = c.Machines().Keepers()
+	for _, keeper := range t.keepers {
 		client, err := c.Client(keeper)
 		if err != nil {
 			c.Stop()
@@ -192,7 +194,7 @@ func (t *Trial) Leader() *cluster.Node {
 
 // ClientOf reaches one keeper, outside the recorded history.
 func (t *Trial) ClientOf(keeper *cluster.Node) *clientv3.Client {
-	return t.clients[slices.Index(t.Keepers(), keeper)]
+	return t.clients[slices.Index(t.keepers, keeper)]
 }
 
 // Clients are those of all the keepers, spares included.
@@ -269,7 +271,7 @@ func (t *Trial) ReadBack(keepers cluster.Nodes) {
 
 func (t *Trial) indexes(keepers cluster.Nodes) (indexes []int) {
 	for _, keeper := range keepers {
-		indexes = append(indexes, slices.Index(t.Keepers(), keeper))
+		indexes = append(indexes, slices.Index(t.keepers, keeper))
 	}
 	return indexes
 }

@@ -23,17 +23,19 @@ func shardedRounds(shards, soakFaults int) (rounds []round) {
 	pool := trial.Options{Spares: true}
 	for depth := range 3 {
 		ranges := func(t *trial.Trial) { sharded.RandomRanges(t, depth, 100) }
-		add("ranges", depth, trial.Options{Spares: true, PartitionDepth: depth}, grow, ranges)
+		add("ranges", depth, trial.Options{Spares: true, PartitionDepth: depth}, growThrough(), ranges)
 	}
 	add("leaders", 0, trial.Options{}, slices.Repeat([]episode{sharded.LeadersSpread}, episodesPerRound)...)
 	add("nesting", 0, trial.Options{}, nesting(slices.Repeat([]episode{randomEpisode}, episodesPerRound)...))
-	add("stuck-shard", 0, pool, grow, stuckShards)
+	add("stuck-shard", 0, pool, growThrough(), stuckShards)
 	for number := range 2 {
 		add("ghosts", number, pool, ghosts)
 	}
 	for number := range 1 + soakFaults/soakFaultsPerMoves {
 		add("moves", number, pool, nesting(growAndDrain))
 	}
+	add("power-cuts", 0, pool, growThrough(sharded.PowerCut))
+	add("interruptions", 0, pool, growThrough(sharded.Interruptions))
 	return rounds
 }
 
@@ -41,9 +43,11 @@ func nesting(episodes ...episode) episode {
 	return func(t *trial.Trial) { sharded.WhileNesting(t, func() { round{episodes: episodes}.script(t) }) }
 }
 
-func grow(t *trial.Trial) {
-	sharded.Enlarge(t)
-	sharded.Rebalance(t, nil)
+func growThrough(troubles ...sharded.Trouble) episode {
+	return func(t *trial.Trial) {
+		sharded.Enlarge(t)
+		sharded.Rebalance(t, nil, slices.Repeat(troubles, 2*troublesPerRebalance)...)
+	}
 }
 
 // From ten machines to twenty, some faults there, and back to either ten, which must then start by themselves.

@@ -123,6 +123,19 @@ func PowerCut(t *trial.Trial, _ cluster.Shard) {
 	restore(t)
 }
 
+// Interruptions kill the command again and again, often just after it has lost touch with the nodes.
+func Interruptions(t *trial.Trial, _ cluster.Shard) {
+	command := cluster.Nodes{t.Operator}
+	for range 10 {
+		t.Revive(command)
+		t.Pause(time.Second)
+		t.Inflict(trial.OneOf(t, trial.Outages), command)
+		t.Pause(300 * time.Millisecond)
+		command.Kill()
+		t.HealAndReset()
+	}
+}
+
 // restore ends the command too, lest the moves be over by the time that all is well again. So
 // shards must also recover while a move is left half done.
 func restore(t *trial.Trial) {

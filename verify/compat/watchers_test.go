@@ -37,7 +37,7 @@ func TestEachOfManyWatchesGetsItsOwnEvents(t *testing.T) {
 	folder := func(i int) string { return fmt.Sprintf("patient/%d/", i) }
 	var watches []clientv3.WatchChan
 	for i := range 300 {
-		watches = append(watches, client.Watch(bounded(t), folder(i), clientv3.WithPrefix(), clientv3.WithProgressNotify()))
+		watches = append(watches, client.Watch(bounded(t), folder(i), clientv3.WithPrefix()))
 	}
 	putMany(t, client, len(watches), func(i int) string { return folder(i) + "name" }, "")
 	must(t, client.RequestProgress(bounded(t)))
@@ -107,8 +107,10 @@ func TestCutOffKeeperSendsItsWatchersAway(t *testing.T) {
 func TestOneCallWatchesSeveralShards(t *testing.T) {
 	t.Parallel()
 	c := cluster.ForTest(t, cluster.Options{Shards: 4, SpareKeeper: true})
+	var quiet []clientv3.WatchChan
 	for _, keeper := range []*cluster.Node{c.Keepers()[0], c.Keepers()[3]} {
 		client := connect(t, c, keeper)
+		quiet = append(quiet, client.Watch(bounded(t), "quiet", clientv3.WithProgressNotify()))
 		folder := func(i int) string { return fmt.Sprintf("%s/%d/", keeper, i) }
 		var watches []clientv3.WatchChan
 		for i := range 20 {
@@ -139,6 +141,11 @@ func TestOneCallWatchesSeveralShards(t *testing.T) {
 			if !strings.Contains(fmt.Sprint(told.Err()), "the watch spans shards") {
 				t.Errorf("a watch on %q was told %+v", prefix, told)
 			}
+		}
+	}
+	for _, watch := range quiet {
+		if told := <-watch; !told.IsProgressNotify() {
+			t.Errorf("a quiet watch that asked for progress was told %+v", told)
 		}
 	}
 }

@@ -23,6 +23,11 @@ disks, and at first (6723433) just cancelled all watches when the log lacked one
 checking so many took long enough that we stopped it. Now the sweep leaves the open batch alone
 (969794c), which also removed that case from the code. A heavy round then checked 579,671 events.
 
+**Found by reading.** A stalled watcher may wait for ever, since it holds only its own connection's
+room. But a very large revision takes one of the keeper's four lanes for long reads, and could queue
+behind the stalled response. Four such clients stopped all long reads. The first test for that passed
+without the fix, because its stalled calls timed out just before its read did.
+
 **What etcd taught.** Random watches, compared with etcd 3.4.23, differed in two ways, both where one
 transaction changes a key twice. `prev_kv` is the value before the *revision*, not before the
 change; and a key that is deleted and put again has none.

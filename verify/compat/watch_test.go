@@ -3,6 +3,7 @@
 package compat
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -22,7 +23,10 @@ type call struct {
 }
 
 func openCall(t *testing.T, server pb.WatchClient) *call {
-	stream, err := server.Watch(bounded(t), patient...)
+	// Longer than any other wait, so that a stalled call cannot end by itself and hide a fault.
+	ctx, cancel := context.WithTimeout(t.Context(), 3*cluster.Patience)
+	t.Cleanup(cancel)
+	stream, err := server.Watch(ctx, patient...)
 	must(t, err)
 	return &call{stream, map[int64][]string{}, map[int64]int64{}}
 }

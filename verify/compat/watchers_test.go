@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"blindlog/verify/cluster"
 
@@ -148,4 +149,27 @@ func TestOneCallWatchesSeveralShards(t *testing.T) {
 			t.Errorf("a quiet watch that asked for progress was told %+v", told)
 		}
 	}
+}
+
+// A revision too large for a short read takes one of the keeper's few lanes for long ones. Here it
+// queues behind a small response that is never read.
+func TestStalledWatchersGiveUpTheLanesForLongReads(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	keeper := c.Keepers()[0]
+	client, value := connect(t, c, keeper), strings.Repeat("v", 1<<20)
+	for _, folder := range []string{"doomed/", "kept/"} {
+		putMany(t, client, 5, func(i int) string { return fmt.Sprint(folder, i) }, value)
+	}
+	for range 4 {
+		connection := connect(t, c, keeper).ActiveConnection()
+		watch := &pb.WatchCreateRequest{Key: []byte("doomed/"), RangeEnd: []byte("doomed0"), PrevKv: true}
+		openCall(t, pb.NewWatchClient(connection)).create(t, watch)
+	}
+	putMany(t, client, 1, func(int) string { return "doomed/0" }, value)
+	time.Sleep(time.Second) // so that the delete has a page to itself
+	_, err := client.Delete(bounded(t), "doomed/", clientv3.WithPrefix())
+	must(t, err)
+	time.Sleep(time.Second)
+	await(t, client, clientv3.OpGet("kept/", clientv3.WithPrefix()), nil)
 }

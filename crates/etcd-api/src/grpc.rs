@@ -29,7 +29,7 @@ const STREAMED_BYTES_MAX: usize = 80 << 10;
 /// A longer response is handed to the connection only as fast as the client takes it.
 const UNPACED_BYTES_MAX: usize = 64 << 10;
 /// How long a client may leave a message half sent or half read, with memory held for it.
-pub const STALL_TIMEOUT: Duration = Duration::from_secs(20);
+const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 
 type Piece = Chain<Bytes, Bytes>;
 pub type Responder = h2::server::SendResponse<Piece>;
@@ -124,15 +124,15 @@ impl Outgoing {
     }
 
     /// Hands over one of many responses, only as fast as the client takes it. `None` if the client
-    /// has gone, or takes nothing for as long as `patience`; the call is then over.
+    /// has gone, or has stalled when `may_stall` says no; the call is then over.
     pub async fn send(
         &mut self,
         header: &ResponseHeader,
         response: Bytes,
-        patience: Duration,
+        may_stall: impl Fn() -> bool,
     ) -> Option<()> {
         self.0.send_data(front(header, &response).chain(Bytes::new()), false).ok()?;
-        self.pace(response, patience).await
+        self.pace(response, may_stall).await
     }
 
     pub async fn abandoned(&mut self) {
@@ -146,14 +146,17 @@ impl Outgoing {
         _ = self.0.send_trailers(trailers);
     }
 
-    async fn pace(&mut self, mut rest: Bytes, patience: Duration) -> Option<()> {
+    async fn pace(&mut self, mut rest: Bytes, may_stall: impl Fn() -> bool) -> Option<()> {
         let stream = &mut self.0;
         while !rest.is_empty() {
             stream.reserve_capacity(rest.len().min(UNPACED_BYTES_MAX));
             let room = match stream.capacity() {
                 0 => {
                     let room = poll_fn(|context| stream.poll_capacity(context));
-                    let Ok(room) = timeout(patience, room).await else {
+                    let Ok(room) = timeout(STALL_TIMEOUT, room).await else {
+                        if may_stall() {
+                            continue;
+                        }
                         stream.send_reset(Reason::INTERNAL_ERROR);
                         return None;
                     };
@@ -175,7 +178,7 @@ pub async fn respond(to: Responder, header: &ResponseHeader, mut response: Bytes
     let first =
         front(header, &response).chain(response.split_to(response.len().min(UNPACED_BYTES_MAX)));
     if outgoing.0.send_data(first, false).is_ok()
-        && outgoing.pace(response, STALL_TIMEOUT).await.is_some()
+        && outgoing.pace(response, || false).await.is_some()
     {
         let mut trailers = HeaderMap::with_capacity(1);
         trailers.insert(Status::GRPC_STATUS, HeaderValue::from_static("0"));

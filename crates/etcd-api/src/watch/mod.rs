@@ -16,7 +16,6 @@ mod watcher;
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use etcd_proto::watch_request::RequestUnion::{CancelRequest, CreateRequest, ProgressRequest};
@@ -54,15 +53,17 @@ struct Call {
     progress_requests: watch::Sender<()>,
     /// Each watch holds a copy while its shard answers.
     served: Arc<()>,
+    /// Each long page holds a copy until it is sent. Other connections may be waiting for its
+    /// lanes, so meanwhile the client must not stall, even on an earlier response.
+    long_pages: Arc<()>,
 }
 
 /// Responses that go out back to back, and the room that they take.
 struct Letter {
     shard: ShardId,
     responses: Vec<Bytes>,
-    /// How long the client may leave them unread.
-    patience: Duration,
     _lanes: Vec<Lane>,
+    _long_page: Option<Arc<()>>,
 }
 
 /// A watch's last response, or a reason to end the whole call.
@@ -93,7 +94,10 @@ pub async fn serve(connection: Arc<Connection>, request: http::Request<RecvStrea
         pages: Lanes::new(CALL_PAGES),
         progress_requests: watch::Sender::new(()),
         served: Arc::new(()),
+        long_pages: Arc::new(()),
     });
+    let long_pages = Arc::downgrade(&call.long_pages);
+    let may_stall = || long_pages.strong_count() == 1;
     let watches = Watches {
         call,
         tasks: JoinSet::new(),
@@ -104,7 +108,7 @@ pub async fn serve(connection: Arc<Connection>, request: http::Request<RecvStrea
     // The outbox closes with the last watch, so the status never cuts a response short.
     let ended = tokio::try_join!(
         async { Ok(watches.run(Requests::new(request.into_body())).await) },
-        async { deliver(api, letters, &mut outgoing).await.ok_or(()) },
+        async { deliver(api, letters, &mut outgoing, may_stall).await.ok_or(()) },
     );
     if let Ok((status, ())) = ended {
         outgoing.end(status);
@@ -112,7 +116,12 @@ pub async fn serve(connection: Arc<Connection>, request: http::Request<RecvStrea
 }
 
 /// `None` if the client has gone.
-async fn deliver(api: &Api, mut letters: mpsc::Receiver<Letter>, to: &mut Outgoing) -> Option<()> {
+async fn deliver(
+    api: &Api,
+    mut letters: mpsc::Receiver<Letter>,
+    to: &mut Outgoing,
+    may_stall: impl Fn() -> bool,
+) -> Option<()> {
     loop {
         let letter = tokio::select! {
             letter = letters.recv() => letter,
@@ -120,7 +129,7 @@ async fn deliver(api: &Api, mut letters: mpsc::Receiver<Letter>, to: &mut Outgoi
         };
         let Some(letter) = letter else { return Some(()) };
         for response in &letter.responses {
-            to.send(&api.header(letter.shard), response.clone(), letter.patience).await?;
+            to.send(&api.header(letter.shard), response.clone(), &may_stall).await?;
         }
     }
 }
@@ -238,19 +247,20 @@ impl Call {
     }
 
     async fn tell(&self, shard: ShardId, response: WatchResponse) {
-        self.send(shard, vec![response], Duration::MAX, Vec::new()).await;
+        self.send(shard, vec![response], Vec::new(), false).await;
     }
 
     async fn send(
         &self,
         shard: ShardId,
         responses: Vec<WatchResponse>,
-        patience: Duration,
         lanes: Vec<Lane>,
+        is_long: bool,
     ) {
         let responses = responses.into_iter().map(|it| it.encode_to_vec().into()).collect();
+        let _long_page = is_long.then(|| self.long_pages.clone());
         // If the client has gone, the call is about to be dropped.
-        _ = self.outbox.send(Letter { shard, responses, patience, _lanes: lanes }).await;
+        _ = self.outbox.send(Letter { shard, responses, _lanes: lanes, _long_page }).await;
     }
 
     /// Stock clients pass `no leader` on to their caller. On any other text they resume their

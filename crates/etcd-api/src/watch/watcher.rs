@@ -12,7 +12,6 @@ use tonic::Status;
 
 use super::source::{Page, Source};
 use super::{Call, cancelled, revision};
-use crate::grpc::STALL_TIMEOUT;
 use crate::quota::Lane;
 
 /// etcd waits ten minutes. Under a heavy load our history may be far shorter than that, and a quiet
@@ -124,8 +123,7 @@ impl Watcher {
     async fn send(&mut self, Page { response, lanes, is_long }: Page) {
         if !response.events.is_empty() {
             let responses = if self.watch.fragment { fragments(response) } else { vec![response] };
-            let patience = if is_long { STALL_TIMEOUT } else { Duration::MAX };
-            self.call.send(self.shard, responses, patience, lanes).await;
+            self.call.send(self.shard, responses, lanes, is_long).await;
             self.spoke_at = Instant::now();
         }
     }

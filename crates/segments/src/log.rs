@@ -257,7 +257,7 @@ impl Log {
             .table
             .clone();
         let segment =
-            Segment { name: self.tail, end, bytes: add_table(&*disk, self.tail, &table)? };
+            Segment { name: self.tail, end, bytes: add_table(&*disk, &*self.file, &table)? };
         let segment = settle(&*disk, segment)?.expect("the tail has entries");
 
         self.tail = Name { first: end, end: None, serial: self.take_serial() };

@@ -54,7 +54,8 @@ impl Recovered {
         let file = disk.open_to_write(&tail.to_string())?;
         disk.sync_names()?;
         if let Some((mut segment, (_, table))) = old_tail {
-            segment.bytes = add_table(disk, segment.name, &table)?;
+            let file = disk.open_to_write(&segment.name.to_string())?;
+            segment.bytes = add_table(disk, &*file, &table)?;
             self.settle(disk, segment)?;
             disk.sync_names()?;
         }

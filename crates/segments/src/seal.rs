@@ -6,14 +6,13 @@ use crate::catalog::Segment;
 use crate::frame::Blocks;
 use crate::name::Name;
 use crate::table::Table;
-use crate::{Disk, Error, Result};
+use crate::{Disk, Error, File, Result};
 
 /// Ends a segment's file with its table, if there is room for one. Returns the file's length.
-pub fn add_table(disk: &dyn Disk, name: Name, table: &Table) -> Result<u64> {
+pub fn add_table(disk: &dyn Disk, file: &dyn File, table: &Table) -> Result<u64> {
     let mut blocks = Blocks::new(disk.block_bytes());
     table.encode(&mut blocks, disk.block_bytes());
     let offset = u64::from(table.end_offset()).next_multiple_of(disk.block_bytes() as u64);
-    let file = disk.open_to_write(&name.to_string())?;
     // The table must end the file. Beyond it lies only a torn write, or a recycled file's past.
     let end = offset + blocks.len() as u64;
     if file.length()? > end {

@@ -24,6 +24,9 @@ use crate::status::{AcceptorState, AcceptorStatus};
 /// Shares kept for acceptors that lag: about 80 ms of the peak in `ssms`.
 const DEALT_BYTES_MAX: usize = 64 << 20;
 
+/// Less than this is dealt sooner than another thread wakes.
+const DEALING_JOB_BYTES: usize = 256 << 10;
+
 pub(super) struct Courier {
     /// Recent slots' shares, by acceptor. Empty while the slot is being dealt.
     dealt: BTreeMap<Slot, Vec<Share>>,
@@ -61,16 +64,18 @@ impl Courier {
         Self { dealt: BTreeMap::new(), dealt_bytes: 0, routes }
     }
 
-    pub fn deal(&mut self, entries: Vec<Entry>, ballot: Ballot, cx: &mut Context) {
-        if entries.is_empty() {
-            return;
-        }
+    /// Large entries are dealt side by side, so that clients do not wait while a slice is.
+    pub fn deal(&mut self, mut entries: Vec<Entry>, ballot: Ballot, cx: &mut Context) {
         self.dealt.extend(entries.iter().map(|entry| (entry.tag.slot, Vec::new())));
-        let dealer = cx.settings.dealer.clone();
-        cx.run(Lane::Any, ballot, move || {
-            let slots = entries.iter().map(|entry| dealer.deal(entry)).collect();
-            Ok(super::Finished::Courier(Finished::Dealt(slots)))
-        });
+        while !entries.is_empty() {
+            let count = fill(entries.iter().map(weight), DEALING_JOB_BYTES);
+            let (dealer, job) =
+                (cx.settings.dealer.clone(), Vec::from_iter(entries.drain(..count)));
+            cx.run(Lane::Any, ballot, move || {
+                let slots = job.iter().map(|entry| dealer.deal(entry)).collect();
+                Ok(super::Finished::Courier(Finished::Dealt(slots)))
+            });
+        }
     }
 
     pub fn poll(&mut self, leader: &mut Leader, cx: &mut Context) {

@@ -117,14 +117,15 @@ impl Landlord for Host {
         let node = self.identity.node();
         let seat = Seat { cluster: cluster.id, shard, number: node.share.expect("an acceptor") };
         let (folder, tuning) = (cluster.shard_dir(&node.name, shard), cluster.tuning_of(node));
+        // A file then spans as many slots as a keeper's does, and is freed by as few trims.
+        let segment_bytes = match cluster.sharing {
+            Sharing::Ssms => tuning.segment_bytes.div_ceil(cluster.quorums().threshold() as u64),
+            Sharing::Shamir => tuning.segment_bytes,
+        };
         let options = Options {
-            // A file then spans as many slots as a keeper's does, and is freed by as few trims.
-            segment_bytes: match cluster.sharing {
-                Sharing::Ssms => {
-                    tuning.segment_bytes.div_ceil(cluster.quorums().threshold() as u64)
-                }
-                Sharing::Shamir => tuning.segment_bytes,
-            },
+            // Moving to the next file takes a few milliseconds. With sizes that differ a little,
+            // acceptors seldom do so at once, and a quorum need not wait for any of them.
+            segment_bytes: segment_bytes - segment_bytes / 50 * (seat.number.index() % 8) as u64,
             reserve_bytes: tuning.reserve_bytes,
             quota_bytes: tuning.quota_bytes,
         };

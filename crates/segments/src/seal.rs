@@ -8,6 +8,10 @@ use crate::name::Name;
 use crate::table::Table;
 use crate::{Disk, Error, File, Result};
 
+/// A recycled file that is too long by no more than this part is padded with zeros instead of cut:
+/// freeing even a few blocks can hold up the whole device.
+const PADDING_MAX_DIVISOR: u64 = 32;
+
 /// Ends a segment's file with its table, if there is room for one. Returns the file's length.
 pub fn add_table(disk: &dyn Disk, file: &dyn File, table: &Table) -> Result<u64> {
     let mut blocks = Blocks::new(disk.block_bytes());
@@ -15,8 +19,13 @@ pub fn add_table(disk: &dyn Disk, file: &dyn File, table: &Table) -> Result<u64>
     let offset = u64::from(table.end_offset()).next_multiple_of(disk.block_bytes() as u64);
     // The table must end the file. Beyond it lies only a torn write, or a recycled file's past.
     let end = offset + blocks.len() as u64;
-    if file.length()? > end {
+    let excess = file.length()?.saturating_sub(end);
+    if excess > end / PADDING_MAX_DIVISOR {
         file.shorten(end)?;
+    } else if excess > 0 {
+        blocks.clear();
+        blocks.resize(excess.next_multiple_of(disk.block_bytes() as u64) as usize, 0);
+        table.encode(&mut blocks, disk.block_bytes());
     }
     match file.write_at(offset, &blocks).map_err(Error::from) {
         Ok(()) => file.sync()?,

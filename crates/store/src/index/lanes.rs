@@ -8,26 +8,30 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
-/// The work that a lane gets: several times what starting its thread costs.
-const LANE_TIME: Duration = Duration::from_micros(500);
+/// A lookup that takes this long has waited for something.
+const SLOW_LOOKUP: Duration = Duration::from_micros(50);
 
-/// Lookups that average less than this are not waiting for a disk. In lanes they would contend for
-/// the index's cache, and take twice the CPU.
-const SLOW_LOOKUP: Duration = Duration::from_micros(16);
+/// So many must have been slow. One or two may only have lost their core, and starting threads
+/// would make that worse. They are also a lane's work: several times what starting it costs.
+const SLOW_LOOKUPS_MIN: usize = 5;
+
+/// With fewer slow ones than one in this many, lanes would mostly contend for the index's cache.
+const LOOKUPS_PER_SLOW_MAX: usize = 8;
 
 /// About as many reads as a solid-state disk serves at once.
 const LANES_MAX: usize = 32;
 
 pub fn map<T: Send + Sync>(keys: &[&[u8]], find: impl Fn(&[u8]) -> T + Sync) -> Vec<T> {
-    let start = Instant::now();
-    let quick = keys.iter().take_while(|_| start.elapsed() < LANE_TIME);
-    let mut found: Vec<T> = quick.map(|key| find(key)).collect();
-    let rest = &keys[found.len()..];
-    if rest.is_empty() || start.elapsed() < SLOW_LOOKUP * found.len() as u32 {
-        found.extend(rest.iter().map(|key| find(key)));
-    } else {
-        let lanes = rest.len() / found.len().max(1);
-        found.extend(map_in_lanes(rest, lanes.min(LANES_MAX), find));
+    let (mut found, mut slow) = (Vec::with_capacity(keys.len()), 0);
+    while let rest @ [key, ..] = &keys[found.len()..] {
+        if slow >= SLOW_LOOKUPS_MIN && slow * LOOKUPS_PER_SLOW_MAX >= found.len() {
+            let lanes = rest.len() / found.len();
+            found.extend(map_in_lanes(rest, lanes.min(LANES_MAX), &find));
+        } else {
+            let start = Instant::now();
+            found.push(find(key));
+            slow += usize::from(start.elapsed() >= SLOW_LOOKUP);
+        }
     }
     found
 }
@@ -66,7 +70,7 @@ mod tests {
     fn slow_lookups_share_out_and_keep_their_order() {
         let numbers: Vec<u8> = (0..200).collect();
         let found = map(&numbers.chunks(1).collect::<Vec<_>>(), |key| {
-            thread::sleep(10 * LANE_TIME);
+            thread::sleep(100 * SLOW_LOOKUP);
             (key[0], thread::current().id())
         });
         let (order, threads): (Vec<_>, HashSet<_>) = found.into_iter().unzip();

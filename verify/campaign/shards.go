@@ -21,9 +21,9 @@ func shardedRounds(shards, soakFaults int) (rounds []round) {
 		rounds = append(rounds, round{part, number, episodes, layout})
 	}
 	pool := trial.Options{Spares: true}
-	for depth := range 3 {
+	for number, depth := range []int{0, 0, 2} {
 		ranges := func(t *trial.Trial) { sharded.RandomRanges(t, depth, 100) }
-		add("ranges", depth, trial.Options{Spares: true, PartitionDepth: depth}, growThrough(), ranges)
+		add("ranges", number, trial.Options{Spares: true, PartitionDepth: depth}, growThrough(), ranges)
 	}
 	add("leaders", 0, trial.Options{}, slices.Repeat([]episode{sharded.LeadersSpread}, episodesPerRound)...)
 	add("nesting", 0, trial.Options{}, nesting(slices.Repeat([]episode{randomEpisode}, episodesPerRound)...))

@@ -1,10 +1,11 @@
 //! `blindlog apply`: makes an edited `cluster.toml` the next edition, and sends it to every node.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use config::Cluster;
+use config::{Cluster, Role};
 use futures_util::future::join_all;
 
 use crate::bundle;
@@ -17,18 +18,31 @@ pub struct Args {
     /// The edited cluster.toml, with an administrator's certificate in pki/ beside it
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// Go ahead with few keepers in reach: you vouch that nobody is changing the file at the rest
+    #[arg(long)]
+    minority: bool,
 }
 
-/// The right to make the next editions. Two commands at once would make different ones of the
-/// same number, so this keeps out the others on this machine.
+/// How many keepers must answer before a new edition is made.
+#[derive(PartialEq)]
+pub enum Reach {
+    /// Two administrators then cannot each make the next edition without one hearing of the other.
+    Majority,
+    /// For emergencies. If that leaves two editions of one number, `status` says so.
+    Any,
+}
+
+/// The right to make the next editions, which also keeps out other commands on this machine.
 pub struct Publisher {
-    /// The latest that any node follows.
-    edition: u64,
+    /// The latest edition that keepers are known to have been offered.
+    in_force: Option<Cluster>,
     _lock: File,
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let publisher = Publisher::begin(&args.config).await?;
+    let publisher =
+        Publisher::begin(&args.config, if args.minority { Reach::Any } else { Reach::Majority })
+            .await?;
     apply(publisher, ClusterFile::read(&args.config)?).await
 }
 
@@ -47,7 +61,7 @@ pub async fn apply(mut publisher: Publisher, file: ClusterFile) -> Result<()> {
 }
 
 impl Publisher {
-    pub async fn begin(config: &Path) -> Result<Self> {
+    pub async fn begin(config: &Path, reach: Reach) -> Result<Self> {
         let pki_dir = Cluster::load(config)?.pki_dir();
         let _lock = File::open(&pki_dir).with_context(|| pki_dir.display().to_string())?;
         _lock.try_lock().context("another command is changing this cluster")?;
@@ -55,26 +69,48 @@ impl Publisher {
         let cluster = Cluster::load(config)?;
         let census = Census::take(&cluster).await;
         census.check_own_certificate()?;
-        // Acceptors are not asked: one that lied could keep every change out.
-        let keepers = census.of_role(config::Role::Keeper);
-        let latest = keepers.filter_map(|it| Some((it.edition()?, &it.node.name))).max();
-        if let Some((edition, name)) = latest.filter(|(edition, _)| *edition > cluster.edition) {
+        let (ours, latest) = (cluster.edition, census.best_informed());
+        if let Some((edition, keeper)) = latest.filter(|(edition, _)| *edition > ours) {
             bail!(
-                "{name} follows edition {edition}, and this is {}; start from its copy",
-                cluster.edition
+                "{} follows edition {edition}, and this is {ours}; start from its copy, which \
+                 `blindlog fetch` gets",
+                keeper.name
             );
         }
-        Ok(Self { edition: latest.map_or(cluster.edition, |(edition, _)| edition), _lock })
+        if let Some(other) = census.of_role(Role::Keeper).find(|it| it.has_forked_from(&cluster)) {
+            bail!(
+                "{name} follows another edition {ours}. Get it with `blindlog fetch --from {name}`, \
+                 merge the two, raise `edition` by hand, and run `blindlog apply`",
+                name = other.node.name
+            );
+        }
+        let seated = BTreeSet::from_iter(cluster.shards().iter().flat_map(|it| &it.keepers));
+        let heard = seated.iter().filter(|name| census.answer_of(name).said.is_ok()).count();
+        ensure!(
+            reach == Reach::Any || 2 * heard > seated.len(),
+            "only {heard} of {} keepers answer, and the others may follow a later edition; nothing \
+             was changed. See --help for how to go ahead anyway",
+            seated.len()
+        );
+        let in_force = match latest {
+            Some((_, keeper)) => net::fetch_layout(&cluster, keeper).await.ok(),
+            None => None,
+        };
+        Ok(Self { in_force, _lock })
     }
 
     /// Saves `file` as the next edition, and offers it to all. Returns who did not take it.
     pub async fn publish(&mut self, mut file: ClusterFile) -> Result<(Cluster, Vec<String>)> {
-        self.edition = file.parse().context("nothing was changed")?.edition.max(self.edition + 1);
-        file::set(&mut file.document, "edition", i64::try_from(self.edition)?);
-        let cluster = file.save()?;
+        let edited = file.parse().context("nothing was changed")?;
+        if let Some(in_force) = &self.in_force {
+            in_force.may_be_edited_into(&edited).context("nothing was changed")?;
+        }
+        file::set(&mut file.document, "edition", i64::try_from(edited.edition + 1)?);
+        file::set(&mut file.document, "edition_id", i64::from(rand::random::<u32>()));
+        let cluster = self.in_force.insert(file.save()?).clone();
         // Keepers first: where nodes share a file, an acceptor's copy must not take its place.
         let mut outcomes = Vec::new();
-        for role in [config::Role::Keeper, config::Role::Acceptor] {
+        for role in [Role::Keeper, Role::Acceptor] {
             let nodes = Vec::from_iter(cluster.nodes().iter().filter(|node| node.role == role));
             let offers = join_all(nodes.iter().map(|node| net::offer_layout(&cluster, node)));
             outcomes.extend(std::iter::zip(nodes.clone(), offers.await));
@@ -83,7 +119,7 @@ impl Publisher {
         for (node, error) in
             outcomes.into_iter().filter_map(|(node, outcome)| Some((node, outcome.err()?)))
         {
-            if matches!(error, net::Error::Refused(_)) && node.role == config::Role::Keeper {
+            if matches!(error, net::Error::Refused(_)) && node.role == Role::Keeper {
                 bail!("{} would not take {}: {error}", node.name, cluster.path().display());
             }
             absent.push(node.name.clone());

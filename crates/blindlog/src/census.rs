@@ -75,6 +75,12 @@ impl<'a> Census<'a> {
         self.answers.iter().filter(move |answer| answer.node.role == role)
     }
 
+    /// The latest edition that a keeper follows. An acceptor could claim any.
+    pub fn best_informed(&self) -> Option<(u64, &'a Node)> {
+        let editions = self.of_role(Role::Keeper).filter_map(|it| Some((it.edition()?, it.node)));
+        editions.max_by_key(|(edition, _)| *edition)
+    }
+
     pub fn overview(&self) -> Overview<'_> {
         Overview { shards: self.cluster.shards().iter().map(|it| Survey::of(self, it)).collect() }
     }
@@ -88,6 +94,17 @@ impl Answer<'_> {
     /// The edition of `cluster.toml` that this node follows.
     pub fn edition(&self) -> Option<u64> {
         self.said.as_ref().ok()?["edition"].as_u64()
+    }
+
+    /// Whether it follows the very edition that `cluster` is.
+    pub fn follows(&self, cluster: &Cluster) -> bool {
+        self.edition() == Some(cluster.edition)
+            && self.said.as_ref().is_ok_and(|said| said["edition_id"] == cluster.edition_id)
+    }
+
+    /// Whether it follows an edition that was made apart from `cluster`, with the same number.
+    pub fn has_forked_from(&self, cluster: &Cluster) -> bool {
+        self.edition() == Some(cluster.edition) && !self.follows(cluster)
     }
 
     /// The generation of `node` that this one admits.

@@ -5,6 +5,7 @@ mod bundle;
 mod census;
 mod cert;
 mod dev;
+mod fetch;
 mod file;
 mod init;
 mod inspect;
@@ -60,6 +61,8 @@ enum Command {
     Replace(replace::Args),
     /// Send an edited cluster.toml to every node, which follow it without a restart
     Apply(apply::Args),
+    /// Bring a copy of cluster.toml up to the edition that the keepers follow
+    Fetch(fetch::Args),
     /// Move shards onto new machines, or off old ones, while the cluster runs
     Rebalance(rebalance::Args),
     /// Salvage a lost cluster's records into a new one, from three or more acceptors' folders
@@ -84,6 +87,7 @@ fn main() -> ExitCode {
         Command::Bench(args) => run_on(1, bench::run(*args)),
         Command::Recover(args) => recover::run(args),
         Command::Apply(args) => run_on(1, apply::run(args)),
+        Command::Fetch(args) => run_on(1, fetch::run(args)),
         Command::Rebalance(args) => run_on(1, rebalance::run(args)),
         Command::Replace(args) => run_on(1, replace::run(args)),
     };

@@ -13,7 +13,7 @@ use anyhow::{Result, bail};
 use config::{Cluster, Move, Role, Shard};
 use paxos::ShardId;
 
-use crate::apply::Publisher;
+use crate::apply::{Publisher, Reach};
 use crate::census::Census;
 use crate::file::ClusterFile;
 use crate::output::{counted, say};
@@ -40,13 +40,6 @@ pub struct Args {
     dry_run: bool,
 }
 
-/// One shard's part of the work.
-struct Errand {
-    queue: VecDeque<Move>,
-    /// The edition in which its table last changed, or a later one.
-    changed_in: u64,
-}
-
 /// The shard's next table, or what that waits for.
 type Step = Result<Shard, String>;
 
@@ -56,40 +49,40 @@ pub async fn run(args: Args) -> Result<()> {
     if args.dry_run {
         return Ok(());
     }
-    let mut publisher = Publisher::begin(&args.config).await?;
-    let total: usize = errands.values().map(|errand| errand.queue.len()).sum();
+    let mut publisher = Publisher::begin(&args.config, Reach::Majority).await?;
+    // This tells every node of any new machines.
+    (cluster, _) = publisher.publish(ClusterFile::read(&args.config)?).await?;
+    let total: usize = errands.values().map(VecDeque::len).sum();
     let (began, mut reported, mut done) = (Instant::now(), Instant::now(), 0);
     while done < total {
         let mut file = ClusterFile::read(&args.config)?;
         let census = Census::take(&cluster).await;
         let mut moving = cluster.shards().iter().filter(|shard| shard.moving.is_some()).count();
-        let (mut changed, mut waits) = (Vec::new(), Vec::new());
-        for (&id, errand) in &mut errands {
+        let (mut changed, mut waits) = (false, Vec::new());
+        for (&id, queue) in &mut errands {
             let survey = Survey::of(&census, cluster.shard(id));
             let is_new = survey.shard.moving.is_none();
-            let Some(next @ Move { from, to }) = errand.queue.front() else { continue };
+            let Some(next @ Move { from, to }) = queue.front() else { continue };
             if is_new && moving >= args.at_once.get() {
                 continue;
             }
-            match step(&census, &survey, next, errand.changed_in) {
+            match step(&census, &survey, next) {
                 Err(wait) => waits.push(format!("  shard {id}, {from} to {to}: {wait}")),
                 Ok(shard) => {
                     moving += usize::from(is_new);
                     if shard.moving.is_none() {
                         done += 1;
                         say(format!("[{done}/{total}] shard {id} has moved from {from} to {to}"));
-                        errand.queue.pop_front();
+                        queue.pop_front();
                     }
                     file.set_shard(&Shard { epoch: shard.epoch + 1, ..shard })?;
-                    changed.push(id);
+                    changed = true;
                 }
             }
         }
-        if !changed.is_empty() {
+        // An edition that reached no keeper would never spread.
+        if changed || !census.of_role(Role::Keeper).any(|keeper| keeper.follows(&cluster)) {
             (cluster, _) = publisher.publish(file).await?;
-            changed.iter().for_each(|id| {
-                _ = errands.entry(*id).and_modify(|it| it.changed_in = cluster.edition)
-            });
         }
         if reported.elapsed() > REPORT_INTERVAL && !waits.is_empty() {
             say(waits.join("\n"));
@@ -102,15 +95,14 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-fn plan(cluster: &Cluster, drained: &[String]) -> Result<BTreeMap<ShardId, Errand>> {
+fn plan(cluster: &Cluster, drained: &[String]) -> Result<BTreeMap<ShardId, VecDeque<Move>>> {
     drained.iter().try_for_each(|name| find_node(cluster, name).map(drop))?;
     let begun = cluster.shards().iter().filter_map(|it| Some((it.id, it.moving.clone()?)));
-    let (mut errands, mut shards) = (BTreeMap::new(), cluster.shards().to_vec());
+    let (mut errands, mut shards) = (BTreeMap::<_, VecDeque<_>>::new(), cluster.shards().to_vec());
     for (id, moving) in begun.chain(config::rebalance(cluster, drained)) {
         say(format!("shard {id}: {} to {}", moving.from, moving.to));
         shards[usize::from(id.0)].reseat(&moving);
-        let new = || Errand { queue: VecDeque::new(), changed_in: cluster.edition };
-        errands.entry(id).or_insert_with(new).queue.push_back(moving);
+        errands.entry(id).or_default().push_back(moving);
     }
     let mut seated = shards.iter().flat_map(Shard::members);
     if let Some(name) = seated.find(|name| drained.iter().any(|it| it == name)) {
@@ -121,12 +113,12 @@ fn plan(cluster: &Cluster, drained: &[String]) -> Result<BTreeMap<ShardId, Erran
     Ok(errands)
 }
 
-fn step(census: &Census, survey: &Survey, next: &Move, changed_in: u64) -> Step {
+fn step(census: &Census, survey: &Survey, next: &Move) -> Step {
     let (Move { from, to }, mut shard) = (next, survey.shard.clone());
     let others = || survey.nodes.iter().filter(|seen| seen.node.name != *from);
-    let is_unaware = |seen: &&Seen| seen.answer.edition() < Some(changed_in);
+    let is_unaware = |seen: &&Seen| !seen.answer.follows(census.cluster);
     if census.answer_of(to).said.is_err() {
-        return Err(format!("waiting for {to} to be started"));
+        return Err(format!("waiting for {to}, which does not answer"));
     }
     if shard.moving.is_none() {
         wait_for(
@@ -135,11 +127,8 @@ fn step(census: &Census, survey: &Survey, next: &Move, changed_in: u64) -> Step 
         )?;
         shard.moving = Some(next.clone());
     } else if shard.members().any(|name| name == from) {
-        // No keeper may count the old acceptor's votes once the new one has any. And the acceptors
-        // must be ready to turn away a keeper that is restored with an old file; one can be spared.
-        let (keepers, acceptors): (Vec<_>, Vec<_>) =
-            others().filter(is_unaware).partition(|seen| seen.node.role == Role::Keeper);
-        wait_for("to confirm", keepers.into_iter().chain(acceptors.into_iter().skip(1)))?;
+        // Safety does not rest on this. But the seat is empty until they have all heard.
+        wait_for("to answer", others().filter(is_unaware))?;
         let leader = survey.serving_leader().ok_or("waiting for a leader")?;
         let is_busy = |it: &&Seen| {
             it.node.name == *from && it.keeper.is_some() && (is_unaware(it) || it.node == leader.0)

@@ -180,6 +180,8 @@ fn troubles(answer: &Answer, seats: &[Seat]) -> Vec<String> {
         .filter(pki::Summary::expires_soon);
     let troubles = [
         seats.iter().copied().any(is_cut_off).then(|| "the leader cannot reach it".to_owned()),
+        (seats.first().filter(|(survey, _)| answer.has_forked_from(survey.cluster)))
+            .map(|(survey, _)| format!("it follows another edition {}", survey.cluster.edition)),
         left_out.map(|what| format!("waiting for {what}")).next(),
         count(sum(seats.iter().map(|(_, seen)| seen.damaged_slots())), "damaged slot"),
         count(sum(views.map(|view| view.forged_shares)), "forged share")

@@ -26,9 +26,17 @@ pub async fn run(args: Args) -> Result<()> {
     let cluster = Cluster::load(&args.config)?;
     let census = Census::take(&cluster).await;
     census.check_own_certificate()?;
-    let (overview, report) = (census.overview(), Report::of(&census));
-    if args.json {
-        say(format!("{:#}", to_json(&census, &report)));
+    let Some((edition, keeper)) = census.best_informed().filter(|it| it.0 > cluster.edition) else {
+        return show(&census, args.json);
+    };
+    eprintln!("Going by edition {edition}; `blindlog fetch` brings {:?} up to date.", args.config);
+    show(&Census::take(&net::fetch_layout(&cluster, keeper).await?).await, args.json)
+}
+
+fn show(census: &Census, as_json: bool) -> Result<()> {
+    let (overview, report) = (census.overview(), Report::of(census));
+    if as_json {
+        say(format!("{:#}", to_json(census, &report)));
         return Ok(());
     }
     let rows = report.nodes.iter().map(|node| node_row(&overview, node));

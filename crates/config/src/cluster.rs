@@ -20,6 +20,8 @@ pub struct Cluster {
     pub site_key_check: Option<SiteKeyCheck>,
     /// Raised by each change that is to spread from node to node.
     pub edition: u64,
+    /// Drawn anew for each edition, to tell apart two that were given the same number.
+    pub edition_id: u32,
     pub partitioning: Partitioning,
     pub tuning: Tuning,
     pub revoked_keys: BTreeSet<KeyId>,
@@ -82,6 +84,7 @@ impl Cluster {
             sharing: layout.sharing,
             site_key_check: layout.site_key_check,
             edition: layout.edition,
+            edition_id: layout.edition_id,
             partitioning: Partitioning {
                 shards: layout.shards.len(),
                 depth: layout.partition_depth,

@@ -35,6 +35,8 @@ pub struct Layout {
     pub site_key_check: Option<SiteKeyCheck>,
     #[serde(default)]
     pub edition: u64,
+    #[serde(default)]
+    pub edition_id: u32,
     pub partition_depth: Option<NonZeroUsize>,
     #[serde(default, deserialize_with = "units::slots")]
     pub inherited_slots: Vec<Slot>,

@@ -4,7 +4,7 @@
 //!
 //! | `moving` | the seat lists | meaning |
 //! |---|---|---|
-//! | set | `from` | An acceptor's seat is vacant. A keeper stops leading and serving. |
+//! | set | `from` | A keeper stops leading and serving. An acceptor carries on. |
 //! | set | `to` | The newcomer catches up. The old holder keeps its files. |
 //! | absent | `to` | The old holder erases them. |
 
@@ -59,11 +59,11 @@ impl Shard {
         self.keepers.iter().chain(&self.acceptors).map(String::as_str)
     }
 
-    /// `None` while the seat is vacant.
+    /// `None` if there is no such seat.
     pub fn holder(&self, seat: Seat) -> Option<&str> {
         match seat {
             Seat::Keeper(id) => self.keepers.get(usize::from(id.0)),
-            Seat::Acceptor(id) => self.acceptors.get(id.index()).filter(|it| !self.is_leaving(it)),
+            Seat::Acceptor(id) => self.acceptors.get(id.index()),
         }
         .map(String::as_str)
     }

@@ -8,7 +8,7 @@ use crate::{Cluster, rules};
 pub enum Break {
     #[error("{0} is fixed for the life of a cluster")]
     Fixed(&'static str),
-    #[error("it is edition {new}, and edition {old} is in force; start from a node's copy")]
+    #[error("it is edition {new}, and edition {old} is in force; `blindlog fetch` gets that")]
     Older { old: u64, new: u64 },
     #[error("{0} cannot change its role or share number; add a node with another name")]
     Recast(String),
@@ -49,14 +49,15 @@ impl Cluster {
         for (old, new) in self.shards().iter().zip(new.shards()) {
             require(old == new || old.epoch < new.epoch, || Break::Reseated(old.id))?;
         }
-        self.remembers_removed_nodes(new)
+        Ok(())
     }
 
-    /// `blindlog replace` keeps this record for a node that moves. This is for one that is deleted.
-    fn remembers_removed_nodes(&self, new: &Self) -> Result<(), Break> {
+    /// The same for the very next edition, which must also keep a record of the share number of a
+    /// node that it deletes. `blindlog replace` keeps that record for one that moves.
+    pub fn may_be_edited_into(&self, new: &Self) -> Result<(), Break> {
+        self.may_become(new)?;
         let seen = rules::shares_seen_by_untrusted(new.zones(), new.nodes());
-        let is_next = new.edition <= self.edition + 1;
-        for node in self.nodes().iter().filter(|node| is_next && new.node(&node.name).is_none()) {
+        for node in self.nodes().iter().filter(|node| new.node(&node.name).is_none()) {
             let zone = self.zones().iter().find(|zone| zone.name == node.zone && !zone.trusted);
             if let (Some(share), Some(provider)) = (node.share, zone.map(|zone| zone.provider())) {
                 let is_listed = seen.get(provider).is_some_and(|seen| seen.contains_key(&share));

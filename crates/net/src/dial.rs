@@ -21,7 +21,7 @@ use crate::hello::{self, Part, Purpose};
 use crate::link::{self, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Seats, Stream};
 use crate::outbox::Outbox;
 use crate::tls::Credentials;
-use crate::{Error, Identity, Result, Sender, pki};
+use crate::{Error, Identity, Result, Sender, pki, relief};
 
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 /// Different reasons logged for one outage. Behind a proxy, two may alternate with every attempt.
@@ -115,7 +115,7 @@ async fn redial<In: Message>(
 }
 
 impl Peer {
-    /// `None` while there is nobody to call, or `own` has no business to.
+    /// `None` if the peer is gone from the file, or `own` has lost its seat.
     fn find<'a>(&self, cluster: &'a Cluster, own: &Node) -> Option<(&'a Node, Option<Seats>)> {
         Some(match *self {
             Self::Keeper(ref name) => (cluster.node(name)?, None),
@@ -133,6 +133,7 @@ async fn connect(
     peer: &Node,
     seats: Option<Seats>,
 ) -> Result<Vec<Stream>> {
+    seats.map_or(Ok(()), |seats| relief::may_call(identity, cluster, seats.shard, peer))?;
     // A crowded network shares itself out by connections, and a keeper is sent whole batches
     // where an acceptor is sent its part.
     let count = match (cluster.tuning.streams_per_link, peer.role, cluster.sharing) {

@@ -46,7 +46,10 @@ impl Directory {
         } else if [Role::Keeper, Role::Acceptor].iter().any(|&role| latest.text_for(role) == text) {
             Ok(())
         } else {
-            Err(Error::Layout(format!("it has a different file of edition {}", new.edition)))
+            Err(Error::Layout(format!(
+                "it has another edition {}; `blindlog fetch` gets it",
+                new.edition
+            )))
         }
     }
 

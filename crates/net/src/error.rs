@@ -37,7 +37,7 @@ pub enum Error {
     #[error("the caller's {what} is {caller}, but the listener's is {listener}")]
     Mismatch { what: &'static str, caller: String, listener: String },
     /// The text is the peer's, so it is shown escaped, and too short to fill a disk with.
-    #[error("refused: {:.300}", .0.escape_debug().to_string())]
+    #[error("refused: {:.300}", .0.escape_debug().to_string().replace("\\'", "'"))]
     Refused(String),
     #[error("the peer has moved to another address")]
     Moved,

@@ -26,6 +26,8 @@ pub enum Purpose {
     Link(Part),
     /// The text of a `cluster.toml`. Answered with null once it is stored.
     Layout(String),
+    /// Answered with the text of the node's `cluster.toml`.
+    Fetch,
 }
 
 /// One of the connections that make up a link.

@@ -24,6 +24,7 @@ mod link;
 mod listen;
 mod outbox;
 pub mod pki;
+mod relief;
 mod renewal;
 mod spread;
 mod stripes;
@@ -35,7 +36,7 @@ pub use identity::Identity;
 pub use keyring::Proof;
 pub use listen::{Listener, Service, listen};
 pub use outbox::Sender;
-pub use spread::offer_layout;
+pub use spread::{fetch_layout, offer_layout};
 
 /// All that reads a peer's bytes before they are a message.
 #[cfg(feature = "fuzz")]

@@ -19,6 +19,7 @@ use crate::badge::Badge;
 use crate::hello::{self, Part, Purpose};
 use crate::link::{self, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Seats, Stream};
 use crate::outbox::Outbox;
+use crate::relief::Callers;
 use crate::{Error, Identity, Result, Sender};
 
 /// A refused caller tries again at once, and must not be able to fill the disk with log lines.
@@ -67,6 +68,7 @@ pub async fn listen(
         status: Box::new(status),
         routes: routes.clone(),
         gatherings: Mutex::default(),
+        callers: Callers::default(),
     };
     let mut task = JoinSet::new();
     task.spawn(Arc::new(server).accept(port));
@@ -125,6 +127,7 @@ struct Server {
     status: Box<dyn Fn() -> Value + Send + Sync>,
     routes: Routes,
     gatherings: Mutex<HashMap<(String, u64), Gathering>>,
+    callers: Callers,
 }
 
 /// The connections so far of one attempt at a link. A keeper may be making several at once.
@@ -212,6 +215,10 @@ impl Server {
         let (answer, caller) = match hello::hear(&mut stream, &cluster).await {
             Ok(Purpose::Status) => (self.status(&cluster, &badge), None),
             Ok(Purpose::Layout(text)) => (self.adopt(&cluster, &badge, text).await, None),
+            Ok(Purpose::Fetch) => (
+                badge.administrator(&cluster).map(|()| cluster.text_for(Role::Keeper).into()),
+                None,
+            ),
             Ok(Purpose::Link(part)) => match self.admit(&cluster, &badge, part) {
                 Ok(caller) => (Ok(Value::Null), Some(caller)),
                 Err(error) => (Err(error), None),
@@ -233,6 +240,7 @@ impl Server {
             fields.insert("generations".to_owned(), generations.collect());
             fields.insert("certificate".to_owned(), serde_json::json!(self.identity.certificate()));
             fields.insert("edition".to_owned(), cluster.edition.into());
+            fields.insert("edition_id".to_owned(), cluster.edition_id.into());
         }
         Ok(status)
     }
@@ -250,12 +258,12 @@ impl Server {
         let (node, own) = (as_keeper(cluster, badge, "send messages")?, &self.identity.node);
         let shard = part.shard.map(|(shard, _)| shard);
         let seats = shard.map(|shard| Seats::find(cluster, shard, own, node)).transpose()?;
-        // A keeper with an old table would count the votes of a seat's former holder, while
-        // another counts the new one's. Turned away by the rest, it can make no quorum.
-        if let Some((shard, epoch)) = part.shard
-            && epoch < cluster.shard(shard).epoch
-        {
-            return Err(Error::Outdated(shard));
+        if let Some((shard, epoch)) = part.shard {
+            // With an old table it might count the votes of a seat's former holder.
+            if epoch < cluster.shard(shard).epoch {
+                return Err(Error::Outdated(shard));
+            }
+            self.callers.may_answer(cluster.shard(shard), own, node)?;
         }
         let route = self.routes.lock().get(&shard).cloned().ok_or_else(|| match shard {
             Some(shard) => Error::Unseated { name: own.name.clone(), shard },

@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use config::{Cluster, Node};
+use config::{Cluster, Node, Shard};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 
@@ -16,16 +16,29 @@ use crate::hello::Purpose;
 use crate::tls::Credentials;
 use crate::{Error, Identity, Result, pki};
 
-const OFFER_INTERVAL: Duration = Duration::from_secs(1);
+const OFFER_INTERVAL: Duration = Duration::from_millis(500);
 
-/// The last edition that each node has answered an offer of.
+/// What came of this keeper's offers, by node.
 #[derive(Clone, Default)]
-pub(crate) struct Offered(Arc<Mutex<HashMap<String, u64>>>);
+pub(crate) struct Offered(Arc<Mutex<HashMap<String, Offer>>>);
+
+#[derive(Default)]
+struct Offer {
+    /// The last edition that it took or refused.
+    answered: u64,
+    taken: Option<Arc<Cluster>>,
+}
 
 impl Offered {
     /// For a node that may have restarted with an old copy.
     pub fn forget(&self, name: &str) {
         self.0.lock().remove(name);
+    }
+
+    /// Whether the node has stored `table`, or a later one.
+    pub fn has_taken(&self, name: &str, table: &Shard) -> bool {
+        let taken = self.0.lock().get(name).and_then(|offer| offer.taken.clone());
+        taken.is_some_and(|cluster| cluster.shard(table.id).epoch >= table.epoch)
     }
 }
 
@@ -35,13 +48,21 @@ pub async fn offer_layout(cluster: &Cluster, node: &Node) -> Result<()> {
     call(tls, cluster, node, Purpose::Layout(cluster.text_for(node.role))).await.map(drop)
 }
 
+/// The file that `node` follows, as if it were at the path of `cluster`.
+pub async fn fetch_layout(cluster: &Cluster, node: &Node) -> Result<Cluster> {
+    let tls = Credentials::load(cluster, pki::CLIENT)?.for_dialing()?;
+    let (_, text) = call(tls, cluster, node, Purpose::Fetch).await?;
+    Cluster::parse(text.as_str().ok_or(wire::Malformed)?, cluster.path())
+        .map_err(|error| Error::Layout(error.to_string()))
+}
+
 impl Identity {
     /// For a keeper, for as long as it runs.
     pub async fn spread_layout(&self) -> Infallible {
         loop {
             tokio::time::sleep(OFFER_INTERVAL).await;
             let cluster = self.directory.now();
-            let offered = |node: &Node| self.offered.0.lock().get(&node.name).copied();
+            let offered = |node: &Node| self.offered.0.lock().get(&node.name).map(|it| it.answered);
             let behind = cluster.nodes().iter().filter(|node| {
                 node.name != self.node.name && offered(node).unwrap_or(0) < cluster.edition
             });
@@ -49,15 +70,16 @@ impl Identity {
         }
     }
 
-    async fn offer(&self, cluster: &Cluster, node: &Node) {
+    async fn offer(&self, cluster: &Arc<Cluster>, node: &Node) {
         let purpose = Purpose::Layout(cluster.text_for(node.role));
-        match call(self.keyring.now().dialing.clone(), cluster, node, purpose).await {
-            Ok(_) => {}
+        let taken = match call(self.keyring.now().dialing.clone(), cluster, node, purpose).await {
+            Ok(_) => Some(cluster.clone()),
             Err(error @ Error::Refused(_)) => {
                 tracing::debug!("{} keeps its own cluster.toml: {error}", node.name);
+                None
             }
             Err(_) => return,
-        }
-        self.offered.0.lock().insert(node.name.clone(), cluster.edition);
+        };
+        self.offered.0.lock().insert(node.name.clone(), Offer { answered: cluster.edition, taken });
     }
 }

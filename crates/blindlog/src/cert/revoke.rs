@@ -6,7 +6,7 @@ use net::pki::{self, Summary};
 use toml_edit::{Array, Value};
 
 use super::list;
-use crate::apply::{self, Publisher};
+use crate::apply::{self, Publisher, Reach};
 use crate::bundle;
 use crate::file::ClusterFile;
 use crate::output::{counted, say};
@@ -15,7 +15,7 @@ const STOP_OR_UPDATE: &str = "copy the pki/ of its bundle to it, or stop it, and
 
 pub async fn keys(cluster: &Cluster, holders: &[&str], spare_latest: bool) -> Result<()> {
     ensure!(!holders.is_empty(), "name the clients or nodes whose certificates to revoke");
-    let publisher = Publisher::begin(cluster.path()).await?;
+    let publisher = Publisher::begin(cluster.path(), Reach::Any).await?;
     let in_use = list::in_use(cluster).await;
     let own = Summary::of_holder(cluster, pki::CLIENT).ok().map(|own| own.key);
     let mut doomed = Vec::new();

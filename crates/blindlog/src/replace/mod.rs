@@ -13,7 +13,7 @@ use anyhow::{Result, bail};
 use config::{Cluster, Node, Role};
 use net::pki;
 
-use crate::apply::Publisher;
+use crate::apply::{Publisher, Reach};
 use crate::census::{Answer, Census};
 use crate::cert::Issuer;
 use crate::file::{self, ClusterFile};
@@ -48,7 +48,7 @@ pub struct Args {
     /// How long to wait for every keeper to revoke the old certificate
     #[arg(long, value_name = "TIME", default_value = "10min")]
     timeout: humantime::Duration,
-    /// Do not wait for keepers: you vouch that the old process can never run again
+    /// Do not wait for keepers, however few answer: you vouch that the old process can never run again
     #[arg(long)]
     old_is_dead: bool,
 }
@@ -56,7 +56,8 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     // Two of these at once could issue two certificates of one generation, and so could a
     // stale copy of the file.
-    let mut publisher = Publisher::begin(&args.config).await?;
+    let reach = if args.old_is_dead { Reach::Any } else { Reach::Majority };
+    let mut publisher = Publisher::begin(&args.config, reach).await?;
     let before = Cluster::load(&args.config)?;
     let old = find_node(&before, &args.node)?;
     let issuer = Issuer::of(&before)?;

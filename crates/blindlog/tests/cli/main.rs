@@ -1,6 +1,7 @@
 //! The commands, run as a user would run them, on real processes. Needs `etcdctl`.
 
 mod dev;
+mod editions;
 mod formats;
 mod harness;
 mod inspect;

@@ -1,0 +1,42 @@
+//! Two administrators, each with a copy of `cluster.toml`.
+
+use std::fs;
+
+use rustix::process::{Signal, kill_process};
+
+use crate::harness::{Site, assert_refused, eventually};
+
+#[test]
+fn no_copy_of_the_file_can_undo_another_in_silence() {
+    let (site, other) = (Site::new(), Site::new());
+    let _dev = site.dev("");
+    std::os::unix::fs::symlink(site.path("pki"), other.path("pki")).unwrap();
+    let give_other = |text: String| fs::write(other.path("cluster.toml"), text).unwrap();
+    let await_edition = |edition: u64| {
+        eventually("all keepers to follow", || {
+            (0..3).all(|at| site.status()["nodes"][at]["details"]["edition"] == edition)
+        });
+    };
+    let first = site.config();
+    site.run("apply").unwrap();
+    await_edition(1);
+
+    give_other(first.clone());
+    assert_refused(other.run("apply"), "follows edition 1, and this is 0");
+    give_other(format!("edition = 1\nedition_id = 0\n{first}"));
+    assert_refused(other.run("apply"), "follows another edition 1");
+    assert!(other.run("status").unwrap().contains("it follows another edition 1"));
+
+    other.run("fetch").unwrap();
+    assert_eq!(other.config(), site.config());
+    give_other(other.config() + "\n# Seen by the other.\n");
+    let frozen = ["keeper-a1", "keeper-b1"].map(|name| site.pid(name));
+    frozen.iter().for_each(|&pid| kill_process(pid, Signal::STOP).unwrap());
+    let outcome = other.run("apply");
+    frozen.iter().for_each(|&pid| kill_process(pid, Signal::CONT).unwrap());
+    assert_refused(outcome, "of 3 keepers answer");
+
+    other.run("apply").unwrap();
+    await_edition(2);
+    assert!(site.config().contains("Seen by the other"));
+}

@@ -48,3 +48,20 @@ reset, so a closing connection lingers for 100 ms. Three more runs showed none.
 `cd verify && go run ./rolling` restarts all ten nodes with WAN delays, under 300 clients that send
 as fast as they are answered. It judges the slowest single write against 500 ms.
 
+**It missed that in five of six runs.** All were on a 32-core VM that other work had overloaded,
+with a load average of 90 to 260. There, writes took as long when an acceptor restarted, which
+involves no handover, so these figures say more about the machine than about the design. They have
+yet to be taken on a quiet one. No request failed in any run.
+
+| commit | requests/s | slowest write, as a leader restarts | as a standby does | as an acceptor does | longest time with no write acknowledged |
+|---|---|---|---|---|---|
+| 16b65c6 | 2,100 | 486 ms | 611 | 430 | not measured |
+| | 2,000 | 473 | 533 | 500 | |
+| | 1,900 | 577 | 491 | 609 | |
+| 88589bc | 1,700 | 823 | 604 | 834 | 314 ms |
+| | 1,800 | 707 | 569 | 551 | 222 |
+| | 3,500 | 393 | 247 | 324 | 68 |
+
+One run with `-shards 4 -teams 10` also answered every request. Its slowest write took 1,076 ms, at
+the first restart, and 265 ms after that. The simulator's scripts, with messages that take up to
+10 ms and no lack of CPU, require every request to be answered within 250 ms.

@@ -22,14 +22,14 @@ func shardedRounds(shards, soakFaults int) (rounds []round) {
 	}
 	pool := trial.Options{Spares: true}
 	for number, depth := range []int{0, 0, 2} {
-		ranges := func(t *trial.Trial) { sharded.RandomRanges(t, depth, 100) }
+		ranges := func(t *trial.Trial) { sharded.RandomRanges(t, depth, 200) }
 		add("ranges", number, trial.Options{Spares: true, PartitionDepth: depth}, growThrough(), ranges)
 	}
 	add("leaders", 0, trial.Options{}, slices.Repeat([]episode{sharded.LeadersSpread}, episodesPerRound)...)
 	add("nesting", 0, trial.Options{}, nesting(slices.Repeat([]episode{randomEpisode}, episodesPerRound)...))
 	add("stuck-shard", 0, pool, growThrough(), stuckShards)
-	for number := range 2 {
-		add("ghosts", number, pool, ghosts)
+	for number, harm := range []trial.Harm{trial.Kill, trial.Isolate} {
+		add("ghosts", number, pool, func(t *trial.Trial) { ghosts(t, harm) })
 	}
 	for number := range 1 + soakFaults/soakFaultsPerMoves {
 		add("moves", number, pool, nesting(growAndDrain))
@@ -87,8 +87,8 @@ func stuckShards(t *trial.Trial) {
 	}
 }
 
-func ghosts(t *trial.Trial) {
+func ghosts(t *trial.Trial, harm trial.Harm) {
 	first := t.Nodes
 	sharded.Enlarge(t)
-	sharded.Ghosts(t, first)
+	sharded.Ghosts(t, harm, first)
 }

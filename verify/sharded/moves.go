@@ -146,12 +146,13 @@ func restore(t *trial.Trial) {
 	t.Restore()
 }
 
-// Ghosts kills and drains these nodes one by one, and then starts them all where they can hear
-// only each other. Each remembers its seats, and together they would fill them all.
-func Ghosts(t *trial.Trial, ghosts cluster.Nodes) {
+// Ghosts kills or isolates these nodes one by one and drains them, until all run where they can
+// hear only each other. Each remembers its seats, and together they would fill them all.
+func Ghosts(t *trial.Trial, harm trial.Harm, ghosts cluster.Nodes) {
 	ghosts = t.Pick(len(ghosts), ghosts)
 	for i, ghost := range ghosts {
-		t.Inflict(trial.Kill, cluster.Nodes{ghost})
+		t.Inflict(harm, cluster.Nodes{ghost})
+		t.Rejoin(ghosts[:i], cluster.Nodes{ghost})
 		t.Must(t.Operate(rebalance(ghosts[:i+1])...))
 		t.Work(t.Keepers().Except(ghosts[:i+1]...))
 	}

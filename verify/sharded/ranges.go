@@ -33,9 +33,14 @@ type oracle struct {
 	records map[string]*mvccpb.KeyValue
 }
 
-// RandomRanges needs a healthy cluster. Keys start afresh every few steps, since it is while few
-// exist that a range may be answered by one shard.
+// RandomRanges needs a healthy cluster. Keys start afresh under a new root every few steps, since
+// it is while few exist that a range may be answered by one shard.
 func RandomRanges(t *trial.Trial, depth, roots int) {
+	const atOnce = 20
+	t.SideBySide(atOnce, func(t *trial.Trial) { randomRanges(t, depth, roots/atOnce) })
+}
+
+func randomRanges(t *trial.Trial, depth, roots int) {
 	for range roots {
 		o := oracle{t, depth, fmt.Sprintf("r%016x", t.Random.Uint64()), map[string]*mvccpb.KeyValue{}}
 		for range 3 + t.Random.IntN(12) {

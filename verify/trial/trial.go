@@ -14,6 +14,7 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"blindlog/verify/cluster"
 	"blindlog/verify/history"
@@ -128,16 +129,33 @@ func Run(options Options, script func(*Trial)) (Report, error) {
 
 type brokenPromise struct{ error }
 
+func catch(failure *error) {
+	switch cause := recover().(type) {
+	case nil:
+	case brokenPromise:
+		*failure = cause.error
+	default:
+		panic(cause)
+	}
+}
+
+// SideBySide plays a script several times at once. It may only send requests and judge answers.
+func (t *Trial) SideBySide(times int, script func(*Trial)) {
+	var plays errgroup.Group
+	for range times {
+		own := *t
+		own.Random = rand.New(rand.NewPCG(t.Random.Uint64(), 0))
+		plays.Go(func() (failure error) {
+			defer catch(&failure)
+			script(&own)
+			return nil
+		})
+	}
+	t.Must(plays.Wait())
+}
+
 func (t *Trial) play(shards int, script func(*Trial)) (failure error) {
-	defer func() {
-		switch cause := recover().(type) {
-		case nil:
-		case brokenPromise:
-			failure = cause.error
-		default:
-			panic(cause)
-		}
-	}()
+	defer catch(&failure)
 	if t.Sharded() {
 		t.findPartitions(shards)
 	}

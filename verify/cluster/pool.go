@@ -3,6 +3,7 @@
 package cluster
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -160,7 +161,7 @@ func (c *Cluster) Operate(arguments ...string) error {
 	if err := c.BeginOperating(arguments...); err != nil {
 		return err
 	}
-	return c.AwaitOperator(Patience)
+	return c.AwaitOperator()
 }
 
 // BeginOperating starts a command as the process of c.Operator, which can then suffer like a
@@ -170,12 +171,15 @@ func (c *Cluster) BeginOperating(arguments ...string) error {
 	return Nodes{c.Operator}.Start()
 }
 
-// AwaitOperator requires the command under way to end with success.
-func (c *Cluster) AwaitOperator(patience time.Duration) error {
-	select {
-	case <-c.Operator.exited:
-	case <-time.After(patience):
-		return fmt.Errorf("%v still runs after %v; see %s", c.Operator.command, patience, c.Operator.Log())
+// AwaitOperator requires the command under way to end with success. Patience is for each move.
+func (c *Cluster) AwaitOperator() error {
+	for moves, deadline := -1, time.Now(); c.Operator.Running(); time.Sleep(50 * time.Millisecond) {
+		log, _ := os.ReadFile(c.Operator.Log())
+		if done := bytes.Count(log, []byte("has moved")); done > moves {
+			moves, deadline = done, time.Now().Add(Patience)
+		} else if time.Now().After(deadline) {
+			return fmt.Errorf("%v made no progress in %v; see %s", c.Operator.command, Patience, c.Operator.Log())
+		}
 	}
 	if c.Operator.outcome != nil {
 		return fmt.Errorf("%v ended with %w; see %s", c.Operator.command, c.Operator.outcome, c.Operator.Log())

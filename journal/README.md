@@ -36,6 +36,8 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [field-arithmetic](field-arithmetic.md): which library multiplies the shares.
 - [links](links.md): injected delay, a link's throughput, and striping.
 - [grpc-server](grpc-server.md): why gRPC is served straight on HTTP/2.
+- [cpu](cpu.md): which threads, and how often they wake.
+- [overload](overload.md): refusing early, and sparing the clients that ask for little.
 - [allocator](allocator.md): which memory allocator, measured on the whole cluster.
 - [failover](failover.md): where the time goes with 50,000 slots in flight.
 - [benchmark-threads](benchmark-threads.md): offering load without blurring its latency.

@@ -59,6 +59,4 @@ would carry 4.4 bytes for each saved instead of 3.4; on real machines that link 
 - Over ten minutes the logs sit at their limit and clients wait for cleaning. Chores run one at a
   time, at 14 µs a write, and each needs a turn of the executor. Whether that or the shared disk
   binds first has not been separated.
-- The ten nodes take 16 cores, against an aim of 10. Three quarters of a keeper's share is in
-  tokio's threads: mostly HTTP/2, TLS, the kernel and copying. An 8-core VM needed 4.4 cores for 40% of the
-  load, so some of the rest is the cost of waking idle cores.
+- The nodes take more than the 10 cores aimed for: [cpu](cpu.md).

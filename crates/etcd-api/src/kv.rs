@@ -62,17 +62,18 @@ impl Api {
         quota: &ConnectionQuota,
         meter: &mut meters::Request,
     ) -> Outcome<Answer> {
+        let bytes = request.encoded_len();
         match self.shard_of(&request) {
             Ok(shard) if request.is_read_only() => {
                 meter.route(shard.0, meters::Kind::Read);
                 self.quota.reads[usize::from(shard.0)]
-                    .pass(&quota.party, self.read(shard, request, quota))
+                    .pass(&quota.party, bytes, self.read(shard, request, quota))
                     .await
             }
             Ok(shard) => {
                 meter.route(shard.0, meters::Kind::Write);
                 self.quota.writes[usize::from(shard.0)]
-                    .pass(&quota.party, self.write(shard, request, quota))
+                    .pass(&quota.party, bytes, self.write(shard, request, quota))
                     .await
             }
             Err(rejection) => Ok(Err(rejection)),

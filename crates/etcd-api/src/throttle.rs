@@ -4,6 +4,7 @@
 //! back, so a burst is queued whole, while lasting overload is cut down to what can be answered
 //! promptly. A connection may add a call only while it holds little beside the room that is left.
 //! Greedy connections therefore stop short of filling it, and modest ones still find a place.
+//! Once a queue further on has overflowed, the same rule holds for bytes as well as for calls.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -24,6 +25,8 @@ const STEP: f64 = 0.25;
 /// How much room a connection must leave free for each call of its own.
 const ELBOW_ROOM: usize = 4;
 const ROOM_FOR_THE_MODEST: f64 = 128.0;
+/// Enough for two of the largest calls, with their elbow room.
+const BYTES_ROOM_MIN: usize = 16 << 20;
 
 pub struct Throttle {
     /// By default 100 ms: twice what Larkspur allows at its peak.
@@ -34,6 +37,8 @@ pub struct Throttle {
 struct Crowd {
     calls: usize,
     room: f64,
+    bytes: usize,
+    bytes_room: usize,
     /// When the room opens fully again, unless there is another slow answer first.
     calm_at: Instant,
 }
@@ -46,27 +51,37 @@ pub struct Party(AtomicUsize);
 struct Visit<'a> {
     throttle: &'a Throttle,
     party: &'a Party,
+    bytes: usize,
     began: Instant,
-    /// It met a queue so long that there is no time to close the room step by step.
-    met_a_jam: bool,
+    end: End,
+}
+
+#[derive(PartialEq)]
+enum End {
+    GivenUp,
+    Answered,
+    /// By a queue further on, which refuses at a greater cost and without regard to who asks.
+    Refused,
 }
 
 impl Throttle {
     pub fn new(request_timeout: Duration) -> Self {
-        let crowd = Crowd { calls: 0, room: ROOM_MAX, calm_at: Instant::now() };
+        let calm_at = Instant::now();
+        let crowd = Crowd { calls: 0, room: ROOM_MAX, bytes: 0, bytes_room: usize::MAX, calm_at };
         Self { prompt: request_timeout / 50, crowd: Mutex::new(crowd) }
     }
 
-    /// Runs `call`, unless it is refused.
+    /// Runs `call`, whose request is `bytes` long, unless it is refused.
     pub async fn pass<T>(
         &self,
         party: &Party,
+        bytes: usize,
         call: impl Future<Output = Result<T, Status>>,
     ) -> Result<T, Status> {
-        let mut visit = self.enter(party).ok_or_else(errors::busy)?;
+        let mut visit = self.enter(party, bytes).ok_or_else(errors::busy)?;
         let outcome = call.await;
-        visit.met_a_jam =
-            outcome.as_ref().is_err_and(errors::is_busy) || visit.began.elapsed() > self.prompt * 5;
+        let is_refused = outcome.as_ref().is_err_and(errors::is_busy);
+        visit.end = if is_refused { End::Refused } else { End::Answered };
         outcome
     }
 
@@ -74,32 +89,43 @@ impl Throttle {
         self.crowd.lock().calls
     }
 
-    fn enter<'a>(&'a self, party: &'a Party) -> Option<Visit<'a>> {
+    fn enter<'a>(&'a self, party: &'a Party, bytes: usize) -> Option<Visit<'a>> {
+        let claim = ELBOW_ROOM * (party.0.load(Relaxed) + 1);
         let mut crowd = self.crowd.lock();
-        if crowd.calls + ELBOW_ROOM * party.0.load(Relaxed) >= crowd.room as usize {
+        if crowd.calls + claim > crowd.room as usize
+            || crowd.bytes + claim * bytes > crowd.bytes_room
+        {
             return None;
         }
         crowd.calls += 1;
+        crowd.bytes += bytes;
         party.0.fetch_add(1, Relaxed);
-        Some(Visit { throttle: self, party, began: Instant::now(), met_a_jam: false })
+        Some(Visit { throttle: self, party, bytes, began: Instant::now(), end: End::GivenUp })
     }
 }
 
 impl Drop for Visit<'_> {
     fn drop(&mut self) {
         let (now, prompt) = (Instant::now(), self.throttle.prompt);
+        let (took, is_refused) = (now - self.began, self.end == End::Refused);
         let mut crowd = self.throttle.crowd.lock();
-        if self.met_a_jam {
+        if is_refused {
+            crowd.bytes_room = crowd.bytes_room.min(crowd.bytes).max(BYTES_ROOM_MIN);
+        }
+        // The queue is already so long that there is no time to close the room step by step.
+        if is_refused || self.end == End::Answered && took > prompt * 5 {
             crowd.room = crowd.room.min(crowd.calls as f64 + ROOM_FOR_THE_MODEST);
         }
-        if self.met_a_jam || now - self.began > prompt {
+        if is_refused || took > prompt {
             crowd.room = (crowd.room - STEP).max(ROOM_MIN);
             crowd.calm_at = now + prompt * 10;
+        } else if now > crowd.calm_at {
+            (crowd.room, crowd.bytes_room) = (ROOM_MAX, usize::MAX);
         } else {
-            crowd.room =
-                if now > crowd.calm_at { ROOM_MAX } else { (crowd.room + STEP).min(ROOM_MAX) };
+            crowd.room = (crowd.room + STEP).min(ROOM_MAX);
         }
         crowd.calls -= 1;
+        crowd.bytes -= self.bytes;
         self.party.0.fetch_sub(1, Relaxed);
     }
 }
@@ -117,7 +143,7 @@ mod tests {
     /// Each party in turn adds calls, until all are refused.
     fn flood<'a>(throttle: &'a Throttle, parties: &'a [Party]) -> Vec<Visit<'a>> {
         let turns = parties.iter().cycle().take(2 * ROOM_MAX as usize);
-        turns.filter_map(|party| throttle.enter(party)).collect()
+        turns.filter_map(|party| throttle.enter(party, 100)).collect()
     }
 
     async fn answer(throttle: &Throttle, latency: Duration) {
@@ -125,7 +151,7 @@ mod tests {
             tokio::time::advance(latency).await;
             Ok(())
         };
-        throttle.pass(&Party::default(), call).await.unwrap();
+        throttle.pass(&Party::default(), 100, call).await.unwrap();
     }
 
     #[tokio::test(start_paused = true)]
@@ -144,7 +170,7 @@ mod tests {
     #[tokio::test]
     async fn a_full_queue_further_on_closes_the_room_at_once() {
         let (throttle, clients) = (Throttle::new(TIMEOUT), parties(100));
-        let refused = throttle.pass(&clients[0], async { Err::<(), _>(errors::busy()) });
+        let refused = throttle.pass(&clients[0], 100, async { Err::<(), _>(errors::busy()) });
         assert!(refused.await.is_err());
         assert!(flood(&throttle, &clients).len() < 2_048);
     }
@@ -153,18 +179,30 @@ mod tests {
     async fn a_very_late_answer_stops_the_greedy_at_once_and_only_them() {
         let (throttle, greedy) = (Throttle::new(TIMEOUT), parties(100));
         let turns = greedy.iter().cycle().take(10_000);
-        let _held: Vec<_> = turns.map(|party| throttle.enter(party).unwrap()).collect();
+        let _held: Vec<_> = turns.map(|party| throttle.enter(party, 100).unwrap()).collect();
         answer(&throttle, throttle.prompt * 6).await;
-        assert!(greedy.iter().all(|party| throttle.enter(party).is_none()));
-        assert!(throttle.enter(&Party::default()).is_some());
+        assert!(greedy.iter().all(|party| throttle.enter(party, 100).is_none()));
+        assert!(throttle.enter(&Party::default(), 100).is_some());
+    }
+
+    #[tokio::test]
+    async fn large_calls_that_overflowed_a_queue_leave_room_for_small_ones() {
+        let (throttle, greedy, modest) = (Throttle::new(TIMEOUT), parties(60), Party::default());
+        let mut held: Vec<_> = greedy.iter().map(|party| throttle.enter(party, 1 << 20)).collect();
+        let refused = throttle.pass(&greedy[0], 1 << 20, async { Err::<(), _>(errors::busy()) });
+        assert!(refused.await.is_err());
+        held.truncate(58);
+        assert!(greedy.iter().all(|party| throttle.enter(party, 1 << 20).is_none()));
+        assert!(throttle.enter(&modest, 8 << 10).is_some());
     }
 
     #[test]
     fn greedy_connections_leave_room_for_modest_ones() {
         let (throttle, greedy, modest) = (Throttle::new(TIMEOUT), parties(100), parties(100));
         let _held = flood(&throttle, &greedy);
-        assert!(greedy.iter().all(|party| throttle.enter(party).is_none()));
-        let admitted: Vec<_> = modest.iter().filter_map(|party| throttle.enter(party)).collect();
+        assert!(greedy.iter().all(|party| throttle.enter(party, 100).is_none()));
+        let admitted: Vec<_> =
+            modest.iter().filter_map(|party| throttle.enter(party, 100)).collect();
         assert_eq!(admitted.len(), modest.len());
     }
 }

@@ -57,6 +57,17 @@ impl Request {
         }
     }
 
+    /// As the client sent it.
+    pub fn encoded_len(&self) -> usize {
+        match self {
+            Self::Range(range) => range.encoded_len(),
+            Self::Put(put) => put.encoded_len(),
+            Self::DeleteRange(delete) => delete.encoded_len(),
+            Self::Txn(txn) => txn.encoded_len(),
+            Self::Compact(compact) => compact.encoded_len(),
+        }
+    }
+
     pub fn encode(&self) -> Bytes {
         match self {
             Self::Range(range) => command(b'r', range),

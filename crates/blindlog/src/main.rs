@@ -1,32 +1,21 @@
-//! The `blindlog` program. Each command has a module of its own.
+//! The `blindlog` program. This is its list of [`commands`].
 
-mod apply;
-mod bundle;
-mod census;
-mod cert;
-mod dev;
-mod fetch;
-mod file;
-mod init;
-mod inspect;
-mod logging;
+mod admin;
+mod commands;
+mod health;
 mod monitor;
 mod output;
-mod plan;
-mod rebalance;
-mod recover;
-mod replace;
-mod report;
-mod serve;
-mod signals;
+mod process;
 mod stamp;
-mod status;
-mod survey;
 
 use std::process::ExitCode;
 
 use clap::Parser;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::commands::{
+    apply, cert, dev, fetch, init, inspect, plan, rebalance, recover, replace, serve, status,
+};
+use crate::process::{allow_many_open_files, logging, run_on};
 
 /// glibc hands large buffers back to the kernel at once, and faults them in again for the next
 /// batch. See `journal/allocator.md`.
@@ -97,30 +86,5 @@ fn main() -> ExitCode {
             log.last_words(&error);
             ExitCode::FAILURE
         }
-    }
-}
-
-/// Runs `work` with no more than `threads_max` worker threads, nor more than there are cores.
-fn run_on(
-    threads_max: usize,
-    work: impl Future<Output = anyhow::Result<()>>,
-) -> anyhow::Result<()> {
-    let threads = std::thread::available_parallelism()?.get().min(threads_max);
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(threads)
-        .thread_name("links-and-jobs")
-        .enable_all()
-        .build()?;
-    let outcome = runtime.block_on(work);
-    // A thread stuck on a failed disk, or on a name lookup, must not keep the process alive.
-    runtime.shutdown_background();
-    outcome
-}
-
-/// The usual soft limit of 1024 is too few for hundreds of clients and a log's many files.
-fn allow_many_open_files() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!("cannot raise the limit on open files: {error}");
     }
 }

@@ -10,7 +10,7 @@ use paxos::ShardId;
 use prometheus::proto::MetricFamily;
 use prometheus::{GaugeVec, Opts, Registry};
 
-use crate::report::Report;
+use crate::health::report::Report;
 
 /// Each name follows `blindlog_`.
 const HELP: &[(&str, &str)] = &[

@@ -21,8 +21,8 @@ use serde_json::{Value, json};
 use tokio::sync::Mutex;
 
 use self::http::{TEXT, reply};
-use crate::census::Census;
-use crate::report::Report;
+use crate::health::census::Census;
+use crate::health::report::Report;
 
 /// A little less than the page's second, so that each of its polls gets a new one.
 const SURVEY_LIFE: Duration = Duration::from_millis(900);

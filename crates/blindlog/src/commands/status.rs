@@ -7,10 +7,11 @@ use bytesize::ByteSize;
 use config::Cluster;
 use serde_json::{Value, json};
 
-use crate::census::{Census, Overview};
+use crate::health::census::Census;
+use crate::health::overview::Overview;
+use crate::health::report::{NodeReport, Report, ShardReport};
+use crate::health::survey::{State, Survey};
 use crate::output::{counted, say, table};
-use crate::report::{NodeReport, Report, ShardReport};
-use crate::survey::{State, Survey};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -34,7 +35,7 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 fn show(census: &Census, as_json: bool) -> Result<()> {
-    let (overview, report) = (census.overview(), Report::of(census));
+    let (overview, report) = (Overview::of(census), Report::of(census));
     if as_json {
         say(format!("{:#}", to_json(census, &report)));
         return Ok(());

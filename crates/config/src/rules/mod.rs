@@ -1,12 +1,15 @@
-//! The rules that a layout must keep. Each [`Violation`] names the offender and the fix.
+//! The rules that a layout must keep.
+
+mod seating;
+mod violation;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use itertools::Itertools;
-use paxos::{AcceptorId, QuorumError, Quorums, ShardId};
+use paxos::{AcceptorId, Quorums};
 
 use crate::layout::{Layout, QuorumSizes};
-use crate::{Move, Node, Role, Shard, Zone};
+use crate::{Node, Role, Zone};
+pub use violation::Violation;
 
 /// As many as a `KeeperId` can tell apart.
 const KEEPERS_MAX: usize = 256;
@@ -16,58 +19,6 @@ pub const SHARDS_MAX: usize = 1024;
 
 /// A node's certificate is filed under its name, beside these.
 const RESERVED_NAMES: [&str; 2] = ["ca", "client"];
-
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Violation {
-    #[error("[quorums]: {0}")]
-    Arithmetic(QuorumError),
-    #[error("{what} {value} appears more than once; give each its own")]
-    Duplicate { what: &'static str, value: String },
-    #[error("the name {0} would clash with another certificate's file; choose a different one")]
-    ReservedName(String),
-    #[error("{user} names the zone {zone}, which no [[zone]] declares; add it or fix the name")]
-    UnknownZone { user: String, zone: String },
-    #[error("{node} lacks `{key}`, which every {role} needs; add it")]
-    MissingKey { node: String, role: Role, key: &'static str },
-    #[error("{node} has `{key}`, which no {role} may; remove it")]
-    StrayKey { node: String, role: Role, key: &'static str },
-    #[error("{user} names share {share}; use a number from 1 to {acceptors}")]
-    NoSuchShare { user: String, share: AcceptorId, acceptors: u8 },
-    #[error("no acceptor holds share {0}; add one with `share = {0}`")]
-    ShareUnheld(AcceptorId),
-    #[error(
-        "{provider} runs both trusted and untrusted zones; mark them alike, or correct `provider`"
-    )]
-    MixedTrust { provider: String },
-    #[error(
-        "{provider} is untrusted and could read records: any {threshold} shares do, and it has {}; \
-         leave it {} at most, counting former ones",
-        shares.join(", "), threshold - 1
-    )]
-    ProviderCanRead { provider: String, shares: Vec<String>, threshold: u8 },
-    #[error("{keeper} holds readable records, but {zone} is untrusted; move it to a trusted zone")]
-    KeeperUntrusted { keeper: String, zone: String },
-    #[error(
-        "too few keepers: with {} ({}), the {crashes} crashes that the quorums tolerate could \
-         leave none to lead; run at least {}", keepers.len(), keepers.join(", "), crashes + 1
-    )]
-    TooFewKeepers { keepers: Vec<String>, crashes: usize },
-    #[error("too many keepers: {0}; run at most {KEEPERS_MAX}")]
-    TooManyKeepers(usize),
-    #[error(
-        "{} share the machine {machine}, so one crash would count as several; move them apart, or \
-         if they are apart already, give each its own `machine`", nodes.join(" and ")
-    )]
-    SharedMachine { machine: String, nodes: Vec<String> },
-    #[error("no client could ask for status or change this file; give one `admin = true`")]
-    NoAdministrator,
-    #[error("too many shards: {0}; use at most {SHARDS_MAX}")]
-    TooManyShards(usize),
-    #[error("shard {shard} {problem}")]
-    Seating { shard: ShardId, problem: String },
-    #[error("`{key}` has {found} slots; give one for each of the {shards} shards")]
-    NotOnePerShard { key: &'static str, found: usize, shards: usize },
-}
 
 /// Reports all that is wrong at once, so that a file can be fixed in one pass.
 pub fn check(layout: &Layout) -> Result<Quorums, Vec<Violation>> {
@@ -83,7 +34,7 @@ pub fn check(layout: &Layout) -> Result<Quorums, Vec<Violation>> {
     keepers_are_trusted_and_enough(layout, quorums, &mut found);
     machines_are_apart(layout, &mut found);
     clients_are_distinct_and_one_administers(layout, &mut found);
-    shards_are_seated(layout, quorums, &mut found);
+    seating::shards_are_seated(layout, quorums, &mut found);
     if found.is_empty() { Ok(quorums) } else { Err(found) }
 }
 
@@ -224,49 +175,6 @@ fn clients_are_distinct_and_one_administers(layout: &Layout, found: &mut Vec<Vio
     if !layout.clients.iter().any(|client| client.admin) {
         found.push(Violation::NoAdministrator);
     }
-}
-
-fn shards_are_seated(layout: &Layout, quorums: Quorums, found: &mut Vec<Violation>) {
-    let shards = layout.shards.len().max(1);
-    if shards > SHARDS_MAX {
-        return found.push(Violation::TooManyShards(shards));
-    }
-    for shard in &layout.shards {
-        let problem = seating_problem(shard, &layout.nodes, quorums);
-        found.extend(problem.map(|problem| Violation::Seating { shard: shard.id, problem }));
-    }
-    let former = layout.zones.iter().map(|zone| ("former_until", zone.former_until.len()));
-    for (key, count) in former.chain([("inherited_slots", layout.inherited_slots.len())]) {
-        if count != 0 && count != shards {
-            found.push(Violation::NotOnePerShard { key, found: count, shards });
-        }
-    }
-}
-
-fn seating_problem(shard: &Shard, nodes: &[Node], quorums: Quorums) -> Option<String> {
-    let part = |name: &str| nodes.iter().find(|n| n.name == name).map(|n| (n.role, n.share));
-    let (keepers, acceptors) = (quorums.crashes_tolerated() + 1, quorums.acceptors());
-    if shard.keepers.len() < keepers || shard.acceptors.len() != acceptors {
-        return Some(format!("must list at least {keepers} keepers, and {acceptors} acceptors"));
-    }
-    if let Some(name) = shard.members().duplicates().next() {
-        return Some(format!("lists {name} twice; give each seat a node of its own"));
-    }
-    if let Some(name) = shard.keepers.iter().find(|name| part(name) != Some((Role::Keeper, None))) {
-        return Some(format!("lists {name} as a keeper; name a [[node]] that is one"));
-    }
-    for (share, name) in quorums.acceptor_ids().zip(&shard.acceptors) {
-        if part(name) != Some((Role::Acceptor, Some(share))) {
-            return Some(format!(
-                "gives share {share} to {name}; name a [[node]] with `share = {share}`"
-            ));
-        }
-    }
-    let Move { from, to } = shard.moving.as_ref()?;
-    let is_listed = |name: &str| shard.members().contains(name);
-    (part(from) != part(to) || is_listed(from) == is_listed(to)).then(|| {
-        format!("cannot move from {from} to {to}; they must be alike, and one of them listed")
-    })
 }
 
 fn duplicates(what: &'static str, values: impl Iterator<Item: ToString>) -> Vec<Violation> {

@@ -11,7 +11,7 @@ use paxos::{ClusterId, Sharing};
 use toml_edit::DocumentMut;
 
 use super::Args;
-use crate::file::{self, ClusterFile};
+use crate::admin::file::{self, ClusterFile};
 
 const DEFAULT_BASE_PORT: u16 = 23790;
 

@@ -11,9 +11,10 @@ use net::pki;
 use paxos::ShardId;
 use serde::{Deserialize, Serialize};
 
-use crate::census::{Answer, Census, Overview};
+use crate::health::census::{Answer, Census};
+use crate::health::overview::Overview;
+use crate::health::survey::{Seen, State, Survey};
 use crate::output::counted;
-use crate::survey::{Seen, State, Survey};
 
 #[derive(Serialize)]
 pub struct Report {
@@ -62,7 +63,7 @@ type Seat<'a> = (&'a Survey<'a>, &'a Seen<'a>);
 
 impl Report {
     pub fn of(census: &Census) -> Self {
-        let overview = census.overview();
+        let overview = Overview::of(census);
         Self {
             cluster: census.cluster.id.to_string(),
             serving: overview.is_serving(),

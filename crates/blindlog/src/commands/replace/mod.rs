@@ -13,12 +13,12 @@ use anyhow::{Result, bail};
 use config::{Cluster, Node, Role};
 use net::pki;
 
-use crate::apply::{Publisher, Reach};
-use crate::census::{Answer, Census};
-use crate::cert::Issuer;
-use crate::file::{self, ClusterFile};
+use crate::admin::file::{self, ClusterFile};
+use crate::admin::publisher::{Publisher, Reach};
+use crate::commands::cert::Issuer;
+use crate::commands::find_node;
+use crate::health::census::{Answer, Census};
 use crate::output::say;
-use crate::serve::find_node;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
 

@@ -7,7 +7,7 @@ use anyhow::Result;
 use config::Cluster;
 use net::pki::{self, Summary};
 
-use crate::census::Census;
+use crate::health::census::Census;
 use crate::output::{say, table};
 
 pub async fn show(cluster: &Cluster) -> Result<()> {

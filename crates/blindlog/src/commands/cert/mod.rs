@@ -13,7 +13,7 @@ use anyhow::{Result, ensure};
 use config::Cluster;
 use net::pki::{self, Authority};
 
-use crate::bundle;
+use crate::admin::bundle;
 use crate::output::{counted, say};
 
 #[derive(clap::Subcommand)]

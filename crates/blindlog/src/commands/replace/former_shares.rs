@@ -14,10 +14,11 @@ use config::{Cluster, Node, Role};
 use paxos::Slot;
 use toml_edit::Array;
 
-use crate::census::Census;
-use crate::file::{self, ClusterFile};
+use crate::admin::file::{self, ClusterFile};
+use crate::health::census::Census;
+use crate::health::overview::Overview;
+use crate::health::survey::Survey;
 use crate::output::say;
-use crate::survey::Survey;
 
 /// Step 1, for a node that is leaving its zone.
 pub fn record(file: &mut ClusterFile, cluster: &Cluster, leaving: &Node) -> Result<()> {
@@ -36,7 +37,7 @@ pub fn record(file: &mut ClusterFile, cluster: &Cluster, leaving: &Node) -> Resu
 
 /// Steps 2 and 3, wherever the survey allows them.
 pub fn review(file: &mut ClusterFile, census: &Census) -> Result<()> {
-    let shards = census.overview().shards;
+    let shards = Overview::of(census).shards;
     for zone in census.cluster.zones().iter().filter(|zone| !zone.former_shares.is_empty()) {
         let entry = file.entry("zone", &zone.name)?;
         let mut bounds = shards.iter().zip(&zone.former_until);
@@ -110,7 +111,7 @@ mod tests {
             let answers = keepers.into_iter().chain(starts.iter().map(acceptor));
             let answers = answers.map(|said| Ok(json!({ "shards": { "0": said } })));
             let answers = answers.chain(std::iter::repeat_with(|| Err(net::Error::Silent)));
-            trim_point(&Census::of(&cluster, answers.take(10).collect()).overview().shards[0])
+            trim_point(&Overview::of(&Census::of(&cluster, answers.take(10).collect())).shards[0])
         };
         assert_eq!(with_acceptors_at(&[0, 10, 10, 10, 10, 10, 0]), Some(Slot(9)));
         assert_eq!(with_acceptors_at(&[0, 9, 9, 4, 9, 9, 0]), Some(Slot(4)));

@@ -6,9 +6,9 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use config::{Cluster, Role};
 
-use crate::census::Census;
+use crate::commands::find_node;
+use crate::health::census::Census;
 use crate::output::say;
-use crate::serve::find_node;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -7,10 +7,11 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use config::{Cluster, Node, Role};
 use records::{Records, Retention};
 
+use crate::commands::find_node;
 use crate::monitor;
 
 /// Enough to catch up after a restart. A keeper that needs longer can at least forward writes.
@@ -30,7 +31,7 @@ pub struct Args {
     threads: Option<NonZeroUsize>,
     /// How to write the log, which goes to stderr
     #[arg(long, value_name = "FORMAT", default_value = "text")]
-    pub log_format: crate::logging::Format,
+    pub log_format: crate::process::logging::Format,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -42,18 +43,11 @@ pub fn run(args: Args) -> Result<()> {
     });
     tracing::info!("{} of cluster {} is starting on {}", node.name, cluster.id, node.address);
     crate::stamp::claim(&cluster.data_dir(&node.name), &cluster)?;
-    crate::run_on(threads, play_role(cluster, &node))
-}
-
-pub fn find_node<'a>(cluster: &'a Cluster, name: &str) -> Result<&'a Node> {
-    cluster.node(name).with_context(|| {
-        let names: Vec<_> = cluster.nodes().iter().map(|node| node.name.as_str()).collect();
-        format!("there is no node named {name}; choose one of {}", names.join(", "))
-    })
+    crate::process::run_on(threads, play_role(cluster, &node))
 }
 
 async fn play_role(cluster: Cluster, node: &Node) -> Result<()> {
-    let mut stop_request = std::pin::pin!(crate::signals::stop_request()?);
+    let mut stop_request = std::pin::pin!(crate::process::signals::stop_request()?);
     match node.role {
         Role::Acceptor => tokio::select! {
             outcome = run_acceptor(cluster, node) => outcome,

@@ -13,13 +13,13 @@ use anyhow::{Result, bail};
 use config::{Cluster, Move, Role, Shard};
 use paxos::ShardId;
 
-use crate::apply::{Publisher, Reach};
-use crate::census::Census;
-use crate::file::ClusterFile;
+use crate::admin::file::ClusterFile;
+use crate::admin::publisher::{Publisher, Reach};
+use crate::commands::find_node;
+use crate::health::census::Census;
+use crate::health::report::Progress;
+use crate::health::survey::{Seen, Survey};
 use crate::output::{counted, say};
-use crate::report::Progress;
-use crate::serve::find_node;
-use crate::survey::{Seen, Survey};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);

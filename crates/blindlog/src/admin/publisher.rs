@@ -1,27 +1,15 @@
-//! `blindlog apply`: makes an edited `cluster.toml` the next edition, and sends it to every node.
+//! A [`Publisher`] makes the next editions of `cluster.toml`, and offers them to every node.
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use config::{Cluster, Role};
 use futures_util::future::join_all;
 
-use crate::bundle;
-use crate::census::Census;
-use crate::file::{self, ClusterFile};
-use crate::output::{counted, say};
-
-#[derive(clap::Args)]
-pub struct Args {
-    /// The edited cluster.toml, with an administrator's certificate in pki/ beside it
-    #[arg(long, value_name = "FILE")]
-    config: PathBuf,
-    /// Go ahead with few keepers in reach: you vouch that nobody is changing the file at the rest
-    #[arg(long)]
-    minority: bool,
-}
+use crate::admin::file::{self, ClusterFile};
+use crate::health::census::Census;
 
 /// How many keepers must answer before a new edition is made.
 #[derive(PartialEq)]
@@ -37,27 +25,6 @@ pub struct Publisher {
     /// The latest edition that keepers are known to have been offered.
     in_force: Option<Cluster>,
     _lock: File,
-}
-
-pub async fn run(args: Args) -> Result<()> {
-    let publisher =
-        Publisher::begin(&args.config, if args.minority { Reach::Any } else { Reach::Majority })
-            .await?;
-    apply(publisher, ClusterFile::read(&args.config)?).await
-}
-
-pub async fn apply(mut publisher: Publisher, file: ClusterFile) -> Result<()> {
-    let (cluster, absent) = publisher.publish(file).await?;
-    if bundle::path(&cluster, "").exists() {
-        bundle::refresh(&cluster)?;
-    }
-    let present = cluster.nodes().len() - absent.len();
-    ensure!(present > 0, "no node could be reached; run `blindlog apply` once they can");
-    say(format!("{} took edition {}.", counted(present, "node"), cluster.edition));
-    if !absent.is_empty() {
-        say(format!("Keepers will pass it to {} once they can be reached.", absent.join(", ")));
-    }
-    Ok(())
 }
 
 impl Publisher {

@@ -15,7 +15,8 @@ use tokio::net::TcpStream;
 
 use self::folder::Folder;
 use self::processes::Processes;
-use crate::census::{Census, Overview};
+use crate::health::census::Census;
+use crate::health::overview::Overview;
 use crate::output::{say, table};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -56,7 +57,7 @@ enum WanProfile {
 
 pub async fn run(args: Args) -> Result<()> {
     // Caught from before the first child exists, so that none is ever left behind.
-    let stop_request = crate::signals::stop_request()?;
+    let stop_request = crate::process::signals::stop_request()?;
     let folder = Folder::open(&args)?;
     let mut processes = Processes::default();
     let outcome = tokio::select! {
@@ -141,7 +142,7 @@ async fn until_ready(cluster: &Cluster) -> String {
     let mut writable_since = None;
     loop {
         let census = Census::take(cluster).await;
-        let overview = census.overview();
+        let overview = Overview::of(&census);
         let leaders = overview.shards.iter().map(|shard| Some(&shard.serving_leader()?.0.name));
         if let Some(leaders) = leaders.collect::<Option<Vec<_>>>()
             && keepers_take_requests(&overview).await

@@ -19,7 +19,7 @@ use paxos::{ClusterId, DealingId, Slot, Tag};
 use store::Folder;
 
 use self::remains::Remains;
-use crate::file::{self, ClusterFile};
+use crate::admin::file::{self, ClusterFile};
 use crate::output::{counted, say};
 use crate::stamp;
 

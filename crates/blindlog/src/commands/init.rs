@@ -9,8 +9,8 @@ use anyhow::{Context, Result, ensure};
 use net::pki;
 use paxos::ClusterId;
 
-use crate::cert::{AuthoritySource, Issuer, Lifetime};
-use crate::file::ClusterFile;
+use crate::admin::file::ClusterFile;
+use crate::commands::cert::{AuthoritySource, Issuer, Lifetime};
 use crate::output::say;
 
 #[derive(clap::Args)]

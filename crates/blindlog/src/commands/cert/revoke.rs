@@ -6,9 +6,10 @@ use net::pki::{self, Summary};
 use toml_edit::{Array, Value};
 
 use super::list;
-use crate::apply::{self, Publisher, Reach};
-use crate::bundle;
-use crate::file::ClusterFile;
+use crate::admin::bundle;
+use crate::admin::file::ClusterFile;
+use crate::admin::publisher::{Publisher, Reach};
+use crate::commands::apply;
 use crate::output::{counted, say};
 
 const STOP_OR_UPDATE: &str = "copy the pki/ of its bundle to it, or stop it, and try again";

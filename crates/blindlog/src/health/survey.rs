@@ -6,7 +6,7 @@ use config::{Cluster, Node, Role, Shard};
 use keeper::{AcceptorState, AcceptorStatus};
 use serde::{Deserialize, Serialize};
 
-use crate::census::{Answer, Census};
+use crate::health::census::{Answer, Census};
 
 pub struct Survey<'a> {
     pub cluster: &'a Cluster,

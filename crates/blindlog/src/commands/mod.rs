@@ -1,0 +1,24 @@
+//! One module for each command, with its arguments and its `run`.
+
+pub mod apply;
+pub mod cert;
+pub mod dev;
+pub mod fetch;
+pub mod init;
+pub mod inspect;
+pub mod plan;
+pub mod rebalance;
+pub mod recover;
+pub mod replace;
+pub mod serve;
+pub mod status;
+
+use anyhow::{Context, Result};
+use config::{Cluster, Node};
+
+fn find_node<'a>(cluster: &'a Cluster, name: &str) -> Result<&'a Node> {
+    cluster.node(name).with_context(|| {
+        let names: Vec<_> = cluster.nodes().iter().map(|node| node.name.as_str()).collect();
+        format!("there is no node named {name}; choose one of {}", names.join(", "))
+    })
+}

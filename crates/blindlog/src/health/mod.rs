@@ -1,0 +1,13 @@
+//! How a cluster is, as far as its nodes will say.
+//!
+//! ```text
+//! Census ─▶ Survey ─▶ Overview ─▶ Report
+//! answers   a shard   all shards  for people and scripts
+//! ```
+
+pub mod census;
+pub mod overview;
+pub mod report;
+pub mod survey;
+#[cfg(test)]
+mod tests;

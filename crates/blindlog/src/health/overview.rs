@@ -1,0 +1,74 @@
+//! An [`Overview`] is what the surveys of all shards add up to.
+
+use config::{Node, Role};
+
+use crate::health::census::{Answer, Census};
+use crate::health::survey::{Seen, State, Survey};
+use crate::output::counted;
+
+pub struct Overview<'a> {
+    pub shards: Vec<Survey<'a>>,
+}
+
+impl<'a> Overview<'a> {
+    pub fn of(census: &'a Census) -> Self {
+        Self { shards: census.cluster.shards().iter().map(|it| Survey::of(census, it)).collect() }
+    }
+
+    /// The shards that list `node`, and how it is in each.
+    pub fn seats_of(&self, node: &Node) -> impl Iterator<Item = (&Survey<'a>, &Seen<'a>)> {
+        let seat = move |survey: &'_ Survey<'a>| {
+            survey.nodes.iter().position(|it| it.node.name == node.name)
+        };
+        self.shards.iter().filter_map(move |survey| Some((survey, &survey.nodes[seat(survey)?])))
+    }
+
+    /// A keeper is a leader if it leads any shard. Otherwise a node is as well as its worst seat.
+    pub fn state_of(&self, Answer { node, said }: &Answer) -> State {
+        let is = |state| self.seats_of(node).any(|(_, seen)| seen.state == state);
+        match node.role {
+            _ if said.is_err() || is(State::Down) => State::Down,
+            _ if is(State::Leader) => State::Leader,
+            _ if is(State::CatchingUp) => State::CatchingUp,
+            Role::Keeper => State::Standby,
+            Role::Acceptor => State::Voting,
+        }
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.shards.iter().all(Survey::is_serving)
+    }
+
+    /// How many more machines, whichever they are, may fail. `None` if too many already have.
+    pub fn failures_to_spare(&self) -> Option<usize> {
+        self.spares().map(|(acceptors, keepers)| acceptors.min(keepers))
+    }
+
+    /// One line: how much more the cluster can take, or what it waits for.
+    pub fn verdict(&self) -> String {
+        let stopped = Vec::from_iter(self.shards.iter().filter(|shard| !shard.is_serving()));
+        if let Some(first) = stopped.first() {
+            let (id, awaited, all) = (first.shard.id, first.awaited(), self.shards.len());
+            return match all {
+                1 => format!("The cluster takes no writes. Waiting for {awaited}."),
+                _ => format!(
+                    "{} of {all} shards are serving. Shard {id} is waiting for {awaited}.",
+                    all - stopped.len()
+                ),
+            };
+        }
+        let (acceptors, keepers) = self.spares().expect("every shard is serving");
+        let margin = match acceptors.min(keepers) {
+            0 => "one more failure could stop it".to_owned(),
+            spare => format!("it can take {}", counted(spare, "more failure")),
+        };
+        let spares = [counted(acceptors, "acceptor"), counted(keepers, "keeper")].join(" and ");
+        format!("The cluster is serving, and {margin} ({spares} to spare).")
+    }
+
+    fn spares(&self) -> Option<(usize, usize)> {
+        self.shards.iter().try_fold((usize::MAX, usize::MAX), |(acceptors, keepers), shard| {
+            shard.spares().map(|spare| (acceptors.min(spare.0), keepers.min(spare.1)))
+        })
+    }
+}

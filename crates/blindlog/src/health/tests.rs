@@ -1,0 +1,100 @@
+//! From made-up answers to the report that an operator would read.
+
+use config::{Cluster, DevCluster};
+use keeper::{AcceptorState, AcceptorStatus};
+use paxos::{AcceptorId, ClusterId, Sharing};
+use serde_json::{Value, json};
+
+use super::census::Census;
+use super::report::Report;
+use super::survey::State;
+
+/// Surveys a healthy cluster after `change` has edited its answers, where null means silence.
+fn report(shards: usize, change: impl FnOnce(&mut [Value])) -> Report {
+    let dev = DevCluster { id: ClusterId(1), base_port: 1, sharing: Sharing::Ssms, wan: false };
+    let text = config::with_shards(&dev.to_toml(), shards).unwrap();
+    let cluster = Cluster::parse(&text, "cluster.toml").unwrap();
+    let voter = acceptor::Status { state: acceptor::State::Voting, ..Default::default() };
+    let standby = keeper::Status { state: keeper::State::Standby, ..Default::default() };
+    let views = (1..=7).map(|id| AcceptorStatus {
+        id: AcceptorId(id),
+        state: AcceptorState::Voting,
+        lag: Default::default(),
+        damaged_slots: 0,
+        forged_shares: 0,
+    });
+    let (state, acceptors) = (keeper::State::Leader, views.collect());
+    let leader = keeper::Status { state, ballot: 4, acceptors, ..Default::default() };
+    let mut answers = vec![json!(leader), json!(standby), json!(standby)];
+    answers.resize(10, json!(voter));
+    change(&mut answers);
+    let heard = |answer: Value| match answer {
+        Value::Null => Err(net::Error::Silent),
+        answer => Ok(json!({ "shards": { "0": answer, "1": answer } })),
+    };
+    let census = Census::of(&cluster, answers.into_iter().map(heard).collect());
+    Report::of(&census)
+}
+
+fn survey(change: impl FnOnce(&mut [Value])) -> (Vec<State>, String) {
+    let report = report(1, change);
+    (report.nodes.iter().map(|node| node.state).collect(), report.verdict)
+}
+
+#[test]
+fn a_candidates_reason_comes_first_and_names_the_acceptors() {
+    let (_, verdict) = survey(|answers| {
+        answers.swap(0, 2);
+        answers[0]["waiting_for"] = json!("the new leader");
+        answers[2]["state"] = json!("catching-up");
+        answers[2]["waiting_for"] = json!("promises");
+        answers[2]["unheard"] = json!([3, 7]);
+    });
+    assert!(verdict.ends_with("for promises; no answer from acceptor-3, acceptor-7."), "{verdict}");
+}
+
+/// A panic here would end the keeper whose page or metrics were asked for.
+#[test]
+fn nothing_that_an_acceptor_says_upsets_a_report_or_gets_into_it() {
+    let honest = json!(acceptor::Status::default());
+    for lie in [json!(u64::MAX), json!(-1), json!("<b>lie"), json!([[]]), json!({ "lie": 1 })] {
+        for field in honest.as_object().unwrap().keys() {
+            let report = report(2, |answers| {
+                answers[0]["acceptors"][0]["lag"] =
+                    json!({ "slots": u64::MAX, "seconds_left": u64::MAX });
+                answers[0]["acceptors"][0]["state"] = json!("catching-up");
+                answers[0]["committed"] = json!(9);
+                answers[3][field] = lie.clone();
+            });
+            assert!(report.serving && !json!(report).to_string().contains("lie"));
+        }
+    }
+}
+
+#[test]
+fn only_the_latest_leader_is_believed() {
+    let (states, _) = survey(|answers| {
+        answers[1] = answers[0].clone();
+        answers[1]["ballot"] = json!(3);
+        answers[1]["acceptors"][0]["state"] = json!("down");
+        answers[0]["acceptors"][1]["state"] = json!("catching-up");
+        answers[5]["state"] = json!("catching-up");
+        answers[6] = answers[0].clone();
+    });
+    use State::*;
+    assert_eq!(states[..7], [Leader, Standby, Standby, Voting, CatchingUp, CatchingUp, Down]);
+}
+
+#[test]
+fn the_verdict_counts_the_scarcer_role() {
+    let verdict =
+        |down: &[usize]| survey(|answers| down.iter().for_each(|&at| answers[at] = Value::Null)).1;
+    assert!(verdict(&[]).contains("can take 2 more failures"));
+    assert!(verdict(&[1]).contains("can take 1 more failure (2 acceptors and 1 keeper"));
+    assert!(verdict(&[8, 9]).contains("one more failure could stop it"));
+    assert!(verdict(&[7, 8, 9]).contains("Waiting for 1 of acceptor-5, acceptor-6, acceptor-7"));
+    assert!(verdict(&[0]).contains("Waiting for the keepers to elect"));
+    assert!(verdict(&[0, 1, 2]).contains("Waiting for a keeper"));
+    let (_, damaged) = survey(|answers| answers[4]["damaged_slots"] = json!(1));
+    assert!(damaged.contains("can take 1 more failure"));
+}

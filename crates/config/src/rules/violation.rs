@@ -1,0 +1,58 @@
+//! Each [`Violation`] of a rule names the offender and the fix.
+
+use paxos::{AcceptorId, QuorumError, ShardId};
+
+use super::{KEEPERS_MAX, SHARDS_MAX};
+use crate::Role;
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Violation {
+    #[error("[quorums]: {0}")]
+    Arithmetic(QuorumError),
+    #[error("{what} {value} appears more than once; give each its own")]
+    Duplicate { what: &'static str, value: String },
+    #[error("the name {0} would clash with another certificate's file; choose a different one")]
+    ReservedName(String),
+    #[error("{user} names the zone {zone}, which no [[zone]] declares; add it or fix the name")]
+    UnknownZone { user: String, zone: String },
+    #[error("{node} lacks `{key}`, which every {role} needs; add it")]
+    MissingKey { node: String, role: Role, key: &'static str },
+    #[error("{node} has `{key}`, which no {role} may; remove it")]
+    StrayKey { node: String, role: Role, key: &'static str },
+    #[error("{user} names share {share}; use a number from 1 to {acceptors}")]
+    NoSuchShare { user: String, share: AcceptorId, acceptors: u8 },
+    #[error("no acceptor holds share {0}; add one with `share = {0}`")]
+    ShareUnheld(AcceptorId),
+    #[error(
+        "{provider} runs both trusted and untrusted zones; mark them alike, or correct `provider`"
+    )]
+    MixedTrust { provider: String },
+    #[error(
+        "{provider} is untrusted and could read records: any {threshold} shares do, and it has {}; \
+         leave it {} at most, counting former ones",
+        shares.join(", "), threshold - 1
+    )]
+    ProviderCanRead { provider: String, shares: Vec<String>, threshold: u8 },
+    #[error("{keeper} holds readable records, but {zone} is untrusted; move it to a trusted zone")]
+    KeeperUntrusted { keeper: String, zone: String },
+    #[error(
+        "too few keepers: with {} ({}), the {crashes} crashes that the quorums tolerate could \
+         leave none to lead; run at least {}", keepers.len(), keepers.join(", "), crashes + 1
+    )]
+    TooFewKeepers { keepers: Vec<String>, crashes: usize },
+    #[error("too many keepers: {0}; run at most {KEEPERS_MAX}")]
+    TooManyKeepers(usize),
+    #[error(
+        "{} share the machine {machine}, so one crash would count as several; move them apart, or \
+         if they are apart already, give each its own `machine`", nodes.join(" and ")
+    )]
+    SharedMachine { machine: String, nodes: Vec<String> },
+    #[error("no client could ask for status or change this file; give one `admin = true`")]
+    NoAdministrator,
+    #[error("too many shards: {0}; use at most {SHARDS_MAX}")]
+    TooManyShards(usize),
+    #[error("shard {shard} {problem}")]
+    Seating { shard: ShardId, problem: String },
+    #[error("`{key}` has {found} slots; give one for each of the {shards} shards")]
+    NotOnePerShard { key: &'static str, found: usize, shards: usize },
+}

@@ -56,7 +56,9 @@ pub fn without_rights(text: &str) -> String {
             client.retain(|key, _| ["name", "admin"].contains(&key));
         }
     }
-    format!("# An acceptor's copy, without clients' rights. Edit the administrator's.\n\n{file}")
+    format!(
+        "# Made for an acceptor, so the comments and the clients' rights were left out.\n\n{file}"
+    )
 }
 
 impl Client {
@@ -68,6 +70,10 @@ impl Client {
 }
 
 impl Prefixes {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// `range_end` is as in etcd: empty for `key` alone, and a zero byte for no end.
     pub fn cover(&self, key: &[u8], range_end: &[u8]) -> bool {
         let begun = self.0.partition_point(|span| span.start[..] <= *key);

@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use prometheus::core::Collector;
 use prometheus::{Histogram, HistogramVec, IntCounter, IntCounterVec, exponential_buckets};
+use prometheus::{IntGauge, IntGaugeVec, register_int_gauge_vec};
 use prometheus::{register_histogram, register_histogram_vec, register_int_counter_vec};
 use serde::{Deserialize, Serialize};
 
@@ -56,12 +57,47 @@ static CLEANED_BYTES: LazyLock<IntCounterVec> = LazyLock::new(|| {
     register_int_counter_vec!("blindlog_cleaned_bytes_total", help, &["shard"]).expect(UNIQUE)
 });
 
+static WATCHES: LazyLock<IntGaugeVec> = LazyLock::new(|| {
+    let help = "Watches that this keeper's clients have open.";
+    register_int_gauge_vec!("blindlog_watches", help, &["shard"]).expect(UNIQUE)
+});
+
+static WATCH_EVENTS: LazyLock<IntCounterVec> = LazyLock::new(|| {
+    let help = "Events that this keeper has sent to its clients' watches.";
+    register_int_counter_vec!("blindlog_watch_events_total", help, &["shard"]).expect(UNIQUE)
+});
+
 pub fn cleaned_bytes(shard: u16) -> IntCounter {
     CLEANED_BYTES.with_label_values(&[shard.to_string()])
 }
 
 pub fn elections_won(shard: u16) -> IntCounter {
     ELECTIONS_WON.with_label_values(&[shard.to_string()])
+}
+
+/// One client's watch. It counts as open until it is dropped.
+pub struct Watch {
+    open: IntGauge,
+    events: IntCounter,
+}
+
+impl Watch {
+    pub fn begin(shard: u16) -> Self {
+        let labels = [shard.to_string()];
+        let open = WATCHES.with_label_values(&labels);
+        open.inc();
+        Self { open, events: WATCH_EVENTS.with_label_values(&labels) }
+    }
+
+    pub fn sent(&self, events: usize) {
+        self.events.inc_by(events as u64);
+    }
+}
+
+impl Drop for Watch {
+    fn drop(&mut self) {
+        self.open.dec();
+    }
 }
 
 /// One client's request. It is counted when dropped, so that none is missed.

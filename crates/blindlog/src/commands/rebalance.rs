@@ -47,6 +47,7 @@ pub async fn run(args: Args) -> Result<()> {
     let mut cluster = Cluster::load(&args.config)?;
     let mut errands = plan(&cluster, &args.drain)?;
     if args.dry_run {
+        say(format!("That is {}.", counted(errands.values().flatten().count(), "move")));
         return Ok(());
     }
     let mut publisher = Publisher::begin(&args.config, Reach::Majority).await?;
@@ -92,6 +93,9 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let took = humantime::format_duration(Duration::from_secs(began.elapsed().as_secs()));
     say(format!("The shards are spread evenly, after {} in {took}.", counted(total, "move")));
+    for name in &args.drain {
+        say(format!("To remove {name}, stop it, delete its [[node]], and run `blindlog apply`."));
+    }
     Ok(())
 }
 
@@ -107,7 +111,8 @@ fn plan(cluster: &Cluster, drained: &[String]) -> Result<BTreeMap<ShardId, VecDe
     let mut seated = shards.iter().flat_map(Shard::members);
     if let Some(name) = seated.find(|name| drained.iter().any(|it| it == name)) {
         bail!(
-            "no node can take every seat of {name}; add one like it in its zone. Nothing was moved"
+            "no node can take every seat of {name}; add one like it in its zone, or use \
+             `blindlog replace`. Nothing was moved"
         );
     }
     Ok(errands)

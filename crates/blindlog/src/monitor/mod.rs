@@ -89,6 +89,7 @@ impl Monitor {
 
     fn unreadiness(&self) -> Option<String> {
         match self.identity.node().role {
+            Role::Keeper if (self.own_status)()["stopping"] == true => Some("stopping".into()),
             Role::Keeper => keepers_unreadiness(&self.own_shards()),
             Role::Acceptor => {
                 let mut shards = self.own_shards::<acceptor::Status>().into_iter();

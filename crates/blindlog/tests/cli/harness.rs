@@ -83,13 +83,22 @@ impl Site {
     }
 
     pub fn etcdctl(&self, words: &str) -> Result<String, String> {
+        finish(self.etcdctl_command(words))
+    }
+
+    pub fn watch(&self, key: &str) -> Running {
+        let mut command = self.etcdctl_command(&format!("watch {key}"));
+        Running(command.stdout(Stdio::null()).spawn().unwrap())
+    }
+
+    fn etcdctl_command(&self, words: &str) -> Command {
         let endpoints =
             [0, 1, 2].map(|keeper| format!("https://localhost:{}", self.base_port + keeper));
         let mut command = Command::new("etcdctl");
         command.current_dir(self.path("pki")).args(["--endpoints", &endpoints.join(",")]);
         command.args(["--cacert=ca.pem", "--cert=client.pem", "--key=client-key.pem"]);
         command.args(words.split(' '));
-        finish(command)
+        command
     }
 
     pub fn status(&self) -> Value {

@@ -37,7 +37,12 @@ fn metrics_and_readiness_follow_the_cluster_and_show_no_record() {
     let site = Site::new();
     let _dev = site.dev("");
     eventually("all to be ready", || (20..30).all(|port| get(&site, port, "/ready").0 == 200));
+    let watch = site.watch("patient/ada");
+    eventually("the watch to be counted", || total(&site, "watches") == 1.0);
     site.etcdctl("put patient/ada penicillin").unwrap();
+    eventually("its event to be counted", || total(&site, "watch_events_total") == 1.0);
+    drop(watch);
+    eventually("its end to be counted", || total(&site, "watches") == 0.0);
     site.etcdctl("get patient/ada").unwrap();
     site.etcdctl("get patient/ada --rev 99").unwrap_err();
     for series in [
@@ -71,6 +76,17 @@ fn metrics_and_readiness_follow_the_cluster_and_show_no_record() {
         assert_eq!(get(&site, port, "/health").0, 200);
     }
     assert_eq!(total(&site, "low_on_space"), 0.0, "a lack of votes is no lack of space");
+}
+
+#[test]
+fn a_keeper_that_is_stopping_is_not_ready() {
+    let site = Site::new();
+    let _dev = site.dev("");
+    // A stopping keeper waits for this. It has accepted it once it has answered a later caller.
+    let _lingerer = TcpStream::connect(("127.0.0.1", site.base_port)).unwrap();
+    eventually("every keeper to answer", || site.etcdctl("endpoint health").is_ok());
+    kill_process(site.pid("keeper-a1"), Signal::TERM).unwrap();
+    eventually("it to say so", || get(&site, KEEPERS[0], "/ready") == (503, "stopping\n".into()));
 }
 
 #[test]

@@ -83,3 +83,39 @@ fn a_folder_that_lags_is_reported_as_a_loss_and_another_makes_it_good() {
     assert!(report.contains("up to revision 4."), "{report}");
     assert!(report.contains("Revisions 4 to 4 are intact"), "{report}");
 }
+
+#[test]
+fn three_providers_folders_bring_back_every_shard_with_or_without_a_site_key() {
+    for flags in ["--shards 3", "--shards 3 --site-key"] {
+        let lost = Site::new();
+        let mut dev = lost.dev(flags);
+        // With these two gone, every acknowledged write is at each of the other five.
+        for name in ["acceptor-1", "acceptor-2"] {
+            rustix::process::kill_process(lost.pid(name), Signal::KILL).unwrap();
+        }
+        let keys = Vec::from_iter((0..8).map(|patient| format!("patient/{patient}/allergy")));
+        keys.iter().for_each(|key| drop(lost.etcdctl(&format!("put {key} nuts")).unwrap()));
+        let records = |site: &Site| {
+            Vec::from_iter(keys.iter().map(|key| {
+                let answer = site.etcdctl(&format!("get {key} -w json")).unwrap();
+                answer.parse::<serde_json::Value>().unwrap()["kvs"].take()
+            }))
+        };
+        let before = records(&lost);
+        dev.stop(Signal::TERM);
+
+        let new = lost.successor();
+        let report = recover(&lost, &new, &[3, 5, 7]).unwrap();
+        assert_eq!(report.matches("Salvaged every write").count(), 3, "{report}");
+        assert!(!report.contains("MISSING") && !report.contains("No client"), "{report}");
+        let mut dev = new.dev("");
+        assert_eq!(records(&new), before);
+        keys.iter().for_each(|key| drop(new.etcdctl(&format!("put {key} none")).unwrap()));
+        dev.stop(Signal::TERM);
+
+        let cluster = config::Cluster::load(lost.path("cluster.toml")).unwrap();
+        fs::write(lost.path("cluster.toml"), cluster.text_for(config::Role::Acceptor)).unwrap();
+        let report = recover(&lost, &lost.successor(), &[3, 5, 7]).unwrap();
+        assert!(report.contains("No client may read anything yet"), "{report}");
+    }
+}

@@ -34,6 +34,7 @@ pub struct Watcher {
     /// Progress is to be reported on reaching this revision.
     progress_goal: Option<i64>,
     spoke_at: Instant,
+    meter: meters::Watch,
     _room: Lane,
 }
 
@@ -48,6 +49,7 @@ impl Watcher {
             progress_requests,
             progress_goal: None,
             spoke_at: Instant::now(),
+            meter: meters::Watch::begin(shard.0),
             _room: room,
         }
     }
@@ -122,6 +124,7 @@ impl Watcher {
 
     async fn send(&mut self, Page { response, lanes, is_long }: Page) {
         if !response.events.is_empty() {
+            self.meter.sent(response.events.len());
             let responses = if self.watch.fragment { fragments(response) } else { vec![response] };
             self.call.send(self.shard, responses, lanes, is_long).await;
             self.spoke_at = Instant::now();

@@ -131,6 +131,7 @@ impl Host {
         let shards = self.shards().into_iter().map(|(id, keeper)| (id, (*keeper.status()).clone()));
         serde_json::json!({
             "shards": BTreeMap::from_iter(shards),
+            "stopping": self.0.is_retired.load(Ordering::Relaxed),
             "traffic": meters::Traffic::so_far(),
         })
     }

@@ -8,7 +8,7 @@ mod remains;
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use config::{Cluster, Shard};
@@ -28,7 +28,7 @@ const UNWRITTEN_BYTES_MAX: u64 = 32 << 20;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The lost cluster's configuration; every acceptor's machine has a copy
+    /// The lost cluster's cluster.toml. An acceptor's copy will do, but lacks the clients' rights
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     /// A new folder, on a trusted machine, for the new cluster
@@ -40,7 +40,7 @@ pub struct Args {
     /// Give the new cluster a fresh site key. Otherwise it keeps the old one, or stays without
     #[arg(long)]
     new_site_key: bool,
-    /// Acceptors' data folders, as many as there are and at least three of each shard. They are only read
+    /// Acceptors' data/NAME/ folders: all there are, and at least three of each shard. They are only read
     #[arg(required = true, value_name = "FOLDER")]
     folders: Vec<PathBuf>,
 }
@@ -94,21 +94,27 @@ pub fn run(args: Args) -> Result<()> {
     fs::write(cluster.path(), file.document.to_string())?;
 
     say(verdicts.join("\n\n"));
-    say(format!(
-        "\nThe new cluster is in {into}, with certificates of its own. The data is in the folder of {keepers}; the \
-         other nodes start empty, and writes begin once the acceptors have their shares.\nChange \
-         addresses in its cluster.toml as needed, then `blindlog serve` each node, or:\n\n  \
-         blindlog dev --dir {into}",
-        into = args.into.display(),
-        keepers = Vec::from_iter(keepers).join(" and "),
-    ));
-    if args.new_site_key {
-        say(format!(
-            "\nGive {} to each keeper, and put a copy in escrow.",
-            site_key::path(&cluster).display()
-        ));
-    }
+    explain_start(&cluster, &args.into, keepers, args.new_site_key);
     Ok(())
+}
+
+fn explain_start(cluster: &Cluster, into: &Path, keepers: BTreeSet<&str>, has_new_key: bool) {
+    say(format!(
+        "\nThe new cluster is in {into}, with certificates of its own.\n\n\
+         1. Correct the addresses in {into}/cluster.toml.\n\
+         2. Make the bundles:  blindlog cert issue --all --config {into}/cluster.toml\n\
+         3. Copy each to its machine, and data/NAME/ too for {keepers}. The other nodes start \
+         empty, and writes begin once the acceptors have their shares.",
+        into = into.display(),
+        keepers = Vec::from_iter(keepers).join(", "),
+    ));
+    if cluster.clients().all(|client| client.read.is_empty()) {
+        say("\nNo client may read anything yet, since an acceptor's cluster.toml has no rights. \
+             Write the [[client]] tables again before step 2.");
+    }
+    if has_new_key {
+        say(format!("\nPut a copy of {} in escrow.", site_key::path(cluster).display()));
+    }
 }
 
 fn salvage(remains: &Remains, cluster: &Cluster, shard: &Shard) -> Result<Salvaged> {

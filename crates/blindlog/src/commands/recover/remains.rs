@@ -52,7 +52,7 @@ impl Remains {
             let repeated = folders.iter().any(|other| other.seat == seat);
             ensure!(
                 !repeated,
-                "{path} is a second copy of share {}; give one of each",
+                "{path} is a second copy of share {}; give one of each, the more complete",
                 seat.number
             );
             folders.push(folder);
@@ -60,7 +60,9 @@ impl Remains {
         let (given, needed) = (folders.len(), cluster.quorums().threshold());
         ensure!(
             given >= needed,
-            "it takes {needed} acceptors' folders to read anything of shard {shard}, not {given}"
+            "it takes {needed} acceptors' folders to read anything of shard {shard}, not {given}; \
+             give each one's data/NAME/, which has {} in it",
+            config::shard_folder(Path::new(""), shard).display()
         );
         Ok(Self { folders, dealer })
     }

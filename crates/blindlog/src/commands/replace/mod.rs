@@ -161,8 +161,8 @@ fn has_revoked(seen: &Answer, node: &Node) -> bool {
 
 fn explain_start(cluster: &Cluster, new: &Node) {
     say(format!(
-        "\n{} generation {} may start at {} in {}, from that bundle and nothing else. There, or \
-         here, run:\n\n  blindlog serve --config cluster.toml --node {0}\n\nIt catches up by itself; \
+        "\n{} generation {} may start at {} in {}, from that bundle and nothing else. Stop the old \
+         process if it still runs, and in the bundle's folder run:\n\n  blindlog serve --config cluster.toml --node {0}\n\nIt catches up by itself; \
          `blindlog status --config {:?}` shows how far it has come.",
         new.name,
         new.generation,

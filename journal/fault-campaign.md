@@ -75,3 +75,51 @@ Nine more rounds were under way, none for longer than 83 s, and have no verdict.
 
 **The heavy rounds were not repeated, and remain failed.** Nor were the tests or the other checks
 by hand repeated here, so the bound on disk use was not measured after the changes to cleaning.
+
+## The heavy rounds, with the brake
+
+The acceptors that stayed `catching-up` were no faster than the quorum that set the pace:
+[catching-up-at-saturation](catching-up-at-saturation.md) has the evidence and the fix. The five
+rounds that had failed were then run by whoever made that fix, on ba9622e plus the bound on a
+keeper's mailbox, with the same seed and limits. The VM's load average was 150 to 350.
+
+| round | folders | result | faults | requests | live at the end | largest folder |
+|---|---|---|--:|--:|--:|--:|
+| leader-and-two/0 | disk | passed | 15 | 233,577 | 267 MB | 495 MB |
+| soak/62 | disk | **no verdict**: stopped after 20 minutes | | | 497 MB | 970 MB |
+| soak/60 | memory | passed | 43 | 729,729 | 306 MB | 599 MB |
+| soak/61 | memory | passed | 31 | 1,046,149 | 155 MB | 301 MB |
+| soak/63 | memory | passed | 38 | 307,333 | 130 MB | 252 MB |
+
+**soak/62 has yet to finish with the fix.** No wait had run out when time did, but its history was
+never checked. It had passed at fb5a502, without the fix, on a quieter machine, so a pass alone would
+prove little. The brake was applied once each in leader-and-two/0, soak/62 and soak/63, and each time
+the node was back within 7 s.
+
+Three more runs are not in the table. soak/60 and 61 began on disk, and were stopped without a verdict
+when they had taken 15 GB, which is why they moved to memory. And a first soak/62 failed before its
+first fault: a keeper got SIGHUP, about when it was frozen and the shell that had started the campaign
+in the background ended. Run it in the foreground.
+
+**A full disk remains the likely cause of the other three old failures**, and cannot be proved now.
+With room they pass; soak/60 alone had 12 GB on disk; and a node that cannot write does stop.
+
+**The bound.** `status` and the folders' sizes were sampled every few seconds. No folder came near
+2 GB; the largest was 1.1 GB, with 578 MB alive. So the 770 MB of the failed rounds needed only
+400 MB of live records. The log itself never passed 1.90 times the live bytes. But these rounds lower
+the floor to 4 MiB, and against twice the live bytes alone, folders did overshoot:
+
+- A keeper's, with its index and spare files, was over in about a fifth of the samples, by some 5%.
+- Twice, just after another keeper started over, it reached 2.9 and 3.4 times, with under 100 MB
+  alive. A keeper holds trimmed log for 3.5 s for such a follower (`Followers::grace`), and the
+  segments did shrink within seconds. The folder stayed large for up to a minute, probably because
+  those files went on circulating as spares. This is **not fixed**, and at 40,000 writes a second
+  3.5 s of log is over 1 GB.
+- An acceptor's reached 2.1 times, with `shamir`.
+
+## Two earlier changes to tests, checked by someone else
+
+Both only add checks. The test of spare files (ddfdb50) fails if freeing ignores a reader, or a hard
+link. In 7bd81b5 a mutant came to remove two checks at once, and its old form stayed under a new
+name, which the new script does catch. The second check had a test but no mutant of its own; now
+`rebuild-a-graft` is that.

@@ -13,7 +13,7 @@ use paxos::ShardId;
 use records::Request;
 use tonic::Status;
 
-use crate::kv::Answer;
+use crate::answer::Answer;
 use crate::quota::ConnectionQuota;
 use crate::{Api, errors, grpc};
 

@@ -15,8 +15,8 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tonic::Status;
 
+use crate::answer::Answer;
 use crate::grpc::{self, Incoming, Responder, decode};
-use crate::kv::Answer;
 use crate::metering;
 use crate::quota::ConnectionQuota;
 use crate::rights::{Caller, Need};

@@ -3,37 +3,19 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use etcd_proto::RangeRequest;
 use paxos::ShardId;
 use records::{Budget, Failure, Rejection, Request};
 use store::Snapshot;
 use tonic::Status;
 
+use crate::answer::{Answer, LONG_READ, Outcome, SHORT_READ, sorted_out};
 use crate::quota::{ConnectionQuota, Lane};
-use crate::remote::{Outcome, sorted_out};
+use crate::readers::off_thread;
 use crate::{Api, errors};
-
-/// Every read is tried as a short one. The few that exceed this start over in lanes of their own,
-/// where they hold up only each other. Sizes are known before values are read, so little is lost.
-pub const SHORT_READ: Budget = Budget { keys: 10_000, response_bytes: 4 << 20 };
-pub const LONG_READ: Budget = Budget { keys: usize::MAX, response_bytes: 256 << 20 };
 
 /// A write that returns no more than this, such as a compare-and-swap, needs no lane.
 const FEW_RECORDS: usize = 2;
-
-pub struct Answer {
-    pub shard: ShardId,
-    pub response: Bytes,
-    /// Held until the response is sent, so that unread responses cannot pile up.
-    pub lanes: Vec<Lane>,
-}
-
-impl Answer {
-    pub fn of(response: &impl prost::Message) -> Self {
-        Self { shard: ShardId(0), response: response.encode_to_vec().into(), lanes: Vec::new() }
-    }
-}
 
 impl Api {
     pub async fn kv(
@@ -141,15 +123,5 @@ impl Read {
             response: records::read(&self.snapshot, &self.request, budget)?,
             lanes,
         })
-    }
-}
-
-/// Keeps work that may wait for the disk away from the threads that serve connections.
-pub async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await {
-        Ok(result) => result,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down, and this task with it.
-        Err(_) => std::future::pending().await,
     }
 }

@@ -50,6 +50,16 @@ impl Readers {
     }
 }
 
+/// Keeps work that may wait for the disk away from the threads that serve connections.
+pub async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(result) => result,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and this task with it.
+        Err(_) => std::future::pending().await,
+    }
+}
+
 /// A thread that gets `None` is no longer counted.
 fn next(queue: &Mutex<Queue>) -> Option<Box<dyn FnOnce() + Send>> {
     let mut queue = queue.lock();

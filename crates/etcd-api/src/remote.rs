@@ -4,17 +4,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use paxos::ShardId;
-use records::{Budget, Failure, Rejection, Request};
+use records::{Rejection, Request};
 use serde::{Deserialize, Serialize};
 use tonic::Status;
 
-use crate::kv::{Answer, SHORT_READ};
+use crate::answer::{Answer, LONG_REMOTE_READ, Outcome, SHORT_READ, sorted_out};
 use crate::quota::ConnectionQuota;
 use crate::watch::{Ask, Source};
 use crate::{Api, errors};
-
-/// As many as may run at once must fit in a link's queue together.
-pub const LONG_READ: Budget = Budget { keys: usize::MAX, response_bytes: 48 << 20 };
 
 #[derive(Serialize, Deserialize)]
 pub enum Question {
@@ -37,9 +34,6 @@ enum Reply {
     Rejected(Rejection),
     Failed { code: i32, message: String },
 }
-
-/// An answer, or what is wrong with the request; or else what is wrong with the cluster.
-pub type Outcome<T> = Result<Result<T, Rejection>, Status>;
 
 impl Api {
     pub async fn read_remotely(
@@ -98,7 +92,7 @@ impl Api {
         let request = Request::decode(request).map_err(errors::rejected)?;
         let snapshot = keeper.read().await.map_err(errors::refused)?;
         let (lanes, budget) = match is_long {
-            true => (&self.quota.long_reads, LONG_READ),
+            true => (&self.quota.long_reads, LONG_REMOTE_READ),
             false => (&self.quota.short_reads, SHORT_READ),
         };
         let thread = lanes.enter().await?;
@@ -107,14 +101,6 @@ impl Api {
             records::read(&snapshot, &request, budget)
         });
         sorted_out(read.await)
-    }
-}
-
-pub fn sorted_out<T>(read: Result<T, Failure>) -> Outcome<T> {
-    match read {
-        Ok(answer) => Ok(Ok(answer)),
-        Err(Failure::Rejected(rejection)) => Ok(Err(rejection)),
-        Err(fault) => Err(errors::failed(fault)),
     }
 }
 

@@ -9,7 +9,7 @@ use prost::Message;
 use records::{Rejection, Request};
 use tonic::Status;
 
-use crate::kv::{Answer, LONG_READ};
+use crate::answer::{Answer, LONG_READ};
 use crate::quota::ConnectionQuota;
 use crate::{Api, errors, grpc};
 

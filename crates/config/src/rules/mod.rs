@@ -3,8 +3,9 @@
 mod seating;
 mod violation;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
+use itertools::Itertools;
 use paxos::{AcceptorId, Quorums};
 
 use crate::layout::{Layout, QuorumSizes};
@@ -178,8 +179,6 @@ fn clients_are_distinct_and_one_administers(layout: &Layout, found: &mut Vec<Vio
 }
 
 fn duplicates(what: &'static str, values: impl Iterator<Item: ToString>) -> Vec<Violation> {
-    let mut seen = BTreeSet::new();
-    let repeated: BTreeSet<_> =
-        values.map(|value| value.to_string()).filter(|value| !seen.insert(value.clone())).collect();
-    repeated.into_iter().map(|value| Violation::Duplicate { what, value }).collect()
+    let repeated = values.map(|value| value.to_string()).duplicates().sorted();
+    repeated.map(|value| Violation::Duplicate { what, value }).collect()
 }

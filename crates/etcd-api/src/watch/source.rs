@@ -18,9 +18,9 @@ use tonic::Status;
 
 use super::tail::{Lull, Tail};
 use super::{SPANS_SHARDS, cancelled};
-use crate::kv::{LONG_READ, SHORT_READ};
+use crate::answer::{LONG_READ, LONG_REMOTE_READ, Outcome, SHORT_READ, sorted_out};
 use crate::quota::{ConnectionQuota, Lane, Lanes};
-use crate::remote::{self, Outcome, Question, sorted_out};
+use crate::remote::Question;
 use crate::{Api, errors, grpc};
 
 /// The longest wait for something that cannot wake a watch.
@@ -128,7 +128,7 @@ impl<'a> Source<'a> {
                 local.page(&watch, SHORT_READ, &api.quota.short_reads).await?
             }
             Ask::Page { is_long: true } => {
-                local.page(&watch, remote::LONG_READ, &api.quota.long_reads).await?
+                local.page(&watch, LONG_REMOTE_READ, &api.quota.long_reads).await?
             }
         };
         Ok(response.map(|response| response.encode_to_vec().into()))

@@ -19,7 +19,7 @@ use tonic::Status;
 
 use super::sleepers::{Bed, Sleepers};
 use crate::errors;
-use crate::kv::off_thread;
+use crate::readers::off_thread;
 
 const CONFIRM_INTERVAL: Duration = Duration::from_secs(1);
 /// Long enough for an election.

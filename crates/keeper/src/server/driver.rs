@@ -4,12 +4,11 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant, SystemTime};
 
-use bytes::Bytes;
-use paxos::{AcceptorId, KeeperId, Reply, Request, Slot};
+use paxos::{AcceptorId, KeeperId, Request, Slot};
 use store::{Applier, Folder, Reader, Scribe};
-use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
+use tokio::sync::{oneshot, watch};
 
-use super::mailbox::turn_away_during;
+use super::mailbox::{Mail, turn_away_during};
 use super::workers::Workers;
 use super::{Applied, ReadResult, WriteResult};
 use crate::messages::Message;
@@ -27,22 +26,6 @@ const BUSY_LEADER_INTERVAL: Duration = Duration::from_micros(300);
 const BUSY_STANDBY_INTERVAL: Duration = Duration::from_millis(1);
 
 pub(super) type Store = (Applier, Scribe, Reader);
-
-pub(super) enum Mail {
-    Write(Bytes, oneshot::Sender<WriteResult>),
-    Read(oneshot::Sender<ReadResult>),
-    /// Answered once the keeper may be stopped.
-    Retire(oneshot::Sender<()>),
-    Input(Input),
-    /// Holds its place in a [`Pigeonhole`](super::mailbox::Pigeonhole) until it is taken in.
-    Reply {
-        from: AcceptorId,
-        reply: Reply,
-        _room: OwnedSemaphorePermit,
-    },
-    /// The seat has gone to another node.
-    Close,
-}
 
 pub(super) struct Links {
     pub acceptors: BTreeMap<AcceptorId, net::Sender<Request>>,

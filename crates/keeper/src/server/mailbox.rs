@@ -1,14 +1,15 @@
-//! What keeps the keeper's mailbox bounded, though the channel itself is not. Clients are bounded
+//! The keeper's [`Mail`], and what keeps it bounded though the channel is not. Clients are bounded
 //! by their quotas, and other keepers by their windows. That leaves acceptors, which are not
 //! trusted, and the time in which the keeper's thread has no store to work with.
 
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use bytes::Bytes;
 use paxos::{AcceptorId, Reply};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use super::driver::Mail;
+use super::{ReadResult, WriteResult};
 use crate::messages::Message;
 use crate::{Input, Refusal};
 
@@ -22,6 +23,22 @@ const DAMAGED_RANGES_MAX: usize = 256;
 
 /// How soon the end of slow work is noticed.
 const LOOK_INTERVAL: Duration = Duration::from_millis(5);
+
+pub(super) enum Mail {
+    Write(Bytes, oneshot::Sender<WriteResult>),
+    Read(oneshot::Sender<ReadResult>),
+    /// Answered once the keeper may be stopped.
+    Retire(oneshot::Sender<()>),
+    Input(Input),
+    /// Holds its place in a [`Pigeonhole`] until it is taken in.
+    Reply {
+        from: AcceptorId,
+        reply: Reply,
+        _room: OwnedSemaphorePermit,
+    },
+    /// The seat has gone to another node.
+    Close,
+}
 
 /// The room that one acceptor's replies may take in the mailbox.
 pub(super) struct Pigeonhole {

@@ -19,8 +19,8 @@ use tokio::sync::{oneshot, watch};
 
 use crate::{Input, Refusal, Status};
 pub use calls::Answerer;
-use driver::Mail;
 pub use host::{Host, start};
+use mailbox::Mail;
 
 /// A handover takes a few round trips. This leaves time for a failed one and an election as well.
 const RETIREMENT_MAX: Duration = Duration::from_secs(2);

@@ -11,8 +11,8 @@ use store::{Folder, StateMachine};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use super::driver::{self, Driver, KeeperLinks, Links, Mail};
-use super::mailbox::Pigeonhole;
+use super::driver::{self, Driver, KeeperLinks, Links};
+use super::mailbox::{Mail, Pigeonhole};
 use super::workers::Workers;
 use super::{Applied, Handle};
 use crate::keeper::restart_point;

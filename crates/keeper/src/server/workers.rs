@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 use std::sync::mpsc;
 
-use super::driver::Mail;
+use super::mailbox::Mail;
 use crate::{Input, Job, Lane};
 
 pub(super) struct Workers {

@@ -1,0 +1,40 @@
+//! An [`Answer`] on its way to a client, and how large one may be.
+
+use bytes::Bytes;
+use paxos::ShardId;
+use records::{Budget, Failure, Rejection};
+use tonic::Status;
+
+use crate::errors;
+use crate::quota::Lane;
+
+/// Every read is tried as a short one. The few that exceed this start over in lanes of their own,
+/// where they hold up only each other. Sizes are known before values are read, so little is lost.
+pub const SHORT_READ: Budget = Budget { keys: 10_000, response_bytes: 4 << 20 };
+pub const LONG_READ: Budget = Budget { keys: usize::MAX, response_bytes: 256 << 20 };
+/// As many long reads for other keepers as may run at once must fit in a link's queue together.
+pub const LONG_REMOTE_READ: Budget = Budget { keys: usize::MAX, response_bytes: 48 << 20 };
+
+/// An answer, or what is wrong with the request; or else what is wrong with the cluster.
+pub type Outcome<T> = Result<Result<T, Rejection>, Status>;
+
+pub struct Answer {
+    pub shard: ShardId,
+    pub response: Bytes,
+    /// Held until the response is sent, so that unread responses cannot pile up.
+    pub lanes: Vec<Lane>,
+}
+
+impl Answer {
+    pub fn of(response: &impl prost::Message) -> Self {
+        Self { shard: ShardId(0), response: response.encode_to_vec().into(), lanes: Vec::new() }
+    }
+}
+
+pub fn sorted_out<T>(read: Result<T, Failure>) -> Outcome<T> {
+    match read {
+        Ok(answer) => Ok(Ok(answer)),
+        Err(Failure::Rejected(rejection)) => Ok(Err(rejection)),
+        Err(fault) => Err(errors::failed(fault)),
+    }
+}

@@ -1,5 +1,6 @@
-//! The administrator's folder: its `cluster.toml`, each edition of that, and the bundles.
+//! The administrator's folder: its `cluster.toml`, each edition of that, certificates and bundles.
 
 pub mod bundle;
 pub mod file;
+pub mod issuer;
 pub mod publisher;

@@ -1,13 +1,14 @@
 //! A [`Publisher`] makes the next editions of `cluster.toml`, and offers them to every node.
 
 use std::collections::BTreeSet;
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use config::{Cluster, Role};
 use futures_util::future::join_all;
 
+use crate::admin::bundle;
 use crate::admin::file::{self, ClusterFile};
 use crate::health::census::Census;
 
@@ -31,7 +32,12 @@ impl Publisher {
     pub async fn begin(config: &Path, reach: Reach) -> Result<Self> {
         let pki_dir = Cluster::load(config)?.pki_dir();
         let _lock = File::open(&pki_dir).with_context(|| pki_dir.display().to_string())?;
-        _lock.try_lock().context("another command is changing this cluster")?;
+        match _lock.try_lock() {
+            Err(TryLockError::WouldBlock) => {
+                bail!("another command is changing this cluster; let it finish, or interrupt it")
+            }
+            locked => locked?,
+        }
 
         let cluster = Cluster::load(config)?;
         let census = Census::take(&cluster).await;
@@ -90,6 +96,10 @@ impl Publisher {
                 bail!("{} would not take {}: {error}", node.name, cluster.path().display());
             }
             absent.push(node.name.clone());
+        }
+        // A keeper that starts from its bundle may have no other keeper to bring it up to date.
+        if bundle::path(&cluster, "").exists() {
+            bundle::refresh(&cluster)?;
         }
         Ok((cluster, absent))
     }

@@ -4,7 +4,6 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 
-use crate::admin::bundle;
 use crate::admin::file::ClusterFile;
 use crate::admin::publisher::{Publisher, Reach};
 use crate::output::{counted, say};
@@ -28,9 +27,6 @@ pub async fn run(args: Args) -> Result<()> {
 
 pub async fn apply(mut publisher: Publisher, file: ClusterFile) -> Result<()> {
     let (cluster, absent) = publisher.publish(file).await?;
-    if bundle::path(&cluster, "").exists() {
-        bundle::refresh(&cluster)?;
-    }
     let present = cluster.nodes().len() - absent.len();
     ensure!(present > 0, "no node could be reached; run `blindlog apply` once they can");
     say(format!("{} took edition {}.", counted(present, "node"), cluster.edition));

@@ -10,7 +10,8 @@ use net::pki;
 use paxos::ClusterId;
 
 use crate::admin::file::ClusterFile;
-use crate::commands::cert::{AuthoritySource, Issuer, Lifetime};
+use crate::admin::issuer::Issuer;
+use crate::commands::cert::{AuthoritySource, Lifetime};
 use crate::output::say;
 
 #[derive(clap::Args)]

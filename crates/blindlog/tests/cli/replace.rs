@@ -22,6 +22,8 @@ fn replacements_take_over_and_hold_the_records() {
         site.await_state(name, &["voting", "standby", "leader"]);
     }
     assert!(site.config().contains("threshold = 3  # shares that rebuild a record"));
+    let bundled = fs::read_to_string(site.path("bundles/keeper-a1/cluster.toml")).unwrap();
+    assert_eq!(bundled, site.config(), "a bundle has the latest edition");
 
     // Now nothing can be done without both of the newcomers.
     for name in ["acceptor-1", "acceptor-2", "keeper-a2", "keeper-b1"] {

@@ -14,7 +14,8 @@ use config::Cluster;
 use net::pki::{self, Authority};
 
 use crate::admin::bundle;
-use crate::output::{counted, say};
+use crate::admin::issuer::{Issuer, hand_out};
+use crate::output::say;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -120,47 +121,6 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::RetireAuthorities(folder) => revoke::authorities(&folder.load()?).await,
     }
-}
-
-/// How a folder comes by certificates.
-pub enum Issuer {
-    Here(Box<Authority>),
-    ByRequest,
-}
-
-impl Issuer {
-    pub fn of(cluster: &Cluster) -> Result<Self> {
-        if pki::has_outside_authority(cluster) {
-            return Ok(Self::ByRequest);
-        }
-        Ok(Self::Here(Authority::load(cluster)?.into()))
-    }
-
-    pub fn issue(&self, cluster: &Cluster, holders: &[&str], lifetime: Duration) -> Result<()> {
-        if let Self::Here(authority) = self {
-            holders.iter().try_for_each(|holder| authority.issue(cluster, holder, lifetime))?;
-            return hand_out(cluster, holders);
-        }
-        say("Have your CA sign these requests, keeping all their extensions:");
-        for holder in holders {
-            say(format!("  {}", pki::request(cluster, holder)?.display()));
-        }
-        say(format!("Then run `blindlog cert accept --config {:?} FILE...`.", cluster.path()));
-        Ok(())
-    }
-}
-
-fn hand_out(cluster: &Cluster, holders: &[&str]) -> Result<()> {
-    bundle::refresh(cluster)?;
-    say(match holders {
-        [one] => format!("{one} has a new certificate, in {:?}.", bundle::path(cluster, one)),
-        _ => format!(
-            "There are {}, each in its holder's folder under {:?}.",
-            counted(holders.len(), "new certificate"),
-            bundle::path(cluster, "")
-        ),
-    });
-    Ok(())
 }
 
 impl Folder {

@@ -14,8 +14,8 @@ use config::{Cluster, Node, Role};
 use net::pki;
 
 use crate::admin::file::{self, ClusterFile};
+use crate::admin::issuer::Issuer;
 use crate::admin::publisher::{Publisher, Reach};
-use crate::commands::cert::Issuer;
 use crate::commands::find_node;
 use crate::health::census::{Answer, Census};
 use crate::output::say;

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use config::{Cluster, Role};
@@ -11,12 +12,15 @@ use futures_util::future::join_all;
 use crate::admin::bundle;
 use crate::admin::file::{self, ClusterFile};
 use crate::health::census::Census;
+use crate::output::say;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(300);
 
 /// How many keepers must answer before a new edition is made.
-#[derive(PartialEq)]
 pub enum Reach {
     /// Two administrators then cannot each make the next edition without one hearing of the other.
-    Majority,
+    /// It is waited for this long.
+    Majority(Duration),
     /// For emergencies. If that leaves two editions of one number, `status` says so.
     Any,
 }
@@ -26,6 +30,32 @@ pub struct Publisher {
     /// The latest edition that keepers are known to have been offered.
     in_force: Option<Cluster>,
     _lock: File,
+}
+
+impl Reach {
+    async fn await_keepers<'a>(&self, cluster: &'a Cluster) -> Result<Census<'a>> {
+        let seated = BTreeSet::from_iter(cluster.shards().iter().flat_map(|it| &it.keepers));
+        let (began, mut has_said) = (Instant::now(), false);
+        loop {
+            let census = Census::take(cluster).await;
+            census.check_own_certificate()?;
+            let heard = seated.iter().filter(|name| census.answer_of(name).said.is_ok()).count();
+            let patience = match *self {
+                Self::Majority(patience) if 2 * heard <= seated.len() => patience,
+                _ => return Ok(census),
+            };
+            ensure!(
+                began.elapsed() < patience,
+                "only {heard} of {} keepers answer, and the others may follow a later edition; \
+                 nothing was changed. See --help for how to go ahead anyway",
+                seated.len()
+            );
+            if !std::mem::replace(&mut has_said, true) {
+                say("Waiting for most of the keepers to answer...");
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
 }
 
 impl Publisher {
@@ -40,8 +70,7 @@ impl Publisher {
         }
 
         let cluster = Cluster::load(config)?;
-        let census = Census::take(&cluster).await;
-        census.check_own_certificate()?;
+        let census = reach.await_keepers(&cluster).await?;
         let (ours, latest) = (cluster.edition, census.best_informed());
         if let Some((edition, keeper)) = latest.filter(|(edition, _)| *edition > ours) {
             bail!(
@@ -57,14 +86,6 @@ impl Publisher {
                 name = other.node.name
             );
         }
-        let seated = BTreeSet::from_iter(cluster.shards().iter().flat_map(|it| &it.keepers));
-        let heard = seated.iter().filter(|name| census.answer_of(name).said.is_ok()).count();
-        ensure!(
-            reach == Reach::Any || 2 * heard > seated.len(),
-            "only {heard} of {} keepers answer, and the others may follow a later edition; nothing \
-             was changed. See --help for how to go ahead anyway",
-            seated.len()
-        );
         let in_force = match latest {
             Some((_, keeper)) => net::fetch_layout(&cluster, keeper).await.ok(),
             None => None,

@@ -1,12 +1,16 @@
 //! `blindlog apply`: makes an edited `cluster.toml` the next edition, and sends it to every node.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 
 use crate::admin::file::ClusterFile;
 use crate::admin::publisher::{Publisher, Reach};
 use crate::output::{counted, say};
+
+/// A busy keeper may take a few seconds to answer.
+const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -19,9 +23,11 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let publisher =
-        Publisher::begin(&args.config, if args.minority { Reach::Any } else { Reach::Majority })
-            .await?;
+    let publisher = Publisher::begin(
+        &args.config,
+        if args.minority { Reach::Any } else { Reach::Majority(PATIENCE) },
+    )
+    .await?;
     apply(publisher, ClusterFile::read(&args.config)?).await
 }
 

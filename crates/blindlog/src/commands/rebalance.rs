@@ -50,7 +50,7 @@ pub async fn run(args: Args) -> Result<()> {
         say(format!("That is {}.", counted(errands.values().flatten().count(), "move")));
         return Ok(());
     }
-    let mut publisher = Publisher::begin(&args.config, Reach::Majority).await?;
+    let mut publisher = Publisher::begin(&args.config, Reach::Majority(Duration::MAX)).await?;
     // This tells every node of any new machines.
     (cluster, _) = publisher.publish(ClusterFile::read(&args.config)?).await?;
     let total: usize = errands.values().map(VecDeque::len).sum();

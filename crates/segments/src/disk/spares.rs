@@ -62,13 +62,14 @@ impl Spares {
         self.0.lock().iter_mut().for_each(|(_, until)| *until = Instant::now());
     }
 
-    /// Moves a spare to `path`, if there is one.
+    /// Moves a spare to `path`, if there is one. It takes the newest, so that a surplus grows old
+    /// and is freed; taken in turn, all would go round for as long as the log is busy.
     pub fn take(&self, path: &Path) -> io::Result<()> {
         let mut shelf = self.0.lock();
         let usable = |(spare, until): &(PathBuf, Instant)| {
             *until > Instant::now() && open_alone(spare).is_some()
         };
-        match shelf.iter().position(usable).and_then(|index| shelf.remove(index)) {
+        match shelf.iter().rposition(usable).and_then(|index| shelf.remove(index)) {
             Some((spare, _)) => fs::rename(spare, path),
             None => Ok(()),
         }
@@ -113,4 +114,21 @@ fn open_alone(spare: &Path) -> Option<File> {
 fn has_room(file: &File) -> io::Result<bool> {
     let space = rustix::fs::fstatvfs(file)?;
     Ok(space.f_bavail.saturating_mul(space.f_frsize) / ROOM_FACTOR > file.metadata()?.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_surplus_is_left_to_expire() {
+        let folder = tempfile::tempdir().unwrap();
+        let (spares, path) = (Spares::new(folder.path()).unwrap(), folder.path().join("file"));
+        for content in ["surplus", "in use"] {
+            fs::write(&path, content).unwrap();
+            spares.give(&path).unwrap();
+        }
+        spares.take(&path).unwrap();
+        assert_eq!(fs::read(&path).unwrap(), b"in use");
+    }
 }

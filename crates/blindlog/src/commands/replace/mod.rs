@@ -56,7 +56,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     // Two of these at once could issue two certificates of one generation, and so could a
     // stale copy of the file.
-    let reach = if args.old_is_dead { Reach::Any } else { Reach::Majority };
+    let reach = if args.old_is_dead { Reach::Any } else { Reach::Majority(*args.timeout) };
     let mut publisher = Publisher::begin(&args.config, reach).await?;
     let before = Cluster::load(&args.config)?;
     let old = find_node(&before, &args.node)?;

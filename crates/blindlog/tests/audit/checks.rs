@@ -9,11 +9,12 @@ use std::fmt;
 use anyhow::{Result, ensure};
 use aws_lc_rs::digest::{SHA1_FOR_LEGACY_USE_ONLY, SHA256, SHA512, digest};
 use bytes::Bytes;
+use config::Cluster;
 use dealing::{Dealer, Entry, SiteKey};
 use itertools::Itertools;
 use paxos::{Request, Share, Tag};
 
-use crate::stage::Stage;
+use crate::stage::{CLIENT_PREFIX, Stage};
 use crate::tap::Recording;
 
 pub type Check = fn(&Evidence) -> Result<()>;
@@ -34,6 +35,8 @@ const WORD: usize = 8;
 
 #[derive(Clone)]
 pub struct Evidence {
+    /// As it was at the end.
+    pub cluster: Cluster,
     /// The keepers' own, with the site key if there is one.
     pub dealer: Dealer,
     /// What anyone can make from `cluster.toml`.
@@ -59,6 +62,7 @@ impl Evidence {
             recordings: stage.taps.iter().map(|tap| tap.recording()).collect(),
             saved: stage.saved.lock().clone(),
             twin,
+            cluster,
         }
     }
 
@@ -110,7 +114,8 @@ pub fn only_its_own_share_number(evidence: &Evidence) -> Result<()> {
 /// Whether by catching up, by a mend, to a replacement, or from another leader.
 pub fn resent_shares_are_identical(evidence: &Evidence) -> Result<()> {
     let shares = evidence.recordings.iter().flat_map(Recording::shares);
-    let sendings = shares.into_group_map_by(|it| (it.tag.slot, it.tag.dealing, it.number));
+    let sendings =
+        shares.into_group_map_by(|it| (it.tag.shard, it.tag.slot, it.tag.dealing, it.number));
     ensure!(sendings.values().any(|copies| copies.len() > 1), "no share was ever resent");
     for copies in sendings.values() {
         ensure!(copies.iter().all_equal(), "{:?} was sent in two versions", copies[0]);
@@ -118,13 +123,15 @@ pub fn resent_shares_are_identical(evidence: &Evidence) -> Result<()> {
     Ok(())
 }
 
-/// No piece of a key, value, seed or site key, nor of a common hash of one of those or of a batch.
+/// No piece of a key, value, client's prefix, seed or site key, nor of a common hash of one of
+/// those or of a batch.
 pub fn no_secret_appears(evidence: &Evidence) -> Result<()> {
     let entries = evidence.pool(&evidence.recordings);
     let saved = evidence.saved.iter().flat_map(|(key, value)| [key, value]);
     let mut secrets: Vec<Vec<u8>> = saved.map(|text| text.clone().into_bytes()).collect();
     secrets.extend(entries.iter().map(|(entry, _)| seed_of(entry)));
     secrets.extend(evidence.site_key.clone());
+    secrets.push(CLIENT_PREFIX.into());
     let batches = entries.iter().map(|(entry, _)| &entry.batch.expose()[..]);
     let hashed = secrets.iter().map(Vec::as_slice).chain(batches);
     let hashes = hashed.cartesian_product([&SHA1_FOR_LEGACY_USE_ONLY, &SHA256, &SHA512]);
@@ -175,13 +182,20 @@ pub fn no_pair_determines_a_seed(evidence: &Evidence) -> Result<()> {
 /// The control: the recordings do hold the records, for those who have enough of them.
 pub fn any_three_rebuild(evidence: &Evidence) -> Result<()> {
     let latest: BTreeMap<_, _> = evidence.saved.iter().cloned().collect();
-    let present = evidence.recordings.iter().rev().unique_by(|machine| machine.number);
-    for three in present.combinations(3) {
-        let names = three.iter().map(|machine| &machine.name).join(", ");
-        let entries = evidence.pool(three);
-        for (key, value) in &latest {
-            let found = entries.iter().any(|(entry, _)| holds(entry, value) && holds(entry, key));
-            ensure!(found, "{names} cannot rebuild a record");
+    for shard in evidence.cluster.shards() {
+        let is_here = |(key, _): &(&String, _)| {
+            evidence.cluster.partitioning.shard_of(key.as_bytes()) == shard.id
+        };
+        ensure!(latest.iter().any(|it| is_here(&it)), "shard {} was sent no record", shard.id);
+        let machine = |name: &String| evidence.recordings.iter().rfind(|it| it.name == *name);
+        for three in shard.acceptors.iter().filter_map(machine).combinations(3) {
+            let names = three.iter().map(|machine| &machine.name).join(", ");
+            let entries = evidence.pool(three);
+            for (key, value) in latest.iter().filter(is_here) {
+                let found =
+                    entries.iter().any(|(entry, _)| holds(entry, value) && holds(entry, key));
+                ensure!(found, "{names} cannot rebuild a record");
+            }
         }
     }
     Ok(())

@@ -3,11 +3,13 @@
 use std::io;
 
 use bytes::Bytes;
+use config::Role;
 use keeper::messages::{Follow, Message};
 use paxos::{Request, Slot};
+use serde_json::json;
 
 use crate::stage::Stage;
-use crate::tap::asks_for_status;
+use crate::tap::{purpose, with_purpose};
 use crate::tls::{self, read_frame, write_frame};
 
 const INTRUDER: &str = "acceptor-4";
@@ -15,7 +17,8 @@ const INTRUDER: &str = "acceptor-4";
 /// It replays what keepers said to it. The same words, with the right certificate, are the control.
 pub fn try_every_door(stage: &Stage) {
     let heard = stage.tap(INTRUDER).recording();
-    let hello = |status| heard.hellos.iter().find(|it| asks_for_status(it) == status).unwrap();
+    let link = heard.hellos.iter().find(|it| purpose(it)["link"].is_object()).unwrap();
+    let status = &with_purpose(link, json!("status"));
     let replay = |wanted: fn(&Request) -> bool| {
         Some(wire::encode(heard.requests().find(wanted).unwrap()).concat())
     };
@@ -27,23 +30,40 @@ pub fn try_every_door(stage: &Stage) {
     );
 
     for (target, hello, message, rightful) in [
-        ("acceptor-1", hello(false), prepare, "keeper-a2"),
-        ("acceptor-1", hello(false), fetch, "keeper-a2"),
-        ("acceptor-1", hello(true), None, net::pki::CLIENT),
-        ("keeper-a1", hello(false), follow, "keeper-a2"),
-        ("keeper-a1", hello(true), None, net::pki::CLIENT),
+        ("acceptor-1", link, prepare, "keeper-a2"),
+        ("acceptor-1", link, fetch, "keeper-a2"),
+        ("acceptor-1", status, None, net::pki::CLIENT),
+        ("keeper-a1", link, follow, "keeper-a2"),
+        ("keeper-a1", status, None, net::pki::CLIENT),
     ] {
-        let knock = |holder| {
-            stage.runtime.block_on(knock(stage, holder, target, hello, message.as_deref()))
-        };
-        let answer = knock(rightful).unwrap();
-        assert!(answer.starts_with(br#"{"Ok":"#), "{target} refused {rightful}: {answer:?}");
-        let alert = knock(INTRUDER).expect_err("an acceptor's certificate was let in");
-        let is_refusal = alert.get_ref().is_some_and(|it| it.is::<rustls::Error>());
-        assert!(is_refusal || alert.kind() == io::ErrorKind::ConnectionReset, "{alert}");
+        try_door(stage, target, hello, message.as_deref(), rightful);
     }
     assert!(stage.etcdctl(INTRUDER, &["get", "--prefix", ""]).is_err());
     stage.assert_all_reads_back();
+}
+
+/// It pushes a layout, asks for the keepers' own, and opens a line for forwarded calls.
+pub fn try_the_doors_of_a_pool(stage: &Stage) {
+    let heard = stage.tap(INTRUDER).recording().hellos.remove(0);
+    let layout = json!({ "layout": stage.cluster().text_for(Role::Acceptor) });
+    let calls = json!({ "link": { "link": 1, "index": 0, "count": 1, "shard": null } });
+    for (target, purpose, rightful) in [
+        ("acceptor-1", layout.clone(), "keeper-a2"),
+        ("keeper-b1", layout, "keeper-a2"),
+        ("keeper-b1", json!("fetch"), net::pki::CLIENT),
+        ("keeper-b1", calls, "keeper-a2"),
+    ] {
+        try_door(stage, target, &with_purpose(&heard, purpose), None, rightful);
+    }
+}
+
+fn try_door(stage: &Stage, target: &str, hello: &[u8], message: Option<&[u8]>, rightful: &str) {
+    let knock = |holder| stage.runtime.block_on(knock(stage, holder, target, hello, message));
+    let answer = knock(rightful).unwrap();
+    assert!(answer.starts_with(br#"{"Ok":"#), "{target} refused {rightful}: {answer:?}");
+    let alert = knock(INTRUDER).expect_err("an acceptor's certificate was let in");
+    let is_refusal = alert.get_ref().is_some_and(|it| it.is::<rustls::Error>());
+    assert!(is_refusal || alert.kind() == io::ErrorKind::ConnectionReset, "{alert}");
 }
 
 /// Says everything without waiting for leave, and returns the first answer.

@@ -2,11 +2,13 @@
 
 use aws_lc_rs::digest::{SHA256, digest};
 use bytes::Bytes;
+use config::Role;
 use dealing::Entry;
 use paxos::{AcceptorId, Ballot, Incarnation, Request, Session, Share, Slot, Tag};
+use serde_json::json;
 
 use crate::checks::*;
-use crate::tap::forge;
+use crate::tap::{forge, with_purpose};
 
 pub fn each_is_caught(clean: &Evidence) {
     let catches = |check: Check, leak: &str, plant: &dyn Fn(&mut Evidence)| {
@@ -43,9 +45,14 @@ pub fn each_is_caught(clean: &Evidence) {
         let share = Share::new(own.tag, own.number, Bytes::copy_from_slice(bytes));
         catches(no_secret_appears, leak, &|evidence| send(evidence, 0, share.clone()));
     }
+    catches(no_secret_appears, "the keepers' copy of the file", &|evidence| {
+        let (machine, text) = (&mut evidence.recordings[0], clean.cluster.text_for(Role::Keeper));
+        machine.hellos.push(with_purpose(&machine.hellos[0], json!({ "layout": text })));
+    });
     catches(no_pair_or_provider_rebuilds, "a replacement that is sent old slots", &|evidence| {
         let newest = evidence.recordings.len() - 1;
         let number = evidence.recordings[newest].number;
+        evidence.recordings[newest].zone = "provider-a".into();
         for (entry, _) in &entries {
             send(evidence, newest, clean.dealer.deal_one(entry, number));
         }
@@ -84,7 +91,7 @@ pub fn each_of_a_site_key_is_caught(clean: &Evidence) {
     }
 }
 
-fn send(evidence: &mut Evidence, machine: usize, share: Share) {
+pub fn send(evidence: &mut Evidence, machine: usize, share: Share) {
     let session = Session { ballot: Ballot::default(), incarnation: Incarnation(0) };
     let frame = wire::encode(Request::Mend(session, vec![share])).concat();
     evidence.recordings[machine].messages.push(frame.into());

@@ -2,10 +2,12 @@
 //! while each cloud provider records all that reaches its acceptors. Needs `etcdctl`.
 //!
 //! `tap` records, `checks` judges the record, and `leaks` shows that each check can fail.
+//! `pool` does the same for several shards whose seats move.
 
 mod checks;
 mod intruder;
 mod leaks;
+mod pool;
 mod stage;
 mod tap;
 mod tls;

@@ -1,4 +1,4 @@
-//! The [`Stage`] is a cluster of ten processes, with a tap before each untrusted acceptor.
+//! The [`Stage`] is a cluster of real processes, with a tap before each untrusted acceptor.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -9,15 +9,18 @@ use std::process::{Child, Command};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use config::{Cluster, DevCluster, SiteKeyCheck};
+use config::{Cluster, DevCluster, Role};
 use parking_lot::Mutex;
 use paxos::{ClusterId, Sharing};
 use serde::Deserialize;
 use tokio::runtime::Runtime;
 
-use crate::tap::Tap;
+use crate::tap::{Tap, behind_a_tap};
 
 pub const KEEPERS: [&str; 3] = ["keeper-a1", "keeper-a2", "keeper-b1"];
+
+/// Names no key that is ever written, so it can only leak from the file.
+pub const CLIENT_PREFIX: &str = "oncology/trial-4711/";
 
 /// Only so that a hang fails.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -40,8 +43,6 @@ pub struct Stage {
     /// Every key and value that was sent, in order.
     pub saved: Mutex<Vec<(String, String)>>,
     processes: Mutex<BTreeMap<String, Process>>,
-    dev: DevCluster,
-    site_key_check: Option<SiteKeyCheck>,
     folder: tempfile::TempDir,
 }
 
@@ -49,19 +50,34 @@ struct Process(Child);
 
 impl Stage {
     pub fn start(sharing: Sharing, has_site_key: bool) -> Self {
+        Self::start_edited(sharing, has_site_key, |text| text)
+    }
+
+    /// `edit` is given the `cluster.toml` of the usual ten nodes.
+    pub fn start_edited(
+        sharing: Sharing,
+        has_site_key: bool,
+        edit: impl FnOnce(String) -> String,
+    ) -> Self {
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let mut stage = Self {
             runtime: runtime.worker_threads(1).enable_all().build().unwrap(),
             taps: Vec::new(),
             saved: Mutex::default(),
             processes: Mutex::default(),
-            dev: DevCluster { id: ClusterId(7), base_port: BASE_PORT, sharing, wan: false },
-            site_key_check: None,
             folder: tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
         };
         let site_key = stage.folder.path().join("pki/site.key");
-        stage.site_key_check = has_site_key.then(|| keeper::site_key::create(&site_key).unwrap());
-        let cluster = configure(stage.dev, stage.site_key_check, stage.folder.path());
+        let check = has_site_key.then(|| keeper::site_key::create(&site_key).unwrap());
+        let check = check.map(|it| format!("site_key_check = \"{it}\"\n")).unwrap_or_default();
+        let dev = DevCluster { id: ClusterId(7), base_port: BASE_PORT, sharing, wan: false };
+        let text = dev.to_toml().replace("127.0.0.1", &private_host().to_string());
+        let (layout, _) = text.split_once("[tuning]").unwrap();
+        let client = format!(
+            "[[client]]\nname = \"study\"  # {CLIENT_PREFIX}\nread = [{CLIENT_PREFIX:?}]\n"
+        );
+        let cluster =
+            configure(&edit([&check, layout, &client, TUNING].concat()), stage.folder.path());
         for node in cluster.nodes() {
             if cluster.zones().iter().any(|zone| zone.name == node.zone && !zone.trusted) {
                 stage.install_tap(&node.name);
@@ -94,7 +110,7 @@ impl Stage {
 
     /// Moves an acceptor to an empty machine in `zone`. The old one keeps running its tap.
     pub fn replace(&mut self, name: &str, zone: &str) -> Result<(), String> {
-        let address = format!("{}:{BASE_PORT}", private_host());
+        let address = private_address();
         self.run(&format!("replace --node {name} --zone {zone} --address {address}"))?;
         self.install_tap(name);
         self.serve(name);
@@ -136,13 +152,16 @@ impl Stage {
     }
 
     pub fn await_everyone(&self) {
+        let cluster = self.cluster();
         let is_current = |node: &serde_json::Value| {
-            node["state"] == "leader" || {
+            let mut seated = cluster.shards().iter().flat_map(|shard| shard.members());
+            let is_idle = node["state"] != "down" && seated.all(|name| node["name"] != name);
+            is_idle || node["state"] == "leader" || {
                 (node["state"] == "standby" || node["state"] == "voting")
                     && node["slots_behind"] == 0
             }
         };
-        eventually("all ten nodes to be up to date", || self.status().iter().all(is_current));
+        eventually("all nodes to be up to date", || self.status().iter().all(is_current));
     }
 
     /// Tries until it is acknowledged.
@@ -158,8 +177,11 @@ impl Stage {
     pub fn assert_all_reads_back(&self) {
         let latest: BTreeMap<_, _> = self.saved.lock().iter().cloned().collect();
         let expected: String = latest.iter().map(|(k, v)| format!("{k}\n{v}\n")).collect();
+        // Only a serializable range may span shards.
+        let consistency = if self.cluster().shards().len() > 1 { "s" } else { "l" };
         eventually("a read", || {
-            let read = self.etcdctl(net::pki::CLIENT, &["get", "--prefix", ""]);
+            let read = self
+                .etcdctl(net::pki::CLIENT, &["get", "--prefix", "", "--consistency", consistency]);
             read.inspect(|read| assert!(*read == expected, "a wrong answer")).is_ok()
         });
     }
@@ -188,7 +210,9 @@ impl Stage {
 
     fn install_tap(&mut self, name: &str) {
         let folder = self.folder.path().join(format!("machine-{}", self.taps.len()));
-        let (outside, inside) = (self.cluster(), configure(self.dev, self.site_key_check, &folder));
+        let outside = self.cluster();
+        let text = behind_a_tap(&outside.text_for(Role::Acceptor), name, &private_address());
+        let inside = configure(&text, &folder);
         let tap = Tap::open(&outside, outside.node(name).unwrap(), inside);
         self.taps.push(self.runtime.block_on(tap));
     }
@@ -217,15 +241,16 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     }
 }
 
-fn configure(dev: DevCluster, site_key: Option<SiteKeyCheck>, folder: &Path) -> Cluster {
-    let text = dev.to_toml().replace("127.0.0.1", &private_host().to_string());
-    let (layout, _) = text.split_once("[tuning]").unwrap();
-    let check = site_key.map(|check| format!("site_key_check = \"{check}\"\n")).unwrap_or_default();
+fn configure(text: &str, folder: &Path) -> Cluster {
     fs::create_dir_all(folder).unwrap();
-    fs::write(folder.join("cluster.toml"), [&check, layout, TUNING].concat()).unwrap();
+    fs::write(folder.join("cluster.toml"), text).unwrap();
     let cluster = Cluster::load(folder.join("cluster.toml")).unwrap();
     net::pki::create(&cluster).unwrap();
     cluster
+}
+
+pub fn private_address() -> String {
+    format!("{}:{BASE_PORT}", private_host())
 }
 
 /// One of sixteen million loopback addresses, so that its ports are free.

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use config::{Cluster, Node};
 use parking_lot::Mutex;
 use paxos::{AcceptorId, Reply, Request, Share};
+use serde_json::Value;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock, mpsc};
@@ -24,6 +25,7 @@ use crate::tls::{self, read_frame, write_frame};
 pub struct Tap {
     /// The provider's own configuration and authority, under which the acceptor runs.
     pub inside: Cluster,
+    outside: Cluster,
     recording: Mutex<Recording>,
     forging: AtomicBool,
     /// Fetched shares leave only while nobody holds this for writing.
@@ -40,6 +42,8 @@ pub struct Recording {
     pub hellos: Vec<Bytes>,
     /// All other frames but the empty ones, which are pings.
     pub messages: Vec<Bytes>,
+    /// For each message, the hello of the connection that it came on.
+    pub came_after: Vec<Bytes>,
 }
 
 impl Tap {
@@ -50,8 +54,15 @@ impl Tap {
             number: node.share.unwrap(),
             hellos: Vec::new(),
             messages: Vec::new(),
+            came_after: Vec::new(),
         });
-        let tap = Arc::new(Self { inside, recording, forging: false.into(), gate: Arc::default() });
+        let tap = Arc::new(Self {
+            inside,
+            outside: outside.clone(),
+            recording,
+            forging: false.into(),
+            gate: Arc::default(),
+        });
         let port = TcpListener::bind(&node.address).await.unwrap();
         let (tls, listening) = (tls::answer_as(outside, &node.name), tap.clone());
         tokio::spawn(async move {
@@ -86,16 +97,18 @@ impl Tap {
         let mut outer = tls.accept(socket).await?;
         let hello = read_frame(&mut outer).await?;
         self.recording.lock().hellos.push(hello.clone());
-        // The acceptor inside has addresses and generations of its own, which must not be replaced.
-        if serde_json::from_slice::<serde_json::Value>(&hello)?["purpose"]["layout"].is_string() {
-            write_frame(&mut outer, &Bytes::from_static(br#"{"Ok":null}"#)).await?;
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
 
-        let caller = if asks_for_status(&hello) { net::pki::CLIENT } else { "keeper-a1" };
-        let address = &self.inside.node(&self.name()).unwrap().address;
+        let (name, caller) = (self.name(), tls::caller(&self.outside, outer.get_ref().1));
+        let address = self.inside.node(&name).unwrap().listen_address();
+        let relayed = match purpose(&hello)["layout"].as_str() {
+            Some(text) => with_purpose(
+                &hello,
+                serde_json::json!({ "layout": behind_a_tap(text, &name, address) }),
+            ),
+            None => hello.clone(),
+        };
         let mut inner = tls::call_as(&self.inside, caller, address).await?;
-        write_frame(&mut inner, &hello).await?;
+        write_frame(&mut inner, &relayed).await?;
         write_frame(&mut outer, &read_frame(&mut inner).await?).await?;
 
         let (from_keeper, mut to_keeper) = tokio::io::split(outer);
@@ -108,7 +121,7 @@ impl Tap {
             }
         };
         tokio::select! {
-            ended = self.record(from_keeper, to_acceptor) => ended,
+            ended = self.record(&hello, from_keeper, to_acceptor) => ended,
             ended = self.meddle(from_acceptor, &replies) => ended,
             ended = answer => ended,
         }
@@ -116,13 +129,16 @@ impl Tap {
 
     async fn record(
         &self,
+        hello: &Bytes,
         mut from_keeper: impl AsyncRead + Unpin,
         mut to_acceptor: impl AsyncWrite + Unpin,
     ) -> io::Result<Infallible> {
         loop {
             let frame = read_frame(&mut from_keeper).await?;
             if !frame.is_empty() {
-                self.recording.lock().messages.push(frame.clone());
+                let mut recording = self.recording.lock();
+                recording.messages.push(frame.clone());
+                recording.came_after.push(hello.clone());
             }
             write_frame(&mut to_acceptor, &frame).await?;
         }
@@ -157,16 +173,36 @@ impl Recording {
     }
 
     pub fn shares(&self) -> impl Iterator<Item = Share> {
-        self.requests().flat_map(|request| match request {
-            Request::Accept(_, accept) => accept.shares,
-            Request::Mend(_, shares) => shares,
-            _ => Vec::new(),
-        })
+        self.messages.iter().flat_map(shares_in)
     }
 }
 
-pub fn asks_for_status(hello: &[u8]) -> bool {
-    serde_json::from_slice::<serde_json::Value>(hello).unwrap()["purpose"] == "status"
+pub fn shares_in(message: &Bytes) -> Vec<Share> {
+    match wire::decode(message.clone()) {
+        Ok(Request::Accept(_, accept)) => accept.shares,
+        Ok(Request::Mend(_, shares)) => shares,
+        _ => Vec::new(),
+    }
+}
+
+pub fn purpose(hello: &[u8]) -> Value {
+    serde_json::from_slice::<Value>(hello).unwrap()["purpose"].take()
+}
+
+pub fn with_purpose(hello: &[u8], purpose: Value) -> Bytes {
+    let mut hello: Value = serde_json::from_slice(hello).unwrap();
+    hello["purpose"] = purpose;
+    hello.to_string().into()
+}
+
+/// A `cluster.toml` that has the acceptor `name` listen at `address`, behind its tap.
+pub fn behind_a_tap(text: &str, name: &str, address: &str) -> String {
+    let mut file: toml_edit::DocumentMut = text.parse().unwrap();
+    let mut nodes = file["node"].as_array_of_tables_mut().unwrap().iter_mut();
+    nodes.find(|node| node["name"].as_str() == Some(name)).unwrap()["listen"] =
+        toml_edit::value(address);
+    drop(nodes);
+    file.to_string()
 }
 
 /// By turns in the sealed batch, in the share of the seed, and in the length.

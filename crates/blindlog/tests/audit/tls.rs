@@ -9,6 +9,7 @@ use net::pki;
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -17,7 +18,12 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 pub fn answer_as(cluster: &Cluster, holder: &str) -> TlsAcceptor {
     let builder = ServerConfig::builder_with_provider(default_provider().into());
-    let builder = builder.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+    let callers = WebPkiClientVerifier::builder_with_provider(
+        roots(cluster).into(),
+        default_provider().into(),
+    );
+    let builder = builder.with_safe_default_protocol_versions().unwrap();
+    let builder = builder.with_client_cert_verifier(callers.build().unwrap());
     let config = builder.with_single_cert(chain(cluster, holder), key(cluster, holder));
     Arc::new(config.unwrap()).into()
 }
@@ -27,11 +33,9 @@ pub async fn call_as(
     holder: &str,
     address: &str,
 ) -> io::Result<TlsStream<TcpStream>> {
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(chain(cluster, pki::AUTHORITY));
     let builder = ClientConfig::builder_with_provider(default_provider().into());
     let builder = builder.with_safe_default_protocol_versions().unwrap();
-    let builder = builder.with_root_certificates(roots);
+    let builder = builder.with_root_certificates(roots(cluster));
     let config = builder.with_client_auth_cert(chain(cluster, holder), key(cluster, holder));
     let socket = TcpStream::connect(address).await?;
     socket.set_nodelay(true)?;
@@ -48,6 +52,19 @@ pub async fn read_frame(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Byt
 pub async fn write_frame(stream: &mut (impl AsyncWrite + Unpin), body: &[u8]) -> io::Result<()> {
     stream.write_all(&[&(body.len() as u32).to_le_bytes(), body].concat()).await?;
     stream.flush().await
+}
+
+/// Who has called: a keeper, or else the administrator.
+pub fn caller<'a>(cluster: &'a Cluster, session: &rustls::ServerConnection) -> &'a str {
+    let mut keepers = cluster.keepers().map(|keeper| keeper.name.as_str());
+    let shown = session.peer_certificates().unwrap();
+    keepers.find(|name| chain(cluster, name) == shown).unwrap_or(pki::CLIENT)
+}
+
+fn roots(cluster: &Cluster) -> RootCertStore {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(chain(cluster, pki::AUTHORITY));
+    roots
 }
 
 fn chain(cluster: &Cluster, holder: &str) -> Vec<CertificateDer<'static>> {

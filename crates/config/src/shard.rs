@@ -79,6 +79,13 @@ impl Shard {
         self.moving.as_ref().is_some_and(|moving| moving.from == name)
     }
 
+    /// Whether what `name` runs under the `earlier` table must stop. A keeper that has begun to
+    /// leave never leads again, so it starts afresh if it skips to a table that wants it back.
+    pub fn ends_tenure(&self, earlier: &Self, name: &str) -> bool {
+        self.seat_of(name) != earlier.seat_of(name)
+            || earlier.is_leaving(name) && !self.is_leaving(name)
+    }
+
     /// Puts `to` in the place of `from`.
     pub fn reseat(&mut self, Move { from, to }: &Move) {
         let names = self.keepers.iter_mut().chain(&mut self.acceptors);

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use config::{Cluster, Node, Role, Seat};
+use config::{Cluster, Node, Role, Seat, Seats};
 use futures_util::future::{TryFutureExt, try_join_all};
 use paxos::{ShardId, Sharing};
 use rustls::ClientConfig;
@@ -18,10 +18,10 @@ use wire::Message;
 
 use crate::badge::Badge;
 use crate::hello::{self, Part, Purpose};
-use crate::link::{self, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Seats, Stream};
+use crate::link::{self, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Stream};
 use crate::outbox::Outbox;
 use crate::tls::Credentials;
-use crate::{Error, Identity, Result, Sender, pki, relief};
+use crate::{Error, Identity, Result, Sender, pki};
 
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 /// Different reasons logged for one outage. Behind a proxy, two may alternate with every attempt.
@@ -102,13 +102,12 @@ async fn redial<In: Message>(
                 on_event(Event::Disconnected);
                 tracing::warn!("lost the connection to {name}: {error}");
             }
-            Err(error)
-                if complaints.len() < COMPLAINTS_MAX && complaints.insert(error.to_string()) =>
-            {
-                tracing::warn!("cannot reach {name} at {}: {error}", peer.address);
+            Err(error) => {
                 identity.offered.forget(name);
+                if complaints.len() < COMPLAINTS_MAX && complaints.insert(error.to_string()) {
+                    tracing::warn!("cannot reach {name} at {}: {error}", peer.address);
+                }
             }
-            Err(_) => {}
         }
         tokio::time::sleep(REDIAL_PAUSE).await;
     }
@@ -120,8 +119,9 @@ impl Peer {
         Some(match *self {
             Self::Keeper(ref name) => (cluster.node(name)?, None),
             Self::Seat(shard, seat) => {
-                let peer = cluster.node(cluster.shard(shard).holder(seat)?)?;
-                (peer, Some(Seats::find(cluster, shard, own, peer).ok()?))
+                let table = cluster.shard(shard);
+                let peer = cluster.node(table.holder(seat)?)?;
+                (peer, Some(Seats::find(table, &own.name, &peer.name).ok()?))
             }
         })
     }
@@ -133,7 +133,11 @@ async fn connect(
     peer: &Node,
     seats: Option<Seats>,
 ) -> Result<Vec<Stream>> {
-    seats.map_or(Ok(()), |seats| relief::may_call(identity, cluster, seats.shard, peer))?;
+    let table = seats.map(|seats| cluster.shard(seats.shard));
+    if let Some(table) = table {
+        let has_taken = |name: &str| identity.offered.has_taken(name, table);
+        table.may_call(&peer.name, cluster.quorums(), has_taken)?;
+    }
     // A crowded network shares itself out by connections, and a keeper is sent whole batches
     // where an acceptor is sent its part.
     let count = match (cluster.tuning.streams_per_link, peer.role, cluster.sharing) {
@@ -143,7 +147,7 @@ async fn connect(
         (streams, ..) => streams,
     };
     let link = rand::random();
-    let shard = seats.map(|Seats { shard, .. }| (shard, cluster.shard(shard).epoch));
+    let shard = table.map(|table| (table.id, table.epoch));
     let calls = (0..count).map(|index| {
         let purpose = Purpose::Link(Part { link, index, count, shard });
         call(identity.keyring.now().dialing.clone(), cluster, peer, purpose)

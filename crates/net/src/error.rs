@@ -3,8 +3,6 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use paxos::ShardId;
-
 pub type Result<T> = std::result::Result<T, Error>;
 
 #[derive(Debug, thiserror::Error)]
@@ -41,10 +39,8 @@ pub enum Error {
     Refused(String),
     #[error("the peer has moved to another address")]
     Moved,
-    #[error("{name} is not serving shard {shard}")]
-    Unseated { name: String, shard: ShardId },
-    #[error("the caller's table of shard {0} is out of date")]
-    Outdated(ShardId),
+    #[error(transparent)]
+    Barred(#[from] config::Barred),
     #[error("{0}")]
     Layout(String),
     #[error("the peer does not answer")]

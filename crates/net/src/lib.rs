@@ -24,7 +24,6 @@ mod link;
 mod listen;
 mod outbox;
 pub mod pki;
-mod relief;
 mod renewal;
 mod spread;
 mod stripes;

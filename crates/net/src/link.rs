@@ -6,9 +6,8 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use config::{Cluster, Node, Seat};
+use config::{Cluster, Node, Seats};
 use parking_lot::Mutex;
-use paxos::ShardId;
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::TcpStream;
 
@@ -37,25 +36,6 @@ const SILENT_INTERVALS_MAX: u32 = 6;
 pub fn socket(tcp: TcpStream) -> Result<Socket> {
     tcp.set_nodelay(true)?;
     Ok(BufReader::with_capacity(SOCKET_CALL_BYTES, tcp))
-}
-
-/// Where the two ends of a shard's link sit. The link lasts only while both stay there.
-#[derive(Clone, Copy)]
-pub struct Seats {
-    pub shard: ShardId,
-    pub own: Seat,
-    pub peer: Seat,
-}
-
-impl Seats {
-    pub fn find(cluster: &Cluster, shard: ShardId, own: &Node, peer: &Node) -> Result<Self> {
-        let table = cluster.shards().get(usize::from(shard.0));
-        let seat = |Node { name, .. }: &Node| {
-            let unseated = || Error::Unseated { name: name.clone(), shard };
-            table.and_then(|table| table.seat_of(name)).ok_or_else(unseated)
-        };
-        Ok(Self { shard, own: seat(own)?, peer: seat(peer)? })
-    }
 }
 
 pub struct Link<'a> {
@@ -178,12 +158,8 @@ impl<'a> Link<'a> {
 
     fn check(&self, cluster: &Cluster) -> Result<()> {
         self.own.node(cluster)?;
-        if let Some(Seats { shard, own, peer }) = self.seats {
-            for (seat, Node { name, .. }) in [(own, &self.identity.node), (peer, self.peer)] {
-                if cluster.shard(shard).holder(seat) != Some(name) {
-                    return Err(Error::Unseated { name: name.clone(), shard });
-                }
-            }
+        if let Some(seats) = self.seats {
+            seats.check(cluster.shard(seats.shard), &self.identity.node.name, &self.peer.name)?;
         }
         self.proofs.lock().iter().try_for_each(|proof| {
             let is_there = proof.badge.holder(cluster)?.address == self.peer.address;

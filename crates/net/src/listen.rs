@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use config::{Cluster, Node, Role, Seat};
+use config::{Barred, Cluster, Door, Node, Role, Seat, Seats};
 use parking_lot::Mutex;
 use paxos::{KeeperId, ShardId};
 use serde_json::Value;
@@ -17,9 +17,8 @@ use wire::Message;
 
 use crate::badge::Badge;
 use crate::hello::{self, Part, Purpose};
-use crate::link::{self, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Seats, Stream};
+use crate::link::{self, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Stream};
 use crate::outbox::Outbox;
-use crate::relief::Callers;
 use crate::{Error, Identity, Result, Sender};
 
 /// A refused caller tries again at once, and must not be able to fill the disk with log lines.
@@ -68,7 +67,7 @@ pub async fn listen(
         status: Box::new(status),
         routes: routes.clone(),
         gatherings: Mutex::default(),
-        callers: Callers::default(),
+        doors: Mutex::default(),
     };
     let mut task = JoinSet::new();
     task.spawn(Arc::new(server).accept(port));
@@ -127,7 +126,7 @@ struct Server {
     status: Box<dyn Fn() -> Value + Send + Sync>,
     routes: Routes,
     gatherings: Mutex<HashMap<(String, u64), Gathering>>,
-    callers: Callers,
+    doors: Mutex<HashMap<ShardId, Door>>,
 }
 
 /// The connections so far of one attempt at a link. A keeper may be making several at once.
@@ -257,16 +256,15 @@ impl Server {
     fn admit(&self, cluster: &Cluster, badge: &Badge, part: Part) -> Result<Caller> {
         let (node, own) = (as_keeper(cluster, badge, "send messages")?, &self.identity.node);
         let shard = part.shard.map(|(shard, _)| shard);
-        let seats = shard.map(|shard| Seats::find(cluster, shard, own, node)).transpose()?;
-        if let Some((shard, epoch)) = part.shard {
-            // With an old table it might count the votes of a seat's former holder.
-            if epoch < cluster.shard(shard).epoch {
-                return Err(Error::Outdated(shard));
-            }
-            self.callers.may_answer(cluster.shard(shard), own, node)?;
-        }
+        let unseated = |shard| Barred::Unseated { name: own.name.clone(), shard };
+        let seats = part.shard.map(|(shard, epoch)| {
+            let table =
+                cluster.shards().get(usize::from(shard.0)).ok_or_else(|| unseated(shard))?;
+            self.doors.lock().entry(shard).or_default().admit(table, &own.name, &node.name, epoch)
+        });
+        let seats = seats.transpose()?;
         let route = self.routes.lock().get(&shard).cloned().ok_or_else(|| match shard {
-            Some(shard) => Error::Unseated { name: own.name.clone(), shard },
+            Some(shard) => unseated(shard).into(),
             None => Error::Forbidden { who: badge.to_string(), what: "forward calls here" },
         })?;
         Ok(Caller { node: node.clone(), part, seats, route })

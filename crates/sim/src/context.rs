@@ -14,13 +14,16 @@ use rand::{RngExt, SeedableRng};
 use crate::nemesis::{Moment, Twist};
 use crate::network::{Network, Packet};
 use crate::oracle::Oracle;
-use crate::scenario::Scenario;
+use crate::pool::Pool;
+use crate::scenario::{Scenario, Seating};
 
 pub struct Context {
     pub scenario: Scenario,
     pub now: Duration,
     pub dice: Dice,
     pub network: Network,
+    /// Only if seats move.
+    pub pool: Option<Pool>,
     pub oracle: Oracle,
     /// What the machines have just done that the nemesis may want to spoil.
     pub moments: Vec<(Moment, KeeperId, AcceptorId)>,
@@ -32,7 +35,8 @@ pub struct Context {
 /// The only source of chance. Its algorithm is named, so a seed means the same on any machine.
 pub struct Dice(Xoshiro256PlusPlus);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A machine. Its number is that of its seat, unless it is a spare.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Node {
     Keeper(KeeperId),
     Acceptor(AcceptorId),
@@ -44,6 +48,9 @@ pub enum Event {
     Keeper(KeeperId, u64, KeeperTask),
     Acceptor(AcceptorId, u64, AcceptorTask),
     Start(Node),
+    /// A keeper offers its table around, and dials whom it has no link to.
+    Redial(KeeperId),
+    Operator,
     Clients,
     Nemesis,
     Twist(Twist),
@@ -62,11 +69,12 @@ pub enum AcceptorTask {
 }
 
 impl Context {
-    pub fn new(scenario: Scenario, dice: Dice) -> Self {
+    pub fn new(scenario: Scenario, mut dice: Dice) -> Self {
         Self {
             now: Duration::ZERO,
             network: Network::new(&scenario),
-            oracle: Oracle::new(scenario.quorums),
+            pool: (scenario.seating == Seating::Moving).then(|| Pool::new(&scenario, &mut dice)),
+            oracle: Oracle::new(&scenario),
             moments: Vec::new(),
             agenda: BTreeMap::new(),
             scheduled: 0,

@@ -7,6 +7,8 @@
 //! strikes, at random and at the protocol's most delicate moments, while the `oracle` checks every
 //! message and answer. At last the `story` heals the cluster, and requires it to work again.
 //!
+//! With [`Seating::Moving`], the machines are a `pool`, whose seats change hands all the while.
+//!
 //! A broken promise is a panic, like a failed assertion in the code under test.
 
 mod clients;
@@ -15,6 +17,7 @@ mod hosts;
 mod nemesis;
 mod network;
 mod oracle;
+mod pool;
 mod recorder;
 mod scenario;
 mod story;
@@ -24,6 +27,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 pub use recorder::{Coverage, Detail};
+pub use scenario::Seating;
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Report {
@@ -33,13 +37,19 @@ pub struct Report {
 }
 
 /// Panics, saying how to replay the seed, if any check fails.
-pub fn run(seed: u64, detail: Detail) -> Report {
-    let (fingerprint, coverage) = recorder::record(seed, detail, || story::play(seed));
+pub fn run(seed: u64, seating: Seating, detail: Detail) -> Report {
+    let (fingerprint, coverage) =
+        recorder::record(seed, seating, detail, || story::play(seed, seating));
     Report { coverage, fingerprint }
 }
 
 /// Runs `seeds` in ascending order, and calls `passed` after each.
-pub fn run_many(seeds: Range<u64>, threads: usize, passed: impl Fn(u64) + Sync) -> Coverage {
+pub fn run_many(
+    seeds: Range<u64>,
+    seating: Seating,
+    threads: usize,
+    passed: impl Fn(u64) + Sync,
+) -> Coverage {
     let next = AtomicU64::new(seeds.start);
     let work = || {
         let mut coverage = Coverage::default();
@@ -48,7 +58,7 @@ pub fn run_many(seeds: Range<u64>, threads: usize, passed: impl Fn(u64) + Sync) 
             if seed >= seeds.end {
                 return coverage;
             }
-            coverage.add(run(seed, Detail::Silent).coverage);
+            coverage.add(run(seed, seating, Detail::Silent).coverage);
             passed(seed);
         }
     };

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use clap::Parser;
-use sim::Detail;
+use sim::{Detail, Seating};
 
 /// Simulates a blindlog cluster under faults. Stops at the first seed that breaks a promise.
 #[derive(Parser)]
@@ -14,6 +14,9 @@ struct Args {
     /// How many seeds to run.
     #[arg(long, default_value_t = 10_000)]
     count: u64,
+    /// Whether seats stay put, or move between machines.
+    #[arg(long, default_value = "fixed")]
+    seating: Seating,
     /// One for each core, unless given.
     #[arg(long)]
     threads: Option<usize>,
@@ -23,14 +26,14 @@ struct Args {
 }
 
 fn main() {
-    let Args { seed, count, threads, trace } = Args::parse();
+    let Args { seed, count, seating, threads, trace } = Args::parse();
     if let Some(detail) = trace {
-        sim::run(seed, detail);
+        sim::run(seed, seating, detail);
         return println!("seed {seed} passed");
     }
     let cores = || std::thread::available_parallelism().map_or(1, usize::from);
     let (threads, end, started) = (threads.unwrap_or_else(cores), seed + count, Instant::now());
-    let coverage = sim::run_many(seed..end, threads, |passed| {
+    let coverage = sim::run_many(seed..end, seating, threads, |passed| {
         if (passed - seed + 1).is_multiple_of(10_000) {
             eprintln!("reached seed {passed} after {:.0?}", started.elapsed());
         }

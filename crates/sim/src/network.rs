@@ -43,8 +43,9 @@ pub enum Packet {
 
 impl Network {
     pub fn new(scenario: &Scenario) -> Self {
-        let nodes = scenario.keepers + scenario.quorums.acceptors();
-        Self { keepers: scenario.keepers, links: vec![vec![Link::default(); nodes]; nodes] }
+        let (keepers, acceptors) = scenario.machines();
+        let nodes = keepers + acceptors;
+        Self { keepers, links: vec![vec![Link::default(); nodes]; nodes] }
     }
 
     fn link(&mut self, (from, to): (Node, Node)) -> &mut Link {
@@ -58,7 +59,11 @@ impl Network {
 }
 
 impl Context {
+    /// A keeper names a seat, and from here on the packet names the machine that it takes for it.
     pub fn send(&mut self, mut packet: Packet) {
+        if self.pool.as_ref().is_some_and(|pool| !pool.address(&mut packet)) {
+            return;
+        }
         while let Some(rest) = packet.split(&mut self.dice) {
             self.transmit(std::mem::replace(&mut packet, rest));
         }
@@ -75,6 +80,12 @@ impl Context {
         }
     }
 
+    pub fn is_cut(&mut self, one: Node, other: Node) -> bool {
+        [(one, other), (other, one)]
+            .into_iter()
+            .any(|ends| self.network.link(ends).cut.until > self.now)
+    }
+
     /// A connection is made anew, which the keeper may or may not be told.
     pub fn reconnect(&mut self, id: AcceptorId, keeper: KeeperId, at: Duration) {
         if self.dice.random_bool(self.scenario.weather.notice) {
@@ -86,7 +97,7 @@ impl Context {
     pub fn let_through(&mut self, packet: Packet) -> Option<Packet> {
         let cut = self.network.link(packet.ends()).cut;
         if cut.until <= self.now {
-            return Some(packet);
+            return self.pool.as_ref().is_none_or(|pool| pool.carries(&packet)).then_some(packet);
         }
         if cut.holds {
             self.schedule(cut.until, Event::Arrival(packet));

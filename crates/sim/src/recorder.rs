@@ -14,6 +14,7 @@ use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
 
 use crate::context::Node;
 use crate::oracle;
+use crate::scenario::Seating;
 
 /// How much of a run to print.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd, clap::ValueEnum)]
@@ -38,14 +39,21 @@ struct Recorder;
 
 thread_local! {
     static RUN: Cell<Option<(u64, Detail)>> = const { Cell::new(None) };
+    static SEATING: Cell<Seating> = const { Cell::new(Seating::Fixed) };
     static SCENE: Cell<(Duration, Option<Node>)> = const { Cell::new((Duration::ZERO, None)) };
     static COVERAGE: RefCell<Coverage> = RefCell::default();
 }
 
-pub fn record<T>(seed: u64, detail: Detail, run: impl FnOnce() -> T) -> (T, Coverage) {
+pub fn record<T>(
+    seed: u64,
+    seating: Seating,
+    detail: Detail,
+    run: impl FnOnce() -> T,
+) -> (T, Coverage) {
     static INSTALL: Once = Once::new();
     INSTALL.call_once(install);
     RUN.set(Some((seed, detail)));
+    SEATING.set(seating);
     set_scene(Duration::ZERO, None);
     let result = run();
     RUN.set(None);
@@ -127,7 +135,9 @@ fn install() {
         let Some((seed, _)) = RUN.get() else { return default_hook(panic) };
         let reason = panic.payload_as_str().unwrap_or("a panic");
         let place = panic.location().map(ToString::to_string).unwrap_or_default();
-        let replay = format!("cargo run --release -p sim -- --seed {seed} --trace");
+        let seating = format!("{:?}", SEATING.get()).to_lowercase();
+        let replay =
+            format!("cargo run --release -p sim -- --seed {seed} --seating {seating} --trace");
         let scene = scene();
         eprintln!(
             "seed {seed} failed: {reason}\n  at {}, {place}\n  replay: {replay}",

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use config::Tuning;
-use paxos::{ClusterId, Quorums, ShardId, Sharing};
+use paxos::{AcceptorId, ClusterId, KeeperId, Quorums, ShardId, Sharing};
 use rand::RngExt;
 
 use crate::context::Dice;
@@ -14,8 +14,17 @@ use crate::context::Dice;
 pub const CLUSTER: ClusterId = ClusterId(0xb11d);
 pub const SHARD: ShardId = ShardId(0);
 
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Seating {
+    /// Each seat has one machine, for good.
+    Fixed,
+    /// The first keeper's seat and the first two acceptors' go back and forth between two each.
+    Moving,
+}
+
 #[derive(Debug)]
 pub struct Scenario {
+    pub seating: Seating,
     pub quorums: Quorums,
     pub keepers: usize,
     pub sharing: Sharing,
@@ -52,7 +61,7 @@ pub struct Workload {
 }
 
 impl Scenario {
-    pub fn draw(dice: &mut Dice) -> Self {
+    pub fn draw(seating: Seating, dice: &mut Dice) -> Self {
         let tuning = tuning(dice);
         let timeout = tuning.election_timeout;
         let store = store::Options {
@@ -64,10 +73,11 @@ impl Scenario {
         let burst_max = dice.pick(&[1, 3, 12]);
         let requests_per_timeout = dice.pick(&[3, 8, 20]);
         Self {
-            quorums: quorums(dice),
+            seating,
+            quorums: quorums(seating, dice),
             keepers: dice.pick(&[2, 3, 3, 3]),
             sharing: dice.pick(&[Sharing::Shamir, Sharing::Ssms]),
-            storm: timeout * dice.random_range(5..20),
+            storm: timeout * dice.random_range(5..if seating == Seating::Fixed { 20 } else { 50 }),
             latency: timeout / dice.pick(&[20, 60, 300]),
             job_time: timeout / dice.pick(&[20, 100, 1000]),
             weather: Weather {
@@ -89,19 +99,39 @@ impl Scenario {
         }
     }
 
+    /// How many machines can be keepers, and how many acceptors. They are numbered like the seats,
+    /// and the spares come after.
+    pub fn machines(&self) -> (usize, usize) {
+        let spares = usize::from(self.seating == Seating::Moving);
+        (self.keepers + spares, self.quorums.acceptors() + 2 * spares)
+    }
+
+    /// The one seat that a keeper's machine ever holds.
+    pub fn seat_of(&self, machine: KeeperId) -> KeeperId {
+        KeeperId(machine.0 % self.keepers as u8)
+    }
+
+    /// The same for an acceptor's.
+    pub fn number_of(&self, machine: AcceptorId) -> AcceptorId {
+        AcceptorId::from_index(machine.index() % self.quorums.acceptors())
+    }
+
     /// The unit in which faults and patience are measured.
     pub fn timeout(&self) -> Duration {
         self.tuning.election_timeout
     }
 }
 
-fn quorums(dice: &mut Dice) -> Quorums {
+fn quorums(seating: Seating, dice: &mut Dice) -> Quorums {
     let mut quorums = Quorums::new(7, 3, 5, 5).ok().filter(|_| dice.random_bool(0.7));
     while quorums.is_none() {
         let n = dice.random_range(3..=8);
         let (threshold, prepare) = (dice.random_range(2..=3), dice.random_range(2..=n));
         let slack = dice.pick(&[0, 0, 0, 1]);
         quorums = Quorums::new(n, threshold, prepare, n + threshold - prepare + slack).ok();
+        // A move is a crash and a lost disk.
+        let has_no_room = |it: &mut Quorums| it.crashes_tolerated().min(it.losses_tolerated()) == 0;
+        quorums.take_if(|it| seating == Seating::Moving && has_no_room(it));
     }
     quorums.expect("the loop has ended")
 }

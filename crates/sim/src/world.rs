@@ -1,7 +1,7 @@
 //! The [`World`] holds every machine, and hands each event to the one that it concerns.
 
 use keeper::Input;
-use paxos::{KeeperId, Reply, Slot};
+use paxos::{AcceptorId, KeeperId, Reply, Slot};
 use rand::RngExt;
 
 use crate::context::{Context, Dice, Event, Node};
@@ -27,7 +27,8 @@ impl World {
     pub fn new(scenario: Scenario, dice: Dice) -> Self {
         let mut cx = Context::new(scenario, dice);
         tracing::debug!("{:?}", cx.scenario);
-        let (keepers, acceptors) = (0..cx.scenario.keepers, cx.scenario.quorums.acceptor_ids());
+        let (keepers, acceptors) = cx.scenario.machines();
+        let (keepers, acceptors) = (0..keepers, (0..acceptors).map(AcceptorId::from_index));
         let mut world = Self {
             keepers: keepers.map(|id| KeeperHost::new(KeeperId(id as u8), &mut cx)).collect(),
             acceptors: acceptors.map(|id| AcceptorHost::new(id, &mut cx)).collect(),
@@ -41,6 +42,13 @@ impl World {
         }
         world.cx.schedule(world.cx.now, Event::Clients);
         world.cx.schedule(world.cx.scenario.timeout(), Event::Nemesis);
+        if world.cx.pool.is_some() {
+            world.cx.schedule(world.cx.scenario.timeout() * 2, Event::Operator);
+            world
+                .keepers
+                .iter()
+                .for_each(|host| world.cx.schedule(world.cx.now, Event::Redial(host.id)));
+        }
         world
     }
 
@@ -48,10 +56,10 @@ impl World {
         let event = self.cx.next_event();
         let node = match &event {
             Event::Arrival(packet) => Some(packet.ends().1),
-            Event::Keeper(id, ..) => Some(Node::Keeper(*id)),
+            Event::Keeper(id, ..) | Event::Redial(id) => Some(Node::Keeper(*id)),
             Event::Acceptor(id, ..) => Some(Node::Acceptor(*id)),
             Event::Start(node) => Some(*node),
-            Event::Clients | Event::Nemesis | Event::Twist(_) => None,
+            Event::Operator | Event::Clients | Event::Nemesis | Event::Twist(_) => None,
         };
         recorder::set_scene(self.cx.now, node);
         let paused_until = node.map(|node| self.machine(node).0.paused_until);
@@ -65,6 +73,8 @@ impl World {
             Event::Keeper(id, life, task) => self.keepers[usize::from(id.0)].work(life, task, cx),
             Event::Acceptor(id, life, task) => self.acceptors[id.index()].work(life, task, cx),
             Event::Start(node) => self.start(node),
+            Event::Redial(id) => self.redial(id),
+            Event::Operator => self.operate(),
             Event::Clients => self.let_clients_call(),
             Event::Nemesis => self.strike_at_random(),
             Event::Twist(twist) => self.twist(twist),
@@ -83,6 +93,19 @@ impl World {
         keepers.chain(self.acceptors.iter().map(|host| Node::Acceptor(host.id))).collect()
     }
 
+    /// By the latest table, which a node may not have.
+    pub fn seated_acceptors(&self) -> impl Iterator<Item = &AcceptorHost> + Clone {
+        self.acceptors.iter().filter(|host| self.cx.is_seated(Node::Acceptor(host.id)))
+    }
+
+    /// The same, without one that is leaving.
+    pub fn seated_keepers(&self) -> impl Iterator<Item = &KeeperHost> {
+        let stays = |node| self.cx.pool.as_ref().is_none_or(|pool| !pool.is_leaving(node));
+        self.keepers.iter().filter(move |host| {
+            self.cx.is_seated(Node::Keeper(host.id)) && stays(Node::Keeper(host.id))
+        })
+    }
+
     pub fn machine(&mut self, node: Node) -> (&mut Machine, &mut Context) {
         let machine = match node {
             Node::Keeper(id) => &mut self.keepers[usize::from(id.0)].machine,
@@ -97,14 +120,27 @@ impl World {
     }
 
     pub fn start(&mut self, node: Node) {
-        match node {
+        match self.cx.pool {
             _ if self.condemned.contains(&node) => {}
+            Some(_) => self.boot(node),
+            None => self.open(node),
+        }
+    }
+
+    pub fn kill(&mut self, node: Node) {
+        self.cx.pool.iter_mut().for_each(|pool| pool.shut_down(node));
+        self.close(node);
+    }
+
+    /// Starts the node's part in the shard.
+    pub fn open(&mut self, node: Node) {
+        match node {
             Node::Keeper(id) => self.keepers[usize::from(id.0)].start(&mut self.cx),
             Node::Acceptor(id) => self.acceptors[id.index()].start(&mut self.cx),
         }
     }
 
-    pub fn kill(&mut self, node: Node) {
+    pub fn close(&mut self, node: Node) {
         match node {
             Node::Keeper(id) => self.keepers[usize::from(id.0)].kill(),
             Node::Acceptor(id) => self.acceptors[id.index()].kill(),
@@ -128,10 +164,14 @@ impl World {
                     let moment = if promise.proven { Moment::Promise } else { Moment::Return };
                     cx.moments.push((moment, to, from));
                 }
-                (to, Input::FromAcceptor(from, reply))
+                (to, Input::FromAcceptor(cx.scenario.number_of(from), reply))
             }
-            Packet::Message(from, to, message) => (to, Input::FromKeeper(from, message)),
-            Packet::Reconnection(from, to) => (to, Input::AcceptorReconnected(from)),
+            Packet::Message(from, to, message) => {
+                (to, Input::FromKeeper(cx.scenario.seat_of(from), message))
+            }
+            Packet::Reconnection(from, to) => {
+                (to, Input::AcceptorReconnected(cx.scenario.number_of(from)))
+            }
         };
         self.keepers[usize::from(to.0)].deliver(input, cx);
     }
@@ -139,7 +179,7 @@ impl World {
     fn audit_commit(&self) {
         tracing::info!("a commit was checked against the disks");
         let slot = Slot(self.cx.oracle.votes.end().0 - 1);
-        let disks = self.acceptors.iter().filter(|host| host.has_synced(slot, &self.cx)).count();
+        let disks = self.seated_acceptors().filter(|host| host.has_synced(slot, &self.cx)).count();
         let quorum = self.cx.scenario.quorums.accept();
         assert!(disks >= quorum, "P1: slot {slot} was committed with {disks} shares synced");
     }

@@ -1,11 +1,11 @@
 //! A short run of the simulator. The binary makes the long ones.
 
-use sim::Detail;
+use sim::{Detail, Seating};
 
 #[test]
 fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    let coverage = sim::run_many(0..500, threads, drop);
+    let coverage = sim::run_many(0..500, Seating::Fixed, threads, drop);
     for path in [
         "keeper: an acceptor returned a forged share",
         "keeper: mending",
@@ -22,11 +22,29 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
 }
 
 #[test]
-fn a_seed_always_takes_the_same_course() {
-    let run = |seed| sim::run(seed, Detail::Silent);
-    for seed in 0..20 {
-        let elsewhere = std::thread::spawn(move || run(seed)).join().unwrap();
-        assert_eq!(run(seed), elsewhere);
+fn seats_change_hands_and_every_promise_is_kept() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let coverage = sim::run_many(0..100, Seating::Moving, threads, drop);
+    for path in [
+        "sim: a keeper's seat changed hands",
+        "sim: an acceptor's seat changed hands",
+        "sim: a new holder was first called while the old one was still proven",
+        "sim: a machine got an old table back",
+        "sim: a call was refused for its table",
+        "sim: a call had to wait for others to learn of a move",
+    ] {
+        assert!(coverage.has_reached(path), "no seed reached \"{path}\":\n{coverage}");
     }
-    assert_ne!(run(0).fingerprint, run(1).fingerprint);
+}
+
+#[test]
+fn a_seed_always_takes_the_same_course() {
+    for seating in [Seating::Fixed, Seating::Moving] {
+        let run = move |seed| sim::run(seed, seating, Detail::Silent);
+        for seed in 0..20 {
+            let elsewhere = std::thread::spawn(move || run(seed)).join().unwrap();
+            assert_eq!(run(seed), elsewhere);
+        }
+        assert_ne!(run(0).fingerprint, run(1).fingerprint);
+    }
 }

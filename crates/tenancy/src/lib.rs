@@ -36,7 +36,8 @@ pub struct Tenancy<L: Landlord> {
     landlord: L,
     name: String,
     layout: watch::Receiver<Arc<Cluster>>,
-    tenants: BTreeMap<ShardId, (Seat, L::Tenant)>,
+    /// Each with the last table that it ran under.
+    tenants: BTreeMap<ShardId, (Shard, L::Tenant)>,
 }
 
 impl<L: Landlord> Tenancy<L> {
@@ -72,16 +73,18 @@ impl<L: Landlord> Tenancy<L> {
 
     async fn settle_shard(&mut self, cluster: &Cluster, shard: &Shard) -> Result<()> {
         let (seat, folder) = (shard.seat_of(&self.name), cluster.shard_dir(&self.name, shard.id));
-        if self.tenants.get(&shard.id).map(|(held, _)| *held) != seat {
-            if let Some((held, tenant)) = self.tenants.remove(&shard.id) {
-                tracing::info!("giving up {held}");
+        if let Some((earlier, tenant)) = self.tenants.remove(&shard.id) {
+            if shard.ends_tenure(&earlier, &self.name) {
+                tracing::info!("giving up {}", earlier.seat_of(&self.name).expect("it ran"));
                 self.landlord.close(shard.id, tenant).await;
+            } else {
+                self.tenants.insert(shard.id, (shard.clone(), tenant));
             }
-            if let Some(seat) = seat {
-                note_arrival(&folder, shard.epoch)?;
-                let tenant = self.landlord.open(cluster, shard.id, seat).await?;
-                self.tenants.insert(shard.id, (seat, tenant));
-            }
+        }
+        if let Some(seat) = seat.filter(|_| !self.tenants.contains_key(&shard.id)) {
+            note_arrival(&folder, shard.epoch)?;
+            let tenant = self.landlord.open(cluster, shard.id, seat).await?;
+            self.tenants.insert(shard.id, (shard.clone(), tenant));
         }
         if seat.is_none() && !shard.is_leaving(&self.name) && arrival(&folder) < shard.epoch {
             // A folder that is left behind costs only space, and the next edition tries again.

@@ -132,6 +132,10 @@ fn step(census: &Census, survey: &Survey, next: &Move) -> Step {
         )?;
         shard.moving = Some(next.clone());
     } else if shard.members().any(|name| name == from) {
+        // If it has missed losing this seat before, it would vote as though it had never been away.
+        if census.answer_of(to).about(shard.id).is_some() {
+            return Err(format!("waiting for {to} to give up its old copy of the shard"));
+        }
         // Safety does not rest on this. But the seat is empty until they have all heard.
         wait_for("to answer", others().filter(is_unaware))?;
         let leader = survey.serving_leader().ok_or("waiting for a leader")?;

@@ -37,6 +37,9 @@ struct Mutant {
     /// The safeguard that it lacks.
     rule: String,
     edit: Vec<Edit>,
+    /// Whether the rule matters only while seats move.
+    #[serde(default)]
+    moves: bool,
     /// For a rule that lives in a driver, which the simulator replaces: the crate that tests it.
     tested_in: Option<String>,
     /// Why no check can catch it.
@@ -71,8 +74,10 @@ fn main() -> Result<()> {
     // One that no longer applies should be reported now, not after an hour.
     mutants.iter().try_for_each(|mutant| scratch.edited(mutant).map(drop))?;
     if names.is_empty() {
-        let failure = scratch.try_out(&Mutant::default())?;
-        ensure!(failure.is_none(), "the code fails as it is: {}", failure.unwrap_or_default());
+        for moves in [false, true] {
+            let failure = scratch.try_out(&Mutant { moves, ..Mutant::default() })?;
+            ensure!(failure.is_none(), "the code fails as it is: {}", failure.unwrap_or_default());
+        }
     }
 
     println!("| mutant | the safeguard that it lacks | caught by |\n|---|---|---|");
@@ -102,7 +107,7 @@ impl Scratch {
         if let Some(package) = &mutant.tested_in {
             return self.test(package);
         }
-        let mut failure = self.simulate()?;
+        let mut failure = self.simulate(if mutant.moves { "moving" } else { "fixed" })?;
         for package in TESTED_CRATES {
             if failure.is_none() {
                 failure = self.test(package)?;
@@ -111,10 +116,10 @@ impl Scratch {
         Ok(failure)
     }
 
-    fn simulate(&self) -> Result<Option<String>> {
+    fn simulate(&self, seating: &str) -> Result<Option<String>> {
         self.build(&["build", "--release", "--package", "sim", "--bin", "sim"])?;
         let mut sim = Command::new(self.copy.join("target/release/sim"));
-        sim.arg(format!("--count={}", self.args.seeds));
+        sim.arg(format!("--count={}", self.args.seeds)).args(["--seating", seating]);
         let output = sim.args(self.args.threads.map(|it| format!("--threads={it}"))).output()?;
         if output.status.success() {
             return Ok(None);

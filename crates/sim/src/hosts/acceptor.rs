@@ -58,7 +58,7 @@ impl AcceptorHost {
             return;
         }
         self.machine.boot(cx);
-        let seat = Seat { cluster: CLUSTER, shard: SHARD, number: self.id };
+        let seat = Seat { cluster: CLUSTER, shard: SHARD, number: cx.scenario.number_of(self.id) };
         let segment_bytes = cx.scenario.tuning.segment_bytes;
         let options = Options { segment_bytes, reserve_bytes: 0, quota_bytes: None };
         let (storage, ledger, committed) =
@@ -83,6 +83,16 @@ impl AcceptorHost {
 
     pub fn kill(&mut self) {
         self.process = None;
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.process.is_some()
+    }
+
+    /// Whatever its disk holds, it lacks what the seat's last holder did.
+    pub fn take_over(&mut self, cx: &mut Context) {
+        self.harmed = true;
+        cx.oracle.votes.reseated(self.id);
     }
 
     pub fn handle(&mut self, from: KeeperId, request: Request, cx: &mut Context) {

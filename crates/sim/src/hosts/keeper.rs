@@ -96,6 +96,10 @@ impl KeeperHost {
         self.process = None;
     }
 
+    pub fn is_running(&self) -> bool {
+        self.process.is_some()
+    }
+
     pub fn deliver(&mut self, input: Input, cx: &mut Context) {
         if let Some(process) = &mut self.process {
             process.inbox.push(input);
@@ -198,7 +202,7 @@ impl KeeperHost {
     fn run(&mut self, folder: Folder, store: Store, cx: &mut Context) {
         let scenario = &cx.scenario;
         let settings = Settings {
-            id: self.id,
+            id: scenario.seat_of(self.id),
             keepers: scenario.keepers,
             cluster: CLUSTER,
             shard: SHARD,

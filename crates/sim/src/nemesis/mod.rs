@@ -4,6 +4,7 @@
 //! It keeps one rule: no more acceptors than the quorums allow may lack something they once had.
 
 mod plots;
+mod straddle;
 
 use std::time::Duration;
 
@@ -232,17 +233,28 @@ impl World {
         if !matches!(fault, Wipe | RollBack | LostFile | Rot | Forgery) {
             return true;
         }
-        let others = self.acceptors.iter_mut().filter(|host| host.id != id);
-        let (mut lossy, mut forgers) = (0, 0);
-        for host in others {
-            lossy += usize::from(host.is_lossy());
-            forgers += usize::from(host.forges);
-        }
+        let forgers = self.acceptors.iter().filter(|host| host.id != id && host.forges).count();
         // A forger never mends, so a second would leave no budget for anything else.
-        lossy < self.cx.scenario.quorums.losses_tolerated() && (fault != Forgery || forgers == 0)
+        self.may_lose(id) && (fault != Forgery || forgers == 0)
+    }
+
+    /// Whether the budget has room for this machine's seat. A seat that is moving takes room too.
+    pub fn may_lose(&mut self, id: AcceptorId) -> bool {
+        let (cx, mut lossy) = (&self.cx, 0);
+        for host in &mut self.acceptors {
+            let node = Node::Acceptor(host.id);
+            if cx.scenario.number_of(host.id) != cx.scenario.number_of(id) && cx.is_seated(node) {
+                let is_moving = cx.pool.as_ref().is_some_and(|pool| pool.is_moving(node));
+                lossy += usize::from(is_moving || host.is_lossy());
+            }
+        }
+        lossy < cx.scenario.quorums.losses_tolerated()
     }
 
     fn harm(&mut self, victim: Node, fault: Fault) {
+        if matches!(fault, Fault::Wipe | Fault::RollBack) {
+            self.cx.restore_table(victim);
+        }
         let cx = &mut self.cx;
         match victim {
             Node::Keeper(id) => {

@@ -9,6 +9,7 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 
 use super::Fault;
+use super::straddle::Straddle;
 use crate::context::{Event, Node};
 use crate::network::Cut;
 use crate::world::World;
@@ -17,6 +18,9 @@ use crate::world::World;
 pub enum Twist {
     Duel,
     Defection(Schism),
+    /// An acceptor whose seat is moving has just let in its first keeper.
+    FirstCall(KeeperId, AcceptorId),
+    Straddle(Straddle),
     Restart(Node),
 }
 
@@ -35,13 +39,15 @@ impl World {
             _ if !self.cx.is_stormy() => {}
             Twist::Duel => self.provoke_a_duel(),
             Twist::Defection(schism) => self.defect(schism),
+            Twist::FirstCall(keeper, acceptor) => self.straddle(keeper, acceptor),
+            Twist::Straddle(straddle) => self.press(straddle),
         }
     }
 
     /// Asks every keeper, since more than one may believe that it leads.
     pub(super) fn ask_for_a_handover(&mut self) {
         let rival = self.choose_a_rival();
-        let to = self.cx.dice.pick(&[None, Some(rival)]);
+        let to = self.cx.dice.pick(&[None, Some(self.cx.scenario.seat_of(rival))]);
         for host in &mut self.keepers {
             host.deliver(Input::HandOver(to), &mut self.cx);
         }
@@ -93,7 +99,7 @@ impl World {
         self.acceptors.iter_mut().for_each(|host| host.back_up());
         self.incite(rival);
 
-        let mut loyal: Vec<_> = quorums.acceptor_ids().collect();
+        let mut loyal: Vec<_> = self.seated_acceptors().map(|host| host.id).collect();
         loyal.shuffle(&mut *self.cx.dice);
         let any = self.cx.dice.random_range(1..=quorums.prepare());
         let rebels = loyal.split_off(loyal.len() - self.cx.dice.pick(&[any, quorums.prepare()]));
@@ -140,7 +146,7 @@ impl World {
     }
 
     /// All acceptors' clocks jump just as `rival` probes them, so the leader seems long gone.
-    fn incite(&mut self, rival: KeeperId) {
+    pub(super) fn incite(&mut self, rival: KeeperId) {
         for host in &mut self.acceptors {
             host.machine.clock.jump(self.cx.scenario.timeout() * 2);
             if host.machine.paused_until <= self.cx.now {
@@ -157,12 +163,13 @@ impl World {
 
     /// All acceptors but some `count` of them.
     fn acceptors_beyond(&mut self, count: usize) -> Vec<Node> {
-        let mut acceptors = self.nodes().split_off(self.keepers.len());
+        let mut acceptors =
+            Vec::from_iter(self.seated_acceptors().map(|host| Node::Acceptor(host.id)));
         acceptors.shuffle(&mut *self.cx.dice);
         acceptors.into_iter().skip(count).collect()
     }
 
-    fn part(&mut self, one: Node, other: Node, until: Duration) {
+    pub(super) fn part(&mut self, one: Node, other: Node, until: Duration) {
         self.cx.cut(one, other, Cut { until, holds: false });
         self.cx.cut(other, one, Cut { until, holds: false });
     }

@@ -9,8 +9,7 @@ mod history;
 mod model;
 mod votes;
 
-use paxos::Quorums;
-
+use crate::scenario::Scenario;
 use dealings::Dealings;
 pub use history::Call;
 use history::History;
@@ -24,8 +23,8 @@ pub struct Oracle {
 }
 
 impl Oracle {
-    pub fn new(quorums: Quorums) -> Self {
+    pub fn new(scenario: &Scenario) -> Self {
         let (dealings, history) = (Dealings::default(), History::new());
-        Self { dealings, votes: Votes::new(quorums), history }
+        Self { dealings, votes: Votes::new(scenario), history }
     }
 }

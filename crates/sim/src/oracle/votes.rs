@@ -2,7 +2,7 @@
 //!
 //! To lose a write takes a run of bad luck on top of a bug. These checks fail at the bug itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use paxos::messages::Accept;
@@ -10,6 +10,7 @@ use paxos::{AcceptorId, Ballot, Chain, DealingId, Ledger, Quorums, Reply, Slot};
 
 use super::Dealings;
 use crate::nemesis::Moment;
+use crate::scenario::Scenario;
 
 pub struct Votes {
     quorums: Quorums,
@@ -17,7 +18,10 @@ pub struct Votes {
     log: Vec<(DealingId, Ballot)>,
     /// Only ballots that got through phase 1.
     terms: BTreeMap<Ballot, Term>,
+    /// By machine.
     voters: Vec<Voter>,
+    /// By seat: the machine that it was last given to.
+    holders: Vec<AcceptorId>,
 }
 
 struct Term {
@@ -27,8 +31,9 @@ struct Term {
     matched: Vec<Slot>,
 }
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 struct Voter {
+    seat: usize,
     /// The highest promise that has left it.
     promised: Ballot,
     /// The last vote that has left it.
@@ -42,9 +47,17 @@ struct Voter {
 }
 
 impl Votes {
-    pub fn new(quorums: Quorums) -> Self {
-        let voters = vec![Voter::default(); quorums.acceptors()];
-        Self { quorums, log: Vec::new(), terms: BTreeMap::new(), voters }
+    pub fn new(scenario: &Scenario) -> Self {
+        let seats =
+            (0..scenario.machines().1).map(|it| scenario.number_of(AcceptorId::from_index(it)));
+        let voters = seats.map(|seat| Voter { seat: seat.index(), ..Voter::default() }).collect();
+        let (quorums, holders) = (scenario.quorums, scenario.quorums.acceptor_ids().collect());
+        Self { quorums, log: Vec::new(), terms: BTreeMap::new(), voters, holders }
+    }
+
+    /// From now on `id` owes all that any holder of its seat has voted for.
+    pub fn reseated(&mut self, id: AcceptorId) {
+        self.holders[self.voters[id.index()].seat] = id;
     }
 
     /// The end of what any keeper has committed.
@@ -61,7 +74,7 @@ impl Votes {
         let Accept { first, previous, ref shares, committed, trim, .. } = *accept;
         assert!(trim <= committed.min(self.end()), "P1: slot {trim} is no committed trim point");
         let is_first = !self.terms.contains_key(&ballot);
-        let matched = || vec![Slot(0); self.quorums.acceptors()];
+        let matched = || vec![Slot(0); self.voters.len()];
         let term = self
             .terms
             .entry(ballot)
@@ -98,11 +111,12 @@ impl Votes {
         let term = term.unwrap_or_else(|| panic!("P1: {ballot} commits ..{end} unproposed"));
         let joins = self.log.last().is_none_or(|&(last, _)| last == term.proposed[known - 1]);
         assert!(joins, "P1: {ballot} commits a log that forks from the committed one");
-        let mut votes = 0;
+        let mut seats = BTreeSet::new();
         for (voter, _) in self.voters.iter_mut().zip(&term.matched).filter(|it| *it.1 >= end) {
             voter.owes = end;
-            votes += 1;
+            seats.insert(voter.seat);
         }
+        let votes = seats.len();
         assert!(
             votes >= self.quorums.accept(),
             "P1: {ballot} commits ..{end} on {votes} valid votes"
@@ -185,8 +199,16 @@ impl Votes {
     }
 
     fn check_ledger(&self, id: AcceptorId, ledger: &Ledger) {
-        let (chain, Voter { owes, excused, .. }) = (ledger.chain(), &self.voters[id.index()]);
-        let keeps_its_word = *excused || self.holds(chain, *owes);
+        let (chain, &Voter { seat, mut owes, excused, .. }) =
+            (ledger.chain(), &self.voters[id.index()]);
+        if self.holders[seat] == id {
+            owes = self
+                .voters
+                .iter()
+                .filter(|it| it.seat == seat)
+                .fold(owes, |all, it| all.max(it.owes));
+        }
+        let keeps_its_word = excused || self.holds(chain, owes);
         assert!(keeps_its_word, "P1: acceptor {id} dropped its vote for the committed ..{owes}");
         let slot = last_of(chain.end());
         if let Some(ballot) = ledger.accepted(slot) {

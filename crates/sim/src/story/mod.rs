@@ -12,7 +12,7 @@ use rand::seq::SliceRandom;
 
 use crate::context::{Dice, Node};
 use crate::recorder;
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, Seating};
 use crate::world::World;
 
 /// In election timeouts. The slowest recovery that the design allows is a stuck term, which is
@@ -28,10 +28,14 @@ struct Story {
 }
 
 /// Returns the run's fingerprint.
-pub fn play(seed: u64) -> u64 {
+pub fn play(seed: u64, seating: Seating) -> u64 {
     let mut dice = Dice::new(seed);
-    let mut story = Story { world: World::new(Scenario::draw(&mut dice), dice), events: 0 };
+    let mut story =
+        Story { world: World::new(Scenario::draw(seating, &mut dice), dice), events: 0 };
     story.wait(story.world.cx.scenario.storm);
+    if seating == Seating::Moving {
+        story.finish_the_move();
+    }
     story.heal();
     story.converge();
     if story.world.cx.dice.random() {
@@ -43,11 +47,22 @@ pub fn play(seed: u64) -> u64 {
 }
 
 impl Story {
+    /// The shard must serve from any step of a move, before the operator takes the next.
+    fn finish_the_move(&mut self) {
+        self.require_service("the storm, with the operator away");
+        self.require("the move to end", |world| {
+            world.advance_the_move();
+            world.is_settled()
+        });
+    }
+
     /// If the acceptors in doubt fit in the budget, they may stay down, with others to fill it.
     fn heal(&mut self) {
         let world = &mut self.world;
         let mut acceptors = Vec::new();
-        for host in &mut world.acceptors {
+        for host in
+            world.acceptors.iter_mut().filter(|it| world.cx.is_seated(Node::Acceptor(it.id)))
+        {
             let is_sound = !host.is_lossy() && host.machine.doom.is_none();
             acceptors.push((is_sound && host.votes_to().is_some(), Node::Acceptor(host.id)));
         }
@@ -68,14 +83,15 @@ impl Story {
         }
         let end = self.world.cx.oracle.votes.end();
         self.require("every acceptor to catch up and be mended", |world| {
-            let mut acceptors = world.acceptors.iter();
+            let mut acceptors = world.seated_acceptors();
             acceptors
                 .clone()
                 .all(|host| host.votes_to() >= Some(end) && host.machine.doom.is_none())
                 && acceptors.all(|host| host.is_whole())
         });
         self.require("every keeper to reach the same state", |world| {
-            world.keepers.iter().all(|host| {
+            let seated = Vec::from_iter(world.seated_keepers().map(|host| host.id));
+            world.keepers.iter().filter(|host| seated.contains(&host.id)).all(|host| {
                 host.snapshot().filter(|it| it.applied() >= end).is_some_and(|snapshot| {
                     let checked = world.cx.oracle.history.check_state(&snapshot);
                     checked.inspect_err(|error| host.excuse(error)).is_ok()
@@ -87,6 +103,7 @@ impl Story {
     fn lose_the_leader_and_acceptors(&mut self) {
         let world = &mut self.world;
         let mut acceptors: Vec<_> = world.acceptors.iter().collect();
+        acceptors.retain(|host| world.cx.is_seated(Node::Acceptor(host.id)));
         acceptors.shuffle(&mut *world.cx.dice);
         acceptors.sort_by_key(|host| !host.forges);
         acceptors.truncate(world.cx.scenario.quorums.crashes_tolerated());
@@ -103,10 +120,10 @@ impl Story {
         let world = &mut self.world;
         tracing::debug!("story: every keeper is lost, and a fresh one starts");
         world.condemned.retain(|node| matches!(node, Node::Acceptor(_)));
-        for host in &mut world.keepers {
-            host.kill();
-            host.wipe();
-            world.condemned.push(Node::Keeper(host.id));
+        for id in Vec::from_iter(world.seated_keepers().map(|host| host.id)) {
+            world.kill(Node::Keeper(id));
+            world.keepers[usize::from(id.0)].wipe();
+            world.condemned.push(Node::Keeper(id));
         }
         let fresh = world.condemned.pop().expect("there are keepers");
         world.start(fresh);
@@ -119,7 +136,8 @@ impl Story {
         let mut calls_at = since;
         self.require(&format!("service after {after}"), |world| {
             let mut unserved = Vec::new();
-            for (index, host) in world.keepers.iter().enumerate() {
+            for host in world.seated_keepers() {
+                let index = usize::from(host.id.0);
                 if !world.condemned.contains(&Node::Keeper(host.id)) {
                     let kinds = [true, false].into_iter().zip(host.served);
                     unserved.extend(kinds.filter(|it| it.1 <= since).map(|it| (index, it.0)));

@@ -9,7 +9,7 @@ use paxos::{AcceptorId, KeeperId, Quorums, Sharing, Slot};
 use super::Story;
 use crate::context::{Dice, Node};
 use crate::network::Cut;
-use crate::scenario::{CLUSTER, SHARD, Scenario, Weather, Workload};
+use crate::scenario::{CLUSTER, SHARD, Scenario, Seating, Weather, Workload};
 use crate::world::World;
 
 pub(super) const MS: Duration = Duration::from_millis(1);
@@ -206,6 +206,7 @@ fn trim_while_a_keeper_is_down() -> (Story, Node, Slot) {
 
 pub(super) fn calm(tuning: Tuning, adjust: impl FnOnce(&mut Scenario)) -> Story {
     let mut scenario = Scenario {
+        seating: Seating::Fixed,
         quorums: Quorums::new(7, 3, 5, 5).unwrap(),
         keepers: 3,
         sharing: Sharing::Ssms,

@@ -56,6 +56,12 @@ impl Cluster {
     /// node that it deletes. `blindlog replace` keeps that record for one that moves.
     pub fn may_be_edited_into(&self, new: &Self) -> Result<(), Break> {
         self.may_become(new)?;
+        // Any other edit would skip the rules of a move, and have the old holders erase their
+        // files. A later edition than this has been through here already.
+        for (old, table) in self.shards().iter().zip(new.shards()) {
+            let is_a_step = self.edition < new.edition || old.may_step_to(table);
+            require(is_a_step, || Break::Reseated(old.id))?;
+        }
         let seen = rules::shares_seen_by_untrusted(new.zones(), new.nodes());
         for node in self.nodes().iter().filter(|node| new.node(&node.name).is_none()) {
             let zone = self.zones().iter().find(|zone| zone.name == node.zone && !zone.trusted);

@@ -114,3 +114,22 @@ fn a_running_cluster_follows_only_safe_changes() {
     let later = parse(&format!("edition = 2\n{old}"));
     assert_eq!(later.may_become(&parse(&old)), Err(Break::Older { old: 2, new: 0 }));
 }
+
+/// Every old holder would erase its files at once.
+#[test]
+fn raising_the_epoch_by_hand_does_not_reseat_a_shard() {
+    let table = |acceptor: &str, more: &str| {
+        let text = pool(2, 1).replace("[\"acceptor-1\", ", &format!("[{acceptor:?}, "));
+        parse(&text.replace("# 0\n", &format!("\n{more}\n")))
+    };
+    let moving = "moving = { from = \"acceptor-1\", to = \"acceptor-1-1\" }";
+    let steps = [
+        table("acceptor-1", ""),
+        table("acceptor-1", &format!("epoch = 1\n{moving}")),
+        table("acceptor-1-1", &format!("epoch = 2\n{moving}")),
+        table("acceptor-1-1", "epoch = 3"),
+    ];
+    for ((from, old), (to, new)) in steps.iter().enumerate().tuple_combinations() {
+        assert_eq!(old.may_be_edited_into(new).is_ok(), to == from + 1, "{from} to {to}");
+    }
+}

@@ -22,7 +22,7 @@ impl Api {
         range: RangeRequest,
         quota: &ConnectionQuota,
     ) -> Result<Answer, Status> {
-        if range.revision > 0 {
+        if names_a_revision(&range) {
             return Err(errors::rejected(Rejection::SpansShards));
         }
         let lanes = vec![quota.scatters.enter().await?, self.quota.scatters.enter().await?];
@@ -46,6 +46,13 @@ impl Api {
     }
 }
 
+/// It would mean a different moment in each shard, and drop records that were asked for.
+fn names_a_revision(range: &RangeRequest) -> bool {
+    let modified = [range.min_mod_revision, range.max_mod_revision];
+    let created = [range.min_create_revision, range.max_create_revision];
+    range.revision > 0 || modified.into_iter().chain(created).any(|bound| bound != 0)
+}
+
 fn merge(whole: &mut RangeResponse, part: RangeResponse, range: &RangeRequest) {
     whole.count += part.count;
     whole.kvs.extend(part.kvs);
@@ -66,4 +73,17 @@ fn order(a: &KeyValue, b: &KeyValue, range: &RangeRequest) -> Ordering {
     let wanted =
         if range.sort_order() == SortOrder::Descend { ascending.reverse() } else { ascending };
     wanted.then_with(|| a.key.cmp(&b.key))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_filter_by_revision_is_not_applied_across_shards() {
+        let plain = RangeRequest { revision: -1, limit: 5, ..RangeRequest::default() };
+        assert!(!names_a_revision(&plain));
+        assert!(names_a_revision(&RangeRequest { min_mod_revision: 7, ..plain.clone() }));
+        assert!(names_a_revision(&RangeRequest { max_create_revision: 7, ..plain }));
+    }
 }

@@ -42,7 +42,7 @@ pub enum Rejection {
     Malformed,
     #[error(
         "blindlog: the request spans shards, so it cannot be atomic; keep it within one partition, \
-         or make a range `serializable` and of no past revision, to read each shard in turn"
+         or make a range `serializable` and free of revisions, to read each shard in turn"
     )]
     SpansShards,
     #[error("blindlog: each shard has revisions of its own, and compacts its history by itself")]

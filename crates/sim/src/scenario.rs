@@ -19,11 +19,13 @@ pub enum Seating {
     /// Each seat has one machine, for good.
     Fixed,
     /// The first keeper's seat and the first two acceptors' go back and forth between two each.
+    /// Every fourth seed has two shards.
     Moving,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Scenario {
+    pub shard: ShardId,
     pub seating: Seating,
     pub quorums: Quorums,
     pub keepers: usize,
@@ -73,6 +75,7 @@ impl Scenario {
         let burst_max = dice.pick(&[1, 3, 12]);
         let requests_per_timeout = dice.pick(&[3, 8, 20]);
         Self {
+            shard: SHARD,
             seating,
             quorums: quorums(seating, dice),
             keepers: dice.pick(&[2, 3, 3, 3]),
@@ -97,6 +100,12 @@ impl Scenario {
             tuning,
             store,
         }
+    }
+
+    /// The next shard on the same machines.
+    pub fn neighbour(&self) -> Self {
+        let shard = ShardId(self.shard.0 + 1);
+        Self { shard, store: store::Options { shard, ..self.store.clone() }, ..self.clone() }
     }
 
     /// How many machines can be keepers, and how many acceptors. They are numbered like the seats,

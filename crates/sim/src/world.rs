@@ -6,7 +6,7 @@ use rand::RngExt;
 
 use crate::context::{Context, Dice, Event, Node};
 use crate::hosts::{AcceptorHost, KeeperHost, Machine};
-use crate::nemesis::{Moment, Nemesis};
+use crate::nemesis::{Moment, Nemesis, Spill};
 use crate::network::Packet;
 use crate::recorder;
 use crate::scenario::Scenario;
@@ -21,6 +21,8 @@ pub struct World {
     pub nemesis: Nemesis,
     /// These stay down, whoever tries to start them.
     pub condemned: Vec<Node>,
+    /// What another shard has yet to feel, while there is one.
+    pub spills: Option<Vec<Spill>>,
 }
 
 impl World {
@@ -34,6 +36,7 @@ impl World {
             acceptors: acceptors.map(|id| AcceptorHost::new(id, &mut cx)).collect(),
             nemesis: Nemesis::new(&mut cx),
             condemned: Vec::new(),
+            spills: None,
             cx,
         };
         for node in world.nodes() {
@@ -69,7 +72,10 @@ impl World {
 
         let cx = &mut self.cx;
         match event {
-            Event::Arrival(packet) => self.deliver(packet),
+            Event::Arrival(packet) => {
+                self.let_stray(&packet);
+                self.deliver(packet);
+            }
             Event::Keeper(id, life, task) => self.keepers[usize::from(id.0)].work(life, task, cx),
             Event::Acceptor(id, life, task) => self.acceptors[id.index()].work(life, task, cx),
             Event::Start(node) => self.start(node),

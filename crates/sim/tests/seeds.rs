@@ -29,6 +29,8 @@ fn seats_change_hands_and_every_promise_is_kept() {
         "sim: a keeper's seat changed hands",
         "sim: an acceptor's seat changed hands",
         "sim: a new holder was first called while the old one was still proven",
+        "sim: a fault struck both shards of a machine",
+        "sim: a message went to the wrong shard",
         "sim: a machine got an old table back",
         "sim: a call was refused for its table",
         "sim: a call had to wait for others to learn of a move",

@@ -15,7 +15,7 @@ use crate::context::{AcceptorTask, Context, Event, Node};
 use crate::nemesis::Moment;
 use crate::network::Packet;
 use crate::oracle::shows_a_record;
-use crate::scenario::{CLUSTER, SHARD};
+use crate::scenario::CLUSTER;
 
 pub struct AcceptorHost {
     pub id: AcceptorId,
@@ -58,7 +58,11 @@ impl AcceptorHost {
             return;
         }
         self.machine.boot(cx);
-        let seat = Seat { cluster: CLUSTER, shard: SHARD, number: cx.scenario.number_of(self.id) };
+        let seat = Seat {
+            cluster: CLUSTER,
+            shard: cx.scenario.shard,
+            number: cx.scenario.number_of(self.id),
+        };
         let segment_bytes = cx.scenario.tuning.segment_bytes;
         let options = Options { segment_bytes, reserve_bytes: 0, quota_bytes: None };
         let (storage, ledger, committed) =

@@ -20,7 +20,7 @@ use crate::context::{Context, Event, KeeperTask, Node};
 use crate::nemesis::Moment;
 use crate::network::Packet;
 use crate::oracle::{Call, Operation};
-use crate::scenario::{CLUSTER, SHARD};
+use crate::scenario::CLUSTER;
 
 type Store = (Applier, Scribe, Reader);
 
@@ -205,7 +205,7 @@ impl KeeperHost {
             id: scenario.seat_of(self.id),
             keepers: scenario.keepers,
             cluster: CLUSTER,
-            shard: SHARD,
+            shard: scenario.shard,
             inherited_slots: Slot(0),
             quorums: scenario.quorums,
             dealer: Arc::new(Dealer::new(scenario.sharing, scenario.quorums)),

@@ -3,6 +3,7 @@
 //! It may crash, pause and cut off any number of nodes, and do what it likes to keepers' disks.
 //! It keeps one rule: no more acceptors than the quorums allow may lack something they once had.
 
+mod neighbours;
 mod plots;
 mod straddle;
 
@@ -15,6 +16,7 @@ use crate::context::{Context, Event, Node};
 use crate::hosts::Doom;
 use crate::network::Cut;
 use crate::world::World;
+pub use neighbours::Spill;
 pub use plots::Twist;
 
 #[derive(Debug)]
@@ -53,7 +55,7 @@ pub enum Moment {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Fault {
+pub enum Fault {
     Kill,
     PowerLoss,
     PowerCutInMidWrite,
@@ -181,6 +183,11 @@ impl World {
             return;
         }
         tracing::info!(%victim, ?until, "fault: {fault:?}");
+        self.spill(|| Spill::Fault(victim, fault, until));
+        self.suffer(victim, fault, until);
+    }
+
+    fn suffer(&mut self, victim: Node, fault: Fault, until: Duration) {
         let (machine, cx) = self.machine(victim);
         match fault {
             Fault::Kill => self.restart(victim, until),

@@ -13,7 +13,7 @@ use rand::RngExt;
 
 use crate::context::{Context, Dice, Node};
 use crate::network::Packet;
-use crate::scenario::{SHARD, Scenario};
+use crate::scenario::Scenario;
 
 #[derive(Default)]
 pub struct Pool {
@@ -50,7 +50,7 @@ impl Pool {
         let acceptors = (0..acceptors).map(AcceptorId::from_index).map(Node::Acceptor);
         let name = |node: Node| node.to_string();
         let table = Shard {
-            id: SHARD,
+            id: scenario.shard,
             keepers: keepers.clone().take(scenario.keepers).map(name).collect(),
             acceptors: acceptors.clone().take(scenario.quorums.acceptors()).map(name).collect(),
             ..Shard::default()

@@ -32,8 +32,37 @@ pub fn play(seed: u64, seating: Seating) -> u64 {
     let mut dice = Dice::new(seed);
     let mut story =
         Story { world: World::new(Scenario::draw(seating, &mut dice), dice), events: 0 };
+    if seating == Seating::Moving && seed % 4 == 3 {
+        let world = World::new(story.world.cx.scenario.neighbour(), Dice::new(!seed));
+        let mut stories = [story, Story { world, events: 0 }];
+        share_the_storm(&mut stories);
+        return stories.map(end).into_iter().fold(0, u64::wrapping_add);
+    }
     story.wait(story.world.cx.scenario.storm);
-    if seating == Seating::Moving {
+    end(story)
+}
+
+/// The shard whose clock is behind takes the next step.
+fn share_the_storm(stories: &mut [Story; 2]) {
+    stories.iter_mut().for_each(|story| story.world.spills = Some(Vec::new()));
+    loop {
+        let [behind, ahead] = &mut *stories;
+        let (behind, ahead) = if behind.world.cx.now <= ahead.world.cx.now {
+            (behind, ahead)
+        } else {
+            (ahead, behind)
+        };
+        if !behind.world.cx.is_stormy() {
+            break;
+        }
+        behind.wait(Duration::from_nanos(1));
+        behind.world.spills.iter_mut().flat_map(std::mem::take).for_each(|it| ahead.world.feel(it));
+    }
+    stories.iter_mut().for_each(|story| story.world.spills = None);
+}
+
+fn end(mut story: Story) -> u64 {
+    if story.world.cx.pool.is_some() {
         story.finish_the_move();
     }
     story.heal();

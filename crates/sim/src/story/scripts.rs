@@ -206,6 +206,7 @@ fn trim_while_a_keeper_is_down() -> (Story, Node, Slot) {
 
 pub(super) fn calm(tuning: Tuning, adjust: impl FnOnce(&mut Scenario)) -> Story {
     let mut scenario = Scenario {
+        shard: SHARD,
         seating: Seating::Fixed,
         quorums: Quorums::new(7, 3, 5, 5).unwrap(),
         keepers: 3,

@@ -20,6 +20,25 @@ pub struct Straddle {
 }
 
 impl World {
+    /// The seat of `from` has just been given to `to`. Keeps the news from those who need it most.
+    pub fn hush_up(&mut self, from: Node, to: Node) {
+        let until = self.cx.scenario.storm.min(self.cx.now + self.cx.scenario.timeout() * 4);
+        let mut unaware = vec![from];
+        match (self.cx.dice.random_range(0..4), self.leader()) {
+            // A keeper that goes back to the old table would find a quorum.
+            (0, _) => unaware.extend(
+                self.seated_acceptors().map(|it| Node::Acceptor(it.id)).filter(|&it| it != to),
+            ),
+            // The newcomer believes that it has had the seat all along.
+            (1, Some(leader)) if self.may_suffer(to, Fault::RollBack) => {
+                self.go_back_to_when_seated(to, to);
+                unaware.extend([to, Node::Keeper(leader)]);
+            }
+            _ => return,
+        }
+        unaware.into_iter().for_each(|node| self.cx.pool().deafen(node, until));
+    }
+
     pub(super) fn straddle(&mut self, keeper: KeeperId, acceptor: AcceptorId) {
         let (number, cx) = (self.cx.scenario.number_of(acceptor), &mut self.cx);
         let mut twins = self
@@ -37,16 +56,11 @@ impl World {
         }
         let until = cx.scenario.storm.min(cx.now + cx.scenario.timeout() * 4);
         cx.pool().deafen(Node::Acceptor(old.id), until);
-        // One that is restored now may call the old holder again, or be called as if it were that.
-        let victim = match cx.dice.random_range(0..4) {
-            0 if self.leader() != Some(keeper) => Some(Node::Keeper(keeper)),
-            1 => Some(Node::Acceptor(acceptor)),
-            _ => None,
-        };
-        if let Some(victim) = victim.filter(|&it| self.may_suffer(it, Fault::RollBack)) {
-            self.restart(victim, self.cx.now);
-            self.harm(victim, Fault::RollBack);
-            self.cx.pool().deafen(victim, until);
+        // A keeper that is restored now calls the old holder again.
+        let old = Node::Acceptor(old.id);
+        if self.cx.dice.random() && self.leader() != Some(keeper) {
+            self.go_back_to_when_seated(Node::Keeper(keeper), old);
+            self.cx.pool().deafen(Node::Keeper(keeper), until);
         }
         self.press_later(Straddle { number, keepers: None, until });
     }
@@ -85,6 +99,13 @@ impl World {
         }
         [leader, rival].into_iter().for_each(|id| self.cx.pool().deafen(Node::Keeper(id), until));
         Some([leader, rival])
+    }
+
+    /// Rolls `victim` back to the last table before this move's that gave `holder` the seat.
+    fn go_back_to_when_seated(&mut self, victim: Node, holder: Node) {
+        self.restart(victim, self.cx.now);
+        self.harm(victim, Fault::RollBack);
+        self.cx.pool().give_last_table_that_seated(victim, holder);
     }
 
     fn press_later(&mut self, straddle: Straddle) {

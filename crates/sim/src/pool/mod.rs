@@ -120,6 +120,13 @@ impl Pool {
         member.deaf_until = member.deaf_until.max(until);
     }
 
+    pub fn give_last_table_that_seated(&mut self, node: Node, holder: Node) {
+        let earlier = &self.tables[..self.tables.len() - 1];
+        let epoch =
+            earlier.iter().rposition(|it| it.seat_of(&self.members[&holder].name).is_some());
+        self.member(node).epoch = epoch.unwrap_or(0);
+    }
+
     fn latest(&self) -> &Shard {
         self.tables.last().expect("there is a first table")
     }

@@ -48,6 +48,10 @@ impl World {
             }
             table.reseat(&moving);
             self.publish(table);
+            if self.cx.is_stormy() && matches!(to, Node::Acceptor(_)) {
+                let from = self.cx.pool().named(&moving.from);
+                self.hush_up(from, to);
+            }
         } else if self.runs_the_shard(to) {
             tracing::info!(%to, "a seat was due back at a machine that had missed losing it");
             let epoch = self.cx.pool().tables.len() - 1;

@@ -33,29 +33,29 @@ enum Command {
     Dev(dev::Args),
     /// Turn a description of sites and hosts into a cluster.toml, and a bundle for each machine
     Init(init::Args),
+    /// Check a layout, and explain what it survives and what it costs
+    Plan(plan::Args),
     /// Run one node of a cluster
     Serve(serve::Args),
     /// Show how each node is, and how many more failures the cluster can take
     Status(status::Args),
-    /// Show all that an acceptor's disk reveals, byte for byte
-    Inspect(inspect::Args),
-    /// Check a layout, and explain what it survives and what it costs
-    Plan(plan::Args),
-    /// Issue, renew and revoke the certificates of nodes and clients
-    #[command(subcommand)]
-    Cert(cert::Command),
-    /// Offer load to a cluster, or to etcd, check every answer, and report latency
-    Bench(Box<bench::Args>),
-    /// Replace or move a node while the cluster runs, and revoke its old certificate
-    Replace(replace::Args),
     /// Send an edited cluster.toml to every node, which follow it without a restart
     Apply(apply::Args),
     /// Bring a copy of cluster.toml up to the edition that the keepers follow
     Fetch(fetch::Args),
+    /// Issue, renew and revoke the certificates of nodes and clients
+    #[command(subcommand)]
+    Cert(cert::Command),
+    /// Replace or move a node while the cluster runs, and revoke its old certificate
+    Replace(replace::Args),
     /// Move shards onto new machines, or off old ones, while the cluster runs
     Rebalance(rebalance::Args),
     /// Salvage a lost cluster's records into a new one, from three or more acceptors' folders
     Recover(recover::Args),
+    /// Show all that an acceptor's disk reveals, byte for byte
+    Inspect(inspect::Args),
+    /// Offer load to a cluster, or to etcd, check every answer, and report latency
+    Bench(Box<bench::Args>),
 }
 
 fn main() -> ExitCode {

@@ -3,22 +3,26 @@
 //!
 //! A call is made again only if it is known to have had no effect.
 
+mod line;
+mod messages;
+
 use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use config::Cluster;
-use net::{Event, Identity, Peer};
-use parking_lot::{Mutex, RwLock};
+use net::Identity;
+use parking_lot::RwLock;
 use paxos::ShardId;
-use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot;
 
 use super::{Handle, Host, WriteResult};
 use crate::{Refusal, State};
+use line::Line;
+use messages::{Call, Kind, Outcome, Return};
+pub(super) use messages::{Seats, Standing};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Enough to learn who has taken over a seat. A call that waits holds up its client's connection.
@@ -30,47 +34,6 @@ const STEADY_AFTER: Duration = Duration::from_secs(2);
 pub type Answerer =
     Box<dyn Fn(Handle, Bytes) -> Pin<Box<dyn Future<Output = Bytes> + Send>> + Send + Sync>;
 
-#[derive(Serialize, Deserialize)]
-pub(super) enum Call {
-    Poll,
-    Request {
-        id: u64,
-        kind: Kind,
-        shard: ShardId,
-        #[serde(skip)]
-        body: Bytes,
-    },
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) enum Kind {
-    Write,
-    Question,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(super) enum Return {
-    Seats(Seats),
-    Outcome(u64, Outcome),
-}
-
-#[derive(Serialize, Deserialize)]
-pub(super) enum Outcome {
-    Done(#[serde(skip)] Bytes),
-    Refused(Refusal),
-    NotHere,
-}
-
-pub(super) type Seats = BTreeMap<ShardId, Standing>;
-
-/// How a keeper stands in one shard. The greater, the better to call.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum Standing {
-    CatchingUp,
-    Standby,
-    Leader { ballot: u64 },
-}
-
 #[derive(Default)]
 pub(super) struct Switchboard {
     remotes: RwLock<HashMap<String, Arc<Remote>>>,
@@ -81,27 +44,6 @@ pub(super) struct Switchboard {
 struct Remote {
     writes: Line,
     questions: Line,
-}
-
-struct Line {
-    sender: net::Sender<Call>,
-    state: Arc<Mutex<LineState>>,
-}
-
-#[derive(Default)]
-struct LineState {
-    connected_at: Option<Instant>,
-    seats: Seats,
-    last_id: u64,
-    waiting: HashMap<u64, Waiter>,
-    /// By shard, so that one that is stuck does not use up the others' room.
-    waiting_bytes: HashMap<ShardId, usize>,
-}
-
-struct Waiter {
-    shard: ShardId,
-    bytes: usize,
-    outcome: oneshot::Sender<Outcome>,
 }
 
 impl Switchboard {
@@ -196,60 +138,6 @@ impl Switchboard {
     }
 }
 
-impl Line {
-    fn dial(identity: &Identity, name: &str) -> Self {
-        let state = Arc::<Mutex<LineState>>::default();
-        let heard = state.clone();
-        let sender =
-            net::dial(identity, Peer::Keeper(name.into()), move |it| heard.lock().hear(it));
-        Self { sender, state }
-    }
-
-    /// `None` if the link broke. It needs no timer: the other end has one, and a silent link breaks.
-    async fn call(
-        &self,
-        kind: Kind,
-        shard: ShardId,
-        body: Bytes,
-        bytes_max: usize,
-    ) -> Option<Outcome> {
-        let (outcome, heard) = oneshot::channel();
-        let id = {
-            let state = &mut *self.state.lock();
-            let (waiting_bytes, bytes) =
-                (state.waiting_bytes.entry(shard).or_default(), body.len() + 512);
-            if state.connected_at.is_none() {
-                return Some(Outcome::NotHere);
-            } else if *waiting_bytes > bytes_max {
-                return Some(Outcome::Refused(Refusal::Busy));
-            }
-            *waiting_bytes += bytes;
-            state.last_id += 1;
-            state.waiting.insert(state.last_id, Waiter { shard, bytes, outcome });
-            state.last_id
-        };
-        self.sender.send(Call::Request { id, kind, shard, body });
-        heard.await.ok()
-    }
-}
-
-impl LineState {
-    fn hear(&mut self, event: Event<Return>) {
-        match event {
-            Event::Connected => self.connected_at = Some(Instant::now()),
-            // Ids go on rising: a call that raced with the break may yet be answered.
-            Event::Disconnected => *self = Self { last_id: self.last_id, ..Self::default() },
-            Event::Message(Return::Seats(seats)) => self.seats = seats,
-            Event::Message(Return::Outcome(id, outcome)) => {
-                if let Some(waiter) = self.waiting.remove(&id) {
-                    self.waiting_bytes.entry(waiter.shard).and_modify(|all| *all -= waiter.bytes);
-                    _ = waiter.outcome.send(outcome);
-                }
-            }
-        }
-    }
-}
-
 /// The other end of a [`Line`].
 pub(super) fn answer(host: &Host, call: Call, back: &net::Sender<Return>) {
     let Call::Request { id, kind, shard, body } = call else {
@@ -284,21 +172,5 @@ fn standing(keeper: &Handle) -> Standing {
         State::Leader => Standing::Leader { ballot: status.ballot },
         State::Standby => Standing::Standby,
         State::CatchingUp => Standing::CatchingUp,
-    }
-}
-
-impl wire::Message for Call {
-    fn visit_bulk(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
-        if let Self::Request { body, .. } = self {
-            visit(body);
-        }
-    }
-}
-
-impl wire::Message for Return {
-    fn visit_bulk(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
-        if let Self::Outcome(_, Outcome::Done(reply)) = self {
-            visit(reply);
-        }
     }
 }

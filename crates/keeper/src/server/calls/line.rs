@@ -1,0 +1,89 @@
+//! A [`Line`] is one link to another keeper, and the calls that wait on it.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use net::{Event, Identity, Peer};
+use parking_lot::Mutex;
+use paxos::ShardId;
+use tokio::sync::oneshot;
+
+use super::messages::{Call, Kind, Outcome, Return, Seats};
+use crate::Refusal;
+
+pub struct Line {
+    pub sender: net::Sender<Call>,
+    pub state: Arc<Mutex<LineState>>,
+}
+
+#[derive(Default)]
+pub struct LineState {
+    pub connected_at: Option<Instant>,
+    pub seats: Seats,
+    last_id: u64,
+    waiting: HashMap<u64, Waiter>,
+    /// By shard, so that one that is stuck does not use up the others' room.
+    waiting_bytes: HashMap<ShardId, usize>,
+}
+
+struct Waiter {
+    shard: ShardId,
+    bytes: usize,
+    outcome: oneshot::Sender<Outcome>,
+}
+
+impl Line {
+    pub fn dial(identity: &Identity, name: &str) -> Self {
+        let state = Arc::<Mutex<LineState>>::default();
+        let heard = state.clone();
+        let sender =
+            net::dial(identity, Peer::Keeper(name.into()), move |it| heard.lock().hear(it));
+        Self { sender, state }
+    }
+
+    /// `None` if the link broke. It needs no timer: the other end has one, and a silent link breaks.
+    pub async fn call(
+        &self,
+        kind: Kind,
+        shard: ShardId,
+        body: Bytes,
+        bytes_max: usize,
+    ) -> Option<Outcome> {
+        let (outcome, heard) = oneshot::channel();
+        let id = {
+            let state = &mut *self.state.lock();
+            let (waiting_bytes, bytes) =
+                (state.waiting_bytes.entry(shard).or_default(), body.len() + 512);
+            if state.connected_at.is_none() {
+                return Some(Outcome::NotHere);
+            } else if *waiting_bytes > bytes_max {
+                return Some(Outcome::Refused(Refusal::Busy));
+            }
+            *waiting_bytes += bytes;
+            state.last_id += 1;
+            state.waiting.insert(state.last_id, Waiter { shard, bytes, outcome });
+            state.last_id
+        };
+        self.sender.send(Call::Request { id, kind, shard, body });
+        heard.await.ok()
+    }
+}
+
+impl LineState {
+    fn hear(&mut self, event: Event<Return>) {
+        match event {
+            Event::Connected => self.connected_at = Some(Instant::now()),
+            // Ids go on rising: a call that raced with the break may yet be answered.
+            Event::Disconnected => *self = Self { last_id: self.last_id, ..Self::default() },
+            Event::Message(Return::Seats(seats)) => self.seats = seats,
+            Event::Message(Return::Outcome(id, outcome)) => {
+                if let Some(waiter) = self.waiting.remove(&id) {
+                    self.waiting_bytes.entry(waiter.shard).and_modify(|all| *all -= waiter.bytes);
+                    _ = waiter.outcome.send(outcome);
+                }
+            }
+        }
+    }
+}

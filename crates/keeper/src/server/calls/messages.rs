@@ -1,0 +1,66 @@
+//! What keepers say to each other about shards that they do not share.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use paxos::ShardId;
+use serde::{Deserialize, Serialize};
+
+use crate::Refusal;
+
+#[derive(Serialize, Deserialize)]
+pub enum Call {
+    Poll,
+    Request {
+        id: u64,
+        kind: Kind,
+        shard: ShardId,
+        #[serde(skip)]
+        body: Bytes,
+    },
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Kind {
+    Write,
+    Question,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Return {
+    Seats(Seats),
+    Outcome(u64, Outcome),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Outcome {
+    Done(#[serde(skip)] Bytes),
+    Refused(Refusal),
+    NotHere,
+}
+
+pub type Seats = BTreeMap<ShardId, Standing>;
+
+/// How a keeper stands in one shard. The greater, the better to call.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Standing {
+    CatchingUp,
+    Standby,
+    Leader { ballot: u64 },
+}
+
+impl wire::Message for Call {
+    fn visit_bulk(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
+        if let Self::Request { body, .. } = self {
+            visit(body);
+        }
+    }
+}
+
+impl wire::Message for Return {
+    fn visit_bulk(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
+        if let Self::Outcome(_, Outcome::Done(reply)) = self {
+            visit(reply);
+        }
+    }
+}

@@ -46,6 +46,7 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 ## Running it
 
 - [seeing-it](seeing-it.md): what metrics cost, what the status page showed, and how `inspect` reads a disk.
+- [rehearsal](rehearsal.md): following the runbook as a newcomer, and where it misled.
 
 ## Finding bugs
 

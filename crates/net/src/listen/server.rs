@@ -1,129 +1,34 @@
-//! The answering end: decides what each caller's certificate entitles it to.
+//! Takes each connection, and decides what its caller's certificate entitles it to.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use config::{Barred, Cluster, Door, Node, Role, Seat, Seats};
+use config::{Barred, Cluster, Door, Node, Role, Seats};
 use parking_lot::Mutex;
-use paxos::{KeeperId, ShardId};
+use paxos::ShardId;
 use serde_json::Value;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
-use wire::Message;
 
+use super::{Route, Routes};
 use crate::badge::Badge;
 use crate::hello::{self, Part, Purpose};
 use crate::link::{self, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Stream};
 use crate::outbox::Outbox;
-use crate::{Error, Identity, Result, Sender};
+use crate::{Error, Identity, Result};
 
 /// A refused caller tries again at once, and must not be able to fill the disk with log lines.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
 /// Accepting fails when file descriptors run out, which only waiting can cure.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
-/// Dropping it closes the port and every connection.
-#[must_use = "the port closes when this is dropped"]
-pub struct Listener {
-    routes: Routes,
-    _task: JoinSet<()>,
-}
+type StatusSource = Box<dyn Fn() -> Value + Send + Sync>;
 
-/// Dropping it ends the links that it serves, and refuses new ones.
-#[must_use = "the service ends when this is dropped"]
-pub struct Service {
-    routes: Routes,
-    shard: Option<ShardId>,
-    _alive: watch::Sender<()>,
-}
-
-type Routes = Arc<Mutex<HashMap<Option<ShardId>, Route>>>;
-
-#[derive(Clone)]
-struct Route {
-    /// Makes the reader of a new link, given the caller's seat and the way back.
-    open: Arc<dyn Fn(Option<Seat>, Arc<Outbox>) -> Reader + Send + Sync>,
-    alive: watch::Receiver<()>,
-}
-
-type Reader = Box<dyn FnMut(Bytes) -> Result<()> + Send>;
-
-/// Answers at the node's address. Administrators get `status`, a JSON object, which must not block.
-pub async fn listen(
-    identity: &Identity,
-    status: impl Fn() -> Value + Send + Sync + 'static,
-) -> Result<Listener> {
-    let address = identity.node.listen_address();
-    let port = TcpListener::bind(address)
-        .await
-        .map_err(|problem| Error::Bind { address: address.to_owned(), problem })?;
-    let routes = Routes::default();
-    let server = Server {
-        identity: identity.clone(),
-        status: Box::new(status),
-        routes: routes.clone(),
-        gatherings: Mutex::default(),
-        doors: Mutex::default(),
-    };
-    let mut task = JoinSet::new();
-    task.spawn(Arc::new(server).accept(port));
-    Ok(Listener { routes, _task: task })
-}
-
-impl Listener {
-    /// Gives the messages of `shard`'s keepers to `on_message`, which must not block, with a
-    /// sender that replies on the same link.
-    pub fn serve<In: Message + 'static, Out: Message + 'static>(
-        &self,
-        shard: ShardId,
-        on_message: impl Fn(KeeperId, In, &Sender<Out>) + Send + Sync + 'static,
-    ) -> Service {
-        self.route(Some(shard), move |seat, message, replies| match seat {
-            Some(Seat::Keeper(from)) => on_message(from, message, replies),
-            _ => unreachable!("only a shard's keepers are admitted to it"),
-        })
-    }
-
-    /// The same for links to [`Peer::Keeper`](crate::Peer::Keeper), which any keeper may open.
-    pub fn serve_calls<In: Message + 'static, Out: Message + 'static>(
-        &self,
-        on_message: impl Fn(In, &Sender<Out>) + Send + Sync + 'static,
-    ) -> Service {
-        self.route(None, move |_, message, replies| on_message(message, replies))
-    }
-
-    fn route<In: Message + 'static, Out: Message + 'static>(
-        &self,
-        shard: Option<ShardId>,
-        on_message: impl Fn(Option<Seat>, In, &Sender<Out>) + Send + Sync + 'static,
-    ) -> Service {
-        let on_message = Arc::new(on_message);
-        let open = Arc::new(move |seat, outbox| -> Reader {
-            let (on_message, replies) = (on_message.clone(), Sender::new(outbox, JoinSet::new()));
-            Box::new(move |frame| {
-                on_message(seat, wire::decode(frame)?, &replies);
-                Ok(())
-            })
-        });
-        let (_alive, alive) = watch::channel(());
-        self.routes.lock().insert(shard, Route { open, alive });
-        Service { routes: self.routes.clone(), shard, _alive }
-    }
-}
-
-impl Drop for Service {
-    fn drop(&mut self) {
-        self.routes.lock().remove(&self.shard);
-    }
-}
-
-struct Server {
+pub struct Server {
     identity: Identity,
-    status: Box<dyn Fn() -> Value + Send + Sync>,
+    status: StatusSource,
     routes: Routes,
     gatherings: Mutex<HashMap<(String, u64), Gathering>>,
     doors: Mutex<HashMap<ShardId, Door>>,
@@ -144,7 +49,11 @@ struct Caller {
 }
 
 impl Server {
-    async fn accept(self: Arc<Self>, port: TcpListener) {
+    pub(super) fn new(identity: Identity, status: StatusSource, routes: Routes) -> Self {
+        Self { identity, status, routes, gatherings: Mutex::default(), doors: Mutex::default() }
+    }
+
+    pub async fn accept(self: Arc<Self>, port: TcpListener) {
         let mut connections = JoinSet::new();
         let mut quiet_until = Instant::now();
         loop {

@@ -43,6 +43,12 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [benchmark-threads](benchmark-threads.md): offering load without blurring its latency.
 - [benchmark-checking](benchmark-checking.md): checking every answer without keeping a history.
 
+## Shards
+
+- [partitions](partitions.md): why a prefix cannot tell whether it is one partition, and how requests find their leader.
+- [moving-a-seat](moving-a-seat.md): never two acceptors in one seat, and the design that a power cut stopped for good.
+- [shards-on-machines](shards-on-machines.md): one shard against its links, and ten machines to eighty.
+
 ## Running it
 
 - [seeing-it](seeing-it.md): what metrics cost, what the status page showed, and how `inspect` reads a disk.

@@ -23,9 +23,16 @@ About 690,000 writes were acknowledged. No answer was wrong, and all 94,200 reco
 keeper found its store damaged. After all ten, a leader served 0.7 and 1.3 s after the keepers
 started; with empty keepers it took 5.7 s, to rebuild 1.5 GB from the acceptors.
 
+## Again, with three shards
+
+At d3994e2, after cleaning and the recycling of files had changed, two clients ran the same mix at
+9,000 requests/s for 112 s. The power was cut to a keeper, then to provider-a, and then three times
+to all ten; the last time every keeper's disk was emptied too. About 571,000 writes were
+acknowledged, no answer was wrong, and all 82,814 records read back.
+
 ## What this does not show
 
 - "All ten" was acceptors and keepers half a second apart, in both orders, not one instant.
 - These VMs keep direct writes and never tear a block. So the run tests the ledger, the index, file
   names and lengths, but hardly the sync of shares. The simulator's disk drops and tears those.
-- It is one run, and there is no script for it here: it needs a way to cut machines' power.
+- These are single runs, and there is no script for them here: it needs a way to cut machines' power.

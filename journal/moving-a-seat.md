@@ -1,0 +1,51 @@
+# Moving a seat without two holders
+
+## The problem
+
+An acceptor's seat moves from A to B by an edit of `cluster.toml`, which reaches the nodes at
+different times. A keeper with the old file counts A, and one with the new file counts B. Their
+quorums {A, 1, 2, 4, 5} and {B, 4, 5, 6, 7} have two acceptors in common, and three are needed. For
+reads it is worse: {A, 6, 7} confirms a leader that {B, 1, 2, 4, 5} has replaced.
+
+## What made it simpler
+
+An acceptor has one share number for all its shards. A move then never changes what a provider has
+seen, so the secrecy rule needs no history of moves, and the protocol sees only a wiped disk. The
+price is that acceptors are added in sevens.
+
+Copying to B before the switch would keep two failures to spare all through a move. It needs a kind
+of acceptor that holds shares and never votes, and was not built.
+
+## First design: a vacant seat (e36c004)
+
+`rebalance` published an edition in which the seat was empty, waited for every keeper to confirm it,
+and then published one that named B. It was safe.
+
+An independent check cut the power of all twenty machines, and of the command, between the two. A
+cold start with a write in flight needs all seven acceptors, and one seat had nobody in it. Run
+again, `rebalance` waited for a leader, which waited for the seat. Every disk was intact, and the
+shard was down for good.
+
+**The wrong guess** was that a vacant seat is like an acceptor that is down. One that is down comes
+back with the power. This one needed an operator.
+
+## The choice: the nodes fence it themselves (1c1aea9)
+
+A votes until the edition that names B. B answers nobody until all three keepers have called it with
+that edition, and so have dropped A. A keeper calls B only once enough of the other acceptors have
+the edition too, and those turn away a keeper that comes back from a backup with the old one. The
+same power cuts, 25 in a round, now pass.
+
+## Spreading the file
+
+Copying a file to 80 machines three times for each move was not an option, so `apply` pushes it, and
+keepers pass it to whoever was away. The same check found three faults in that:
+
+- Two administrators, each in reach of half the machines, both made edition 30. The keepers stayed
+  split, and the next `apply` dropped one side's change, which could have been a revocation. A
+  majority of keepers must now answer first, and each edition has a random id, so that a fork shows.
+- `rebalance`, killed between saving its file and sending it, never sent it.
+- The first fix for the fork looked once, for a second, and gave up on a healthy but busy cluster.
+
+A node erases a shard's folder only on a table that is later than the one that brought the shard.
+Otherwise restoring an old `cluster.toml` on every machine would erase all that had ever moved.

@@ -65,3 +65,4 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [fuzzing](fuzzing.md): what hostile bytes broke once they had decoded.
 - [power-loss](power-loss.md): cutting the power of separate machines.
 - [fault-campaign](fault-campaign.md): every fault under recorded load, and what failed.
+- [sharded-campaign](sharded-campaign.md): the same with shards, and while they move.

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -46,13 +47,16 @@ func WhileNesting(t *trial.Trial, steps func()) {
 	keys := slices.Concat(existing...)
 	t.Note("asking again about %d nested keys", len(keys))
 	t.Require(len(keys) > 0, "no nested key was saved")
-	for _, key := range keys {
-		t.Insist(func(ctx context.Context) error {
-			wrong, err := overlooks(ctx, t.ClientOf(trial.OneOf(t, t.Keepers())), key)
-			t.Must(wrong)
-			return err
-		})
-	}
+	var taken atomic.Int64
+	t.SideBySide(32, func(t *trial.Trial) {
+		for i := taken.Add(1); i <= int64(len(keys)); i = taken.Add(1) {
+			t.Insist(func(ctx context.Context) error {
+				wrong, err := overlooks(ctx, t.ClientOf(trial.OneOf(t, t.Keepers())), keys[i-1])
+				t.Must(wrong)
+				return err
+			})
+		}
+	})
 }
 
 // race puts three keys below a new folder at once, two through the same keeper. The instant that

@@ -61,22 +61,24 @@ def draw_failover():
     figure, grid = plt.subplots(2, 2, figsize=(10, 4.6), sharex=True, sharey="row", layout="constrained")
     for (rate, latency), experiment in zip(grid.T, ["leader killed", "leader frozen"]):
         for run in (run for run in RUNS if run["experiment"] == experiment):
-            seconds = [second.split("/") for second in run["thousand_writes/answered_p99"].split()]
+            seconds = [second.split("/") for second in run["thousand_writes/p99"].split()]
             for column, axes in enumerate([rate, latency]):
-                values = [float(second[column]) for second in seconds]
-                axes.stairs(values, baseline=None, color=BLUE, alpha=0.6)
+                values = [min(float(second[column]), TOP_MS) for second in seconds]
+                axes.stairs(values, baseline=None, color=BLUE, alpha=0.6, clip_on=False)
         rate.set(title=f"The {experiment.replace(' ', ' is ')} in the fourth second", ylim=(0, 80))
         latency.axhline(50, color="black", linestyle=":", linewidth=1)
-        latency.set(xlabel="seconds", yscale="log", ylim=(20, 3000))
+        latency.set(xlabel="seconds", yscale="log", ylim=(20, TOP_MS))
     grid[0, 0].set(ylabel="thousand writes/s done")
-    grid[1, 0].set(ylabel="p99 of those answered, ms")
-    grid[1, 0].set_yticks([20, 50, 200, 1000], ["20", "50", "200", "1000"])
+    grid[1, 0].set(ylabel="p99, ms")
+    grid[1, 0].set_yticks([20, 50, 200, TOP_MS], ["20", "50", "200", "worse, or\nfailed"])
     return figure
 
 
 def spread(runs, column):
     """From the lowest to the highest of the runs."""
     values = sorted(float(run[column]) for run in runs)
+    if column.startswith("read") and not values[-1]:
+        return ""
     text = lambda value: "∞" if value == float("inf") else f"{value:,.0f}" if value >= 100 else f"{value:g}"
     return " to ".join(dict.fromkeys([text(values[0]), text(values[-1])]))
 
@@ -86,7 +88,8 @@ def table(found):
     experiments, columns = found["experiments"].split("; "), found["columns"].split()
     lines = [["", *map(HEADINGS.get, columns)], ["---", *["--:"] * len(columns)]]
     for experiment in experiments:
-        lines += [[experiment, *(spread(runs, column) for column in columns)] for runs in by_rate(experiment).values()]
+        name = experiment if len(experiments) > 1 else ""
+        lines += [[name, *(spread(runs, column) for column in columns)] for runs in by_rate(experiment).values()]
     return "\n".join([found["mark"], *(f"| {' | '.join(line)} |" for line in lines)]) + "\n"
 
 

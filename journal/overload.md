@@ -16,6 +16,8 @@ client on 300 connections, and a modest one on 30 that offers 1,000 writes/s. On
 | 500 of 1 MiB on 60 connections (crowded machine; modest: 300/s) | calls counted | 91 | | | 54% refused |
 | | and bytes, after an overflow | 153 | | | 1.6% refused |
 
+On a quiet VM, 1,000 writes/s of 1 MiB then cost the modest client no refusal in three runs.
+
 **The design** is in `etcd-api/src/throttle.rs`. Each keeper has one for each shard's writes and one for its reads.
 
 - *It judges by the whole time that a call takes.* The leader's own queueing delay would not depend on

@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use config::{Cluster, Shard};
+use config::{Cluster, KeyId, Shard};
 use paxos::Slot;
 use toml_edit::{Array, DocumentMut, InlineTable, Table, Value};
 
@@ -56,6 +56,17 @@ impl ClusterFile {
         let mut value = Value::from(check.to_string());
         value.decor_mut().set_suffix("  # of pki/site.key: keepers need that, and escrow a copy");
         self.document["site_key_check"] = value.into();
+        Ok(())
+    }
+
+    pub fn revoke(&mut self, keys: &[KeyId]) -> Result<()> {
+        for key in keys {
+            let revoked = self.document.entry("revoked_keys").or_insert(Array::new().into());
+            let revoked = revoked.as_array_mut().context("revoked_keys is not an array")?;
+            revoked.push_formatted(Value::from(key.to_string()).decorated("\n    ", ""));
+            revoked.set_trailing_comma(true);
+            revoked.set_trailing("\n");
+        }
         Ok(())
     }
 

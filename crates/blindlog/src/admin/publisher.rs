@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use config::{Cluster, Role};
 use futures_util::future::join_all;
+use net::pki;
 
 use crate::admin::bundle;
 use crate::admin::file::{self, ClusterFile};
@@ -98,6 +99,13 @@ impl Publisher {
         let edited = file.parse().context("nothing was changed")?;
         if let Some(in_force) = &self.in_force {
             in_force.may_be_edited_into(&edited).context("nothing was changed")?;
+            // Otherwise their certificates would count again if the names were ever reused.
+            let is_gone = |name: &&str| pki::holders(&edited).all(|other| other != *name);
+            for holder in pki::holders(in_force).filter(is_gone) {
+                let mut keys = pki::issued_keys(&edited, holder)?;
+                keys.retain(|key| !edited.revoked_keys.contains(key));
+                file.revoke(&keys)?;
+            }
         }
         file::set(&mut file.document, "edition", i64::try_from(edited.edition + 1)?);
         file::set(&mut file.document, "edition_id", i64::from(rand::random::<u32>()));

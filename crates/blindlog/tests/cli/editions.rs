@@ -40,3 +40,23 @@ fn no_copy_of_the_file_can_undo_another_in_silence() {
     await_edition(2);
     assert!(site.config().contains("Seen by the other"));
 }
+
+#[test]
+fn a_name_that_is_used_again_does_not_revive_its_certificate() {
+    let (site, admin) = (Site::new(), Site::new());
+    let table = |name| format!("\n[[client]]\nname = \"{name}\"\nadmin = true\n");
+    site.configure(|text| text + &table("auditor"));
+    let _dev = site.dev("");
+    std::os::unix::fs::symlink(site.path("pki"), admin.path("pki")).unwrap();
+    let apply = |text: String| {
+        fs::write(admin.path("cluster.toml"), text).unwrap();
+        admin.run("apply").unwrap();
+    };
+    let ask = || site.etcdctl("--cert=auditor.pem --key=auditor-key.pem endpoint status");
+    ask().unwrap();
+
+    apply(site.config().replace(&table("auditor"), ""));
+    apply(admin.config() + &table("auditor"));
+    eventually("the name to be back", || site.status()["nodes"][0]["details"]["edition"] == 2);
+    assert!(ask().is_err());
+}

@@ -1,9 +1,8 @@
 //! Withdraws trust from keys and from authorities, unless a running node still depends on them.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use config::Cluster;
 use net::pki::{self, Summary};
-use toml_edit::{Array, Value};
 
 use super::list;
 use crate::admin::bundle;
@@ -45,13 +44,7 @@ pub async fn keys(cluster: &Cluster, holders: &[&str], spare_latest: bool) -> Re
     }
 
     let mut file = ClusterFile::read(cluster.path())?;
-    let revoked = file.document.entry("revoked_keys").or_insert(Array::new().into());
-    let revoked = revoked.as_array_mut().context("revoked_keys is not an array")?;
-    for key in &doomed {
-        revoked.push_formatted(Value::from(key.to_string()).decorated("\n    ", ""));
-        revoked.set_trailing_comma(true);
-        revoked.set_trailing("\n");
-    }
+    file.revoke(&doomed)?;
     say(format!("Revoking {}.", counted(doomed.len(), "key")));
     apply::apply(publisher, file).await
 }

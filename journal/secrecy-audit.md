@@ -36,3 +36,10 @@ The audit passed on its first run. What was wrong was found by reading:
 - A forger was named in one log line for each slot, and nowhere else. Now it is once a term, and in
   `status`.
 - An acceptor's reason for refusing a connection, of up to 1 MiB, was logged whole.
+
+## Several shards
+
+The tap used to swallow layouts and call inward as one keeper. Neither would do for a move, in which
+the acceptor must follow the table and hear from each keeper. Now it relays both, and changes only
+where the acceptor listens. A run with two shards and four moves (7 machines, 5,600 messages, 55
+dealings) passed at once. All four runs together took 18 s on a busy 32-core VM.

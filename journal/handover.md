@@ -48,10 +48,13 @@ reset, so a closing connection lingers for 100 ms. Three more runs showed none.
 `cd verify && go run ./rolling` restarts all ten nodes with WAN delays, under 300 clients that send
 as fast as they are answered. It judges the slowest single write against 500 ms.
 
-**It missed that in five of six runs.** All were on a 32-core VM that other work had overloaded,
+**On a quiet 8-core VM the slowest write of three runs took 169, 192 and 161 ms** (d3994e2, about
+7,000 requests/s), and no request failed. The longest time with no write acknowledged was 95 ms.
+
+Before that it missed in five of six runs. All were on a 32-core VM that other work had overloaded,
 with a load average of 90 to 260. There, writes took as long when an acceptor restarted, which
-involves no handover, so these figures say more about the machine than about the design. They have
-yet to be taken on a quiet one. No request failed in any run.
+involves no handover, so these figures say more about the machine than about the design.
+No request failed in those either.
 
 | commit | requests/s | slowest write, as a leader restarts | as a standby does | as an acceptor does | longest time with no write acknowledged |
 |---|---|---|---|---|---|

@@ -181,8 +181,9 @@ impl Cleaner {
         self.log_bytes(totals).saturating_sub(totals.live_bytes)
     }
 
-    /// The slack under the bound is a twentieth, for the index and for overshoot, and three
-    /// segments: one cleaned but not trimmed, one trimmed in part, and the rest of a recycled one.
+    /// The slack under the bound is a fourteenth, for the index, padding, overshoot and disks that
+    /// lag, and three segments: one cleaned but not trimmed, one trimmed in part, and the rest of a
+    /// recycled one.
     fn limit(&self, totals: Totals) -> u64 {
         let Options { log_bytes_floor, log_to_live_ratio, segment_bytes, .. } = self.options;
         let live = totals.live_bytes;
@@ -190,7 +191,7 @@ impl Cleaner {
         let bound = log_bytes_floor.max((records as f64 * log_to_live_ratio) as u64);
         // Whatever the options say, leave room enough for cleaning to come to an end.
         let least = live + live / 4 + segment_bytes;
-        (bound - bound / 20).saturating_sub(3 * segment_bytes).max(least)
+        (bound - bound / 14).saturating_sub(3 * segment_bytes).max(least)
     }
 }
 

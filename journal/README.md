@@ -32,6 +32,7 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 ## Speed
 
 - [speed](speed.md): the baseline, each bottleneck since, and what is left.
+- [cleaning-at-the-peak](cleaning-at-the-peak.md): pacing by a forecast, the ten-minute run, and where a write's time goes.
 - [executor-speed](executor-speed.md): the one thread that every write passes through.
 - [field-arithmetic](field-arithmetic.md): which library multiplies the shares.
 - [links](links.md): injected delay, a link's throughput, and striping.

@@ -7,8 +7,7 @@ is dealt to seven acceptors again. The three pull against one another.
 
 ## The choice
 
-(Since then a gentle start at a quarter of the room was added, see [executor-speed](executor-speed.md),
-and [the emptiest segments first](oldest-or-emptiest.md) was compared.)
+(This was the first rule. It has been replaced: [cleaning-at-the-peak](cleaning-at-the-peak.md).)
 
 Cleaning starts late, when garbage fills three quarters of the room under the limit, because a row
 left longer is likelier to have died. From there each client byte buys `live / room left` bytes of

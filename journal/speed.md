@@ -28,6 +28,7 @@ unless a range is given. [docs/performance.md](../docs/performance.md) has the r
 6. **Answers behind the feed.** On ten machines, a standby's answers shared a connection with its
    feed, and the median at 12,000 writes/s was 164 ms. With a second connection, and eight streams
    instead of four, it was 28.
+7. **Cleaning that could not keep up**, and then the shared disk: [cleaning-at-the-peak](cleaning-at-the-peak.md).
 
 ## Choices, at 40,000 writes/s and 20,000 reads/s (d0609e3)
 
@@ -50,13 +51,11 @@ would carry 4.4 bytes for each saved instead of 3.4; on real machines that link 
   first time the host must supply its pages. Later runs touch the memory first.
 - Smaller slices looked free in a run of 26 s. Past the peak they let goodput fall to 32,000, so
   slices now grow as the log nears its limit (42d78ec). **That is not shown to help:** the only runs
-  since were on a busy host, and were worse.
+  since were on a busy host, and were worse. It is gone again (93817f0).
 - An extra segment of slack under the disk bound made single inserts cause cleaning (45f312b,
-  reverted). The bound still has too little: [fault-campaign](fault-campaign.md).
+  reverted). Pacing by a forecast made room for it.
 
 ## What to try next
 
-- Over ten minutes the logs sit at their limit and clients wait for cleaning. Chores run one at a
-  time, at 14 µs a write, and each needs a turn of the executor. Whether that or the shared disk
-  binds first has not been separated.
+- Over ten minutes the rate holds, and p99 does not: [cleaning-at-the-peak](cleaning-at-the-peak.md).
 - The nodes take more than the 10 cores aimed for: [cpu](cpu.md).

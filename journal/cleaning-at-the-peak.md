@@ -109,7 +109,7 @@ The most that `du` showed, twice a second, with 130,000 records of which 100 are
 
 The ten-minute run reached 1,868 MiB of 1,907. So the slack then went from a twentieth to a
 fourteenth, which the fuller log allows without single inserts causing cleaning. And spare files are
-now reused newest first: taken in turn, a surplus never expired.
+now reused newest first: taken in turn, a surplus never expired. Neither change was measured at full size.
 
 ## What to try next
 

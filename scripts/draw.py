@@ -68,6 +68,7 @@ def draw_failover():
         rate.set(title=f"The {experiment.replace(' ', ' is ')} in the fourth second", ylim=(0, 80))
         latency.axhline(50, color="black", linestyle=":", linewidth=1)
         latency.set(xlabel="seconds", yscale="log", ylim=(20, TOP_MS))
+        latency.minorticks_off()
     grid[0, 0].set(ylabel="thousand writes/s done")
     grid[1, 0].set(ylabel="p99, ms")
     grid[1, 0].set_yticks([20, 50, 200, TOP_MS], ["20", "50", "200", "worse, or\nfailed"])

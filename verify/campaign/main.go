@@ -6,6 +6,7 @@
 package main
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"os"
@@ -54,7 +55,7 @@ func main() {
 		// Modes alternate, so two runs with consecutive seeds put every round through both.
 		sharing := []string{"ssms", "shamir"}[(*seed+uint64(number))%2]
 		options := r.layout
-		options.Sharing, options.Load, options.Seed = sharing, weight, *seed<<16+uint64(number)
+		options.Sharing, options.Load, options.Seed = sharing, cmp.Or(options.Load, weight), *seed<<16+uint64(number)
 		if !wanted.MatchString(r.name()) {
 			continue
 		}

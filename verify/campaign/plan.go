@@ -19,7 +19,7 @@ type round struct {
 	part     string
 	number   int
 	episodes []episode
-	layout   trial.Options // its shards and spares
+	layout   trial.Options // its shards and spares, and any tuning or load of its own
 }
 
 const episodesPerRound = 15

@@ -4,8 +4,10 @@ package main
 
 import (
 	"slices"
+	"time"
 
 	"blindlog/verify/cluster"
+	"blindlog/verify/load"
 	"blindlog/verify/sharded"
 	"blindlog/verify/trial"
 )
@@ -36,7 +38,24 @@ func shardedRounds(shards, soakFaults int) (rounds []round) {
 	}
 	add("power-cuts", 0, pool, growThrough(sharded.PowerCut))
 	add("interruptions", 0, pool, growThrough(sharded.Interruptions))
+	// All history is kept, so the load is lighter, to fit on a disk.
+	watched := trial.Options{Spares: true, Tuning: map[string]any{"history_bytes": "4GiB"}, Load: load.Options{Teams: 2, Pause: 30 * time.Millisecond}}
+	add("watched-moves", 0, watched, watchedMoves())
+	for number := range 1 + soakFaults/soakFaultsPerMoves/4 {
+		add("watched-moves", 1+number, watched, func(t *trial.Trial) { watchedMoves(troubles(t)...)(t) })
+	}
 	return rounds
+}
+
+// Keepers gain seats and lose them, and at last three have none, under watches that stay put.
+func watchedMoves(troubles ...sharded.Trouble) episode {
+	return func(t *trial.Trial) {
+		sharded.Enlarge(t)
+		sharded.WhileWatching(t, func() {
+			sharded.Rebalance(t, nil, troubles[:len(troubles)/2]...)
+			sharded.Rebalance(t, t.Pick(3, t.Keepers()), troubles[len(troubles)/2:]...)
+		})
+	}
 }
 
 func nesting(episodes ...episode) episode {

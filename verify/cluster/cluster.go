@@ -43,6 +43,7 @@ type Cluster struct {
 	// Only with shards.
 	Spares   Nodes // not in cluster.toml yet
 	Operator *Node // runs the commands that change the cluster
+	seats    int
 
 	ports  *portBlock
 	relays []*relay

@@ -69,7 +69,7 @@ func (c *Cluster) addSpareKeeper() error {
 
 // configurePool gives each node its own copy of the operator's cluster.toml.
 func (c *Cluster) configurePool(options Options, config map[string]any, text string) error {
-	c.Operator = &Node{Name: "operator", dir: c.Dir}
+	c.Operator, c.seats = &Node{Name: "operator", dir: c.Dir}, 10*options.Shards
 	for i, n := range c.Nodes {
 		n.dir, n.storesConfig = c.Dir, true
 		if options.Spares {
@@ -171,11 +171,18 @@ func (c *Cluster) BeginOperating(arguments ...string) error {
 	return Nodes{c.Operator}.Start()
 }
 
-// AwaitOperator requires the command under way to end with success. Patience is for each move.
+// AwaitOperator requires the command under way to end with success. Patience is for each move,
+// and there may be no more moves than seats.
 func (c *Cluster) AwaitOperator() error {
-	for moves, deadline := -1, time.Now(); c.Operator.Running(); time.Sleep(50 * time.Millisecond) {
+	movesSoFar := func() int {
 		log, _ := os.ReadFile(c.Operator.Log())
-		if done := bytes.Count(log, []byte("has moved")); done > moves {
+		return bytes.Count(log, []byte("has moved"))
+	}
+	before := movesSoFar()
+	for moves, deadline := -1, time.Now(); c.Operator.Running(); time.Sleep(50 * time.Millisecond) {
+		if done := movesSoFar() - before; done > c.seats {
+			return fmt.Errorf("%v has made %d moves among %d seats; see %s", c.Operator.command, done, c.seats, c.Operator.Log())
+		} else if done > moves {
 			moves, deadline = done, time.Now().Add(Patience)
 		} else if time.Now().After(deadline) {
 			return fmt.Errorf("%v made no progress in %v; see %s", c.Operator.command, Patience, c.Operator.Log())

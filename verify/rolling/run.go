@@ -64,6 +64,7 @@ func restartOne(t *trial.Trial, node *cluster.Node, signal syscall.Signal) resta
 	r.exit = t.Load.Now() - began
 	t.Require(!leads || timesLogged(t, node, "handing over") > handovers, "%s left without handing over", node)
 	t.Work(t.Keepers().Except(node))
+	t.AwaitEveryClient() // those that were the stopped keeper's too, since they roam
 	t.Revive(cluster.Nodes{node})
 	t.Must(t.AwaitHealthy())
 	t.Work(t.Keepers())

@@ -240,6 +240,11 @@ func (t *Trial) Work(keepers cluster.Nodes) {
 	t.probeAll(keepers)
 }
 
+// AwaitEveryClient is Work for roaming clients, who must get on even while some keeper is down.
+func (t *Trial) AwaitEveryClient() {
+	t.Must(t.Load.AwaitSaves(t.indexes(t.keepers), 60, cluster.Patience))
+}
+
 // ExpectService requires writes to resume through each of the keepers, and to go on.
 func (t *Trial) ExpectService(keepers cluster.Nodes) {
 	t.Note("expecting writes to resume through %v", keepers)

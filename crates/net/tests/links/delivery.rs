@@ -72,7 +72,12 @@ async fn a_queue_never_passes_its_bound() {
     let (sender, mut events) = fixture.connect("keeper-a1", "acceptor-1").await;
     // The runtime has one thread, so nothing is written meanwhile.
     let large = parcel(1, 1 << 20);
-    (0..256).for_each(|_| sender.send(large.clone()));
+    (0..255).for_each(|_| sender.send(large.clone()));
+    assert!(!large.contents.is_unique(), "the queue should hold them");
+    for _ in 255..1000 {
+        sender.send(large.clone());
+        assert!(large.contents.is_unique(), "the queue holds on past its bound");
+    }
     assert_eq!(events.recv().await, Some(Event::Disconnected));
     assert_eq!(events.recv().await, Some(Event::Connected));
     sender.send(parcel(2, 10));

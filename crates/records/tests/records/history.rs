@@ -42,10 +42,21 @@ fn history_stays_at_its_size_under_full_batches() {
     for _ in 0..20 {
         rig.write_all((0..4000).map(|n| put(n % 50, vec![0; 61])));
         let versions = rig.rows() - 1 - 2 * 50;
-        assert!((4500..=5500).contains(&versions), "{versions} past versions of 100 bytes");
+        assert!((4900..=5100).contains(&versions), "{versions} past versions of 100 bytes");
     }
-    assert_eq!(rig.value_at("7", rig.revision() - 5500), Err(Rejection::Compacted));
-    assert!(rig.value_at("7", rig.revision() - 4500).unwrap().is_some());
+    assert_eq!(rig.value_at("7", rig.revision() - 5100), Err(Rejection::Compacted));
+    assert!(rig.value_at("7", rig.revision() - 4900).unwrap().is_some());
+}
+
+#[test]
+fn history_smaller_than_a_batch_is_that_one_batch() {
+    let mut rig = Rig::new(Retention { bytes: 100_000, ..FOREVER });
+    for _ in 0..20 {
+        rig.write_all((0..4000).map(|n| put(n % 50, vec![0; 61])));
+        let versions = rig.rows() - 1 - 2 * 50;
+        assert!((900..=4100).contains(&versions), "{versions} past versions of 100 bytes");
+    }
+    assert_eq!(rig.value_at("7", rig.revision() - 4100), Err(Rejection::Compacted));
 }
 
 #[test]

@@ -55,7 +55,7 @@ and 1,880 requests timed out meanwhile, nearly all reads, instead of being refus
 ## Unchecked
 
 Every commit after 876bd6d, including two changes to cleaning; and what
-[verify/PROMISES.md](../verify/PROMISES.md#not-checked-here) lists.
+[verify/PROMISES.md](../verify/PROMISES.md#checked-nowhere) lists.
 
 ## Again, after the last fixes
 

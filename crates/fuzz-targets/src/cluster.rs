@@ -112,6 +112,7 @@ impl Scene {
             keepers: 3,
             cluster: CLUSTER.id,
             shard: ShardId(0),
+            is_only_shard: false,
             inherited_slots: Slot(0),
             quorums: CLUSTER.quorums(),
             dealer: Arc::new(fixture::dealer()),

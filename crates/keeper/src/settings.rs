@@ -15,6 +15,7 @@ pub struct Settings {
     pub keepers: usize,
     pub cluster: ClusterId,
     pub shard: ShardId,
+    pub is_only_shard: bool,
     pub inherited_slots: Slot,
     pub quorums: Quorums,
     pub dealer: Arc<Dealer>,
@@ -29,9 +30,10 @@ impl Settings {
     }
 
     /// Well over a failover. Once an outage has lasted this long, requests are refused at once:
-    /// while they wait they hold streams and memory that other shards' requests need.
+    /// while they wait they hold streams and memory that other shards' requests need. With no
+    /// other, they may as well wait: the outage may end in time.
     pub(crate) fn patience(&self) -> Duration {
-        self.tuning.election_timeout * 3
+        if self.is_only_shard { Duration::MAX } else { self.tuning.election_timeout * 3 }
     }
 
     pub(crate) fn keeper_ids(&self) -> impl Iterator<Item = KeeperId> + use<> {

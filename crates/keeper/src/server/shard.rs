@@ -39,6 +39,7 @@ pub(super) fn settings(
         keepers: cluster.shard(shard).keepers.len(),
         cluster: cluster.id,
         shard,
+        is_only_shard: cluster.shards().len() == 1,
         inherited_slots: cluster.inherited_slots(shard),
         quorums: cluster.quorums(),
         dealer,

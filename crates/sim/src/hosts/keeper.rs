@@ -206,6 +206,7 @@ impl KeeperHost {
             keepers: scenario.keepers,
             cluster: CLUSTER,
             shard: scenario.shard,
+            is_only_shard: false,
             inherited_slots: Slot(0),
             quorums: scenario.quorums,
             dealer: Arc::new(Dealer::new(scenario.sharing, scenario.quorums)),

@@ -50,10 +50,14 @@ func shardedRounds(shards, soakFaults int) (rounds []round) {
 // Keepers gain seats and lose them, and at last three have none, under watches that stay put.
 func watchedMoves(troubles ...sharded.Trouble) episode {
 	return func(t *trial.Trial) {
+		var drained cluster.Nodes // one of each pair of twins, so that its zone has a keeper to take over
+		for i, keeper := range t.Keepers() {
+			drained = drained.And(trial.OneOf(t, cluster.Nodes{keeper, t.Spares.Keepers()[i]}))
+		}
 		sharded.Enlarge(t)
 		sharded.WhileWatching(t, func() {
 			sharded.Rebalance(t, nil, troubles[:len(troubles)/2]...)
-			sharded.Rebalance(t, t.Pick(3, t.Keepers()), troubles[len(troubles)/2:]...)
+			sharded.Rebalance(t, drained, troubles[len(troubles)/2:]...)
 		})
 	}
 }

@@ -14,7 +14,7 @@ import (
 const (
 	// Below the ports that the kernel hands to outgoing connections, one of which could
 	// otherwise take a node's port while the node is down. $BLINDLOG_PORTS overrides it.
-	defaultPorts = "24000-27999"
+	defaultPorts = "24000-31999"
 	blockSize    = 500 // what `blindlog dev` may use
 )
 

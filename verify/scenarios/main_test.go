@@ -15,9 +15,9 @@ import (
 	"blindlog/verify/trial"
 )
 
-// A scenario mostly waits, so even two cores run four. More than eight would queue for ports.
+// A scenario mostly waits, so even two cores run four. Twelve leave ports for other packages.
 func TestMain(m *testing.M) {
-	_ = flag.Set("test.parallel", strconv.Itoa(min(8, 2*runtime.NumCPU()))) // only a default
+	_ = flag.Set("test.parallel", strconv.Itoa(max(min(8, 2*runtime.NumCPU()), min(12, runtime.NumCPU()/2)))) // only a default
 	os.Exit(m.Run())
 }
 

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use config::Cluster;
@@ -27,6 +27,8 @@ pub(super) use messages::{Seats, Standing};
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Enough to learn who has taken over a seat. A call that waits holds up its client's connection.
 const ATTEMPTS_MAX: usize = 6;
+/// With none of a shard's keepers in reach for this long, its calls no longer wait for one.
+const OUTAGE_AFTER: Duration = Duration::from_secs(1);
 /// A keeper that keeps restarting must not be handed shards each time.
 const STEADY_AFTER: Duration = Duration::from_secs(2);
 
@@ -37,6 +39,7 @@ pub type Answerer =
 #[derive(Default)]
 pub(super) struct Switchboard {
     remotes: RwLock<HashMap<String, Arc<Remote>>>,
+    out_of_reach_since: RwLock<HashMap<ShardId, Instant>>,
     pub answerer: OnceLock<Answerer>,
 }
 
@@ -90,8 +93,23 @@ impl Switchboard {
                 });
                 remote.questions.sender.send(Call::Poll);
             }
+            self.note_outages(&cluster);
             tokio::time::sleep(POLL_INTERVAL).await;
         }
+    }
+
+    fn note_outages(&self, cluster: &Cluster) {
+        let mut since = self.out_of_reach_since.write();
+        for shard in cluster.shards() {
+            match self.best(cluster, shard.id) {
+                Some(_) => _ = since.remove(&shard.id),
+                None => _ = since.entry(shard.id).or_insert_with(Instant::now),
+            }
+        }
+    }
+
+    fn is_outage(&self, shard: ShardId) -> bool {
+        self.out_of_reach_since.read().get(&shard).is_some_and(|it| it.elapsed() > OUTAGE_AFTER)
     }
 
     /// A write that is on its way here when the process ends has an unknown outcome. So once this
@@ -122,6 +140,8 @@ impl Switchboard {
                     (None, Kind::Write) => return Err(Refusal::TimedOut),
                     (None, Kind::Question) | (Some(Outcome::NotHere), _) => {}
                 }
+            } else if self.is_outage(shard) {
+                break;
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }

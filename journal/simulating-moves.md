@@ -40,7 +40,10 @@ they gave stale reads at seeds 84 and 59.
 
 Shards share machines and nothing else. So every fourth seed runs two worlds in step: a crash,
 pause, cut or lost disk in one strikes the same machine in the other, and one in fifty messages to
-or from an acceptor is also delivered in the wrong shard. That found nothing. A lost disk that the
+or from an acceptor is also delivered in the wrong shard. That found nothing in 50,000 seeds. An
+independent check then ran 170,000, and five failed: a Prepare strayed, its Promise strayed back, and
+the keeper believed another log's commit point. A real link is bound to one shard, so no message can
+stray there, but a Promise now names its shard all the same. A lost disk that the
 other shard's budget has no room for is only a crash there. Messages between keepers never stray, and
 forwarding, branches and ranges over several shards are not simulated at all.
 

@@ -121,6 +121,8 @@ impl Keeper {
             Input::FromAcceptor(from, Reply::Probed(probed)) => {
                 self.election.handle_probed(from, probed, now);
             }
+            // Its commit point is another log's.
+            Input::FromAcceptor(_, Reply::Promise(it)) if it.shard != self.settings.shard => {}
             Input::FromAcceptor(from, reply) => {
                 if let Some(term) = &mut self.term {
                     term.handle_reply(from, reply, now);

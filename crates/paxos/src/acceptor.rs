@@ -157,6 +157,7 @@ impl Acceptor {
             writes.push(Write::Ledger(self.ledger.clone()));
         }
         let promise = Promise {
+            shard: self.seat.shard,
             session: self.session(),
             attempt: prepare.attempt,
             proven: self.proven,

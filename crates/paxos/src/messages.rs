@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, DealingId, Incarnation, Ledger, Roster, Round, Share, Slot};
+use crate::{Ballot, DealingId, Incarnation, Ledger, Roster, Round, ShardId, Share, Slot};
 
 /// One ballot's conversation with one incarnation of an acceptor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -66,6 +66,8 @@ pub struct Prepare {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Promise {
+    /// All other replies belong to the session that this opens, so no other needs to say it.
+    pub shard: ShardId,
     pub session: Session,
     pub attempt: u64,
     /// Whether a leader has admitted this incarnation. If not, its disk may be old or empty.

@@ -1,0 +1,79 @@
+# The last check
+
+An independent check of a4f9453, repeated after the fixes that it led to, on up to 48 VMs of 8 cores.
+Each ran its own share of the rounds, two or three light ones or one heavy one at a time, with folders
+on disk. No failed round was run again unchanged. On real processes nothing gave a wrong answer, lost
+a write or leaked. **Three failures led to changes in the system, and one to a change in the simulator.**
+
+    go run ./campaign -seed 2 -soak 1000                 # split over the VMs with -only
+    go run ./campaign -seed 2 -soak 300 -shards 4
+    go run ./campaign -seed 1 -soak 1000 -heavy -only '^(soak/6[0-3]|leader-and-two/0)$'
+
+| commit | campaign | rounds | failed | faults | requests | slowest resumption |
+|---|---|--:|--:|--:|--:|--:|
+| a4f9453 | one shard, all of it | 81 | 0 | 2,809 | 3,825,690 | 1.8 s |
+| | four shards, all of it | 62 | 2, by the round's own mistake | 1,958 | 5,276,462 | 3.9 s |
+| | heavy: the five that [once failed](fault-campaign.md) | 5 | 0 | 167 | 3,686,087 | 1.8 s |
+| | heavy, four shards | 4 | 0 | 113 | 3,966,385 | 2.0 s |
+| c853203 | one shard, all of it | 81 | 0 | 2,797 | 3,795,160 | 2.4 s |
+| | four shards, all of it; seed 3, but 2 for `watched-moves` | 62 | 0 | 1,924 | 5,326,517 | 3.7 s |
+| | heavy: the same five | 5 | 0 | 157 | 3,559,379 | 1.8 s |
+| | heavy, four shards; seed 3 | 14 | **1** | 459 | 17,001,938 | 3.6 s |
+| **bee8bde** | one shard, all of it | 81 | 0 | 2,828 | 3,498,724 | 2.4 s |
+| | four shards, all of it | 62 | 0 | 2,010 | 4,865,847 | 4.0 s |
+| | heavy: the same five | 5 | 0 | 157 | 4,099,162 | 1.8 s |
+| | heavy, four shards, with the round that had failed | 4 | 0 | 87 | 4,299,211 | 2.0 s |
+
+The secrecy audit and [a million seeds](../docs/safeguards.md#how-often-the-rare-paths-are-reached)
+with fixed seating passed at a4f9453 and at bee8bde. `go run ./rolling` passed at all three commits:
+its slowest write took 166 ms, and 413 ms with `-shards 4`. Before bee8bde, 85 more rounds passed on
+a trial of the fix in d4c339f.
+
+## What failed
+
+- **`go run ./failover`, at a4f9453.** A keeper that had been cut off for seconds refused a write just
+  as its links came back, where it used to wait. The system was changed, not the test: since c853203
+  requests wait again if there is only one shard. Writes then resumed in 1.7 s, and in 1.4 s at bee8bde.
+- **`sim --seating moving`, at seeds 48967, 52523, 75303, 150523 and 187195**, which ended five of ten
+  runs of 25,000. In each, a Prepare strayed to an acceptor's other shard, and that shard's promise
+  strayed back. Neither names its shard, so the keeper believed a foreign commit point or trim point.
+  A real link is bound to one shard by its hello, so it takes an acceptor that lies about its votes,
+  which [the threat model](../docs/threat-model.md#what-one-provider-can-do-by-lying-about-its-votes) leaves out.
+  Keeping promises from straying passed 500,000 seeds, but made the simulator kinder, and was dropped.
+  Instead a promise names its shard, since bee8bde.
+- **`stuck-shard` under `-heavy`, at c853203.** With all three keepers of two shards dead, a healthy
+  shard gave 74 answers in 90 s on the same connection. Each call to a dead shard waited 300 ms for a
+  keeper to appear, however long the outage, and held one of the connection's 256 streams meanwhile.
+  That may also be [the unexplained failure](sharded-campaign.md) of this round before.
+  Since d4c339f such calls are refused at once after a second, and the round passes unchanged.
+- **Moving seed 319959, at bee8bde**, alone in 500,000: "a sound disk lost a share". Rot had flipped
+  the very same bit twice. The simulator took the disk for sound, while the acceptor rightly still
+  listed the slot as damaged. Once the simulator's `is_whole` also asks the acceptor, all 500,000 pass.
+
+## What was missing
+
+With shards no watch can cover all keys, so the only watchers were those that change keeper every
+0.7 s. A watch that fell silent or was cancelled when its seat moved would have passed. The rounds
+`watched-moves` now keep one open at every keeper in every shard. As first written they could drain
+both keepers of a zone, which `rebalance` rightly refused in two rounds; those passed once that was mended.
+[verify/PROMISES.md](../verify/PROMISES.md#checked-nowhere) lists what still has no check.
+
+## Tests that their authors had changed
+
+| change | as strict as before? |
+|---|---|
+| `a_queue_never_passes_its_bound` lost its look at the queue | No: nothing was sent past the bound. Restored, by counting references to the bytes. |
+| `history_stays_at_its_size_under_full_batches`, five times larger | No: so was its tolerance, and history smaller than a batch went untested. Both restored; the latter may now keep one whole batch. |
+| `rolling` no longer probes a stopped keeper | No: it also stopped waiting for a third of the clients. Restored. |
+| `AwaitOperator` wants a move every 90 s, not all in 90 or 180 s | **No.** It would have let seats move for ever, which it now forbids. And load was not why the old limit failed: on an idle VM, with one machine silent, the first drain of `ghosts/1` took 147 s. Moves take 1 s when all answer. No document promises a time, so the limit stays loose. |
+| `ranges` at depth 1 dropped | It had never started. Depth 1 is unchecked. |
+| The simulator's keeper keeps writes across a start-over | Stricter: their answers are now judged. |
+| The audit's tap relays layouts; `any_three_rebuild` by shard; idle nodes not awaited | Yes. It records each hello before rewriting it, and a leak planted in one is caught. |
+| `replace`'s message for a stale file; a keeper may now ask for status | Yes: the same refusal, and an intended right. |
+| Store, records and fuzz rigs moved to `Sifter` | Yes. The four cleaning mutants are still caught, and so is `resend-on-silence`. |
+
+## Not run
+
+The other mutants, the long model check, the fuzzers and the measurements. Nothing here crossed a
+real network or cut power: [power-loss](power-loss.md) did, at an earlier commit. The simulator always
+refuses early in an outage, as with several shards, so it does not cover c853203's wait.

@@ -199,11 +199,13 @@ impl AcceptorHost {
     }
 
     /// Whether it is proven, and its disk holds every vote that it believes it has cast.
+    /// Damage that it has seen counts until it is mended, even if more rot flips the bit back.
     pub fn is_whole(&self) -> bool {
-        let Some(Process { rules, queue, .. }) = &self.process else { return false };
+        let Some(Process { rules, storage, queue, .. }) = &self.process else { return false };
         let chain = rules.ledger().chain();
         rules.is_proven()
             && queue.is_empty()
+            && storage.shelf().damaged_slots() == 0
             && Contents::read(self.machine.disk.clone()).is_ok_and(|contents| {
                 let fetched = contents.shelf.fetch(chain.start()..chain.end()).expect("reads work");
                 contents.ledger.promised() == rules.ledger().promised()

@@ -52,6 +52,8 @@ missed**: 6 seconds of the 600 met it. The median second had p99 88 ms in the fi
 in the last five, under the same load. Short runs do not show the change to lower p99. Offered
 50,000 writes/s, it did 44,300 (with segments of 32 MiB).
 
+Two later runs of ten minutes had p99 46 and 100 ms; [docs/performance.md](../docs/performance.md) has them.
+
 **Cleaning adds 0.73 bytes for each byte saved** under this load. Over the ten minutes the acceptors
 wrote 1,336 MB/s, or 0.58 each per byte saved. By that factor the leader sends 5.9 and not 3.4, which
 is 15 Gbit/s: with cleaning, the peak does not fit a link of 10.
@@ -109,7 +111,8 @@ The most that `du` showed, twice a second, with 130,000 records of which 100 are
 
 The ten-minute run reached 1,868 MiB of 1,907. So the slack then went from a twentieth to a
 fourteenth, which the fuller log allows without single inserts causing cleaning. And spare files are
-now reused newest first: taken in turn, a surplus never expired. Neither change was measured at full size.
+now reused newest first: taken in turn, a surplus never expired. With both, at bee8bde, the
+first load reached 1,853 and 628 MiB, and ten minutes of the peak 1,789 and 604.
 
 ## What to try next
 

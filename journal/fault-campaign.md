@@ -91,7 +91,7 @@ keeper's mailbox, with the same seed and limits. The VM's load average was 150 t
 | soak/61 | memory | passed | 31 | 1,046,149 | 155 MB | 301 MB |
 | soak/63 | memory | passed | 38 | 307,333 | 130 MB | 252 MB |
 
-**soak/62 has yet to finish with the fix.** No wait had run out when time did, but its history was
+**soak/62 did not finish here with the fix.** It has since [passed, with the other four](last-check.md). No wait had run out when time did, but its history was
 never checked. It had passed at fb5a502, without the fix, on a quieter machine, so a pass alone would
 prove little. The brake was applied once each in leader-and-two/0, soak/62 and soak/63, and each time
 the node was back within 7 s.
@@ -113,7 +113,7 @@ the floor to 4 MiB, and against twice the live bytes alone, folders did overshoo
 - Twice, just after another keeper started over, it reached 2.9 and 3.4 times, with under 100 MB
   alive. A keeper holds trimmed log for 3.5 s for such a follower (`Followers::grace`), and the
   segments did shrink within seconds. The folder stayed large for up to a minute, probably because
-  those files went on circulating as spares. This is **not fixed**, and at 40,000 writes a second
+  those files went on circulating as spares. They now expire, but the peak is **not fixed**, and at 40,000 writes a second
   3.5 s of log is over 1 GB.
 - An acceptor's reached 2.1 times, with `shamir`.
 

@@ -34,16 +34,33 @@ pub struct Publisher {
 }
 
 impl Reach {
-    async fn await_keepers<'a>(&self, cluster: &'a Cluster) -> Result<Census<'a>> {
+    /// Also returns the file in force, without which an edit could not be checked.
+    async fn await_keepers<'a>(
+        &self,
+        cluster: &'a Cluster,
+    ) -> Result<(Census<'a>, Option<Cluster>)> {
         let seated = BTreeSet::from_iter(cluster.shards().iter().flat_map(|it| &it.keepers));
         let (began, mut has_said) = (Instant::now(), false);
         loop {
             let census = Census::take(cluster).await;
             census.check_own_certificate()?;
             let heard = seated.iter().filter(|name| census.answer_of(name).said.is_ok()).count();
+            let in_force = match census.best_informed() {
+                Some((_, keeper)) => Some(net::fetch_layout(cluster, keeper).await),
+                None => None,
+            };
             let patience = match *self {
                 Self::Majority(patience) if 2 * heard <= seated.len() => patience,
-                _ => return Ok(census),
+                Self::Majority(patience)
+                    if began.elapsed() < patience && matches!(in_force, Some(Err(_))) =>
+                {
+                    tokio::time::sleep(RETRY_PAUSE).await;
+                    continue;
+                }
+                _ => {
+                    let unfetched = "cannot get the file in force; nothing was changed";
+                    return Ok((census, in_force.transpose().context(unfetched)?));
+                }
             };
             ensure!(
                 began.elapsed() < patience,
@@ -71,7 +88,7 @@ impl Publisher {
         }
 
         let cluster = Cluster::load(config)?;
-        let census = reach.await_keepers(&cluster).await?;
+        let (census, in_force) = reach.await_keepers(&cluster).await?;
         let (ours, latest) = (cluster.edition, census.best_informed());
         if let Some((edition, keeper)) = latest.filter(|(edition, _)| *edition > ours) {
             bail!(
@@ -87,10 +104,6 @@ impl Publisher {
                 name = other.node.name
             );
         }
-        let in_force = match latest {
-            Some((_, keeper)) => net::fetch_layout(&cluster, keeper).await.ok(),
-            None => None,
-        };
         Ok(Self { in_force, _lock })
     }
 

@@ -77,3 +77,10 @@ both keepers of a zone, which `rebalance` rightly refused in two rounds; those p
 The other mutants, the long model check, the fuzzers and the measurements. Nothing here crossed a
 real network or cut power: [power-loss](power-loss.md) did, at an earlier commit. The simulator always
 refuses early in an outage, as with several shards, so it does not cover c853203's wait.
+
+## One fix after it
+
+A last reading found that `apply` skipped its check of an edited file, in silence, if it could not
+fetch the keepers' copy. That check is what refuses a table reseated by hand. It now retries, and then
+refuses. An independent check then passed `moves/0`, `power-cuts/0` and `interruptions/0` (234 faults,
+341,326 requests). No test makes that fetch fail, and `rebalance` retries it for ever without saying so.

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use dealing::Entry;
 use paxos::{KeeperId, Outflow, Slot};
-use store::Snapshot;
 
 use crate::Settings;
+use crate::head_start::{HeadStart, Rescued};
 use crate::log::{Excerpt, Log, weight};
 use crate::messages::{Feed, Follow, Message};
 use crate::outbox::{Finished, Lane, Outbox, Output};
@@ -20,9 +20,7 @@ use crate::peers::Peers;
 #[derive(Default)]
 pub(crate) struct Followers {
     each: BTreeMap<KeeperId, Follower>,
-    /// Keeps trimmed entries readable until this time. A follower that starts over begins right
-    /// at the trim point, and without a head start would find it gone again, time after time.
-    grace: Option<(Snapshot, Duration)>,
+    head_start: Option<HeadStart>,
 }
 
 struct Follower {
@@ -71,7 +69,10 @@ impl Followers {
     }
 
     pub fn poll(&mut self, log: &Log, settings: &Settings, now: Duration, out: &mut Outbox) {
-        self.grace.take_if(|(_, until)| *until <= now);
+        self.head_start.take_if(|head_start| head_start.is_over(now));
+        if let Some(head_start) = &mut self.head_start {
+            head_start.poll(log, out);
+        }
         let (trim, committed) = (self.trim(log), log.committed().end());
         let silence = settings.timing().silence;
         let allowance = allowance(log, settings, now);
@@ -80,8 +81,8 @@ impl Followers {
             let subscription = follower.subscription;
             if follower.outflow.next() < trim {
                 let snapshot = log.reader().snapshot();
-                let trim = snapshot.trim();
-                self.grace.get_or_insert((snapshot, now + settings.timing().stall));
+                let (trim, until) = (snapshot.trim(), now + settings.timing().stall);
+                self.head_start.get_or_insert(HeadStart::new(snapshot, until));
                 out.send(id, Message::Feed(Feed { subscription, trim, entries: Vec::new() }));
                 return false;
             }
@@ -92,11 +93,11 @@ impl Followers {
                 match log.excerpt(follower.outflow.next(), committed) {
                     Excerpt::InMemory(entries) => follower.send(id, entries, trim, now, out),
                     _ if !follower.pace.permits(allowance) => break,
-                    Excerpt::Stored { snapshot, first } => {
+                    stored @ Excerpt::Stored { first, .. } => {
                         follower.loading = true;
-                        let snapshot = self.grace.clone().map_or(snapshot, |(older, _)| older);
+                        let older = self.head_start.as_ref().map_or(stored, |it| it.excerpt(first));
                         out.run(Lane::Any, move || {
-                            let entries = Excerpt::Stored { snapshot, first }.load()?;
+                            let entries = older.load()?;
                             Ok(Finished::Feed(Loaded { follower: id, subscription, entries }))
                         });
                     }
@@ -127,6 +128,12 @@ impl Followers {
         }
     }
 
+    pub fn keep(&mut self, rescued: Rescued, settings: &Settings) {
+        if let Some(head_start) = &mut self.head_start {
+            head_start.finish(rescued, settings);
+        }
+    }
+
     /// Whether every follower has gone elsewhere. One that has not speaks at each heartbeat.
     pub fn have_left(&self, settings: &Settings, now: Duration) -> bool {
         self.each.values().all(|follower| now - follower.heard_at > settings.timing().heartbeat * 2)
@@ -134,7 +141,7 @@ impl Followers {
 
     /// The first slot that a follower can be given.
     fn trim(&self, log: &Log) -> Slot {
-        self.grace.as_ref().map_or(log.committed().start(), |(snapshot, _)| snapshot.trim())
+        self.head_start.as_ref().map_or(log.committed().start(), HeadStart::start)
     }
 }
 

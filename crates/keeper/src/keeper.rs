@@ -222,6 +222,7 @@ impl Keeper {
             (Finished::Feed(loaded), _) => {
                 self.followers.finish(loaded, &self.log, &self.settings, now, &mut self.out);
             }
+            (Finished::Rescued(rescued), _) => self.followers.keep(rescued, &self.settings),
             (Finished::Term(ballot, finished), Some(term)) if term.lead().ballot == ballot => {
                 term.finish(finished, context!(self, now));
             }

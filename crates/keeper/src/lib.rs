@@ -17,6 +17,7 @@
 
 mod desk;
 mod feed;
+mod head_start;
 mod keeper;
 mod log;
 pub mod messages;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use paxos::{AcceptorId, Ballot, KeeperId, Request, Slot};
 
 use crate::messages::{Message, Refusal, Ticket};
-use crate::{feed, log, term};
+use crate::{feed, head_start, log, term};
 
 pub enum Output {
     ToAcceptor(AcceptorId, Request),
@@ -44,6 +44,7 @@ pub struct Done(pub(crate) Result<Finished, store::Error>);
 pub(crate) enum Finished {
     Log(log::Finished),
     Feed(feed::Loaded),
+    Rescued(head_start::Rescued),
     Term(Ballot, term::Finished),
 }
 

@@ -23,8 +23,8 @@ pub struct Machine {
     pub paused_until: Duration,
     pub disk_stalled_until: Duration,
     pub clock: Clock,
-    /// Counts the processes that have run here.
-    life: u64,
+    /// Counts the processes that have run here, and the times that they started over.
+    pub life: u64,
 }
 
 #[derive(Clone, Copy, PartialEq)]

@@ -38,13 +38,64 @@ fn a_keeper_that_starts_over_is_not_outrun_by_the_trim_point() {
     story.require_service("the first start");
     story.wait(200 * MS);
 
-    let standby = (story.leader().0 + 1) % 3;
-    story.world.kill(Node::Keeper(KeeperId(standby)));
-    story.world.keepers[usize::from(standby)].wipe();
-    story.world.start(Node::Keeper(KeeperId(standby)));
+    story.wipe_a_standby();
     let since = story.world.cx.now;
     story.require_service("wiping a standby under load");
     assert!(story.world.cx.now - since < 1000 * MS, "it got there only by luck");
+}
+
+#[test]
+fn the_feeder_of_a_keeper_that_starts_over_keeps_its_disk_bound() {
+    const BOUND: u64 = 100_000;
+    let tuning = Tuning {
+        segment_bytes: 2000,
+        log_bytes_floor: BOUND,
+        history_bytes: 0,
+        ..Tuning::default()
+    };
+    let mut story = calm(tuning, |scenario| scenario.workload.pause_max = 4 * MS);
+    story.require_service("the first start");
+    let leader = usize::from(story.leader().0);
+    let status = |world: &World, index: usize| world.keepers[index].status(&world.cx).unwrap();
+    story.require("cleaning to begin", |world| status(world, leader).trim > Slot(0));
+
+    let standby = story.wipe_a_standby();
+    let (until, end) = (story.world.cx.now + 4000 * MS, status(&story.world, leader).applied);
+    let mut peak = 0;
+    while story.world.cx.now < until {
+        story.wait(MS);
+        peak = (0..3).map(|index| status(&story.world, index).disk_bytes).fold(peak, u64::max);
+    }
+    assert!(peak <= BOUND, "a keeper held {peak} bytes");
+    assert!(status(&story.world, standby).trim > end, "the whole log should have turned over");
+}
+
+#[test]
+fn a_head_start_outlasts_a_pause_unless_that_takes_too_much_memory() {
+    for (window_bytes, starts_over_again) in [(1 << 20, false), (4000, true)] {
+        let small = Tuning { segment_bytes: 600, log_bytes_floor: 0, ..Tuning::default() };
+        let tuning = Tuning { window_bytes, history_bytes: 0, ..small };
+        let mut story = calm(tuning, |scenario| {
+            scenario.keepers = 2;
+            scenario.workload.pause_max = 4 * MS;
+        });
+        story.require_service("the first start");
+        // For long enough that its last feed, and any head start, are over.
+        let standby = 1 - usize::from(story.leader().0);
+        let node = Node::Keeper(story.world.keepers[standby].id);
+        story.world.kill(node);
+        story.wait(6000 * MS);
+
+        story.world.start(node);
+        let life = |story: &Story| story.world.keepers[standby].machine.life;
+        let booted = life(&story);
+        while life(&story) == booted {
+            story.wait(MS);
+        }
+        story.world.keepers[standby].machine.paused_until = story.world.cx.now + 2000 * MS;
+        story.require_service("a pause just after starting over");
+        assert_eq!(life(&story) > booted + 1, starts_over_again);
+    }
 }
 
 #[test]
@@ -240,6 +291,14 @@ impl Story {
         (3..=7).for_each(|id| cx.cut(Node::Keeper(leader), acceptor(id), cut));
         self.world.call(usize::from(leader.0), true);
         self.wait(50 * MS);
+    }
+
+    fn wipe_a_standby(&mut self) -> usize {
+        let standby = KeeperId((self.leader().0 + 1) % 3);
+        self.world.kill(Node::Keeper(standby));
+        self.world.keepers[usize::from(standby.0)].wipe();
+        self.world.start(Node::Keeper(standby));
+        usize::from(standby.0)
     }
 
     fn kill_keepers_but(&mut self, spared: Node) {

@@ -23,7 +23,7 @@ use prost::Message;
 use store::{Draft, StateMachine, View};
 
 pub use branch::{check_range, mark_branch};
-pub use range::Budget;
+pub use range::{Budget, merge_range, names_a_revision};
 pub use rejection::{Failure, Rejection, decode_reply};
 pub use request::{Request, Span};
 pub use rows::KEY_BYTES_MAX;

@@ -55,20 +55,21 @@ impl<V: View> Reading<'_, V> {
             let Some(record) = latest.record_at(self.view, revision)? else { continue };
             count += 1;
             if choice.considers(&record) {
-                let value = choice.needs_values().then(|| self.inspect(&record)).transpose()?;
-                choice.add(Chosen { key, record, value }, self.budget.response_bytes)?;
+                let value = needs_values(request).then(|| self.inspect(&record)).transpose()?;
+                let shown = key_value(key, &record, value.unwrap_or_default());
+                choice.add(Chosen { shown, record }, self.budget.response_bytes)?;
             }
         }
         choice.settle();
         self.budget.respond(choice.bytes)?;
         let more = choice.considered > choice.limit;
-        let kvs = choice.chosen.into_iter().map(|Chosen { key, record, value }| {
-            let value = match value {
-                _ if request.keys_only => Bytes::new(),
-                Some(value) => value,
-                None => record.value(self.view)?,
-            };
-            Ok(key_value(key, &record, value))
+        let kvs = choice.chosen.into_iter().map(|Chosen { mut shown, record }| {
+            if request.keys_only {
+                shown.value = Bytes::new();
+            } else if !needs_values(request) {
+                shown.value = record.value(self.view)?;
+            }
+            Ok(shown)
         });
         let kvs = kvs.collect::<Result<_, Failure>>()?;
         Ok(RangeResponse { header: header(self.counters.revision), kvs, more, count })
@@ -97,6 +98,20 @@ impl<V: View> Reading<'_, V> {
     }
 }
 
+/// Whether it asks for a past revision, or filters by revisions.
+pub fn names_a_revision(request: &RangeRequest) -> bool {
+    request.revision > 0 || is_filtered(request)
+}
+
+/// Adds to `whole` the answer that some other keys gave to the same request.
+pub fn merge_range(whole: &mut RangeResponse, part: RangeResponse, request: &RangeRequest) {
+    whole.count += part.count;
+    whole.kvs.extend(part.kvs);
+    whole.kvs.sort_by(|a, b| order(a, b, request));
+    whole.more |= part.more || whole.kvs.len() > limit(request);
+    whole.kvs.truncate(limit(request));
+}
+
 pub fn header(revision: i64) -> Option<ResponseHeader> {
     Some(ResponseHeader { revision, ..Default::default() })
 }
@@ -123,22 +138,19 @@ struct Choice<'a> {
 }
 
 struct Chosen {
-    key: Bytes,
+    /// Its value is read early only to sort by it.
+    shown: KeyValue,
     record: Record,
-    /// Read early only to sort by it.
-    value: Option<Bytes>,
 }
 
 impl<'a> Choice<'a> {
     fn new(request: &'a RangeRequest) -> Self {
-        let limit = usize::try_from(request.limit).ok().filter(|&limit| limit > 0);
-        let limit = limit.unwrap_or(usize::MAX);
-        let is_filtered = filters(request) != [(0, 0); 2];
+        let limit = limit(request);
         let considered_max = match (request.sort_order(), request.sort_target()) {
             _ if request.count_only => 0,
             (SortOrder::None | SortOrder::Ascend, SortTarget::Key) => limit.saturating_add(1),
             // Given a target but no order, etcd sorts only the first keys. So do we.
-            (SortOrder::None, _) if !is_filtered => limit.saturating_add(1),
+            (SortOrder::None, _) if !is_filtered(request) => limit.saturating_add(1),
             _ => usize::MAX,
         };
         Self { request, limit, considered: 0, considered_max, chosen: Vec::new(), bytes: 0 }
@@ -149,10 +161,6 @@ impl<'a> Choice<'a> {
         let mut bounds = filters(self.request).into_iter().zip(revisions);
         self.considered < self.considered_max
             && bounds.all(|((min, max), revision)| min <= revision && (max == 0 || revision <= max))
-    }
-
-    fn needs_values(&self) -> bool {
-        self.request.sort_target() == SortTarget::Value
     }
 
     /// Sorts only when it holds twice what it may keep, so that each sort pays for itself.
@@ -169,36 +177,44 @@ impl<'a> Choice<'a> {
         Ok(())
     }
 
-    /// The sort is stable, so ties stay in the order of their keys.
     fn settle(&mut self) {
-        let target = self.request.sort_target();
-        match self.request.sort_order() {
-            SortOrder::Descend => self.chosen.sort_by(|a, b| b.compare(a, target)),
-            SortOrder::None | SortOrder::Ascend => self.chosen.sort_by(|a, b| a.compare(b, target)),
-        }
+        self.chosen.sort_by(|a, b| order(&a.shown, &b.shown, self.request));
         self.chosen.truncate(self.limit);
         self.bytes = self.chosen.iter().map(|chosen| self.bytes_of(chosen)).sum();
     }
 
     fn bytes_of(&self, chosen: &Chosen) -> usize {
-        let has_value = self.needs_values() || !self.request.keys_only;
+        let has_value = needs_values(self.request) || !self.request.keys_only;
         RECORD_BYTES
-            + chosen.key.len()
+            + chosen.shown.key.len()
             + usize::from(has_value) * chosen.record.facts.value_bytes as usize
     }
 }
 
-impl Chosen {
-    fn compare(&self, other: &Self, target: SortTarget) -> Ordering {
-        let (ours, theirs) = (&self.record, &other.record);
-        match target {
-            SortTarget::Key => self.key.cmp(&other.key),
-            SortTarget::Version => ours.facts.version.cmp(&theirs.facts.version),
-            SortTarget::Create => ours.facts.create_revision.cmp(&theirs.facts.create_revision),
-            SortTarget::Mod => ours.stamp.revision.cmp(&theirs.stamp.revision),
-            SortTarget::Value => self.value.cmp(&other.value),
-        }
-    }
+/// Ties are in the order of their keys, whichever way the rest goes.
+fn order(a: &KeyValue, b: &KeyValue, request: &RangeRequest) -> Ordering {
+    let ascending = match request.sort_target() {
+        SortTarget::Key => a.key.cmp(&b.key),
+        SortTarget::Version => a.version.cmp(&b.version),
+        SortTarget::Create => a.create_revision.cmp(&b.create_revision),
+        SortTarget::Mod => a.mod_revision.cmp(&b.mod_revision),
+        SortTarget::Value => a.value.cmp(&b.value),
+    };
+    let wanted =
+        if request.sort_order() == SortOrder::Descend { ascending.reverse() } else { ascending };
+    wanted.then_with(|| a.key.cmp(&b.key))
+}
+
+fn needs_values(request: &RangeRequest) -> bool {
+    request.sort_target() == SortTarget::Value
+}
+
+fn limit(request: &RangeRequest) -> usize {
+    usize::try_from(request.limit).ok().filter(|&limit| limit > 0).unwrap_or(usize::MAX)
+}
+
+fn is_filtered(request: &RangeRequest) -> bool {
+    filters(request) != [(0, 0); 2]
 }
 
 /// Bounds on the revisions of the last change and of the creation. Zero is no bound.
@@ -207,4 +223,17 @@ fn filters(request: &RangeRequest) -> [(i64, i64); 2] {
         (request.min_mod_revision, request.max_mod_revision),
         (request.min_create_revision, request.max_create_revision),
     ]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_filter_by_revision_names_one() {
+        let plain = RangeRequest { revision: -1, limit: 5, ..RangeRequest::default() };
+        assert!(!names_a_revision(&plain));
+        assert!(names_a_revision(&RangeRequest { min_mod_revision: 7, ..plain.clone() }));
+        assert!(names_a_revision(&RangeRequest { max_create_revision: 7, ..plain }));
+    }
 }

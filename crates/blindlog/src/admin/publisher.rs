@@ -40,7 +40,7 @@ impl Reach {
         cluster: &'a Cluster,
     ) -> Result<(Census<'a>, Option<Cluster>)> {
         let seated = BTreeSet::from_iter(cluster.shards().iter().flat_map(|it| &it.keepers));
-        let (began, mut has_said) = (Instant::now(), false);
+        let (began, mut said) = (Instant::now(), BTreeSet::new());
         loop {
             let census = Census::take(cluster).await;
             census.check_own_certificate()?;
@@ -49,27 +49,26 @@ impl Reach {
                 Some((_, keeper)) => Some(net::fetch_layout(cluster, keeper).await),
                 None => None,
             };
-            let patience = match *self {
-                Self::Majority(patience) if 2 * heard <= seated.len() => patience,
-                Self::Majority(patience)
-                    if began.elapsed() < patience && matches!(in_force, Some(Err(_))) =>
-                {
-                    tokio::time::sleep(RETRY_PAUSE).await;
-                    continue;
+            let wait = match (self, in_force.transpose()) {
+                (Self::Majority(patience), _) if 2 * heard <= seated.len() => {
+                    ensure!(
+                        began.elapsed() < *patience,
+                        "only {heard} of {} keepers answer, and the others may follow a later \
+                         edition; nothing was changed. See --help for how to go ahead anyway",
+                        seated.len()
+                    );
+                    "Waiting for most of the keepers to answer...".to_owned()
                 }
-                _ => {
+                (Self::Majority(patience), Err(error)) if began.elapsed() < *patience => {
+                    format!("Cannot get the file in force, and will keep trying: {error}")
+                }
+                (_, in_force) => {
                     let unfetched = "cannot get the file in force; nothing was changed";
-                    return Ok((census, in_force.transpose().context(unfetched)?));
+                    return Ok((census, in_force.context(unfetched)?));
                 }
             };
-            ensure!(
-                began.elapsed() < patience,
-                "only {heard} of {} keepers answer, and the others may follow a later edition; \
-                 nothing was changed. See --help for how to go ahead anyway",
-                seated.len()
-            );
-            if !std::mem::replace(&mut has_said, true) {
-                say("Waiting for most of the keepers to answer...");
+            if said.insert(wait.clone()) {
+                say(wait);
             }
             tokio::time::sleep(RETRY_PAUSE).await;
         }

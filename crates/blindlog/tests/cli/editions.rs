@@ -1,6 +1,7 @@
 //! Two administrators, each with a copy of `cluster.toml`.
 
 use std::fs;
+use std::time::Duration;
 
 use rustix::process::{Signal, kill_process};
 
@@ -59,4 +60,29 @@ fn a_name_that_is_used_again_does_not_revive_its_certificate() {
     apply(admin.config() + &table("auditor"));
     eventually("the name to be back", || site.status()["nodes"][0]["details"]["edition"] == 2);
     assert!(ask().is_err());
+}
+
+#[test]
+fn nothing_is_published_while_the_file_in_force_cannot_be_fetched() {
+    let (site, admin) = (Site::new(), Site::new());
+    let _dev = site.dev("");
+    fs::write(admin.path("cluster.toml"), site.config()).unwrap();
+    fs::create_dir(admin.path("pki")).unwrap();
+    let copy = |from: &str, to: &str| fs::copy(site.path(from), admin.path(to)).unwrap();
+    copy("pki/ca.pem", "pki/ca.pem");
+    // A keeper may ask for status and offer an edition, but not fetch one.
+    copy("pki/keeper-a1.pem", "pki/client.pem");
+    copy("pki/keeper-a1-key.pem", "pki/client-key.pem");
+
+    assert_refused(admin.run("apply"), "cannot get the file in force");
+    assert_eq!(admin.config(), site.config());
+    assert_eq!(site.status()["nodes"][0]["details"]["edition"], 0);
+
+    let mut rebalance = admin.spawn_into("rebalance", "said");
+    let said = || fs::read_to_string(admin.path("said")).unwrap();
+    eventually("a complaint", || said().contains("may not act as a client"));
+    // Time for several more attempts.
+    std::thread::sleep(Duration::from_secs(1));
+    assert!(rebalance.is_alive());
+    assert_eq!(said().matches("may not act as a client").count(), 1);
 }

@@ -82,6 +82,11 @@ impl Site {
         Running(self.command(words).spawn().unwrap())
     }
 
+    pub fn spawn_into(&self, words: &str, file: &str) -> Running {
+        let output = fs::File::create(self.path(file)).unwrap();
+        Running(self.command(words).stdout(output).spawn().unwrap())
+    }
+
     pub fn etcdctl(&self, words: &str) -> Result<String, String> {
         finish(self.etcdctl_command(words))
     }

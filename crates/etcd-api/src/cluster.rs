@@ -34,7 +34,8 @@ impl Api {
     }
 
     pub fn member_list(&self) -> MemberListResponse {
-        let (cluster, url) = (self.host.layout(), |address: &String| format!("https://{address}"));
+        let (cluster, url) =
+            (self.host.identity().cluster(), |address: &String| format!("https://{address}"));
         let members = cluster.keepers().map(|node| Member {
             id: member_id(&cluster, &node.name),
             name: node.name.clone(),
@@ -71,7 +72,8 @@ impl Api {
             tokio::time::timeout(STATUS_PATIENCE, self.confirmed_header(shard, quota)).await;
         let header = header.unwrap_or_else(|_| Err(errors::refused(Refusal::NoLeader)));
         let all = Vec::from_iter(keepers.values().map(keeper::Handle::status));
-        let (status, cluster) = (all.first().cloned().unwrap_or_default(), self.host.layout());
+        let (status, cluster) =
+            (all.first().cloned().unwrap_or_default(), self.host.identity().cluster());
         let leader = status.leader.and_then(|id| cluster.shard(shard).holder(Seat::Keeper(id)));
         let response = StatusResponse {
             errors: Vec::from_iter(header.as_ref().err().map(|error| error.message().to_owned())),

@@ -62,7 +62,7 @@ struct Api {
 /// that are under way, and returns.
 pub async fn serve(host: keeper::Host, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
     let gate = Gate::new(host.identity().clone());
-    let (cluster, node) = (host.layout(), host.identity().node().clone());
+    let (cluster, node) = (host.identity().cluster(), host.identity().node().clone());
     let address = node.client_listen_address().expect("every keeper has one");
     let port = TcpListener::bind(address)
         .await

@@ -23,7 +23,7 @@ pub(super) async fn keep_balanced(host: &Host) -> Infallible {
         let mut keepers = host.switchboard().steady_keepers();
         keepers.insert(own.clone(), seats_of(host));
         if let Some((shard, heir)) = next_handover(&keepers, own)
-            && let Some(Seat::Keeper(id)) = host.layout().shard(shard).seat_of(heir)
+            && let Some(Seat::Keeper(id)) = host.identity().cluster().shard(shard).seat_of(heir)
             && let Some(keeper) = host.seat(shard)
         {
             tracing::info!(%shard, "handing over to {heir}, to even out the leaders");

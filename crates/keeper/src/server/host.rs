@@ -27,7 +27,6 @@ pub struct Host(Arc<Shared>);
 
 struct Shared {
     identity: Identity,
-    layout: watch::Receiver<Arc<Cluster>>,
     shards: RwLock<BTreeMap<ShardId, Handle>>,
     switchboard: Switchboard,
     is_retired: AtomicBool,
@@ -53,7 +52,6 @@ pub async fn start<M: StateMachine>(
     let dealer = Arc::new(site_key::dealer(&cluster, &site_key::path(&cluster))?);
     let identity = Identity::load(&cluster, name)?;
     let host = Host(Arc::new(Shared {
-        layout: identity.layout(),
         shards: RwLock::default(),
         switchboard: Switchboard::default(),
         is_retired: AtomicBool::new(false),
@@ -86,7 +84,7 @@ impl Host {
     pub async fn write(&self, shard: ShardId, command: Bytes) -> WriteResult {
         match self.seat(shard) {
             Some(keeper) => keeper.write(command).await,
-            None => self.0.switchboard.write(&self.layout(), shard, command).await,
+            None => self.0.switchboard.write(&self.identity().cluster(), shard, command).await,
         }
     }
 
@@ -104,7 +102,7 @@ impl Host {
 
     /// Puts `question`, which must change nothing, to the leader of `shard`.
     pub async fn ask(&self, shard: ShardId, question: Bytes) -> WriteResult {
-        self.0.switchboard.ask(&self.layout(), shard, question).await
+        self.0.switchboard.ask(&self.identity().cluster(), shard, question).await
     }
 
     /// Says how this keeper answers what others [ask](Host::ask). Only the first call counts.
@@ -120,11 +118,6 @@ impl Host {
 
     pub fn identity(&self) -> &Identity {
         &self.0.identity
-    }
-
-    /// The configuration as it stands now.
-    pub fn layout(&self) -> Arc<Cluster> {
-        self.0.layout.borrow().clone()
     }
 
     pub fn status(&self) -> serde_json::Value {
@@ -156,7 +149,7 @@ impl Host {
     pub(super) fn seat(&self, shard: ShardId) -> Option<Handle> {
         let keeper = self.0.shards.read().get(&shard).cloned()?;
         let is_leaving =
-            self.0.layout.borrow().shard(shard).is_leaving(&self.identity().node().name);
+            self.identity().cluster().shard(shard).is_leaving(&self.identity().node().name);
         (!is_leaving).then_some(keeper)
     }
 
@@ -169,7 +162,7 @@ impl Host {
     }
 
     fn remote_ballot(&self, shard: ShardId) -> Option<u64> {
-        self.0.switchboard.leading_ballot(&self.layout(), shard)
+        self.0.switchboard.leading_ballot(&self.identity().cluster(), shard)
     }
 
     fn stop(&self, reason: String) {

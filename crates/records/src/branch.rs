@@ -27,12 +27,12 @@ pub(crate) fn mark(command: &[u8], draft: &mut Draft) -> Result<(), store::Error
 
 /// Rejects the range from `key` to `end` if it starts in a branch.
 pub fn check_range(view: &impl View, key: &[u8], end: &[u8]) -> Result<(), Failure> {
+    if end.is_empty() {
+        return Ok(());
+    }
     let length = key.iter().rposition(|&byte| byte == b'/').map_or(0, |at| at + 1);
     // No key below a longer partition than this can have been written.
-    if !end.is_empty()
-        && length < crate::KEY_BYTES_MAX
-        && view.get(&mark_branch(&key[..length]))?.is_some()
-    {
+    if length < crate::KEY_BYTES_MAX && view.get(&mark_branch(&key[..length]))?.is_some() {
         return Err(Rejection::SpansShards.into());
     }
     Ok(())
@@ -41,10 +41,15 @@ pub fn check_range(view: &impl View, key: &[u8], end: &[u8]) -> Result<(), Failu
 impl Request {
     /// A range that is `serializable` is one part of a read of every shard.
     pub(crate) fn check_branches(&self, view: &impl View) -> Result<(), Failure> {
-        match self {
-            Self::Put(_) => Ok(()),
-            Self::Range(range) if range.serializable => Ok(()),
-            _ => self.spans().iter().try_for_each(|span| check_range(view, span.key, span.end)),
+        if matches!(self, Self::Range(range) if range.serializable) {
+            return Ok(());
         }
+        let mut outcome = Ok(());
+        self.visit_spans(&mut |span| {
+            if outcome.is_ok() {
+                outcome = check_range(view, span.key, span.end);
+            }
+        });
+        outcome
     }
 }

@@ -38,11 +38,17 @@ use write::Writing;
 pub struct Records {
     retention: Retention,
     pace: Pace,
+    has_branches: bool,
 }
 
 impl Records {
     pub fn new(retention: Retention) -> Self {
-        Self { retention, pace: Pace::default() }
+        Self { retention, pace: Pace::default(), has_branches: true }
+    }
+
+    /// In a cluster that never [marks a branch](mark_branch), commands need not look for one.
+    pub fn with_branches(self, has_branches: bool) -> Self {
+        Self { has_branches, ..self }
     }
 
     fn try_execute(&self, command: Bytes, draft: &mut Draft) -> Result<Bytes, Failure> {
@@ -51,7 +57,9 @@ impl Records {
             return Ok(rejection::accept(&()));
         }
         let request = Request::decode(command)?;
-        request.check_branches(draft)?;
+        if self.has_branches {
+            request.check_branches(draft)?;
+        }
         let mut writing = Writing::begin(draft)?;
         let reply = match &request {
             Request::Range(range) => rejection::accept(&writing.range(range)?),
@@ -81,8 +89,10 @@ impl StateMachine for Records {
     fn prepare(&self, commands: &[Bytes], draft: &mut Draft) -> Result<(), store::Error> {
         let mut keys = Vec::new();
         for request in commands.iter().cloned().flat_map(Request::decode) {
-            request.list_keys(&mut keys);
+            request.visit_spans(&mut |span| keys.push(span.key.clone()));
         }
+        // A transaction tends to compare the very key that it then writes.
+        keys.dedup();
         Latest::prefetch(draft, keys.iter())
     }
 

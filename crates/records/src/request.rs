@@ -4,7 +4,6 @@
 use bytes::{Buf, Bytes};
 use etcd_proto::request_op::Request as Operation;
 use etcd_proto::{CompactionRequest, DeleteRangeRequest, PutRequest, RangeRequest, TxnRequest};
-use itertools::Itertools;
 use prost::Message;
 
 use crate::Rejection;
@@ -20,7 +19,7 @@ pub enum Request {
 
 /// One key, or with an `end` a range of them, that a request names.
 pub struct Span<'a> {
-    pub key: &'a [u8],
+    pub key: &'a Bytes,
     pub end: &'a [u8],
     pub is_put: bool,
 }
@@ -28,12 +27,19 @@ pub struct Span<'a> {
 impl Request {
     /// Of both branches and all comparisons, at any depth.
     pub fn spans(&self) -> Vec<Span<'_>> {
+        let mut spans = Vec::new();
+        self.visit_spans(&mut |span| spans.push(span));
+        spans
+    }
+
+    /// The same, without allocating.
+    pub(crate) fn visit_spans<'a>(&'a self, visit: &mut impl FnMut(Span<'a>)) {
         match self {
-            Self::Range(range) => vec![Span::of(&range.key, &range.range_end)],
-            Self::Put(put) => vec![Span::put(put)],
-            Self::DeleteRange(delete) => vec![Span::of(&delete.key, &delete.range_end)],
-            Self::Txn(txn) => spans_of(txn),
-            Self::Compact(_) => Vec::new(),
+            Self::Range(range) => visit(Span::of(&range.key, &range.range_end)),
+            Self::Put(put) => visit(Span::put(put)),
+            Self::DeleteRange(delete) => visit(Span::of(&delete.key, &delete.range_end)),
+            Self::Txn(txn) => visit_spans_of(txn, visit),
+            Self::Compact(_) => {}
         }
     }
 
@@ -78,20 +84,6 @@ impl Request {
         }
     }
 
-    /// Adds the keys that it names. Of a range that is only the first.
-    pub(crate) fn list_keys(self, keys: &mut Vec<Bytes>) {
-        match self {
-            Self::Range(range) => keys.push(range.key),
-            Self::Put(put) => keys.push(put.key),
-            Self::DeleteRange(delete) => keys.push(delete.key),
-            Self::Txn(txn) => {
-                let compared = txn.compare.iter().map(|compare| &compare.key);
-                keys.extend(compared.chain(leaves(&txn).filter_map(key_of)).dedup().cloned());
-            }
-            Self::Compact(_) => {}
-        }
-    }
-
     /// Keys and values are slices of `command`.
     pub fn decode(mut command: Bytes) -> Result<Self, Rejection> {
         let request = match command.try_get_u8() {
@@ -107,7 +99,7 @@ impl Request {
 }
 
 impl<'a> Span<'a> {
-    fn of(key: &'a [u8], end: &'a [u8]) -> Self {
+    fn of(key: &'a Bytes, end: &'a [u8]) -> Self {
         Self { key, end, is_put: false }
     }
 
@@ -116,17 +108,16 @@ impl<'a> Span<'a> {
     }
 }
 
-fn spans_of(txn: &TxnRequest) -> Vec<Span<'_>> {
-    let mut spans = Vec::from_iter(txn.compare.iter().map(|it| Span::of(&it.key, &it.range_end)));
+fn visit_spans_of<'a>(txn: &'a TxnRequest, visit: &mut impl FnMut(Span<'a>)) {
+    txn.compare.iter().for_each(|compare| visit(Span::of(&compare.key, &compare.range_end)));
     for operation in txn.success.iter().chain(&txn.failure).flat_map(|it| &it.request) {
         match operation {
-            Operation::RequestRange(range) => spans.push(Span::of(&range.key, &range.range_end)),
-            Operation::RequestPut(put) => spans.push(Span::put(put)),
-            Operation::RequestDeleteRange(it) => spans.push(Span::of(&it.key, &it.range_end)),
-            Operation::RequestTxn(inner) => spans.extend(spans_of(inner)),
+            Operation::RequestRange(range) => visit(Span::of(&range.key, &range.range_end)),
+            Operation::RequestPut(put) => visit(Span::put(put)),
+            Operation::RequestDeleteRange(it) => visit(Span::of(&it.key, &it.range_end)),
+            Operation::RequestTxn(inner) => visit_spans_of(inner, visit),
         }
     }
-    spans
 }
 
 fn command(kind: u8, request: &impl Message) -> Bytes {
@@ -150,15 +141,6 @@ fn leaves(txn: &TxnRequest) -> impl Iterator<Item = &Operation> {
             }
         }
     })
-}
-
-fn key_of(leaf: &Operation) -> Option<&Bytes> {
-    match leaf {
-        Operation::RequestRange(range) => Some(&range.key),
-        Operation::RequestPut(put) => Some(&put.key),
-        Operation::RequestDeleteRange(delete) => Some(&delete.key),
-        Operation::RequestTxn(_) => None,
-    }
 }
 
 fn returned_by(leaf: &Operation) -> usize {

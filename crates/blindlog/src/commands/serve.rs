@@ -81,7 +81,9 @@ async fn run_acceptor(cluster: Cluster, node: &Node) -> Result<()> {
 /// with the other keepers.
 async fn start_keeper(cluster: Cluster, node: &Node) -> Result<keeper::Host> {
     let retention = Retention::from(&cluster.tuning_of(node));
-    let host = keeper::start(cluster, &node.name, move || Records::new(retention)).await?;
+    let has_branches = cluster.partitioning.has_branches();
+    let records = move || Records::new(retention).with_branches(has_branches);
+    let host = keeper::start(cluster, &node.name, records).await?;
     let is_behind = |shard: &keeper::Handle| shard.status().state == keeper::State::CatchingUp;
     let began = Instant::now();
     while host.shards().values().any(is_behind) && began.elapsed() < CATCHING_UP_MAX {

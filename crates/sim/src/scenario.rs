@@ -26,6 +26,8 @@ pub enum Seating {
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub shard: ShardId,
+    /// What the keepers are told. If it is false, the others need not be simulated.
+    pub is_only_shard: bool,
     pub seating: Seating,
     pub quorums: Quorums,
     pub keepers: usize,
@@ -63,7 +65,7 @@ pub struct Workload {
 }
 
 impl Scenario {
-    pub fn draw(seating: Seating, dice: &mut Dice) -> Self {
+    pub fn draw(seating: Seating, is_only_shard: bool, dice: &mut Dice) -> Self {
         let tuning = tuning(dice);
         let timeout = tuning.election_timeout;
         let store = store::Options {
@@ -76,6 +78,7 @@ impl Scenario {
         let requests_per_timeout = dice.pick(&[3, 8, 20]);
         Self {
             shard: SHARD,
+            is_only_shard,
             seating,
             quorums: quorums(seating, dice),
             keepers: dice.pick(&[2, 3, 3, 3]),

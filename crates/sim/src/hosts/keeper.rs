@@ -206,7 +206,7 @@ impl KeeperHost {
             keepers: scenario.keepers,
             cluster: CLUSTER,
             shard: scenario.shard,
-            is_only_shard: false,
+            is_only_shard: scenario.is_only_shard,
             inherited_slots: Slot(0),
             quorums: scenario.quorums,
             dealer: Arc::new(Dealer::new(scenario.sharing, scenario.quorums)),

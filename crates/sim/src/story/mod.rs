@@ -30,8 +30,8 @@ struct Story {
 /// Returns the run's fingerprint.
 pub fn play(seed: u64, seating: Seating) -> u64 {
     let mut dice = Dice::new(seed);
-    let mut story =
-        Story { world: World::new(Scenario::draw(seating, &mut dice), dice), events: 0 };
+    let scenario = Scenario::draw(seating, seed.is_multiple_of(2), &mut dice);
+    let mut story = Story { world: World::new(scenario, dice), events: 0 };
     if seating == Seating::Moving && seed % 4 == 3 {
         let world = World::new(story.world.cx.scenario.neighbour(), Dice::new(!seed));
         let mut stories = [story, Story { world, events: 0 }];

@@ -175,6 +175,26 @@ fn requests_wait_out_a_failover_but_are_refused_at_once_in_a_long_outage() {
 }
 
 #[test]
+fn requests_to_the_only_shard_wait_for_the_end_of_a_long_outage() {
+    for down in [3, 5] {
+        let mut story = calm(Tuning::default(), |scenario| scenario.is_only_shard = true);
+        story.require_service("the first start");
+        (1..=down).for_each(|id| story.world.kill(acceptor(id)));
+        story.wait(8000 * MS);
+
+        let called_at = story.world.cx.now;
+        for keeper in 0..3 {
+            [true, false].into_iter().for_each(|is_write| story.world.call(keeper, is_write));
+        }
+        story.wait(50 * MS);
+        (1..=down).for_each(|id| story.world.start(acceptor(id)));
+        story.require("every request to succeed", |world| {
+            world.keepers.iter().all(|host| host.served == [called_at; 2])
+        });
+    }
+}
+
+#[test]
 fn a_keeper_that_is_far_behind_refuses_reads_at_once() {
     let mut story = calm(Tuning::default(), |_| {});
     story.require_service("the first start");
@@ -258,6 +278,7 @@ fn trim_while_a_keeper_is_down() -> (Story, Node, Slot) {
 pub(super) fn calm(tuning: Tuning, adjust: impl FnOnce(&mut Scenario)) -> Story {
     let mut scenario = Scenario {
         shard: SHARD,
+        is_only_shard: false,
         seating: Seating::Fixed,
         quorums: Quorums::new(7, 3, 5, 5).unwrap(),
         keepers: 3,

@@ -77,7 +77,7 @@ async fn redial<In: Message>(
     identity: Identity,
     to: Peer,
     outbox: Arc<Outbox>,
-    mut on_event: impl FnMut(Event<In>),
+    mut on_event: impl FnMut(Event<In>) + Send,
 ) {
     let mut complaints = HashSet::new();
     loop {
@@ -138,13 +138,14 @@ async fn connect(
         let has_taken = |name: &str| identity.offered.has_taken(name, table);
         table.may_call(&peer.name, cluster.quorums(), has_taken)?;
     }
-    // A crowded network shares itself out by connections, and a keeper is sent whole batches
-    // where an acceptor is sent its part.
-    let count = match (cluster.tuning.streams_per_link, peer.role, cluster.sharing) {
-        (streams @ 2.., Role::Keeper, Sharing::Ssms) => {
+    // A crowded network shares itself out by connections, as do our threads, and a keeper is sent
+    // whole batches where an acceptor is sent its part.
+    let streams = cluster.tuning.streams_per_link;
+    let count = match (peer.role, cluster.sharing) {
+        (Role::Keeper, Sharing::Ssms) => {
             streams.saturating_mul(cluster.quorums().threshold() as u8)
         }
-        (streams, ..) => streams,
+        _ => streams,
     };
     let link = rand::random();
     let shard = table.map(|table| (table.id, table.epoch));

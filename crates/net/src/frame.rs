@@ -10,37 +10,38 @@ use crate::{Error, Result};
 /// A length is only a claim. Memory past this much is taken as the bytes really arrive.
 const TRUSTED_BYTES: usize = 2 << 20;
 
-pub struct Frame {
-    header: [u8; 4],
-    pieces: Vec<Bytes>,
-}
+/// The length, and then the message's own pieces.
+pub struct Frame(Vec<Bytes>);
 
 impl Frame {
     pub const BYTES_MAX: usize = 128 << 20;
-    pub const PING: Self = Self { header: [0; 4], pieces: Vec::new() };
 
-    pub fn new(pieces: Vec<Bytes>) -> Result<Self> {
-        match pieces.iter().map(Bytes::len).sum() {
-            length @ ..=Self::BYTES_MAX => {
-                Ok(Self { header: (length as u32).to_le_bytes(), pieces })
-            }
-            length => Err(Error::TooLarge(length)),
+    pub fn new(mut pieces: Vec<Bytes>) -> Result<Self> {
+        let length = pieces.iter().map(Bytes::len).sum();
+        if length > Self::BYTES_MAX {
+            return Err(Error::TooLarge(length));
         }
+        pieces.insert(0, Bytes::copy_from_slice(&(length as u32).to_le_bytes()));
+        Ok(Self(pieces))
+    }
+
+    pub fn ping() -> Self {
+        Self::new(Vec::new()).expect("it is empty")
     }
 
     /// About how much memory the frame holds on to.
     pub fn weight(&self) -> usize {
-        u32::from_le_bytes(self.header) as usize + size_of::<Self>() + size_of_val(&*self.pieces)
+        size_of::<Self>() + self.0.iter().map(|it| size_of::<Bytes>() + it.len()).sum::<usize>()
+    }
+
+    pub fn into_pieces(self) -> Vec<Bytes> {
+        self.0
     }
 }
 
-/// Writes by reference, so that small frames share a TLS record and large ones are not gathered.
-pub async fn write(stream: &mut (impl AsyncWrite + Unpin), frames: &[Frame]) -> Result<()> {
-    let mut slices = Vec::new();
-    for frame in frames {
-        slices.push(IoSlice::new(&frame.header));
-        slices.extend(frame.pieces.iter().map(|piece| IoSlice::new(piece)));
-    }
+/// Writes by reference, so that small pieces share a TLS record and large ones are not gathered.
+pub async fn write(stream: &mut (impl AsyncWrite + Unpin), pieces: &[Bytes]) -> Result<()> {
+    let mut slices = Vec::from_iter(pieces.iter().map(|piece| IoSlice::new(piece)));
     let mut rest = &mut slices[..];
     while !rest.is_empty() {
         match stream.write_vectored(rest).await? {

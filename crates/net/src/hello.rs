@@ -93,7 +93,7 @@ fn agree<T: PartialEq + ToString>(what: &'static str, caller: T, listener: T) ->
 
 async fn write(stream: &mut (impl AsyncWrite + Unpin), value: &impl Serialize) -> Result<()> {
     let json = Bytes::from(serde_json::to_vec(value).expect("all keys are strings"));
-    frame::write(stream, &[Frame::new(vec![json])?]).await
+    frame::write(stream, &Frame::new(vec![json])?.into_pieces()).await
 }
 
 async fn read<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> Result<T> {

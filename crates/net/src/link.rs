@@ -7,8 +7,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use config::{Cluster, Node, Seats};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, BufReader};
+use tokio::io::{AsyncRead, BufReader};
 use tokio::net::TcpStream;
 
 use crate::badge::Bearer;
@@ -17,9 +19,8 @@ use crate::frame::{self, Frame};
 use crate::keyring::Proof;
 use crate::outbox::{Opened, Outbox};
 use crate::renewal::{Challenge, is_renewal};
-use crate::stripes::Stripes;
 use crate::tls::Credentials;
-use crate::{Error, Identity, Result};
+use crate::{Error, Identity, Result, stripes};
 
 pub type Socket = BufReader<TcpStream>;
 pub type Stream = tokio_rustls::TlsStream<Socket>;
@@ -73,21 +74,26 @@ impl<'a> Link<'a> {
     pub async fn run(
         self,
         streams: Vec<Stream>,
-        deliver: impl FnMut(Bytes) -> Result<()>,
+        deliver: impl FnMut(Bytes) -> Result<()> + Send,
     ) -> Error {
         let proofs = streams.iter().map(|stream| Proof::of_peer(stream.get_ref().1));
         *self.proofs.lock() =
             proofs.collect::<Result<_>>().expect("their badges have been checked");
         let challenge = Challenge::of(&streams).expect("their handshakes are over");
-        let (reader, writer) = tokio::io::split(Stripes::new(streams));
-        tokio::select! {
-            Err(error) = self.read(reader, &challenge, deliver) => error,
-            Err(error) = self.write(writer) => error,
-            error = self.ping() => error,
-            error = self.outbox.failure() => error,
-            error = self.identity.directory.until_broken(|cluster| self.check(cluster)) => error,
-            error = self.follow_keyring(&challenge) => error,
-        }
+        let (reader, writer, tasks) = stripes::split(streams);
+        let fails = |result: Result<Infallible>| result.unwrap_err();
+        // Unlike `select!`, this polls only the one that was woken. Reading would otherwise wait
+        // for a stream's lock whenever something is sent.
+        let mut duties = FuturesUnordered::from_iter([
+            self.read(reader, &challenge, deliver).map(fails).boxed(),
+            self.write(writer).map(fails).boxed(),
+            tasks.failure().boxed(),
+            self.ping().boxed(),
+            self.outbox.failure().boxed(),
+            self.identity.directory.until_broken(|cluster| self.check(cluster)).boxed(),
+            self.follow_keyring(&challenge).boxed(),
+        ]);
+        duties.next().await.expect("there are duties")
     }
 
     async fn read(
@@ -116,18 +122,18 @@ impl<'a> Link<'a> {
         }
     }
 
-    async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> Result<Infallible> {
+    async fn write(&self, mut writer: stripes::Writer) -> Result<Infallible> {
         let mut timer = FineTimer::new()?;
         loop {
             timer.sleep_until(self.outbox.next_due().await).await?;
-            frame::write(&mut writer, &self.outbox.take_due()).await?;
+            writer.write(self.outbox.take_due().into_iter().flat_map(Frame::into_pieces)).await;
         }
     }
 
     async fn ping(&self) -> Error {
         while self.silent_intervals.fetch_add(1, Relaxed) < SILENT_INTERVALS_MAX {
             tokio::time::sleep(PING_INTERVAL).await;
-            self.outbox.push(Frame::PING);
+            self.outbox.push(Frame::ping());
         }
         Error::Silent
     }

@@ -1,35 +1,64 @@
 //! One ordered byte stream, dealt in turn over several connections.
 //!
-//! A WAN often caps each TCP connection far below the link. Both ends move to the next connection
-//! after the same number of bytes, so order needs no sequence numbers, and the kernel's socket
-//! buffers keep every connection busy while one task serves them in turn.
+//! A WAN often caps each TCP connection far below the link, and one core encrypts and sends little
+//! more than a standby's feed. Both ends move to the next connection after the same number of
+//! bytes, so order needs no sequence numbers. Each connection is written by a task of its own.
+//! Reading costs less, and one task serves them in turn.
 
-use std::io::{self, IoSlice};
+use std::convert::Infallible;
+use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
+use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use crate::{Error, Result, frame};
 
 /// Small beside a socket's buffer, and a whole number of TLS records.
 const STRIPE_BYTES: usize = 256 << 10;
 
-pub struct Stripes<S> {
+/// How many stripes may wait for one connection: enough to keep its task busy.
+const QUEUED_STRIPES_MAX: usize = 4;
+
+pub struct Reader<S> {
     streams: Vec<S>,
-    reading: Cursor,
-    writing: Cursor,
+    cursor: Cursor,
 }
+
+pub struct Writer {
+    queues: Vec<mpsc::Sender<Vec<Bytes>>>,
+    cursor: Cursor,
+}
+
+/// The tasks that write. Dropping it ends them.
+pub struct Tasks(JoinSet<Result<Infallible>>);
 
 struct Cursor {
     stream: usize,
     bytes_left: usize,
 }
 
-impl<S> Stripes<S> {
-    /// Both ends must list the streams in the same order.
-    pub fn new(streams: Vec<S>) -> Self {
-        let start = || Cursor { stream: 0, bytes_left: STRIPE_BYTES };
-        Self { streams, reading: start(), writing: start() }
-    }
+/// Both ends must list the streams in the same order.
+pub fn split(
+    streams: Vec<impl AsyncRead + AsyncWrite + Send + 'static>,
+) -> (Reader<impl AsyncRead + Unpin>, Writer, Tasks) {
+    let mut tasks = JoinSet::new();
+    let start = |stream| {
+        let (reading, mut writing) = tokio::io::split(stream);
+        let (queue, mut stripes) = mpsc::channel::<Vec<Bytes>>(QUEUED_STRIPES_MAX);
+        tasks.spawn(async move {
+            loop {
+                frame::write(&mut writing, &stripes.recv().await.ok_or(Error::Closed)?).await?;
+            }
+        });
+        (reading, queue)
+    };
+    let (streams, queues) = streams.into_iter().map(start).unzip();
+    let cursor = || Cursor { stream: 0, bytes_left: STRIPE_BYTES };
+    (Reader { streams, cursor: cursor() }, Writer { queues, cursor: cursor() }, Tasks(tasks))
 }
 
 impl Cursor {
@@ -38,70 +67,53 @@ impl Cursor {
     }
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for Stripes<S> {
+impl<S: AsyncRead + Unpin> AsyncRead for Reader<S> {
     fn poll_read(
         self: Pin<&mut Self>,
         cx: &mut Context<'_>,
         buf: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Self { streams, reading, .. } = self.get_mut();
-        if reading.bytes_left == 0 {
-            reading.turn(streams.len());
+        let Self { streams, cursor } = self.get_mut();
+        if cursor.bytes_left == 0 {
+            cursor.turn(streams.len());
         }
-        let mut stripe = (&mut streams[reading.stream]).take(reading.bytes_left as u64);
+        let mut stripe = (&mut streams[cursor.stream]).take(cursor.bytes_left as u64);
         ready!(Pin::new(&mut stripe).poll_read(cx, buf))?;
-        reading.bytes_left = stripe.limit() as usize;
+        cursor.bytes_left = stripe.limit() as usize;
         Poll::Ready(Ok(()))
     }
 }
 
-impl<S: AsyncWrite + Unpin> AsyncWrite for Stripes<S> {
-    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, buf: &[u8]) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(cx, &[IoSlice::new(buf)])
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        slices: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        if self.writing.bytes_left == 0 {
-            // The reader will not move on without the end of this stripe, so it may not linger
-            // in a buffer while we wait for room on the next stream.
-            ready!(self.as_mut().poll_flush(cx))?;
-            let streams = self.streams.len();
-            self.writing.turn(streams);
+impl Writer {
+    pub async fn write(&mut self, pieces: impl Iterator<Item = Bytes>) {
+        let mut stripe = Vec::new();
+        for mut piece in pieces {
+            while piece.len() >= self.cursor.bytes_left {
+                stripe.push(piece.split_to(self.cursor.bytes_left));
+                self.queue(std::mem::take(&mut stripe)).await;
+                self.cursor.turn(self.queues.len());
+            }
+            self.cursor.bytes_left -= piece.len();
+            stripe.extend((!piece.is_empty()).then_some(piece));
         }
-        let Self { streams, writing, .. } = self.get_mut();
-        let stripe = prefix(slices, writing.bytes_left);
-        let written =
-            ready!(Pin::new(&mut streams[writing.stream]).poll_write_vectored(cx, &stripe))?;
-        writing.bytes_left -= written;
-        Poll::Ready(Ok(written))
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        true
-    }
-
-    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let Self { streams, writing, .. } = self.get_mut();
-        Pin::new(&mut streams[writing.stream]).poll_flush(cx)
-    }
-
-    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        for stream in &mut self.get_mut().streams {
-            ready!(Pin::new(stream).poll_shutdown(cx))?;
+        if !stripe.is_empty() {
+            self.queue(stripe).await;
         }
-        Poll::Ready(Ok(()))
+    }
+
+    /// Never returns if that connection has failed, which [`Tasks::failure`] tells.
+    async fn queue(&self, stripe: Vec<Bytes>) {
+        if self.queues[self.cursor.stream].send(stripe).await.is_err() {
+            std::future::pending().await
+        }
     }
 }
 
-fn prefix<'a>(slices: &'a [IoSlice<'_>], mut bytes: usize) -> Vec<IoSlice<'a>> {
-    let clipped = slices.iter().map_while(|slice| {
-        let taken = (bytes > 0).then(|| &slice[..slice.len().min(bytes)])?;
-        bytes -= taken.len();
-        Some(IoSlice::new(taken))
-    });
-    clipped.collect()
+impl Tasks {
+    pub async fn failure(mut self) -> Error {
+        match self.0.join_next().await {
+            Some(Ok(Err(error))) => error,
+            _ => Error::Closed,
+        }
+    }
 }

@@ -136,12 +136,17 @@ impl Trust {
 
 fn provider() -> CryptoProvider {
     use aws_lc_rs::cipher_suite::*;
-    let cipher_suites = vec![
+    let mut cipher_suites = vec![
         TLS13_AES_128_GCM_SHA256,
         TLS13_AES_256_GCM_SHA384,
         TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256,
         TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384,
     ];
+    // The same cipher. Only `ring` has code for the vector AES of processors without AVX-512.
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("vaes") && !is_x86_feature_detected!("avx512f") {
+        cipher_suites[0] = rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
+    }
     CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() }
 }
 

@@ -30,7 +30,7 @@ pub use rows::KEY_BYTES_MAX;
 pub use sweep::Retention;
 
 use range::Reading;
-use rows::{Counters, Latest};
+use rows::{Counters, Latest, Record};
 use sweep::Pace;
 use write::Writing;
 
@@ -87,13 +87,17 @@ impl StateMachine for Records {
     }
 
     fn prepare(&self, commands: &[Bytes], draft: &mut Draft) -> Result<(), store::Error> {
-        let mut keys = Vec::new();
+        let (mut keys, mut of_values) = (Vec::new(), Vec::new());
         for request in commands.iter().cloned().flat_map(Request::decode) {
-            request.visit_spans(&mut |span| keys.push(span.key.clone()));
+            request.visit_spans(&mut |span| {
+                keys.push(span.key.clone());
+                of_values.extend(span.expects_value.then(|| span.key.clone()));
+            });
         }
         // A transaction tends to compare the very key that it then writes.
         keys.dedup();
-        Latest::prefetch(draft, keys.iter())
+        Latest::prefetch(draft, keys.iter())?;
+        Record::prefetch(draft, &of_values)
     }
 
     fn housekeep(&self, draft: &mut Draft) -> Result<(), store::Error> {

@@ -63,15 +63,14 @@ impl<V: View> Reading<'_, V> {
         choice.settle();
         self.budget.respond(choice.bytes)?;
         let more = choice.considered > choice.limit;
-        let kvs = choice.chosen.into_iter().map(|Chosen { mut shown, record }| {
-            if request.keys_only {
-                shown.value = Bytes::new();
-            } else if !needs_values(request) {
-                shown.value = record.value(self.view)?;
-            }
-            Ok(shown)
-        });
-        let kvs = kvs.collect::<Result<_, Failure>>()?;
+        let (mut kvs, records): (Vec<_>, Vec<_>) =
+            choice.chosen.into_iter().map(|it| (it.shown, it.record)).unzip();
+        if request.keys_only {
+            kvs.iter_mut().for_each(|kv| kv.value = Bytes::new());
+        } else if !needs_values(request) {
+            let values = Record::values(self.view, &records)?;
+            kvs.iter_mut().zip(values).for_each(|(kv, value)| kv.value = value);
+        }
         Ok(RangeResponse { header: header(self.counters.revision), kvs, more, count })
     }
 

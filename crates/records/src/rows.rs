@@ -30,6 +30,9 @@ const VERSION: u8 = b'v';
 /// Every eighth version of a key reaches one level higher in its [`Trail`].
 const LEVEL_BITS: u32 = 3;
 
+/// About as many as a solid-state disk serves at once.
+const READS_AT_ONCE: usize = 32;
+
 /// Holds most keys and heads without allocating.
 type Buffer = SmallVec<[u8; 96]>;
 
@@ -292,7 +295,38 @@ impl Record {
     }
 
     pub fn value(&self, view: &impl View) -> Result<Bytes, Error> {
-        view.body(&view.get(&self.stamp.row_key())?.ok_or_else(inconsistent)?)
+        view.body(&self.row(view)?)
+    }
+
+    /// Like `value` for each, but those on the disk are read side by side.
+    pub fn values(view: &impl View, records: &[Self]) -> Result<Vec<Bytes>, Error> {
+        let mut values = Vec::with_capacity(records.len());
+        for records in records.chunks(READS_AT_ONCE) {
+            let rows = records.iter().map(|it| it.row(view)).collect::<Result<Vec<_>, _>>()?;
+            rows[1..].iter().for_each(|row| view.announce(row));
+            for row in &rows {
+                values.push(view.body(row)?);
+            }
+        }
+        Ok(values)
+    }
+
+    /// Has the disk begin on the present values of `keys`, whose [`Latest`] is prefetched.
+    pub fn prefetch(draft: &mut Draft, keys: &[Bytes]) -> Result<(), Error> {
+        let mut row_keys = Vec::new();
+        for key in keys {
+            let record = Latest::load(draft, key)?.and_then(|latest| latest.record());
+            row_keys.extend(record.map(|record| record.stamp.row_key()));
+        }
+        draft.prefetch(&Vec::from_iter(row_keys.iter().map(|row_key| &row_key[..])))?;
+        for row_key in &row_keys {
+            draft.get(row_key)?.inspect(|row| draft.announce(row));
+        }
+        Ok(())
+    }
+
+    fn row(&self, view: &impl View) -> Result<Row, Error> {
+        view.get(&self.stamp.row_key())?.ok_or_else(inconsistent)
     }
 }
 

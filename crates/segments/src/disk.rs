@@ -56,6 +56,9 @@ pub trait File: Send + Sync {
     /// Returns fewer than `length` bytes only if the file ends first.
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>>;
 
+    /// Begins to fetch these bytes, without waiting for them. Nothing else is read ahead.
+    fn announce(&self, _offset: u64, _length: usize) {}
+
     /// Drops these bytes from any cache, so that the next read sees what the device holds.
     fn uncache(&self, offset: u64, length: usize);
 

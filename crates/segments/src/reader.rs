@@ -38,7 +38,12 @@ struct Place {
     serial: u64,
     first: u64,
     bounds: Vec<u32>,
+    /// Where the file's last entry ends.
+    end_offset: u32,
 }
+
+/// A file, and where in it some bytes begin.
+type Part = (Arc<dyn File>, u64);
 
 impl Found {
     pub fn entries(&self) -> Range<u64> {
@@ -97,11 +102,8 @@ impl Reader {
     /// Reads part of an entry, unchecked: the caller must have a checksum of its own.
     pub fn read_part(&self, number: u64, offset: usize, length: usize) -> Result<Bytes> {
         let read = || {
-            let place = self.places(number..number.saturating_add(1), 0).next().transpose()?;
-            let part = place.and_then(|Place { file, bounds, .. }| {
-                let start = (bounds[0] as usize + HEADER_BYTES).checked_add(offset)?;
-                (start.checked_add(length)? <= bounds[1] as usize).then_some(())?;
-                file.read_at(start as u64, length).ok().filter(|part| part.len() == length)
+            let part = self.find_part(number, offset, length)?.and_then(|(file, start)| {
+                file.read_at(start, length).ok().filter(|part| part.len() == length)
             });
             Ok(part.map(Bytes::from))
         };
@@ -109,9 +111,24 @@ impl Reader {
         part.ok_or(Error::Damaged { entries: number..number + 1 })
     }
 
+    /// Has the disk begin on a part that is about to be read. Any fault is left to that read.
+    pub fn announce_part(&self, number: u64, offset: usize, length: usize) {
+        if let Ok(Some((file, start))) = self.find_part(number, offset, length) {
+            file.announce(start, length);
+        }
+    }
+
     /// Like [`Reader::salvage`], but checks what the device holds and leaves no trace in the cache.
     pub fn scrub(&self, entries: Range<u64>, bytes_max: usize) -> Result<Vec<Found>> {
         self.gather(entries, bytes_max, Cache::Avoid)
+    }
+
+    fn find_part(&self, number: u64, offset: usize, length: usize) -> Result<Option<Part>> {
+        let place = self.places(number..number.saturating_add(1), 0).next().transpose()?;
+        Ok(place.and_then(|Place { file, bounds, .. }| {
+            let start = (bounds[0] as usize + HEADER_BYTES).checked_add(offset)?;
+            (start.checked_add(length)? <= bounds[1] as usize).then_some((file, start as u64))
+        }))
     }
 
     fn gather(&self, entries: Range<u64>, bytes_max: usize, cache: Cache) -> Result<Vec<Found>> {
@@ -189,7 +206,8 @@ impl Reader {
         let first = entries.start;
         let place = move |opened: &Opened, end: u64| {
             let bounds = opened.table.bounds(first..entries.end.min(end), bytes_max)?.to_vec();
-            Some(Place { file: opened.file.clone(), serial: opened.serial, first, bounds })
+            let (file, end_offset) = (opened.file.clone(), opened.table.end_offset());
+            Some(Place { file, serial: opened.serial, first, bounds, end_offset })
         };
         let mut tried = 0;
         let mut next = move || loop {
@@ -245,8 +263,14 @@ impl Place {
     fn read(&self, cache: Cache) -> Vec<Option<Bytes>> {
         let start = self.bounds[0];
         let bytes = Bytes::from(self.file.read_at(start.into(), self.length()).unwrap_or_default());
-        if cache == Cache::Avoid {
-            self.file.uncache(start.into(), self.length());
+        let end = self.bounds[self.bounds.len() - 1];
+        match cache {
+            Cache::Avoid => self.file.uncache(start.into(), self.length()),
+            // Whoever reads whole entries goes on to the next ones.
+            Cache::Use => {
+                let rest = (self.end_offset - end) as usize;
+                self.file.announce(end.into(), rest.min(2 * self.length()));
+            }
         }
         let within = |bound: u32| bytes.len().min((bound - start) as usize);
         let decode = |(number, bounds): (u64, &[u32])| {

@@ -246,4 +246,8 @@ impl View for Draft {
             _ => self.committed.body(row),
         }
     }
+
+    fn announce(&self, row: &Row) {
+        self.committed.announce(row);
+    }
 }

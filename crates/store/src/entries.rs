@@ -103,6 +103,13 @@ impl Entries {
         (slots.start.0..).zip(run).map(|(slot, bytes)| decode(Slot(slot), bytes)).collect()
     }
 
+    pub fn announce(&self, place: Place) {
+        if place.slot < self.tail.read().start {
+            let offset = PREFIX_BYTES + place.offset as usize;
+            self.log.announce_part(place.slot.0, offset, place.len as usize);
+        }
+    }
+
     pub fn body(&self, place: Place) -> Result<Bytes> {
         let Place { slot, checksum, .. } = place;
         let (offset, len) = (place.offset as usize, place.len as usize);

@@ -86,6 +86,9 @@ pub trait View {
 
     /// The body of a row that this view returned. May read the disk.
     fn body(&self, row: &Row) -> Result<Bytes>;
+
+    /// Has the disk begin on a body that will soon be wanted, so that many are read side by side.
+    fn announce(&self, _row: &Row) {}
 }
 
 /// Keys and their rows. Ends after the first error.

@@ -127,4 +127,10 @@ impl View for Snapshot {
             Body::Logged(place) => self.shared.watch(self.shared.entries.body(*place)),
         }
     }
+
+    fn announce(&self, row: &Row) {
+        if let Body::Logged(place) = row.body {
+            self.shared.entries.announce(place);
+        }
+    }
 }

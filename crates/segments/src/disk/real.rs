@@ -5,9 +5,12 @@
 
 use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind};
+use std::num::NonZeroU64;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+
+use rustix::fs::{Advice, Mode, OFlags};
 
 use super::spares::{Spares, is_spare};
 use super::{Disk, File};
@@ -154,15 +157,16 @@ impl File for RealFile {
         Ok(bytes)
     }
 
-    #[cfg(target_os = "linux")]
-    fn uncache(&self, offset: u64, length: usize) {
-        let length = std::num::NonZeroU64::new(length as u64);
-        // Only advice: a file system without a cache to drop may refuse it.
-        let _ = rustix::fs::fadvise(&self.cached, offset, length, rustix::fs::Advice::DontNeed);
+    fn announce(&self, offset: u64, length: usize) {
+        // A length of zero would mean all the rest.
+        if length > 0 {
+            advise(&self.cached, offset, length, Advice::WillNeed);
+        }
     }
 
-    #[cfg(not(target_os = "linux"))]
-    fn uncache(&self, _offset: u64, _length: usize) {}
+    fn uncache(&self, offset: u64, length: usize) {
+        advise(&self.cached, offset, length, Advice::DontNeed);
+    }
 
     fn write_at(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
         let _timer = meters::WRITE_SECONDS.start_timer();
@@ -190,6 +194,8 @@ fn open_shared(path: &Path, options: &fs::OpenOptions) -> io::Result<fs::File> {
     let open = || {
         let file = options.open(path)?;
         file.lock_shared()?;
+        // The kernel takes two neighbouring rows for the start of a scan, and reads megabytes.
+        advise(&file, 0, 0, Advice::Random);
         // It may have been retired, and reused, between the opening and the lock.
         let is_same = fs::metadata(path)?.ino() == file.metadata()?.ino();
         if is_same { Ok(file) } else { Err(ErrorKind::NotFound.into()) }
@@ -197,20 +203,18 @@ fn open_shared(path: &Path, options: &fs::OpenOptions) -> io::Result<fs::File> {
     open().map_err(|error| naming(path, error))
 }
 
+/// Only advice: a file system without a cache may refuse it.
+fn advise(file: &fs::File, offset: u64, length: usize, advice: Advice) {
+    _ = rustix::fs::fadvise(file, offset, NonZeroU64::new(length as u64), advice);
+}
+
 /// `None` where the file system has no direct I/O.
-#[cfg(target_os = "linux")]
 fn open_direct(path: &Path) -> io::Result<Option<fs::File>> {
-    use rustix::fs::{Mode, OFlags};
     match rustix::fs::open(path, OFlags::WRONLY | OFlags::DIRECT | OFlags::CLOEXEC, Mode::empty()) {
         Ok(file) => Ok(Some(file.into())),
         Err(rustix::io::Errno::INVAL) => Ok(None),
         Err(error) => Err(naming(path, error.into())),
     }
-}
-
-#[cfg(not(target_os = "linux"))]
-fn open_direct(_path: &Path) -> io::Result<Option<fs::File>> {
-    Ok(None)
 }
 
 /// Like `create_dir_all`, but a power loss cannot take the new folders away again.

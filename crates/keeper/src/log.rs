@@ -22,6 +22,9 @@ use crate::outbox::{self, Lane, Outbox};
 const UNWRITTEN_BYTES_MAX: u64 = 256 << 20;
 /// How often the scribe is told the time, by which it scrubs and checks for free space.
 const SCRIBE_TICK: Duration = Duration::from_millis(100);
+/// No client waits for the scribe, and a sync costs as much as writing 100 KB. So entries gather.
+const SCRIBE_GATHERING: Duration = Duration::from_millis(20);
+const SCRIBE_GATHERING_BYTES: u64 = 1 << 20;
 /// What an entry costs besides its batch.
 pub(crate) const ENTRY_BYTES: usize = 128;
 
@@ -31,6 +34,7 @@ pub(crate) struct Log {
     applier: Option<Applier>,
     scribe: Option<Scribe>,
     ticked_at: Duration,
+    written_at: Duration,
     applied: Slot,
     /// When the backlog last shrank, or was empty.
     applied_at: Duration,
@@ -62,6 +66,7 @@ impl Log {
             applier: Some(applier),
             scribe: Some(scribe),
             ticked_at: now,
+            written_at: now,
             applied: committed.end(),
             applied_at: now,
             committed,
@@ -169,7 +174,12 @@ impl Log {
         {
             scribe.tick(now - std::mem::replace(&mut self.ticked_at, now));
         }
-        if let Some(mut scribe) = self.scribe.take_if(|scribe| scribe.has_work()) {
+        if self.scribe.as_ref().is_some_and(Scribe::has_work)
+            && (self.reader.usage().unwritten_bytes >= SCRIBE_GATHERING_BYTES
+                || out.is_due(self.written_at + SCRIBE_GATHERING, now))
+            && let Some(mut scribe) = self.scribe.take()
+        {
+            self.written_at = now;
             out.run(Lane::Scribe, move || {
                 scribe.work()?;
                 Ok(outbox::Finished::Log(Finished::Written(scribe)))

@@ -27,6 +27,7 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [watch](watch.md): where watchers get their events, so that writes pay nothing.
 - [cleaning](cleaning.md): when to rewrite the log, and how fast.
 - [oldest-or-emptiest](oldest-or-emptiest.md): which part of the log to clean first.
+- [head-start](head-start.md): keeping trimmed log for a standby that starts over, in memory and not on disk.
 - [size](size.md): memory and restart time as the data grows.
 
 ## Speed

@@ -1,0 +1,38 @@
+# A head start that takes no disk
+
+A standby that starts over begins at the trim point, which
+[moves on before it can ask](bugs-the-simulator-found.md#a-keeper-that-started-over-was-outrun-by-the-trim-point).
+So its feeder kept trimmed log on disk for 3.5 s, and [passed its bound](fault-campaign.md) by all
+that was written meanwhile: over 1 GB at the peak.
+
+What is trimmed while the standby gets ready must be kept somewhere, or not be written. These were
+ruled out on paper:
+
+- **Ending the head start at the bound.** The slack is a fourteenth and three segments: a second of
+  the peak by default, but milliseconds for a small log, whose standby might never get going.
+- **More slack.** With 1 GB alive, 256 MiB more of it would over double the rewriting, always.
+- **Holding back cleaning or clients.** A standby with a slow disk could stop the cluster's writes.
+- **Starting ahead of the trim point.** That keeper is not whole until cleaning gets there, and
+  without load it never does.
+
+Now a `HeadStart` (`keeper/head_start.rs`) reads entries into memory as the trim point passes them,
+and lets the files go. It keeps the latest eight windows, 512 MiB by default, for the same 3.5 s.
+
+## The most that a feeder held
+
+A standby was wiped every 5 s or so, on a busy 32-core VM with one disk for all ten nodes.
+
+| | with no fault | before | after |
+|---|--:|--:|--:|
+| Simulator, bound of 100 KB | | 659 KB | under 100 KB |
+| `-heavy` load and tuning, 2 to 17 MB alive | 6 to 13 MB | 63 to 215 MB | 6 to 34 MB |
+| Bound of 250 MB, segments of 8 MiB | 197 to 207 MB | 415 to 766 MB, in 4 wipes | under 250 MB in 23 wipes of 28 |
+
+The standby was back within 2.4 s every time, before and after.
+
+**The other five reached 252, 253, 275, 318 and 409 MB.** A segment stays until it has been read, and
+on that disk one read of 8 MiB took up to 240 ms. That is the likely cause, though the one run that
+timed the reads stayed in bounds. So the bound now rests on a disk that reads as fast as the log is
+trimmed, which a standby that is fed from it needs anyway.
+
+Not measured: the default sizes, at 40,000 writes a second.

@@ -17,12 +17,10 @@ use crate::{Input, Keeper, Output, Settings, Status, Ticket};
 /// Mail to take in between two polls, so that a flood of it cannot delay heartbeats.
 const MAIL_PER_POLL: usize = 1024;
 
-/// Waking a thread costs more than handling a letter does. So once this much has come within half
-/// a heartbeat (8,000 a second), mail is left to gather between polls.
+/// Each poll of a standby's sends messages, which wake further threads at both ends. So once this
+/// much has come within half a heartbeat (8,000 a second), it lets mail gather between polls.
+/// A leader does not: a write takes four of its polls, and its batches gather anyway.
 const BUSY_MAIL: usize = 200;
-/// A write takes several of the leader's polls, and only two of a standby's. Each poll of a
-/// standby's sends messages, which wake further threads at both ends.
-const BUSY_LEADER_INTERVAL: Duration = Duration::from_micros(300);
 const BUSY_STANDBY_INTERVAL: Duration = Duration::from_millis(1);
 
 pub(super) type Store = (Applier, Scribe, Reader);
@@ -111,11 +109,8 @@ impl Driver {
             if now >= self.status_at {
                 self.status_at = now + self.settings.timing().heartbeat / 2;
                 let status = self.keeper.status(now);
-                interval = match status.state {
-                    _ if mail_lately <= BUSY_MAIL => Duration::ZERO,
-                    crate::State::Standby => BUSY_STANDBY_INTERVAL,
-                    _ => BUSY_LEADER_INTERVAL,
-                };
+                let gathers = mail_lately > BUSY_MAIL && status.state == crate::State::Standby;
+                interval = if gathers { BUSY_STANDBY_INTERVAL } else { Duration::ZERO };
                 mail_lately = 0;
                 let before = self.status.send_replace(Arc::new(status));
                 let is_leader = |status: &Status| status.state == crate::State::Leader;

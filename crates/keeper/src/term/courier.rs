@@ -24,8 +24,9 @@ use crate::status::{AcceptorState, AcceptorStatus};
 /// Shares kept for acceptors that lag: about 80 ms of the peak in `ssms`.
 const DEALT_BYTES_MAX: usize = 64 << 20;
 
-/// Less than this is dealt sooner than another thread wakes.
-const DEALING_JOB_BYTES: usize = 256 << 10;
+/// A millisecond's work. A batch and the slice behind it usually fit, so that their shares leave
+/// in one message and cost each acceptor one sync.
+const DEALING_JOB_BYTES: usize = 1 << 20;
 
 pub(super) struct Courier {
     /// Recent slots' shares, by acceptor. Empty while the slot is being dealt.
@@ -64,7 +65,7 @@ impl Courier {
         Self { dealt: BTreeMap::new(), dealt_bytes: 0, routes }
     }
 
-    /// Large entries are dealt side by side, so that clients do not wait while a slice is.
+    /// Large entries are dealt side by side.
     pub fn deal(&mut self, mut entries: Vec<Entry>, ballot: Ballot, cx: &mut Context) {
         self.dealt.extend(entries.iter().map(|entry| (entry.tag.slot, Vec::new())));
         while !entries.is_empty() {

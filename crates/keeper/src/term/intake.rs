@@ -207,11 +207,12 @@ impl Intake {
             slots_free.saturating_mul(tuning.batch_commands_max).min(turn.writes_max)
         };
 
-        // A lone write goes at once. Under load, a batch gathers for one interval or until full.
+        // A lone write goes at once. Under load, a batch gathers for one interval, or until it is
+        // half full: by then its bytes cost more than its slot, and every stage waits for them.
         let has_work = admissible > 0 && !self.queue.is_empty();
         // A slice goes along with it: a run of its own would cost every acceptor another sync.
         let pause = if admissible == 0 && self.sifter.has_slice()
-            || has_work && self.queue_bytes >= tuning.batch_bytes_max
+            || has_work && self.queue_bytes >= tuning.batch_bytes_max / 2
         {
             Duration::ZERO
         } else if has_work {

@@ -41,7 +41,8 @@ pub struct Tuning {
     /// The size of a log's files, and so the step in which trimming frees space.
     #[serde(deserialize_with = "units::size")]
     pub segment_bytes: u64,
-    /// TCP connections from a keeper to each peer, for networks that cap each one's speed.
+    /// TCP connections from a keeper to each acceptor, for networks that cap each one's speed.
+    /// Another keeper gets as many times more as it is sent more bytes.
     #[serde(deserialize_with = "units::count")]
     pub streams_per_link: u8,
     /// A log may grow to this size however little of it is alive,

@@ -175,3 +175,33 @@ fn returned_by(leaf: &Operation) -> usize {
 fn returned(wants_records: bool, range_end: &[u8]) -> usize {
     if wants_records && !range_end.is_empty() { usize::MAX } else { usize::from(wants_records) }
 }
+
+#[cfg(test)]
+mod tests {
+    use etcd_proto::{Compare, RequestOp};
+
+    use super::*;
+
+    #[test]
+    fn values_are_expected_only_on_the_way_to_success() {
+        let get = |key: &'static str, keys_only| {
+            let range = RangeRequest { key: key.into(), keys_only, ..Default::default() };
+            RequestOp { request: Some(Operation::RequestRange(range)) }
+        };
+        let compare = |key: &'static str, target: CompareTarget| Compare {
+            key: key.into(),
+            target: target.into(),
+            ..Default::default()
+        };
+        let txn = Request::Txn(TxnRequest {
+            compare: vec![
+                compare("value", CompareTarget::Value),
+                compare("mod", CompareTarget::Mod),
+            ],
+            success: vec![get("then", false), get("only its key", true)],
+            failure: vec![get("else", false)],
+        });
+        let expected = txn.spans().into_iter().filter(|span| span.expects_value);
+        assert_eq!(Vec::from_iter(expected.map(|span| span.key)), ["value", "then"]);
+    }
+}

@@ -1,8 +1,11 @@
-//! What a Put costs in the log.
+//! What a Put costs in the log, and a Range in waits for the disk.
+
+use std::cell::RefCell;
 
 use bytes::Bytes;
 use rand::prelude::*;
-use records::Retention;
+use records::{Request, Retention};
+use store::{Row, Scan, Snapshot, View};
 
 use crate::rig::*;
 
@@ -28,4 +31,35 @@ fn a_put_and_its_purge_add_little_to_the_log() {
     let overhead_bytes =
         (rig.logged_bytes - logged_bytes) / (puts_per_batch * batches) - VALUE_BYTES;
     assert!(overhead_bytes < 200, "{overhead_bytes} bytes");
+}
+
+/// Notes an `a` for each body that is announced, and an `r` for each that is read.
+struct Noting(Snapshot, RefCell<String>);
+
+impl View for Noting {
+    fn get(&self, key: &[u8]) -> store::Result<Option<Row>> {
+        self.0.get(key)
+    }
+
+    fn scan(&self, from: &[u8], to: Option<&[u8]>) -> Scan<'_> {
+        self.0.scan(from, to)
+    }
+
+    fn body(&self, row: &Row) -> store::Result<Bytes> {
+        self.1.borrow_mut().push('r');
+        self.0.body(row)
+    }
+
+    fn announce(&self, _row: &Row) {
+        self.1.borrow_mut().push('a');
+    }
+}
+
+#[test]
+fn a_range_has_the_disk_begin_on_its_other_values_before_it_waits_for_the_first() {
+    let mut rig = Rig::new(FOREVER);
+    rig.write_all((0..4).map(|n| put(n, "value")));
+    let view = Noting(rig.reader.snapshot(), RefCell::default());
+    records::read(&view, &Request::Range(everything()), UNLIMITED).unwrap();
+    assert_eq!(view.1.take(), "aaarrrr");
 }

@@ -38,3 +38,6 @@ The slowest stream sets the pace of all, and a loss on one holds up the link, as
 
 One trap: TLS buffers what the socket will not take. A writer that moves on without flushing can
 block on the next stream while the reader still waits for the end of the last.
+
+Since 6ce4944 each stream is written by a task of its own, which removes that trap and
+[the limit of one core](slower-machines.md#what-was-changed).

@@ -29,6 +29,8 @@ unless a range is given. [docs/performance.md](../docs/performance.md) has the r
    feed, and the median at 12,000 writes/s was 164 ms. With a second connection, and eight streams
    instead of four, it was 28.
 7. **Cleaning that could not keep up**, and then the shared disk: [cleaning-at-the-peak](cleaning-at-the-peak.md).
+8. **The feed on one core**, and a leader that slept between polls: [slower-machines](slower-machines.md).
+9. **Cold values**, read one at a time and with megabytes around them: [cold-data](cold-data.md).
 
 ## Choices, at 40,000 writes/s and 20,000 reads/s (d0609e3)
 
@@ -55,7 +57,7 @@ would carry 4.4 bytes for each saved instead of 3.4; on real machines that link 
 - An extra segment of slack under the disk bound made single inserts cause cleaning (45f312b,
   reverted). Pacing by a forecast made room for it.
 
-## What to try next
+## What is left
 
-- Over ten minutes the rate holds, and p99 does not: [cleaning-at-the-peak](cleaning-at-the-peak.md).
 - The nodes take more than the 10 cores aimed for: [cpu](cpu.md).
+- With all seven acceptors on one disk, that disk sets the peak's p99: [slower-machines](slower-machines.md).

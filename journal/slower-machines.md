@@ -1,0 +1,83 @@
+# The peak on slower machines
+
+**Problem.** The same code held the peak's p99 at 46 ms in one run and 100 in the next, and we blamed
+busy hosts. That was half of it. Our 32-core VMs come with two kinds of EPYC, and all the figures below are from
+the older, without AVX-512. There 47208fc took 16 to 17 cores for 40,000 overwrites/s, not 13.
+
+    scripts/measure --wan --keepers-in-memory --rates 60500 -- --load 100000 --mix overwrite=65,cas=2,read=33 --duration 8s
+
+Variants were switches in a scratch build, and the losers are one-line changes, so they have no commit.
+
+## The shared disk sets the tail
+
+We began to record how long the device took for a write. The load is the same in every row, 1.4 GB/s
+from seven acceptors, and the builds differ only in the switches below.
+
+| a write took | runs | writes' median | p99 |
+|---|--:|--:|--:|
+| 0.34 to 0.47 ms | 10 | 34 to 42 ms | 44 to 60 ms |
+| 0.5 to 1.0 | 14 | 36 to 54 | 52 to 183 |
+| 1.2 to 2.6 | 9 | 48 to 122 | 109, to refusals |
+
+It changes from one minute to the next, also while no CPU is stolen. Offered more, these disks
+stopped at 1.4 to 1.55 GB/s, so the peak uses nine tenths of one or more. An idle machine had given 2.5, which
+had persuaded us that bandwidth was not the wall. On machines of their own, each acceptor writes
+200 MB/s and has no such problem.
+
+So only fewer bytes help, and 42% of them are cleaning's. For this load a model gives 1.77 bytes logged
+for each saved in a log of 1.61 GB, and 1.63 in one of 1.76 GB, so we tried to win back slack:
+
+| segments | the acceptors write | median and p99, in two runs each on one VM |
+|---|--:|---|
+| **64 MiB**, at 47208fc | 1,400 MB/s | 37, 53 and 46, 118 |
+| 32 MiB | 1,335 | 39, 61 and 44, 72 |
+| 16 MiB | 1,314 | 45, 78 and 48, 94 |
+
+Each new file and each trim costs an acceptor several syncs, which take back what the bytes give. On a
+struggling disk 32 MiB did look better, but it left a hot few over a cold many 6% under the disk bound,
+where 64 MiB leaves 9%. The default stays. What does work is a larger log:
+[docs/performance.md](../docs/performance.md) has the peak with one of 4 GB.
+
+## What was changed
+
+**The feed was a core's work.** One task encrypted and sent all of a standby's 570 MB/s, at 1.3 ns a byte.
+We found out by accident: making links yield between writes, to let small messages through, cost just
+enough that the standbys fell behind, and over half of the reads failed, in three runs of four. Now each connection of a link is written
+by its own task, and keepers have three (6ce4944). At 50,000 writes/s offered, reads' p99 went from 73 to 45 ms.
+
+**AES took 2.4 cores.** `aws-lc` uses vector AES only with AVX-512. `ring` has it without, but where both
+work it did 5 to 6 GB/s against 9 to 15. So TLS picks by processor (acedac4). With both changes the peak took
+17.7 to 18.0 cores instead of 18.7.
+
+**The leader no longer sleeps between polls** (7cf2870). 300 µs looked like little, but a write takes four
+polls, and a virtual CPU that has halted is slow to come back. Nor did it save any CPU that we
+could measure.
+
+| a write on the disk took 0.34 to 0.45 ms | median | p99 | cores |
+|---|--:|--:|--:|
+| as it was | 36.9 | 51.1 | 18.3 |
+| six threads for links | 36.1 | 47.8 | 18.4 |
+| batches close at 512 KiB, dealt with their slice (bcff987) | 35.0 | 44.3 | 18.2 |
+| the leader polls every 100 µs | 34.0 | 46.3 | 18.0 |
+| the last two together, and standbys poll twice as often | 34.0 | 43.8 | 18.5 |
+
+Those are single runs. On 8-core VMs at 1,000 writes/s, no sleep at all took a millisecond or more off the
+median in five pairs of seven, at the same CPU. Smaller batches had [lost on the disk](cleaning-at-the-peak.md#what-did-not-help)
+what they won on the leader; sending the slice in the same message keeps the number of syncs as it was.
+
+**Keepers sync at most every 20 ms or 1 MiB** (4685034), since nobody waits for them. At 2,000 writes/s
+the three scribes went from 0.25 cores to 0.13.
+
+## Not kept, or not built
+
+- **Link-time optimisation** saved 3% at most of all CPU, and 8% of the clients' threads', for a first build over twice as long.
+- **Eight threads for links**, or for the load: no change beyond the noise.
+- **Sending standbys the places of cleaned rows**, not their bytes. By the profile it would save 0.7 of 17
+  cores, and take the leader from 5.9 bytes sent to 5.2, still over 10 Gbit/s. But each standby would have
+  to read those rows back from its disk, in the path of its reads. Not built.
+
+## Where 17 cores go
+
+At 40,000 overwrites/s, before these changes: keepers' links 4.7, of which sending 3.6; clients' calls 3.9;
+acceptors 3.0; scribes 1.1; the index and appliers 0.8; and 0.7 each for dealing, for finding live rows,
+and for the executor. Ten cores would need cleaning to be free, or TLS and HTTP/2 of our own.

@@ -1,6 +1,7 @@
 //! An established connection, the same at both ends: reads, writes, and watches for silence.
 
 use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
@@ -10,6 +11,7 @@ use config::{Cluster, Node, Seats};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
+use rustix::net::sockopt;
 use tokio::io::{AsyncRead, BufReader};
 use tokio::net::TcpStream;
 
@@ -33,9 +35,14 @@ pub const SOCKET_CALL_BYTES: usize = 256 << 10;
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 /// Counted rather than timed, so that a process that was itself frozen does not blame its peers.
 const SILENT_INTERVALS_MAX: u32 = 6;
+/// Pings take only the stream whose turn it is. A firewall must not forget the others.
+const KEEPALIVE_AFTER: Duration = Duration::from_secs(20);
 
 pub fn socket(tcp: TcpStream) -> Result<Socket> {
     tcp.set_nodelay(true)?;
+    sockopt::set_socket_keepalive(&tcp, true).map_err(io::Error::from)?;
+    sockopt::set_tcp_keepidle(&tcp, KEEPALIVE_AFTER).map_err(io::Error::from)?;
+    sockopt::set_tcp_keepintvl(&tcp, KEEPALIVE_AFTER).map_err(io::Error::from)?;
     Ok(BufReader::with_capacity(SOCKET_CALL_BYTES, tcp))
 }
 

@@ -35,4 +35,8 @@ on that disk one read of 8 MiB took up to 240 ms. That is the likely cause, thou
 timed the reads stayed in bounds. So the bound now rests on a disk that reads as fast as the log is
 trimmed, which a standby that is fed from it needs anyway.
 
+An independent check found two more limits, both older than this change. A head start is not renewed
+for a second standby that starts over within its 3.5 s. And only the feeder that says "start over" has one:
+a standby that then turns from the leader to its relay may start over twice. It served after 2.2 s.
+
 Not measured: the default sizes, at 40,000 writes a second.

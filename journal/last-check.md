@@ -75,12 +75,36 @@ both keepers of a zone, which `rebalance` rightly refused in two rounds; those p
 ## Not run
 
 The other mutants, the long model check, the fuzzers and the measurements. Nothing here crossed a
-real network or cut power: [power-loss](power-loss.md) did, at an earlier commit. The simulator always
-refuses early in an outage, as with several shards, so it does not cover c853203's wait.
+real network or cut power: [power-loss](power-loss.md) did, at an earlier commit.
 
 ## One fix after it
 
 A last reading found that `apply` skipped its check of an edited file, in silence, if it could not
 fetch the keepers' copy. That check is what refuses a table reseated by hand. It now retries, and then
 refuses. An independent check then passed `moves/0`, `power-cuts/0` and `interruptions/0` (234 faults,
-341,326 requests). No test makes that fetch fail, and `rebalance` retries it for ever without saying so.
+341,326 requests). A test has since been added, and `rebalance` now says that it is retrying.
+
+## Again, on the faster version
+
+The same rounds on 40 VMs, after [the changes for speed](slower-machines.md), and once more after the one fix
+that this led to. No round failed, and none was run twice.
+
+| commit | campaign | rounds | faults | requests | slowest resumption |
+|---|---|--:|--:|--:|--:|
+| 05bb946 | one shard | 81 | 2,839 | 3,410,959 | 1.8 s |
+| | four shards | 62 | 1,989 | 5,513,420 | 3.7 s |
+| | heavy, one shard and four | 10 | 287 | 12,342,587 | 3.1 s |
+| **8ef0e75** | one shard | 81 | 2,790 | 3,416,358 | 1.8 s |
+| | four shards | 62 | 1,979 | 5,387,121 | 3.8 s |
+| | heavy, one shard and four | 10 | 292 | 12,421,503 | 3.9 s |
+
+The secrecy audit, `failover` and `rolling` passed at both. With four shards the slowest write of a rolling
+restart took 391 and 447 ms, which is near its limit of 500. A million seeds with fixed seating and 200,000
+with moving passed at 05bb946; the simulator does not run the code that changed afterwards.
+
+- **The fix** was for [idle streams](links.md#striping), found by watching an idle cluster's sockets. Afterwards
+  all 114 had a keepalive timer. No firewall was tried.
+- These VMs have AVX-512, so a build was forced to use `ring`'s AES. It passed the audit and three rounds, both times.
+- No changed test was looser than before. Two new ones had been corrected by their author after failing;
+  each fails when the code under it is broken. The one with a paused standby holds only with two keepers,
+  for [a reason that is older](head-start.md).

@@ -34,7 +34,7 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 
 - [speed](speed.md): the baseline, each bottleneck since, and what is left.
 - [cleaning-at-the-peak](cleaning-at-the-peak.md): pacing by a forecast, the ten-minute run, and where a write's time goes.
-- [slower-machines](slower-machines.md): the shared disk sets the tail, and a feed that was a core's work.
+- [shared-disk](shared-disk.md): what sets the tail, and a feed that was a core's work.
 - [cold-data](cold-data.md): read-ahead that nobody asked for, and an executor that waited for each value.
 - [executor-speed](executor-speed.md): the one thread that every write passes through.
 - [field-arithmetic](field-arithmetic.md): which library multiplies the shares.

@@ -97,7 +97,7 @@ core passed for one that waited for a disk. Now five must be slow. Cold keys wer
 - Batches every 1.5 ms saved 2 ms on the leader and lost 2 on the disk. Every 5 ms: p99 60, against 66.
 - Telling jemalloc to keep all freed memory took huge pages from 40% to 90% of the heap, at the same CPU.
 - We expected the disk's bandwidth to be the wall, at 1.7 GB/s. Alone it took 2.5 at p99 1.8 ms.
-  (That misled us: [beside a busy cluster it is the wall](slower-machines.md).)
+  (That misled us: [beside a busy cluster it is the wall](shared-disk.md).)
 
 ## The bound on the disk
 

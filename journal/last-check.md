@@ -86,7 +86,7 @@ refuses. An independent check then passed `moves/0`, `power-cuts/0` and `interru
 
 ## Again, on the faster version
 
-The same rounds on 40 VMs, after [the changes for speed](slower-machines.md), and once more after the one fix
+The same rounds on 40 VMs, after [the changes for speed](shared-disk.md), and once more after the one fix
 that this led to. No round failed, and none was run twice.
 
 | commit | campaign | rounds | faults | requests | slowest resumption |

@@ -40,6 +40,6 @@ One trap: TLS buffers what the socket will not take. A writer that moves on with
 block on the next stream while the reader still waits for the end of the last.
 
 Since 6ce4944 each stream is written by a task of its own, which removes that trap and
-[the limit of one core](slower-machines.md#what-was-changed).
+[the limit of one core](shared-disk.md#what-was-changed).
 With three streams to each keeper, an independent check found two of them silent for minutes: pings
 go only where the present stripe does. Every stream now has TCP keepalive, for the sake of firewalls.

@@ -29,7 +29,7 @@ unless a range is given. [docs/performance.md](../docs/performance.md) has the r
    feed, and the median at 12,000 writes/s was 164 ms. With a second connection, and eight streams
    instead of four, it was 28.
 7. **Cleaning that could not keep up**, and then the shared disk: [cleaning-at-the-peak](cleaning-at-the-peak.md).
-8. **The feed on one core**, and a leader that slept between polls: [slower-machines](slower-machines.md).
+8. **The feed on one core**, and a leader that slept between polls: [shared-disk](shared-disk.md).
 9. **Cold values**, read one at a time and with megabytes around them: [cold-data](cold-data.md).
 
 ## Choices, at 40,000 writes/s and 20,000 reads/s (d0609e3)
@@ -60,4 +60,4 @@ would carry 4.4 bytes for each saved instead of 3.4; on real machines that link 
 ## What is left
 
 - The nodes take more than the 10 cores aimed for: [cpu](cpu.md).
-- With all seven acceptors on one disk, that disk sets the peak's p99: [slower-machines](slower-machines.md).
+- With all seven acceptors on one disk, that disk sets the peak's p99: [shared-disk](shared-disk.md).

@@ -1,8 +1,8 @@
-# The peak on slower machines
+# The shared disk, and what else held the peak back
 
 **Problem.** The same code held the peak's p99 at 46 ms in one run and 100 in the next, and we blamed
-busy hosts. That was half of it. Our 32-core VMs come with two kinds of EPYC, and all the figures below are from
-the older, without AVX-512. There 47208fc took 16 to 17 cores for 40,000 overwrites/s, not 13.
+hosts that were short of CPU. That was only part of it. Unless it says otherwise, a figure here is from a
+32-core VM whose EPYC has no AVX-512, with all 100,000 records loaded first, so that cleaning is at its full pace.
 
     scripts/measure --wan --keepers-in-memory --rates 60500 -- --load 100000 --mix overwrite=65,cas=2,read=33 --duration 8s
 
@@ -50,8 +50,7 @@ work it did 5 to 6 GB/s against 9 to 15. So TLS picks by processor (acedac4). Wi
 17.7 to 18.0 cores instead of 18.7.
 
 **The leader no longer sleeps between polls** (7cf2870). 300 µs looked like little, but a write takes four
-polls, and a virtual CPU that has halted is slow to come back. Nor did it save any CPU that we
-could measure.
+polls, and a virtual CPU that has halted is slow to come back. It saved about a tenth of a core.
 
 | a write on the disk took 0.34 to 0.45 ms | median | p99 | cores |
 |---|--:|--:|--:|
@@ -62,11 +61,28 @@ could measure.
 | the last two together, and standbys poll twice as often | 34.0 | 43.8 | 18.5 |
 
 Those are single runs. On 8-core VMs at 1,000 writes/s, no sleep at all took a millisecond or more off the
-median in five pairs of seven, at the same CPU. Smaller batches had [lost on the disk](cleaning-at-the-peak.md#what-did-not-help)
+median in five pairs of seven. Smaller batches had [lost on the disk](cleaning-at-the-peak.md#what-did-not-help)
 what they won on the leader; sending the slice in the same message keeps the number of syncs as it was.
 
 **Keepers sync at most every 20 ms or 1 MiB** (4685034), since nobody waits for them. At 2,000 writes/s
 the three scribes went from 0.25 cores to 0.13.
+
+## What it costs other traffic
+
+The first whole run of `scripts/performance` afterwards was far worse than before in its second half, and
+we feared that we had tuned to the peak. So 47208fc and 05bb946 took turns on sixteen 8-core VMs, four
+for each load, three runs each. The ranges are of each VM's median.
+
+| load | median, before and after | p99 | cores |
+|---|---|---|---|
+| 14,000 compare-and-swaps/s on hot keys | 24.7 to 25.0; 24.1 to 24.6 | 30 to 33; 29 to 32 | 3.1 to 3.3; 3.3 to 3.6 |
+| 30,000 small transactions and deletes | 26.2 to 28.5; 26.0 to 28.7 | 32 to 43; 33 to 46 | 3.1 to 4.1; 3.5 to 4.4 |
+| 24,000, three reads to a write | 25.5 to 26.7; 25.0 to 26.3 | 29 to 32; 29 to 33 | 3.5 to 4.3; 3.7 to 4.4 |
+| 26,000 overwrites of 20,000 records | 27.5 to 29.1; 26.1 to 31.7 | 39 to 55; 40 to 65 | 4.4 to 4.7; 4.4 to 5.1 |
+
+So there the changes buy half a millisecond for a fifth of a core, and do nothing for the tail; they pay
+near the peak, and on cold data. On a 32-core VM that could carry none of three such loads at full rate, the new
+version did less than the old in five pairs of five. It always ran second, and we did not find out why.
 
 ## Not kept, or not built
 
@@ -80,4 +96,5 @@ the three scribes went from 0.25 cores to 0.13.
 
 At 40,000 overwrites/s, before these changes: keepers' links 4.7, of which sending 3.6; clients' calls 3.9;
 acceptors 3.0; scribes 1.1; the index and appliers 0.8; and 0.7 each for dealing, for finding live rows,
-and for the executor. Ten cores would need cleaning to be free, or TLS and HTTP/2 of our own.
+and for the executor. Afterwards one run took 14.7. The 13 that we had
+reported came from steps that began empty, and cleaned less. Ten cores would need cleaning to be free, or TLS and HTTP/2 of our own.

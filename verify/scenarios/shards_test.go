@@ -13,7 +13,11 @@ import (
 )
 
 func withShards(t *testing.T, options trial.Options, script func(*trial.Trial)) {
-	t.Parallel()
+	if options.Spares {
+		parallelIfRoomy(t)
+	} else {
+		t.Parallel()
+	}
 	options.Load = load.Options{Teams: 4, Pause: 30 * time.Millisecond}
 	report, err := trial.Run(options, script)
 	t.Logf("%+v", report)

@@ -2,6 +2,9 @@
 //!
 //! A committed entry is the same everywhere and for ever, so any keeper may feed any other and
 //! no ballot is involved.
+//!
+//! Entries are sent again only when the follower has seen a gap. One that is merely late would get
+//! the copies behind the originals, look stalled while they pass, and be sent more.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -29,6 +32,8 @@ struct Follower {
     heard_at: Duration,
     loading: bool,
     pace: Pace,
+    /// The last entry that was sent, and when.
+    last: Option<(Entry, Duration)>,
 }
 
 pub(crate) struct Loaded {
@@ -62,6 +67,7 @@ impl Followers {
                     heard_at: now,
                     loading: false,
                     pace: Pace::default(),
+                    last: None,
                 };
                 self.each.insert(from, follower);
             }
@@ -79,6 +85,9 @@ impl Followers {
         // One that is dropped here starts again from wherever its next `Follow` says it is.
         self.each.retain(|&id, follower| {
             let subscription = follower.subscription;
+            if now - follower.heard_at > silence {
+                return true;
+            }
             if follower.outflow.next() < trim {
                 let snapshot = log.reader().snapshot();
                 let (trim, until) = (snapshot.trim(), now + settings.timing().stall);
@@ -103,7 +112,15 @@ impl Followers {
                     }
                 }
             }
-            now - follower.heard_at <= silence && follower.outflow.stalled_for(now) <= silence
+            // If the last ones were lost, no later entry may come to show the gap.
+            if let Some((entry, sent_at)) = &mut follower.last
+                && follower.outflow.stalled_for(now).min(now - *sent_at) > silence
+            {
+                *sent_at = now;
+                let entries = vec![entry.clone()];
+                out.send(id, Message::Feed(Feed { subscription, trim, entries }));
+            }
+            true
         });
     }
 
@@ -156,6 +173,7 @@ impl Follower {
     ) {
         for entries in Outflow::parcels(entries, weight) {
             let end = self.outflow.next() + entries.len() as u64;
+            self.last = entries.last().map(|entry| (entry.clone(), now));
             self.outflow.sent(end, entries.iter().map(weight).sum(), now);
             out.send(id, Message::Feed(Feed { subscription: self.subscription, trim, entries }));
         }

@@ -10,8 +10,8 @@ const IN_FLIGHT_BYTES_MAX: usize = 32 << 20;
 /// Charged on top of each message, so that empty ones cannot pile up either.
 const MESSAGE_BYTES: usize = 256;
 
-/// A peer is given up on if it acknowledges nothing for a second, and all that is in flight is then
-/// sent again. So even a slow link must carry a message in well under that.
+/// A peer that acknowledges nothing for a second or so is taken for stalled, and is sent things
+/// again. So even a slow link must carry a message in well under that.
 const PARCEL_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

@@ -16,6 +16,9 @@ pub struct Network {
     keepers: usize,
     /// By sender, then receiver.
     links: Vec<Vec<Link>>,
+    /// Added to feeds alone, as by a long queue on the connections that carry them.
+    pub feed_lag: Duration,
+    pub entries_fed: usize,
 }
 
 #[derive(Clone, Default)]
@@ -45,7 +48,8 @@ impl Network {
     pub fn new(scenario: &Scenario) -> Self {
         let (keepers, acceptors) = scenario.machines();
         let nodes = keepers + acceptors;
-        Self { keepers, links: vec![vec![Link::default(); nodes]; nodes] }
+        let links = vec![vec![Link::default(); nodes]; nodes];
+        Self { keepers, links, feed_lag: Duration::ZERO, entries_fed: 0 }
     }
 
     fn link(&mut self, (from, to): (Node, Node)) -> &mut Link {
@@ -116,6 +120,10 @@ impl Context {
             let link = self.network.link(packet.ends());
             at = at.max(link.busy_until);
             link.busy_until = at;
+        }
+        if let Packet::Message(_, _, Message::Feed(feed)) = &packet {
+            at += self.network.feed_lag;
+            self.network.entries_fed += feed.entries.len();
         }
         if dice.random_bool(duplication) && !matches!(packet, Packet::Message(..)) {
             let again = at + dice.skewed(long);

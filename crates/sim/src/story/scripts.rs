@@ -99,6 +99,25 @@ fn a_head_start_outlasts_a_pause_unless_that_takes_too_much_memory() {
 }
 
 #[test]
+fn a_feed_that_is_late_is_not_sent_twice() {
+    let mut story = calm(Tuning::default(), |scenario| {
+        scenario.keepers = 2;
+        scenario.workload.pause_max = 20 * MS;
+    });
+    story.require_service("the first start");
+    let leader = usize::from(story.leader().0);
+    let status = |world: &World, index: usize| world.keepers[index].status(&world.cx).unwrap();
+    let committed = |story: &Story| status(&story.world, leader).committed;
+    let first = committed(&story);
+    let network = &mut story.world.cx.network;
+    (network.feed_lag, network.entries_fed) = (5000 * MS, 0);
+
+    story.wait(10_000 * MS);
+    let (slots, fed) = ((committed(&story) - first) as usize, story.world.cx.network.entries_fed);
+    assert!(slots > 100 && fed < slots + 20, "{fed} entries were fed for {slots} slots");
+}
+
+#[test]
 fn a_keeper_that_starts_over_still_answers_its_clients_writes() {
     let tuning =
         Tuning { segment_bytes: 600, log_bytes_floor: 0, history_bytes: 0, ..Tuning::default() };

@@ -118,6 +118,28 @@ fn a_feed_that_is_late_is_not_sent_twice() {
 }
 
 #[test]
+fn a_feed_whose_end_was_lost_is_made_good_without_another_write() {
+    let mut story = calm(Tuning::default(), |scenario| scenario.keepers = 2);
+    story.require_service("the first start");
+    story.wait(1000 * MS);
+    let leader = usize::from(story.leader().0);
+    let [from, to] = [leader, 1 - leader].map(|index| Node::Keeper(story.world.keepers[index].id));
+    // Too short for the standby to think the leader gone, and subscribe anew.
+    let cut = Cut { until: story.world.cx.now + 100 * MS, holds: false };
+    story.world.cx.cut(from, to, cut);
+    story.world.call(leader, true);
+    story.wait(200 * MS);
+
+    let end = |story: &Story, index: usize| {
+        story.world.keepers[index].status(&story.world.cx).unwrap().committed
+    };
+    let committed = end(&story, leader);
+    assert!(end(&story, 1 - leader) < committed);
+    story.wait(2000 * MS);
+    assert!(end(&story, 1 - leader) >= committed);
+}
+
+#[test]
 fn a_keeper_that_starts_over_still_answers_its_clients_writes() {
     let tuning =
         Tuning { segment_bytes: 600, log_bytes_floor: 0, history_bytes: 0, ..Tuning::default() };

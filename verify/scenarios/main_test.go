@@ -21,13 +21,6 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// A scenario with a heavy load or twenty nodes needs two cores to itself, so a small machine runs it alone.
-func parallelIfRoomy(t *testing.T) {
-	if runtime.NumCPU() >= 16 {
-		t.Parallel()
-	}
-}
-
 func inBothModes(t *testing.T, tuning map[string]any, script func(*trial.Trial)) {
 	t.Parallel()
 	for seed, sharing := range []string{"ssms", "shamir"} {

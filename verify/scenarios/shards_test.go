@@ -3,6 +3,7 @@
 package scenarios
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
@@ -13,9 +14,8 @@ import (
 )
 
 func withShards(t *testing.T, options trial.Options, script func(*trial.Trial)) {
-	if options.Spares {
-		parallelIfRoomy(t)
-	} else {
+	// With spares there are twenty nodes, which a small machine must run alone.
+	if !options.Spares || runtime.NumCPU() >= 16 {
 		t.Parallel()
 	}
 	options.Load = load.Options{Teams: 4, Pause: 30 * time.Millisecond}

@@ -1,0 +1,40 @@
+# All the tests on two cores
+
+`./check` is meant to pass on two cores, and had never been run whole there. Under `taskset` it took
+41 minutes after the build, and **three scenarios failed**. None gave a wrong answer. Two cores run four
+scenarios at once, and these three are heavy: two saturate ten nodes, and one has twenty.
+
+| the three, on two cores | failed |
+|---|---|
+| one at a time | none |
+| all at once, at 47208fc | both that saturate |
+| all at once, at 8ef0e75, and again after the fix below | all three |
+
+Each row is one run. Starved of CPU, nodes fall silent for a second and leaders change every few seconds.
+The scenarios that saturate then wait 90 s in vain for every node to catch up.
+
+**Our wrong guess** was that only the tests were at fault, and we made them run alone (d51ff63). An
+independent check refused that. It found links to standbys that had overflowed their queue of 256 MiB,
+in a run where no node ever stored more than 163 MB.
+
+## The fault
+
+A feeder that heard of no progress for a second sent its whole window again, 32 MiB. But the entries were
+late, not lost, so the copies queued behind them. While the copies passed, the standby again made no
+progress, and was sent more. In the simulator, a feed that is 5 s late took 3,667 entries for 747 slots.
+
+Since 07ff85a entries are sent again only when the follower sees a gap. In case the very last ones were lost,
+a stalled follower is sent just the last entry once a second, which shows it the gap. No seed needs that, since
+their clients never stop writing, so it has a script of its own. We did not try a window that opens slowly: the
+late originals would have opened it, and every byte would still have gone twice.
+
+## What is left
+
+**The two scenarios still fail when they share two cores**, and they are unchanged. In one of them the
+queue to the wiped standby still overflowed, five times; in the other it no longer did. The likely cause is that a
+standby subscribes anew whenever it loses sight of the leader or changes feeder, and each new subscription is
+sent a whole window. An overflow costs a reconnection, and no data.
+
+The scenarios with twenty nodes now run alone on fewer than 16 cores, which the check accepted: in the
+whole run, that failure came before any fault was injected. Beside the two that saturate, the scenario later failed
+twice in another way, with a write timing out during one of many elections.

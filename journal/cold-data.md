@@ -15,7 +15,9 @@ evicting the keepers' files twice a second.
 | 6,000 writes/s, a third of them transactions that read a record | 4,335 done, median 1.3 s | all done, median 45 ms, p99 235 |
 | 6,000 reads/s and 2,000 writes/s | writes' p99 45 ms | 67 ms, while the host stole 10 to 15% of the CPU |
 
-The third row's later run went on into cleaning, which the earlier one never reached.
+The third row's later run went on into cleaning, which the earlier one never reached. On a 32-core VM with
+`--cold`, whole patients took writes' p99 from 332 ms to between 36 and 80. But 9,000 such writes a second
+were still too many in two runs of three, and the old refusals of plain cold reads did not recur in either version.
 
 ## Two causes
 

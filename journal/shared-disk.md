@@ -35,8 +35,8 @@ for each saved in a log of 1.61 GB, and 1.63 in one of 1.76 GB, so we tried to w
 
 Each new file and each trim costs an acceptor several syncs, which take back what the bytes give. On a
 struggling disk 32 MiB did look better, but it left a hot few over a cold many 6% under the disk bound,
-where 64 MiB leaves 9%. The default stays. What does work is a larger log:
-[docs/performance.md](../docs/performance.md) has the peak with one of 4 GB.
+where 64 MiB leaves 9%. The default stays. A log of 4 GB should work better. The one undisturbed run with it
+had p99 44 ms on 15.3 cores instead of 17.7, which is too little to go by.
 
 ## What was changed
 
@@ -80,9 +80,19 @@ for each load, three runs each. The ranges are of each VM's median.
 | 24,000, three reads to a write | 25.5 to 26.7; 25.0 to 26.3 | 29 to 32; 29 to 33 | 3.5 to 4.3; 3.7 to 4.4 |
 | 26,000 overwrites of 20,000 records | 27.5 to 29.1; 26.1 to 31.7 | 39 to 55; 40 to 65 | 4.4 to 4.7; 4.4 to 5.1 |
 
-So there the changes buy half a millisecond for a fifth of a core, and do nothing for the tail; they pay
-near the peak, and on cold data. On a 32-core VM that could carry none of three such loads at full rate, the new
-version did less than the old in five pairs of five. It always ran second, and we did not find out why.
+So there the changes buy half a millisecond for a fifth of a core. At full rate, on a 32-core VM, 47208fc and
+07ff85a ran twice each, first while the host was very busy and then when it was calmer:
+
+| load | busy: before; after | calmer: before; after |
+|---|---|---|
+| 40,000 compare-and-swaps/s: p99, cores | 57, 8.5; 94, 9.2 | 34, 7.6; 35, 9.3 |
+| 60,000 small transactions and deletes: p99 | 103; 180 | 52; 74 |
+| 100,000, three reads to a write | both refused many | writes' p99 129; 97 |
+| 120,000 overwrites: done, and refusals' p99 | 43,100, 1.8 s; 38,400, 1.8 s | 67,300, 32 ms; 62,800, 35 ms |
+
+The host explains most of the bad run, but **the new version is worse at small requests and under overload**,
+by up to a tenth of the rate or 1.7 cores. The suspects are the leader that never lets mail gather, and announcing
+values that are in memory anyway. Neither is confirmed. A poll every 100 µs was as good at the peak, and is the first thing to try.
 
 ## Not kept, or not built
 

@@ -23,7 +23,7 @@ A feeder that heard of no progress for a second sent its whole window again, 32 
 late, not lost, so the copies queued behind them. While the copies passed, the standby again made no
 progress, and was sent more. In the simulator, a feed that is 5 s late took 3,667 entries for 747 slots.
 
-Since 07ff85a entries are sent again only when the follower sees a gap. In case the very last ones were lost,
+Since 07ff85a a stall alone sends nothing again: the follower asks, when it sees a gap. In case the very last ones were lost,
 a stalled follower is sent just the last entry once a second, which shows it the gap. No seed needs that, since
 their clients never stop writing, so it has a script of its own. We did not try a window that opens slowly: the
 late originals would have opened it, and every byte would still have gone twice.

@@ -3,8 +3,8 @@
 //! A committed entry is the same everywhere and for ever, so any keeper may feed any other and
 //! no ballot is involved.
 //!
-//! Entries are sent again only when the follower has seen a gap. One that is merely late would get
-//! the copies behind the originals, look stalled while they pass, and be sent more.
+//! Entries are sent again only for a new subscription, such as follows a gap. A follower whose feed
+//! is merely late would get the copies behind the originals, look stalled, and be sent more.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

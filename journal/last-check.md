@@ -91,19 +91,19 @@ later fixes. No round failed, and none was run twice.
 
 | commit | campaign | rounds | faults | requests | slowest resumption |
 |---|---|--:|--:|--:|--:|
-| 05bb946 | one shard | 81 | 2,839 | 3,410,959 | 1.8 s |
+| 5a0c532 | one shard | 81 | 2,839 | 3,410,959 | 1.8 s |
 | | four shards | 62 | 1,989 | 5,513,420 | 3.7 s |
 | | heavy, one shard and four | 10 | 287 | 12,342,587 | 3.1 s |
-| 8ef0e75 | one shard | 81 | 2,790 | 3,416,358 | 1.8 s |
+| 886cff4 | one shard | 81 | 2,790 | 3,416,358 | 1.8 s |
 | | four shards | 62 | 1,979 | 5,387,121 | 3.8 s |
 | | heavy, one shard and four | 10 | 292 | 12,421,503 | 3.9 s |
-| **07ff85a** | one shard | 81 | 2,814 | 3,269,450 | 1.8 s |
+| **086ea7d** | one shard | 81 | 2,814 | 3,269,450 | 1.8 s |
 | | four shards | 62 | 1,944 | 5,219,183 | 3.7 s |
 | | heavy, one shard and four | 10 | 297 | 11,270,650 | 3.2 s |
 
 The secrecy audit, `failover` and `rolling` passed at all three. With four shards the slowest write of a rolling
 restart took 391, 447 and 255 ms, against a limit of 500. A million seeds with fixed seating and 200,000
-with moving passed at 05bb946 and at 07ff85a. The last heavy rounds served 9% fewer requests, on other VMs; why is not known.
+with moving passed at 5a0c532 and at 086ea7d. The last heavy rounds served 9% fewer requests, on other VMs; why is not known.
 
 - **The first fix** was for [idle streams](links.md#striping), found by watching an idle cluster's sockets. Afterwards
   all 114 had a keepalive timer. No firewall was tried. The second was for [a feed that was sent twice](two-cores.md).

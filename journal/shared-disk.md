@@ -49,14 +49,14 @@ by its own task, and keepers have three (6ce4944). At 50,000 writes/s offered, r
 work it did 5 to 6 GB/s against 9 to 15. So TLS picks by processor (acedac4). With both changes the peak took
 17.7 to 18.0 cores instead of 18.7.
 
-**The leader no longer sleeps between polls** (7cf2870). 300 µs looked like little, but a write takes four
+**The leader no longer sleeps between polls** (facd366). 300 µs looked like little, but a write takes four
 polls, and a virtual CPU that has halted is slow to come back. It saved about a tenth of a core.
 
 | a write on the disk took 0.34 to 0.45 ms | median | p99 | cores |
 |---|--:|--:|--:|
 | as it was | 36.9 | 51.1 | 18.3 |
 | six threads for links | 36.1 | 47.8 | 18.4 |
-| batches close at 512 KiB, dealt with their slice (bcff987) | 35.0 | 44.3 | 18.2 |
+| batches close at 512 KiB, dealt with their slice (6d3b292) | 35.0 | 44.3 | 18.2 |
 | the leader polls every 100 µs | 34.0 | 46.3 | 18.0 |
 | the last two together, and standbys poll twice as often | 34.0 | 43.8 | 18.5 |
 
@@ -70,7 +70,7 @@ the three scribes went from 0.25 cores to 0.13.
 ## What it costs other traffic
 
 The first whole run of `scripts/performance` afterwards was far worse than before in its second half, and
-we feared that we had tuned to the peak. So 47208fc and 05bb946 took turns on sixteen 8-core VMs, four
+we feared that we had tuned to the peak. So 47208fc and 5a0c532 took turns on sixteen 8-core VMs, four
 for each load, three runs each. The ranges are of each VM's median.
 
 | load | median, before and after | p99 | cores |
@@ -81,7 +81,7 @@ for each load, three runs each. The ranges are of each VM's median.
 | 26,000 overwrites of 20,000 records | 27.5 to 29.1; 26.1 to 31.7 | 39 to 55; 40 to 65 | 4.4 to 4.7; 4.4 to 5.1 |
 
 So there the changes buy half a millisecond for a fifth of a core. At full rate, on a 32-core VM, 47208fc and
-07ff85a ran twice each, first while the host was very busy and then when it was calmer:
+086ea7d ran twice each, first while the host was very busy and then when it was calmer:
 
 | load | busy: before; after | calmer: before; after |
 |---|---|---|

@@ -8,12 +8,12 @@ scenarios at once, and these three are heavy: two saturate ten nodes, and one ha
 |---|---|
 | one at a time | none |
 | all at once, at 47208fc | both that saturate |
-| all at once, at 8ef0e75, and again after the fix below | all three |
+| all at once, at 886cff4, and again after the fix below | all three |
 
 Each row is one run. Starved of CPU, nodes fall silent for a second and leaders change every few seconds.
 The scenarios that saturate then wait 90 s in vain for every node to catch up.
 
-**Our wrong guess** was that only the tests were at fault, and we made them run alone (d51ff63). An
+**Our wrong guess** was that only the tests were at fault, and we made them run alone (41883c5). An
 independent check refused that. It found links to standbys that had overflowed their queue of 256 MiB,
 in a run where no node ever stored more than 163 MB.
 
@@ -23,7 +23,7 @@ A feeder that heard of no progress for a second sent its whole window again, 32 
 late, not lost, so the copies queued behind them. While the copies passed, the standby again made no
 progress, and was sent more. In the simulator, a feed that is 5 s late took 3,667 entries for 747 slots.
 
-Since 07ff85a a stall alone sends nothing again: the follower asks, when it sees a gap. In case the very last ones were lost,
+Since 086ea7d a stall alone sends nothing again: the follower asks, when it sees a gap. In case the very last ones were lost,
 a stalled follower is sent just the last entry once a second, which shows it the gap. No seed needs that, since
 their clients never stop writing, so it has a script of its own. We did not try a window that opens slowly: the
 late originals would have opened it, and every byte would still have gone twice.

@@ -91,8 +91,10 @@ So there the changes buy half a millisecond for a fifth of a core. At full rate,
 | 120,000 overwrites: done, and refusals' p99 | 43,100, 1.8 s; 38,400, 1.8 s | 67,300, 32 ms; 62,800, 35 ms |
 
 The host explains most of the bad run, but **the new version is worse at small requests and under overload**,
-by up to a tenth of the rate or 1.7 cores. The suspects are the leader that never lets mail gather, and announcing
-values that are in memory anyway. Neither is confirmed. A poll every 100 µs was as good at the peak, and is the first thing to try.
+by up to a tenth of the rate or 1.7 cores. We blamed the leader that never lets mail gather, and were mostly wrong: on a quiet
+VM that cost 0.2 to 0.5 cores, and no latency. Small transactions were already worse at 4685034, with p99 51 to 67 ms
+in five runs of six, against 37 and 42 before. They keep the executor busy, and two earlier changes could add to its
+work: announcing values that are in memory anyway, and a scribe that merges the recent rows less often. Neither is confirmed.
 
 ## Not kept, or not built
 

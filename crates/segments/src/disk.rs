@@ -1,5 +1,6 @@
 //! A [`Disk`] is one folder of files: all that storage code knows of the outside world.
 
+mod huge_page;
 #[cfg(feature = "sim")]
 mod memory;
 mod real;
@@ -12,10 +13,17 @@ use std::sync::Arc;
 pub use memory::MemoryDisk;
 pub use real::RealDisk;
 
+pub type WriteBuffer = Box<dyn AsMut<[u8]> + Send>;
+
 /// A crash may undo any creation, renaming or removal since the last [`Disk::sync_names`].
 pub trait Disk: Send + Sync {
     /// The unit of writing, a power of two. A torn write may garble any block that it touches.
     fn block_bytes(&self) -> usize;
+
+    /// Some whole blocks of the memory that this disk writes from fastest.
+    fn write_buffer(&self) -> io::Result<WriteBuffer> {
+        Ok(Box::new(vec![0; 64 * self.block_bytes()]))
+    }
 
     fn free_bytes(&self) -> io::Result<u64>;
 

@@ -85,28 +85,28 @@ impl Header {
     }
 }
 
-/// Adds an entry to `blocks`, at what will be `spot`.
-pub fn encode(
-    blocks: &mut Blocks,
+/// The header of an entry that will lie at `spot`, and whose payload is made of `pieces`.
+pub fn header(
     spot: Spot,
     number: u64,
     synced: u64,
     pieces: &[impl AsRef<[u8]>],
-) {
-    let start = blocks.len();
-    blocks.extend_from_slice(&[0; HEADER_BYTES]);
-    pieces.iter().for_each(|piece| blocks.extend_from_slice(piece.as_ref()));
-    let (header, payload) = blocks[start..].split_at_mut(HEADER_BYTES);
-    assert!(payload.len() <= PAYLOAD_BYTES_MAX, "an entry of {} bytes", payload.len());
+) -> [u8; HEADER_BYTES] {
+    let length: usize = pieces.iter().map(|piece| piece.as_ref().len()).sum();
+    assert!(length <= PAYLOAD_BYTES_MAX, "an entry of {length} bytes");
+    let mut checksum = crc32fast::Hasher::new();
+    pieces.iter().for_each(|piece| checksum.update(piece.as_ref()));
 
+    let mut header = [0; HEADER_BYTES];
     let (covered, mut stored) = header.split_at_mut(HEADER_BYTES - 4);
     let mut fields = &mut *covered;
     fields.put_slice(&MAGIC);
     fields.put_u64_le(number);
     fields.put_u32_le(u32::try_from(number - synced).expect("a new segment starts with a sync"));
-    fields.put_u32_le(payload.len() as u32);
-    fields.put_u32_le(crc32fast::hash(payload));
+    fields.put_u32_le(length as u32);
+    fields.put_u32_le(checksum.finalize());
     stored.put_u32_le(header_checksum(covered, spot));
+    header
 }
 
 /// The payload of entry `number`, if `frame`, read at `spot`, holds it intact.

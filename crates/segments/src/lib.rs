@@ -54,7 +54,7 @@ use std::ops::Range;
 pub use carve::{Piece, PieceKind, carve};
 #[cfg(feature = "sim")]
 pub use disk::MemoryDisk;
-pub use disk::{Disk, File, RealDisk};
+pub use disk::{Disk, File, RealDisk, WriteBuffer};
 pub use log::{Log, Options};
 pub use reader::{Found, Reader};
 

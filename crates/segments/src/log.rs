@@ -1,6 +1,6 @@
 //! The [`Log`] is the one writer of a folder.
 
-use std::io;
+use std::io::{self, Write};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,15 +8,13 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::catalog::{Segment, Tail};
+use crate::disk::WriteBuffer;
 use crate::frame::{self, Blocks, PAYLOAD_BYTES_MAX, Spot};
 use crate::name::Name;
 use crate::recover::Recovered;
 use crate::seal::{add_table, settle, unless_missing};
 use crate::table::Table;
 use crate::{Disk, Error, File, Found, Reader, Result};
-
-/// Appends are written out once so many bytes wait, which is enough to run a disk at full speed.
-const BUFFER_BYTES: usize = 2 << 20;
 
 /// How much one call of [`Log::purge`] copies: a few milliseconds' worth.
 const PURGE_STEP_BYTES: usize = 2 << 20;
@@ -33,7 +31,8 @@ pub struct Log {
     tail: Name,
     file: Arc<dyn File>,
     written_bytes: u32,
-    buffer: Blocks,
+    buffer: WriteBuffer,
+    buffered_bytes: usize,
     /// Where each entry lies that readers cannot see yet.
     unsynced: Vec<Range<u32>>,
     /// The synced entries.
@@ -54,7 +53,8 @@ impl Log {
         let (tail, file) = recovered.repair(&*disk)?;
         let span = recovered.catalog.span.clone();
         Ok(Self {
-            buffer: Blocks::new(disk.block_bytes()),
+            buffer: disk.write_buffer()?,
+            buffered_bytes: 0,
             reader: Reader { disk, catalog: Arc::new(Mutex::new(recovered.catalog)) },
             segment_bytes: options.segment_bytes.min(PAYLOAD_BYTES_MAX as u64),
             tail,
@@ -88,12 +88,11 @@ impl Log {
         self.change(|log| {
             if u64::from(log.tail_bytes()) >= log.segment_bytes {
                 log.roll()?;
-            } else if log.buffer.len() >= BUFFER_BYTES {
-                log.write_buffer()?;
             }
             let (offset, number) = (log.tail_bytes(), log.span().end);
             let spot = Spot { serial: log.tail.serial, offset };
-            frame::encode(&mut log.buffer, spot, number, log.span.end, pieces);
+            log.put(&frame::header(spot, number, log.span.end, pieces))?;
+            pieces.iter().try_for_each(|piece| log.put(piece.as_ref()))?;
             log.unsynced.push(offset..log.tail_bytes());
             Ok(())
         })
@@ -211,16 +210,29 @@ impl Log {
     }
 
     fn tail_bytes(&self) -> u32 {
-        self.written_bytes + self.buffer.len() as u32
+        self.written_bytes + self.buffered_bytes as u32
+    }
+
+    fn put(&mut self, mut bytes: &[u8]) -> Result<()> {
+        loop {
+            let mut room = &mut (*self.buffer).as_mut()[self.buffered_bytes..];
+            let count = room.write(bytes)?;
+            self.buffered_bytes += count;
+            bytes = &bytes[count..];
+            if bytes.is_empty() {
+                return Ok(());
+            }
+            self.write_buffer()?;
+        }
     }
 
     fn write_buffer(&mut self) -> Result<()> {
-        let block_bytes = self.reader.disk.block_bytes();
-        self.buffer.resize(self.buffer.len().next_multiple_of(block_bytes), 0);
-        self.file.write_at(self.written_bytes.into(), &self.buffer)?;
-        self.written_bytes = self.tail_bytes();
-        self.buffer.clear();
-        self.buffer.shrink_to(4 * BUFFER_BYTES);
+        let padded_bytes = self.buffered_bytes.next_multiple_of(self.reader.disk.block_bytes());
+        let blocks = &mut (*self.buffer).as_mut()[..padded_bytes];
+        blocks[self.buffered_bytes..].fill(0);
+        self.file.write_at(self.written_bytes.into(), blocks)?;
+        self.written_bytes += padded_bytes as u32;
+        self.buffered_bytes = 0;
         Ok(())
     }
 
@@ -316,7 +328,9 @@ impl Log {
         let length = |blocks: &Blocks| u32::try_from(blocks.len()).expect("a copy is a few MB");
         for (number, pieces) in (first..).zip(entries) {
             let offset = length(&blocks);
-            frame::encode(&mut blocks, Spot { serial: name.serial, offset }, number, first, pieces);
+            let spot = Spot { serial: name.serial, offset };
+            blocks.extend_from_slice(&frame::header(spot, number, first, pieces));
+            pieces.iter().for_each(|piece| blocks.extend_from_slice(piece));
             table.push(offset..length(&blocks));
         }
         table.encode(&mut blocks, disk.block_bytes());

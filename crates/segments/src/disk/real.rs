@@ -12,8 +12,9 @@ use std::sync::Arc;
 
 use rustix::fs::{Advice, Mode, OFlags};
 
+use super::huge_page::HugePage;
 use super::spares::{Spares, is_spare};
-use super::{Disk, File};
+use super::{Disk, File, WriteBuffer};
 use crate::frame::Blocks;
 
 const BLOCK_BYTES: usize = 4096;
@@ -68,6 +69,10 @@ impl RealDisk {
 impl Disk for RealDisk {
     fn block_bytes(&self) -> usize {
         BLOCK_BYTES
+    }
+
+    fn write_buffer(&self) -> io::Result<WriteBuffer> {
+        Ok(Box::new(HugePage::new()?))
     }
 
     fn free_bytes(&self) -> io::Result<u64> {

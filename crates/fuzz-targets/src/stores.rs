@@ -123,7 +123,7 @@ impl Store {
         commands: Vec<Bytes>,
         slice: Option<store::Slice>,
     ) -> store::Result<Vec<Bytes>> {
-        let (now, committed) = (SystemTime::UNIX_EPOCH, self.reader.snapshot());
+        let (now, committed) = (SystemTime::UNIX_EPOCH, self.reader.snapshot().into());
         let work = Work {
             commands,
             slice,

@@ -83,7 +83,7 @@ impl Leader<'_> {
             let commands = commands.collect();
             done += count;
 
-            let committed = self.reader.snapshot();
+            let committed = self.reader.snapshot().into();
             let work = Work {
                 committed,
                 commands,

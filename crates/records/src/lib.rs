@@ -101,7 +101,8 @@ impl StateMachine for Records {
     }
 
     fn housekeep(&self, draft: &mut Draft) -> Result<(), store::Error> {
-        self.pace.next_piece().map_or(Ok(()), |piece| sweep::sweep(draft, self.retention, piece))
+        let piece = self.pace.next_piece(self.history_bytes(draft)?, self.retention);
+        piece.map_or(Ok(()), |piece| sweep::sweep(draft, self.retention, piece))
     }
 
     fn history_bytes(&self, draft: &Draft) -> Result<u64, store::Error> {

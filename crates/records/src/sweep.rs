@@ -13,8 +13,11 @@ use crate::rows::{Counters, Latest, Stamp, Version};
 /// A piece passes twice the versions written since the last one, so the sweep gains on any load,
 /// plus this many. At a microsecond each, they hardly delay a batch.
 const PIECE_BESIDE_WRITES: usize = 256;
-/// Starting a piece costs as much as a write, so under load one waits for this many of them.
-const WRITES_BETWEEN_PIECES: usize = 32;
+/// Starting a piece searches every layer of the map, which costs as much as ten writes. So under
+/// load one waits for this many of them,
+const WRITES_BETWEEN_PIECES: usize = 256;
+/// unless history has outgrown its budget by this part.
+const OVERSHOOT_DIVISOR: u64 = 32;
 /// Without writes, pieces come only some thirty times a second. A write may arrive during one.
 const PIECE_WHEN_IDLE: usize = 2048;
 const PIECE_MAX: usize = 32_768;
@@ -48,12 +51,14 @@ impl Pace {
         self.since_offer.fetch_add(versions, Relaxed);
     }
 
-    pub fn next_piece(&self) -> Option<usize> {
+    pub fn next_piece(&self, history_bytes: u64, retention: Retention) -> Option<usize> {
+        let overshoot_bytes = history_bytes.saturating_sub(retention.bytes);
+        let may_wait = overshoot_bytes <= retention.bytes / OVERSHOOT_DIVISOR;
         let fresh = self.since_offer.swap(0, Relaxed);
         let owed = fresh + self.since_piece.swap(0, Relaxed);
         if fresh == 0 {
             Some(PIECE_WHEN_IDLE)
-        } else if owed < WRITES_BETWEEN_PIECES {
+        } else if may_wait && owed < WRITES_BETWEEN_PIECES {
             self.since_piece.store(owed, Relaxed);
             None
         } else {

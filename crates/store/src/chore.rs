@@ -1,5 +1,6 @@
-//! A [`Chore`] is the slow half of cleaning: reading the oldest entries, and dropping the rows
-//! that are already dead. It runs apart from the executor, which has clients to serve.
+//! A [`Chore`] is the slow part of cleaning, and runs apart from the executor, which has clients to
+//! serve. One kind reads the oldest entries, and the other drops those of their rows that are
+//! already dead. Together they are more than one core's work at the peak, so they run side by side.
 
 use std::ops::Range;
 
@@ -7,17 +8,26 @@ use paxos::Slot;
 
 use crate::batch::{self, Put};
 use crate::row::Short;
-use crate::{Reader, Result, Row, Snapshot};
+use crate::{Result, Row, Snapshot};
 
 /// The executor looks at each row of a slice once more; this keeps that to a few milliseconds.
 pub(crate) const SLICE_ROWS_MAX: usize = 2048;
 
 pub struct Chore {
-    pub(crate) reader: Reader,
     /// Keeps the entries readable: the term may end, and the next trim them, before this runs.
     pub(crate) pin: Snapshot,
-    pub(crate) from: Slot,
-    pub(crate) bytes_max: usize,
+    pub(crate) task: Task,
+}
+
+pub(crate) enum Task {
+    Read { from: Slot, bytes_max: usize },
+    Judge(Vec<Slice>),
+}
+
+/// What a chore returns: a slice for each entry.
+pub enum Sifted {
+    Read(Vec<Slice>),
+    Judged(Vec<Slice>),
 }
 
 /// The rows of some old slots that were alive a moment ago.
@@ -37,38 +47,47 @@ pub(crate) struct OldRow {
 }
 
 impl Chore {
-    /// Returns a slice for each entry that it read.
-    pub fn run(self) -> Result<Vec<Slice>> {
-        let entries = self.pin.entries(self.from, self.bytes_max)?;
-        let (mut slices, mut bytes, mut puts) = (Vec::new(), 0, Vec::new());
-        for entry in &entries {
-            let (slot, contents) = (entry.tag.slot, entry.batch.expose());
-            let batch = batch::decode(slot, contents)?;
-            // A delete is never rewritten: the put that it undid is trimmed no later than it.
-            let writes = batch.writes.into_iter();
-            puts.extend(writes.filter_map(|write| Some((write.key, write.put?, contents))));
-            slices.push(Slice { slots: slot..slot + 1, bytes: batch.log_bytes, rows: Vec::new() });
-            bytes += batch.log_bytes;
-            if puts.len() >= SLICE_ROWS_MAX || bytes >= self.bytes_max as u64 {
-                break;
-            }
+    pub fn run(self) -> Result<Sifted> {
+        match self.task {
+            Task::Read { from, bytes_max } => read(&self.pin, from, bytes_max).map(Sifted::Read),
+            Task::Judge(slices) => judge(&self.pin, slices).map(Sifted::Judged),
         }
-
-        // Taken second, so that it shows every entry that was read.
-        let committed = self.reader.snapshot();
-        let present = committed.get_all(&puts.iter().map(|(key, ..)| *key).collect::<Vec<_>>())?;
-        for ((key, Put { head, place }, contents), present) in puts.into_iter().zip(present) {
-            if present.is_some_and(|row| row.is_from(place.slot)) {
-                slices[(place.slot - self.from) as usize].rows.push(OldRow {
-                    slot: place.slot,
-                    key: key.into(),
-                    row: Row::drafted(head, contents.slice(place.span())),
-                    judged_at: committed.applied(),
-                });
-            }
-        }
-        Ok(slices)
     }
+}
+
+fn read(pin: &Snapshot, from: Slot, bytes_max: usize) -> Result<Vec<Slice>> {
+    let (mut slices, mut bytes, mut row_count) = (Vec::new(), 0, 0);
+    for entry in pin.entries(from, bytes_max)? {
+        let (slot, contents) = (entry.tag.slot, entry.batch.expose());
+        let batch = batch::decode(slot, contents)?;
+        // A delete is never rewritten: the put that it undid is trimmed no later than it.
+        let puts = batch.writes.into_iter().filter_map(|write| Some((write.key, write.put?)));
+        let rows = Vec::from_iter(puts.map(|(key, Put { head, place })| OldRow {
+            slot,
+            key: key.into(),
+            row: Row::drafted(head, contents.slice(place.span())),
+            judged_at: slot + 1,
+        }));
+        (bytes, row_count) = (bytes + batch.log_bytes, row_count + rows.len());
+        slices.push(Slice { slots: slot..slot + 1, bytes: batch.log_bytes, rows });
+        if row_count >= SLICE_ROWS_MAX || bytes >= bytes_max as u64 {
+            break;
+        }
+    }
+    Ok(slices)
+}
+
+/// `committed` was taken after the entries were read, so it shows every one of them.
+fn judge(committed: &Snapshot, mut slices: Vec<Slice>) -> Result<Vec<Slice>> {
+    let keys = slices.iter().flat_map(|slice| &slice.rows).map(|old| &old.key[..]);
+    let mut present = committed.get_all(&Vec::from_iter(keys))?.into_iter();
+    for slice in &mut slices {
+        slice.rows.retain_mut(|old| {
+            old.judged_at = committed.applied();
+            present.next().flatten().is_some_and(|row| row.is_from(old.slot))
+        });
+    }
+    Ok(slices)
 }
 
 impl Slice {

@@ -14,7 +14,7 @@ use crate::changes::Changes;
 use crate::chore::OldRow;
 use crate::merge::bounds;
 use crate::row::{Body, Footprint, Short};
-use crate::{Result, Row, Scan, Snapshot, View};
+use crate::{Foresight, Result, Row, Scan, Snapshot, View};
 
 /// Batches in flight are soon forgotten, so merging their runs pays only if there are more.
 const UNMERGED_BATCHES_MAX: usize = 32;
@@ -129,12 +129,18 @@ impl Draft {
     }
 
     /// Moves onto a newer snapshot, and forgets the batches that it shows.
-    pub(crate) fn refresh(&mut self, committed: Snapshot, now: SystemTime, low_on_space: bool) {
+    pub(crate) fn refresh(&mut self, foresight: Foresight, now: SystemTime, low_on_space: bool) {
+        let Foresight { snapshot: committed, rows, .. } = foresight;
         let unapplied = (self.slot - committed.applied()) as usize;
         self.in_flight.drain(..self.in_flight.len() - unapplied);
         self.ahead.forget_below(committed.applied());
         self.prefetched.clear();
+        self.prefetched.extend(rows);
         (self.committed, self.now, self.low_on_space) = (committed, now, low_on_space);
+    }
+
+    pub(crate) fn into_prefetched(self) -> impl Iterator<Item = (Short, Option<Row>)> {
+        self.prefetched.into_iter()
     }
 
     /// Puts what has been written so far beyond the reach of `discard`.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use dealing::Plaintext;
 
 use crate::cleaner::Cleaner;
-use crate::{Draft, Options, Reader, Result, Slice, Snapshot, StateMachine};
+use crate::{Draft, Foresight, Options, Reader, Result, Slice, StateMachine};
 
 /// Lives for one term of leadership. Its batches must take consecutive slots, starting with the
 /// first one that was not applied when it was made; if one of them is lost, so is the executor.
@@ -15,7 +15,7 @@ use crate::{Draft, Options, Reader, Result, Slice, Snapshot, StateMachine};
 /// It holds a snapshot from one run to the next, so run it several times a second even if idle.
 pub struct Executor {
     pub(crate) reader: Reader,
-    machine: Arc<dyn StateMachine>,
+    pub(crate) machine: Arc<dyn StateMachine>,
     pub(crate) options: Options,
     draft: Draft,
     pub(crate) cleaner: Cleaner,
@@ -24,7 +24,7 @@ pub struct Executor {
 pub struct Work {
     /// Taken while the term still lasted. A later one might show another leader's batches in the
     /// slots that the executor takes for its own.
-    pub committed: Snapshot,
+    pub committed: Foresight,
     pub commands: Vec<Bytes>,
     /// From this executor's [`Sifter`](crate::Sifter).
     pub slice: Option<Slice>,
@@ -63,7 +63,9 @@ impl Executor {
     }
 
     fn try_run(&mut self, work: Work) -> Result<Vec<Executed>> {
+        let unforeseen = work.commands.get(work.committed.commands..).unwrap_or_default();
         self.draft.refresh(work.committed, work.now, work.low_on_space);
+        self.machine.prepare(unforeseen, &mut self.draft)?;
         let before = self.draft.totals();
         let mut executed = self.execute(work.commands)?;
         let history_bytes = self.machine.history_bytes(&self.draft)?;
@@ -80,7 +82,6 @@ impl Executor {
     fn execute(&mut self, commands: Vec<Bytes>) -> Result<Vec<Executed>> {
         let mut executed = Vec::new();
         let mut replies = Vec::new();
-        self.machine.prepare(&commands, &mut self.draft)?;
         for command in commands {
             if replies.len() >= self.options.batch_commands_max
                 || self.draft.open_bytes() >= self.options.batch_bytes_max

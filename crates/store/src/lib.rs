@@ -31,6 +31,7 @@ mod merge;
 mod options;
 mod reader;
 mod row;
+mod scout;
 mod scribe;
 mod sifter;
 mod snapshot;
@@ -40,7 +41,7 @@ use bytes::Bytes;
 pub use applier::Applier;
 pub use batch::KEY_BYTES_MAX;
 pub use batch::{Written, trim_point, writes};
-pub use chore::{Chore, Slice};
+pub use chore::{Chore, Sifted, Slice};
 pub use draft::Draft;
 pub use error::{Error, Result};
 pub use executor::{Executed, Executor, Work};
@@ -49,6 +50,7 @@ pub use index::Index;
 pub use options::Options;
 pub use reader::{Reader, Usage};
 pub use row::{Footprint, Row};
+pub use scout::{Errand, Foresight, Scout};
 pub use scribe::Scribe;
 pub use sifter::Sifter;
 pub use snapshot::Snapshot;
@@ -60,7 +62,8 @@ pub trait StateMachine: Send + Sync + 'static {
     /// An error means a fault of this keeper; a command that is rejected gets a reply.
     fn execute(&self, command: Bytes, draft: &mut Draft) -> Result<Bytes>;
 
-    /// Shown some commands just before they run, to [prefetch](Draft::prefetch) what they will read.
+    /// Shown some commands just before they run, to [prefetch](Draft::prefetch) what they will
+    /// read. It may be called beside `execute`, with a draft that lacks the latest writes.
     fn prepare(&self, _commands: &[Bytes], _draft: &mut Draft) -> Result<()> {
         Ok(())
     }

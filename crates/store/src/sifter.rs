@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 
 use paxos::Slot;
 
-use crate::chore::SLICE_ROWS_MAX;
-use crate::{Chore, Executor, Reader, Slice};
+use crate::chore::{SLICE_ROWS_MAX, Task};
+use crate::{Chore, Executor, Reader, Sifted, Slice};
 
 /// A chore that finds much owed reads up to this many times the least.
 const CHORE_GROWTH: u64 = 4;
@@ -20,12 +20,15 @@ const READY_CHORES_MAX: u64 = 12;
 pub struct Sifter {
     reader: Reader,
     chore_bytes: u64,
-    /// Where the next chore begins. None while one is running.
+    /// Where the next reading begins. None while one is under way.
     next: Option<Slot>,
     /// As the executor last said, less the slices taken since.
     owed_bytes: u64,
+    /// All that was read and not yet taken.
+    read_bytes: u64,
+    unjudged: VecDeque<Vec<Slice>>,
+    is_judging: bool,
     ready: VecDeque<Slice>,
-    ready_bytes: u64,
 }
 
 impl Sifter {
@@ -35,8 +38,10 @@ impl Sifter {
             chore_bytes: executor.options.chore_bytes as u64,
             next: Some(executor.cleaner.cursor()),
             owed_bytes: 0,
+            read_bytes: 0,
+            unjudged: VecDeque::new(),
+            is_judging: false,
             ready: VecDeque::new(),
-            ready_bytes: 0,
         }
     }
 
@@ -45,21 +50,25 @@ impl Sifter {
         self.owed_bytes = executor.cleaner.owed_bytes();
     }
 
-    /// The next chore, if one is due and the last one has finished.
+    /// A chore that is due. One of each kind may be out at a time.
     pub fn next_chore(&mut self) -> Option<Chore> {
-        let unread_bytes = self.owed_bytes.saturating_sub(self.ready_bytes);
-        let is_due = unread_bytes >= self.chore_bytes
-            && self.ready_bytes < READY_CHORES_MAX * self.chore_bytes;
-        let from = self.next.take_if(|next| is_due && *next < self.reader.applied())?;
-        let bytes_max = unread_bytes.min(CHORE_GROWTH * self.chore_bytes) as usize;
-        Some(Chore { reader: self.reader.clone(), pin: self.reader.snapshot(), from, bytes_max })
+        let task = self.next_judging().or_else(|| self.next_reading())?;
+        Some(Chore { pin: self.reader.snapshot(), task })
     }
 
     /// Takes in what a chore returned.
-    pub fn finish(&mut self, slices: Vec<Slice>) {
-        self.next = Some(slices.last().expect("a chore reads at least one entry").slots.end);
-        self.ready_bytes += slices.iter().map(|slice| slice.bytes).sum::<u64>();
-        self.ready.extend(slices);
+    pub fn finish(&mut self, sifted: Sifted) {
+        match sifted {
+            Sifted::Read(slices) => {
+                self.next = Some(slices.last().expect("at least one entry is read").slots.end);
+                self.read_bytes += slices.iter().map(|slice| slice.bytes).sum::<u64>();
+                self.unjudged.push_back(slices);
+            }
+            Sifted::Judged(slices) => {
+                self.is_judging = false;
+                self.ready.extend(slices);
+            }
+        }
     }
 
     pub fn has_slice(&self) -> bool {
@@ -68,7 +77,7 @@ impl Sifter {
 
     /// About half of what is ready, so that a late chore is spread over the next few runs.
     pub fn take_slice(&mut self) -> Option<Slice> {
-        let bytes_max = (self.ready_bytes / 2).max(self.chore_bytes);
+        let bytes_max = (self.read_bytes / 2).max(self.chore_bytes);
         let mut slice = self.ready.pop_front()?;
         while slice.bytes < bytes_max
             && slice.rows.len() < SLICE_ROWS_MAX
@@ -76,7 +85,7 @@ impl Sifter {
         {
             slice.extend(next);
         }
-        self.ready_bytes -= slice.bytes;
+        self.read_bytes -= slice.bytes;
         self.owed_bytes = self.owed_bytes.saturating_sub(slice.bytes);
         Some(slice)
     }
@@ -84,9 +93,26 @@ impl Sifter {
     /// The next slice, for a caller that has no other thread to run chores on.
     pub fn sift(&mut self, executor: &Executor) -> crate::Result<Option<Slice>> {
         self.consult(executor);
-        if let Some(chore) = self.next_chore() {
-            self.finish(chore.run()?);
+        for _kind in 0..2 {
+            if let Some(chore) = self.next_chore() {
+                self.finish(chore.run()?);
+            }
         }
         Ok(self.take_slice())
+    }
+
+    fn next_judging(&mut self) -> Option<Task> {
+        let slices = self.unjudged.pop_front_if(|_| !self.is_judging)?;
+        self.is_judging = true;
+        Some(Task::Judge(slices))
+    }
+
+    fn next_reading(&mut self) -> Option<Task> {
+        let unread_bytes = self.owed_bytes.saturating_sub(self.read_bytes);
+        let is_due = unread_bytes >= self.chore_bytes
+            && self.read_bytes < READY_CHORES_MAX * self.chore_bytes;
+        let from = self.next.take_if(|next| is_due && *next < self.reader.applied())?;
+        let bytes_max = unread_bytes.min(CHORE_GROWTH * self.chore_bytes) as usize;
+        Some(Task::Read { from, bytes_max })
     }
 }

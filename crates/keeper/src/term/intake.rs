@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use dealing::Plaintext;
 use paxos::{Ballot, KeeperId, Leader, Slot};
-use store::{Executed, Executor, Sifter, Slice, Work};
+use store::{Executed, Executor, Foresight, Scout, Sifted, Sifter, Work};
 
 use super::brake::{Brake, Laggards};
 use super::{Context, Finished};
@@ -38,6 +38,7 @@ pub(super) struct Intake {
     last_batch_commands: u32,
     /// The last run made slots, so housekeeping may have more to do.
     was_productive: bool,
+    scout: Scout,
     sifter: Sifter,
     brake: Brake,
     /// Even a failed compare waits here, since it has read uncommitted state.
@@ -59,6 +60,7 @@ impl Intake {
             queue_bytes: 0,
             closed: false,
             had_quorum_at: cx.now,
+            scout: Scout::new(&executor),
             sifter: Sifter::new(&executor),
             executor: Some(executor),
             executing: Vec::new(),
@@ -128,6 +130,7 @@ impl Intake {
         if leader.has_quorum() && !self.closed {
             self.sift(leader.ballot(), cx);
             self.execute(leader, wall_clock, cx);
+            self.scout(leader.ballot(), cx);
         }
     }
 
@@ -159,8 +162,12 @@ impl Intake {
         proposals
     }
 
-    pub fn finish_sifting(&mut self, slices: Vec<Slice>) {
-        self.sifter.finish(slices);
+    pub fn finish_scouting(&mut self, found: Foresight) {
+        self.scout.finish(found);
+    }
+
+    pub fn finish_sifting(&mut self, sifted: Sifted) {
+        self.sifter.finish(sifted);
     }
 
     pub fn end(mut self, leader: &Leader, cx: &mut Context) {
@@ -185,8 +192,19 @@ impl Intake {
         ((from, write.ticket), write.command)
     }
 
+    fn scout(&mut self, ballot: Ballot, cx: &mut Context) {
+        let mut bytes = 0;
+        let next_run = self.queue.iter().map(|queued| &queued.write).take_while(|write| {
+            bytes += write.weight();
+            bytes <= MESSAGE_BYTES
+        });
+        if let Some(errand) = self.scout.next_errand(next_run.map(|write| &write.command)) {
+            cx.run(Lane::Any, ballot, move || Ok(Finished::Scouted(errand.run()?)));
+        }
+    }
+
     fn sift(&mut self, ballot: Ballot, cx: &mut Context) {
-        if let Some(chore) = self.sifter.next_chore() {
+        while let Some(chore) = self.sifter.next_chore() {
             cx.run(Lane::Any, ballot, move || Ok(Finished::Sifted(chore.run()?)));
         }
     }
@@ -237,9 +255,8 @@ impl Intake {
         let slice = self.sifter.take_slice();
         let low_on_space = leader.is_low_on_space() || cx.log.reader().usage().low_on_space;
         let standby_low_on_space = cx.peers.any_is_low_on_space(cx.now);
-        let committed = cx.log.reader().snapshot();
         let work = Work {
-            committed,
+            committed: self.scout.take(),
             commands,
             slice,
             now: wall_clock,

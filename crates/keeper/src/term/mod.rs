@@ -14,7 +14,7 @@ use dealing::{Entry, Plaintext, Rebuilt, Seed};
 use paxos::leader::{Recovery, Shortfall};
 use paxos::{AcceptorId, Ballot, KeeperId, Leader, Reply, Slot, Tag};
 use rand::rngs::StdRng;
-use store::{Executed, Executor, Slice};
+use store::{Executed, Executor, Foresight, Sifted};
 
 use crate::Settings;
 use crate::log::Log;
@@ -53,7 +53,8 @@ enum Stage {
 pub(crate) enum Finished {
     Rebuilt(usize, Run),
     Executed { executor: Box<Executor>, batches: Vec<Executed> },
-    Sifted(Vec<Slice>),
+    Scouted(Foresight),
+    Sifted(Sifted),
     Courier(courier::Finished),
 }
 
@@ -211,8 +212,11 @@ impl Term {
                 let batches = intake.finish_executing(executor, batches, cx.log.end());
                 self.propose(batches, cx);
             }
-            (Finished::Sifted(slices), Stage::Serving { intake, .. }) => {
-                intake.finish_sifting(slices)
+            (Finished::Scouted(found), Stage::Serving { intake, .. }) => {
+                intake.finish_scouting(found);
+            }
+            (Finished::Sifted(sifted), Stage::Serving { intake, .. }) => {
+                intake.finish_sifting(sifted);
             }
             (Finished::Courier(finished), _) => self.courier.finish(finished, &mut self.leader, cx),
             _ => unreachable!("a stage outlasts its jobs"),

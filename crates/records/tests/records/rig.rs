@@ -65,7 +65,7 @@ impl Rig {
     /// Executes, along with any housekeeping and cleaning that is due, but commits nothing.
     pub fn execute(&mut self, commands: Vec<Bytes>) -> Vec<Outcome> {
         let slice = self.sifter.sift(&self.executor).unwrap();
-        let committed = self.reader.snapshot();
+        let committed = self.reader.snapshot().into();
         let work = Work {
             committed,
             commands,

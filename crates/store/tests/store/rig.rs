@@ -96,7 +96,7 @@ impl Rig {
     /// Checks each reply, and leaves the batches in flight.
     pub fn execute(&mut self, commands: Vec<Vec<Step>>, slice: Option<Slice>) {
         let work = Work {
-            committed: self.reader.snapshot(),
+            committed: self.reader.snapshot().into(),
             commands: commands.iter().map(encode).collect(),
             slice,
             now: self.now,

@@ -1,0 +1,98 @@
+//! The [`Scout`] looks up what queued commands will read, while the executor is busy with earlier
+//! ones. The executor never waits for it, and looks up whatever is missing itself.
+//!
+//! All its rows come from one snapshot, which the next run then takes for the committed state. So
+//! they cannot be stale: what was written since lies on top of them in the [`Draft`].
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::row::Short;
+use crate::{Draft, Executor, Reader, Result, Row, Snapshot, StateMachine};
+
+/// A millisecond's work, if the index is in memory. That much is lost if the run begins first.
+const ERRAND_COMMANDS_MAX: usize = 256;
+
+/// A snapshot, and the rows of it that the first few commands of a run will read.
+pub struct Foresight {
+    pub(crate) snapshot: Snapshot,
+    pub(crate) commands: usize,
+    pub(crate) rows: Vec<(Short, Option<Row>)>,
+}
+
+pub struct Scout {
+    reader: Reader,
+    machine: Arc<dyn StateMachine>,
+    /// Fewer are not worth waking a thread for.
+    errand_commands_min: usize,
+    gathered: Option<Foresight>,
+    /// While an errand is out: whether it is for the run that comes next.
+    is_errand_in_time: Option<bool>,
+}
+
+pub struct Errand {
+    machine: Arc<dyn StateMachine>,
+    snapshot: Snapshot,
+    commands: Vec<Bytes>,
+}
+
+impl From<Snapshot> for Foresight {
+    fn from(snapshot: Snapshot) -> Self {
+        Self { snapshot, commands: 0, rows: Vec::new() }
+    }
+}
+
+impl Scout {
+    pub fn new(executor: &Executor) -> Self {
+        Self {
+            reader: executor.reader.clone(),
+            machine: executor.machine.clone(),
+            errand_commands_min: executor.options.batch_commands_max.div_ceil(256),
+            gathered: None,
+            is_errand_in_time: None,
+        }
+    }
+
+    /// `queue` holds the commands of the next run. Call it only while the term lasts.
+    pub fn next_errand<'a>(&mut self, queue: impl Iterator<Item = &'a Bytes>) -> Option<Errand> {
+        if self.is_errand_in_time.is_some() {
+            return None;
+        }
+        let seen = self.gathered.as_ref().map_or(0, |gathered| gathered.commands);
+        let commands: Vec<_> = queue.skip(seen).take(ERRAND_COMMANDS_MAX).collect();
+        if commands.len() < self.errand_commands_min {
+            return None;
+        }
+        self.is_errand_in_time = Some(true);
+        let gathered = self.gathered.get_or_insert_with(|| self.reader.snapshot().into());
+        Some(Errand {
+            machine: self.machine.clone(),
+            snapshot: gathered.snapshot.clone(),
+            commands: commands.into_iter().cloned().collect(),
+        })
+    }
+
+    /// Takes in what an errand returned.
+    pub fn finish(&mut self, found: Foresight) {
+        if let (Some(true), Some(gathered)) = (self.is_errand_in_time.take(), &mut self.gathered) {
+            gathered.commands += found.commands;
+            gathered.rows.extend(found.rows);
+        }
+    }
+
+    /// For the run that begins now.
+    pub fn take(&mut self) -> Foresight {
+        self.is_errand_in_time = self.is_errand_in_time.and(Some(false));
+        self.gathered.take().unwrap_or_else(|| self.reader.snapshot().into())
+    }
+}
+
+impl Errand {
+    pub fn run(self) -> Result<Foresight> {
+        let mut draft = Draft::new(self.snapshot.clone());
+        self.machine.prepare(&self.commands, &mut draft)?;
+        let rows = draft.into_prefetched().collect();
+        Ok(Foresight { snapshot: self.snapshot, commands: self.commands.len(), rows })
+    }
+}

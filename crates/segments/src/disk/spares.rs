@@ -21,6 +21,10 @@ const EXTENSION: &str = "spare";
 const SHELF_LIFE: Duration = Duration::from_secs(5);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 
+/// A busy log's size swings by about so many files. With fewer, it frees one at each low and makes
+/// a new one at each high.
+const IN_CIRCULATION: usize = 3;
+
 /// Spares are freed at once unless the disk has room for this many more like them.
 const ROOM_FACTOR: u64 = 32;
 
@@ -62,14 +66,16 @@ impl Spares {
         self.0.lock().iter_mut().for_each(|(_, until)| *until = Instant::now());
     }
 
-    /// Moves a spare to `path`, if there is one. It takes the newest, so that a surplus grows old
-    /// and is freed; taken in turn, all would go round for as long as the log is busy.
+    /// Moves a spare to `path`, if there is one. Only the newest few are taken, so that a surplus
+    /// grows old and is freed. Taken in turn, all would go round for as long as the log is busy.
     pub fn take(&self, path: &Path) -> io::Result<()> {
         let mut shelf = self.0.lock();
-        let usable = |(spare, until): &(PathBuf, Instant)| {
+        let usable = |&index: &usize| {
+            let (spare, until) = &shelf[index];
             *until > Instant::now() && open_alone(spare).is_some()
         };
-        match shelf.iter().rposition(usable).and_then(|index| shelf.remove(index)) {
+        let chosen = (0..shelf.len()).rev().filter(usable).take(IN_CIRCULATION).last();
+        match chosen.and_then(|index| shelf.remove(index)) {
             Some((spare, _)) => fs::rename(spare, path),
             None => Ok(()),
         }
@@ -124,11 +130,11 @@ mod tests {
     fn a_surplus_is_left_to_expire() {
         let folder = tempfile::tempdir().unwrap();
         let (spares, path) = (Spares::new(folder.path()).unwrap(), folder.path().join("file"));
-        for content in ["surplus", "in use"] {
+        for content in ["surplus", "next", "later", "last"] {
             fs::write(&path, content).unwrap();
             spares.give(&path).unwrap();
         }
         spares.take(&path).unwrap();
-        assert_eq!(fs::read(&path).unwrap(), b"in use");
+        assert_eq!(fs::read(&path).unwrap(), b"next");
     }
 }

@@ -15,7 +15,6 @@ use std::sync::mpsc::{self, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use lsm_tree::Cache;
 use parking_lot::Mutex;
 
 use super::tables::{Label, Run, Tables, read_label};
@@ -34,7 +33,7 @@ pub struct LsmIndex {
 /// What the index's threads share.
 struct Common {
     path: PathBuf,
-    cache: Arc<Cache>,
+    cache_bytes: u64,
     /// No number is used twice: a table that outlives its tree may still delete its own path.
     next_number: AtomicU64,
     /// Young first.
@@ -78,7 +77,7 @@ impl LsmIndex {
         fs::create_dir_all(&path)?;
         let common = Common {
             path,
-            cache: Arc::new(Cache::with_capacity_bytes(cache_bytes)),
+            cache_bytes,
             next_number: AtomicU64::new(0),
             trees: Mutex::default(),
             latest: Mutex::new(Err(Error::Replaced)),
@@ -229,8 +228,10 @@ impl Common {
         Ok(numbers)
     }
 
+    /// Each of the two has half the cache. In a shared one, the blocks of deleted trees would stay
+    /// until it was full, however small the index.
     fn open(&self, number: u64) -> Result<Tree> {
-        Tree::open(&self.path, number, self.cache.clone())
+        Tree::open(&self.path, number, self.cache_bytes / 2)
     }
 
     /// Makes a tree that holds nothing but its label.

@@ -37,13 +37,13 @@ struct Forgetter(Arc<AtomicBool>);
 
 impl Tree {
     /// Creates the tree if it is not there.
-    pub fn open(parent: &Path, number: u64, cache: Arc<Cache>) -> Result<Self> {
+    pub fn open(parent: &Path, number: u64, cache_bytes: u64) -> Result<Self> {
         let path = path(parent, number);
         check_manifest(&path)?;
         let seqno = SequenceNumberCounter::default();
         let forgetter = Forgetter::default();
         let tree = Config::new(path, seqno.clone(), SequenceNumberCounter::default())
-            .use_cache(cache)
+            .use_cache(Arc::new(Cache::with_capacity_bytes(cache_bytes)))
             .with_compaction_filter_factory(Some(Arc::new(forgetter.clone())))
             // With its file kept open, a table outlives the removal of its tree.
             .use_descriptor_table(None)

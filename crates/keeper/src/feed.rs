@@ -3,8 +3,8 @@
 //! A committed entry is the same everywhere and for ever, so any keeper may feed any other and
 //! no ballot is involved.
 //!
-//! Entries are sent again only for a new subscription, such as follows a gap. A follower whose feed
-//! is merely late would get the copies behind the originals, look stalled, and be sent more.
+//! Entries are sent again only for a new subscription, and only a gap makes one. A follower whose
+//! feed is merely late would get the copies behind the originals, look stalled, and be sent more.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -74,10 +74,15 @@ impl Followers {
         }
     }
 
+    /// From its beacon, since one that was told to start over may go on to follow another keeper.
+    pub fn hear_of_commit(&mut self, from: KeeperId, committed: Slot) {
+        self.head_start.iter_mut().for_each(|head_start| head_start.hear(from, committed));
+    }
+
     pub fn poll(&mut self, log: &Log, settings: &Settings, now: Duration, out: &mut Outbox) {
-        self.head_start.take_if(|head_start| head_start.is_over(now));
+        self.head_start.take_if(|head_start| head_start.is_over(log, settings, now));
         if let Some(head_start) = &mut self.head_start {
-            head_start.poll(log, out);
+            head_start.poll(log, settings, out);
         }
         let (trim, committed) = (self.trim(log), log.committed().end());
         let silence = settings.timing().silence;
@@ -89,9 +94,8 @@ impl Followers {
                 return true;
             }
             if follower.outflow.next() < trim {
-                let snapshot = log.reader().snapshot();
-                let (trim, until) = (snapshot.trim(), now + settings.timing().stall);
-                self.head_start.get_or_insert(HeadStart::new(snapshot, until));
+                let head_start = self.head_start.get_or_insert_with(|| HeadStart::new(log));
+                let trim = head_start.grant(id, log, now + settings.timing().stall);
                 out.send(id, Message::Feed(Feed { subscription, trim, entries: Vec::new() }));
                 return false;
             }
@@ -145,9 +149,9 @@ impl Followers {
         }
     }
 
-    pub fn keep(&mut self, rescued: Rescued, settings: &Settings) {
+    pub fn keep(&mut self, rescued: Rescued) {
         if let Some(head_start) = &mut self.head_start {
-            head_start.finish(rescued, settings);
+            head_start.finish(rescued);
         }
     }
 
@@ -215,9 +219,6 @@ impl Subscription {
         let upstream = leader.map(|leader| relay.unwrap_or(leader));
 
         let moved = std::mem::replace(&mut self.upstream, upstream) != upstream;
-        if moved {
-            self.id = self.id.wrapping_add(1);
-        }
         let news = moved || log.applied() > self.acknowledged;
         if let Some(upstream) = upstream
             && (news || now - self.acknowledged_at >= timing.heartbeat)
@@ -242,7 +243,7 @@ impl Subscription {
                 return tracing::error!(%slot, "another keeper's log contradicts ours; ignoring it");
             } else if slot > log.end() && feed.subscription == self.id {
                 // Something was lost on the way: subscribe again.
-                self.upstream = None;
+                (self.id, self.upstream) = (self.id.wrapping_add(1), None);
             }
         }
     }

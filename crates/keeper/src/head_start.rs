@@ -1,35 +1,39 @@
 //! A [`HeadStart`] keeps entries readable for a while after they are trimmed. A follower that
 //! starts over begins right at the trim point, and would else find it gone again, time after time.
 //!
-//! They move to memory as the trim point passes them: the disk's bound has no room for them, and
-//! holding the trim point back would make clients wait for a standby.
+//! Those that it still lacks move to memory as the trim point passes them: the disk's bound has no
+//! room for them, and holding the trim point back would make clients wait for a standby.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use dealing::Entry;
-use paxos::Slot;
+use paxos::{KeeperId, Slot};
 use store::Snapshot;
 
 use crate::Settings;
 use crate::log::{Excerpt, Log, weight};
-use crate::messages::{MESSAGE_BYTES, fill};
+use crate::messages::MESSAGE_BYTES;
 use crate::outbox::{Finished, Lane, Outbox};
 
-/// How much is kept, in windows. By default that is 512 MiB, or 1.6 s of trimming at the peak.
-const WINDOWS_MAX: usize = 8;
+/// How much is kept, in windows. By default that is 256 MiB, or half a second of the peak.
+const WINDOWS_MAX: usize = 4;
 
 pub(crate) struct HeadStart {
     until: Duration,
+    /// Who was told to start over, and the first slot that each lacks.
+    starters: BTreeMap<KeeperId, Slot>,
     /// The latest entries below the trim point of `pin`.
     trimmed: VecDeque<Entry>,
     trimmed_bytes: usize,
     /// Holds on disk what is not in memory yet.
     pin: Snapshot,
-    rescuing: bool,
+    /// While entries are being read: the log's committed bytes when that began.
+    rescuing_since: Option<u64>,
 }
 
-/// The entries between two trim points.
+/// The wanted entries between two trim points.
 pub(crate) struct Rescued {
     from: Slot,
     entries: Vec<Entry>,
@@ -37,12 +41,34 @@ pub(crate) struct Rescued {
 }
 
 impl HeadStart {
-    pub fn new(pin: Snapshot, until: Duration) -> Self {
-        Self { until, trimmed: VecDeque::new(), trimmed_bytes: 0, pin, rescuing: false }
+    pub fn new(log: &Log) -> Self {
+        Self {
+            until: Duration::ZERO,
+            starters: BTreeMap::new(),
+            trimmed: VecDeque::new(),
+            trimmed_bytes: 0,
+            pin: log.reader().snapshot(),
+            rescuing_since: None,
+        }
     }
 
-    pub fn is_over(&self, now: Duration) -> bool {
-        self.until <= now
+    /// Returns the slot at which `follower` should start over.
+    pub fn grant(&mut self, follower: KeeperId, log: &Log, until: Duration) -> Slot {
+        let trim = log.reader().snapshot().trim();
+        self.starters.insert(follower, trim);
+        self.until = until;
+        trim
+    }
+
+    pub fn hear(&mut self, follower: KeeperId, committed: Slot) {
+        self.starters.entry(follower).and_modify(|lacks| *lacks = committed.max(*lacks));
+    }
+
+    /// It also ends if the disk cannot be read as fast as it is trimmed. Each rescue would else be
+    /// larger than the last, and neither the disk nor memory would have a bound.
+    pub fn is_over(&self, log: &Log, settings: &Settings, now: Duration) -> bool {
+        let behind_bytes = self.rescuing_since.map_or(0, |since| log.committed_bytes() - since);
+        self.until <= now || behind_bytes > bytes_max(settings) as u64
     }
 
     pub fn start(&self) -> Slot {
@@ -51,36 +77,52 @@ impl HeadStart {
 
     /// Like [`Log::excerpt`], for a slot that is applied.
     pub fn excerpt(&self, first: Slot) -> Excerpt {
-        if !(self.start()..self.pin.trim()).contains(&first) {
-            return Excerpt::Stored { snapshot: self.pin.clone(), first };
+        if (self.start()..self.pin.trim()).contains(&first) {
+            Excerpt::of(self.trimmed.range((first - self.start()) as usize..))
+        } else {
+            Excerpt::Stored { snapshot: self.pin.clone(), first }
         }
-        let entries = self.trimmed.range((first - self.start()) as usize..);
-        let count = fill(entries.clone().map(weight), MESSAGE_BYTES);
-        Excerpt::InMemory(entries.take(count).cloned().collect())
     }
 
-    pub fn poll(&mut self, log: &Log, out: &mut Outbox) {
-        if !self.rescuing && self.pin.trim() < log.committed().start() {
-            self.rescuing = true;
+    pub fn poll(&mut self, log: &Log, settings: &Settings, out: &mut Outbox) {
+        let wanted = self.starters.values().min().copied().unwrap_or_default();
+        while let Some(oldest) = (self.trimmed)
+            .pop_front_if(|it| it.tag.slot < wanted || self.trimmed_bytes > bytes_max(settings))
+        {
+            self.trimmed_bytes -= weight(&oldest);
+        }
+        if self.rescuing_since.is_none() && self.pin.trim() < log.committed().start() {
+            self.rescuing_since = Some(log.committed_bytes());
             let (pin, to) = (self.pin.clone(), log.reader().snapshot());
             out.run(Lane::Any, move || {
-                let entries = pin.entries_trimmed_by(&to)?;
+                let entries = read(&pin, wanted.max(pin.trim())..to.trim())?;
                 Ok(Finished::Rescued(Rescued { from: pin.trim(), entries, to }))
             });
         }
     }
 
-    pub fn finish(&mut self, rescued: Rescued, settings: &Settings) {
+    pub fn finish(&mut self, rescued: Rescued) {
         // An earlier head start may have asked for them.
-        if rescued.from != self.pin.trim() {
-            return;
-        }
-        (self.pin, self.rescuing) = (rescued.to, false);
-        self.trimmed_bytes += rescued.entries.iter().map(weight).sum::<usize>();
-        self.trimmed.extend(rescued.entries);
-        let bytes_max = WINDOWS_MAX.saturating_mul(settings.tuning.window_bytes);
-        while let Some(oldest) = self.trimmed.pop_front_if(|_| self.trimmed_bytes > bytes_max) {
-            self.trimmed_bytes -= weight(&oldest);
+        if rescued.from == self.pin.trim() {
+            (self.pin, self.rescuing_since) = (rescued.to, None);
+            self.trimmed_bytes += rescued.entries.iter().map(weight).sum::<usize>();
+            self.trimmed.extend(rescued.entries);
         }
     }
+}
+
+/// In pieces, because entries that are read together share their memory.
+fn read(pin: &Snapshot, slots: Range<Slot>) -> store::Result<Vec<Entry>> {
+    let mut entries = Vec::new();
+    while let next = slots.start + entries.len() as u64
+        && next < slots.end
+    {
+        let piece = pin.entries(next, MESSAGE_BYTES / 4)?;
+        entries.extend(piece.into_iter().take_while(|entry| entry.tag.slot < slots.end));
+    }
+    Ok(entries)
+}
+
+fn bytes_max(settings: &Settings) -> usize {
+    WINDOWS_MAX.saturating_mul(settings.tuning.window_bytes)
 }

@@ -205,6 +205,7 @@ impl Keeper {
 
     fn handle_beacon(&mut self, from: KeeperId, beacon: Beacon, now: Duration) {
         self.peers.hear(from, beacon, now);
+        self.followers.hear_of_commit(from, beacon.committed);
         if let Some(lead) = beacon.lead.filter(|lead| lead.closing) {
             self.writes.close(lead.ballot);
         }
@@ -222,7 +223,7 @@ impl Keeper {
             (Finished::Feed(loaded), _) => {
                 self.followers.finish(loaded, &self.log, &self.settings, now, &mut self.out);
             }
-            (Finished::Rescued(rescued), _) => self.followers.keep(rescued, &self.settings),
+            (Finished::Rescued(rescued), _) => self.followers.keep(rescued),
             (Finished::Term(ballot, finished), Some(term)) if term.lead().ballot == ballot => {
                 term.finish(finished, context!(self, now));
             }

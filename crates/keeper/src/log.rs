@@ -150,10 +150,7 @@ impl Log {
         if first < self.applied {
             return Excerpt::Stored { snapshot: self.reader.snapshot(), first };
         }
-        let entries =
-            self.tail.range((first - self.applied) as usize..(end - self.applied) as usize);
-        let count = fill(entries.clone().map(weight), MESSAGE_BYTES);
-        Excerpt::InMemory(entries.take(count).cloned().collect())
+        Excerpt::of(self.tail.range((first - self.applied) as usize..(end - self.applied) as usize))
     }
 
     pub fn poll(&mut self, now: Duration, out: &mut Outbox) {
@@ -204,6 +201,12 @@ impl Log {
 }
 
 impl Excerpt {
+    /// About a message's worth of the first of `entries`.
+    pub fn of<'a>(entries: impl Iterator<Item = &'a Entry> + Clone) -> Self {
+        let count = fill(entries.clone().map(weight), MESSAGE_BYTES);
+        Self::InMemory(entries.take(count).cloned().collect())
+    }
+
     /// Gives nothing if the entries have been trimmed.
     pub fn load(self) -> Result<Vec<Entry>, store::Error> {
         match self {

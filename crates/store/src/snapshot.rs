@@ -59,18 +59,6 @@ impl Snapshot {
         self.shared.watch(self.shared.entries.run(from..applied, bytes_max))
     }
 
-    /// All the entries from this snapshot's trim point up to that of a `later` one.
-    pub fn entries_trimmed_by(&self, later: &Self) -> Result<Vec<Entry>> {
-        let mut entries = Vec::new();
-        loop {
-            let rest = self.trim() + entries.len() as u64..later.trim();
-            if rest.is_empty() {
-                return Ok(entries);
-            }
-            entries.extend(self.shared.watch(self.shared.entries.run(rest, usize::MAX))?);
-        }
-    }
-
     /// Like [`View::get`] for each key, and much sooner if many of them must come from the disk.
     pub(crate) fn get_all(&self, keys: &[&[u8]]) -> Result<Vec<Option<Row>>> {
         let unsaved: Vec<_> = keys.iter().map(|key| self.unsaved(key)).collect();

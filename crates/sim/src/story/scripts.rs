@@ -118,13 +118,37 @@ fn a_feed_that_is_late_is_not_sent_twice() {
 }
 
 #[test]
+fn a_standby_that_loses_sight_of_the_leader_is_not_sent_its_feed_again() {
+    let mut story = calm(Tuning::default(), |scenario| {
+        scenario.keepers = 2;
+        scenario.workload.pause_max = 20 * MS;
+    });
+    story.require_service("the first start");
+    let leader = usize::from(story.leader().0);
+    let [from, to] = [leader, 1 - leader].map(|index| Node::Keeper(story.world.keepers[index].id));
+    let committed =
+        |story: &Story| story.world.keepers[leader].status(&story.world.cx).unwrap().committed;
+    let first = committed(&story);
+    let network = &mut story.world.cx.network;
+    (network.feed_lag, network.entries_fed) = (5000 * MS, 0);
+
+    for _ in 0..10 {
+        let cut = Cut { until: story.world.cx.now + 500 * MS, holds: true };
+        story.world.cx.cut(from, to, cut);
+        story.wait(1000 * MS);
+    }
+    let (slots, fed) = ((committed(&story) - first) as usize, story.world.cx.network.entries_fed);
+    assert!(slots > 100 && fed < slots + 20, "{fed} entries were fed for {slots} slots");
+}
+
+#[test]
 fn a_feed_whose_end_was_lost_is_made_good_without_another_write() {
     let mut story = calm(Tuning::default(), |scenario| scenario.keepers = 2);
     story.require_service("the first start");
     story.wait(1000 * MS);
     let leader = usize::from(story.leader().0);
     let [from, to] = [leader, 1 - leader].map(|index| Node::Keeper(story.world.keepers[index].id));
-    // Too short for the standby to think the leader gone, and subscribe anew.
+    // Too short for the standby to think the leader gone.
     let cut = Cut { until: story.world.cx.now + 100 * MS, holds: false };
     story.world.cx.cut(from, to, cut);
     story.world.call(leader, true);

@@ -60,12 +60,11 @@ def draw_latency():
 def draw_failover():
     figure, grid = plt.subplots(2, 2, figsize=(10, 4.6), sharex=True, sharey="row", layout="constrained")
     for (rate, latency), experiment in zip(grid.T, ["leader killed", "leader frozen"]):
-        colours = {experiment: BLUE, f"{experiment} (earlier)": GREY}
-        for run in (run for run in RUNS if run["experiment"] in colours):
+        for run in (run for run in RUNS if run["experiment"] == experiment):
             seconds = [second.split("/") for second in run["thousand_writes/p99"].split()]
             for column, axes in enumerate([rate, latency]):
                 values = [min(float(second[column]), TOP_MS) for second in seconds]
-                axes.stairs(values, baseline=None, color=colours[run["experiment"]], alpha=0.6, clip_on=False)
+                axes.stairs(values, baseline=None, color=BLUE, alpha=0.6, clip_on=False)
         rate.set(title=f"The {experiment.replace(' ', ' is ')} in the fourth second", ylim=(0, 80))
         latency.axhline(50, color="black", linestyle=":", linewidth=1)
         latency.set(xlabel="seconds", yscale="log", ylim=(20, TOP_MS))

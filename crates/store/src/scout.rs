@@ -26,9 +26,9 @@ pub struct Scout {
     machine: Arc<dyn StateMachine>,
     /// Fewer are not worth waking a thread for.
     errand_commands_min: usize,
+    /// Begun only along with an errand. So one that comes back after its run finds none to add to.
     gathered: Option<Foresight>,
-    /// While an errand is out: whether it is for the run that comes next.
-    is_errand_in_time: Option<bool>,
+    is_errand_out: bool,
 }
 
 pub struct Errand {
@@ -50,13 +50,13 @@ impl Scout {
             machine: executor.machine.clone(),
             errand_commands_min: executor.options.batch_commands_max.div_ceil(256),
             gathered: None,
-            is_errand_in_time: None,
+            is_errand_out: false,
         }
     }
 
     /// `queue` holds the commands of the next run. Call it only while the term lasts.
     pub fn next_errand<'a>(&mut self, queue: impl Iterator<Item = &'a Bytes>) -> Option<Errand> {
-        if self.is_errand_in_time.is_some() {
+        if self.is_errand_out {
             return None;
         }
         let seen = self.gathered.as_ref().map_or(0, |gathered| gathered.commands);
@@ -64,7 +64,7 @@ impl Scout {
         if commands.len() < self.errand_commands_min {
             return None;
         }
-        self.is_errand_in_time = Some(true);
+        self.is_errand_out = true;
         let gathered = self.gathered.get_or_insert_with(|| self.reader.snapshot().into());
         Some(Errand {
             machine: self.machine.clone(),
@@ -75,7 +75,8 @@ impl Scout {
 
     /// Takes in what an errand returned.
     pub fn finish(&mut self, found: Foresight) {
-        if let (Some(true), Some(gathered)) = (self.is_errand_in_time.take(), &mut self.gathered) {
+        self.is_errand_out = false;
+        if let Some(gathered) = &mut self.gathered {
             gathered.commands += found.commands;
             gathered.rows.extend(found.rows);
         }
@@ -83,7 +84,6 @@ impl Scout {
 
     /// For the run that begins now.
     pub fn take(&mut self) -> Foresight {
-        self.is_errand_in_time = self.is_errand_in_time.and(Some(false));
         self.gathered.take().unwrap_or_else(|| self.reader.snapshot().into())
     }
 }

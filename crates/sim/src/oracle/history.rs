@@ -153,6 +153,11 @@ impl StateMachine for Signing {
         Ok(numbered(number, &reply))
     }
 
+    fn prepare(&self, commands: &[Bytes], draft: &mut Draft) -> store::Result<()> {
+        let unnumbered = commands.iter().map(|command| command.slice(size_of::<u64>()..));
+        self.records.prepare(&Vec::from_iter(unnumbered), draft)
+    }
+
     fn housekeep(&self, draft: &mut Draft) -> store::Result<()> {
         self.records.housekeep(draft)
     }

@@ -35,6 +35,8 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [speed](speed.md): the baseline, each bottleneck since, and what is left.
 - [cleaning-at-the-peak](cleaning-at-the-peak.md): pacing by a forecast, the ten-minute run, and where a write's time goes.
 - [shared-disk](shared-disk.md): what sets the tail, and a feed that was a core's work.
+- [pages](pages.md): a ceiling that was not the disk's, and huge pages that stopped threads for 20 ms.
+- [side-by-side](side-by-side.md): looking ahead for the executor, and cleaning on two threads.
 - [cold-data](cold-data.md): read-ahead that nobody asked for, and an executor that waited for each value.
 - [executor-speed](executor-speed.md): the one thread that every write passes through.
 - [field-arithmetic](field-arithmetic.md): which library multiplies the shares.

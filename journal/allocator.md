@@ -28,4 +28,5 @@ VM with WAN delays, one run each, in the first seconds, before cleaning began:
 | 40,000 writes/s, 20,000 reads/s | 31,000 to 34,000 done, p99 481 ms and up | 40,000 done, p99 45 to 51 ms |
 
 With `narenas:4,thp:always` (in `.cargo/config.toml`), p99 on the 8-core VM at 16,000 writes/s went
-from 46.7 to 34.3 ms at the same CPU. That too is one run each.
+from 46.7 to 34.3 ms at the same CPU. That too is one run each. **Huge pages were
+later [found to stop threads](pages.md) for 20 ms and more**, and only the logs' write buffers have them now.

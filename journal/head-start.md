@@ -40,3 +40,17 @@ for a second standby that starts over within its 3.5 s. And only the feeder that
 a standby that then turns from the leader to its relay may start over twice. It served after 2.2 s.
 
 Not measured: the default sizes, at 40,000 writes a second.
+
+## At the default sizes it stopped the leader
+
+With a standby wiped at the peak, writes fell to 10,000 a second for seven seconds, and the feeder reached 2 GB of memory
+and 2.5 GB of disk. In a run where a standby fell behind by itself, a keeper reached 3 GB and 6. There were three faults:
+
+- It read back everything that was trimmed, though the standby had most of it. Often the standby had already turned to its relay.
+- It read whole segments at once, into [memory that the host had to supply](pages.md).
+- A slow read made the next one larger, without bound.
+
+Since ebfa3fc it keeps only what the standby's beacons say that it lacks, read a megabyte at a time, and four windows at most.
+It ends if a read falls that far behind, and is renewed for each standby that starts over. We first took the standby's position from
+its requests to the feeder, which changed nothing: they had gone to the relay. Now the same wipe leaves writes at 40,000 a second,
+with no node above 600 MiB or its disk bound.

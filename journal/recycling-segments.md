@@ -27,6 +27,8 @@ we found only by reading `/proc/diskstats` after it was built and tested.
 
 With reuse, the longest gap at 30,000 writes/s fell from 77 to 17 ms.
 
+Later, [three spares were kept going round](pages.md#the-heap-never-stopped-growing).
+
 ## What reuse costs
 
 - Old entries lie beyond the new ones, with good checksums. So a header's checksum now covers its

@@ -21,7 +21,7 @@ from seven acceptors, and the builds differ only in the switches below.
 
 It changes from one minute to the next, also while no CPU is stolen. Offered more, these disks
 stopped at 1.4 to 1.55 GB/s, so the peak uses nine tenths of one or more. An idle machine had given 2.5, which
-had persuaded us that bandwidth was not the wall. On machines of their own, each acceptor writes
+had persuaded us that bandwidth was not the wall. (That ceiling turned out to be [the size of our pages](pages.md).) On machines of their own, each acceptor writes
 200 MB/s and has no such problem.
 
 So only fewer bytes help, and 42% of them are cleaning's. For this load a model gives 1.77 bytes logged

@@ -31,6 +31,8 @@ unless a range is given. [docs/performance.md](../docs/performance.md) has the r
 7. **Cleaning that could not keep up**, and then the shared disk: [cleaning-at-the-peak](cleaning-at-the-peak.md).
 8. **The feed on one core**, and a leader that slept between polls: [shared-disk](shared-disk.md).
 9. **Cold values**, read one at a time and with megabytes around them: [cold-data](cold-data.md).
+10. **Cold huge pages**, and a disk that wants its memory in one piece: [pages](pages.md).
+11. **The executor again, and the chore**: [side-by-side](side-by-side.md).
 
 ## Choices, at 40,000 writes/s and 20,000 reads/s (d0609e3)
 

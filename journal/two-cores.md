@@ -28,12 +28,22 @@ a stalled follower is sent just the last entry once a second, which shows it the
 their clients never stop writing, so it has a script of its own. We did not try a window that opens slowly: the
 late originals would have opened it, and every byte would still have gone twice.
 
+## The same fault again
+
+The two scenarios still failed together, and a queue still overflowed. A standby subscribed anew whenever it lost sight of the
+leader or changed feeder, and each new subscription was sent a whole window: 3,583 entries for 707 slots, in a script that now
+guards it. Since ebfa3fc only a gap makes a new subscription. The two, unchanged, then passed together twelve times of twelve, on six 2-core VMs.
+
+Acceptors cannot be flooded in this way. A new session begins with a Prepare, which queues behind the old one's shares.
+
 ## What is left
 
-**The two scenarios still fail when they share two cores**, and they are unchanged. In one of them the
-queue to the wiped standby still overflowed, five times; in the other it no longer did. The likely cause is that a
-standby subscribes anew whenever it loses sight of the leader or changes feeder, and each new subscription is
-sent a whole window. An overflow costs a reconnection, and no data.
+**`TestShardWithoutAQuorumHoldsUpNoOther` fails about one run in five on 2-core VMs**, even alone: 4 of 24 before these
+changes, and 10 of 36 after. It is unchanged. Its twenty nodes and its flood touch 3 GB of new memory, which
+[those VMs supply slowly](pages.md), so most failures are a VM's first run. Heartbeats then come up to 1.5 s apart, the healthy
+shard holds an election, and a write's outcome is unknown. No single thread stood still for that long; the delays add up. Links that
+yield more often did not help (4 failures of 36, against 5), nor did a fairer runtime. A lower priority for clients' threads may: 3 of 64
+against 8 of 56, which is too little to risk the peak's latency on.
 
 The scenarios with twenty nodes now run alone on fewer than 16 cores, which the check accepted: in the
 whole run, that failure came before any fault was injected. Beside the two that saturate, the scenario later failed

@@ -74,9 +74,10 @@ impl Followers {
         }
     }
 
-    /// From its beacon, since one that was told to start over may go on to follow another keeper.
+    /// From its beacon, since a follower may have turned to another keeper.
     pub fn hear_of_commit(&mut self, from: KeeperId, committed: Slot) {
         self.head_start.iter_mut().for_each(|head_start| head_start.hear(from, committed));
+        self.each.entry(from).and_modify(|follower| follower.outflow.skip_to(committed));
     }
 
     pub fn poll(&mut self, log: &Log, settings: &Settings, now: Duration, out: &mut Outbox) {

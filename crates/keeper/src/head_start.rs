@@ -36,7 +36,8 @@ pub(crate) struct HeadStart {
 /// The wanted entries between two trim points.
 pub(crate) struct Rescued {
     from: Slot,
-    entries: Vec<Entry>,
+    /// None if they are too many to keep.
+    entries: Option<Vec<Entry>>,
     to: Snapshot,
 }
 
@@ -85,9 +86,10 @@ impl HeadStart {
     }
 
     pub fn poll(&mut self, log: &Log, settings: &Settings, out: &mut Outbox) {
+        let bytes_max = bytes_max(settings);
         let wanted = self.starters.values().min().copied().unwrap_or_default();
-        while let Some(oldest) = (self.trimmed)
-            .pop_front_if(|it| it.tag.slot < wanted || self.trimmed_bytes > bytes_max(settings))
+        while let Some(oldest) =
+            (self.trimmed).pop_front_if(|it| it.tag.slot < wanted || self.trimmed_bytes > bytes_max)
         {
             self.trimmed_bytes -= weight(&oldest);
         }
@@ -95,7 +97,7 @@ impl HeadStart {
             self.rescuing_since = Some(log.committed_bytes());
             let (pin, to) = (self.pin.clone(), log.reader().snapshot());
             out.run(Lane::Any, move || {
-                let entries = read(&pin, wanted.max(pin.trim())..to.trim())?;
+                let entries = read(&pin, wanted.max(pin.trim())..to.trim(), bytes_max)?;
                 Ok(Finished::Rescued(Rescued { from: pin.trim(), entries, to }))
             });
         }
@@ -103,24 +105,34 @@ impl HeadStart {
 
     pub fn finish(&mut self, rescued: Rescued) {
         // An earlier head start may have asked for them.
-        if rescued.from == self.pin.trim() {
-            (self.pin, self.rescuing_since) = (rescued.to, None);
-            self.trimmed_bytes += rescued.entries.iter().map(weight).sum::<usize>();
-            self.trimmed.extend(rescued.entries);
+        if rescued.from != self.pin.trim() {
+            return;
+        }
+        (self.pin, self.rescuing_since) = (rescued.to, None);
+        if let Some(entries) = rescued.entries {
+            self.trimmed_bytes += entries.iter().map(weight).sum::<usize>();
+            self.trimmed.extend(entries);
+        } else {
+            (self.trimmed, self.trimmed_bytes) = Default::default();
         }
     }
 }
 
 /// In pieces, because entries that are read together share their memory.
-fn read(pin: &Snapshot, slots: Range<Slot>) -> store::Result<Vec<Entry>> {
-    let mut entries = Vec::new();
+fn read(pin: &Snapshot, slots: Range<Slot>, bytes_max: usize) -> store::Result<Option<Vec<Entry>>> {
+    let (mut entries, mut bytes) = (Vec::new(), 0);
     while let next = slots.start + entries.len() as u64
         && next < slots.end
     {
-        let piece = pin.entries(next, MESSAGE_BYTES / 4)?;
-        entries.extend(piece.into_iter().take_while(|entry| entry.tag.slot < slots.end));
+        if bytes > bytes_max {
+            return Ok(None);
+        }
+        let mut piece = pin.entries(next, MESSAGE_BYTES / 4)?;
+        piece.retain(|entry| entry.tag.slot < slots.end);
+        bytes += piece.iter().map(weight).sum::<usize>();
+        entries.extend(piece);
     }
-    Ok(entries)
+    Ok(Some(entries))
 }
 
 fn bytes_max(settings: &Settings) -> usize {

@@ -70,8 +70,13 @@ impl Outflow {
         self.in_flight_bytes += bytes + MESSAGE_BYTES;
     }
 
-    pub fn acknowledge(&mut self, end: Slot, now: Duration) {
+    /// The peer has the slots below `end` from elsewhere. That frees no room in the window.
+    pub fn skip_to(&mut self, end: Slot) {
         self.next = self.next.max(end);
+    }
+
+    pub fn acknowledge(&mut self, end: Slot, now: Duration) {
+        self.skip_to(end);
         while let Some((_, bytes)) = self.in_flight.pop_front_if(|(sent, _)| *sent <= end) {
             self.in_flight_bytes -= bytes;
             self.acknowledged_bytes += bytes as u64;

@@ -52,5 +52,5 @@ and 2.5 GB of disk. In a run where a standby fell behind by itself, a keeper rea
 
 Since ebfa3fc it keeps only what the standby's beacons say that it lacks, read a megabyte at a time, and four windows at most.
 It ends if a read falls that far behind, and is renewed for each standby that starts over. We first took the standby's position from
-its requests to the feeder, which changed nothing: they had gone to the relay. Now the same wipe leaves writes at 40,000 a second,
-with no node above 600 MiB or its disk bound.
+its requests to the feeder, which changed nothing: they had gone to the relay. In six of the eight such wipes since, writes stayed at 40,000 a second
+and no node passed 680 MiB. The other two fell to 37,000 over their twelve seconds, with a node near 1,000 MiB.

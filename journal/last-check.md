@@ -111,3 +111,30 @@ with moving passed at 5a0c532 and at 086ea7d. The last heavy rounds served 9% fe
 - No changed test was looser than before. Two new ones had been corrected by their author after failing;
   each fails when the code under it is broken. The one with a paused standby holds only with two keepers,
   for [a reason that is older](head-start.md).
+
+## And after the change of pages
+
+The same rounds after [that change](pages.md) and [the scout](side-by-side.md), and again after the fixes that its review asked for.
+No round failed, and none was run twice.
+
+| commit | campaign | rounds | faults | requests | slowest resumption |
+|---|---|--:|--:|--:|--:|
+| ebfa3fc | one shard | 81 | 2,786 | 2,829,061 | 1.8 s |
+| | four shards | 62 | 1,943 | 4,484,439 | 4.4 s |
+| | heavy, one shard and four | 10 | 288 | 12,089,537 | 4.0 s |
+| **b32713d** | one shard | 81 | 2,784 | 3,383,652 | 1.8 s |
+| | four shards | 62 | 1,983 | 5,194,138 | 5.6 s |
+| | heavy, one shard and four | 18 | 598 | 22,550,786 | 3.7 s |
+
+A million seeds with fixed seating and 300,000 with moving passed at both, and so did `failover` and `rolling`. With four shards the
+slowest write of a rolling restart came within 1 ms of its limit of 500 at ebfa3fc, on a VM short of CPU, and took 276 ms at b32713d.
+Since the way of writing had changed, ebfa3fc also had its power cut on ten VMs, nine times in each mode, with values of 16 bytes
+to 1 MiB. All 17,759 records read back rightly, also once every keeper had been emptied.
+
+- **The review** found that one read for a head start had no bound, and that a feeder could send or demand what a standby
+  already had from another. b32713d mends both. Neither fix has a test of its own.
+- **Still open:** under `-heavy` a standby started over eleven times in half a second, as it did before these changes; why is not known.
+  And on paper, a beacon from before a standby's restart that arrives after it could make its feeder skip entries. The next write
+  shows the gap; until then that standby's reads would time out.
+- Two runs of a heavy round on the older code were cut off at 420 and 560 s, and their logs were lost. Eight runs of it at b32713d
+  passed in 110 to 469 s. The slow ones seem to have been waiting for full passes of cleaning.

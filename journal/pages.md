@@ -49,7 +49,8 @@ and a stall began wherever it met cold pages; waiting requests then took more of
 - **Three spare files go round**, not one. A busy log freed a file at each low of its size and made one at each high,
   one to four times a second across the cluster. Now that is once in ten seconds or less.
 
-None of the six runs at the peak that followed refused anything.
+None of the six runs at the peak that followed refused anything. Of two later ones of ten minutes, with p99 57 and 58 ms,
+one refused for two seconds.
 
 ## What it did not do
 

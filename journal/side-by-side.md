@@ -22,7 +22,7 @@ All three changes are e1a32fb.
 | the same on another VM, taking turns, three runs each | 0.66 to 0.70 | 0.58 to 0.59 |
 | 60,000 small transactions and deletes | 0.84 and 0.98 | 0.71 |
 
-Overwrites with full cleaning now reach about 70,000 a second, where five tries of six had stopped at 46,000 to 50,000 and one reached 64,500.
+Overwrites with full cleaning now reach 57,000 to 77,000 a second, as the host allows, where five tries of six had stopped at 46,000 to 50,000 and one reached 64,500.
 The scout buys only room: [switched on and off](pages.md#trying-eight-things-in-one-run) at the peak it cost 2% of the median, which is
 near the noise, and on 8-core VMs it added up to 0.3 cores to small transactions and took nothing off their latency.
 

@@ -98,27 +98,9 @@ fn a_head_start_outlasts_a_pause_unless_that_takes_too_much_memory() {
     }
 }
 
-#[test]
-fn a_feed_that_is_late_is_not_sent_twice() {
-    let mut story = calm(Tuning::default(), |scenario| {
-        scenario.keepers = 2;
-        scenario.workload.pause_max = 20 * MS;
-    });
-    story.require_service("the first start");
-    let leader = usize::from(story.leader().0);
-    let status = |world: &World, index: usize| world.keepers[index].status(&world.cx).unwrap();
-    let committed = |story: &Story| status(&story.world, leader).committed;
-    let first = committed(&story);
-    let network = &mut story.world.cx.network;
-    (network.feed_lag, network.entries_fed) = (5000 * MS, 0);
-
-    story.wait(10_000 * MS);
-    let (slots, fed) = ((committed(&story) - first) as usize, story.world.cx.network.entries_fed);
-    assert!(slots > 100 && fed < slots + 20, "{fed} entries were fed for {slots} slots");
-}
-
-#[test]
-fn a_standby_that_loses_sight_of_the_leader_is_not_sent_its_feed_again() {
+/// Delays the feed by five seconds, and requires that `meanwhile` gets next to nothing sent twice.
+/// That is given the leader and its one standby.
+fn require_one_feed(meanwhile: impl FnOnce(&mut Story, Node, Node)) {
     let mut story = calm(Tuning::default(), |scenario| {
         scenario.keepers = 2;
         scenario.workload.pause_max = 20 * MS;
@@ -132,13 +114,25 @@ fn a_standby_that_loses_sight_of_the_leader_is_not_sent_its_feed_again() {
     let network = &mut story.world.cx.network;
     (network.feed_lag, network.entries_fed) = (5000 * MS, 0);
 
-    for _ in 0..10 {
-        let cut = Cut { until: story.world.cx.now + 500 * MS, holds: true };
-        story.world.cx.cut(from, to, cut);
-        story.wait(1000 * MS);
-    }
+    meanwhile(&mut story, from, to);
     let (slots, fed) = ((committed(&story) - first) as usize, story.world.cx.network.entries_fed);
     assert!(slots > 100 && fed < slots + 20, "{fed} entries were fed for {slots} slots");
+}
+
+#[test]
+fn a_feed_that_is_late_is_not_sent_twice() {
+    require_one_feed(|story, _, _| story.wait(10_000 * MS));
+}
+
+#[test]
+fn a_standby_that_loses_sight_of_the_leader_is_not_sent_its_feed_again() {
+    require_one_feed(|story, leader, standby| {
+        for _ in 0..10 {
+            let cut = Cut { until: story.world.cx.now + 500 * MS, holds: true };
+            story.world.cx.cut(leader, standby, cut);
+            story.wait(1000 * MS);
+        }
+    });
 }
 
 #[test]

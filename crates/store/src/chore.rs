@@ -1,6 +1,6 @@
 //! A [`Chore`] is the slow part of cleaning, and runs apart from the executor, which has clients to
 //! serve. One kind reads the oldest entries, and the other drops those of their rows that are
-//! already dead. Together they are more than one core's work at the peak, so they run side by side.
+//! already dead. Together they fill a core not far above the peak, so they run side by side.
 
 use std::ops::Range;
 

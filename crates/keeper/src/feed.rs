@@ -58,6 +58,8 @@ impl Followers {
         match self.each.get_mut(&from) {
             Some(follower) if follower.subscription == follow.subscription => {
                 follower.outflow.acknowledge(follow.applied, now);
+                // A beacon from before it started over may have come late.
+                follower.outflow.resume_if_idle(follow.received);
                 follower.heard_at = now;
             }
             _ => {
@@ -247,5 +249,21 @@ impl Subscription {
                 (self.id, self.upstream) = (self.id.wrapping_add(1), None);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_beacon_skips_what_a_follower_has_until_it_says_otherwise() {
+        let (mut followers, id) = (Followers::default(), KeeperId(1));
+        let follow = || Follow { subscription: 7, received: Slot(10), applied: Slot(10) };
+        followers.handle_follow(id, follow(), Duration::ZERO);
+        followers.hear_of_commit(id, Slot(50));
+        assert_eq!(followers.each[&id].outflow.next(), Slot(50));
+        followers.handle_follow(id, follow(), Duration::ZERO);
+        assert_eq!(followers.each[&id].outflow.next(), Slot(10));
     }
 }

@@ -19,6 +19,8 @@ pub struct Election {
     shelf_life: Duration,
     /// Each acceptor's last answer to a probe, and when it came.
     answers: Vec<Option<(Probed, Duration)>>,
+    /// How much of the silence that each tells of has counted.
+    witnessed: Vec<Duration>,
     highest: Ballot,
     /// The last that this keeper campaigned with.
     own: Ballot,
@@ -26,12 +28,25 @@ pub struct Election {
 
 impl Election {
     pub fn new(quorums: Quorums, shelf_life: Duration) -> Self {
-        let answers = vec![None; quorums.acceptors()];
-        Self { quorums, shelf_life, answers, highest: Ballot::default(), own: Ballot::default() }
+        Self {
+            quorums,
+            shelf_life,
+            answers: vec![None; quorums.acceptors()],
+            witnessed: vec![Duration::ZERO; quorums.acceptors()],
+            highest: Ballot::default(),
+            own: Ballot::default(),
+        }
     }
 
-    pub fn handle_probed(&mut self, from: AcceptorId, probed: Probed, now: Duration) {
+    /// A silence counts only while this keeper was being answered promptly. Whatever holds up its
+    /// own probes, such as a starved machine, may well be holding up the leader's heartbeats too.
+    pub fn handle_probed(&mut self, from: AcceptorId, mut probed: Probed, now: Duration) {
         self.saw(probed.promised);
+        let since_last = self.answers[from.index()].map(|(_, at)| now - at);
+        let step = since_last.map_or(Duration::MAX, |gap| gap.min(self.shelf_life / 3));
+        let witnessed = &mut self.witnessed[from.index()];
+        *witnessed = witnessed.saturating_add(step).min(probed.leaderless_for);
+        probed.leaderless_for = *witnessed;
         self.answers[from.index()] = Some((probed, now));
     }
 
@@ -74,5 +89,31 @@ impl Election {
     fn answer(&self, acceptor: AcceptorId, now: Duration) -> Option<Probed> {
         let (probed, at) = self.answers[acceptor.index()]?;
         (now - at <= self.shelf_life).then_some(probed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_millis(700);
+
+    /// How long after the leader's last heartbeat a keeper campaigns, if it is answered so often.
+    fn campaigns_after(gap_millis: u64) -> u128 {
+        let quorums = Quorums::new(7, 3, 5, 5).unwrap();
+        let (mut election, mut now) = (Election::new(quorums, TIMEOUT / 2), Duration::ZERO);
+        loop {
+            let probed = Probed { promised: Ballot::default(), leaderless_for: now };
+            quorums.acceptor_ids().for_each(|id| election.handle_probed(id, probed, now));
+            if election.is_vacant(TIMEOUT, now) {
+                return now.as_millis();
+            }
+            now += Duration::from_millis(gap_millis);
+        }
+    }
+
+    #[test]
+    fn a_keeper_that_is_held_up_itself_waits_longer_but_not_for_ever() {
+        assert_eq!([50, 100, 500].map(campaigns_after), [700, 700, 3500]);
     }
 }

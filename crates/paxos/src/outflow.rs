@@ -75,6 +75,13 @@ impl Outflow {
         self.next = self.next.max(end);
     }
 
+    /// The peer says that it lacks `slot`. If nothing is on its way, we have skipped too much.
+    pub fn resume_if_idle(&mut self, slot: Slot) {
+        if self.in_flight.is_empty() {
+            self.next = slot;
+        }
+    }
+
     pub fn acknowledge(&mut self, end: Slot, now: Duration) {
         self.skip_to(end);
         while let Some((_, bytes)) = self.in_flight.pop_front_if(|(sent, _)| *sent <= end) {

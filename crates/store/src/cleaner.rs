@@ -2,14 +2,15 @@
 //!
 //! ```text
 //! |------------ live ------------|------------- room -------------|- slack -|
-//!                                        |                    |   |         |
-//!                                      start                 aim limit    bound
+//!                                        |               | margin |         |
+//!                                      start            aim     limit     bound
 //! ```
 //!
 //! The longer a row is left, the likelier that it dies and costs nothing, so the log should be
 //! nearly full. And clients feel every burst, so the pace should be even. From a quarter of the
 //! room on, it is the least steady pace that keeps the log under the aim, going by the
-//! [`Forecast`]. Should that be wrong, the pace climbs steeply, and at the limit clients wait.
+//! [`Forecast`]. While clients are pressed, it gives way and lets them use up the margin. Toward
+//! the end of that the pace climbs steeply whatever they feel, and at the limit they wait.
 
 use std::time::SystemTime;
 
@@ -28,8 +29,9 @@ const PACE_MAX: f64 = 32.0;
 const PACE_OVER_AIM: f64 = 2.0;
 const PACE_OVER_LIMIT: f64 = 4.0;
 
-/// The part of the room, as a divisor, that lies between the aim and the limit.
-const MARGIN: u64 = 16;
+/// The pace climbs with this power of the part of the margin that is used. It gets to the usual
+/// one at about seven tenths, so that much is there for giving way.
+const STEEPNESS: i32 = 8;
 
 /// Cleaning that is owed piles up to this many chores, so that a burst after a lull is short.
 const OWED_CHORES_MAX: u64 = 16;
@@ -51,6 +53,8 @@ pub(crate) struct Cleaner {
     ceiling: u64,
     /// The part of the live bytes that earns the log no room.
     history_bytes: u64,
+    /// How much of the pace is kept up for now, unless the limit is near.
+    effort: f64,
     last_run: Option<SystemTime>,
     /// While space is low: the slot at which the present pass over the log ends.
     squeeze_to: Slot,
@@ -70,16 +74,22 @@ impl Cleaner {
             owed_bytes: 0,
             ceiling: 0,
             history_bytes: 0,
+            effort: 1.0,
             last_run: None,
             squeeze_to: Slot(0),
             fresh_garbage_bytes: garbage_bytes,
         }
     }
 
-    /// Counts the time that has passed, and what clients did to the totals in it.
-    pub fn count(&mut self, now: SystemTime, before: Totals, after: Totals, history_bytes: u64) {
+    /// Learns how many of the live bytes are history, and the [pressure](crate::Work::pressure).
+    pub fn consider(&mut self, history_bytes: u64, pressure: f64) {
         // A longer history is kept for its own sake, and deserves room like any record.
         self.history_bytes = history_bytes.min(self.options.log_bytes_floor / 14);
+        self.effort = if self.is_squeezing() { 1.0 } else { 1.0 - pressure };
+    }
+
+    /// Counts the time that has passed, and what clients did to the totals in it.
+    pub fn count(&mut self, now: SystemTime, before: Totals, after: Totals) {
         let written = after.log_bytes - before.log_bytes;
         let garbage = (written + before.live_bytes).saturating_sub(after.live_bytes);
         self.fresh_garbage_bytes += garbage;
@@ -87,16 +97,18 @@ impl Cleaner {
 
         let (log_bytes, limit) = (self.log_bytes(after), self.limit(after));
         let room = limit - after.live_bytes;
-        let is_over_aim = log_bytes + room / MARGIN > limit;
+        let is_over_aim = log_bytes + self.margin(room) > limit;
         self.ceiling = if is_over_aim { self.ceiling.max(limit) } else { limit };
         self.forecast.append(written, garbage, limit);
 
         let most = self.owed_max();
         self.owed_bytes = if is_over_aim || self.is_squeezing() {
             let for_time = self.options.idle_cleaning_bytes_per_second as f64
+                * self.effort
                 * elapsed.unwrap_or_default().as_secs_f64();
             let topped_up = self.owed_bytes.saturating_add(for_time as i64).min(most);
-            let least = if log_bytes > limit { PACE_OVER_LIMIT } else { PACE_OVER_AIM };
+            let least =
+                if log_bytes > limit { PACE_OVER_LIMIT } else { PACE_OVER_AIM * self.effort };
             let for_clients = (self.pace(after).max(least) * written as f64) as i64;
             if log_bytes >= self.ceiling {
                 // A second pass would find no more garbage, and clients would wait for it in vain.
@@ -158,11 +170,16 @@ impl Cleaner {
     }
 
     fn pace(&self, totals: Totals) -> f64 {
-        let margin = ((self.ceiling - totals.live_bytes) / MARGIN).max(1);
+        let margin = self.margin(self.ceiling - totals.live_bytes).max(1);
         let (log_bytes, aim) = (self.log_bytes(totals), self.ceiling.saturating_sub(margin));
         let steady = self.forecast.pace(aim.saturating_sub(log_bytes), self.garbage_bytes(totals));
         let margin_used = log_bytes.saturating_sub(aim) as f64 / margin as f64;
-        (steady + PACE_MAX * margin_used * margin_used).min(PACE_MAX)
+        (steady.min(PACE_MAX) * self.effort + PACE_MAX * margin_used.powi(STEEPNESS)).min(PACE_MAX)
+    }
+
+    /// By default at least 0.4 s of the peak.
+    fn margin(&self, room: u64) -> u64 {
+        (self.options.log_bytes_floor / 14).clamp(room / 16, room / 4)
     }
 
     fn is_squeezing(&self) -> bool {
@@ -207,7 +224,7 @@ mod tests {
         let after = Totals { log_bytes: 100_000, ..before };
         let options = Options::new(Default::default(), Default::default(), &tuning);
         let mut cleaner = Cleaner::new(options, before);
-        cleaner.count(SystemTime::UNIX_EPOCH, before, after, 0);
+        cleaner.count(SystemTime::UNIX_EPOCH, before, after);
         assert!(cleaner.clients_must_wait(after));
         assert!(cleaner.owed_bytes() <= after.log_bytes);
     }

@@ -34,6 +34,8 @@ pub struct Work {
     /// The log can do without a standby, so one that is nearly full gets cleaning, but stops no
     /// write and costs no history.
     pub standby_low_on_space: bool,
+    /// From 0 to 1, how much more crowded clients are than usual. Cleaning gives way to them.
+    pub pressure: f64,
 }
 
 /// One slot's batch, and the replies that may leave once it is committed.
@@ -68,8 +70,8 @@ impl Executor {
         self.machine.prepare(unforeseen, &mut self.draft)?;
         let before = self.draft.totals();
         let mut executed = self.execute(work.commands)?;
-        let history_bytes = self.machine.history_bytes(&self.draft)?;
-        self.cleaner.count(work.now, before, self.draft.totals(), history_bytes);
+        self.cleaner.consider(self.machine.history_bytes(&self.draft)?, work.pressure);
+        self.cleaner.count(work.now, before, self.draft.totals());
         // In slots after the commands', so that no reply waits for a slice's bytes.
         if let Some(slice) = work.slice {
             self.rewrite(slice, &mut executed)?;

@@ -10,6 +10,7 @@ use paxos::{Ballot, KeeperId, Leader, Slot};
 use store::{Executed, Executor, Foresight, Scout, Sifted, Sifter, Work};
 
 use super::brake::{Brake, Laggards};
+use super::crowd::Crowd;
 use super::{Context, Finished};
 use crate::log::ENTRY_BYTES;
 use crate::messages::{MESSAGE_BYTES, Message, Outcome, Refusal, Ticket, Write, fill};
@@ -41,6 +42,7 @@ pub(super) struct Intake {
     scout: Scout,
     sifter: Sifter,
     brake: Brake,
+    crowd: Crowd,
     /// Even a failed compare waits here, since it has read uncommitted state.
     replies: VecDeque<(Slot, Client, Bytes)>,
 }
@@ -68,6 +70,7 @@ impl Intake {
             last_batch_commands: 0,
             was_productive: false,
             brake: Brake::new(cx.settings.timing().stall, cx.now),
+            crowd: Crowd::new(cx.now),
             replies: VecDeque::new(),
         }
     }
@@ -100,13 +103,9 @@ impl Intake {
         self.executor.is_some() && self.replies.is_empty()
     }
 
-    pub fn adjust_brake(
-        &mut self,
-        leader: &Leader,
-        laggards: impl FnOnce() -> Laggards,
-        now: Duration,
-    ) {
+    pub fn observe(&mut self, leader: &Leader, laggards: impl FnOnce() -> Laggards, now: Duration) {
         let writes_held = self.queue.len() + self.executing.len() + self.replies.len();
+        self.crowd.observe(writes_held, now);
         self.brake.observe(leader.committed(), writes_held, laggards, now);
     }
 
@@ -262,6 +261,7 @@ impl Intake {
             now: wall_clock,
             low_on_space,
             standby_low_on_space,
+            pressure: self.crowd.pressure(),
         };
         let mut executor = self.executor.take().expect("checked above");
         cx.run(Lane::Executor, leader.ballot(), move || {

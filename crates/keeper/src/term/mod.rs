@@ -3,6 +3,7 @@
 
 mod brake;
 mod courier;
+mod crowd;
 mod handover;
 mod intake;
 mod read_points;
@@ -183,7 +184,7 @@ impl Term {
                     cx.peers.laggards(cx.now).map(|(id, bytes)| (Node::Standby(id), bytes));
                 self.courier.laggards(&self.leader, cx).chain(standbys).collect()
             };
-            intake.adjust_brake(&self.leader, laggards, cx.now);
+            intake.observe(&self.leader, laggards, cx.now);
             intake.poll(&self.leader, wall_clock, cx);
             read_points.poll(&mut self.leader, cx);
         }

@@ -113,6 +113,29 @@ fn the_bound_has_slack_even_when_the_forecast_is_wrong() {
 }
 
 #[test]
+fn cleaning_gives_way_to_a_crowd_but_only_while_there_is_room() {
+    for hot in [120, 2] {
+        let (folder, disk, _) = in_memory(&scaled());
+        let (mut rig, mut rng) = (Rig::new(folder, scaled()), StdRng::seed_from_u64(1));
+        fill(&mut rig, 120);
+        let mut chores_during = |writes, pressure| {
+            rig.pressure = pressure;
+            let write = |_| {
+                let chores = rig.write(vec![put(rng.random_range(0..hot), 8000)]);
+                assert!(!rig.executor.clients_must_wait());
+                assert!(bytes_on(&*disk) <= scaled().log_bytes_floor);
+                chores
+            };
+            (0..writes).map(write).sum::<usize>()
+        };
+        let usual = chores_during(1000, 0.0);
+        let (at_first, later) = (chores_during(8, 1.0), chores_during(1000, 1.0));
+        println!("{hot} hot: {usual} chores as usual, {at_first} at first and {later} later");
+        assert!(at_first <= 2 && later > usual / 2);
+    }
+}
+
+#[test]
 fn deleting_much_of_a_full_log_holds_no_client_up() {
     let mut rig = rig();
     fill(&mut rig, 1000);

@@ -26,6 +26,7 @@ pub struct Rig {
     pub log: Vec<Entry>,
     pub committed: Map,
     pub low_on_space: bool,
+    pub pressure: f64,
     in_flight: VecDeque<(Entry, Vec<Vec<Step>>)>,
     ahead: Map,
     term: u64,
@@ -68,6 +69,7 @@ impl Rig {
             log: Vec::new(),
             committed: Map::new(),
             low_on_space: false,
+            pressure: 0.0,
             in_flight: VecDeque::new(),
             ahead: Map::new(),
             term: 1,
@@ -102,6 +104,7 @@ impl Rig {
             now: self.now,
             low_on_space: self.low_on_space,
             standby_low_on_space: false,
+            pressure: self.pressure,
         };
         let mut commands = commands.into_iter();
         for executed in self.executor.run(work).unwrap() {

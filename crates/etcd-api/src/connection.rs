@@ -16,6 +16,7 @@ use tokio_rustls::TlsAcceptor;
 use tonic::Status;
 
 use crate::answer::Answer;
+use crate::cork::Cork;
 use crate::grpc::{self, Incoming, Responder, decode};
 use crate::metering;
 use crate::quota::ConnectionQuota;
@@ -73,7 +74,7 @@ pub async fn serve(
             .max_header_list_size(HEADER_BYTES_MAX)
             // After a stall, a client may give up all its calls before we have seen them.
             .max_pending_accept_reset_streams(16 * CALLS_MAX as usize)
-            .handshake(tls);
+            .handshake(Cork::new(tls));
         anyhow::Ok((http.await?, caller))
     };
     let (mut http, caller) =

@@ -8,6 +8,7 @@
 mod answer;
 mod cluster;
 mod connection;
+mod cork;
 mod errors;
 mod grpc;
 mod kv;

@@ -91,7 +91,10 @@ impl Host {
     /// The keeper here that can answer reads of `shard`. If there is none, [`Host::ask`] another.
     pub fn shard(&self, shard: ShardId) -> Option<Handle> {
         self.seat(shard).filter(|keeper| {
-            keeper.status().state != State::CatchingUp || self.remote_ballot(shard).is_none()
+            let status = keeper.status();
+            // A leader that is frozen, or cut off, still seems to hold its old ballot.
+            status.state != State::CatchingUp
+                || self.remote_ballot(shard).is_none_or(|ballot| ballot < status.ballot)
         })
     }
 

@@ -1,5 +1,6 @@
 //! The [`Switchboard`] forwards a request to the leader of a shard in which this keeper has no
-//! seat. Every keeper keeps asking every other what it leads, so that one hop is enough.
+//! seat, or is catching up. Every keeper keeps asking every other what it leads, so that one hop
+//! is enough.
 //!
 //! A call is made again only if it is known to have had no effect.
 
@@ -75,14 +76,12 @@ impl Switchboard {
         self.remotes.read().iter().filter_map(steady).collect()
     }
 
-    /// Keeps links to all other keepers, unless there is one shard and they all sit in it.
+    /// Keeps links to all other keepers.
     pub async fn keep_in_touch(&self, identity: &Identity) -> Infallible {
         let layout = identity.layout();
         loop {
             let cluster = layout.borrow().clone();
-            let is_needed = !matches!(cluster.shards(), [only] if only.keepers.len() == cluster.keepers().count());
-            let others =
-                cluster.keepers().filter(|it| is_needed && it.name != identity.node().name);
+            let others = cluster.keepers().filter(|it| it.name != identity.node().name);
             for name in others.map(|keeper| &keeper.name) {
                 let known = self.remotes.read().get(name).cloned();
                 let remote = known.unwrap_or_else(|| {

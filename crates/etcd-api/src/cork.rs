@@ -1,0 +1,69 @@
+//! A [`Cork`] lets all that is ready for one client leave in one system call.
+//!
+//! HTTP/2's encoder flushes after each large frame. So a record would leave apart from its
+//! trailers, and from the next record, and each part would cost both ends a packet and a wake.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use tokio::io::{AsyncRead, AsyncWrite, BufWriter, ReadBuf};
+
+const BUFFER_BYTES: usize = 32 << 10;
+
+/// The encoder gathers frames below this size itself, so after one of them it has no more.
+const LARGE_BYTES: usize = 256;
+
+pub struct Cork<S> {
+    stream: BufWriter<S>,
+    expects_more: bool,
+}
+
+impl<S: AsyncWrite> Cork<S> {
+    pub fn new(stream: S) -> Self {
+        Self { stream: BufWriter::with_capacity(BUFFER_BYTES, stream), expects_more: false }
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for Cork<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        buf: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_read(cx, buf)
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Cork<S> {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        pieces: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        let written = ready!(Pin::new(&mut self.stream).poll_write_vectored(cx, pieces))?;
+        self.expects_more = written >= LARGE_BYTES;
+        Poll::Ready(Ok(written))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    /// A flush that is put off wakes the connection, which flushes whenever it is polled.
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        if std::mem::take(&mut self.expects_more) {
+            cx.waker().wake_by_ref();
+            return Poll::Ready(Ok(()));
+        }
+        Pin::new(&mut self.stream).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}

@@ -49,8 +49,8 @@ impl Options {
             // Clients wait behind a slice, in the executor and on every disk.
             chore_bytes: (tuning.segment_bytes / 16).clamp(4096, 3 * MIB / 4) as usize,
             idle_cleaning_bytes_per_second: 64 * MIB,
-            checkpoint_bytes: (16 * tuning.segment_bytes).min(512 * MIB),
-            recent_bytes: (4 * tuning.segment_bytes).min(128 * MIB),
+            checkpoint_bytes: (8 * tuning.segment_bytes).min(512 * MIB),
+            recent_bytes: (2 * tuning.segment_bytes).min(128 * MIB),
             index_cache_bytes: tuning.index_cache_bytes,
             scrub_bytes_per_second: tuning.scrub_bytes_per_second,
             reserve_bytes: tuning.reserve_bytes,

@@ -5,8 +5,10 @@
 
 use std::time::Duration;
 
-/// A crowd that lasts about this long has become the usual one.
-const MEMORY: Duration = Duration::from_secs(4);
+/// How long a larger crowd takes to become the usual one, and a smaller. While a disk is slow for
+/// a spell, the log is best left full: that is when the least is rewritten.
+const RISE: Duration = Duration::from_secs(20);
+const FALL: Duration = Duration::from_secs(4);
 
 /// Batching alone makes the number swing by about a tenth.
 const RATIO_NOTICED: f64 = 1.15;
@@ -26,7 +28,8 @@ impl Crowd {
     /// `held` writes have arrived, and are not yet answered.
     pub fn observe(&mut self, held: usize, now: Duration) {
         let elapsed = now - std::mem::replace(&mut self.observed_at, now);
-        self.usual += (self.held - self.usual) * elapsed.div_duration_f64(MEMORY).min(1.0);
+        let memory = if self.held > self.usual { RISE } else { FALL };
+        self.usual += (self.held - self.usual) * elapsed.div_duration_f64(memory).min(1.0);
         self.held = held as f64;
     }
 
@@ -51,9 +54,9 @@ mod tests {
             }
             crowd.pressure()
         };
-        assert_eq!(pressure_after(20_000, 1000), 0.0);
+        assert_eq!(pressure_after(60_000, 1000), 0.0);
         assert_eq!(pressure_after(5, 1100), 0.0);
         assert_eq!(pressure_after(200, 2000), 1.0);
-        assert_eq!(pressure_after(20_000, 2000), 0.0);
+        assert_eq!(pressure_after(60_000, 2000), 0.0);
     }
 }

@@ -54,14 +54,15 @@ impl Entries {
         self.log.bytes_on_disk()
     }
 
-    /// Writes and syncs the entries that `log` lacks below `end`, then lets go of all but the
-    /// newest `keep_bytes` of those that it has.
-    pub fn write_out(&self, log: &mut segments::Log, end: Slot, keep_bytes: u64) -> Result<()> {
-        let unwritten = self.run(Slot(log.span().end)..end, usize::MAX)?;
-        if unwritten.is_empty() {
-            return Ok(());
-        }
-        for entry in &unwritten {
+    /// Writes and syncs `unwritten`, which `log` lacks next, then lets go of all but the newest
+    /// `keep_bytes` of the entries that it has.
+    pub fn write_out(
+        &self,
+        log: &mut segments::Log,
+        unwritten: &[Entry],
+        keep_bytes: u64,
+    ) -> Result<()> {
+        for entry in unwritten {
             let mut prefix = [0; PREFIX_BYTES];
             postcard::to_slice(entry, &mut prefix).expect("a tag and a seed fit");
             log.append(&[&prefix[..], entry.batch.expose()])?;
@@ -71,9 +72,9 @@ impl Entries {
         // Declared first so that the batches are freed after the lock is released.
         let mut evicted = Vec::new();
         let mut tail = self.tail.write();
-        tail.unwritten_bytes -= total_bytes(&unwritten);
-        while tail.start < end && tail.bytes > keep_bytes {
-            let entry = tail.entries.pop_front().expect("the tail reaches `end`");
+        tail.unwritten_bytes -= total_bytes(unwritten);
+        while tail.start.0 < log.span().end && tail.bytes > keep_bytes {
+            let entry = tail.entries.pop_front().expect("the tail reaches the log's end");
             tail.start = tail.start + 1;
             tail.bytes -= entry_bytes(entry.batch.len());
             evicted.push(entry);

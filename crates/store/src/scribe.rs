@@ -15,7 +15,10 @@ use segments::{Disk, Found, Log};
 use crate::index::{Changes, Index};
 use crate::reader::Shared;
 use crate::snapshot::State;
-use crate::{Error, Result};
+use crate::{Error, Options, Result, trim_point};
+
+/// A sync takes a block in any case.
+const WRITE_STEP_BYTES_MIN: usize = 4096;
 
 /// The scrub reads this much at a time, so that appends never wait long for it.
 const SCRUB_STEP_BYTES: u64 = 1 << 20;
@@ -134,11 +137,28 @@ impl Scribe {
             })?;
         }
         let chain = &state.mark.chain;
-        self.shared.entries.write_out(log, chain.end(), self.shared.options.recent_bytes)?;
+        self.write_up_to(chain.end(), log)?;
         self.synced_trim = chain.start();
         if due {
             self.saving_to = chain.end();
             self.index.save(state.saving.clone(), state.mark.clone());
+        }
+        Ok(())
+    }
+
+    /// A backlog is written in steps, and trimmed after each. All at once, it would take the
+    /// folder past its bound.
+    fn write_up_to(&mut self, end: Slot, log: &mut Log) -> Result<()> {
+        let Options { segment_bytes, recent_bytes, .. } = self.shared.options;
+        let step_bytes = (segment_bytes as usize / 4).max(WRITE_STEP_BYTES_MIN);
+        while let step @ [.., last] =
+            &self.shared.entries.run(Slot(log.span().end)..end, step_bytes)?[..]
+        {
+            self.shared.entries.write_out(log, step, recent_bytes)?;
+            if last.tag.slot + 1 < end {
+                self.synced_trim = self.synced_trim.max(trim_point(last).unwrap_or_default());
+                self.trim(log)?;
+            }
         }
         Ok(())
     }

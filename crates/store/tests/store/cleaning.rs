@@ -136,6 +136,23 @@ fn cleaning_gives_way_to_a_crowd_but_only_while_there_is_room() {
 }
 
 #[test]
+fn a_scribe_that_was_held_up_trims_as_it_catches_up() {
+    let options = Options { checkpoint_bytes: 2 * SEGMENT, ..scaled() };
+    let (folder, disk, _) = in_memory(&options);
+    let mut rig = Rig::new(folder, options);
+    (0..1000).for_each(|write| _ = rig.write(vec![put(write % 50, 8000)]));
+    disk.set_capacity(scaled().log_bytes_floor);
+    for write in 0..100 {
+        rig.do_chores();
+        rig.execute(vec![vec![put(write % 50, 8000)]], None);
+        rig.commit(usize::MAX);
+    }
+    assert!(bytes_on(&*disk) + rig.reader.usage().unwritten_bytes > scaled().log_bytes_floor);
+    rig.settle();
+    rig.check();
+}
+
+#[test]
 fn deleting_much_of_a_full_log_holds_no_client_up() {
     let mut rig = rig();
     fill(&mut rig, 1000);

@@ -166,7 +166,7 @@ impl Rig {
         assert!(contents(&self.reader.snapshot()).unwrap() == self.committed, "the map is wrong");
     }
 
-    fn do_chores(&mut self) -> usize {
+    pub fn do_chores(&mut self) -> usize {
         let mut chores = 0;
         while let Some(slice) = self.sifter.sift(&self.executor).unwrap() {
             self.execute(Vec::new(), Some(slice));

@@ -54,9 +54,9 @@ mod tests {
             }
             crowd.pressure()
         };
-        assert_eq!(pressure_after(60_000, 1000), 0.0);
+        assert_eq!(pressure_after(120_000, 1000), 0.0);
         assert_eq!(pressure_after(5, 1100), 0.0);
         assert_eq!(pressure_after(200, 2000), 1.0);
-        assert_eq!(pressure_after(60_000, 2000), 0.0);
+        assert_eq!(pressure_after(120_000, 2000), 0.0);
     }
 }

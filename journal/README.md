@@ -36,6 +36,7 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [cleaning-at-the-peak](cleaning-at-the-peak.md): pacing by a forecast, the ten-minute run, and where a write's time goes.
 - [shared-disk](shared-disk.md): what sets the tail, and a feed that was a core's work.
 - [pages](pages.md): a ceiling that was not the disk's, and huge pages that stopped threads for 20 ms.
+- [giving-way](giving-way.md): holding cleaning back for a burst, what that costs, and a wipe that was not to blame.
 - [side-by-side](side-by-side.md): looking ahead for the executor, and cleaning on two threads.
 - [cold-data](cold-data.md): read-ahead that nobody asked for, and an executor that waited for each value.
 - [executor-speed](executor-speed.md): the one thread that every write passes through.

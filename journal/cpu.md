@@ -48,3 +48,12 @@ sent over five bytes' worth of TLS links, and those with dealing take the keeper
 and the acceptors two. That fewer, busier threads do the same work for less suggests cold caches, but
 the VM has no counters to show it. Not tried: kernel TLS, pinning threads, and joining a
 read's trailers to its data, which now leave in two system calls.
+
+## One system call for a response
+
+HTTP/2's encoder flushes after every large frame, so a record left apart from its trailers. A `Cork` (`etcd-api/cork.rs`, 1ea4e11) now puts that flush off once.
+With three reads to a write, the clients' threads take 7 to 10% less, with 6 connections or 300. The host's speed moved by more than that between
+runs, so the figure is relative to the acceptors' CPU, which cannot have changed. We had expected twice as much.
+
+Dealing small batches on the keeper's own thread saves two wakes for each write. It did not show in the median at 30 or 330 writes/s, and was not kept.
+Kernel TLS would save several copies, but these kernels lack it.

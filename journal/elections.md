@@ -16,6 +16,8 @@ raises its ballot.
 or whose recovery is stuck, goes on sending heartbeats that do not count, so a keeper with a better
 view can take over. If there is none, it still serves reads.
 
+The silence counts only while the standby's own probes are answered promptly, so that [a starved machine](two-cores.md#a-needless-election) holds no election.
+
 Standbys take turns, 350 ms apart, the one with the longest committed log first.
 
 ## What it does not solve

@@ -33,6 +33,7 @@ unless a range is given. [docs/performance.md](../docs/performance.md) has the r
 9. **Cold values**, read one at a time and with megabytes around them: [cold-data](cold-data.md).
 10. **Cold huge pages**, and a disk that wants its memory in one piece: [pages](pages.md).
 11. **The executor again, and the chore**: [side-by-side](side-by-side.md).
+12. **Bursts of writes brought bursts of cleaning**: [giving-way](giving-way.md).
 
 ## Choices, at 40,000 writes/s and 20,000 reads/s (d0609e3)
 

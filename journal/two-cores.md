@@ -36,14 +36,19 @@ guards it. Since ebfa3fc only a gap makes a new subscription. The two, unchanged
 
 Acceptors cannot be flooded in this way. A new session begins with a Prepare, which queues behind the old one's shares.
 
-## What is left
+## A needless election
 
-**`TestShardWithoutAQuorumHoldsUpNoOther` fails about one run in five on 2-core VMs**, even alone: 4 of 24 before these
+**`TestShardWithoutAQuorumHoldsUpNoOther` failed about one run in five on 2-core VMs**, even alone: 4 of 24 before these
 changes, and 10 of 36 after. It is unchanged. Its twenty nodes and its flood touch 3 GB of new memory, which
 [those VMs supply slowly](pages.md), so most failures are a VM's first run. Heartbeats then come up to 1.5 s apart, the healthy
 shard holds an election, and a write's outcome is unknown. No single thread stood still for that long; the delays add up. Links that
 yield more often did not help (4 failures of 36, against 5), nor did a fairer runtime. A lower priority for clients' threads may: 3 of 64
 against 8 of 56, which is too little to risk the peak's latency on.
+
+All of those tried to make the heartbeats prompt. But a standby's probes take the same kind of path, so it can tell that it is starved itself.
+Since e70ccfb a leader's silence counts only while those probes are answered promptly: a gap between two answers counts for 117 ms at most.
+A healthy standby campaigns as soon as ever, and one that is answered every 500 ms waits 3.5 s. Taking turns on 24 such VMs, the unchanged
+scenario failed **4 times in 131 before, and never in 131 after**. Three of the four were a VM's first run, of twelve for each version. That is few, but it is the expected cause.
 
 The scenarios with twenty nodes now run alone on fewer than 16 cores, which the check accepted: in the
 whole run, that failure came before any fault was injected. Beside the two that saturate, the scenario later failed

@@ -86,8 +86,15 @@ impl Api {
         request: Request,
         quota: &ConnectionQuota,
     ) -> Outcome<Answer> {
-        let Some(keeper) = self.host.shard(shard) else {
-            return self.read_remotely(shard, &request, quota).await;
+        let keeper = match self.host.shard(shard) {
+            Some(keeper) => keeper,
+            None => {
+                match (self.read_remotely(shard, &request, quota).await?, self.host.seat(shard)) {
+                    // Our own seat may send more than a link carries, once it has caught up.
+                    (Err(Rejection::ResponseTooLarge), Some(keeper)) => keeper,
+                    (outcome, _) => return Ok(outcome),
+                }
+            }
         };
         let snapshot = keeper.read().await.map_err(errors::refused)?;
         let read = Arc::new(Read { shard, snapshot, request });

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use etcd_proto::{WatchCreateRequest, WatchResponse};
-use keeper::Handle;
+use keeper::{Handle, Refusal};
 use parking_lot::Mutex;
 use paxos::ShardId;
 use prost::Message;
@@ -102,7 +102,15 @@ impl<'a> Source<'a> {
     ) -> Result<Page, Status> {
         let read = async |is_long, budget| match self.local() {
             Some(local) => local.page(watch, budget, &self.api.quota.short_reads).await,
-            None => self.ask_for_response(Ask::Page { is_long }, watch).await,
+            None => match self.ask_for_response(Ask::Page { is_long }, watch).await? {
+                // The watch asks again, until our own seat has caught up and may send more.
+                Err(Rejection::ResponseTooLarge)
+                    if is_long && self.api.host.seat(self.shard).is_some() =>
+                {
+                    Err(errors::refused(Refusal::NoLeader))
+                }
+                page => Ok(page),
+            },
         };
         let mut lanes = vec![quota.watch_pages.wait().await];
         let mut page = read(false, SHORT_READ).await?;

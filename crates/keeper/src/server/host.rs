@@ -149,7 +149,7 @@ impl Host {
     }
 
     /// A keeper that is leaving takes no new requests, so that it has none when it goes.
-    pub(super) fn seat(&self, shard: ShardId) -> Option<Handle> {
+    pub fn seat(&self, shard: ShardId) -> Option<Handle> {
         let keeper = self.0.shards.read().get(&shard).cloned()?;
         let is_leaving =
             self.identity().cluster().shard(shard).is_leaving(&self.identity().node().name);

@@ -233,7 +233,8 @@ impl Subscription {
     }
 
     pub fn handle_feed(&mut self, feed: Feed, log: &mut Log, now: Duration, out: &mut Outbox) {
-        if feed.trim > log.end() && feed.trim < Slot::LIMIT {
+        // Each request made before we last started over has been told a later trim point.
+        if feed.subscription == self.id && feed.trim > log.end() && feed.trim < Slot::LIMIT {
             return out.push(Output::StartOver(feed.trim));
         }
         for entry in feed.entries {

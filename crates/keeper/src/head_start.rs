@@ -56,7 +56,8 @@ impl HeadStart {
     /// Returns the slot at which `follower` should start over.
     pub fn grant(&mut self, follower: KeeperId, log: &Log, until: Duration) -> Slot {
         let trim = log.reader().snapshot().trim();
-        self.starters.insert(follower, trim);
+        // It may already have started over, and be asking only with a late request.
+        self.starters.entry(follower).and_modify(|lacks| *lacks = trim.min(*lacks)).or_insert(trim);
         self.until = until;
         trim
     }

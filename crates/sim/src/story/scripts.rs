@@ -45,6 +45,27 @@ fn a_keeper_that_starts_over_is_not_outrun_by_the_trim_point() {
 }
 
 #[test]
+fn a_keeper_whose_feed_is_late_starts_over_only_once() {
+    let tuning =
+        Tuning { segment_bytes: 600, log_bytes_floor: 0, history_bytes: 0, ..Tuning::default() };
+    let mut story = calm(tuning, |scenario| {
+        scenario.keepers = 2;
+        scenario.workload.pause_max = 4 * MS;
+    });
+    story.require_service("the first start");
+    let standby = 1 - usize::from(story.leader().0);
+    let node = Node::Keeper(story.world.keepers[standby].id);
+    story.world.kill(node);
+    story.wait(6000 * MS);
+
+    story.world.cx.network.feed_lag = 500 * MS;
+    story.world.start(node);
+    let booted = story.world.keepers[standby].machine.life;
+    story.wait(3000 * MS);
+    assert_eq!(story.world.keepers[standby].machine.life - booted, 1);
+}
+
+#[test]
 fn the_feeder_of_a_keeper_that_starts_over_keeps_its_disk_bound() {
     const BOUND: u64 = 100_000;
     let tuning = Tuning {

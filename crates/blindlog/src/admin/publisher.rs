@@ -30,6 +30,7 @@ pub enum Reach {
 pub struct Publisher {
     /// The latest edition that keepers are known to have been offered.
     in_force: Option<Cluster>,
+    reach: Reach,
     _lock: File,
 }
 
@@ -103,7 +104,7 @@ impl Publisher {
                 name = other.node.name
             );
         }
-        Ok(Self { in_force, _lock })
+        Ok(Self { in_force, reach, _lock })
     }
 
     /// Saves `file` as the next edition, and offers it to all. Returns who did not take it.
@@ -123,11 +124,14 @@ impl Publisher {
         file::set(&mut file.document, "edition_id", i64::from(rand::random::<u32>()));
         let cluster = self.in_force.insert(file.save()?).clone();
         // Keepers first: where nodes share a file, an acceptor's copy must not take its place.
-        let mut outcomes = Vec::new();
-        for role in [Role::Keeper, Role::Acceptor] {
-            let nodes = Vec::from_iter(cluster.nodes().iter().filter(|node| node.role == role));
-            let offers = join_all(nodes.iter().map(|node| net::offer_layout(&cluster, node)));
-            outcomes.extend(std::iter::zip(nodes.clone(), offers.await));
+        let nodes = |role| cluster.nodes().iter().filter(move |node| node.role == role);
+        let offer = async |node| (node, net::offer_layout(&cluster, node).await);
+        let mut outcomes = join_all(nodes(Role::Keeper).map(offer)).await;
+        // Acceptors turn away keepers with an earlier table, and cannot bring them up to date.
+        if outcomes.iter().any(|(_, outcome)| outcome.is_ok()) || matches!(self.reach, Reach::Any) {
+            outcomes.extend(join_all(nodes(Role::Acceptor).map(offer)).await);
+        } else {
+            outcomes.extend(nodes(Role::Acceptor).map(|node| (node, Err(net::Error::Closed))));
         }
         let mut absent = Vec::new();
         for (node, error) in

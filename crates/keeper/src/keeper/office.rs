@@ -24,7 +24,9 @@ impl Keeper {
         // Keepers take turns, the best informed first, so that they rarely duel.
         let turn = self.peers.better_candidates(self.log.committed().end(), now) as u32;
         let patience = self.settings.tuning.election_timeout * (2 + turn) / 2;
-        if self.is_eligible(now) && self.election.is_vacant(patience, now) {
+        // A campaign that is given up at once would only make the better keeper's wait begin anew.
+        if self.is_eligible(now) && self.election.is_vacant(patience, now) && !self.is_outdone(now)
+        {
             self.campaign(now);
         }
     }
@@ -59,7 +61,6 @@ impl Keeper {
         let Some(term) = &self.term else { return };
         let (leader, stall) = (term.leader(), self.settings.timing().stall);
         let rival = leader.outbid_by().max(self.peers.leader(now).map(|(_, lead)| lead.ballot));
-        let far_ahead = self.log.end() + self.settings.tuning.window_slots as u64;
         let reason = if let Some(rival) = rival.filter(|&rival| rival > leader.ballot()) {
             self.election.saw(rival);
             "another keeper has a higher ballot"
@@ -67,7 +68,7 @@ impl Keeper {
             "too few acceptors answer"
         } else if term.stuck().is_some_and(|(_, since)| now - since > stall * 3) {
             "recovery is stuck"
-        } else if term.is_recovering() && self.peers.better_candidates(far_ahead, now) > 0 {
+        } else if term.is_recovering() && self.is_outdone(now) {
             "another keeper has far less to recover"
         } else {
             return;
@@ -75,6 +76,12 @@ impl Keeper {
         tracing::warn!(ballot = %leader.ballot(), reason, "stepping down");
         self.abstain_until = now + self.settings.tuning.election_timeout;
         self.term.take().expect("checked above").end(context!(self, now));
+    }
+
+    /// Whether a keeper that is fit to lead has far less to recover.
+    fn is_outdone(&self, now: Duration) -> bool {
+        let far_ahead = self.log.end() + self.settings.tuning.window_slots as u64;
+        self.peers.better_candidates(far_ahead, now) > 0
     }
 
     pub(super) fn is_eligible(&self, now: Duration) -> bool {

@@ -283,6 +283,10 @@ impl AcceptorHost {
             shelf.scrub(shelf.span(), usize::MAX)?;
             assert!(self.harmed || shelf.damaged_slots() == 0, "P1: a sound disk lost a share");
         }
+        // The server does this so seldom that a storm would be over first.
+        if self.ledger_rotted && !cx.is_stormy() {
+            process.storage.scrub_ledger()?;
+        }
         if cx.dice.random_bool(0.1) {
             process.is_purging = process.storage.purge()?;
             process.may_hide_rot &= process.is_purging;

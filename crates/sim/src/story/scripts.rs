@@ -218,6 +218,27 @@ fn an_overloaded_leader_still_serves_a_standby_whose_clock_is_fast() {
 }
 
 #[test]
+fn a_keeper_that_is_far_behind_does_not_keep_a_slower_one_from_its_turn() {
+    let tuning = Tuning { window_slots: 4, ..Tuning::default() };
+    let mut story = calm(tuning, |scenario| {
+        scenario.keepers = 2;
+        scenario.workload.pause_max = 20 * MS;
+    });
+    story.world.acceptors.iter_mut().for_each(|host| host.machine.clock.rate = 1400);
+    story.require_service("the first start");
+    let leader = usize::from(story.leader().0);
+    let [ahead, behind] = [leader, 1 - leader].map(|it| Node::Keeper(story.world.keepers[it].id));
+    story.world.kill(behind);
+    story.wait(1000 * MS);
+    story.world.kill(ahead);
+
+    story.world.keepers[leader].machine.clock.rate = 700;
+    story.world.keepers[1 - leader].machine.clock.rate = 1400;
+    [ahead, behind].into_iter().for_each(|node| story.world.start(node));
+    story.require_service("both keepers have restarted");
+}
+
+#[test]
 fn a_new_leader_displaces_what_the_last_left_behind_without_waiting_for_a_write() {
     let mut story = calm(Tuning::default(), |_| {});
     story.require_service("the first start");

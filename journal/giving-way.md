@@ -67,3 +67,4 @@ The likely cause of both losses is that a recycled file differs in length by an 
   when the folder was deleted, and 45 and 39 when it was set aside. Deleting as much *without* touching any node gave the same bad seconds.
   `scripts/measure` now sets it aside.
 - **A keeper that is catching up now passes reads to the leader** with one shard too, as it always did with several. Wiping a standby at the peak had failed 4 to 6% of requests.
+  An independent check then found that a forwarded answer may have only 48 MiB, so that a larger one was refused for good. It now waits for the keeper (31e256e).

@@ -54,3 +54,12 @@ Since ebfa3fc it keeps only what the standby's beacons say that it lacks, read a
 It ends if a read falls that far behind, and is renewed for each standby that starts over. We first took the standby's position from
 its requests to the feeder, which changed nothing: they had gone to the relay. In six of the eight such wipes since, writes stayed at 40,000 a second
 and no node passed 680 MiB. The other two fell to 37,000 over their twelve seconds, with a node near 1,000 MiB.
+
+## Starting over eleven times in half a second
+
+Under `-heavy` a standby sometimes did that, and we could not say why. Wiping one under load did not show it. The clue was the
+rate: once for each heartbeat. Its requests reach the feeder promptly, but the order to start over queues behind the feed. So each
+request made meanwhile was given an order too, with a later trim point, and the standby obeyed them all. Each new start asked
+again, so it could go on for as long as the feed was late. In the simulator, a feed half a second late made 47 starts in three seconds.
+
+Since 9a9d344 only an order for the present subscription counts, and it is one.

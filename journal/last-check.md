@@ -133,8 +133,33 @@ to 1 MiB. All 17,759 records read back rightly, also once every keeper had been 
 
 - **The review** found that one read for a head start had no bound, and that a feeder could send or demand what a standby
   already had from another. b32713d mends both. Neither fix has a test of its own.
-- **Still open:** under `-heavy` a standby started over eleven times in half a second, as it did before these changes; why is not known.
+- **Open then, and mended since:** under `-heavy` a standby started over eleven times in half a second, as it did before these changes; why is not known.
   And on paper, a beacon from before a standby's restart that arrives after it could make its feeder skip entries. The next write
   shows the gap; until then that standby's reads would time out.
 - Two runs of a heavy round on the older code were cut off at 420 and 560 s, and their logs were lost. Eight runs of it at b32713d
   passed in 110 to 469 s. The slow ones seem to have been waiting for full passes of cleaning.
+
+## And after cleaning began to give way
+
+It took four attempts, because each of the first three found something. None found a wrong answer or a lost write.
+
+| commit | found | whose fault | now |
+|---|---|---|---|
+| f753c59 | A keeper that was catching up [refused answers over 48 MiB](giving-way.md#found-on-the-way). | new with one shard | mended, with a scenario |
+| 9a9d344 | [Elections went round for ever](two-cores.md#a-needless-election), in 7 seeds. | new | mended, with a script |
+| | [An edition reached the acceptors and no keeper](moving-a-seat.md#when-the-acceptors-know-more-than-the-keepers). | old | mended, with a scenario |
+| | Both copies of a ledger rotted, and were never mended, in one seed. | the simulator's | see below |
+| 77eea61 | The same with one keeper, which then dies. | old | **open** |
+
+The server writes a damaged ledger again within 30 s, and the simulator's stand-in for it never did. Now it does, once the storm
+is over. The next check judged that the test had been wrong, and is as strict as it was.
+
+| at 77eea61 | rounds | failed | faults | requests | slowest resumption |
+|---|--:|--:|--:|--:|--:|
+| one shard | 81 | 0 | 2,830 | 2,986,009 | 2.4 s |
+| four shards | 62 | 0 | 1,967 | 4,943,427 | 4.1 s |
+| heavy, one shard and four | 10 | 0 | 297 | 11,020,074 | 2.0 s |
+
+650,000 seeds with fixed seating and 195,000 with moving passed there too, as did `compat`, `failover`, `rolling`, and all 37 scenarios, also split over four
+2-core VMs. With four shards the slowest write of a rolling restart took 431 and 468 ms, against a limit of 500. The scribe's order of writing had changed, so 9a9d344
+had its power cut on ten VMs, nine times in each mode, while the log was being trimmed. All 11,431 records read back, also once every keeper had been emptied.

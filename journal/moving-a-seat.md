@@ -49,3 +49,19 @@ keepers pass it to whoever was away. The same check found three faults in that:
 
 A node erases a shard's folder only on a table that is later than the one that brought the shard.
 Otherwise restoring an old `cluster.toml` on every machine would erase all that had ever moved.
+
+## When the acceptors know more than the keepers
+
+A link opens only between equal tables, and only keepers pass editions on. In one round of the campaign, a cut healed just after
+`rebalance` had failed to reach any keeper. All fourteen acceptors took its edition, and then it was killed. From then on they turned
+every new link away. Since 77eea61 acceptors are offered an edition only if a keeper has taken it.
+
+**That is not the whole of it, and the rest is open.** An independent check cut one keeper and `rebalance` off from the other keepers,
+let that keeper pass an edition to the acceptors, killed both, and reset the links. The shard stayed down, three times of three, with one
+node dead. Nothing is lost, but P5 does not hold. Writes resumed within a second of that keeper's return, or of `apply`. These were weighed, and none is built:
+
+- **Waiting until most keepers have it.** A keeper that has the later table, and whose peers are dead, could then never open a link. That breaks P5 in the mirror image.
+- **Waiting for some seconds only.** It would pass that test, and fail after a longer cut.
+- **Fetching the file from an acceptor.** Its copy lacks the clients' rights, and it is not trusted.
+
+The cure is probably a shard's table that is signed by the administrator, which an acceptor can show to a keeper that it turns away.

@@ -50,6 +50,10 @@ Since e70ccfb a leader's silence counts only while those probes are answered pro
 A healthy standby campaigns as soon as ever, and one that is answered every 500 ms waits 3.5 s. Taking turns on 24 such VMs, the unchanged
 scenario failed **4 times in 131 before, and never in 131 after**. Three of the four were a VM's first run, of twelve for each version. That is few, but it is the expected cause.
 
+**That change let elections go round for ever**, in 7 seeds of 490,000, which an independent check found. Keepers take turns, and the turns had been timed on the acceptors'
+clocks, the same for all. Now a keeper with a slow clock could lose its turn to one that was far behind. That one stepped down at once for the better, but its
+campaign had begun everybody's wait anew. Since 77eea61 a keeper does not campaign if it would step down.
+
 The scenarios with twenty nodes now run alone on fewer than 16 cores, which the check accepted: in the
 whole run, that failure came before any fault was injected. Beside the two that saturate, the scenario later failed
 twice in another way, with a write timing out during one of many elections.

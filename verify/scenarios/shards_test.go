@@ -3,7 +3,10 @@
 package scenarios
 
 import (
+	"fmt"
+	"os"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,4 +63,37 @@ func TestRangesAreRefusedOrComplete(t *testing.T) {
 			withShards(t, trial.Options{Shards: 4, PartitionDepth: depth}, func(t *trial.Trial) { sharded.RandomRanges(t, depth, 20) })
 		})
 	}
+}
+
+// Acceptors that had a later table than every keeper would turn them all away, for good.
+func TestAnEditionThatNoKeeperTookStopsNothing(t *testing.T) {
+	withShards(t, trial.Options{Shards: 2, Spares: true}, func(t *trial.Trial) {
+		edition := func(path string) int {
+			text, _ := os.ReadFile(path) // it may be in the middle of being replaced
+			var number int
+			_, rest, _ := strings.Cut(string(text), "\nedition = ")
+			_, _ = fmt.Sscan(rest, &number)
+			return number
+		}
+		t.Must(t.Enlarge())
+		t.Must(t.AwaitHealthy())
+		t.Work(t.Keepers())
+
+		// The first edition only lists the new machines. The second begins a move.
+		operator, move := cluster.Nodes{t.Operator}, edition(t.Config())+2
+		t.Throttle(operator, t.Keepers(), 20<<10)
+		t.Must(t.BeginOperating("rebalance"))
+		for edition(t.Config()) < move {
+			t.Require(t.Operator.Running(), "rebalance ended early")
+			time.Sleep(time.Millisecond)
+		}
+		t.Sever(operator, t.Keepers())
+		time.Sleep(6 * time.Second) // its offers to the keepers take three to fail
+		t.Inflict(trial.Kill, operator)
+		t.Rejoin(operator, t.Keepers())
+		t.Rejoin(t.Keepers(), t.Acceptors()) // ends the open links, which would outlive the change
+		t.ExpectService(t.Keepers())
+		t.Must(t.Operate("rebalance"))
+		t.Restore()
+	})
 }

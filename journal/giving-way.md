@@ -39,7 +39,7 @@ The variants took turns within one run, eight seconds each, since the host's spe
 | | 100 | 40 | 81 | 11 |
 | **kept** | **143** | **39** | **68** | **5** |
 
-**It costs 6% more bytes while all is calm**, 1,490 MB/s at the peak instead of 1,410, because the log is kept less full. While the disk
+**It costs 6% more bytes while all is calm**, about 1,490 MB/s at 40,000 writes/s instead of 1,410, and 1,525 over ten minutes, because the log is kept less full. While the disk
 is slow the log stays near its limit, and no more is rewritten than before. That is why the usual level rises slowly, and falls fast.
 
 ## What it does not do

@@ -44,20 +44,26 @@ fn a_keeper_that_starts_over_is_not_outrun_by_the_trim_point() {
     assert!(story.world.cx.now - since < 1000 * MS, "it got there only by luck");
 }
 
-#[test]
-fn a_keeper_whose_feed_is_late_starts_over_only_once() {
-    let tuning =
-        Tuning { segment_bytes: 600, log_bytes_floor: 0, history_bytes: 0, ..Tuning::default() };
+/// Also returns the only standby, which is down, and far behind the trim point.
+fn outrun_a_standby(window_bytes: usize) -> (Story, usize, Node) {
+    let small = Tuning { segment_bytes: 600, log_bytes_floor: 0, ..Tuning::default() };
+    let tuning = Tuning { window_bytes, history_bytes: 0, ..small };
     let mut story = calm(tuning, |scenario| {
         scenario.keepers = 2;
         scenario.workload.pause_max = 4 * MS;
     });
     story.require_service("the first start");
+    // For long enough that its last feed, and any head start, are over.
     let standby = 1 - usize::from(story.leader().0);
     let node = Node::Keeper(story.world.keepers[standby].id);
     story.world.kill(node);
     story.wait(6000 * MS);
+    (story, standby, node)
+}
 
+#[test]
+fn a_keeper_whose_feed_is_late_starts_over_only_once() {
+    let (mut story, standby, node) = outrun_a_standby(Tuning::default().window_bytes);
     story.world.cx.network.feed_lag = 500 * MS;
     story.world.start(node);
     let booted = story.world.keepers[standby].machine.life;
@@ -94,19 +100,7 @@ fn the_feeder_of_a_keeper_that_starts_over_keeps_its_disk_bound() {
 #[test]
 fn a_head_start_outlasts_a_pause_unless_that_takes_too_much_memory() {
     for (window_bytes, starts_over_again) in [(1 << 20, false), (4000, true)] {
-        let small = Tuning { segment_bytes: 600, log_bytes_floor: 0, ..Tuning::default() };
-        let tuning = Tuning { window_bytes, history_bytes: 0, ..small };
-        let mut story = calm(tuning, |scenario| {
-            scenario.keepers = 2;
-            scenario.workload.pause_max = 4 * MS;
-        });
-        story.require_service("the first start");
-        // For long enough that its last feed, and any head start, are over.
-        let standby = 1 - usize::from(story.leader().0);
-        let node = Node::Keeper(story.world.keepers[standby].id);
-        story.world.kill(node);
-        story.wait(6000 * MS);
-
+        let (mut story, standby, node) = outrun_a_standby(window_bytes);
         story.world.start(node);
         let life = |story: &Story| story.world.keepers[standby].machine.life;
         let booted = life(&story);

@@ -149,7 +149,7 @@ It took four attempts, because each of the first three found something. None fou
 | 9a9d344 | [Elections went round for ever](two-cores.md#a-needless-election), in 7 seeds. | new | mended, with a script |
 | | [An edition reached the acceptors and no keeper](moving-a-seat.md#when-the-acceptors-know-more-than-the-keepers). | old | mended, with a scenario |
 | | Both copies of a ledger rotted, and were never mended, in one seed. | the simulator's | see below |
-| 77eea61 | The same with one keeper, which then dies. | old | **open** |
+| 77eea61 | The same with one keeper, which then dies. | old | [mended since](moving-a-seat.md#when-the-acceptors-know-more-than-the-keepers) |
 
 The server writes a damaged ledger again within 30 s, and the simulator's stand-in for it never did. Now it does, once the storm
 is over. The next check judged that the test had been wrong, and is as strict as it was.

@@ -52,16 +52,28 @@ Otherwise restoring an old `cluster.toml` on every machine would erase all that 
 
 ## When the acceptors know more than the keepers
 
-A link opens only between equal tables, and only keepers pass editions on. In one round of the campaign, a cut healed just after
+A link opened only between equal tables, and only keepers pass editions on. In one round of the campaign, a cut healed just after
 `rebalance` had failed to reach any keeper. All fourteen acceptors took its edition, and then it was killed. From then on they turned
 every new link away. Since 77eea61 acceptors are offered an edition only if a keeper has taken it.
 
-**That is not the whole of it, and the rest is open.** An independent check cut one keeper and `rebalance` off from the other keepers,
-let that keeper pass an edition to the acceptors, killed both, and reset the links. The shard stayed down, three times of three, with one
-node dead. Nothing is lost, but P5 does not hold. Writes resumed within a second of that keeper's return, or of `apply`. These were weighed, and none is built:
+That was not the whole of it. An independent check cut one keeper and `rebalance` off from the other keepers, let that keeper pass an
+edition to the acceptors, killed both, and reset the links. The shard stayed down, three times of three, with one node dead. Nothing was lost,
+but P5 did not hold. These were weighed:
 
 - **Waiting until most keepers have it.** A keeper that has the later table, and whose peers are dead, could then never open a link. That breaks P5 in the mirror image.
 - **Waiting for some seconds only.** It would pass that test, and fail after a longer cut.
 - **Fetching the file from an acceptor.** Its copy lacks the clients' rights, and it is not trusted.
+- **The keepers' copy, signed and sealed, kept by acceptors.** It needs a new secret on every keeper, and a way to change that when one is revoked.
+- **Asking less of the caller.** This was built.
 
-The cure is probably a shard's table that is signed by the administrator, which an acceptor can show to a keeper that it turns away.
+**The wrong guess** was that the keeper had to learn the table. Acceptors refuse an old table for one reason: its keeper may count a former
+holder. Of a move's three edits only the handover makes one. And `rebalance` hands over only once every keeper knows of the move, so a keeper
+that has merely been cut off knows whom the handover removes. It need not be told, and so need not believe anyone.
+
+So a caller is now admitted if no seat has changed hands since its table. If it has missed exactly one handover, which it expects, it is admitted
+on condition that it lets the old holder go. It then stands where a keeper with the new table does before it may call the newcomer, which was
+safe already. An acceptor that asks for this falsely costs the shard a seat that was about to be emptied. The last handover is reckoned from
+the three edits, so the file has no new key, and `apply` refuses an edit that would both end a move and begin another.
+
+Writes now resume 0.8 s after the kill, which is one election. A keeper lets go in 79% of the simulator's seeds with moving seats. If it only says so, seed 233
+loses a committed vote. A keeper that is restored from before the move began is still turned away, until another keeper or `apply` reaches it.

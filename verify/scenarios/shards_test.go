@@ -3,8 +3,10 @@
 package scenarios
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
@@ -65,16 +67,9 @@ func TestRangesAreRefusedOrComplete(t *testing.T) {
 	}
 }
 
-// Acceptors that had a later table than every keeper would turn them all away, for good.
+// Acceptors that had a later table than every keeper once turned them all away, for good.
 func TestAnEditionThatNoKeeperTookStopsNothing(t *testing.T) {
 	withShards(t, trial.Options{Shards: 2, Spares: true}, func(t *trial.Trial) {
-		edition := func(path string) int {
-			text, _ := os.ReadFile(path) // it may be in the middle of being replaced
-			var number int
-			_, rest, _ := strings.Cut(string(text), "\nedition = ")
-			_, _ = fmt.Sscan(rest, &number)
-			return number
-		}
 		t.Must(t.Enlarge())
 		t.Must(t.AwaitHealthy())
 		t.Work(t.Keepers())
@@ -96,4 +91,56 @@ func TestAnEditionThatNoKeeperTookStopsNothing(t *testing.T) {
 		t.Must(t.Operate("rebalance"))
 		t.Restore()
 	})
+}
+
+// The keepers that are left cannot get the table from acceptors, and must be admitted without it.
+func TestAnEditionThatOnlyADeadKeeperTookStopsNothing(t *testing.T) {
+	for _, it := range []struct {
+		name      string
+		editions  int
+		rebalance []string
+	}{
+		{"a move has begun", 2, []string{"rebalance"}},
+		{"a keeper has handed over", 3, []string{"rebalance"}},
+		{"an acceptor has handed over", 3, []string{"rebalance", "--drain", "acceptor-7"}},
+	} {
+		t.Run(it.name, func(t *testing.T) {
+			withShards(t, trial.Options{Shards: 2, Spares: true}, func(t *trial.Trial) {
+				t.Must(t.Enlarge())
+				t.Must(t.AwaitHealthy())
+				t.Work(t.Keepers())
+
+				doomed, rest := t.Keepers()[:1].And(t.Operator), t.Keepers()[1:]
+				target := edition(t.Config()) + it.editions
+				t.Throttle(cluster.Nodes{t.Operator}, rest, 20<<10)
+				t.Must(t.BeginOperating(it.rebalance...))
+				for edition(t.Config()) < target {
+					t.Require(t.Operator.Running(), "rebalance ended early")
+					time.Sleep(time.Millisecond)
+				}
+				t.Sever(doomed, rest)
+				t.Eventually(func() error {
+					if edition(filepath.Join(t.Dir, t.Acceptors()[0].Name+".toml")) < target {
+						return errors.New("the acceptors have not been told")
+					}
+					return nil
+				})
+				time.Sleep(time.Second) // for them all to act on it
+				t.Inflict(trial.Kill, doomed)
+				t.Rejoin(doomed, rest)
+				t.Rejoin(rest, t.Acceptors()) // ends the open links, which would outlive the change
+				t.ExpectService(rest)
+				t.Revive(doomed[:1])
+				t.Must(t.Operate(it.rebalance...))
+				t.Restore()
+			})
+		})
+	}
+}
+
+func edition(path string) (number int) {
+	text, _ := os.ReadFile(path) // it may be in the middle of being replaced
+	_, rest, _ := strings.Cut(string(text), "\nedition = ")
+	_, _ = fmt.Sscan(rest, &number)
+	return number
 }

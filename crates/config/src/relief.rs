@@ -3,12 +3,15 @@
 //! The file that makes the change reaches the nodes at different times, and a machine that is
 //! restored may get an old one back. So:
 //!
-//! 1. A link opens only between equal tables, and ends when either end learns that one of the two
-//!    has lost its seat, even if it has got it back.
+//! 1. A link opens only if the caller counts nobody who has lost a seat in the listener's table. It
+//!    ends when either end learns that one of the two has lost its seat, even if it has got it back.
 //! 2. A keeper calls the new holder only when so many other acceptors have the new table that
-//!    nobody with an old one can find a quorum.
+//!    nobody who counts the old one can find a quorum.
 //! 3. The new holder answers nobody until every keeper of the shard has called it, and so has
 //!    dropped the old one.
+//!
+//! A keeper cannot take a table from an acceptor, and all who could give it one may be dead. So one
+//! that knows of the move, and has missed only the handover, meets rule 1 by letting the old holder go.
 //!
 //! No operator takes part, so the seat is filled even if a power cut comes in between. The network
 //! and the simulator both ask this module.
@@ -29,6 +32,8 @@ pub enum Barred {
         "the caller's table of shard {shard} is of epoch {caller}, and the listener's of {own}"
     )]
     OtherTable { shard: ShardId, caller: u64, own: u64 },
+    #[error("another node says that {name} has given up its seat in shard {shard}")]
+    LetGo { name: String, shard: ShardId },
     #[error("the move in shard {shard} waits for {names} to learn of it")]
     Unaware { shard: ShardId, names: String },
 }
@@ -41,6 +46,27 @@ pub struct Seats {
     pub peer: Seat,
     epoch: u64,
 }
+
+/// What a caller says of its table.
+#[derive(Clone, Copy)]
+pub struct Knowledge {
+    pub epoch: u64,
+    /// A move has begun in it, and the old holder still has the seat.
+    pub expects_handover: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct Admission {
+    pub seats: Seats,
+    /// Before it uses the link, the caller must note its table in its [`Farewells`].
+    pub must_let_go: bool,
+}
+
+/// The old holders that a keeper has let go, each with the last table that lists it.
+///
+/// A restart may forget them, since it also ends the links that were opened on those terms.
+#[derive(Default)]
+pub struct Farewells(Vec<Shard>);
 
 /// One process's way in for the keepers of one shard.
 #[derive(Default)]
@@ -71,18 +97,20 @@ impl Seats {
 }
 
 impl Door {
-    /// Rules 1 and 3, for a `caller` whose table is of `epoch`.
+    /// Rules 1 and 3.
     pub fn admit(
         &mut self,
         table: &Shard,
         own: &str,
         caller: &str,
-        epoch: u64,
-    ) -> Result<Seats, Barred> {
+        Knowledge { epoch, expects_handover }: Knowledge,
+    ) -> Result<Admission, Barred> {
         let seats = Seats::find(table, own, caller)?;
-        // An older caller may count a former holder. A later one may be calling a new holder, and
-        // this node not know that it is one.
-        if epoch != table.epoch {
+        let missed = table.last_handover().saturating_sub(epoch);
+        let must_let_go = missed == 1 && expects_handover;
+        let may_count_a_former_holder = missed > 0 && !must_let_go;
+        // A later caller may be calling a new holder, and this node not know that it is one.
+        if may_count_a_former_holder || epoch > table.epoch {
             return Err(Barred::OtherTable { shard: table.id, caller: epoch, own: table.epoch });
         }
         if table.is_relief(own) {
@@ -90,11 +118,34 @@ impl Door {
             let has_called = |name: &str| self.callers.contains(&(epoch, name.to_owned()));
             table.wait_for(&table.keepers, has_called, 0)?;
         }
-        Ok(seats)
+        Ok(Admission { seats, must_let_go })
+    }
+}
+
+impl Farewells {
+    pub fn note(&mut self, table: &Shard) {
+        if !self.0.contains(table) {
+            self.0.push(table.clone());
+        }
+    }
+
+    /// Rule 1, for a keeper's link to `peer`, whether it is open or is about to be.
+    pub fn check(&self, seats: Seats, peer: &str) -> Result<(), Barred> {
+        let covers = |it: &Shard| it.id == seats.shard && seats.epoch <= it.epoch;
+        if self.0.iter().any(|table| covers(table) && table.is_leaving(peer)) {
+            return Err(Barred::LetGo { name: peer.to_owned(), shard: seats.shard });
+        }
+        Ok(())
     }
 }
 
 impl Shard {
+    pub fn knowledge(&self) -> Knowledge {
+        let is_seated = |name| self.seat_of(name).is_some();
+        let expects_handover = self.moving.as_ref().is_some_and(|it| is_seated(&it.from));
+        Knowledge { epoch: self.epoch, expects_handover }
+    }
+
     /// Rule 2. `has_taken` says whether a node is known to have this table.
     pub fn may_call(
         &self,
@@ -110,6 +161,16 @@ impl Shard {
         let too_many = quorums.confirm().min(quorums.prepare() - quorums.losses_tolerated());
         let is_aware = |name: &str| name == peer || has_taken(name);
         self.wait_for(&self.acceptors, is_aware, too_many.saturating_sub(2))
+    }
+
+    /// No seat has changed hands since this epoch, because a move takes three edits.
+    fn last_handover(&self) -> u64 {
+        let edits_since = match self.moving {
+            Some(_) if self.knowledge().expects_handover => 2,
+            Some(_) => 0,
+            None => 1,
+        };
+        self.epoch.saturating_sub(edits_since)
     }
 
     fn is_relief(&self, name: &str) -> bool {

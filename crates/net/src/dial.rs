@@ -4,8 +4,8 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use config::{Cluster, Node, Role, Seat, Seats};
-use futures_util::future::{TryFutureExt, try_join_all};
+use config::{Cluster, Farewells, Node, Role, Seat, Seats};
+use futures_util::future::try_join_all;
 use paxos::{ShardId, Sharing};
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
@@ -95,10 +95,15 @@ async fn redial<In: Message>(
                 let link = Link::open(&identity, peer, seats, &outbox);
                 on_event(Event::Connected);
                 let deliver = |frame| {
+                    // At once, however late this task is told: another link may rest on it.
+                    check_farewells(&identity.farewells.borrow(), seats, peer)?;
                     on_event(Event::Message(wire::decode(frame)?));
                     Ok(())
                 };
-                let error = link.run(streams, deliver).await;
+                let error = tokio::select! {
+                    error = link.run(streams, deliver) => error,
+                    error = until_let_go(&identity, seats, peer) => error,
+                };
                 on_event(Event::Disconnected);
                 tracing::warn!("lost the connection to {name}: {error}");
             }
@@ -110,6 +115,20 @@ async fn redial<In: Message>(
             }
         }
         tokio::time::sleep(REDIAL_PAUSE).await;
+    }
+}
+
+fn check_farewells(farewells: &Farewells, seats: Option<Seats>, peer: &Node) -> Result<()> {
+    Ok(seats.map_or(Ok(()), |seats| farewells.check(seats, &peer.name))?)
+}
+
+async fn until_let_go(identity: &Identity, seats: Option<Seats>, peer: &Node) -> Error {
+    let mut farewells = identity.farewells.subscribe();
+    loop {
+        if let Err(error) = check_farewells(&farewells.borrow_and_update(), seats, peer) {
+            return error;
+        }
+        farewells.changed().await.expect("the identity has the sender");
     }
 }
 
@@ -133,6 +152,7 @@ async fn connect(
     peer: &Node,
     seats: Option<Seats>,
 ) -> Result<Vec<Stream>> {
+    check_farewells(&identity.farewells.borrow(), seats, peer)?;
     let table = seats.map(|seats| cluster.shard(seats.shard));
     if let Some(table) = table {
         let has_taken = |name: &str| identity.offered.has_taken(name, table);
@@ -149,12 +169,16 @@ async fn connect(
     };
     let link = rand::random();
     let shard = table.map(|table| (table.id, table.epoch));
+    let expects_handover = table.is_some_and(|table| table.knowledge().expects_handover);
     let calls = (0..count).map(|index| {
-        let purpose = Purpose::Link(Part { link, index, count, shard });
+        let purpose = Purpose::Link(Part { link, index, count, shard, expects_handover });
         call(identity.keyring.now().dialing.clone(), cluster, peer, purpose)
-            .map_ok(|(stream, _)| stream)
     });
-    try_join_all(calls).await
+    let (streams, must_let_go): (_, Vec<_>) = try_join_all(calls).await?.into_iter().unzip();
+    if let Some(table) = table.filter(|_| expects_handover && must_let_go.contains(&true.into())) {
+        identity.farewells.send_modify(|farewells| farewells.note(table));
+    }
+    Ok(streams)
 }
 
 pub(crate) async fn call(

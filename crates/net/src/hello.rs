@@ -22,7 +22,7 @@ const CHARTER_CHARS_MAX: usize = 120;
 pub enum Purpose {
     /// Answered with the node's status, and nothing more.
     Status,
-    /// Answered with null, and followed by messages both ways.
+    /// Answered with [`config::Admission::must_let_go`], and followed by messages both ways.
     Link(Part),
     /// The text of a `cluster.toml`. Answered with null once it is stored.
     Layout(String),
@@ -39,6 +39,9 @@ pub struct Part {
     pub count: u8,
     /// The shard, and the epoch of the caller's table of it. `None` for keepers' calls to each other.
     pub shard: Option<(ShardId, u64)>,
+    /// See [`config::Knowledge`]. An earlier release leaves it out, and is held to its epoch.
+    #[serde(default)]
+    pub expects_handover: bool,
 }
 
 #[derive(Serialize, Deserialize)]

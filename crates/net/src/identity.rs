@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use config::{Cluster, Node};
+use config::{Cluster, Farewells, Node};
 use rustls::ServerConfig;
 use tokio::sync::watch;
 
@@ -19,6 +19,7 @@ pub struct Identity {
     pub(crate) directory: Directory,
     pub(crate) keyring: Keyring,
     pub(crate) offered: Offered,
+    pub(crate) farewells: watch::Sender<Farewells>,
 }
 
 impl Identity {
@@ -27,7 +28,8 @@ impl Identity {
         let node = cluster.node(name).ok_or_else(|| Error::UnknownNode(name.to_owned()))?;
         let directory = Directory::follow(cluster);
         let keyring = Keyring::follow(&directory, name)?;
-        Ok(Self { node: node.clone(), keyring, directory, offered: Offered::default() })
+        let (offered, farewells) = Default::default();
+        Ok(Self { node: node.clone(), keyring, directory, offered, farewells })
     }
 
     pub fn node(&self) -> &Node {

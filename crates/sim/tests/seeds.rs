@@ -33,6 +33,7 @@ fn seats_change_hands_and_every_promise_is_kept() {
         "sim: a message went to the wrong shard",
         "sim: a machine got an old table back",
         "sim: a call was refused for its table",
+        "sim: a keeper that had missed a handover let the old holder go",
         "sim: a call had to wait for others to learn of a move",
     ] {
         assert!(coverage.has_reached(path), "no seed reached \"{path}\":\n{coverage}");

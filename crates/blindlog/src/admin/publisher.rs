@@ -107,7 +107,7 @@ impl Publisher {
         Ok(Self { in_force, reach, _lock })
     }
 
-    /// Saves `file` as the next edition, and offers it to all. Returns who did not take it.
+    /// Saves `file` as the next edition, and offers it around. Returns who does not have it.
     pub async fn publish(&mut self, mut file: ClusterFile) -> Result<(Cluster, Vec<String>)> {
         let edited = file.parse().context("nothing was changed")?;
         if let Some(in_force) = &self.in_force {
@@ -127,20 +127,19 @@ impl Publisher {
         let nodes = |role| cluster.nodes().iter().filter(move |node| node.role == role);
         let offer = async |node| (node, net::offer_layout(&cluster, node).await);
         let mut outcomes = join_all(nodes(Role::Keeper).map(offer)).await;
-        // Acceptors turn away keepers with an earlier table, and cannot bring them up to date.
+        // A handover that only acceptors knew of would leave the seat empty until an operator acts.
         if outcomes.iter().any(|(_, outcome)| outcome.is_ok()) || matches!(self.reach, Reach::Any) {
             outcomes.extend(join_all(nodes(Role::Acceptor).map(offer)).await);
-        } else {
-            outcomes.extend(nodes(Role::Acceptor).map(|node| (node, Err(net::Error::Closed))));
         }
-        let mut absent = Vec::new();
-        for (node, error) in
-            outcomes.into_iter().filter_map(|(node, outcome)| Some((node, outcome.err()?)))
-        {
-            if matches!(error, net::Error::Refused(_)) && node.role == Role::Keeper {
-                bail!("{} would not take {}: {error}", node.name, cluster.path().display());
+        let mut absent = Vec::from_iter(cluster.nodes().iter().map(|node| node.name.clone()));
+        for (node, outcome) in outcomes {
+            match outcome {
+                Ok(()) => absent.retain(|name| *name != node.name),
+                Err(error @ net::Error::Refused(_)) if node.role == Role::Keeper => {
+                    bail!("{} would not take {}: {error}", node.name, cluster.path().display())
+                }
+                Err(_) => {}
             }
-            absent.push(node.name.clone());
         }
         // A keeper that starts from its bundle may have no other keeper to bring it up to date.
         if bundle::path(&cluster, "").exists() {

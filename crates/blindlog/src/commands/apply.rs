@@ -34,7 +34,7 @@ pub async fn run(args: Args) -> Result<()> {
 pub async fn apply(mut publisher: Publisher, file: ClusterFile) -> Result<()> {
     let (cluster, absent) = publisher.publish(file).await?;
     let present = cluster.nodes().len() - absent.len();
-    ensure!(present > 0, "no node could be reached; run `blindlog apply` once they can");
+    ensure!(present > 0, "no keeper could be reached; run `blindlog apply` once one can");
     say(format!("{} took edition {}.", counted(present, "node"), cluster.edition));
     if !absent.is_empty() {
         say(format!("Keepers will pass it to {} once they can be reached.", absent.join(", ")));

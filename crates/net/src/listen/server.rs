@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use config::{Barred, Cluster, Door, Node, Role, Seats};
+use config::{Admission, Barred, Cluster, Door, Knowledge, Node, Role};
 use parking_lot::Mutex;
 use paxos::ShardId;
 use serde_json::Value;
@@ -44,7 +44,7 @@ struct Gathering {
 struct Caller {
     node: Node,
     part: Part,
-    seats: Option<Seats>,
+    admission: Option<Admission>,
     route: Route,
 }
 
@@ -84,10 +84,10 @@ impl Server {
     async fn serve(self: Arc<Self>, tcp: TcpStream) -> Result<()> {
         let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, self.handshake(tcp));
         let (stream, caller) = handshake.await.unwrap_or(Err(Error::Silent))?;
-        if let Some(Caller { node, part, seats, mut route }) = caller
+        if let Some(Caller { node, part, admission, mut route }) = caller
             && let Some(streams) = self.gather(&node, part, stream)
         {
-            let outbox = Arc::new(Outbox::default());
+            let (seats, outbox) = (admission.map(|it| it.seats), Arc::new(Outbox::default()));
             let link = Link::open(&self.identity, &node, seats, &outbox);
             let reader = (route.open)(seats.map(|seats| seats.peer), outbox.clone());
             let error = tokio::select! {
@@ -128,7 +128,9 @@ impl Server {
                 None,
             ),
             Ok(Purpose::Link(part)) => match self.admit(&cluster, &badge, part) {
-                Ok(caller) => (Ok(Value::Null), Some(caller)),
+                Ok(caller) => {
+                    (Ok(caller.admission.is_some_and(|it| it.must_let_go).into()), Some(caller))
+                }
                 Err(error) => (Err(error), None),
             },
             Err(error) => (Err(error), None),
@@ -166,17 +168,18 @@ impl Server {
         let (node, own) = (as_keeper(cluster, badge, "send messages")?, &self.identity.node);
         let shard = part.shard.map(|(shard, _)| shard);
         let unseated = |shard| Barred::Unseated { name: own.name.clone(), shard };
-        let seats = part.shard.map(|(shard, epoch)| {
+        let admission = part.shard.map(|(shard, epoch)| {
             let table =
                 cluster.shards().get(usize::from(shard.0)).ok_or_else(|| unseated(shard))?;
-            self.doors.lock().entry(shard).or_default().admit(table, &own.name, &node.name, epoch)
+            let knows = Knowledge { epoch, expects_handover: part.expects_handover };
+            self.doors.lock().entry(shard).or_default().admit(table, &own.name, &node.name, knows)
         });
-        let seats = seats.transpose()?;
+        let admission = admission.transpose()?;
         let route = self.routes.lock().get(&shard).cloned().ok_or_else(|| match shard {
             Some(shard) => unseated(shard).into(),
             None => Error::Forbidden { who: badge.to_string(), what: "forward calls here" },
         })?;
-        Ok(Caller { node: node.clone(), part, seats, route })
+        Ok(Caller { node: node.clone(), part, admission, route })
     }
 }
 

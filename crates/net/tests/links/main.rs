@@ -2,6 +2,7 @@
 
 mod delivery;
 mod fixture;
+mod moves;
 mod raw;
 mod renewal;
 mod roles;

@@ -51,14 +51,14 @@ impl World {
                     Err(Barred::Unaware { .. }) => {
                         tracing::info!(%peer, "a call had to wait for others to learn of a move")
                     }
-                    Err(Barred::Unseated { .. }) | Ok(()) => {}
+                    Err(Barred::Unseated { .. } | Barred::LetGo { .. }) | Ok(()) => {}
                 }
             }
         }
     }
 
     /// Returns whether `node` has that table now.
-    pub(super) fn offer(&mut self, node: Node, epoch: usize) -> bool {
+    pub fn offer(&mut self, node: Node, epoch: usize) -> bool {
         let (now, answers) = (self.cx.now, self.answers(node));
         let member = self.cx.pool().member(node);
         if answers && member.epoch < epoch && member.deaf_until <= now {
@@ -127,9 +127,15 @@ impl World {
         let has_taken =
             |name: &str| offered.get(&pool.named(name)) >= Some(&(table.epoch as usize));
         table.may_call(&name, quorums, has_taken)?;
-        let admitted = pool.process(peer).door.admit(&theirs, &name, &own, table.epoch)?;
+        let seats = Seats::find(&table, &own, &name)?;
+        pool.process(keeper).farewells.check(seats, &name)?;
+        let admitted = pool.process(peer).door.admit(&theirs, &name, &own, table.knowledge())?;
+        if admitted.must_let_go {
+            tracing::info!("a keeper that had missed a handover let the old holder go");
+            pool.let_go(keeper, &table);
+        }
         let is_first = !pool.links.keys().any(|ends| ends.1 == peer);
-        pool.links.insert((keeper, peer), [Seats::find(&table, &own, &name)?, admitted]);
+        pool.links.insert((keeper, peer), [seats, admitted.seats]);
 
         if let Node::Acceptor(acceptor) = peer {
             self.deliver(Packet::Reconnection(acceptor, id));

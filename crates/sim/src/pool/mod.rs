@@ -7,7 +7,7 @@ mod operator;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use config::{Door, Seat, Seats, Shard};
+use config::{Door, Farewells, Seat, Seats, Shard};
 use paxos::{AcceptorId, KeeperId};
 use rand::RngExt;
 
@@ -39,6 +39,7 @@ struct Member {
 #[derive(Default)]
 struct Process {
     door: Door,
+    farewells: Farewells,
     /// For a keeper: the last epoch that each node took from it.
     offered: BTreeMap<Node, usize>,
 }
@@ -96,8 +97,16 @@ impl Pool {
         self.hang_up(node);
     }
 
-    fn hang_up(&mut self, node: Node) {
+    pub fn hang_up(&mut self, node: Node) {
         self.links.retain(|&(caller, listener), _| caller != node && listener != node);
+    }
+
+    fn let_go(&mut self, keeper: Node, table: &Shard) {
+        self.process(keeper).farewells.note(table);
+        let farewells = &self.members[&keeper].process.as_ref().expect("it is up").farewells;
+        self.links.retain(|(caller, listener), [seats, _]| {
+            *caller != keeper || farewells.check(*seats, &self.members[listener].name).is_ok()
+        });
     }
 
     /// The machine that `keeper` takes for the holder of `seat`.
@@ -127,7 +136,7 @@ impl Pool {
         self.member(node).epoch = epoch.unwrap_or(0);
     }
 
-    fn latest(&self) -> &Shard {
+    pub fn latest(&self) -> &Shard {
         self.tables.last().expect("there is a first table")
     }
 

@@ -68,13 +68,18 @@ impl World {
 
     fn begin_a_move(&mut self) {
         let (keepers, acceptors) = (self.cx.scenario.keepers, self.cx.scenario.quorums.acceptors());
-        let mut twins = match self.cx.dice.pick(&[None, Some(0), Some(0), Some(1)]) {
+        let twins = match self.cx.dice.pick(&[None, Some(0), Some(0), Some(1)]) {
             None => [0, keepers].map(|index| Node::Keeper(KeeperId(index as u8))),
             Some(index) if self.may_lose(AcceptorId::from_index(index)) => {
                 [index, index + acceptors].map(AcceptorId::from_index).map(Node::Acceptor)
             }
             Some(_) => return,
         };
+        self.begin_to_swap(twins);
+    }
+
+    /// One of the two has a seat, and the other is its spare.
+    pub fn begin_to_swap(&mut self, mut twins: [Node; 2]) {
         twins.sort_by_key(|&node| self.cx.is_seated(node));
         let [to, from] = twins.map(|node| node.to_string());
         let table = self.cx.pool().latest().clone();

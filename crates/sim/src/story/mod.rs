@@ -3,6 +3,8 @@
 #[cfg(test)]
 mod handovers;
 #[cfg(test)]
+mod moves;
+#[cfg(test)]
 mod scripts;
 
 use std::time::Duration;

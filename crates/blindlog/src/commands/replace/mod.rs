@@ -18,7 +18,7 @@ use crate::admin::issuer::Issuer;
 use crate::admin::publisher::{Publisher, Reach};
 use crate::commands::find_node;
 use crate::health::census::{Answer, Census};
-use crate::output::say;
+use crate::output::{counted, say};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
 
@@ -69,11 +69,14 @@ pub async fn run(args: Args) -> Result<()> {
     if args.zone.as_ref().is_some_and(|zone| *zone != old.zone) {
         former_shares::record(&mut file, &before, old)?;
     }
-    let (cluster, _) = publisher.publish(file).await?;
+    let (cluster, absent) = publisher.publish(file).await?;
     let new = find_node(&cluster, &args.node)?;
     say(format!(
-        "{:?} now revokes generation {} of {}, and has been sent to every node in reach.",
-        args.config, old.generation, old.name
+        "{:?} now revokes generation {} of {}, and {} took it.",
+        args.config,
+        old.generation,
+        old.name,
+        counted(cluster.nodes().len() - absent.len(), "node")
     ));
 
     if !args.old_is_dead {

@@ -53,14 +53,23 @@ pub(crate) struct Cleaner {
     ceiling: u64,
     /// The part of the live bytes that earns the log no room.
     history_bytes: u64,
-    /// How much of the pace is kept up for now, unless the limit is near.
-    effort: f64,
     last_run: Option<SystemTime>,
     /// While space is low: the slot at which the present pass over the log ends.
     squeeze_to: Slot,
     /// Garbage that clients made since that pass began. Rewriting leaves a little of its own,
     /// and must not chase it round the log for ever.
     fresh_garbage_bytes: u64,
+}
+
+/// One run of clients' commands.
+pub(crate) struct Run {
+    pub now: SystemTime,
+    pub before: Totals,
+    pub after: Totals,
+    /// How many of the live bytes are history.
+    pub history_bytes: u64,
+    /// See [`Work::pressure`](crate::Work::pressure).
+    pub pressure: f64,
 }
 
 impl Cleaner {
@@ -74,22 +83,17 @@ impl Cleaner {
             owed_bytes: 0,
             ceiling: 0,
             history_bytes: 0,
-            effort: 1.0,
             last_run: None,
             squeeze_to: Slot(0),
             fresh_garbage_bytes: garbage_bytes,
         }
     }
 
-    /// Learns how many of the live bytes are history, and the [pressure](crate::Work::pressure).
-    pub fn consider(&mut self, history_bytes: u64, pressure: f64) {
+    /// Counts the time that has passed, and what clients did to the totals in it.
+    pub fn count(&mut self, Run { now, before, after, history_bytes, pressure }: Run) {
         // A longer history is kept for its own sake, and deserves room like any record.
         self.history_bytes = history_bytes.min(self.options.log_bytes_floor / 14);
-        self.effort = if self.is_squeezing() { 1.0 } else { 1.0 - pressure };
-    }
-
-    /// Counts the time that has passed, and what clients did to the totals in it.
-    pub fn count(&mut self, now: SystemTime, before: Totals, after: Totals) {
+        let effort = if self.is_squeezing() { 1.0 } else { 1.0 - pressure };
         let written = after.log_bytes - before.log_bytes;
         let garbage = (written + before.live_bytes).saturating_sub(after.live_bytes);
         self.fresh_garbage_bytes += garbage;
@@ -104,12 +108,11 @@ impl Cleaner {
         let most = self.owed_max();
         self.owed_bytes = if is_over_aim || self.is_squeezing() {
             let for_time = self.options.idle_cleaning_bytes_per_second as f64
-                * self.effort
+                * effort
                 * elapsed.unwrap_or_default().as_secs_f64();
             let topped_up = self.owed_bytes.saturating_add(for_time as i64).min(most);
-            let least =
-                if log_bytes > limit { PACE_OVER_LIMIT } else { PACE_OVER_AIM * self.effort };
-            let for_clients = (self.pace(after).max(least) * written as f64) as i64;
+            let least = if log_bytes > limit { PACE_OVER_LIMIT } else { PACE_OVER_AIM * effort };
+            let for_clients = (self.pace(after, effort).max(least) * written as f64) as i64;
             if log_bytes >= self.ceiling {
                 // A second pass would find no more garbage, and clients would wait for it in vain.
                 let one_pass = (log_bytes as i64).max(most);
@@ -120,7 +123,9 @@ impl Cleaner {
         } else if self.garbage_bytes(after) > room / 4 {
             // An insert moves the aim away by about as much as an overwrite nears it.
             let neared = 2.0 * garbage as f64 - written as f64;
-            self.owed_bytes.saturating_add((self.pace(after) * neared) as i64).clamp(-most, most)
+            self.owed_bytes
+                .saturating_add((self.pace(after, effort) * neared) as i64)
+                .clamp(-most, most)
         } else {
             0
         };
@@ -169,12 +174,13 @@ impl Cleaner {
         self.forecast.append(bytes, 0, limit);
     }
 
-    fn pace(&self, totals: Totals) -> f64 {
+    /// `effort` is how much of it is kept up, unless the limit is near.
+    fn pace(&self, totals: Totals, effort: f64) -> f64 {
         let margin = self.margin(self.ceiling - totals.live_bytes).max(1);
         let (log_bytes, aim) = (self.log_bytes(totals), self.ceiling.saturating_sub(margin));
         let steady = self.forecast.pace(aim.saturating_sub(log_bytes), self.garbage_bytes(totals));
         let margin_used = log_bytes.saturating_sub(aim) as f64 / margin as f64;
-        (steady.min(PACE_MAX) * self.effort + PACE_MAX * margin_used.powi(STEEPNESS)).min(PACE_MAX)
+        (steady.min(PACE_MAX) * effort + PACE_MAX * margin_used.powi(STEEPNESS)).min(PACE_MAX)
     }
 
     /// By default at least 0.4 s of the peak.
@@ -224,7 +230,8 @@ mod tests {
         let after = Totals { log_bytes: 100_000, ..before };
         let options = Options::new(Default::default(), Default::default(), &tuning);
         let mut cleaner = Cleaner::new(options, before);
-        cleaner.count(SystemTime::UNIX_EPOCH, before, after);
+        let now = SystemTime::UNIX_EPOCH;
+        cleaner.count(Run { now, before, after, history_bytes: 0, pressure: 0.0 });
         assert!(cleaner.clients_must_wait(after));
         assert!(cleaner.owed_bytes() <= after.log_bytes);
     }

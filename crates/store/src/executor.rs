@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use dealing::Plaintext;
 
-use crate::cleaner::Cleaner;
+use crate::cleaner::{Cleaner, Run};
 use crate::{Draft, Foresight, Options, Reader, Result, Slice, StateMachine};
 
 /// Lives for one term of leadership. Its batches must take consecutive slots, starting with the
@@ -70,8 +70,13 @@ impl Executor {
         self.machine.prepare(unforeseen, &mut self.draft)?;
         let before = self.draft.totals();
         let mut executed = self.execute(work.commands)?;
-        self.cleaner.consider(self.machine.history_bytes(&self.draft)?, work.pressure);
-        self.cleaner.count(work.now, before, self.draft.totals());
+        self.cleaner.count(Run {
+            now: work.now,
+            before,
+            after: self.draft.totals(),
+            history_bytes: self.machine.history_bytes(&self.draft)?,
+            pressure: work.pressure,
+        });
         // In slots after the commands', so that no reply waits for a slice's bytes.
         if let Some(slice) = work.slice {
             self.rewrite(slice, &mut executed)?;

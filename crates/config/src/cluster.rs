@@ -143,6 +143,11 @@ impl Cluster {
         &self.shards
     }
 
+    /// Of each shard's table.
+    pub fn epochs(&self) -> Vec<u64> {
+        self.shards.iter().map(|shard| shard.epoch).collect()
+    }
+
     pub fn shard(&self, id: ShardId) -> &Shard {
         &self.shards[usize::from(id.0)]
     }

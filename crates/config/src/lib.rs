@@ -28,7 +28,7 @@ pub use layout::{Node, Role, SiteKeyCheck, Zone};
 pub use partition::Partitioning;
 pub use placement::{rebalance, with_shards};
 pub use plan::{Load, Plan};
-pub use relief::{Admission, Barred, Door, Farewells, Knowledge, Seats};
+pub use relief::{Barred, Door, Farewells, Roll, Seats, Terms};
 pub use rules::{SHARDS_MAX, Violation};
 pub use shard::{Move, Seat, Shard};
 pub use succession::Break;

@@ -16,10 +16,12 @@
 //! No operator takes part, so the seat is filled even if a power cut comes in between. The network
 //! and the simulator both ask this module.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use paxos::{Quorums, ShardId};
+use serde::{Deserialize, Serialize};
 
 use crate::{Seat, Shard};
 
@@ -45,21 +47,26 @@ pub struct Seats {
     pub own: Seat,
     pub peer: Seat,
     epoch: u64,
+    /// Of the peer's table, if that was a later one.
+    peer_epoch: u64,
 }
 
-/// What a caller says of its table.
-#[derive(Clone, Copy)]
-pub struct Knowledge {
-    pub epoch: u64,
-    /// A move has begun in it, and the old holder still has the seat.
-    pub expects_handover: bool,
+/// Whom a caller's table lists.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Roll {
+    /// By seat, keepers first.
+    holders: Vec<String>,
+    /// The one of them whose seat is about to be handed over.
+    leaver: Option<String>,
 }
 
-#[derive(Clone, Copy)]
-pub struct Admission {
-    pub seats: Seats,
-    /// Before it uses the link, the caller must note its table in its [`Farewells`].
+/// What an admitted caller is told.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Terms {
+    /// Before it uses the link, it must note its table in its [`Farewells`].
     pub must_let_go: bool,
+    /// Of the listener's table.
+    epoch: u64,
 }
 
 /// The old holders that a keeper has let go, each with the last table that lists it.
@@ -78,11 +85,22 @@ pub struct Door {
 impl Seats {
     pub fn find(table: &Shard, own: &str, peer: &str) -> Result<Self, Barred> {
         let seat = |name| table.seat_of(name).ok_or_else(|| table.unseated(name));
-        Ok(Self { shard: table.id, own: seat(own)?, peer: seat(peer)?, epoch: table.epoch })
+        let (shard, epoch) = (table.id, table.epoch);
+        Ok(Self { shard, own: seat(own)?, peer: seat(peer)?, epoch, peer_epoch: epoch })
+    }
+
+    /// For a caller, once it has been admitted.
+    pub fn on(self, terms: Terms) -> Self {
+        Self { peer_epoch: terms.epoch, ..self }
     }
 
     /// Rule 1, for a link that is open.
     pub fn check(self, table: &Shard, own: &str, peer: &str) -> Result<(), Barred> {
+        // The listener has not seen the roll of a table in between, which may list a former holder.
+        if self.epoch < table.epoch && table.epoch < self.peer_epoch {
+            let (caller, own) = (table.epoch, self.peer_epoch);
+            return Err(Barred::OtherTable { shard: table.id, caller, own });
+        }
         for (seat, name) in [(self.own, own), (self.peer, peer)] {
             if table.holder(seat) != Some(name) {
                 return Err(table.unseated(name));
@@ -97,28 +115,56 @@ impl Seats {
 }
 
 impl Door {
-    /// Rules 1 and 3.
+    /// Rules 1 and 3, for a `caller` whose table is of `epoch`.
     pub fn admit(
         &mut self,
         table: &Shard,
         own: &str,
         caller: &str,
-        Knowledge { epoch, expects_handover }: Knowledge,
-    ) -> Result<Admission, Barred> {
+        epoch: u64,
+        roll: &Roll,
+    ) -> Result<(Seats, Terms), Barred> {
         let seats = Seats::find(table, own, caller)?;
-        let missed = table.last_handover().saturating_sub(epoch);
-        let must_let_go = missed == 1 && expects_handover;
-        let may_count_a_former_holder = missed > 0 && !must_let_go;
-        // A later caller may be calling a new holder, and this node not know that it is one.
-        if may_count_a_former_holder || epoch > table.epoch {
-            return Err(Barred::OtherTable { shard: table.id, caller: epoch, own: table.epoch });
-        }
+        let refusal = Barred::OtherTable { shard: table.id, caller: epoch, own: table.epoch };
+        let must_let_go = match epoch.cmp(&table.epoch) {
+            Ordering::Equal => false,
+            Ordering::Less => roll.must_let_go(table, [own, caller]).ok_or(refusal)?,
+            // It may be calling a new holder, and this node not know that it is one.
+            Ordering::Greater => return Err(refusal),
+        };
         if table.is_relief(own) {
             self.callers.insert((epoch, caller.to_owned()));
             let has_called = |name: &str| self.callers.contains(&(epoch, name.to_owned()));
             table.wait_for(&table.keepers, has_called, 0)?;
         }
-        Ok(Admission { seats, must_let_go })
+        Ok((seats, Terms { must_let_go, epoch: table.epoch }))
+    }
+}
+
+impl Roll {
+    /// `None` if letting the leaver go would not make it agree with the `later` table.
+    fn must_let_go(&self, later: &Shard, ends: [&str; 2]) -> Option<bool> {
+        // A newcomer that is on this roll has lost the seat since, and is getting it back.
+        let is_new = |name: &str| later.moving.as_ref().is_some_and(|it| it.to == name);
+        let mut must = false;
+        for pair in self.holders.iter().zip_longest(later.members()) {
+            let (was, is) = pair.both()?;
+            if was != is || is_new(is) {
+                self.leaver.as_ref().filter(|&it| it == was && !ends.contains(&it.as_str()))?;
+                must = true;
+            }
+        }
+        Some(must)
+    }
+}
+
+impl Terms {
+    /// The listener's table may change between two connections of one link.
+    pub fn and(self, other: Self) -> Self {
+        Self {
+            must_let_go: self.must_let_go || other.must_let_go,
+            epoch: self.epoch.max(other.epoch),
+        }
     }
 }
 
@@ -140,10 +186,9 @@ impl Farewells {
 }
 
 impl Shard {
-    pub fn knowledge(&self) -> Knowledge {
-        let is_seated = |name| self.seat_of(name).is_some();
-        let expects_handover = self.moving.as_ref().is_some_and(|it| is_seated(&it.from));
-        Knowledge { epoch: self.epoch, expects_handover }
+    pub fn roll(&self) -> Roll {
+        let holders = Vec::from_iter(self.members().map(str::to_owned));
+        Roll { leaver: holders.iter().find(|name| self.is_leaving(name)).cloned(), holders }
     }
 
     /// Rule 2. `has_taken` says whether a node is known to have this table.
@@ -161,16 +206,6 @@ impl Shard {
         let too_many = quorums.confirm().min(quorums.prepare() - quorums.losses_tolerated());
         let is_aware = |name: &str| name == peer || has_taken(name);
         self.wait_for(&self.acceptors, is_aware, too_many.saturating_sub(2))
-    }
-
-    /// No seat has changed hands since this epoch, because a move takes three edits.
-    fn last_handover(&self) -> u64 {
-        let edits_since = match self.moving {
-            Some(_) if self.knowledge().expects_handover => 2,
-            Some(_) => 0,
-            None => 1,
-        };
-        self.epoch.saturating_sub(edits_since)
     }
 
     fn is_relief(&self, name: &str) -> bool {

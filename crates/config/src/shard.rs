@@ -87,12 +87,10 @@ impl Shard {
     }
 
     /// Whether `next` lists the same nodes, or is the second edit of the move that is under way.
-    /// One edit cannot both end a move and begin another: nodes count on there being three.
     pub(crate) fn may_step_to(&self, next: &Self) -> bool {
         let mut reseated = Self { epoch: next.epoch, ..self.clone() };
         self.moving.iter().for_each(|moving| reseated.reseat(moving));
-        let swaps_moves = matches!((&self.moving, &next.moving), (Some(a), Some(b)) if a != b);
-        self.members().eq(next.members()) && !swaps_moves || reseated == *next
+        self.members().eq(next.members()) || reseated == *next
     }
 
     /// Puts `to` in the place of `from`.

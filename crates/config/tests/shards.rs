@@ -132,6 +132,4 @@ fn raising_the_epoch_by_hand_does_not_reseat_a_shard() {
     for ((from, old), (to, new)) in steps.iter().enumerate().tuple_combinations() {
         assert_eq!(old.may_be_edited_into(new).is_ok(), to == from + 1, "{from} to {to}");
     }
-    let back = "epoch = 3\nmoving = { from = \"acceptor-1-1\", to = \"acceptor-1\" }";
-    assert!(steps[2].may_be_edited_into(&table("acceptor-1-1", back)).is_err());
 }

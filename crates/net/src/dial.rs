@@ -4,11 +4,12 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use config::{Cluster, Farewells, Node, Role, Seat, Seats};
+use config::{Cluster, Farewells, Node, Role, Seat, Seats, Shard, Terms};
 use futures_util::future::try_join_all;
 use paxos::{ShardId, Sharing};
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
+use serde::Deserialize;
 use serde_json::Value;
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
@@ -58,7 +59,8 @@ pub fn dial<Out: Message, In: Message + 'static>(
 }
 
 /// Asks a node how it is, with the cluster's client certificate. The answer is the node's own
-/// status, plus the `edition` that it follows, and the `generations` that it admits, by name.
+/// status, plus the `edition` that it follows, the `epochs` of its tables, and the `generations`
+/// that it admits, by name.
 pub async fn ask_status(cluster: &Cluster, node: &Node) -> Result<Value> {
     let tls = Credentials::load(cluster, pki::CLIENT)?.for_dialing()?;
     let (_, status) = call(tls, cluster, node, Purpose::Status).await?;
@@ -88,7 +90,8 @@ async fn redial<In: Message>(
         };
         let name = &peer.name;
         match connect(&identity, &cluster, peer, seats).await {
-            Ok(streams) => {
+            Ok((streams, terms)) => {
+                let seats = seats.map(|seats| seats.on(terms));
                 tracing::info!("connected to {name}");
                 complaints.clear();
                 identity.offered.forget(name);
@@ -151,7 +154,7 @@ async fn connect(
     cluster: &Cluster,
     peer: &Node,
     seats: Option<Seats>,
-) -> Result<Vec<Stream>> {
+) -> Result<(Vec<Stream>, Terms)> {
     check_farewells(&identity.farewells.borrow(), seats, peer)?;
     let table = seats.map(|seats| cluster.shard(seats.shard));
     if let Some(table) = table {
@@ -169,16 +172,21 @@ async fn connect(
     };
     let link = rand::random();
     let shard = table.map(|table| (table.id, table.epoch));
-    let expects_handover = table.is_some_and(|table| table.knowledge().expects_handover);
+    let roll = table.map(Shard::roll).unwrap_or_default();
     let calls = (0..count).map(|index| {
-        let purpose = Purpose::Link(Part { link, index, count, shard, expects_handover });
+        let purpose = Purpose::Link(Part { link, index, count, shard, roll: roll.clone() });
         call(identity.keyring.now().dialing.clone(), cluster, peer, purpose)
     });
-    let (streams, must_let_go): (_, Vec<_>) = try_join_all(calls).await?.into_iter().unzip();
-    if let Some(table) = table.filter(|_| expects_handover && must_let_go.contains(&true.into())) {
+    let (mut streams, mut terms) = (Vec::new(), Terms::default());
+    for (stream, answer) in try_join_all(calls).await? {
+        streams.push(stream);
+        terms = terms
+            .and(Option::deserialize(answer).map_err(|_| wire::Malformed)?.unwrap_or_default());
+    }
+    if let Some(table) = table.filter(|_| terms.must_let_go) {
         identity.farewells.send_modify(|farewells| farewells.note(table));
     }
-    Ok(streams)
+    Ok((streams, terms))
 }
 
 pub(crate) async fn call(

@@ -1,7 +1,7 @@
 //! The first exchange on a connection. It is JSON, so that any two versions can say why they differ.
 
 use bytes::Bytes;
-use config::Cluster;
+use config::{Cluster, Roll};
 use paxos::{ClusterId, ShardId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -22,7 +22,7 @@ const CHARTER_CHARS_MAX: usize = 120;
 pub enum Purpose {
     /// Answered with the node's status, and nothing more.
     Status,
-    /// Answered with [`config::Admission::must_let_go`], and followed by messages both ways.
+    /// Answered with a shard's [`config::Terms`] or else null, and followed by messages both ways.
     Link(Part),
     /// The text of a `cluster.toml`. Answered with null once it is stored.
     Layout(String),
@@ -31,7 +31,7 @@ pub enum Purpose {
 }
 
 /// One of the connections that make up a link.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Part {
     /// Random, and the same on all of them.
     pub link: u64,
@@ -39,9 +39,9 @@ pub struct Part {
     pub count: u8,
     /// The shard, and the epoch of the caller's table of it. `None` for keepers' calls to each other.
     pub shard: Option<(ShardId, u64)>,
-    /// See [`config::Knowledge`]. An earlier release leaves it out, and is held to its epoch.
+    /// An earlier release leaves it out, and is then admitted only with the listener's epoch.
     #[serde(default)]
-    pub expects_handover: bool,
+    pub roll: Roll,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -10,6 +10,8 @@ use std::time::Duration;
 use config::{Cluster, Node, Shard};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
+use serde::Deserialize;
+use serde_json::Value;
 
 use crate::dial::call;
 use crate::hello::Purpose;
@@ -26,7 +28,8 @@ pub(crate) struct Offered(Arc<Mutex<HashMap<String, Offer>>>);
 struct Offer {
     /// The last edition that it took or refused.
     answered: u64,
-    taken: Option<Arc<Cluster>>,
+    /// Of the tables that it has.
+    epochs: Vec<u64>,
 }
 
 impl Offered {
@@ -37,8 +40,8 @@ impl Offered {
 
     /// Whether the node has stored `table`, or a later one.
     pub fn has_taken(&self, name: &str, table: &Shard) -> bool {
-        let taken = self.0.lock().get(name).and_then(|offer| offer.taken.clone());
-        taken.is_some_and(|cluster| cluster.shard(table.id).epoch >= table.epoch)
+        let epoch = |offer: &Offer| offer.epochs.get(usize::from(table.id.0)).copied();
+        self.0.lock().get(name).and_then(epoch) >= Some(table.epoch)
     }
 }
 
@@ -70,16 +73,25 @@ impl Identity {
         }
     }
 
-    async fn offer(&self, cluster: &Arc<Cluster>, node: &Node) {
+    async fn offer(&self, cluster: &Cluster, node: &Node) -> Result<()> {
         let purpose = Purpose::Layout(cluster.text_for(node.role));
-        let taken = match call(self.keyring.now().dialing.clone(), cluster, node, purpose).await {
-            Ok(_) => Some(cluster.clone()),
+        let epochs = match call(self.keyring.now().dialing.clone(), cluster, node, purpose).await {
+            Ok(_) => cluster.epochs(),
+            // It may have a later edition, and no keeper be left that could bring us that.
             Err(error @ Error::Refused(_)) => {
                 tracing::debug!("{} keeps its own cluster.toml: {error}", node.name);
-                None
+                let status = match self.ask_status(cluster, node).await {
+                    Err(Error::Refused(_)) => Value::Null,
+                    status => status?,
+                };
+                Vec::deserialize(&status["epochs"]).unwrap_or_default()
             }
-            Err(_) => return,
+            Err(error) => return Err(error),
         };
-        self.offered.0.lock().insert(node.name.clone(), Offer { answered: cluster.edition, taken });
+        self.offered
+            .0
+            .lock()
+            .insert(node.name.clone(), Offer { answered: cluster.edition, epochs });
+        Ok(())
     }
 }

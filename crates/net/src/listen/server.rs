@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use config::{Admission, Barred, Cluster, Door, Knowledge, Node, Role};
+use config::{Barred, Cluster, Door, Node, Role, Seats, Terms};
 use parking_lot::Mutex;
 use paxos::ShardId;
 use serde_json::Value;
@@ -44,7 +44,7 @@ struct Gathering {
 struct Caller {
     node: Node,
     part: Part,
-    admission: Option<Admission>,
+    seats: Option<Seats>,
     route: Route,
 }
 
@@ -84,10 +84,10 @@ impl Server {
     async fn serve(self: Arc<Self>, tcp: TcpStream) -> Result<()> {
         let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, self.handshake(tcp));
         let (stream, caller) = handshake.await.unwrap_or(Err(Error::Silent))?;
-        if let Some(Caller { node, part, admission, mut route }) = caller
-            && let Some(streams) = self.gather(&node, part, stream)
+        if let Some(Caller { node, part, seats, mut route }) = caller
+            && let Some(streams) = self.gather(&node, &part, stream)
         {
-            let (seats, outbox) = (admission.map(|it| it.seats), Arc::new(Outbox::default()));
+            let outbox = Arc::new(Outbox::default());
             let link = Link::open(&self.identity, &node, seats, &outbox);
             let reader = (route.open)(seats.map(|seats| seats.peer), outbox.clone());
             let error = tokio::select! {
@@ -100,7 +100,7 @@ impl Server {
     }
 
     /// Returns all of a link's connections, in order, once this one completes them.
-    fn gather(&self, keeper: &Node, part: Part, stream: Stream) -> Option<Vec<Stream>> {
+    fn gather(&self, keeper: &Node, part: &Part, stream: Stream) -> Option<Vec<Stream>> {
         let mut gatherings = self.gatherings.lock();
         gatherings.retain(|_, it| !it.streams.is_empty() && it.began.elapsed() < HANDSHAKE_TIMEOUT);
         let new = || Gathering { began: Instant::now(), streams: BTreeMap::new() };
@@ -128,9 +128,7 @@ impl Server {
                 None,
             ),
             Ok(Purpose::Link(part)) => match self.admit(&cluster, &badge, part) {
-                Ok(caller) => {
-                    (Ok(caller.admission.is_some_and(|it| it.must_let_go).into()), Some(caller))
-                }
+                Ok((caller, terms)) => (Ok(serde_json::json!(terms)), Some(caller)),
                 Err(error) => (Err(error), None),
             },
             Err(error) => (Err(error), None),
@@ -150,6 +148,7 @@ impl Server {
             fields.insert("generations".to_owned(), generations.collect());
             fields.insert("certificate".to_owned(), serde_json::json!(self.identity.certificate()));
             fields.insert("edition".to_owned(), cluster.edition.into());
+            fields.insert("epochs".to_owned(), cluster.epochs().into());
             fields.insert("edition_id".to_owned(), cluster.edition_id.into());
         }
         Ok(status)
@@ -164,22 +163,27 @@ impl Server {
         adopted.unwrap_or(Err(Error::Closed)).map(|()| Value::Null)
     }
 
-    fn admit(&self, cluster: &Cluster, badge: &Badge, part: Part) -> Result<Caller> {
+    fn admit(
+        &self,
+        cluster: &Cluster,
+        badge: &Badge,
+        part: Part,
+    ) -> Result<(Caller, Option<Terms>)> {
         let (node, own) = (as_keeper(cluster, badge, "send messages")?, &self.identity.node);
         let shard = part.shard.map(|(shard, _)| shard);
         let unseated = |shard| Barred::Unseated { name: own.name.clone(), shard };
         let admission = part.shard.map(|(shard, epoch)| {
             let table =
                 cluster.shards().get(usize::from(shard.0)).ok_or_else(|| unseated(shard))?;
-            let knows = Knowledge { epoch, expects_handover: part.expects_handover };
-            self.doors.lock().entry(shard).or_default().admit(table, &own.name, &node.name, knows)
+            let mut doors = self.doors.lock();
+            doors.entry(shard).or_default().admit(table, &own.name, &node.name, epoch, &part.roll)
         });
-        let admission = admission.transpose()?;
+        let (seats, terms) = admission.transpose()?.unzip();
         let route = self.routes.lock().get(&shard).cloned().ok_or_else(|| match shard {
             Some(shard) => unseated(shard).into(),
             None => Error::Forbidden { who: badge.to_string(), what: "forward calls here" },
         })?;
-        Ok(Caller { node: node.clone(), part, admission, route })
+        Ok((Caller { node: node.clone(), part, seats, route }, terms))
     }
 }
 

@@ -1,32 +1,48 @@
 //! Links between nodes that have different tables, while a seat moves.
 
-use net::Event;
+use std::time::Duration;
+
+use net::{Event, pki};
+use tokio::time::timeout;
 
 use crate::fixture::{Fixture, parcel};
 use crate::raw::{self, LINK};
 
-const SPARE: &str = r#"
-[[node]]
-name = "spare"
-role = "acceptor"
-zone = "provider-c"
-address = "spare:1"
-share = 7
-"#;
+const AWAY: (&str, &str) = ("acceptor-7", "spare");
 
-fn table(epoch: u64, seventh: &str, is_moving: bool) -> impl FnOnce(String) -> String {
-    let moving = if is_moving { r#"moving = { from = "acceptor-7", to = "spare" }"# } else { "" };
-    let six = String::from_iter((1..7).map(|number| format!("\"acceptor-{number}\", ")));
-    let keepers = r#"keepers = ["keeper-a1", "keeper-a2", "keeper-b1"]"#;
-    let table = format!("{keepers}\nacceptors = [{six}{seventh:?}]\nepoch = {epoch}\n{moving}");
-    move |text| format!("{text}{SPARE}\n[[shard]]\n{table}\n")
+/// The edition and epoch, the holder of the seventh share, and the move.
+type Table<'a> = (u64, &'a str, Option<(&'a str, &'a str)>);
+
+fn table((epoch, seventh, moving): Table) -> impl FnOnce(String) -> String {
+    move |text| {
+        let host = &text[text.find("\"127.").unwrap() + 1..].split(':').next().unwrap();
+        let spares = [("other", "provider-b", 6), ("spare", "provider-c", 7)]
+            .map(|(name, zone, share)| {
+                let place = format!(
+                    "zone = {zone:?}\naddress = \"{host}:2203{share}\"\nmachine = {name:?}"
+                );
+                format!(
+                    "[[node]]\nname = {name:?}\nrole = \"acceptor\"\nshare = {share}\n{place}\n"
+                )
+            })
+            .concat();
+        let keepers = r#"keepers = ["keeper-a1", "keeper-a2", "keeper-b1"]"#;
+        let six = String::from_iter((1..7).map(|number| format!("\"acceptor-{number}\", ")));
+        let moving =
+            moving.map(|(from, to)| format!("moving = {{ from = {from:?}, to = {to:?} }}"));
+        let table = format!("{keepers}\nacceptors = [{six}{seventh:?}]\nepoch = {epoch}");
+        format!(
+            "edition = {epoch}\n{text}\n{spares}[[shard]]\n{table}\n{}",
+            moving.unwrap_or_default()
+        )
+    }
 }
 
 #[tokio::test]
 async fn a_keeper_that_missed_the_handover_gives_up_the_old_holder_for_the_others() {
     let fixture = Fixture::new();
-    let unaware = fixture.copy(table(1, "acceptor-7", true));
-    let aware = fixture.copy(table(2, "spare", true));
+    let unaware = fixture.copy(table((1, "acceptor-7", Some(AWAY))));
+    let aware = fixture.copy(table((2, "spare", Some(AWAY))));
     let _echoes = (unaware.echo("acceptor-7").await, aware.echo("acceptor-1").await);
     let keeper = unaware.identity("keeper-a1");
     let (to_old, mut of_old) = unaware.dial_as(&keeper, "acceptor-7");
@@ -40,31 +56,57 @@ async fn a_keeper_that_missed_the_handover_gives_up_the_old_holder_for_the_other
     assert_eq!(of_other.recv().await, Some(Event::Message(parcel(2, 10))));
 
     // Many times the pause between two calls.
-    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    tokio::time::sleep(Duration::from_millis(500)).await;
     assert!(of_old.is_empty());
 }
 
 #[tokio::test]
 async fn an_older_caller_is_admitted_unless_it_would_count_a_former_holder() {
-    for (listener, caller, expects_handover, expected) in [
-        (table(1, "acceptor-7", true), 0, false, Some(false)),
-        (table(2, "spare", true), 0, false, None),
-        (table(2, "spare", true), 1, true, Some(true)),
-        (table(2, "spare", true), 1, false, None),
-        (table(3, "spare", false), 1, true, Some(true)),
-        (table(3, "spare", false), 2, false, Some(false)),
-        (table(3, "spare", false), 4, true, None),
-        (table(5, "spare", true), 1, true, None),
+    const NEXT: (&str, &str) = ("acceptor-6", "other");
+    const BACK: (&str, &str) = ("spare", "acceptor-7");
+    let [settled, begun] = [(0, "acceptor-7", None), (1, "acceptor-7", Some(AWAY))];
+    let handed_over = (2, "spare", Some(AWAY));
+    for (caller, listener, must_let_go) in [
+        (settled, begun, Some(false)),
+        (settled, handed_over, None),
+        (begun, handed_over, Some(true)),
+        (begun, (3, "spare", None), Some(true)),
+        (handed_over, (3, "spare", None), Some(false)),
+        (handed_over, begun, None),
+        // Somebody has ended one move and begun the next in a single edit.
+        (begun, (3, "spare", Some(NEXT)), Some(true)),
+        (settled, (3, "spare", Some(NEXT)), None),
+        (settled, (5, "acceptor-7", Some(BACK)), None),
     ] {
-        let fixture = Fixture::new().copy(listener);
-        let _echo = fixture.echo("acceptor-1").await;
-        let hello = LINK
-            .replace("[0,0]", &format!(r#"[0,{caller}],"expects_handover":{expects_handover}"#));
-        let answer = raw::call(&fixture, "keeper-a1", "acceptor-1", &hello).await;
+        let fixture = Fixture::new();
+        let [ours, theirs] = [caller, listener].map(|it| fixture.copy(table(it)));
+        let _echo = theirs.echo("acceptor-1").await;
+        let roll = serde_json::json!(ours.cluster.shards()[0].roll());
+        let hello = LINK.replace("[0,0]", &format!(r#"[0,{}],"roll":{roll}"#, caller.0));
+        let answer = raw::call(&ours, "keeper-a1", "acceptor-1", &hello).await;
         assert_eq!(
-            answer.ok().and_then(|(_, must_let_go)| must_let_go.as_bool()),
-            expected,
-            "{hello}"
+            answer.ok().and_then(|it| it.1["must_let_go"].as_bool()),
+            must_let_go,
+            "{caller:?} to {listener:?}"
         );
+    }
+}
+
+#[tokio::test]
+async fn a_keeper_that_missed_the_end_of_a_move_still_reaches_the_new_holder() {
+    let fixture = Fixture::new();
+    let behind = fixture.copy(table((2, "spare", Some(AWAY))));
+    let ahead = fixture.copy(table((3, "spare", None)));
+    let authority = pki::Authority::load(&ahead.cluster).unwrap();
+    authority.issue(&ahead.cluster, "spare", pki::LIFETIME).unwrap();
+    let mut echoes = Vec::new();
+    for name in &ahead.cluster.shards()[0].acceptors {
+        echoes.push(ahead.echo(name).await);
+    }
+    let keeper = behind.identity("keeper-a1");
+    let (_sender, mut events) = behind.dial_as(&keeper, "spare");
+    tokio::select! {
+        never = keeper.spread_layout() => match never {},
+        event = timeout(Duration::from_secs(30), events.recv()) => assert_eq!(event, Ok(Some(Event::Connected))),
     }
 }

@@ -57,7 +57,7 @@ impl World {
         }
     }
 
-    /// Returns whether `node` has that table now.
+    /// Returns whether `node` has that table now, or a later one.
     pub fn offer(&mut self, node: Node, epoch: usize) -> bool {
         let (now, answers) = (self.cx.now, self.answers(node));
         let member = self.cx.pool().member(node);
@@ -72,7 +72,7 @@ impl World {
             tracing::debug!(%node, epoch, "takes a table");
             self.follow_table(node);
         }
-        answers && self.cx.pool().members[&node].epoch == epoch
+        answers && self.cx.pool().members[&node].epoch >= epoch
     }
 
     pub(super) fn answers(&mut self, node: Node) -> bool {
@@ -129,13 +129,14 @@ impl World {
         table.may_call(&name, quorums, has_taken)?;
         let seats = Seats::find(&table, &own, &name)?;
         pool.process(keeper).farewells.check(seats, &name)?;
-        let admitted = pool.process(peer).door.admit(&theirs, &name, &own, table.knowledge())?;
-        if admitted.must_let_go {
+        let (admitted, terms) =
+            pool.process(peer).door.admit(&theirs, &name, &own, table.epoch, &table.roll())?;
+        if terms.must_let_go {
             tracing::info!("a keeper that had missed a handover let the old holder go");
             pool.let_go(keeper, &table);
         }
         let is_first = !pool.links.keys().any(|ends| ends.1 == peer);
-        pool.links.insert((keeper, peer), [seats, admitted.seats]);
+        pool.links.insert((keeper, peer), [seats.on(terms), admitted]);
 
         if let Node::Acceptor(acceptor) = peer {
             self.deliver(Packet::Reconnection(acceptor, id));

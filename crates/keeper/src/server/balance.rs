@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use config::Seat;
 use paxos::ShardId;
@@ -16,13 +16,23 @@ use super::calls::{Seats, Standing, seats_of};
 /// Longer than a handover takes to be seen, and uneven, so that keepers seldom act at once.
 const PAUSE_MILLISECONDS: std::ops::Range<u64> = 300..900;
 
+/// For this long no keeper must have come, gone or given up a seat. A handover holds writes until
+/// all who seem alive have spoken, and one that is on its way out never will.
+const CALM: Duration = Duration::from_secs(2);
+
 pub(super) async fn keep_balanced(host: &Host) -> Infallible {
     let own = &host.identity().node().name;
+    let (mut seated, mut changed_at) = (Vec::new(), Instant::now());
     loop {
         tokio::time::sleep(Duration::from_millis(rand::random_range(PAUSE_MILLISECONDS))).await;
         let mut keepers = host.switchboard().steady_keepers();
         keepers.insert(own.clone(), seats_of(host));
-        if let Some((shard, heir)) = next_handover(&keepers, own)
+        let now = Vec::from_iter(keepers.iter().map(|(name, seats)| (name.clone(), seats.len())));
+        if now != seated {
+            (seated, changed_at) = (now, Instant::now());
+        }
+        if changed_at.elapsed() > CALM
+            && let Some((shard, heir)) = next_handover(&keepers, own)
             && let Some(Seat::Keeper(id)) = host.identity().cluster().shard(shard).seat_of(heir)
             && let Some(keeper) = host.seat(shard)
         {

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use config::Role;
 use net::{Event, pki};
 use tokio::time::timeout;
 
 use crate::fixture::{Fixture, parcel};
 use crate::raw::{self, LINK};
 
+const PATIENCE: Duration = Duration::from_secs(30);
 const AWAY: (&str, &str) = ("acceptor-7", "spare");
 
 /// The edition and epoch, the holder of the seventh share, and the move.
@@ -92,6 +94,18 @@ async fn an_older_caller_is_admitted_unless_it_would_count_a_former_holder() {
     }
 }
 
+/// The seat has been away and come back. The keeper then hears only of the first half.
+#[tokio::test]
+async fn a_link_ends_if_its_caller_goes_on_to_count_a_former_holder() {
+    let fixture = Fixture::new();
+    let mut behind = fixture.copy(table((0, "acceptor-7", None)));
+    let ahead = fixture.copy(table((6, "acceptor-7", None)));
+    let _echo = ahead.echo("acceptor-1").await;
+    let (_sender, mut events) = behind.connect("keeper-a1", "acceptor-1").await;
+    behind.rewrite(|_| table((3, "spare", None))(fixture.cluster.text_for(Role::Keeper)));
+    assert_eq!(timeout(PATIENCE, events.recv()).await, Ok(Some(Event::Disconnected)));
+}
+
 #[tokio::test]
 async fn a_keeper_that_missed_the_end_of_a_move_still_reaches_the_new_holder() {
     let fixture = Fixture::new();
@@ -107,6 +121,6 @@ async fn a_keeper_that_missed_the_end_of_a_move_still_reaches_the_new_holder() {
     let (_sender, mut events) = behind.dial_as(&keeper, "spare");
     tokio::select! {
         never = keeper.spread_layout() => match never {},
-        event = timeout(Duration::from_secs(30), events.recv()) => assert_eq!(event, Ok(Some(Event::Connected))),
+        event = timeout(PATIENCE, events.recv()) => assert_eq!(event, Ok(Some(Event::Connected))),
     }
 }

@@ -68,3 +68,9 @@ No request failed in those either.
 One run with `-shards 4 -teams 10` also answered every request. Its slowest write took 1,076 ms, at
 the first restart, and 265 ms after that. The simulator's scripts, with messages that take up to
 10 ms and no lack of CPU, require every request to be answered within 250 ms.
+
+## Waiting for a keeper that had left
+
+With `-shards 4`, the slowest write around a keeper's restart was mostly 220 to 290 ms, but now and then far more, and once 502. Reads were not slow. Timing 75 handovers from the logs
+found three that took 218 to 309 ms to drain, where nearly all took under 80. All three were made to even out the leaders, just as another keeper exited. The leader waited
+for that keeper's last word until its beacon was too old. Keepers now leave the leaders as they are for two seconds after any keeper comes or goes.

@@ -70,10 +70,28 @@ but P5 did not hold. These were weighed:
 holder. Of a move's three edits only the handover makes one. And `rebalance` hands over only once every keeper knows of the move, so a keeper
 that has merely been cut off knows whom the handover removes. It need not be told, and so need not believe anyone.
 
-So a caller is now admitted if no seat has changed hands since its table. If it has missed exactly one handover, which it expects, it is admitted
-on condition that it lets the old holder go. It then stands where a keeper with the new table does before it may call the newcomer, which was
-safe already. An acceptor that asks for this falsely costs the shard a seat that was about to be emptied. The last handover is reckoned from
-the three edits, so the file has no new key, and `apply` refuses an edit that would both end a move and begin another.
+So a caller now says whom its table lists, and an older one is admitted if all those still hold their seats. If one does not, and it is the one that the caller
+knows to be leaving, it is admitted on condition that it lets that one go. It then stands where a keeper with the new table does before it may call the newcomer, which was
+safe already. An acceptor that asks for this falsely costs the shard a seat that was about to be emptied.
 
 Writes now resume 0.8 s after the kill, which is one election. A keeper lets go in 79% of the simulator's seeds with moving seats. If it only says so, seed 233
 loses a committed vote. A keeper that is restored from before the move began is still turned away, until another keeper or `apply` reaches it.
+
+### The first version gave stale reads (34d976a)
+
+It sent no names. The listener reckoned the last handover from its epoch, since a move takes three edits, and `apply` was made to refuse fewer. 690,000 seeds
+passed. But `apply` skips its checks if `edition` was raised by hand, which is the runbook's cure for a fork. An independent check ended one move and began the next in one such edit,
+restored a keeper and the old holder, and got over 200 stale reads in each of three runs. The simulator's operator never makes that edit.
+
+**A safety rule had come to rest on what an operator's tool refuses.** Names rest on nothing. They brought two cases of their own, both with a seat that goes away and comes back. The seeds
+reach neither, so each has a test on real sockets.
+
+The same check found that a keeper which had missed the *end* of a move could not call the newcomer. The acceptors refused its older edition, and it took that
+to mean that they lacked its table. It now asks them.
+
+### What is left
+
+Between the handover and the newcomer's first answer the shard has six acceptors, and a cold start with a write in flight can need seven. The check cut all power in that state,
+with a write on just two acceptors. If the one keeper that knew of the handover came back intact, the shard served. If it stayed dead, or came back from a backup, the shard waited
+until that keeper ran and `apply` had been run. Nothing was lost. P5 does not cover it, since every machine had crashed. Recovery could count a seat in transit as an emptied
+acceptor that has answered; that changes the protocol, and was not built.

@@ -31,6 +31,26 @@ the links allow within 50 ms, and 80% in one run of two, with a p99 far above it
 With each keeper capped at 3.5 bytes for each byte saved, and each cloud acceptor at 0.35, for 8,000
 writes/s, it did 8,000 twice (p99 125 and 284 ms, on links 98% full). Offered 9,000, it did 7,980.
 
+## Congestion control is not the lever
+
+All these VMs use BBR, which paces its packets, and can hold a connection to four of them for 200 ms. That looked like the cause of our rare pauses of that length.
+So the nodes' sockets were switched to other rules, from outside, at 34d976a. The load was the peak's mix, with overwrites, in steps of 12 s from empty.
+The log begins to be cleaned in the last step. Each figure is one run.
+
+| | streams | p99 at 10,000 writes/s | writes/s done of about 16,000 |
+|---|--:|--:|--:|
+| BBR | 1 | 269, 41 | 6,000, 7,900 |
+| Reno | 1 | 58, 51 | 11,500, 6,500 |
+| CUBIC | 1 | 118 | 7,900 |
+| BBR | 2 | 107, 283 | 9,400, 10,400 |
+| Reno | 2 | 74, 70 | 15,300, 6,700 |
+| CUBIC | 2 | not kept | 13,000 |
+
+The first figures of each row seemed to show Reno far ahead, and the second ones took that back. The tunnel drops packets when it is full: 2.7% of the bytes were sent again
+on the one connection between keepers that we looked at. On one machine Reno saved a quarter of a core and no latency. So blindlog leaves the choice to the system.
+
+It does show that **inserts flatter these links**: the same kind of VMs carried 18,000 of them, and carry about 10,000 overwrites, or fewer with cleaning.
+
 ## Growth
 
 Three shards to ten machines, the default mix, one stream to each peer. The ping is bare UDP between

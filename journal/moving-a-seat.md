@@ -83,15 +83,28 @@ It sent no names. The listener reckoned the last handover from its epoch, since 
 passed. But `apply` skips its checks if `edition` was raised by hand, which is the runbook's cure for a fork. An independent check ended one move and began the next in one such edit,
 restored a keeper and the old holder, and got over 200 stale reads in each of three runs. The simulator's operator never makes that edit.
 
-**A safety rule had come to rest on what an operator's tool refuses.** Names rest on nothing. They brought two cases of their own, both with a seat that goes away and comes back. The seeds
+**A safety rule had come to rest on what an operator's tool refuses.** Names do not. They brought two cases of their own, both with a seat that goes away and comes back. The seeds
 reach neither, so each has a test on real sockets.
 
 The same check found that a keeper which had missed the *end* of a move could not call the newcomer. The acceptors refused its older edition, and it took that
 to mean that they lacked its table. It now asks them.
 
+The next check went through the same gap in `apply`, which is older than any of this. It put another acceptor in a seat by hand, with no move at all, raised `edition`, and got 252 stale reads.
+Rules 2 and 3 hold only during a move, so they do rest on the tool. The gap was there for a file that is several real editions ahead of the keepers. Half of `edition_id` is now a
+checksum of the tables, so such a file can be told from an edited one, and no edit of a table by hand is taken.
+
 ### What is left
 
-Between the handover and the newcomer's first answer the shard has six acceptors, and a cold start with a write in flight can need seven. The check cut all power in that state,
-with a write on just two acceptors. If the one keeper that knew of the handover came back intact, the shard served. If it stayed dead, or came back from a backup, the shard waited
-until that keeper ran and `apply` had been run. Nothing was lost. P5 does not cover it, since every machine had crashed. Recovery could count a seat in transit as an emptied
-acceptor that has answered; that changes the protocol, and was not built.
+**These fault tests still fail.** Between the handover and the newcomer's first answer a shard has six acceptors, and the newcomer waits for all three keepers. In each case only one keeper knew of the
+handover, and `rebalance` was killed.
+
+| that keeper | and then | the shard |
+|---|---|---|
+| comes back intact | all power is cut, with a write on just two acceptors | serves |
+| stays dead | one acceptor, or a second keeper, crashes | serves |
+| stays dead, or comes back from a backup | the same power cut | **waits** |
+| stays dead | two acceptors restart, while a write is on two others | **waits** |
+| comes back from a backup | two acceptors crash | **waits** |
+
+It waited until all nodes ran and `apply` had been run. Nothing was lost, and no answer was wrong. Each takes three failures or more, where P5 allows two. Two changes would narrow it, and neither is built. A keeper that has let the
+old holder go could also call the new one, so that a restored keeper would not leave the seat empty. And recovery could count a seat in transit as an emptied acceptor that has answered.

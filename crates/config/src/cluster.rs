@@ -20,7 +20,8 @@ pub struct Cluster {
     pub site_key_check: Option<SiteKeyCheck>,
     /// Raised by each change that is to spread from node to node.
     pub edition: u64,
-    /// Drawn anew for each edition, to tell apart two that were given the same number.
+    /// Drawn anew for each edition, to tell apart two that were given the same number. See
+    /// [`Cluster::new_edition_id`].
     pub edition_id: u32,
     pub partitioning: Partitioning,
     pub tuning: Tuning,

@@ -1,6 +1,7 @@
 //! What may change from one edition of `cluster.toml` to the next, while the nodes run.
 
 use paxos::{AcceptorId, ShardId};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Cluster, rules};
 
@@ -57,9 +58,9 @@ impl Cluster {
     pub fn may_be_edited_into(&self, new: &Self) -> Result<(), Break> {
         self.may_become(new)?;
         // Any other edit would skip the rules of a move, and have the old holders erase their
-        // files. A later edition than this has been through here already.
+        // files.
         for (old, table) in self.shards().iter().zip(new.shards()) {
-            let is_a_step = self.edition < new.edition || old.may_step_to(table);
+            let is_a_step = new.was_published_after(self) || old.may_step_to(table);
             require(is_a_step, || Break::Reseated(old.id))?;
         }
         let seen = rules::shares_seen_by_untrusted(new.zones(), new.nodes());
@@ -71,6 +72,27 @@ impl Cluster {
             }
         }
         Ok(())
+    }
+
+    /// For a file as an administrator hands it over. Even a step of a move is safe only when
+    /// `blindlog rebalance` has seen what it waits for.
+    pub fn has_the_tables_of(&self, in_force: &Self) -> Result<(), Break> {
+        in_force.shards().iter().zip(self.shards()).try_for_each(|(old, new)| {
+            require(old == new || self.was_published_after(in_force), || Break::Reseated(old.id))
+        })
+    }
+
+    /// Half of it is chance, and half vouches for the tables, since anyone can raise `edition`.
+    pub fn new_edition_id(&self, chance: u16) -> u32 {
+        let tables =
+            self.shards().iter().map(|it| (it.epoch, Vec::from_iter(it.members()), &it.moving));
+        let tables = postcard::to_stdvec(&Vec::from_iter(tables)).expect("a vector grows");
+        u32::from(chance) << 16 | u32::from(xxh3_64(&tables) as u16)
+    }
+
+    /// Whether its tables have been checked already, on their way to keepers that now lack them.
+    fn was_published_after(&self, other: &Self) -> bool {
+        other.edition < self.edition && self.edition_id as u16 == self.new_edition_id(0) as u16
     }
 }
 

@@ -131,5 +131,13 @@ fn raising_the_epoch_by_hand_does_not_reseat_a_shard() {
     ];
     for ((from, old), (to, new)) in steps.iter().enumerate().tuple_combinations() {
         assert_eq!(old.may_be_edited_into(new).is_ok(), to == from + 1, "{from} to {to}");
+        assert!(new.has_the_tables_of(old).is_err());
+
+        let published =
+            |id| parse(&format!("edition = 9\nedition_id = {id}\n{}", new.text_for(Role::Keeper)));
+        let [by_hand, by_tool] = [old, new].map(|tables| published(tables.new_edition_id(5)));
+        assert_eq!(old.may_be_edited_into(&by_hand).is_ok(), to == from + 1, "{from} to {to}");
+        assert!(by_hand.has_the_tables_of(old).is_err());
+        assert_eq!(old.may_be_edited_into(&by_tool).and(by_tool.has_the_tables_of(old)), Ok(()));
     }
 }

@@ -104,6 +104,9 @@ impl Publisher {
                 name = other.node.name
             );
         }
+        if let Some(in_force) = &in_force {
+            cluster.has_the_tables_of(in_force).context("nothing was changed")?;
+        }
         Ok(Self { in_force, reach, _lock })
     }
 
@@ -121,7 +124,11 @@ impl Publisher {
             }
         }
         file::set(&mut file.document, "edition", i64::try_from(edited.edition + 1)?);
-        file::set(&mut file.document, "edition_id", i64::from(rand::random::<u32>()));
+        file::set(
+            &mut file.document,
+            "edition_id",
+            i64::from(edited.new_edition_id(rand::random())),
+        );
         let cluster = self.in_force.insert(file.save()?).clone();
         // Keepers first: where nodes share a file, an acceptor's copy must not take its place.
         let nodes = |role| cluster.nodes().iter().filter(move |node| node.role == role);

@@ -43,6 +43,16 @@ fn no_copy_of_the_file_can_undo_another_in_silence() {
 }
 
 #[test]
+fn raising_the_edition_by_hand_lets_no_table_through() {
+    let (site, admin) = (Site::new(), Site::new());
+    let _dev = site.dev("--shards 2");
+    std::os::unix::fs::symlink(site.path("pki"), admin.path("pki")).unwrap();
+    let edited = site.config().replacen("[[shard]]", "[[shard]]\nepoch = 1", 1);
+    fs::write(admin.path("cluster.toml"), format!("edition = 5\n{edited}")).unwrap();
+    assert_refused(admin.run("apply"), "only `blindlog rebalance` may change it");
+}
+
+#[test]
 fn a_name_that_is_used_again_does_not_revive_its_certificate() {
     let (site, admin) = (Site::new(), Site::new());
     let table = |name| format!("\n[[client]]\nname = \"{name}\"\nadmin = true\n");

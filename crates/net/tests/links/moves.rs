@@ -75,6 +75,8 @@ async fn an_older_caller_is_admitted_unless_it_would_count_a_former_holder() {
         (begun, (3, "spare", None), Some(true)),
         (handed_over, (3, "spare", None), Some(false)),
         (handed_over, begun, None),
+        (handed_over, handed_over, Some(false)),
+        ((2, "acceptor-7", None), handed_over, None),
         // Somebody has ended one move and begun the next in a single edit.
         (begun, (3, "spare", Some(NEXT)), Some(true)),
         (settled, (3, "spare", Some(NEXT)), None),

@@ -91,12 +91,18 @@ to mean that they lacked its table. It now asks them.
 
 The next check went through the same gap in `apply`, which is older than any of this. It put another acceptor in a seat by hand, with no move at all, raised `edition`, and got 252 stale reads.
 Rules 2 and 3 hold only during a move, so they do rest on the tool. The gap was there for a file that is several real editions ahead of the keepers. Half of `edition_id` is now a
-checksum of the tables, so such a file can be told from an edited one, and no edit of a table by hand is taken.
+checksum of the tables, so such a file can be told from an edited one.
+
+**At first only the tool looked at it (9014bf8), and a third check found three ways round:** editing a keeper's own file, editing while `rebalance` ran, and publishing with no keeper in reach, which
+sealed whatever it was given. Now each node refuses a changed table without the seal, and only `rebalance`'s own steps are sealed. That commit also compared names between *equal* epochs, on a reviewer's
+hint and with no failure to show for it. After a fork it stopped two shards, and the runbook's cure was refused. It is gone again.
+
+The seal stops mistakes, not an administrator who means it. A keeper that is restarted with an edited file is refused by the others, but `fetch` would still take its copy.
 
 ### What is left
 
-**These fault tests still fail.** Between the handover and the newcomer's first answer a shard has six acceptors, and the newcomer waits for all three keepers. In each case only one keeper knew of the
-handover, and `rebalance` was killed.
+**These fault tests still fail.** From the handover until the move ends, the newcomer waits for all three keepers to call it, and again each time it restarts. While it waits the shard has six acceptors.
+In these cases one keeper was cut off as it passed on a step of the move, and `rebalance` was killed.
 
 | that keeper | and then | the shard |
 |---|---|---|
@@ -106,5 +112,5 @@ handover, and `rebalance` was killed.
 | stays dead | two acceptors restart, while a write is on two others | **waits** |
 | comes back from a backup | two acceptors crash | **waits** |
 
-It waited until all nodes ran and `apply` had been run. Nothing was lost, and no answer was wrong. Each takes three failures or more, where P5 allows two. Two changes would narrow it, and neither is built. A keeper that has let the
+It waited until all nodes ran and `apply` had been run. Nothing was lost, and no answer was wrong. Each takes three failures in all, but in the last only two machines are down at once. Two changes would narrow it, and neither is built. A keeper that has let the
 old holder go could also call the new one, so that a restored keeper would not leave the seat empty. And recovery could count a seat in transit as an emptied acceptor that has answered.

@@ -52,7 +52,7 @@ pub struct Seats {
 }
 
 /// Whom a caller's table lists.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Roll {
     /// By seat, keepers first.
     holders: Vec<String>,
@@ -127,9 +127,7 @@ impl Door {
         let seats = Seats::find(table, own, caller)?;
         let refusal = Barred::OtherTable { shard: table.id, caller: epoch, own: table.epoch };
         let must_let_go = match epoch.cmp(&table.epoch) {
-            Ordering::Equal if roll.holders.is_empty() || *roll == table.roll() => false,
-            // Two copies of the file were changed apart.
-            Ordering::Equal => return Err(refusal),
+            Ordering::Equal => false,
             Ordering::Less => roll.must_let_go(table, [own, caller]).ok_or(refusal)?,
             // It may be calling a new holder, and this node not know that it is one.
             Ordering::Greater => return Err(refusal),

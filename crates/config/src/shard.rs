@@ -86,13 +86,6 @@ impl Shard {
             || earlier.is_leaving(name) && !self.is_leaving(name)
     }
 
-    /// Whether `next` lists the same nodes, or is the second edit of the move that is under way.
-    pub(crate) fn may_step_to(&self, next: &Self) -> bool {
-        let mut reseated = Self { epoch: next.epoch, ..self.clone() };
-        self.moving.iter().for_each(|moving| reseated.reseat(moving));
-        self.members().eq(next.members()) || reseated == *next
-    }
-
     /// Puts `to` in the place of `from`.
     pub fn reseat(&mut self, Move { from, to }: &Move) {
         let names = self.keepers.iter_mut().chain(&mut self.acceptors);

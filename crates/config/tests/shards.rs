@@ -129,15 +129,14 @@ fn raising_the_epoch_by_hand_does_not_reseat_a_shard() {
         table("acceptor-1-1", &format!("epoch = 2\n{moving}")),
         table("acceptor-1-1", "epoch = 3"),
     ];
-    for ((from, old), (to, new)) in steps.iter().enumerate().tuple_combinations() {
-        assert_eq!(old.may_be_edited_into(new).is_ok(), to == from + 1, "{from} to {to}");
-        assert!(new.has_the_tables_of(old).is_err());
-
-        let published =
-            |id| parse(&format!("edition = 9\nedition_id = {id}\n{}", new.text_for(Role::Keeper)));
-        let [by_hand, by_tool] = [old, new].map(|tables| published(tables.new_edition_id(5)));
-        assert_eq!(old.may_be_edited_into(&by_hand).is_ok(), to == from + 1, "{from} to {to}");
-        assert!(by_hand.has_the_tables_of(old).is_err());
-        assert_eq!(old.may_be_edited_into(&by_tool).and(by_tool.has_the_tables_of(old)), Ok(()));
+    for (old, new) in steps.iter().tuple_combinations() {
+        let text = new.text_for(Role::Keeper);
+        let sealed = |id| parse(&format!("edition = 9\nedition_id = {id}\n{text}"));
+        let [by_hand, by_tool] = [old, new].map(|tables| sealed(tables.new_edition_id(5)));
+        for (file, is_taken) in [(new, false), (&by_hand, false), (&by_tool, true)] {
+            let verdicts = [old.may_become(file), old.may_be_edited_into(file), file.check_seal()];
+            assert_eq!(verdicts.map(|it| it.is_ok()), [is_taken; 3], "{:?}", file.shards());
+        }
     }
+    assert_eq!(steps[0].may_be_edited_into(&table("acceptor-1", "epoch = 7")), Ok(()));
 }

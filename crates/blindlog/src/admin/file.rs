@@ -50,6 +50,13 @@ impl ClusterFile {
         Ok(())
     }
 
+    /// Vouches for the tables as they are now.
+    pub fn seal(&mut self) -> Result<()> {
+        let id = self.parse()?.new_edition_id(rand::random());
+        set(&mut self.document, "edition_id", i64::from(id));
+        Ok(())
+    }
+
     /// Makes a site key in `pki/`, and names it in the file. Only for a cluster without shares.
     pub fn create_site_key(&mut self) -> Result<()> {
         let check = keeper::site_key::create(&keeper::site_key::path(&self.parse()?))?;

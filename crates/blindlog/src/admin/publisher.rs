@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use config::{Cluster, Role};
+use config::{Cluster, Role, Shard};
 use futures_util::future::join_all;
 use net::pki;
 
@@ -104,14 +104,20 @@ impl Publisher {
                 name = other.node.name
             );
         }
-        if let Some(in_force) = &in_force {
-            cluster.has_the_tables_of(in_force).context("nothing was changed")?;
-        }
         Ok(Self { in_force, reach, _lock })
     }
 
     /// Saves `file` as the next edition, and offers it around. Returns who does not have it.
-    pub async fn publish(&mut self, mut file: ClusterFile) -> Result<(Cluster, Vec<String>)> {
+    pub async fn publish(&mut self, file: ClusterFile) -> Result<(Cluster, Vec<String>)> {
+        self.publish_with(file, &[]).await
+    }
+
+    /// The same, with the next steps of moves. No table can change in any other way.
+    pub async fn publish_with(
+        &mut self,
+        mut file: ClusterFile,
+        steps: &[Shard],
+    ) -> Result<(Cluster, Vec<String>)> {
         let edited = file.parse().context("nothing was changed")?;
         if let Some(in_force) = &self.in_force {
             in_force.may_be_edited_into(&edited).context("nothing was changed")?;
@@ -122,13 +128,12 @@ impl Publisher {
                 keys.retain(|key| !edited.revoked_keys.contains(key));
                 file.revoke(&keys)?;
             }
+        } else {
+            edited.check_seal().context("nothing was changed")?;
         }
+        steps.iter().try_for_each(|table| file.set_shard(table))?;
         file::set(&mut file.document, "edition", i64::try_from(edited.edition + 1)?);
-        file::set(
-            &mut file.document,
-            "edition_id",
-            i64::from(edited.new_edition_id(rand::random())),
-        );
+        file.seal()?;
         let cluster = self.in_force.insert(file.save()?).clone();
         // Keepers first: where nodes share a file, an acceptor's copy must not take its place.
         let nodes = |role| cluster.nodes().iter().filter(move |node| node.role == role);

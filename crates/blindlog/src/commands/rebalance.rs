@@ -56,10 +56,9 @@ pub async fn run(args: Args) -> Result<()> {
     let total: usize = errands.values().map(VecDeque::len).sum();
     let (began, mut reported, mut done) = (Instant::now(), Instant::now(), 0);
     while done < total {
-        let mut file = ClusterFile::read(&args.config)?;
         let census = Census::take(&cluster).await;
         let mut moving = cluster.shards().iter().filter(|shard| shard.moving.is_some()).count();
-        let (mut changed, mut waits) = (false, Vec::new());
+        let (mut steps, mut waits) = (Vec::new(), Vec::new());
         for (&id, queue) in &mut errands {
             let survey = Survey::of(&census, cluster.shard(id));
             let is_new = survey.shard.moving.is_none();
@@ -76,14 +75,14 @@ pub async fn run(args: Args) -> Result<()> {
                         say(format!("[{done}/{total}] shard {id} has moved from {from} to {to}"));
                         queue.pop_front();
                     }
-                    file.set_shard(&Shard { epoch: shard.epoch + 1, ..shard })?;
-                    changed = true;
+                    steps.push(Shard { epoch: shard.epoch + 1, ..shard });
                 }
             }
         }
         // An edition that reached no keeper would never spread.
-        if changed || !census.of_role(Role::Keeper).any(|keeper| keeper.follows(&cluster)) {
-            (cluster, _) = publisher.publish(file).await?;
+        if !steps.is_empty() || !census.of_role(Role::Keeper).any(|keeper| keeper.follows(&cluster))
+        {
+            (cluster, _) = publisher.publish_with(ClusterFile::read(&args.config)?, &steps).await?;
         }
         if reported.elapsed() > REPORT_INTERVAL && !waits.is_empty() {
             say(waits.join("\n"));

@@ -48,6 +48,7 @@ fn raising_the_edition_by_hand_lets_no_table_through() {
     let _dev = site.dev("--shards 2");
     std::os::unix::fs::symlink(site.path("pki"), admin.path("pki")).unwrap();
     let edited = site.config().replacen("[[shard]]", "[[shard]]\nepoch = 1", 1);
+    let edited = edited.replacen(r#"["keeper-a1", "keeper-b1""#, r#"["keeper-b1", "keeper-a1""#, 1);
     fs::write(admin.path("cluster.toml"), format!("edition = 5\n{edited}")).unwrap();
     assert_refused(admin.run("apply"), "only `blindlog rebalance` may change it");
 }

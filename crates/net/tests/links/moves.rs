@@ -76,7 +76,6 @@ async fn an_older_caller_is_admitted_unless_it_would_count_a_former_holder() {
         (handed_over, (3, "spare", None), Some(false)),
         (handed_over, begun, None),
         (handed_over, handed_over, Some(false)),
-        ((2, "acceptor-7", None), handed_over, None),
         // Somebody has ended one move and begun the next in a single edit.
         (begun, (3, "spare", Some(NEXT)), Some(true)),
         (settled, (3, "spare", Some(NEXT)), None),
@@ -104,7 +103,9 @@ async fn a_link_ends_if_its_caller_goes_on_to_count_a_former_holder() {
     let ahead = fixture.copy(table((6, "acceptor-7", None)));
     let _echo = ahead.echo("acceptor-1").await;
     let (_sender, mut events) = behind.connect("keeper-a1", "acceptor-1").await;
-    behind.rewrite(|_| table((3, "spare", None))(fixture.cluster.text_for(Role::Keeper)));
+    let between = fixture.copy(table((3, "spare", None))).cluster;
+    let (id, text) = (between.new_edition_id(0), between.text_for(Role::Keeper));
+    behind.rewrite(|_| format!("edition_id = {id}\n{text}"));
     assert_eq!(timeout(PATIENCE, events.recv()).await, Ok(Some(Event::Disconnected)));
 }
 

@@ -80,6 +80,7 @@ pub fn run(args: Args) -> Result<()> {
         }
     }
     file::set(&mut file.document, "inherited_slots", file::slots(&ends)?);
+    file.seal()?;
     net::pki::create(&cluster)?;
     if args.new_site_key {
         file.create_site_key()?;

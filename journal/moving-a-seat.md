@@ -97,7 +97,8 @@ checksum of the tables, so such a file can be told from an edited one.
 sealed whatever it was given. Now each node refuses a changed table without the seal, and only `rebalance`'s own steps are sealed. That commit also compared names between *equal* epochs, on a reviewer's
 hint and with no failure to show for it. After a fork it stopped two shards, and the runbook's cure was refused. It is gone again.
 
-The seal stops mistakes, not an administrator who means it. A keeper that is restarted with an edited file is refused by the others, but `fetch` would still take its copy.
+**To mend such a fork, 174780c let `epoch` alone be raised by hand, and that lost data.** A fourth check restored the keepers' old file after a `rebalance`, raised its epochs, and applied it. A shard went back to its
+emptied holders, and began again at revision 1. Now nothing of a table may be edited, and the tool looks at the seal even if a keeper has been started with the same edit. The seal stops mistakes, not an administrator who means it.
 
 ### What is left
 
@@ -114,3 +115,6 @@ In these cases one keeper was cut off as it passed on a step of the move, and `r
 
 It waited until all nodes ran and `apply` had been run. Nothing was lost, and no answer was wrong. Each takes three failures in all, but in the last only two machines are down at once. Two changes would narrow it, and neither is built. A keeper that has let the
 old holder go could also call the new one, so that a restored keeper would not leave the seat empty. And recovery could count a seat in transit as an emptied acceptor that has answered.
+
+And if an interrupted `rebalance` is followed by another from an older copy of the file, the two can begin different moves in one shard, at one epoch. The shard serves, but each side refuses the other's
+editions from then on, and no command mends that.

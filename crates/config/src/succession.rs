@@ -3,7 +3,7 @@
 use paxos::{AcceptorId, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Cluster, Shard, rules};
+use crate::{Cluster, rules};
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Break {
@@ -26,59 +26,6 @@ pub enum Break {
 impl Cluster {
     /// A node that was away may skip editions, so nothing here needs the two to be adjacent.
     pub fn may_become(&self, new: &Self) -> Result<(), Break> {
-        self.check_order(new)?;
-        self.check_tables(new, |old, table| old == table || new.is_sealed())
-    }
-
-    /// The same for a file that is about to be made the next edition. It must also keep a record of
-    /// the share number of a node that it deletes. `blindlog replace` keeps that for one that moves.
-    pub fn may_be_edited_into(&self, new: &Self) -> Result<(), Break> {
-        self.check_order(new)?;
-        // Raising `epoch` is how two tables that were changed apart are made one again.
-        let is_same =
-            |old: &Shard, table: &Shard| Shard { epoch: table.epoch, ..old.clone() } == *table;
-        self.check_tables(new, |old, table| is_same(old, table) || new.is_sealed())?;
-        let seen = rules::shares_seen_by_untrusted(new.zones(), new.nodes());
-        for node in self.nodes().iter().filter(|node| new.node(&node.name).is_none()) {
-            let zone = self.zones().iter().find(|zone| zone.name == node.zone && !zone.trusted);
-            if let (Some(share), Some(provider)) = (node.share, zone.map(|zone| zone.provider())) {
-                let is_listed = seen.get(provider).is_some_and(|seen| seen.contains_key(&share));
-                require(is_listed, || Break::Forgotten { provider: provider.into(), share })?;
-            }
-        }
-        Ok(())
-    }
-
-    /// For a file that cannot be compared with the one in force. No node takes a change at epoch 0.
-    pub fn check_seal(&self) -> Result<(), Break> {
-        self.check_tables(self, |_, table| table.epoch == 0 || self.is_sealed())
-    }
-
-    /// Half of it is chance, and half a seal on the tables. It keeps out edits by hand, which would
-    /// skip the rules of a move and have the old holders erase their files. It stops no forger.
-    pub fn new_edition_id(&self, chance: u16) -> u32 {
-        let tables =
-            self.shards().iter().map(|it| (it.epoch, Vec::from_iter(it.members()), &it.moving));
-        let tables = postcard::to_stdvec(&Vec::from_iter(tables)).expect("a vector grows");
-        u32::from(chance) << 16 | u32::from(xxh3_64(&tables) as u16)
-    }
-
-    fn is_sealed(&self) -> bool {
-        self.edition_id as u16 == self.new_edition_id(0) as u16
-    }
-
-    fn check_tables(
-        &self,
-        new: &Self,
-        may_follow: impl Fn(&Shard, &Shard) -> bool,
-    ) -> Result<(), Break> {
-        let mut pairs = self.shards().iter().zip(new.shards());
-        pairs.try_for_each(|(old, table)| {
-            require(may_follow(old, table), || Break::Reseated(old.id))
-        })
-    }
-
-    fn check_order(&self, new: &Self) -> Result<(), Break> {
         let keepers = |it: &Self| Vec::from_iter(it.shards().iter().map(|it| it.keepers.len()));
         for (what, is_same) in [
             ("the id", self.id == new.id),
@@ -100,7 +47,45 @@ impl Cluster {
             })?;
             require(old.generation <= new.generation, || Break::Revived(old.name.clone()))?;
         }
-        self.check_tables(new, |old, table| old == table || old.epoch < table.epoch)
+        for (old, table) in self.shards().iter().zip(new.shards()) {
+            let is_later = old.epoch < table.epoch && new.is_sealed();
+            require(old == table || is_later, || Break::Reseated(old.id))?;
+        }
+        Ok(())
+    }
+
+    /// The same for the very next edition, which must also keep a record of the share number of a
+    /// node that it deletes. `blindlog replace` keeps that record for one that moves.
+    pub fn may_be_edited_into(&self, new: &Self) -> Result<(), Break> {
+        self.may_become(new)?;
+        let seen = rules::shares_seen_by_untrusted(new.zones(), new.nodes());
+        for node in self.nodes().iter().filter(|node| new.node(&node.name).is_none()) {
+            let zone = self.zones().iter().find(|zone| zone.name == node.zone && !zone.trusted);
+            if let (Some(share), Some(provider)) = (node.share, zone.map(|zone| zone.provider())) {
+                let is_listed = seen.get(provider).is_some_and(|seen| seen.contains_key(&share));
+                require(is_listed, || Break::Forgotten { provider: provider.into(), share })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// For a file that is about to be sealed anew. No node takes a change that is still of epoch 0.
+    pub fn check_seal(&self) -> Result<(), Break> {
+        let moved = self.shards().iter().find(|table| table.epoch > 0);
+        moved.map_or(Ok(()), |table| require(self.is_sealed(), || Break::Reseated(table.id)))
+    }
+
+    /// Half of it is chance, and half a seal on the tables. It keeps out edits by hand, which would
+    /// skip the rules of a move and have the old holders erase their files. It stops no forger.
+    pub fn new_edition_id(&self, chance: u16) -> u32 {
+        let tables =
+            self.shards().iter().map(|it| (it.epoch, Vec::from_iter(it.members()), &it.moving));
+        let tables = postcard::to_stdvec(&Vec::from_iter(tables)).expect("a vector grows");
+        u32::from(chance) << 16 | u32::from(xxh3_64(&tables) as u16)
+    }
+
+    fn is_sealed(&self) -> bool {
+        self.edition_id as u16 == self.new_edition_id(0) as u16
     }
 }
 

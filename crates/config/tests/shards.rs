@@ -138,5 +138,6 @@ fn raising_the_epoch_by_hand_does_not_reseat_a_shard() {
             assert_eq!(verdicts.map(|it| it.is_ok()), [is_taken; 3], "{:?}", file.shards());
         }
     }
-    assert_eq!(steps[0].may_be_edited_into(&table("acceptor-1", "epoch = 7")), Ok(()));
+    // With a higher epoch, an old table would take every seat back.
+    assert!(steps[0].may_be_edited_into(&table("acceptor-1", "epoch = 7")).is_err());
 }

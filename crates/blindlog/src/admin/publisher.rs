@@ -128,9 +128,9 @@ impl Publisher {
                 keys.retain(|key| !edited.revoked_keys.contains(key));
                 file.revoke(&keys)?;
             }
-        } else {
-            edited.check_seal().context("nothing was changed")?;
         }
+        // The file in force cannot vouch for it: a keeper may have been started with the same edit.
+        edited.check_seal().context("nothing was changed")?;
         steps.iter().try_for_each(|table| file.set_shard(table))?;
         file::set(&mut file.document, "edition", i64::try_from(edited.edition + 1)?);
         file.seal()?;

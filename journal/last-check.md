@@ -163,3 +163,25 @@ is over. The next check judged that the test had been wrong, and is as strict as
 650,000 seeds with fixed seating and 195,000 with moving passed there too, as did `compat`, `failover`, `rolling`, and all 37 scenarios, also split over four
 2-core VMs. With four shards the slowest write of a rolling restart took 431 and 468 ms, against a limit of 500. The scribe's order of writing had changed, so 9a9d344
 had its power cut on ten VMs, nine times in each mode, while the log was being trimmed. All 11,431 records read back, also once every keeper had been emptied.
+
+## And after older tables were admitted
+
+The campaign and the seeds passed every time. All that was found came from tests that each check wrote against the change; [moving-a-seat](moving-a-seat.md#when-the-acceptors-know-more-than-the-keepers) has the details.
+
+| commit | found | whose fault | now |
+|---|---|---|---|
+| 3204ec7 | Stale reads, after one hand edit ended a move and began another. | new | mended, with a test |
+| | A keeper that missed the end of a move could not call the newcomer. | old | mended, with a test |
+| | A write took 502 ms in [a rolling restart](handover.md#waiting-for-a-keeper-that-had-left). | old | mended: 214 to 292 ms in four checks |
+| bdfb9a9 | Stale reads, after a seat was given away by hand. | old | mended, with a test |
+| 9014bf8 | Three more ways to get such an edit in, and an outage after a fork. | old; new | mended |
+| 174780c | A shard was erased by raising `epoch`; an edit was sealed by way of a restarted keeper. | new; old | mended |
+| e4301ce | Three failures in mid-move can stop a shard. Some forks have no cure, and tables that an earlier build moved are refused. | old; new; new | [**open**](moving-a-seat.md#what-is-left) |
+
+| at e4301ce | rounds | failed | faults | requests | slowest resumption |
+|---|--:|--:|--:|--:|--:|
+| one shard | 81 | 0 | 2,812 | 3,246,628 | 1.8 s |
+| four shards | 62 | 0 | 1,939 | 5,063,159 | 3.8 s |
+| heavy, one shard and four | 10 | 0 | 300 | 11,756,898 | 2.2 s |
+
+240,000 seeds, `compat`, `failover`, `rolling` and all 39 scenarios passed there too. Storage had not changed, and the power was not cut again.

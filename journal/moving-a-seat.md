@@ -113,8 +113,11 @@ In these cases one keeper was cut off as it passed on a step of the move, and `r
 | stays dead | two acceptors restart, while a write is on two others | **waits** |
 | comes back from a backup | two acceptors crash | **waits** |
 
-It waited until all nodes ran and `apply` had been run. Nothing was lost, and no answer was wrong. Each takes three failures in all, but in the last only two machines are down at once. Two changes would narrow it, and neither is built. A keeper that has let the
+Once, the third row also happened under ordinary load, with no write held back on purpose. It waited until all nodes ran and `apply` had been run. Nothing was lost, and no answer was wrong. Each takes three failures in all, but in the last only two machines are down at once. Two changes would narrow it, and neither is built. A keeper that has let the
 old holder go could also call the new one, so that a restored keeper would not leave the seat empty. And recovery could count a seat in transit as an emptied acceptor that has answered.
 
 And if an interrupted `rebalance` is followed by another from an older copy of the file, the two can begin different moves in one shard, at one epoch. The shard serves, but each side refuses the other's
-editions from then on, and no command mends that.
+editions from then on, and no command mends that. The same holds if each copy is ahead in another shard. Raising `epoch` by hand used to, so **this is a loss**, accepted because that edit can erase a shard.
+A safe cure would ask the acceptors for their epochs first.
+
+The seal has two more gaps. Tables that an earlier build moved have none, so the tools now refuse such a cluster. And tables of epoch 0 need none: an edit that every keeper is restarted with gets sealed, though no acceptor takes it.

@@ -1,49 +1,55 @@
-//! [`Contents`] is what a folder holds, once its ledger and its log are made to agree.
+//! [`Contents`] is what a folder holds, once its hard state and its log are made to agree.
 
 use std::sync::Arc;
 
 use paxos::acceptor::Seat;
-use paxos::{Ledger, Slot, Tag};
+use paxos::{HardState, Slot, Tag};
 use segments::{Disk, Reader};
 
 use crate::entry::Entry;
-use crate::ledger_file::Copies;
-use crate::{Error, Result, Shelf};
+use crate::hard_state_file::Copies;
+use crate::{Error, Result, ShareReader};
 
 pub struct Contents {
     pub seat: Seat,
-    pub ledger: Ledger,
-    /// The ledger's dealings below this slot are known to be committed.
+    pub hard_state: HardState,
+    /// The hard state's dealings below this slot are known to be committed.
     pub committed: Slot,
     /// Reads the shares.
-    pub shelf: Shelf,
+    pub share_reader: ShareReader,
 }
 
 impl Contents {
     /// Reads a folder as its acceptor would on starting, and changes nothing.
     pub fn read(disk: Arc<dyn Disk>) -> Result<Self> {
-        let (seat, ledger) = Copies::read(&*disk)?.newest().cloned().ok_or(Error::NoLedger)?;
-        Self::reconcile(seat, ledger, Reader::open(disk)?)
+        let (seat, hard_state) =
+            Copies::read(&*disk)?.newest().cloned().ok_or(Error::NoHardState)?;
+        Self::reconcile(seat, hard_state, Reader::open(disk)?)
     }
 
-    /// The ledger is written before the first share of each run and not after, so a crash can
+    /// The hard state is written before the first share of each run and not after, so a crash can
     /// leave it ahead of the log, and it is usually far behind.
-    pub(crate) fn reconcile(seat: Seat, mut ledger: Ledger, log: Reader) -> Result<Self> {
-        let last = last_entry(&log, ledger.chain().start())?.filter(|it| seat.owns(&it.share));
+    pub(crate) fn reconcile(seat: Seat, mut hard_state: HardState, log: Reader) -> Result<Self> {
+        let last = last_entry(&log, hard_state.chain().start())?.filter(|it| seat.owns(&it.share));
 
-        // Up to its own end, the ledger vouches even for shares that no longer read back.
-        let vouched_end = ledger.chain().end().min(Slot(log.span().end));
+        // Up to its own end, the hard state vouches even for shares that no longer read back.
+        let vouched_end = hard_state.chain().end().min(Slot(log.span().end));
         let vouched = vouched_end.0.checked_sub(1).map(Slot).and_then(|slot| {
-            Some(Tag { slot, dealing: ledger.chain().dealing(slot)?, ..Tag::default() })
+            Some(Tag { slot, dealing: hard_state.chain().dealing(slot)?, ..Tag::default() })
         });
         let beyond = last.as_ref().map(|it| it.share.tag).filter(|tag| tag.slot >= vouched_end);
-        ledger.fit_to_log(beyond.or(vouched).as_ref());
+        hard_state.fit_to_log(beyond.or(vouched).as_ref());
 
-        let chain = ledger.chain();
+        let chain = hard_state.chain();
         let last = last.filter(|it| chain.dealing(it.share.tag.slot) == Some(it.share.tag.dealing));
         let committed = last.map_or(chain.start(), |entry| entry.committed);
         let committed = committed.clamp(chain.start(), chain.end());
-        Ok(Self { seat, committed, shelf: Shelf::new(seat, chain.clone(), log), ledger })
+        Ok(Self {
+            seat,
+            committed,
+            share_reader: ShareReader::new(seat, chain.clone(), log),
+            hard_state,
+        })
     }
 }
 

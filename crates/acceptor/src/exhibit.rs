@@ -4,15 +4,15 @@
 use std::path::Path;
 
 use bytes::Bytes;
-use paxos::Ledger;
+use paxos::HardState;
 use paxos::acceptor::Seat;
 use segments::PieceKind;
 
 use crate::entry::Entry;
-use crate::{Result, ledger_file};
+use crate::{Result, hard_state_file};
 
 pub enum Exhibit {
-    Ledger(Seat, Ledger),
+    HardState(Seat, HardState),
     /// `synced` is how far the log had been flushed when this was written.
     Share {
         entry: Entry,
@@ -26,10 +26,10 @@ pub enum Exhibit {
 
 /// Each comes with its length in the file, and the lengths add up to the file's.
 pub fn exhibits(file: Bytes) -> Result<Vec<(usize, Exhibit)>> {
-    if let Some((length, seat, ledger)) = ledger_file::decode(file.clone())? {
+    if let Some((length, seat, hard_state)) = hard_state_file::decode(file.clone())? {
         let rest = file.slice(length..);
         return Ok(vec![
-            (length, Exhibit::Ledger(seat, ledger)),
+            (length, Exhibit::HardState(seat, hard_state)),
             (rest.len(), Exhibit::Other(rest)),
         ]);
     }
@@ -51,6 +51,6 @@ pub fn exhibits(file: Bytes) -> Result<Vec<(usize, Exhibit)>> {
 
 /// Whether an acceptor gives files such names.
 pub fn is_own_file(path: &Path) -> bool {
-    ledger_file::NAMES.iter().any(|name| path.ends_with(name))
+    hard_state_file::NAMES.iter().any(|name| path.ends_with(name))
         || path.extension().is_some_and(|it| it == "segment" || it == "spare")
 }

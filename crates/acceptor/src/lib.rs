@@ -5,15 +5,15 @@
 //! rebuilds records.
 //!
 //! No reply leaves before the writes that it depends on are synced. The disk is not trusted
-//! beyond that: a share is handed out only if it is intact, ours, and the one that the ledger
+//! beyond that: a share is handed out only if it is intact, ours, and the one that the hard state
 //! names. Any other is reported as damaged, for the leader to deal again.
 
 mod contents;
 mod entry;
 mod exhibit;
-mod ledger_file;
+mod hard_state_file;
 mod server;
-mod shelf;
+mod share_reader;
 mod status;
 mod storage;
 mod workers;
@@ -26,7 +26,7 @@ pub use contents::Contents;
 pub use entry::Entry;
 pub use exhibit::{Exhibit, exhibits, is_own_file};
 pub use server::{Running, start};
-pub use shelf::Shelf;
+pub use share_reader::ShareReader;
 pub use status::{State, Status};
 pub use storage::{Options, Storage};
 
@@ -36,10 +36,10 @@ pub type Result<T> = std::result::Result<T, Error>;
 pub enum Error {
     #[error("the folder holds {}, but this node keeps {}", describe(found), describe(expected))]
     WrongSeat { found: Seat, expected: Seat },
-    #[error("the ledger has format version {0}, which this version of blindlog does not read")]
+    #[error("the hard state has format version {0}, which this version of blindlog does not read")]
     Version(u32),
-    #[error("the folder holds no readable ledger")]
-    NoLedger,
+    #[error("the folder holds no readable hard state")]
+    NoHardState,
     #[error(transparent)]
     Disk(#[from] segments::Error),
 }

@@ -3,7 +3,7 @@
 //!
 //! ```text
 //! request -> rules -+-> reply                          Probe, Confirm, refusals
-//!                   +-> writer -+-> reply              Prepare, Accept, Mend
+//!                   +-> writer -+-> reply              Prepare, Accept, Repair
 //!                               +-> fetcher -> reply   Fetch, after the writes before it
 //!                       scrubber
 //! ```
@@ -27,7 +27,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::status::{State, Status};
 use crate::workers::{self, Job};
-use crate::{Options, Shelf, Storage};
+use crate::{Options, ShareReader, Storage};
 
 /// A leader keeps at most 32 MiB in flight, but each new session may add as much again.
 const QUEUE_BYTES_MAX: u64 = 128 << 20;
@@ -38,7 +38,7 @@ const FETCHES_MAX: usize = 8;
 struct Server {
     rules: Mutex<Acceptor>,
     started: Instant,
-    shelf: Shelf,
+    share_reader: ShareReader,
     writer: mpsc::Sender<Job>,
     queued_bytes: Arc<AtomicU64>,
 }
@@ -130,12 +130,12 @@ impl Landlord for Host {
             quota_bytes: tuning.quota_bytes,
         };
         let disk = Arc::new(RealDisk::open(&folder)?);
-        let (storage, ledger, committed) =
+        let (storage, hard_state, committed) =
             tokio::task::spawn_blocking(move || Storage::open(disk, seat, options))
                 .await?
                 .with_context(|| format!("cannot start from {}", folder.display()))?;
-        let shelf = storage.shelf().clone();
-        let slots = shelf.span().end - shelf.span().start;
+        let share_reader = storage.share_reader().clone();
+        let slots = share_reader.span().end - share_reader.span().start;
         tracing::info!("{} starts unproven, holding {slots} slots", node.name);
 
         let spawn = |name: &str, work: Box<dyn FnOnce() -> crate::Result<()> + Send>| {
@@ -150,7 +150,7 @@ impl Landlord for Host {
         let (writer, jobs) = mpsc::channel();
         let (fetcher, fetches) = mpsc::sync_channel(FETCHES_MAX);
         let (scrubbing, stopped) = mpsc::channel();
-        let (to_fetch, to_scrub) = (shelf.clone(), shelf.clone());
+        let (to_fetch, to_scrub) = (share_reader.clone(), share_reader.clone());
         let threads = vec![
             spawn("writer", Box::new(move || workers::write(storage, jobs, fetcher)))?,
             spawn("fetcher", Box::new(move || workers::fetch(to_fetch, fetches)))?,
@@ -158,10 +158,11 @@ impl Landlord for Host {
         ];
 
         let incarnation = Incarnation(rand::random());
-        let rules = Mutex::new(Acceptor::new(seat, incarnation, ledger, committed, Duration::ZERO));
+        let rules =
+            Mutex::new(Acceptor::new(seat, incarnation, hard_state, committed, Duration::ZERO));
         let started = Instant::now();
         let server =
-            Arc::new(Server { rules, started, shelf, writer, queued_bytes: Arc::default() });
+            Arc::new(Server { rules, started, share_reader, writer, queued_bytes: Arc::default() });
         self.servers.lock().insert(shard, server.clone());
         let service =
             self.listener.serve(shard, move |_, request, replies| server.handle(request, replies));
@@ -185,8 +186,8 @@ impl Server {
         {
             return;
         }
-        self.shelf.shed_shares_if_full(&mut request, queued_bytes);
-        rules.set_disk_health(self.shelf.health());
+        self.share_reader.shed_shares_if_full(&mut request, queued_bytes);
+        rules.set_disk_health(self.share_reader.health());
         let was_proven = rules.is_proven();
         match rules.handle(request, self.started.elapsed()) {
             Effect::Send(reply) => replies.send(reply),
@@ -195,21 +196,21 @@ impl Server {
             effect => drop(self.writer.send(Job::new(effect, replies.clone(), &self.queued_bytes))),
         }
         if rules.is_proven() && !was_proven {
-            tracing::info!("caught up, and voting from ballot {}", rules.ledger().promised());
+            tracing::info!("caught up, and voting from ballot {}", rules.hard_state().promised());
         }
     }
 
     fn status(&self) -> Status {
         let rules = self.rules.lock();
-        let span = self.shelf.span();
+        let span = self.share_reader.span();
         Status {
             state: if rules.is_proven() { State::Voting } else { State::CatchingUp },
             start: span.start,
             end: span.end,
-            promised: rules.ledger().promised().number,
-            damaged_slots: self.shelf.damaged_slots(),
-            disk_bytes: self.shelf.bytes_on_disk(),
-            low_on_space: self.shelf.health().low_on_space,
+            promised: rules.hard_state().promised().number,
+            damaged_slots: self.share_reader.damaged_slots(),
+            disk_bytes: self.share_reader.bytes_on_disk(),
+            low_on_space: self.share_reader.health().low_on_space,
         }
     }
 }

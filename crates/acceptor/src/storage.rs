@@ -4,14 +4,14 @@
 use std::sync::Arc;
 
 use paxos::acceptor::{Effect, Seat, Write};
-use paxos::{Ledger, Reply, Share, Slot};
+use paxos::{HardState, Reply, Share, Slot};
 use segments::{Disk, Log, Reader};
 
 use crate::contents::{self, Contents};
 use crate::entry::Entry;
-use crate::ledger_file::{Copies, LedgerFile};
-use crate::shelf::Space;
-use crate::{Error, Result, Shelf};
+use crate::hard_state_file::{Copies, HardStateFile};
+use crate::share_reader::Space;
+use crate::{Error, Result, ShareReader};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -26,41 +26,45 @@ pub struct Options {
 pub struct Storage {
     disk: Arc<dyn Disk>,
     options: Options,
-    ledger_file: LedgerFile,
+    hard_state_file: HardStateFile,
     log: Log,
-    shelf: Shelf,
+    share_reader: ShareReader,
 }
 
 impl Storage {
-    /// Also returns the ledger and the commit point for [`paxos::Acceptor::new`], both durable.
-    pub fn open(disk: Arc<dyn Disk>, seat: Seat, options: Options) -> Result<(Self, Ledger, Slot)> {
+    /// Also returns the hard state and the commit point for [`paxos::Acceptor::new`], both durable.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        seat: Seat,
+        options: Options,
+    ) -> Result<(Self, HardState, Slot)> {
         let copies = Copies::read(&*disk)?;
-        let ledger = match copies.newest() {
-            Some((found, ledger)) => check_seat(*found, seat).map(|()| ledger.clone())?,
-            None => check_orphans(&disk, seat).map(|()| Ledger::default())?,
+        let hard_state = match copies.newest() {
+            Some((found, hard_state)) => check_seat(*found, seat).map(|()| hard_state.clone())?,
+            None => check_orphans(&disk, seat).map(|()| HardState::default())?,
         };
         if copies.intact() == 1 {
-            tracing::warn!("one copy of the ledger is damaged, and is restored from the other");
+            tracing::warn!("one copy of the hard state is damaged, and is restored from the other");
         }
         let segment_bytes = options.segment_bytes;
         let mut log = Log::open(disk.clone(), segments::Options { segment_bytes })?;
-        let Contents { ledger, committed, shelf, .. } =
-            Contents::reconcile(seat, ledger, log.reader())?;
+        let Contents { hard_state, committed, share_reader, .. } =
+            Contents::reconcile(seat, hard_state, log.reader())?;
 
-        // The log is cut first: the ledger must never be found with shares that it has disowned.
-        let chain = ledger.chain();
+        // The log is cut first: the hard state must never be found with shares that it has disowned.
+        let chain = hard_state.chain();
         log.expect_from(chain.start().0);
         log.truncate(chain.end().0)?;
-        let ledger_file = LedgerFile::create(&*disk, &copies, seat, &ledger)?;
+        let hard_state_file = HardStateFile::create(&*disk, &copies, seat, &hard_state)?;
         log.trim(chain.start().0)?;
-        log.damage_at_open().into_iter().for_each(|entries| shelf.note_damaged(entries));
-        let storage = Self { disk, options, ledger_file, log, shelf };
+        log.damage_at_open().into_iter().for_each(|entries| share_reader.note_damaged(entries));
+        let storage = Self { disk, options, hard_state_file, log, share_reader };
         storage.measure_space()?;
-        Ok((storage, ledger, committed))
+        Ok((storage, hard_state, committed))
     }
 
-    pub fn shelf(&self) -> &Shelf {
-        &self.shelf
+    pub fn share_reader(&self) -> &ShareReader {
+        &self.share_reader
     }
 
     /// Carries out `effects` in order, with as few syncs as they allow, and returns the replies
@@ -79,10 +83,10 @@ impl Storage {
                 }
                 Effect::ReadThenSend { session, slots } => {
                     self.log.sync()?;
-                    Reply::Fetched(session, self.shelf.fetch(slots)?)
+                    Reply::Fetched(session, self.share_reader.fetch(slots)?)
                 }
-                Effect::Mend(shares) => {
-                    self.mend(shares)?;
+                Effect::Repair(shares) => {
+                    self.repair(shares)?;
                     continue;
                 }
             };
@@ -94,9 +98,9 @@ impl Storage {
         Ok(replies)
     }
 
-    /// Restores a damaged copy of the ledger, which an idle acceptor would never write again.
-    pub fn scrub_ledger(&mut self) -> Result<()> {
-        self.ledger_file.scrub(&*self.disk)
+    /// Restores a damaged copy of the hard state, which an idle acceptor would never write again.
+    pub fn scrub_hard_state(&mut self) -> Result<()> {
+        self.hard_state_file.scrub(&*self.disk)
     }
 
     /// See [`Log::purge`].
@@ -107,17 +111,17 @@ impl Storage {
     fn write(&mut self, write: Write) -> Result<()> {
         match write {
             Write::Truncate(from) => {
-                self.shelf.change_chain(|chain| chain.truncate(from));
+                self.share_reader.change_chain(|chain| chain.truncate(from));
                 self.log.truncate(from.0)?;
             }
-            Write::Ledger(ledger) => {
+            Write::HardState(hard_state) => {
                 self.log.sync()?;
-                self.ledger_file.save(&ledger)?;
-                self.shelf.change_chain(|chain| chain.clone_from(ledger.chain()));
-                self.log.trim(ledger.chain().start().0)?;
+                self.hard_state_file.save(&hard_state)?;
+                self.share_reader.change_chain(|chain| chain.clone_from(hard_state.chain()));
+                self.log.trim(hard_state.chain().start().0)?;
             }
             Write::Append { shares, committed } => {
-                self.shelf.change_chain(|chain| {
+                self.share_reader.change_chain(|chain| {
                     let end = chain.end();
                     let tags = shares.iter().map(|share| &share.tag);
                     tags.filter(|tag| tag.slot >= end).for_each(|tag| chain.push(tag));
@@ -131,17 +135,17 @@ impl Storage {
         Ok(())
     }
 
-    fn mend(&mut self, mut shares: Vec<Share>) -> Result<()> {
-        shares.retain(|share| self.shelf.is_mended_by(share));
+    fn repair(&mut self, mut shares: Vec<Share>) -> Result<()> {
+        shares.retain(|share| self.share_reader.is_repaired_by(share));
         for run in shares.chunk_by(|a, b| a.tag.slot + 1 == b.tag.slot) {
             let first = run[0].tag.slot;
             let encode =
                 |share: &Share| wire::encode(Entry { share: share.clone(), committed: Slot(0) });
-            self.log.mend(first.0, &run.iter().map(encode).collect::<Vec<_>>())?;
-            self.shelf.note_mended(first..first + run.len() as u64);
+            self.log.repair(first.0, &run.iter().map(encode).collect::<Vec<_>>())?;
+            self.share_reader.note_repaired(first..first + run.len() as u64);
         }
-        if !shares.is_empty() && self.shelf.damaged_slots() == 0 {
-            tracing::info!("every share known to be damaged has been mended");
+        if !shares.is_empty() && self.share_reader.damaged_slots() == 0 {
+            tracing::info!("every share known to be damaged has been repaired");
         }
         Ok(())
     }
@@ -149,11 +153,11 @@ impl Storage {
     fn measure_space(&self) -> Result<()> {
         let Options { reserve_bytes, quota_bytes, .. } = self.options;
         let size_bytes = quota_bytes.unwrap_or(u64::MAX).saturating_add(reserve_bytes);
-        let unused_bytes = size_bytes.saturating_sub(self.shelf.bytes_on_disk());
+        let unused_bytes = size_bytes.saturating_sub(self.share_reader.bytes_on_disk());
         let free_bytes = self.disk.free_bytes()?.min(unused_bytes);
         let is_low = free_bytes < reserve_bytes;
         let room_bytes = free_bytes.saturating_sub(reserve_bytes / 8);
-        match (self.shelf.set_space(Space { is_low, room_bytes }).is_low, is_low) {
+        match (self.share_reader.set_space(Space { is_low, room_bytes }).is_low, is_low) {
             (false, true) => tracing::warn!("low on space: {free_bytes} bytes are left"),
             (true, false) => tracing::info!("no longer low on space"),
             _ => {}
@@ -171,13 +175,13 @@ fn check_seat(found: Seat, expected: Seat) -> Result<()> {
     if found == expected { Ok(()) } else { Err(Error::WrongSeat { found, expected }) }
 }
 
-/// Shares without a ledger are about to be dropped, so they had better be ours.
+/// Shares without a hard state are about to be dropped, so they had better be ours.
 fn check_orphans(disk: &Arc<dyn Disk>, seat: Seat) -> Result<()> {
     let last = contents::last_entry(&Reader::open(disk.clone())?, Slot(0))?;
     if let Some(Entry { share: Share { tag, number, .. }, .. }) = last {
         check_seat(Seat { cluster: tag.cluster, shard: tag.shard, number }, seat)?;
         tracing::error!(
-            "both copies of the ledger are lost, and shares without it are no votes: \
+            "both copies of the hard state are lost, and shares without it are no votes: \
              starting empty, to be caught up by the leader"
         );
     }

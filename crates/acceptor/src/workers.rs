@@ -10,8 +10,8 @@ use config::Tuning;
 use paxos::acceptor::{Effect, Write};
 use paxos::{Reply, Session, Slot};
 
-use crate::shelf::stored_bytes;
-use crate::{Result, Shelf, Storage};
+use crate::share_reader::stored_bytes;
+use crate::{Result, ShareReader, Storage};
 
 /// A backlog is acknowledged in steps of this size, which a disk writes in a few milliseconds.
 const GROUP_BYTES_MAX: u64 = 8 << 20;
@@ -25,8 +25,8 @@ const TICK: Duration = Duration::from_millis(100);
 /// How long the trim point must have stood still before trimmed shares are purged.
 const PURGE_AFTER: Duration = Duration::from_secs(10);
 
-/// The ledger is two small reads, but only the writer can tell what they should hold.
-const LEDGER_SCRUB_INTERVAL: Duration = Duration::from_secs(30);
+/// The hard state is two small reads, but only the writer can tell what they should hold.
+const HARD_STATE_SCRUB_INTERVAL: Duration = Duration::from_secs(30);
 
 const SCRUB_STEP_BYTES: usize = 1 << 20;
 
@@ -52,12 +52,12 @@ impl Job {
     pub fn new(effect: Effect, replies: net::Sender<Reply>, queued_bytes: &Arc<AtomicU64>) -> Self {
         let appended = |write: &Write| match write {
             Write::Append { shares, .. } => stored_bytes(shares),
-            Write::Truncate(_) | Write::Ledger(_) => 0,
+            Write::Truncate(_) | Write::HardState(_) => 0,
         };
         let bytes = JOB_BYTES
             + match &effect {
                 Effect::SyncThenSend { writes, .. } => writes.iter().map(appended).sum(),
-                Effect::Mend(shares) => stored_bytes(shares),
+                Effect::Repair(shares) => stored_bytes(shares),
                 Effect::Send(_) | Effect::ReadThenSend { .. } => 0,
             };
         queued_bytes.fetch_add(bytes, Ordering::Relaxed);
@@ -73,9 +73,9 @@ impl Drop for Weight {
 
 /// Group commit: whatever arrived during one sync shares the next.
 pub fn write(mut storage: Storage, jobs: Receiver<Job>, fetcher: SyncSender<Fetch>) -> Result<()> {
-    let mut trim_point = storage.shelf().span().start;
+    let mut trim_point = storage.share_reader().span().start;
     let mut purge_at = Instant::now() + PURGE_AFTER;
-    let mut scrub_at = Instant::now() + LEDGER_SCRUB_INTERVAL;
+    let mut scrub_at = Instant::now() + HARD_STATE_SCRUB_INTERVAL;
     while let Some(group) = next_group(&jobs) {
         let (mut effects, mut fetches, mut weights) = (Vec::new(), Vec::new(), Vec::new());
         for Job { effect, replies, weight } in group {
@@ -93,7 +93,7 @@ pub fn write(mut storage: Storage, jobs: Receiver<Job>, fetcher: SyncSender<Fetc
         // One too many is lost, like any message.
         fetches.into_iter().for_each(|fetch| drop(fetcher.try_send(fetch)));
 
-        let (now, start) = (Instant::now(), storage.shelf().span().start);
+        let (now, start) = (Instant::now(), storage.share_reader().span().start);
         if start != trim_point {
             (trim_point, purge_at) = (start, now + PURGE_AFTER);
         } else if now >= purge_at {
@@ -101,38 +101,38 @@ pub fn write(mut storage: Storage, jobs: Receiver<Job>, fetcher: SyncSender<Fetc
             purge_at = now + TICK;
         }
         if now >= scrub_at {
-            storage.scrub_ledger()?;
-            scrub_at = now + LEDGER_SCRUB_INTERVAL;
+            storage.scrub_hard_state()?;
+            scrub_at = now + HARD_STATE_SCRUB_INTERVAL;
         }
     }
     Ok(())
 }
 
-pub fn fetch(shelf: Shelf, fetches: Receiver<Fetch>) -> Result<()> {
+pub fn fetch(share_reader: ShareReader, fetches: Receiver<Fetch>) -> Result<()> {
     for Fetch { session, slots, replies } in fetches {
-        let damaged_before = shelf.damaged_slots();
-        replies.send(Reply::Fetched(session, shelf.fetch(slots)?));
-        report_damage(&shelf, damaged_before);
+        let damaged_before = share_reader.damaged_slots();
+        replies.send(Reply::Fetched(session, share_reader.fetch(slots)?));
+        report_damage(&share_reader, damaged_before);
     }
     Ok(())
 }
 
 /// Reads the whole log back, again and again. The first pass starts at once.
-pub fn scrub(shelf: Shelf, tuning: &Tuning, stopped: Receiver<()>) -> Result<()> {
+pub fn scrub(share_reader: ShareReader, tuning: &Tuning, stopped: Receiver<()>) -> Result<()> {
     let pace = SCRUB_STEP_BYTES as f64 / tuning.scrub_bytes_per_second as f64;
-    let mut pass = shelf.span();
-    report_damage(&shelf, 0);
+    let mut pass = share_reader.span();
+    report_damage(&share_reader, 0);
     loop {
-        let damaged_before = shelf.damaged_slots();
-        pass.start = shelf.scrub(pass.clone(), SCRUB_STEP_BYTES)?;
-        report_damage(&shelf, damaged_before);
+        let damaged_before = share_reader.damaged_slots();
+        pass.start = share_reader.scrub(pass.clone(), SCRUB_STEP_BYTES)?;
+        report_damage(&share_reader, damaged_before);
         let pause =
             if pass.is_empty() { tuning.scrub_interval } else { Duration::from_secs_f64(pace) };
         if stopped.recv_timeout(pause) != Err(RecvTimeoutError::Timeout) {
             return Ok(());
         }
         if pass.is_empty() {
-            pass = shelf.span();
+            pass = share_reader.span();
         }
     }
 }
@@ -155,8 +155,8 @@ fn next_group(jobs: &Receiver<Job>) -> Option<Vec<Job>> {
     Some(group)
 }
 
-fn report_damage(shelf: &Shelf, damaged_before: u64) {
-    let damaged = shelf.damaged_slots();
+fn report_damage(share_reader: &ShareReader, damaged_before: u64) {
+    let damaged = share_reader.damaged_slots();
     if damaged > damaged_before {
         tracing::warn!(
             "the shares of {damaged} slots are damaged; the leader will send them again"

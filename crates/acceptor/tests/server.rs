@@ -21,7 +21,7 @@ fn share(slot: u64) -> Share {
 }
 
 #[tokio::test]
-async fn an_acceptor_votes_serves_its_shares_and_has_rot_mended() {
+async fn an_acceptor_votes_serves_its_shares_and_has_rot_repaired() {
     let folder = tempfile::tempdir().unwrap();
     let dev = DevCluster { id: ClusterId(5), base_port: 21000, sharing: Sharing::Ssms, wan: false };
     // A loopback address of its own keeps this run clear of any other, whatever their ports.
@@ -68,7 +68,7 @@ async fn lead(cluster: &Cluster) {
             shares: vec![share],
             committed: first,
             trim: Slot(0),
-            veterans: paxos::Roster::default(),
+            veterans: paxos::AcceptorSet::default(),
         };
         link.send(Request::Accept(session, accept));
     }
@@ -88,7 +88,7 @@ async fn lead(cluster: &Cluster) {
             break assert_eq!(*slots, Slot(1)..Slot(2));
         }
     }
-    link.send(Request::Mend(session, vec![share(1)]));
+    link.send(Request::Repair(session, vec![share(1)]));
 
     let mut next = Slot(0);
     while next < Slot(SLOTS) {

@@ -15,7 +15,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use config::Cluster;
 
-/// Raised whenever anything that a node stores changes its format: segments, ledger and shares,
+/// Raised whenever anything that a node stores changes its format: segments, hard state and shares,
 /// a keeper's entries, batches and rows, or its index, by a new release of that library too.
 const DATA_FORMAT: &str = "v1";
 const EXTENSION: &str = ".stamp";

@@ -9,7 +9,7 @@ use toml::{Spanned, Value};
 
 use crate::Violation;
 
-/// A broken rule, and where to mend it. Something that is missing may have no line.
+/// A broken rule, and where to repair it. Something that is missing may have no line.
 #[derive(Debug)]
 pub struct Finding {
     pub violation: Violation,

@@ -28,33 +28,33 @@ pub const REQUESTS: Target = Target {
             }
         }
         let again = Node::start(disk, NUMBER).unwrap();
-        assert_eq!(again.rules.ledger(), node.rules.ledger());
+        assert_eq!(again.rules.hard_state(), node.rules.hard_state());
         well_formed
     },
 };
 
-/// The input is what the ledger file's checksum covers, and then each entry of the log.
+/// The input is what the hard state file's checksum covers, and then each entry of the log.
 pub const FOLDER: Target = Target {
     name: "acceptor-folder",
     seeds: || {
         let disk = Arc::new(MemoryDisk::new());
         let mut node = Node::start(disk.clone(), NUMBER).unwrap();
         script().into_iter().take(3).for_each(|request| drop(node.ask(request)));
-        let ledger = contents(&*disk, "ledger.a");
-        let length = u32::from_le_bytes(ledger[4..8].try_into().unwrap()) as usize;
-        vec![join([ledger[8..8 + length].to_vec()].into_iter().chain(log_on(disk)))]
+        let hard_state = contents(&*disk, "ledger.a");
+        let length = u32::from_le_bytes(hard_state[4..8].try_into().unwrap()) as usize;
+        vec![join([hard_state[8..8 + length].to_vec()].into_iter().chain(log_on(disk)))]
     },
     feed: |input| {
         let pieces = split(input);
-        let (ledger, disk) = (&pieces[0], disk_with_log(&pieces[1..]));
-        let head = [crc32fast::hash(ledger), ledger.len() as u32].map(u32::to_le_bytes);
-        let checked = [head.as_flattened(), ledger].concat();
-        for (name, content) in [("ledger.a", checked), ("ledger.b", ledger.to_vec())] {
+        let (hard_state, disk) = (&pieces[0], disk_with_log(&pieces[1..]));
+        let head = [crc32fast::hash(hard_state), hard_state.len() as u32].map(u32::to_le_bytes);
+        let checked = [head.as_flattened(), hard_state].concat();
+        for (name, content) in [("ledger.a", checked), ("ledger.b", hard_state.to_vec())] {
             disk.open_to_write(name).unwrap();
             disk.edit(name, |bytes| *bytes = content);
         }
         let Ok(mut node) = Node::start(disk, NUMBER) else { return false };
-        let held = node.storage.shelf().fetch(Slot(0)..Slot(u64::MAX)).unwrap();
+        let held = node.storage.share_reader().fetch(Slot(0)..Slot(u64::MAX)).unwrap();
         script().into_iter().for_each(|request| drop(node.ask(request)));
         !held.shares.is_empty()
     },
@@ -71,19 +71,20 @@ impl Node {
         let options =
             acceptor::Options { segment_bytes: 1024, reserve_bytes: 1, quota_bytes: None };
         let (seat, now) = (fixture::seat(number), Duration::ZERO);
-        let (storage, ledger, committed) = Storage::open(disk, seat, options)?;
+        let (storage, hard_state, committed) = Storage::open(disk, seat, options)?;
         Ok(Self {
-            rules: Acceptor::new(seat, Incarnation(1), ledger, committed, now),
+            rules: Acceptor::new(seat, Incarnation(1), hard_state, committed, now),
             storage,
             now,
         })
     }
 
     pub fn ask(&mut self, mut request: Request) -> Option<Reply> {
-        if let Request::Accept(_, Accept { shares, .. }) | Request::Mend(_, shares) = &mut request {
+        if let Request::Accept(_, Accept { shares, .. }) | Request::Repair(_, shares) = &mut request
+        {
             right_checksums(shares);
         }
-        self.rules.set_disk_health(self.storage.shelf().health());
+        self.rules.set_disk_health(self.storage.share_reader().health());
         let effect = self.rules.handle(request, self.now);
         self.storage.carry_out([((), effect)]).unwrap().pop().map(|((), reply)| reply)
     }
@@ -127,6 +128,6 @@ fn script() -> Vec<Request> {
         prepare(2),
         Request::Fetch(session(2), Slot(0)..Slot(4)),
         Request::Accept(session(2), later.clone()),
-        Request::Mend(session(2), later.shares),
+        Request::Repair(session(2), later.shares),
     ]
 }

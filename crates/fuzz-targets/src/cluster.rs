@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use keeper::messages::{Beacon, Feed, Follow, Lead, Message, Outcome, ReadPoint, Write};
-use keeper::{Input, Keeper, Output, Settings, Ticket};
+use keeper::messages::{Feed, Follow, Heartbeat, Lead, Message, Outcome, ReadIndex, Write};
+use keeper::{Input, Keeper, Output, RequestId, Settings};
 use paxos::{AcceptorId, Ballot, DealingId, KeeperId, Reply, Request, ShardId, Slot};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -60,27 +60,28 @@ pub const KEEPER_MESSAGES: Target = Target {
         scene.play(Some);
         let ballot = scene.ballot;
         let lead = Some(Lead { ballot: session(2).ballot, serving: true, closing: false });
-        let (ticket, committed) = (Ticket(1), Slot(1));
+        let (request_id, committed) = (RequestId(1), Slot(1));
         let script = [
-            Message::Beacon(Beacon {
+            Message::Heartbeat(Heartbeat {
                 lead,
                 committed,
                 eligible: true,
                 current: true,
-                ..Beacon::default()
+                ..Heartbeat::default()
             }),
             Message::Feed(Feed {
                 subscription: 1,
                 trim: Slot(0),
                 entries: vec![entry(0, 1, 0, b"")],
             }),
-            Message::ReadPoint(ReadPoint { ask: 1, committed, previous: Some(DealingId(1)) }),
-            Message::Outcomes(vec![(ticket, Outcome::Done("done".into()))]),
+            Message::ReadIndex(ReadIndex { ask: 1, committed, previous: Some(DealingId(1)) }),
+            Message::Outcomes(vec![(request_id, Outcome::Done("done".into()))]),
             Message::Follow(Follow { subscription: 1, received: Slot(0), applied: Slot(0) }),
-            Message::AskReadPoint { ask: 1 },
+            Message::AskReadIndex { ask: 1 },
             Message::TakeOver(Ballot::default()),
         ];
-        let submit = Message::Submit { ballot, writes: vec![Write { ticket, command: command() }] };
+        let submit =
+            Message::Submit { ballot, writes: vec![Write { request_id, command: command() }] };
         let script = script.into_iter().cycle().take(STEPS - 6).chain([submit]);
         vec![join(script.map(encode))]
     },
@@ -140,8 +141,8 @@ impl Scene {
         for step in 0..STEPS {
             self.now += STEP;
             if step % 8 == 0 {
-                self.keeper.handle(Input::Write(Ticket(step as u64 + 1), command()), self.now);
-                self.keeper.handle(Input::Read(Ticket(step as u64 + 2)), self.now);
+                self.keeper.handle(Input::Write(RequestId(step as u64 + 1), command()), self.now);
+                self.keeper.handle(Input::Read(RequestId(step as u64 + 2)), self.now);
             }
             if let Some(message) = self.mail.pop_front() {
                 self.keeper.handle(Input::FromKeeper(KeeperId(1), message), self.now);

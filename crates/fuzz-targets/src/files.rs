@@ -57,7 +57,7 @@ fn use_log(disk: Arc<dyn Disk>) -> segments::Result<()> {
     let intact = found.iter().all(|found| matches!(found, segments::Found::Intact(..)));
     _ = reader.read_part(span.start, 1, 100);
     if let Some(damaged) = log.damage_at_open().first() {
-        log.mend(damaged.start, &[vec!["mended".into()]])?;
+        log.repair(damaged.start, &[vec!["repaired".into()]])?;
     }
     log.append(&[b"more"])?;
     log.trim(span.start + 1)?;

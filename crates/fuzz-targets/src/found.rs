@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use keeper::Ticket;
-use keeper::messages::{Beacon, Feed, Message, Write};
+use keeper::RequestId;
+use keeper::messages::{Feed, Heartbeat, Message, Write};
 use paxos::messages::{Accept, Probed};
 use paxos::{Ballot, Chain, Reply, Request, Slot};
 
@@ -32,7 +32,7 @@ fn a_trim_point_that_no_batch_vouches_for_erases_nothing() {
         scene.acceptors[HOSTILE.index()].ask(Request::Accept(session(2), lie));
         scene.play(Some);
         for honest in &scene.acceptors[1..] {
-            assert_eq!(honest.rules.ledger().chain().start(), Slot(0));
+            assert_eq!(honest.rules.hard_state().chain().start(), Slot(0));
         }
         assert!(!scene.wrote);
 
@@ -65,13 +65,13 @@ fn an_acceptor_refuses_a_slot_that_it_could_not_start_from() {
 fn a_write_submitted_to_a_candidate_does_not_stop_it() {
     let mut scene = Scene::new();
     scene.play(Some);
-    let writes = vec![Write { ticket: Ticket(1), command: Default::default() }];
+    let writes = vec![Write { request_id: RequestId(1), command: Default::default() }];
     let submit = Message::Submit { ballot: scene.ballot, writes };
     let mut scene = Scene::new();
     scene.mail = vec![submit; STEPS].into();
     // A commit point that is out of reach keeps it a candidate.
-    let beacon = Beacon { committed: Slot(9), ..Beacon::default() };
-    scene.mail.push_front(Message::Beacon(beacon));
+    let heartbeat = Heartbeat { committed: Slot(9), ..Heartbeat::default() };
+    scene.mail.push_front(Message::Heartbeat(heartbeat));
     scene.play(Some);
     assert!(!scene.wrote);
 }

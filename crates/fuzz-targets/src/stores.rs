@@ -9,7 +9,7 @@ use etcd_proto::*;
 use records::{Budget, Records, Request, Retention};
 use segments::MemoryDisk;
 use store::index::MemoryIndex;
-use store::{Applier, Draft, Executor, Folder, Index, Reader, Scribe, StateMachine, View, Work};
+use store::{Applier, Draft, Executor, Flusher, Folder, Index, Reader, StateMachine, View, Work};
 
 use crate::fixture::{disk_with_log, entry, log_on, store_options};
 use crate::{Target, join, split};
@@ -80,7 +80,7 @@ pub const COMMANDS: Target = Target {
 
 struct Store {
     applier: Applier,
-    scribe: Scribe,
+    flusher: Flusher,
     reader: Reader,
     disk: Arc<MemoryDisk>,
     index: Arc<MemoryIndex>,
@@ -89,8 +89,8 @@ struct Store {
 impl Store {
     fn open(disk: Arc<MemoryDisk>, index: Arc<MemoryIndex>) -> store::Result<Self> {
         let folder = Folder::new(disk.clone(), index.clone(), store_options());
-        let (applier, scribe, reader) = folder.open()?;
-        Ok(Self { applier, scribe, reader, disk, index })
+        let (applier, flusher, reader) = folder.open()?;
+        Ok(Self { applier, flusher, reader, disk, index })
     }
 
     fn empty() -> Self {
@@ -101,7 +101,7 @@ impl Store {
         let mut store = Self::empty();
         for request in script() {
             store.execute(records(), request.encode()).unwrap();
-            store.scribe.work().unwrap();
+            store.flusher.work().unwrap();
         }
         store
     }
@@ -148,8 +148,8 @@ impl Store {
         for _ in 0..3 {
             let slice = sifter.sift(&executor)?;
             self.run(&mut executor, vec![join([b"c".into(), b"head".into()]).into()], slice)?;
-            self.scribe.tick(Duration::from_secs(60));
-            self.scribe.work()?;
+            self.flusher.tick(Duration::from_secs(60));
+            self.flusher.work()?;
         }
         let snapshot = Self::open(self.disk, self.index)?.reader.snapshot();
         snapshot.scan(&[], None).try_for_each(|row| snapshot.body(&row?.1).map(drop))

@@ -10,25 +10,25 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use dealing::Entry;
-use paxos::{KeeperId, Outflow, Slot};
+use paxos::{Inflights, KeeperId, Slot};
 
 use crate::Settings;
-use crate::head_start::{HeadStart, Rescued};
 use crate::log::{Excerpt, Log, weight};
 use crate::messages::{Feed, Follow, Message};
 use crate::outbox::{Finished, Lane, Outbox, Output};
 use crate::pace::{Pace, allowance};
 use crate::peers::Peers;
+use crate::retained_log::{Rescued, RetainedLog};
 
 #[derive(Default)]
 pub(crate) struct Followers {
     each: BTreeMap<KeeperId, Follower>,
-    head_start: Option<HeadStart>,
+    retained_log: Option<RetainedLog>,
 }
 
 struct Follower {
     subscription: u64,
-    outflow: Outflow,
+    inflights: Inflights,
     heard_at: Duration,
     loading: bool,
     pace: Pace,
@@ -57,15 +57,15 @@ impl Followers {
     pub fn handle_follow(&mut self, from: KeeperId, follow: Follow, now: Duration) {
         match self.each.get_mut(&from) {
             Some(follower) if follower.subscription == follow.subscription => {
-                follower.outflow.acknowledge(follow.applied, now);
-                // A beacon from before it started over may have come late.
-                follower.outflow.resume_if_idle(follow.received);
+                follower.inflights.acknowledge(follow.applied, now);
+                // A heartbeat from before it started over may have come late.
+                follower.inflights.resume_if_idle(follow.received);
                 follower.heard_at = now;
             }
             _ => {
                 let follower = Follower {
                     subscription: follow.subscription,
-                    outflow: Outflow::new(follow.received),
+                    inflights: Inflights::new(follow.received),
                     heard_at: now,
                     loading: false,
                     pace: Pace::default(),
@@ -76,16 +76,16 @@ impl Followers {
         }
     }
 
-    /// From its beacon, since a follower may have turned to another keeper.
+    /// From its heartbeat, since a follower may have turned to another keeper.
     pub fn hear_of_commit(&mut self, from: KeeperId, committed: Slot) {
-        self.head_start.iter_mut().for_each(|head_start| head_start.hear(from, committed));
-        self.each.entry(from).and_modify(|follower| follower.outflow.skip_to(committed));
+        self.retained_log.iter_mut().for_each(|retained_log| retained_log.hear(from, committed));
+        self.each.entry(from).and_modify(|follower| follower.inflights.skip_to(committed));
     }
 
     pub fn poll(&mut self, log: &Log, settings: &Settings, now: Duration, out: &mut Outbox) {
-        self.head_start.take_if(|head_start| head_start.is_over(log, settings, now));
-        if let Some(head_start) = &mut self.head_start {
-            head_start.poll(log, settings, out);
+        self.retained_log.take_if(|retained_log| retained_log.is_over(log, settings, now));
+        if let Some(retained_log) = &mut self.retained_log {
+            retained_log.poll(log, settings, out);
         }
         let (trim, committed) = (self.trim(log), log.committed().end());
         let silence = settings.timing().silence;
@@ -96,22 +96,23 @@ impl Followers {
             if now - follower.heard_at > silence {
                 return true;
             }
-            if follower.outflow.next() < trim {
-                let head_start = self.head_start.get_or_insert_with(|| HeadStart::new(log));
-                let trim = head_start.grant(id, log, now + settings.timing().stall);
+            if follower.inflights.next() < trim {
+                let retained_log = self.retained_log.get_or_insert_with(|| RetainedLog::new(log));
+                let trim = retained_log.grant(id, log, now + settings.timing().stall);
                 out.send(id, Message::Feed(Feed { subscription, trim, entries: Vec::new() }));
                 return false;
             }
             while !follower.loading
-                && follower.outflow.has_room()
-                && follower.outflow.next() < committed
+                && follower.inflights.has_room()
+                && follower.inflights.next() < committed
             {
-                match log.excerpt(follower.outflow.next(), committed) {
+                match log.excerpt(follower.inflights.next(), committed) {
                     Excerpt::InMemory(entries) => follower.send(id, entries, trim, now, out),
                     _ if !follower.pace.permits(allowance) => break,
                     stored @ Excerpt::Stored { first, .. } => {
                         follower.loading = true;
-                        let older = self.head_start.as_ref().map_or(stored, |it| it.excerpt(first));
+                        let older =
+                            self.retained_log.as_ref().map_or(stored, |it| it.excerpt(first));
                         out.run(Lane::Any, move || {
                             let entries = older.load()?;
                             Ok(Finished::Feed(Loaded { follower: id, subscription, entries }))
@@ -121,7 +122,7 @@ impl Followers {
             }
             // If the last ones were lost, no later entry may come to show the gap.
             if let Some((entry, sent_at)) = &mut follower.last
-                && follower.outflow.stalled_for(now).min(now - *sent_at) > silence
+                && follower.inflights.stalled_for(now).min(now - *sent_at) > silence
             {
                 *sent_at = now;
                 let entries = vec![entry.clone()];
@@ -147,14 +148,14 @@ impl Followers {
         };
         follower.loading = false;
         follower.pace.spend(entries.iter().map(weight).sum(), allowance(log, settings, now));
-        if entries.first().is_some_and(|entry| entry.tag.slot == follower.outflow.next()) {
+        if entries.first().is_some_and(|entry| entry.tag.slot == follower.inflights.next()) {
             follower.send(id, entries, trim, now, out);
         }
     }
 
     pub fn keep(&mut self, rescued: Rescued) {
-        if let Some(head_start) = &mut self.head_start {
-            head_start.finish(rescued);
+        if let Some(retained_log) = &mut self.retained_log {
+            retained_log.finish(rescued);
         }
     }
 
@@ -165,7 +166,7 @@ impl Followers {
 
     /// The first slot that a follower can be given.
     fn trim(&self, log: &Log) -> Slot {
-        self.head_start.as_ref().map_or(log.committed().start(), HeadStart::start)
+        self.retained_log.as_ref().map_or(log.committed().start(), RetainedLog::start)
     }
 }
 
@@ -178,10 +179,10 @@ impl Follower {
         now: Duration,
         out: &mut Outbox,
     ) {
-        for entries in Outflow::parcels(entries, weight) {
-            let end = self.outflow.next() + entries.len() as u64;
+        for entries in Inflights::parcels(entries, weight) {
+            let end = self.inflights.next() + entries.len() as u64;
             self.last = entries.last().map(|entry| (entry.clone(), now));
-            self.outflow.sent(end, entries.iter().map(weight).sum(), now);
+            self.inflights.sent(end, entries.iter().map(weight).sum(), now);
             out.send(id, Message::Feed(Feed { subscription: self.subscription, trim, entries }));
         }
     }
@@ -258,13 +259,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_beacon_skips_what_a_follower_has_until_it_says_otherwise() {
+    fn a_heartbeat_skips_what_a_follower_has_until_it_says_otherwise() {
         let (mut followers, id) = (Followers::default(), KeeperId(1));
         let follow = || Follow { subscription: 7, received: Slot(10), applied: Slot(10) };
         followers.handle_follow(id, follow(), Duration::ZERO);
         followers.hear_of_commit(id, Slot(50));
-        assert_eq!(followers.each[&id].outflow.next(), Slot(50));
+        assert_eq!(followers.each[&id].inflights.next(), Slot(50));
         followers.handle_follow(id, follow(), Duration::ZERO);
-        assert_eq!(followers.each[&id].outflow.next(), Slot(10));
+        assert_eq!(followers.each[&id].inflights.next(), Slot(10));
     }
 }

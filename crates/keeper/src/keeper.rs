@@ -9,22 +9,22 @@ use bytes::Bytes;
 use paxos::{AcceptorId, Election, KeeperId, Reply, Slot};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use store::{Applier, Reader, Scribe};
+use store::{Applier, Flusher, Reader};
 
 use crate::Settings;
-use crate::desk::{Reads, Writes};
 use crate::feed::{Followers, Subscription};
 use crate::log::Log;
-use crate::messages::{Beacon, Lead, Message, Ticket, Write};
+use crate::messages::{Heartbeat, Lead, Message, RequestId, Write};
 use crate::outbox::{Done, Finished, Outbox, Output};
 use crate::peers::Peers;
+use crate::pending::{Reads, Writes};
 use crate::progress::Progress;
 use crate::term::{self, Context, Term};
 
 pub enum Input {
-    /// Tickets must rise, from a random start.
-    Write(Ticket, Bytes),
-    Read(Ticket),
+    /// Request ids must rise, from a random start.
+    Write(RequestId, Bytes),
+    Read(RequestId),
     FromAcceptor(AcceptorId, Reply),
     /// The connection to an acceptor broke, or was made anew.
     AcceptorReconnected(AcceptorId),
@@ -80,7 +80,7 @@ impl Keeper {
     /// dealings, so outside tests it must be seeded by the operating system.
     pub fn new(
         settings: Settings,
-        store: (Applier, Scribe, Reader),
+        store: (Applier, Flusher, Reader),
         mut rng: StdRng,
         now: Duration,
     ) -> Self {
@@ -107,17 +107,24 @@ impl Keeper {
 
     /// Follows [`Output::StartOver`]. Clients' writes never depended on the store, and go on
     /// waiting. Their reads did, and are forgotten with all else.
-    pub fn start_over(&mut self, store: (Applier, Scribe, Reader), now: Duration) {
+    pub fn start_over(&mut self, store: (Applier, Flusher, Reader), now: Duration) {
         let fresh = Self::new(self.settings.clone(), store, StdRng::from_rng(&mut self.rng), now);
         *self = Self { writes: std::mem::take(&mut self.writes), retired: self.retired, ..fresh };
     }
 
     pub fn handle(&mut self, input: Input, now: Duration) {
         match input {
-            Input::Write(ticket, command) => {
-                self.writes.arrive(Write { ticket, command }, &self.settings, now, &mut self.out);
+            Input::Write(request_id, command) => {
+                self.writes.arrive(
+                    Write { request_id, command },
+                    &self.settings,
+                    now,
+                    &mut self.out,
+                );
             }
-            Input::Read(ticket) => self.reads.arrive(ticket, &self.settings, now, &mut self.out),
+            Input::Read(request_id) => {
+                self.reads.arrive(request_id, &self.settings, now, &mut self.out)
+            }
             Input::FromAcceptor(from, Reply::Probed(probed)) => {
                 self.election.handle_probed(from, probed, now);
             }
@@ -164,12 +171,13 @@ impl Keeper {
         let is_relieved = self.peers.leader(now).is_some_and(|(id, _)| id != self.settings.id)
             && self.term.is_none()
             && self.followers.have_left(&self.settings, now);
-        self.retired && (is_relieved || self.peers.alive(now).all(|(_, beacon)| beacon.retired))
+        self.retired
+            && (is_relieved || self.peers.alive(now).all(|(_, heartbeat)| heartbeat.retired))
     }
 
     fn handle_message(&mut self, from: KeeperId, message: Message, now: Duration) {
         match (message, &mut self.term) {
-            (Message::Beacon(beacon), _) => self.handle_beacon(from, beacon, now),
+            (Message::Heartbeat(heartbeat), _) => self.handle_heartbeat(from, heartbeat, now),
             (Message::Submit { ballot, writes }, Some(term))
                 if term.lead() == Lead { ballot, serving: true, closing: false } =>
             {
@@ -179,12 +187,12 @@ impl Keeper {
                 term::hand_back(from, ballot, writes, &mut self.out);
             }
             (Message::Outcomes(outcomes), _) => {
-                for (ticket, outcome) in outcomes {
-                    self.writes.handle_outcome(ticket, outcome, &mut self.out);
+                for (request_id, outcome) in outcomes {
+                    self.writes.handle_outcome(request_id, outcome, &mut self.out);
                 }
             }
-            (Message::AskReadPoint { ask }, Some(term)) => term.handle_ask(from, ask),
-            (Message::ReadPoint(point), _) => self.reads.handle_read_point(point),
+            (Message::AskReadIndex { ask }, Some(term)) => term.handle_ask(from, ask),
+            (Message::ReadIndex(point), _) => self.reads.handle_read_index(point),
             (Message::Follow(follow), _) => self.followers.handle_follow(from, follow, now),
             (Message::Feed(feed), None) => {
                 self.subscription.handle_feed(feed, &mut self.log, now, &mut self.out);
@@ -197,20 +205,21 @@ impl Keeper {
                 self.election.saw(ballot);
                 self.campaign(now);
             }
-            (Message::AskReadPoint { .. }, None)
+            (Message::AskReadIndex { .. }, None)
             | (Message::Feed(_), Some(_))
             | (Message::TakeOver(_), _) => {}
         }
     }
 
-    fn handle_beacon(&mut self, from: KeeperId, beacon: Beacon, now: Duration) {
-        self.peers.hear(from, beacon, now);
-        self.followers.hear_of_commit(from, beacon.committed);
-        if let Some(lead) = beacon.lead.filter(|lead| lead.closing) {
+    fn handle_heartbeat(&mut self, from: KeeperId, heartbeat: Heartbeat, now: Duration) {
+        self.peers.hear(from, heartbeat, now);
+        self.followers.hear_of_commit(from, heartbeat.committed);
+        if let Some(lead) = heartbeat.lead.filter(|lead| lead.closing) {
             self.writes.close(lead.ballot);
         }
-        // A candidate's beacon gets here before the distant acceptors can have told us of it.
-        if let Some(lead) = beacon.lead.filter(|lead| lead.ballot > self.election.highest_ballot())
+        // A candidate's heartbeat gets here before the distant acceptors can have told us of it.
+        if let Some(lead) =
+            heartbeat.lead.filter(|lead| lead.ballot > self.election.highest_ballot())
         {
             self.election.saw(lead.ballot);
             self.abstain_until = now + self.settings.tuning.election_timeout / 2;
@@ -270,7 +279,7 @@ impl Keeper {
 
     fn announce(&mut self, now: Duration) {
         let leader = self.peers.leader(now);
-        let beacon = Beacon {
+        let heartbeat = Heartbeat {
             lead: self.term.as_ref().map(Term::lead),
             committed: self.log.committed().end(),
             committed_bytes: self.log.committed_bytes(),
@@ -283,19 +292,19 @@ impl Keeper {
         };
         // Writes wait for every step of a handover, so none is left for the next heartbeat.
         let is_closing = leader.is_some_and(|(_, lead)| lead.closing);
-        if self.peers.own_beacon().is_none_or(|(last, at)| {
-            (last.lead, last.retired) != (beacon.lead, beacon.retired)
-                || is_closing && last != beacon
+        if self.peers.own_heartbeat().is_none_or(|(last, at)| {
+            (last.lead, last.retired) != (heartbeat.lead, heartbeat.retired)
+                || is_closing && last != heartbeat
                 || now - at >= self.settings.timing().heartbeat
         }) {
             for id in self.settings.keeper_ids() {
-                self.out.send(id, Message::Beacon(beacon));
+                self.out.send(id, Message::Heartbeat(heartbeat));
             }
         }
     }
 }
 
-/// Where a store that has met `fault` starts over, if that would mend it.
+/// Where a store that has met `fault` starts over, if that would repair it.
 pub(crate) fn restart_point(fault: store::Error) -> store::Result<Slot> {
     let store::Error::Damaged(_) = fault else { return Err(fault) };
     tracing::error!(%fault, "the store is only a cache, and will be refilled");

@@ -9,22 +9,22 @@
 //!
 //! ```text
 //!  client ─▶ desk ─▶ (to the leader, which may be this keeper)
-//!                      term::intake ─▶ log ─▶ term::courier ─▶ acceptors
+//!                      term::proposer ─▶ log ─▶ term::replicator ─▶ acceptors
 //!                                       │ committed
 //!                                       ├─▶ store
 //!                                       └─▶ feed ─▶ standby ─▶ standby
 //! ```
 
-mod desk;
 mod feed;
-mod head_start;
 mod keeper;
 mod log;
 pub mod messages;
 mod outbox;
 mod pace;
 mod peers;
+mod pending;
 mod progress;
+mod retained_log;
 mod server;
 mod settings;
 pub mod site_key;
@@ -32,7 +32,7 @@ mod status;
 mod term;
 
 pub use keeper::{Input, Keeper};
-pub use messages::{Refusal, Ticket};
+pub use messages::{Refusal, RequestId};
 pub use outbox::{Done, Job, Lane, Output};
 pub use server::{Answerer, Applied, Handle, Host, start};
 pub use settings::Settings;

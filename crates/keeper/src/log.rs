@@ -13,18 +13,18 @@ use std::time::Duration;
 
 use dealing::Entry;
 use paxos::{Chain, Slot};
-use store::{Applier, Reader, Scribe, Snapshot};
+use store::{Applier, Flusher, Reader, Snapshot};
 
 use crate::messages::{MESSAGE_BYTES, fill};
 use crate::outbox::{self, Lane, Outbox};
 
 /// Applying pauses while the disk is this far behind: most of a second at peak.
 const UNWRITTEN_BYTES_MAX: u64 = 256 << 20;
-/// How often the scribe is told the time, by which it scrubs and checks for free space.
-const SCRIBE_TICK: Duration = Duration::from_millis(100);
-/// No client waits for the scribe, and a sync costs as much as writing 100 KB. So entries gather.
-const SCRIBE_GATHERING: Duration = Duration::from_millis(20);
-const SCRIBE_GATHERING_BYTES: u64 = 1 << 20;
+/// How often the flusher is told the time, by which it scrubs and checks for free space.
+const FLUSHER_TICK: Duration = Duration::from_millis(100);
+/// No client waits for the flusher, and a sync costs as much as writing 100 KB. So entries gather.
+const FLUSHER_GATHERING: Duration = Duration::from_millis(20);
+const FLUSHER_GATHERING_BYTES: u64 = 1 << 20;
 /// What an entry costs besides its batch.
 pub(crate) const ENTRY_BYTES: usize = 128;
 
@@ -32,7 +32,7 @@ pub(crate) struct Log {
     reader: Reader,
     /// None while a job has it.
     applier: Option<Applier>,
-    scribe: Option<Scribe>,
+    flusher: Option<Flusher>,
     ticked_at: Duration,
     written_at: Duration,
     applied: Slot,
@@ -49,7 +49,7 @@ pub(crate) struct Log {
 
 pub(crate) enum Finished {
     Applied { applier: Applier, chain: Chain },
-    Written(Scribe),
+    Written(Flusher),
 }
 
 /// Some consecutive entries, which may have to be read from disk.
@@ -59,12 +59,12 @@ pub(crate) enum Excerpt {
 }
 
 impl Log {
-    pub fn new((applier, scribe, reader): (Applier, Scribe, Reader), now: Duration) -> Self {
+    pub fn new((applier, flusher, reader): (Applier, Flusher, Reader), now: Duration) -> Self {
         let committed = reader.chain();
         Self {
             reader,
             applier: Some(applier),
-            scribe: Some(scribe),
+            flusher: Some(flusher),
             ticked_at: now,
             written_at: now,
             applied: committed.end(),
@@ -166,20 +166,20 @@ impl Log {
                 Ok(outbox::Finished::Log(Finished::Applied { applier, chain: reader.chain() }))
             });
         }
-        if let Some(scribe) = &mut self.scribe
-            && now - self.ticked_at >= SCRIBE_TICK
+        if let Some(flusher) = &mut self.flusher
+            && now - self.ticked_at >= FLUSHER_TICK
         {
-            scribe.tick(now - std::mem::replace(&mut self.ticked_at, now));
+            flusher.tick(now - std::mem::replace(&mut self.ticked_at, now));
         }
-        if self.scribe.as_ref().is_some_and(Scribe::has_work)
-            && (self.reader.usage().unwritten_bytes >= SCRIBE_GATHERING_BYTES
-                || out.is_due(self.written_at + SCRIBE_GATHERING, now))
-            && let Some(mut scribe) = self.scribe.take()
+        if self.flusher.as_ref().is_some_and(Flusher::has_work)
+            && (self.reader.usage().unwritten_bytes >= FLUSHER_GATHERING_BYTES
+                || out.is_due(self.written_at + FLUSHER_GATHERING, now))
+            && let Some(mut flusher) = self.flusher.take()
         {
             self.written_at = now;
-            out.run(Lane::Scribe, move || {
-                scribe.work()?;
-                Ok(outbox::Finished::Log(Finished::Written(scribe)))
+            out.run(Lane::Flusher, move || {
+                flusher.work()?;
+                Ok(outbox::Finished::Log(Finished::Written(flusher)))
             });
         }
     }
@@ -195,7 +195,7 @@ impl Log {
                 self.committed.trim(chain.start());
                 self.applier = Some(applier);
             }
-            Finished::Written(scribe) => self.scribe = Some(scribe),
+            Finished::Written(flusher) => self.flusher = Some(flusher),
         }
     }
 }

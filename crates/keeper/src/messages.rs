@@ -14,18 +14,18 @@ pub(crate) const MESSAGE_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Message {
-    Beacon(Beacon),
+    Heartbeat(Heartbeat),
     /// Writes for the leader of `ballot` to execute.
     Submit {
         ballot: Ballot,
         writes: Vec<Write>,
     },
-    Outcomes(Vec<(Ticket, Outcome)>),
+    Outcomes(Vec<(RequestId, Outcome)>),
     /// Asks the leader how far a read that has already arrived must see.
-    AskReadPoint {
+    AskReadIndex {
         ask: u64,
     },
-    ReadPoint(ReadPoint),
+    ReadIndex(ReadIndex),
     Follow(Follow),
     Feed(Feed),
     /// The leader of this ballot has stepped down in favour of the receiver.
@@ -34,7 +34,7 @@ pub enum Message {
 
 /// Names one request of a client. A keeper never repeats one, even across restarts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Ticket(pub u64);
+pub struct RequestId(pub u64);
 
 /// Why a client's request got no answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -49,7 +49,7 @@ pub enum Refusal {
 
 /// Sent to every keeper at each heartbeat.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Beacon {
+pub struct Heartbeat {
     pub lead: Option<Lead>,
     pub committed: Slot,
     /// All that it has committed since it started.
@@ -78,7 +78,7 @@ pub struct Lead {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Write {
-    pub ticket: Ticket,
+    pub request_id: RequestId,
     #[serde(skip)]
     pub command: Bytes,
 }
@@ -93,7 +93,7 @@ pub enum Outcome {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct ReadPoint {
+pub struct ReadIndex {
     pub ask: u64,
     pub committed: Slot,
     /// The dealing just before `committed`, which proves that both keepers mean the same log.
@@ -137,9 +137,9 @@ impl wire::Message for Message {
                 }
             }
             Self::Feed(feed) => feed.entries.visit_bulk(visit),
-            Self::Beacon(_)
-            | Self::AskReadPoint { .. }
-            | Self::ReadPoint(_)
+            Self::Heartbeat(_)
+            | Self::AskReadIndex { .. }
+            | Self::ReadIndex(_)
             | Self::Follow(_)
             | Self::TakeOver(_) => {}
         }

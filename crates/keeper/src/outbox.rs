@@ -5,20 +5,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use paxos::{AcceptorId, Ballot, KeeperId, Request, Slot};
 
-use crate::messages::{Message, Refusal, Ticket};
-use crate::{feed, head_start, log, term};
+use crate::messages::{Message, Refusal, RequestId};
+use crate::{feed, log, retained_log, term};
 
 pub enum Output {
     ToAcceptor(AcceptorId, Request),
     ToKeeper(KeeperId, Message),
     Run(Job),
-    Wrote(Ticket, Result<Bytes, Refusal>),
+    Wrote(RequestId, Result<Bytes, Refusal>),
     /// On success, any snapshot of the store taken from now on is fresh enough for the read.
-    MayRead(Ticket, Result<(), Refusal>),
+    MayRead(RequestId, Result<(), Refusal>),
     /// Always the last. Drop the jobs' results, empty the store, and give the keeper a new one whose
     /// log begins at this slot: see [`Keeper::start_over`](crate::Keeper::start_over).
     StartOver(Slot),
-    /// The store failed in a way that starting over would not mend.
+    /// The store failed in a way that starting over would not repair.
     Stop(store::Error),
 }
 
@@ -34,7 +34,7 @@ pub struct Job {
 pub enum Lane {
     Executor,
     Applier,
-    Scribe,
+    Flusher,
     Any,
 }
 
@@ -44,7 +44,7 @@ pub struct Done(pub(crate) Result<Finished, store::Error>);
 pub(crate) enum Finished {
     Log(log::Finished),
     Feed(feed::Loaded),
-    Rescued(head_start::Rescued),
+    Rescued(retained_log::Rescued),
     Term(Ballot, term::Finished),
 }
 

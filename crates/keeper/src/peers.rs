@@ -6,30 +6,30 @@ use std::time::Duration;
 use paxos::{KeeperId, Slot};
 
 use crate::Settings;
-use crate::messages::{Beacon, Lead};
+use crate::messages::{Heartbeat, Lead};
 
 pub(crate) struct Peers {
     id: KeeperId,
-    shelf_life: Duration,
-    beacons: Vec<Option<(Beacon, Duration)>>,
+    max_age: Duration,
+    heartbeats: Vec<Option<(Heartbeat, Duration)>>,
 }
 
 impl Peers {
     pub fn new(settings: &Settings) -> Self {
-        let shelf_life = settings.tuning.election_timeout / 2;
-        Self { id: settings.id, shelf_life, beacons: vec![None; settings.keepers] }
+        let max_age = settings.tuning.election_timeout / 2;
+        Self { id: settings.id, max_age, heartbeats: vec![None; settings.keepers] }
     }
 
-    pub fn hear(&mut self, from: KeeperId, beacon: Beacon, now: Duration) {
-        self.beacons[usize::from(from.0)] = Some((beacon, now));
+    pub fn hear(&mut self, from: KeeperId, heartbeat: Heartbeat, now: Duration) {
+        self.heartbeats[usize::from(from.0)] = Some((heartbeat, now));
     }
 
-    pub fn own_beacon(&self) -> Option<(Beacon, Duration)> {
-        self.beacons[usize::from(self.id.0)]
+    pub fn own_heartbeat(&self) -> Option<(Heartbeat, Duration)> {
+        self.heartbeats[usize::from(self.id.0)]
     }
 
     pub fn leader(&self, now: Duration) -> Option<(KeeperId, Lead)> {
-        let leads = self.alive(now).filter_map(|(id, beacon)| Some((id, beacon.lead?)));
+        let leads = self.alive(now).filter_map(|(id, heartbeat)| Some((id, heartbeat.lead?)));
         leads.max_by_key(|(_, lead)| lead.ballot)
     }
 
@@ -40,44 +40,55 @@ impl Peers {
 
     /// The other keepers that are fit to take over, the best informed first.
     pub fn successors(&self, now: Duration) -> Vec<KeeperId> {
-        let mut fit: Vec<_> =
-            self.standbys(now).filter(|&(id, beacon)| id != self.id && beacon.eligible).collect();
-        fit.sort_by_key(|(_, beacon)| Reverse(beacon.committed));
+        let mut fit: Vec<_> = self
+            .standbys(now)
+            .filter(|&(id, heartbeat)| id != self.id && heartbeat.eligible)
+            .collect();
+        fit.sort_by_key(|(_, heartbeat)| Reverse(heartbeat.committed));
         fit.into_iter().map(|(id, _)| id).collect()
     }
 
     /// The standbys that are not keeping up, and the bytes that each has taken.
     pub fn laggards(&self, now: Duration) -> impl Iterator<Item = (KeeperId, u64)> {
-        let behind = self.alive(now).filter(|(_, beacon)| beacon.lead.is_none() && !beacon.current);
-        behind.map(|(id, beacon)| (id, beacon.committed_bytes))
+        let behind =
+            self.alive(now).filter(|(_, heartbeat)| heartbeat.lead.is_none() && !heartbeat.current);
+        behind.map(|(id, heartbeat)| (id, heartbeat.committed_bytes))
     }
 
     pub fn any_is_low_on_space(&self, now: Duration) -> bool {
-        self.alive(now).any(|(_, beacon)| beacon.low_on_space)
+        self.alive(now).any(|(_, heartbeat)| heartbeat.low_on_space)
     }
 
     /// The furthest commit point that any keeper has told of, however long ago.
     pub fn committed(&self) -> Slot {
-        self.beacons.iter().flatten().map(|(beacon, _)| beacon.committed).max().unwrap_or_default()
+        self.heartbeats
+            .iter()
+            .flatten()
+            .map(|(heartbeat, _)| heartbeat.committed)
+            .max()
+            .unwrap_or_default()
     }
 
     /// How many standbys should get their chance to lead before one that is at `committed`.
     pub fn better_candidates(&self, committed: Slot, now: Duration) -> usize {
         let own = (committed, Reverse(self.id));
         self.alive(now)
-            .filter(|&(id, beacon)| id != self.id && beacon.eligible && beacon.lead.is_none())
-            .filter(|&(id, beacon)| (beacon.committed, Reverse(id)) > own)
+            .filter(|&(id, heartbeat)| {
+                id != self.id && heartbeat.eligible && heartbeat.lead.is_none()
+            })
+            .filter(|&(id, heartbeat)| (heartbeat.committed, Reverse(id)) > own)
             .count()
     }
 
-    pub fn alive(&self, now: Duration) -> impl Iterator<Item = (KeeperId, Beacon)> {
-        (0..).map(KeeperId).zip(&self.beacons).filter_map(move |(id, heard)| {
-            heard.filter(|&(_, at)| now - at <= self.shelf_life).map(|(beacon, _)| (id, beacon))
+    pub fn alive(&self, now: Duration) -> impl Iterator<Item = (KeeperId, Heartbeat)> {
+        (0..).map(KeeperId).zip(&self.heartbeats).filter_map(move |(id, heard)| {
+            heard.filter(|&(_, at)| now - at <= self.max_age).map(|(heartbeat, _)| (id, heartbeat))
         })
     }
 
-    fn standbys(&self, now: Duration) -> impl Iterator<Item = (KeeperId, Beacon)> {
-        self.alive(now)
-            .filter(|(_, beacon)| beacon.lead.is_none() && beacon.current && !beacon.retired)
+    fn standbys(&self, now: Duration) -> impl Iterator<Item = (KeeperId, Heartbeat)> {
+        self.alive(now).filter(|(_, heartbeat)| {
+            heartbeat.lead.is_none() && heartbeat.current && !heartbeat.retired
+        })
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use paxos::acceptor::{DiskHealth, Effect, Seat, Write};
 use paxos::messages::Fetched;
-use paxos::{Acceptor, AcceptorId, ClusterId, DealingId, Incarnation, Ledger, Reply, Request};
+use paxos::{Acceptor, AcceptorId, ClusterId, DealingId, HardState, Incarnation, Reply, Request};
 use paxos::{ShardId, Share, Slot, Tag};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,7 +21,7 @@ pub struct Machine {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Disk {
-    ledger: Ledger,
+    hard_state: HardState,
     shares: BTreeMap<Slot, Stored>,
 }
 
@@ -71,7 +71,7 @@ impl Machine {
             Effect::ReadThenSend { session, slots } => {
                 (Vec::new(), Some(Reply::Fetched(session, self.fetch(slots))))
             }
-            Effect::Mend(shares) => {
+            Effect::Repair(shares) => {
                 for share in shares {
                     self.disk.shares.entry(share.tag.slot).and_modify(|it| it.rotten = false);
                 }
@@ -86,10 +86,10 @@ impl Machine {
 
     fn boot(id: AcceptorId, incarnation: Incarnation, mut disk: Disk, now: Duration) -> Self {
         let last = disk.shares.values().last().copied();
-        disk.ledger.fit_to_log(last.as_ref().map(|stored| &stored.tag));
+        disk.hard_state.fit_to_log(last.as_ref().map(|stored| &stored.tag));
         let committed = last.map(|stored| stored.committed).unwrap_or_default();
         let seat = Seat { cluster: ClusterId::default(), shard: ShardId::default(), number: id };
-        let acceptor = Acceptor::new(seat, incarnation, disk.ledger.clone(), committed, now);
+        let acceptor = Acceptor::new(seat, incarnation, disk.hard_state.clone(), committed, now);
         Self { id, incarnation, acceptor, disk }
     }
 
@@ -113,13 +113,13 @@ impl Disk {
     fn write(&mut self, write: &Write) {
         match write {
             Write::Truncate(from) => self.shares.retain(|slot, _| slot < from),
-            Write::Ledger(ledger) => {
-                self.ledger = ledger.clone();
-                self.shares.retain(|&slot, _| slot >= ledger.chain().start());
+            Write::HardState(hard_state) => {
+                self.hard_state = hard_state.clone();
+                self.shares.retain(|&slot, _| slot >= hard_state.chain().start());
             }
             &Write::Append { ref shares, committed } => {
                 for &Share { tag, .. } in shares {
-                    let end = self.ledger.chain().start() + self.shares.len() as u64;
+                    let end = self.hard_state.chain().start() + self.shares.len() as u64;
                     assert_eq!(tag.slot, end, "the log is contiguous");
                     self.shares.insert(end, Stored { tag, committed, rotten: false });
                 }

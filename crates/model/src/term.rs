@@ -11,7 +11,7 @@ use bytes::Bytes;
 use paxos::leader::{Recovery, Standing, Timing};
 use paxos::messages::Confirmed;
 use paxos::{AcceptorId, Ballot, Chain, Leader, Quorums, Reply, Request, Round, Session};
-use paxos::{Roster, Share, Slot, Tag};
+use paxos::{AcceptorSet, Share, Slot, Tag};
 
 use crate::{Machine, Rule};
 
@@ -201,9 +201,9 @@ fn thin(mut request: Request) -> Request {
     match &mut request {
         // Acceptors still hear the commit point, with shares.
         Request::Confirm(_, confirm) => confirm.committed = Slot(0),
-        // This matters only beyond the budget. And with names in their ledgers, acceptors would
+        // This matters only beyond the budget. And with names in their hard states, acceptors would
         // not be interchangeable.
-        Request::Accept(_, accept) => accept.veterans = Roster::default(),
+        Request::Accept(_, accept) => accept.veterans = AcceptorSet::default(),
         _ => {}
     }
     request

@@ -92,7 +92,8 @@ impl World {
             for (id, host) in check.ids().zip(&self.hosts) {
                 // Most of the time goes into copying leaders, so of the steps that should be
                 // refused, only the one that could do harm is tried.
-                let outbid = host.machine.acceptor().ledger().promised() > term.leader().ballot();
+                let outbid =
+                    host.machine.acceptor().hard_state().promised() > term.leader().ballot();
                 if !term.is_in_session(id, &host.machine) {
                     steps.extend((!outbid).then_some(Step::Prepare(keeper, id)));
                 } else if term.opening().is_some() {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::messages::{Accept, Confirm, Confirmed, Prepare, Probed, Promise};
-use crate::{AcceptorId, ClusterId, Incarnation, Ledger, Reply, Request, Session, ShardId};
+use crate::{AcceptorId, ClusterId, HardState, Incarnation, Reply, Request, Session, ShardId};
 use crate::{Share, Slot};
 
 /// Whose shares an acceptor holds. It refuses all others.
@@ -38,8 +38,8 @@ pub enum Effect {
         session: Session,
         slots: Range<Slot>,
     },
-    /// Put these in place of damaged shares, where the ledger still has their dealing.
-    Mend(Vec<Share>),
+    /// Put these in place of damaged shares, where the hard state still has their dealing.
+    Repair(Vec<Share>),
 }
 
 /// Writes must reach the disk in order. Only consecutive appends may share a sync.
@@ -47,9 +47,9 @@ pub enum Effect {
 pub enum Write {
     /// Drops the shares of this slot and all after it.
     Truncate(Slot),
-    /// Replaces the ledger. Shares below the start of its chain can then be dropped, and the
+    /// Replaces the hard state. Shares below the start of its chain can then be dropped, and the
     /// next append may leave a gap up to there.
-    Ledger(Ledger),
+    HardState(HardState),
     /// `committed` is stored beside the shares, for [`Acceptor::new`].
     Append { shares: Vec<Share>, committed: Slot },
 }
@@ -60,7 +60,7 @@ pub struct Acceptor {
     incarnation: Incarnation,
     /// Never stored: a restored disk image would restore it too.
     proven: bool,
-    ledger: Ledger,
+    hard_state: HardState,
     /// The slots below this are known to be those of the promised ballot's leader.
     matched: Slot,
     committed: Slot,
@@ -75,22 +75,22 @@ impl Seat {
 }
 
 impl Acceptor {
-    /// `ledger` and `committed` are whatever the disk holds, however old that is.
+    /// `hard_state` and `committed` are whatever the disk holds, however old that is.
     pub fn new(
         seat: Seat,
         incarnation: Incarnation,
-        ledger: Ledger,
+        hard_state: HardState,
         committed: Slot,
         now: Duration,
     ) -> Self {
-        let chain = ledger.chain();
+        let chain = hard_state.chain();
         Self {
             seat,
             incarnation,
             proven: false,
             matched: chain.start(),
             committed: committed.clamp(chain.start(), chain.end()),
-            ledger,
+            hard_state,
             leader_heard_at: now,
             disk: DiskHealth::default(),
         }
@@ -100,15 +100,15 @@ impl Acceptor {
         self.proven
     }
 
-    pub fn ledger(&self) -> &Ledger {
-        &self.ledger
+    pub fn hard_state(&self) -> &HardState {
+        &self.hard_state
     }
 
     /// What decides its future answers, less its names and its clock. For the model checker.
     #[cfg(feature = "model")]
     pub fn essence(&self) -> impl std::hash::Hash {
-        let Self { proven, ledger, matched, committed, disk, .. } = self;
-        (proven, ledger, matched, committed, disk)
+        let Self { proven, hard_state, matched, committed, disk, .. } = self;
+        (proven, hard_state, matched, committed, disk)
     }
 
     pub fn set_disk_health(&mut self, disk: DiskHealth) {
@@ -117,7 +117,7 @@ impl Acceptor {
 
     /// The driver must have checked that `request` comes from a keeper.
     pub fn handle(&mut self, request: Request, now: Duration) -> Effect {
-        let promised = self.ledger.promised;
+        let promised = self.hard_state.promised;
         match request {
             Request::Probe => {
                 let leaderless_for = now.saturating_sub(self.leader_heard_at);
@@ -127,7 +127,7 @@ impl Acceptor {
             Request::Confirm(session, _)
             | Request::Accept(session, _)
             | Request::Fetch(session, _)
-            | Request::Mend(session, _)
+            | Request::Repair(session, _)
                 if session != self.session() =>
             {
                 let outbid = session.ballot < promised;
@@ -136,32 +136,32 @@ impl Acceptor {
             Request::Confirm(_, confirm) => self.handle_confirm(confirm, now),
             Request::Accept(_, accept) => self.handle_accept(accept),
             Request::Fetch(session, slots) => Effect::ReadThenSend { session, slots },
-            Request::Mend(_, shares) => self.handle_mend(shares),
+            Request::Repair(_, shares) => self.handle_repair(shares),
         }
     }
 
     fn session(&self) -> Session {
-        Session { ballot: self.ledger.promised, incarnation: self.incarnation }
+        Session { ballot: self.hard_state.promised, incarnation: self.incarnation }
     }
 
     fn handle_prepare(&mut self, prepare: Prepare, now: Duration) -> Effect {
-        if prepare.ballot < self.ledger.promised {
-            return Effect::Send(Reply::Outbid { promised: self.ledger.promised });
+        if prepare.ballot < self.hard_state.promised {
+            return Effect::Send(Reply::Outbid { promised: self.hard_state.promised });
         }
         let mut writes = Vec::new();
         // Ballots are never reused, so an equal one is the same leader asking again.
-        if prepare.ballot > self.ledger.promised {
-            self.ledger.promised = prepare.ballot;
-            self.matched = self.ledger.chain().start();
+        if prepare.ballot > self.hard_state.promised {
+            self.hard_state.promised = prepare.ballot;
+            self.matched = self.hard_state.chain().start();
             self.leader_heard_at = now;
-            writes.push(Write::Ledger(self.ledger.clone()));
+            writes.push(Write::HardState(self.hard_state.clone()));
         }
         let promise = Promise {
             shard: self.seat.shard,
             session: self.session(),
             attempt: prepare.attempt,
             proven: self.proven,
-            ledger: self.ledger.clone(),
+            hard_state: self.hard_state.clone(),
             committed: self.committed,
             damaged: self.disk.damaged.clone(),
         };
@@ -191,11 +191,11 @@ impl Acceptor {
         let end = accept.first + accept.shares.len() as u64;
         let mut writes = Vec::new();
         // Slots above the new trim point stay, matched or not: they may be votes that count.
-        let mut ledger_changed = accept.trim > self.ledger.chain().start();
-        self.ledger.trim(accept.trim);
-        ledger_changed |= self.ledger.veterans.merge(accept.veterans);
+        let mut hard_state_changed = accept.trim > self.hard_state.chain().start();
+        self.hard_state.trim(accept.trim);
+        hard_state_changed |= self.hard_state.veterans.merge(accept.veterans);
 
-        let chain = self.ledger.chain();
+        let chain = self.hard_state.chain();
         let mut shares = accept.shares;
         let is_held = |Share { tag, .. }: &&Share| {
             tag.slot < chain.start() || chain.dealing(tag.slot) == Some(tag.dealing)
@@ -205,19 +205,19 @@ impl Acceptor {
         // be the rest of what the leader is proposing again.
         let first_new = shares.first().map_or(end, |share| share.tag.slot);
         if !shares.is_empty() && first_new < chain.end() {
-            self.ledger.truncate(first_new);
+            self.hard_state.truncate(first_new);
             writes.push(Write::Truncate(first_new));
-            ledger_changed = true;
+            hard_state_changed = true;
         }
-        ledger_changed |= self.ledger.restamp_below(first_new);
+        hard_state_changed |= self.hard_state.restamp_below(first_new);
         for share in &shares {
-            ledger_changed |= self.ledger.push(&share.tag);
+            hard_state_changed |= self.hard_state.push(&share.tag);
         }
-        self.matched = self.matched.max(end).max(self.ledger.chain().start());
+        self.matched = self.matched.max(end).max(self.hard_state.chain().start());
         self.learn_committed(accept.committed);
 
-        if ledger_changed {
-            writes.push(Write::Ledger(self.ledger.clone()));
+        if hard_state_changed {
+            writes.push(Write::HardState(self.hard_state.clone()));
         }
         if !shares.is_empty() {
             writes.push(Write::Append { shares, committed: self.committed });
@@ -229,7 +229,7 @@ impl Acceptor {
     /// Whether `accept` is an unbroken chain of our own shares, which joins the log without a
     /// gap and contradicts nothing known to be committed.
     fn fits(&self, accept: &Accept) -> bool {
-        let chain = self.ledger.chain();
+        let chain = self.hard_state.chain();
         let start = chain.start().max(accept.trim);
         let mut next = (accept.first, accept.previous);
         let joins = accept.first <= start || chain.previous(accept.first) == Some(accept.previous);
@@ -245,12 +245,12 @@ impl Acceptor {
             })
     }
 
-    fn handle_mend(&self, mut shares: Vec<Share>) -> Effect {
+    fn handle_repair(&self, mut shares: Vec<Share>) -> Effect {
         shares.retain(|share| {
-            let held = self.ledger.chain().dealing(share.tag.slot) == Some(share.tag.dealing);
+            let held = self.hard_state.chain().dealing(share.tag.slot) == Some(share.tag.dealing);
             held && self.seat.owns(share) && share.is_intact()
         });
-        Effect::Mend(shares)
+        Effect::Repair(shares)
     }
 
     fn learn_committed(&mut self, leader_committed: Slot) {

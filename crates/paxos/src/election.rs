@@ -16,7 +16,7 @@ const LEAP_MAX: u64 = 1024;
 pub struct Election {
     quorums: Quorums,
     /// An answer older than this says nothing about the present.
-    shelf_life: Duration,
+    max_age: Duration,
     /// Each acceptor's last answer to a probe, and when it came.
     answers: Vec<Option<(Probed, Duration)>>,
     /// How much of the silence that each tells of has counted.
@@ -27,10 +27,10 @@ pub struct Election {
 }
 
 impl Election {
-    pub fn new(quorums: Quorums, shelf_life: Duration) -> Self {
+    pub fn new(quorums: Quorums, max_age: Duration) -> Self {
         Self {
             quorums,
-            shelf_life,
+            max_age,
             answers: vec![None; quorums.acceptors()],
             witnessed: vec![Duration::ZERO; quorums.acceptors()],
             highest: Ballot::default(),
@@ -43,7 +43,7 @@ impl Election {
     pub fn handle_probed(&mut self, from: AcceptorId, mut probed: Probed, now: Duration) {
         self.saw(probed.promised);
         let since_last = self.answers[from.index()].map(|(_, at)| now - at);
-        let step = since_last.map_or(Duration::MAX, |gap| gap.min(self.shelf_life / 3));
+        let step = since_last.map_or(Duration::MAX, |gap| gap.min(self.max_age / 3));
         let witnessed = &mut self.witnessed[from.index()];
         *witnessed = witnessed.saturating_add(step).min(probed.leaderless_for);
         probed.leaderless_for = *witnessed;
@@ -88,7 +88,7 @@ impl Election {
 
     fn answer(&self, acceptor: AcceptorId, now: Duration) -> Option<Probed> {
         let (probed, at) = self.answers[acceptor.index()]?;
-        (now - at <= self.shelf_life).then_some(probed)
+        (now - at <= self.max_age).then_some(probed)
     }
 }
 

@@ -13,27 +13,27 @@
 //! Read [`messages`] first, then [`acceptor`], then [`leader`].
 
 pub mod acceptor;
+mod acceptor_set;
 mod chain;
 mod election;
+mod hard_state;
 mod ids;
+mod inflights;
 pub mod leader;
-mod ledger;
 pub mod messages;
-mod outflow;
 mod quorums;
-mod roster;
 mod runs;
 mod share;
 
 pub use acceptor::Acceptor;
+pub use acceptor_set::AcceptorSet;
 pub use chain::Chain;
 pub use election::Election;
+pub use hard_state::HardState;
 pub use ids::{AcceptorId, Ballot, ClusterId, DealingId, Incarnation, KeeperId, Round};
 pub use ids::{ShardId, Slot};
+pub use inflights::Inflights;
 pub use leader::Leader;
-pub use ledger::Ledger;
 pub use messages::{Reply, Request, Session};
-pub use outflow::Outflow;
 pub use quorums::{QuorumError, Quorums};
-pub use roster::Roster;
 pub use share::{Share, Sharing, Tag};

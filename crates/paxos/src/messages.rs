@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, DealingId, Incarnation, Ledger, Roster, Round, ShardId, Share, Slot};
+use crate::{AcceptorSet, Ballot, DealingId, HardState, Incarnation, Round, ShardId, Share, Slot};
 
 /// One ballot's conversation with one incarnation of an acceptor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -28,7 +28,7 @@ pub enum Request {
     /// Asks for the shares of as many of these slots as fit in one reply.
     Fetch(Session, Range<Slot>),
     /// Replaces shares that the acceptor reported as damaged.
-    Mend(Session, Vec<Share>),
+    Repair(Session, Vec<Share>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -72,8 +72,8 @@ pub struct Promise {
     pub attempt: u64,
     /// Whether a leader has admitted this incarnation. If not, its disk may be old or empty.
     pub proven: bool,
-    pub ledger: Ledger,
-    /// The ledger's dealings below this slot are known to be committed.
+    pub hard_state: HardState,
+    /// The hard state's dealings below this slot are known to be committed.
     pub committed: Slot,
     pub damaged: Vec<Range<Slot>>,
 }
@@ -106,8 +106,8 @@ pub struct Accept {
     pub shares: Vec<Share>,
     pub committed: Slot,
     pub trim: Slot,
-    /// See [`Ledger::veterans`].
-    pub veterans: Roster,
+    /// See [`HardState::veterans`].
+    pub veterans: AcceptorSet,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -119,7 +119,7 @@ pub struct Fetched {
 
 impl wire::Message for Request {
     fn visit_bulk(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
-        if let Self::Accept(_, Accept { shares, .. }) | Self::Mend(_, shares) = self {
+        if let Self::Accept(_, Accept { shares, .. }) | Self::Repair(_, shares) = self {
             shares.visit_bulk(visit);
         }
     }

@@ -51,7 +51,7 @@ struct Args {
     index_cache_bytes: u64,
 }
 
-/// Does every job but the scribe's on one thread, and times each.
+/// Does every job but the flusher's on one thread, and times each.
 struct Leader<'a> {
     args: &'a Args,
     executor: Executor,
@@ -59,7 +59,7 @@ struct Leader<'a> {
     applier: Applier,
     reader: Reader,
     in_flight: VecDeque<Vec<Entry>>,
-    scribe_micros: &'a AtomicU64,
+    flusher_micros: &'a AtomicU64,
 }
 
 impl Leader<'_> {
@@ -117,10 +117,10 @@ impl Leader<'_> {
         report("execute", executing, done);
         report("apply", applying, done);
         report("chore", cleaning, done);
-        let scribe = self.scribe_micros.swap(0, Relaxed) as f64;
-        let index = (elsewhere() - before).as_micros() as f64 - scribe;
-        let [scribe, index] = [scribe, index].map(|micros| micros / done as f64);
-        println!("  scribe   {scribe:5.2} µs, and other threads {index:.2} µs");
+        let flusher = self.flusher_micros.swap(0, Relaxed) as f64;
+        let index = (elsewhere() - before).as_micros() as f64 - flusher;
+        let [flusher, index] = [flusher, index].map(|micros| micros / done as f64);
+        println!("  flusher   {flusher:5.2} µs, and other threads {index:.2} µs");
         Ok(())
     }
 
@@ -164,12 +164,12 @@ fn main() -> Result<()> {
 
 fn load(args: &Args, options: &Options, retention: Retention) -> Result<()> {
     let folder = Folder::lock(&args.dir, options.clone())?;
-    let (applier, mut scribe, reader) = folder.open()?;
+    let (applier, mut flusher, reader) = folder.open()?;
     let executor =
         Executor::new(reader.clone(), Arc::new(Records::new(retention)), options.clone());
-    let (done, scribe_micros) = (AtomicBool::new(false), &AtomicU64::new(0));
+    let (done, flusher_micros) = (AtomicBool::new(false), &AtomicU64::new(0));
     let (sifter, in_flight) = (Sifter::new(&executor), VecDeque::new());
-    let mut leader = Leader { args, executor, sifter, applier, reader, in_flight, scribe_micros };
+    let mut leader = Leader { args, executor, sifter, applier, reader, in_flight, flusher_micros };
 
     let patients = Zipf::new((args.keys / RECORDS_PER_PATIENT) as f64, args.skew);
     let (patients, mut rng) = (patients.expect("at least one patient"), rand::rng());
@@ -180,9 +180,9 @@ fn load(args: &Args, options: &Options, retention: Retention) -> Result<()> {
     thread::scope(|scope| {
         scope.spawn(|| {
             let mut counted = Duration::ZERO;
-            while !done.load(Relaxed) && scribe.work().is_ok() {
+            while !done.load(Relaxed) && flusher.work().is_ok() {
                 let before = std::mem::replace(&mut counted, cpu(ClockId::ThreadCPUTime));
-                scribe_micros.fetch_add((counted - before).as_micros() as u64, Relaxed);
+                flusher_micros.fetch_add((counted - before).as_micros() as u64, Relaxed);
                 thread::sleep(Duration::from_millis(2));
             }
         });

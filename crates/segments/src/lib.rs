@@ -8,7 +8,7 @@
 //!
 //! ```text
 //! 0000-0600.1.v1.segment    entry | entry | padding | entry | ... | offset table
-//! 0217-0218.3.v1.segment    a second copy of entry 217, written by `mend`
+//! 0217-0218.3.v1.segment    a second copy of entry 217, written by `repair`
 //! 0600-open.2.v1.segment    the tail: the only file that grows, and the only one read on opening
 //! ```
 //!
@@ -35,7 +35,7 @@
 //! | Failed sync or write | An error | Refuses all changes from then on: a retry would prove nothing |
 //! | Full disk | [`Error::Full`] | The same; but opening, reading, trimming and truncating need no space |
 //!
-//! [`Log::mend`] replaces whatever is damaged.
+//! [`Log::repair`] replaces whatever is damaged.
 
 mod carve;
 mod catalog;

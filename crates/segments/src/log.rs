@@ -146,9 +146,9 @@ impl Log {
     }
 
     /// Durably stores consecutive entries again, from `first` on, in place of damaged ones.
-    pub fn mend(&mut self, first: u64, entries: &[Vec<Bytes>]) -> Result<()> {
+    pub fn repair(&mut self, first: u64, entries: &[Vec<Bytes>]) -> Result<()> {
         let (span, end) = (self.span(), first + entries.len() as u64);
-        assert!(span.start <= first && end <= span.end, "mending {first}..{end} of {span:?}");
+        assert!(span.start <= first && end <= span.end, "repairing {first}..{end} of {span:?}");
         self.change(|log| {
             if end > log.tail.first {
                 log.roll()?;

@@ -62,7 +62,7 @@ impl World {
             2 => {
                 let copies = self.entries.range(within..span.end).take(3);
                 let copies: Vec<_> = copies.map(|(_, entry)| vec![entry.clone()]).collect();
-                self.log.mend(within, &copies)?;
+                self.log.repair(within, &copies)?;
             }
             3 => drop(self.log.purge()?),
             4..9 => {

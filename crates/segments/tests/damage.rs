@@ -48,8 +48,8 @@ fn damaged(reader: &Reader) -> Vec<u64> {
     damaged
 }
 
-fn mend(log: &mut Log, entries: Range<u64>) {
-    log.mend(entries.start, &entries.map(|number| vec![entry(number)]).collect::<Vec<_>>())
+fn repair(log: &mut Log, entries: Range<u64>) {
+    log.repair(entries.start, &entries.map(|number| vec![entry(number)]).collect::<Vec<_>>())
         .unwrap();
 }
 
@@ -76,7 +76,7 @@ fn a_flipped_bit_anywhere_costs_at_most_the_entry_it_is_in() {
             } else {
                 assert_eq!((log.span(), damaged(&log.reader())), (0..ENTRIES, vec![number]));
                 assert_eq!(log.damage_at_open().len(), usize::from(number >= 30));
-                mend(&mut log, number..number + 1);
+                repair(&mut log, number..number + 1);
                 assert_eq!(damaged(&log.reader()), []);
                 assert_eq!(damaged(&open(&disk).reader()), []);
             }
@@ -95,7 +95,7 @@ fn entries_are_found_past_a_lost_table_and_a_lost_header() {
 }
 
 #[test]
-fn a_missing_segment_is_damage_until_it_is_mended_piece_by_piece() {
+fn a_missing_segment_is_damage_until_it_is_repaired_piece_by_piece() {
     for segment in 0..3 {
         let disk = filled();
         disk.remove(&names(&disk)[segment]).unwrap();
@@ -105,7 +105,7 @@ fn a_missing_segment_is_damage_until_it_is_mended_piece_by_piece() {
         assert_eq!(log.damage_at_open(), std::slice::from_ref(&lost));
         for first in lost.clone().step_by(4) {
             assert_eq!(damaged(&log.reader()), Vec::from_iter(first..lost.end));
-            mend(&mut log, first..lost.end.min(first + 4));
+            repair(&mut log, first..lost.end.min(first + 4));
         }
         let log = open(&disk);
         assert_eq!((log.span(), damaged(&log.reader())), (0..ENTRIES, vec![]));
@@ -192,7 +192,7 @@ fn purging_leaves_no_trimmed_byte_behind() {
     for below in [0, 3, 10, 29, 34, ENTRIES] {
         let disk = filled();
         let mut log = open(&disk);
-        mend(&mut log, 28..31);
+        repair(&mut log, 28..31);
         log.trim(below).unwrap();
         while log.purge().unwrap() {}
         for number in 0..ENTRIES {

@@ -136,8 +136,8 @@ fn what_a_recycled_file_held_never_returns_even_under_the_same_numbers() {
     log.truncate(1).unwrap();
     append(&mut log, "new");
     log.trim(1).unwrap();
-    // Mending begins a new tail, in that first file. Entry 2 is then followed by an old entry 3.
-    log.mend(1, &[vec!["new".into()]]).unwrap();
+    // Repairing begins a new tail, in that first file. Entry 2 is then followed by an old entry 3.
+    log.repair(1, &[vec!["new".into()]]).unwrap();
     append(&mut log, "new");
     let holds_old =
         |file: fs::DirEntry| fs::read(file.path()).unwrap().windows(3).any(|it| it == b"old");

@@ -151,7 +151,7 @@ impl Packet {
             self,
             Self::Request(_, _, Request::Probe | Request::Confirm(..))
                 | Self::Reply(_, _, Reply::Probed(_) | Reply::Confirmed(..))
-                | Self::Message(_, _, Message::Beacon(_) | Message::Follow(_))
+                | Self::Message(_, _, Message::Heartbeat(_) | Message::Follow(_))
         )
     }
 
@@ -204,7 +204,7 @@ fn describe_request(request: &Request, f: &mut fmt::Formatter<'_>) -> fmt::Resul
             write!(f, "accept {ballot} {first}..{end}, committed {committed}, trim {trim}")
         }
         Request::Fetch(_, slots) => write!(f, "fetch {}..{}", slots.start, slots.end),
-        Request::Mend(_, shares) => write!(f, "mend {shares:?}"),
+        Request::Repair(_, shares) => write!(f, "repair {shares:?}"),
     }
 }
 
@@ -212,12 +212,12 @@ fn describe_reply(reply: &Reply, f: &mut fmt::Formatter<'_>) -> fmt::Result {
     match reply {
         Reply::Probed(probed) => write!(f, "leaderless for {:?}", probed.leaderless_for),
         Reply::Promise(promise) => {
-            let (ballot, chain) = (promise.session.ballot, promise.ledger.chain());
+            let (ballot, chain) = (promise.session.ballot, promise.hard_state.chain());
             let proof = if promise.proven { "proven" } else { "unproven" };
             write!(f, "promise {ballot} {proof}, committed {}, holds", promise.committed)?;
             let mut run = None;
             for slot in (chain.start().0..chain.end().0).map(Slot) {
-                let vote = chain.dealing(slot).zip(promise.ledger.accepted(slot));
+                let vote = chain.dealing(slot).zip(promise.hard_state.accepted(slot));
                 if let Some((dealing, accepted)) = vote.filter(|_| vote != run) {
                     write!(f, " {slot}:{:04x}@{}", dealing.0 >> 48, accepted.number)?;
                 }
@@ -240,11 +240,11 @@ fn describe_reply(reply: &Reply, f: &mut fmt::Formatter<'_>) -> fmt::Result {
 
 fn describe_message(message: &Message, f: &mut fmt::Formatter<'_>) -> fmt::Result {
     match message {
-        Message::Beacon(beacon) => write!(f, "{beacon:?}"),
+        Message::Heartbeat(heartbeat) => write!(f, "{heartbeat:?}"),
         Message::Submit { ballot, writes } => write!(f, "{} writes for {ballot}", writes.len()),
         Message::Outcomes(outcomes) => write!(f, "{} outcomes", outcomes.len()),
-        Message::AskReadPoint { .. } => write!(f, "asks for a read point"),
-        Message::ReadPoint(point) => write!(f, "read point {}", point.committed),
+        Message::AskReadIndex { .. } => write!(f, "asks for a read index"),
+        Message::ReadIndex(point) => write!(f, "read index {}", point.committed),
         Message::TakeOver(ballot) => write!(f, "take over from {ballot}"),
         Message::Follow(follow) => write!(f, "{follow:?}"),
         Message::Feed(Feed { trim, entries, .. }) => {

@@ -8,7 +8,7 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
     let coverage = sim::run_many(0..500, Seating::Fixed, threads, drop);
     for path in [
         "keeper: an acceptor returned a forged share",
-        "keeper: mending",
+        "keeper: repairing",
         "keeper: taking over",
         "sim: a keeper started over behind the trim point",
         "sim: a slot in flight was proposed again by a later leader",

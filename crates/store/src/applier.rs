@@ -1,4 +1,4 @@
-//! The [`Applier`] makes committed entries visible, and leaves the disk to the scribe.
+//! The [`Applier`] makes committed entries visible, and leaves the disk to the flusher.
 
 use std::sync::Arc;
 

@@ -2,7 +2,7 @@
 //!
 //! It is a stack of sorted runs that never change, so a snapshot shares them all and adding a
 //! batch copies nothing. A batch arrives sorted and becomes a run of its own, and runs are merged
-//! to keep the stack short: small ones by the applier, large ones by the scribe, for whom no client
+//! to keep the stack short: small ones by the applier, large ones by the flusher, for whom no client
 //! waits. Each run has a hash table, so a lookup seldom compares keys.
 
 use std::ops::Range;

@@ -155,7 +155,7 @@ impl Cleaner {
     }
 
     /// Moves past a slice. Returns a new trim point, and the bytes that it drops, about once per
-    /// segment: each costs every acceptor a write to its ledger.
+    /// segment: each costs every acceptor a write to its hard state.
     pub fn advance(&mut self, slice: &Slice) -> Option<(Slot, u64)> {
         assert_eq!(slice.slots.start, self.cursor, "a slice was skipped");
         self.cursor = slice.slots.end;

@@ -11,15 +11,15 @@ use segments::{Disk, Log, RealDisk};
 use crate::applier::apply;
 use crate::batch::Totals;
 use crate::entries::Entries;
+use crate::flusher::Lease;
 use crate::index::{Changes, Checkpoint, Index, LsmIndex, Mark};
 use crate::reader::Shared;
-use crate::scribe::Lease;
 use crate::snapshot::State;
-use crate::{Applier, Error, Options, Reader, Result, Scribe};
+use crate::{Applier, Error, Flusher, Options, Reader, Result};
 
 const REPLAY_STEP_BYTES: usize = 4 << 20;
 
-/// Each opening replaces the one before: its applier and scribe fail from then on, and its
+/// Each opening replaces the one before: its applier and flusher fail from then on, and its
 /// snapshots either answer as they did or fail.
 #[derive(Clone)]
 pub struct Folder {
@@ -52,7 +52,7 @@ impl Folder {
 
     /// Loads the last checkpoint and replays the entries after it. A new store begins at slot 0.
     /// After [`Error::Damaged`], start over.
-    pub fn open(&self) -> Result<(Applier, Scribe, Reader)> {
+    pub fn open(&self) -> Result<(Applier, Flusher, Reader)> {
         let mut opened = self.opened.lock();
         close(&mut opened);
         let checkpoint = self.index.load()?;
@@ -75,7 +75,7 @@ impl Folder {
 
     /// Erases the store, and opens an empty one whose first entry will be `start`. That must be
     /// a committed trim point, and the map is whole once the batch that set it has been applied.
-    pub fn start_over(&self, start: Slot) -> Result<(Applier, Scribe, Reader)> {
+    pub fn start_over(&self, start: Slot) -> Result<(Applier, Flusher, Reader)> {
         let mut opened = self.opened.lock();
         close(&mut opened);
         let (log, checkpoint) = self.create(start)?;
@@ -111,18 +111,18 @@ impl Folder {
         log: Log,
         checkpoint: Arc<dyn Checkpoint>,
         opened: &mut Option<Opened>,
-    ) -> Result<(Applier, Scribe, Reader)> {
+    ) -> Result<(Applier, Flusher, Reader)> {
         let entries = Entries::new(log.reader());
         let state = replay(checkpoint, &log, &entries)?;
         let shared = Arc::new(Shared::new(self.options.clone(), entries, state));
         let lease = Arc::new(Mutex::new(Some(log)));
         *opened = Some(Opened { shared: shared.clone(), lease: lease.clone() });
-        let scribe = Scribe::new(shared.clone(), lease, self.disk.clone(), self.index.clone());
-        Ok((Applier { shared: shared.clone() }, scribe, Reader { shared }))
+        let flusher = Flusher::new(shared.clone(), lease, self.disk.clone(), self.index.clone());
+        Ok((Applier { shared: shared.clone() }, flusher, Reader { shared }))
     }
 }
 
-/// Waits for the scribe, if it is at work.
+/// Waits for the flusher, if it is at work.
 fn close(opened: &mut Option<Opened>) {
     if let Some(Opened { shared, lease }) = opened.take() {
         shared.fail(&Error::Replaced);

@@ -1,7 +1,7 @@
 //! A keeper's state: the committed log, and the ordered map that replaying it yields.
 //!
 //! ```text
-//! commands -> Executor -> batches -> (Paxos) -> Applier -> Scribe -> segments, index
+//! commands -> Executor -> batches -> (Paxos) -> Applier -> Flusher -> segments, index
 //!                ^                                 |
 //!                +------- Reader, Snapshot <-------+
 //! ```
@@ -24,6 +24,7 @@ mod draft;
 mod entries;
 mod error;
 mod executor;
+mod flusher;
 mod folder;
 mod forecast;
 pub mod index;
@@ -32,7 +33,6 @@ mod options;
 mod reader;
 mod row;
 mod scout;
-mod scribe;
 mod sifter;
 mod snapshot;
 
@@ -45,13 +45,13 @@ pub use chore::{Chore, Sifted, Slice};
 pub use draft::Draft;
 pub use error::{Error, Result};
 pub use executor::{Executed, Executor, Work};
+pub use flusher::Flusher;
 pub use folder::Folder;
 pub use index::Index;
 pub use options::Options;
 pub use reader::{Reader, Usage};
 pub use row::{Footprint, Row};
 pub use scout::{Errand, Foresight, Scout};
-pub use scribe::Scribe;
 pub use sifter::Sifter;
 pub use snapshot::Snapshot;
 

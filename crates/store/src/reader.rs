@@ -28,7 +28,7 @@ pub struct Usage {
     pub low_on_space: bool,
 }
 
-/// What the applier, the scribe and the readers of one store have in common.
+/// What the applier, the flusher and the readers of one store have in common.
 pub(crate) struct Shared {
     pub options: Options,
     pub entries: Entries,

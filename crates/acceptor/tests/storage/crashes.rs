@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use acceptor::Contents;
-use paxos::{Ledger, Reply, Slot};
+use paxos::{HardState, Reply, Slot};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use segments::MemoryDisk;
@@ -33,10 +33,10 @@ fn run(seed: u64) {
         let middle = rng.random_range(first..=end);
         let requests = [leader.prepare(), leader.accept(first..middle), leader.accept(middle..end)];
 
-        let before = node.rules.ledger().clone();
+        let before = node.rules.hard_state().clone();
         disk.cut_power_after(rng.random_range(0..40));
         let replies = node.handle(requests);
-        let after = node.rules.ledger().clone();
+        let after = node.rules.hard_state().clone();
         if let Ok(replies) = &replies {
             let accepted = Reply::Accepted { session: leader.session(), matched: Slot(end as u64) };
             assert_eq!(replies[1..], [accepted], "seed {seed}");
@@ -45,13 +45,15 @@ fn run(seed: u64) {
             }
         }
         node = restart(&disk, rng);
-        let found = node.rules.ledger();
+        let found = node.rules.hard_state();
         let floor = if replies.is_ok() { &after } else { &before };
         assert!(found.promised() >= floor.promised(), "seed {seed}");
         for slot in
             (found.chain().start().0..after.chain().end().0.max(found.chain().end().0)).map(Slot)
         {
-            let vote = |ledger: &Ledger| ledger.chain().dealing(slot).zip(ledger.accepted(slot));
+            let vote = |hard_state: &HardState| {
+                hard_state.chain().dealing(slot).zip(hard_state.accepted(slot))
+            };
             let was_displaced = before.chain().dealing(slot) != after.chain().dealing(slot);
             let allowed = [vote(floor), vote(&after)].contains(&vote(found))
                 || replies.is_err() && was_displaced && vote(found).is_none();
@@ -71,7 +73,7 @@ fn restart(disk: &Arc<MemoryDisk>, rng: &mut SmallRng) -> Node {
         let read_only = Contents::read(disk.clone()).unwrap();
         disk.cut_power_after(rng.random_range(0..50));
         if let Ok(node) = Node::start_with(disk, SEAT, OPTIONS) {
-            assert_eq!(node.rules.ledger(), &read_only.ledger);
+            assert_eq!(node.rules.hard_state(), &read_only.hard_state);
             return node;
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use acceptor::{Contents, Error, Options};
 use paxos::acceptor::Seat;
-use paxos::{AcceptorId, ClusterId, Ledger, Reply, Request, Slot};
+use paxos::{AcceptorId, ClusterId, HardState, Reply, Request, Slot};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use segments::{Disk, MemoryDisk};
@@ -34,10 +34,10 @@ fn segments(disk: &MemoryDisk) -> Vec<String> {
 }
 
 /// Sends the shares that the node reports as damaged, and checks that it then has all for good.
-fn mend(disk: &Arc<MemoryDisk>, mut node: Node, leader: &Leader) {
+fn repair(disk: &Arc<MemoryDisk>, mut node: Node, leader: &Leader) {
     let shares = node.damaged().into_iter().map(|slot| leader.shares[slot as usize].clone());
-    node.handle([Request::Mend(leader.session(), shares.collect())]).unwrap();
-    let end = node.rules.ledger().chain().end().0 as usize;
+    node.handle([Request::Repair(leader.session(), shares.collect())]).unwrap();
+    let end = node.rules.hard_state().chain().end().0 as usize;
     for node in [node, Node::start(disk)] {
         assert_eq!(node.shares(), leader.shares[..end]);
         assert!(node.damaged().is_empty());
@@ -45,21 +45,21 @@ fn mend(disk: &Arc<MemoryDisk>, mut node: Node, leader: &Leader) {
 }
 
 #[test]
-fn any_flipped_bit_is_harmless_or_found_by_the_scrub_and_mended() {
+fn any_flipped_bit_is_harmless_or_found_by_the_scrub_and_repaired() {
     let (original, leader) = filled();
     let mut found = 0;
     for seed in 0..2000 {
         let disk = Arc::new(original.fork());
         disk.rot(&mut SmallRng::seed_from_u64(seed));
         let node = Node::start(&disk);
-        let mut pass = node.storage.shelf().span();
-        assert!(pass.end >= Slot(39) && node.rules.ledger().promised() == leader.ballot);
+        let mut pass = node.storage.share_reader().span();
+        assert!(pass.end >= Slot(39) && node.rules.hard_state().promised() == leader.ballot);
         while !pass.is_empty() {
-            pass.start = node.storage.shelf().scrub(pass.clone(), 200).unwrap();
+            pass.start = node.storage.share_reader().scrub(pass.clone(), 200).unwrap();
         }
         assert!(node.damaged().len() <= 1);
         found += node.damaged().len();
-        mend(&disk, node, &leader);
+        repair(&disk, node, &leader);
     }
     assert!(found > 1000);
 }
@@ -72,10 +72,10 @@ fn a_missing_segment_is_reported_at_once_and_keeps_its_votes() {
         let disk = Arc::new(original.fork());
         disk.remove(name).unwrap();
         let node = Node::start(&disk);
-        assert_eq!(node.rules.ledger().chain().end(), Slot(40));
+        assert_eq!(node.rules.hard_state().chain().end(), Slot(40));
         assert!(!node.damaged().is_empty());
         assert_eq!(node.damaged().len() + node.shares().len(), 40);
-        mend(&disk, node, &leader);
+        repair(&disk, node, &leader);
     }
 }
 
@@ -91,31 +91,31 @@ fn shares_of_another_dealing_are_never_served() {
     let node = Node::start(&disk);
     assert!(node.shares().iter().all(|share| leader.shares.contains(share)));
     assert!(!node.damaged().is_empty());
-    mend(&disk, node, &leader);
+    repair(&disk, node, &leader);
 }
 
 #[test]
-fn either_copy_of_the_ledger_is_enough_and_without_both_the_node_starts_empty() {
+fn either_copy_of_the_hard_state_is_enough_and_without_both_the_node_starts_empty() {
     let (disk, mut leader) = filled();
     let whole = Contents::read(disk.clone()).unwrap();
     assert_eq!((whole.seat, whole.committed), (SEAT, Slot(39)));
     for name in ["ledger.a", "ledger.b", "ledger.a"] {
         disk.edit(name, |bytes| bytes[20] ^= 1);
-        assert_eq!(Node::start(&disk).rules.ledger(), &whole.ledger);
+        assert_eq!(Node::start(&disk).rules.hard_state(), &whole.hard_state);
     }
 
     leader.trim = Slot(30);
     Node::start(&disk).handle([leader.accept(40..40)]).unwrap();
     disk.edit("ledger.a", Vec::clear);
     disk.remove("ledger.b").unwrap();
-    assert!(matches!(Contents::read(disk.clone()), Err(Error::NoLedger)));
+    assert!(matches!(Contents::read(disk.clone()), Err(Error::NoHardState)));
     let node = Node::start(&disk);
-    assert_eq!((node.rules.ledger(), node.shares()), (&Ledger::default(), vec![]));
-    assert_eq!(node.storage.shelf().bytes_on_disk(), 0);
+    assert_eq!((node.rules.hard_state(), node.shares()), (&HardState::default(), vec![]));
+    assert_eq!(node.storage.share_reader().bytes_on_disk(), 0);
 }
 
 #[test]
-fn a_crash_while_restoring_one_copy_of_the_ledger_does_not_cost_the_other() {
+fn a_crash_while_restoring_one_copy_of_the_hard_state_does_not_cost_the_other() {
     let (original, leader) = filled();
     for seed in 0..400 {
         let disk = Arc::new(original.fork());
@@ -128,7 +128,7 @@ fn a_crash_while_restoring_one_copy_of_the_ledger_does_not_cost_the_other() {
 }
 
 #[test]
-fn the_scrub_restores_either_copy_of_the_ledger_before_the_other_is_lost() {
+fn the_scrub_restores_either_copy_of_the_hard_state_before_the_other_is_lost() {
     let harms: [fn(&MemoryDisk, &str); 2] = [
         |disk, name| disk.edit(name, |bytes| bytes[20] ^= 1),
         |disk, name| disk.remove(name).unwrap(),
@@ -138,7 +138,7 @@ fn the_scrub_restores_either_copy_of_the_ledger_before_the_other_is_lost() {
             let (disk, mut leader) = filled();
             let mut node = Node::start(&disk);
             harm(&disk, first);
-            node.storage.scrub_ledger().unwrap();
+            node.storage.scrub_hard_state().unwrap();
             if saves_again {
                 leader.succeed(40);
                 node.handle([leader.prepare()]).unwrap();
@@ -146,7 +146,7 @@ fn the_scrub_restores_either_copy_of_the_ledger_before_the_other_is_lost() {
             disk.crash(&mut SmallRng::seed_from_u64(0));
             harm(&disk, second);
             let node = Node::start(&disk);
-            assert_eq!(node.rules.ledger().promised(), leader.ballot);
+            assert_eq!(node.rules.hard_state().promised(), leader.ballot);
             assert_eq!(node.shares(), leader.shares);
         }
     }
@@ -168,7 +168,7 @@ fn the_folder_of_another_seat_is_refused_and_left_as_it_was() {
 }
 
 #[test]
-fn a_ledger_of_a_later_format_is_refused_and_left_as_it_was() {
+fn a_hard_state_of_a_later_format_is_refused_and_left_as_it_was() {
     // An upgrade may have been cut short between the two copies.
     for upgraded in [&["ledger.a"][..], &["ledger.b"], &["ledger.a", "ledger.b"]] {
         let (disk, _) = filled();
@@ -192,15 +192,15 @@ fn a_full_disk_takes_no_shares_but_promises_and_the_trim_that_frees_it() {
             disk.set_capacity(12_000);
         }
         let mut node = Node::start_with(&disk, SEAT, options).unwrap();
-        assert!(!node.storage.shelf().health().low_on_space);
+        assert!(!node.storage.share_reader().health().low_on_space);
         leader.deal(200);
         for slot in 40..240 {
             node.handle([leader.accept(slot..slot + 1)]).unwrap();
         }
         let end = node.shares().len();
-        // An eighth of the reserve stays free. The ledger and one more share account for the rest.
-        assert!((10_700..=11_500).contains(&node.storage.shelf().bytes_on_disk()));
-        assert!(node.storage.shelf().health().low_on_space);
+        // An eighth of the reserve stays free. The hard state and one more share account for the rest.
+        assert!((10_700..=11_500).contains(&node.storage.share_reader().bytes_on_disk()));
+        assert!(node.storage.share_reader().health().low_on_space);
 
         // Someone else takes even the last bytes.
         disk.set_capacity(0);
@@ -209,13 +209,13 @@ fn a_full_disk_takes_no_shares_but_promises_and_the_trim_that_frees_it() {
         (leader.committed, leader.trim) = (Slot(end as u64), Slot(end as u64 - 1));
         let replies = node.handle([leader.prepare(), leader.accept(end..240)]).unwrap();
         assert!(matches!(replies[..], [Reply::Promise(_), Reply::Accepted { .. }]));
-        assert!(node.storage.shelf().bytes_on_disk() < 1000);
+        assert!(node.storage.share_reader().bytes_on_disk() < 1000);
 
         disk.set_capacity(12_000);
         node.handle([]).unwrap();
         node.handle([leader.accept(end..end + 5)]).unwrap();
         assert_eq!(node.shares(), leader.shares[end - 1..end + 5]);
-        assert!(!node.storage.shelf().health().low_on_space);
+        assert!(!node.storage.share_reader().health().low_on_space);
     }
 }
 

@@ -25,17 +25,17 @@ impl Node {
     }
 
     pub fn start_with(disk: &Arc<MemoryDisk>, seat: Seat, options: Options) -> Result<Self> {
-        let (storage, ledger, committed) = Storage::open(disk.clone(), seat, options)?;
-        let rules = Acceptor::new(seat, Incarnation(1), ledger, committed, Duration::ZERO);
+        let (storage, hard_state, committed) = Storage::open(disk.clone(), seat, options)?;
+        let rules = Acceptor::new(seat, Incarnation(1), hard_state, committed, Duration::ZERO);
         Ok(Self { rules, storage })
     }
 
     /// Handles `requests` as one group commit.
     pub fn handle(&mut self, requests: impl IntoIterator<Item = Request>) -> Result<Vec<Reply>> {
-        let shelf = self.storage.shelf().clone();
+        let share_reader = self.storage.share_reader().clone();
         let effects = requests.into_iter().map(|mut request| {
-            shelf.shed_shares_if_full(&mut request, 0);
-            self.rules.set_disk_health(shelf.health());
+            share_reader.shed_shares_if_full(&mut request, 0);
+            self.rules.set_disk_health(share_reader.health());
             ((), self.rules.handle(request, Duration::ZERO))
         });
         let replies = self.storage.carry_out(effects.collect::<Vec<_>>())?;
@@ -44,11 +44,11 @@ impl Node {
 
     /// Every share that can be read back.
     pub fn shares(&self) -> Vec<Share> {
-        self.storage.shelf().fetch(Slot(0)..Slot(u64::MAX)).unwrap().shares
+        self.storage.share_reader().fetch(Slot(0)..Slot(u64::MAX)).unwrap().shares
     }
 
     pub fn damaged(&self) -> Vec<u64> {
-        let damaged = self.storage.shelf().health().damaged;
+        let damaged = self.storage.share_reader().health().damaged;
         damaged.into_iter().flat_map(|slots| slots.start.0..slots.end.0).collect()
     }
 }
@@ -90,7 +90,7 @@ impl Leader {
 
     pub fn accept(&self, slots: Range<usize>) -> Request {
         let accept = Accept {
-            veterans: paxos::Roster::default(),
+            veterans: paxos::AcceptorSet::default(),
             first: Slot(slots.start as u64),
             previous: self.previous(slots.start),
             shares: self.shares[slots].to_vec(),

@@ -1,4 +1,4 @@
-//! `blindlog serve`: runs one node until it is stopped, replaced, or meets a fault it cannot mend.
+//! `blindlog serve`: runs one node until it is stopped, replaced, or meets a fault it cannot repair.
 //!
 //! All that a node has acknowledged is already on disk, so it may be killed at any moment.
 //! SIGTERM and SIGINT are gentler only to clients: a keeper first hands over, and answers them.

@@ -26,7 +26,7 @@ const HELP: &[(&str, &str)] = &[
     ("end_slot", "The first slot that a keeper has not seen committed, or an acceptor lacks."),
     ("disk_bytes", "The size of the files of this node's log."),
     ("low_on_space", "Whether this disk is nearly full or, at a leader, too many acceptors' are."),
-    ("damaged_slots", "Shares on this acceptor that have rotted, and are not yet mended."),
+    ("damaged_slots", "Shares on this acceptor that have rotted, and are not yet repaired."),
     ("leading", "Whether this keeper leads."),
     ("slowing_writes", "Whether this leader has lowered its rate so that a node can catch up."),
     ("log_bytes", "The size of this keeper's log, from the trim point on."),

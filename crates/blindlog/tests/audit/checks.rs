@@ -111,7 +111,7 @@ pub fn only_its_own_share_number(evidence: &Evidence) -> Result<()> {
     Ok(())
 }
 
-/// Whether by catching up, by a mend, to a replacement, or from another leader.
+/// Whether by catching up, by a repair, to a replacement, or from another leader.
 pub fn resent_shares_are_identical(evidence: &Evidence) -> Result<()> {
     let shares = evidence.recordings.iter().flat_map(Recording::shares);
     let sendings =

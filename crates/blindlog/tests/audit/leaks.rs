@@ -93,6 +93,6 @@ pub fn each_of_a_site_key_is_caught(clean: &Evidence) {
 
 pub fn send(evidence: &mut Evidence, machine: usize, share: Share) {
     let session = Session { ballot: Ballot::default(), incarnation: Incarnation(0) };
-    let frame = wire::encode(Request::Mend(session, vec![share])).concat();
+    let frame = wire::encode(Request::Repair(session, vec![share])).concat();
     evidence.recordings[machine].messages.push(frame.into());
 }

@@ -45,7 +45,7 @@ fn audit(mut stage: Stage) -> Evidence {
     }
     fail_over_while_writing(&mut stage);
     catch_up_from_behind_the_trim_point(&mut stage);
-    mend_rot(&mut stage);
+    repair_rot(&mut stage);
     swap_shares_between_providers(&mut stage);
     rebuild_past_a_forger(&mut stage);
     intruder::try_every_door(&stage);
@@ -82,13 +82,13 @@ fn catch_up_from_behind_the_trim_point(stage: &mut Stage) {
 }
 
 /// Cleaning may trim the rotten share before the scrub gets to it, so each try spoils a new one.
-fn mend_rot(stage: &mut Stage) {
-    eventually("a mend", || {
+fn repair_rot(stage: &mut Stage) {
+    eventually("a repair", || {
         stage.put(&new_key(), &text(2000));
         let recording = stage.tap("acceptor-4").recording();
         let body = recording.shares().filter(|it| it.body.len() > 600).last().unwrap().body;
         stage.flip_bit("acceptor-4", &body[200..232]);
-        recording.requests().any(|request| matches!(request, Request::Mend(..)))
+        recording.requests().any(|request| matches!(request, Request::Repair(..)))
     });
 }
 

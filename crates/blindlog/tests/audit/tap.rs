@@ -180,7 +180,7 @@ impl Recording {
 pub fn shares_in(message: &Bytes) -> Vec<Share> {
     match wire::decode(message.clone()) {
         Ok(Request::Accept(_, accept)) => accept.shares,
-        Ok(Request::Mend(_, shares)) => shares,
+        Ok(Request::Repair(_, shares)) => shares,
         _ => Vec::new(),
     }
 }

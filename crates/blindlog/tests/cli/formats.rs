@@ -1,5 +1,5 @@
 //! What a later release wrote is refused, and left as it is. The protocol's version is tested in
-//! `net`, and the ledger's, the segments' and the batches' own versions in their crates.
+//! `net`, and the hard state's, the segments' and the batches' own versions in their crates.
 
 use std::collections::BTreeMap;
 use std::fs;

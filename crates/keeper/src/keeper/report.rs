@@ -54,8 +54,8 @@ impl Keeper {
         let Some(term) = &self.term else {
             return match self.peers.leader(now) {
                 Some((leader, lead)) if lead.serving => {
-                    let mut beacons = self.peers.alive(now);
-                    let lacks_votes = beacons.any(|(id, it)| id == leader && it.lacks_votes);
+                    let mut heartbeats = self.peers.alive(now);
+                    let lacks_votes = heartbeats.any(|(id, it)| id == leader && it.lacks_votes);
                     lacks_votes.then(|| format!("{} voting acceptors", quorums.accept()))
                 }
                 Some(_) => Some("the new leader to recover the log".into()),

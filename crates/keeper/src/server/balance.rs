@@ -25,7 +25,7 @@ pub(super) async fn keep_balanced(host: &Host) -> Infallible {
     let (mut seated, mut changed_at) = (Vec::new(), Instant::now());
     loop {
         tokio::time::sleep(Duration::from_millis(rand::random_range(PAUSE_MILLISECONDS))).await;
-        let mut keepers = host.switchboard().steady_keepers();
+        let mut keepers = host.forwarder().steady_keepers();
         keepers.insert(own.clone(), seats_of(host));
         let now = Vec::from_iter(keepers.iter().map(|(name, seats)| (name.clone(), seats.len())));
         if now != seated {

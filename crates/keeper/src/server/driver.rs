@@ -5,14 +5,14 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant, SystemTime};
 
 use paxos::{AcceptorId, KeeperId, Request, Slot};
-use store::{Applier, Folder, Reader, Scribe};
+use store::{Applier, Flusher, Folder, Reader};
 use tokio::sync::{oneshot, watch};
 
 use super::mailbox::{Mail, turn_away_during};
 use super::workers::Workers;
 use super::{Applied, ReadResult, WriteResult};
 use crate::messages::Message;
-use crate::{Input, Keeper, Output, Settings, Status, Ticket};
+use crate::{Input, Keeper, Output, RequestId, Settings, Status};
 
 /// Mail to take in between two polls, so that a flood of it cannot delay heartbeats.
 const MAIL_PER_POLL: usize = 1024;
@@ -23,7 +23,7 @@ const MAIL_PER_POLL: usize = 1024;
 const BUSY_MAIL: usize = 200;
 const BUSY_STANDBY_INTERVAL: Duration = Duration::from_millis(1);
 
-pub(super) type Store = (Applier, Scribe, Reader);
+pub(super) type Store = (Applier, Flusher, Reader);
 
 pub(super) struct Links {
     pub acceptors: BTreeMap<AcceptorId, net::Sender<Request>>,
@@ -47,9 +47,9 @@ pub(super) struct Driver {
     jobs_running: usize,
     is_closed: bool,
     started: Instant,
-    last_ticket: Ticket,
-    writers: HashMap<Ticket, oneshot::Sender<WriteResult>>,
-    readers: HashMap<Ticket, oneshot::Sender<ReadResult>>,
+    last_request_id: RequestId,
+    writers: HashMap<RequestId, oneshot::Sender<WriteResult>>,
+    readers: HashMap<RequestId, oneshot::Sender<ReadResult>>,
     retirement: Option<Retirement>,
     status: watch::Sender<Arc<Status>>,
     status_at: Duration,
@@ -60,7 +60,7 @@ pub(super) struct Driver {
 struct Retirement {
     farewells: Vec<oneshot::Sender<()>>,
     /// The last request to arrive before the keeper was relieved. Later ones may never cease.
-    last_owed: Option<Ticket>,
+    last_owed: Option<RequestId>,
 }
 
 impl Driver {
@@ -83,7 +83,7 @@ impl Driver {
             jobs_running: 0,
             is_closed: false,
             started: Instant::now(),
-            last_ticket: Ticket(rand::random::<u64>() >> 1),
+            last_request_id: RequestId(rand::random::<u64>() >> 1),
             writers: HashMap::new(),
             readers: HashMap::new(),
             retirement: None,
@@ -131,14 +131,14 @@ impl Driver {
     fn take_in(&mut self, mail: Mail, now: Duration) {
         let input = match mail {
             Mail::Write(command, answer) => {
-                let ticket = self.next_ticket();
-                self.writers.insert(ticket, answer);
-                Input::Write(ticket, command)
+                let request_id = self.next_request_id();
+                self.writers.insert(request_id, answer);
+                Input::Write(request_id, command)
             }
             Mail::Read(answer) => {
-                let ticket = self.next_ticket();
-                self.readers.insert(ticket, answer);
-                Input::Read(ticket)
+                let request_id = self.next_request_id();
+                self.readers.insert(request_id, answer);
+                Input::Read(request_id)
             }
             Mail::Retire(farewell) => {
                 self.retirement.get_or_insert_default().farewells.push(farewell);
@@ -169,12 +169,12 @@ impl Driver {
                     self.jobs_running += 1;
                     self.workers.run(job);
                 }
-                Output::Wrote(ticket, result) => {
-                    _ = self.writers.remove(&ticket).expect("one answer each").send(result);
+                Output::Wrote(request_id, result) => {
+                    _ = self.writers.remove(&request_id).expect("one answer each").send(result);
                 }
-                Output::MayRead(ticket, result) => {
+                Output::MayRead(request_id, result) => {
                     let reader = result.map(|()| self.reader.clone());
-                    _ = self.readers.remove(&ticket).expect("one answer each").send(reader);
+                    _ = self.readers.remove(&request_id).expect("one answer each").send(reader);
                 }
                 Output::StartOver(slot) => return self.start_over(slot, inbox),
                 Output::Stop(error) => return Err(error),
@@ -205,15 +205,16 @@ impl Driver {
         else {
             return;
         };
-        let last_owed = *retirement.last_owed.get_or_insert(self.last_ticket);
-        if self.writers.keys().chain(self.readers.keys()).all(|&ticket| ticket > last_owed) {
+        let last_owed = *retirement.last_owed.get_or_insert(self.last_request_id);
+        if self.writers.keys().chain(self.readers.keys()).all(|&request_id| request_id > last_owed)
+        {
             retirement.farewells.drain(..).for_each(|farewell| _ = farewell.send(()));
             retirement.last_owed = None;
         }
     }
 
-    fn next_ticket(&mut self) -> Ticket {
-        self.last_ticket.0 += 1;
-        self.last_ticket
+    fn next_request_id(&mut self) -> RequestId {
+        self.last_request_id.0 += 1;
+        self.last_request_id
     }
 }

@@ -17,7 +17,7 @@ use tenancy::{Landlord, Tenancy};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use super::calls::{self, Answerer, Switchboard};
+use super::calls::{self, Answerer, Forwarder};
 use super::shard::{self, Running};
 use super::{Handle, WriteResult, balance};
 use crate::{State, site_key};
@@ -28,7 +28,7 @@ pub struct Host(Arc<Shared>);
 struct Shared {
     identity: Identity,
     shards: RwLock<BTreeMap<ShardId, Handle>>,
-    switchboard: Switchboard,
+    forwarder: Forwarder,
     is_retired: AtomicBool,
     stop: watch::Sender<Option<String>>,
 }
@@ -53,7 +53,7 @@ pub async fn start<M: StateMachine>(
     let identity = Identity::load(&cluster, name)?;
     let host = Host(Arc::new(Shared {
         shards: RwLock::default(),
-        switchboard: Switchboard::default(),
+        forwarder: Forwarder::default(),
         is_retired: AtomicBool::new(false),
         stop: watch::Sender::new(None),
         identity: identity.clone(),
@@ -73,7 +73,7 @@ pub async fn start<M: StateMachine>(
             error = tenancy.follow() => format!("{error:#}"),
             never = identity.spread_layout() => match never {},
             never = balance::keep_balanced(&running) => match never {},
-            never = running.0.switchboard.keep_in_touch(&identity) => match never {},
+            never = running.0.forwarder.keep_in_touch(&identity) => match never {},
         });
     });
     Ok(host)
@@ -84,7 +84,7 @@ impl Host {
     pub async fn write(&self, shard: ShardId, command: Bytes) -> WriteResult {
         match self.seat(shard) {
             Some(keeper) => keeper.write(command).await,
-            None => self.0.switchboard.write(&self.identity().cluster(), shard, command).await,
+            None => self.0.forwarder.write(&self.identity().cluster(), shard, command).await,
         }
     }
 
@@ -105,12 +105,12 @@ impl Host {
 
     /// Puts `question`, which must change nothing, to the leader of `shard`.
     pub async fn ask(&self, shard: ShardId, question: Bytes) -> WriteResult {
-        self.0.switchboard.ask(&self.identity().cluster(), shard, question).await
+        self.0.forwarder.ask(&self.identity().cluster(), shard, question).await
     }
 
     /// Says how this keeper answers what others [ask](Host::ask). Only the first call counts.
     pub fn answer_with(&self, answerer: Answerer) {
-        _ = self.0.switchboard.answerer.set(answerer);
+        _ = self.0.forwarder.answerer.set(answerer);
     }
 
     /// The number of the ballot at which `shard` is led, or 0.
@@ -138,7 +138,7 @@ impl Host {
         self.0.is_retired.store(true, Ordering::Relaxed);
         let each = self.shards().into_values().map(|keeper| async move { keeper.retire().await });
         JoinSet::from_iter(each).join_all().await;
-        self.0.switchboard.let_callers_leave().await;
+        self.0.forwarder.let_callers_leave().await;
     }
 
     /// Returns when the keeper cannot go on, and the process should end.
@@ -160,12 +160,12 @@ impl Host {
         self.seat(shard).filter(|_| !self.0.is_retired.load(Ordering::Relaxed))
     }
 
-    pub(super) fn switchboard(&self) -> &Switchboard {
-        &self.0.switchboard
+    pub(super) fn forwarder(&self) -> &Forwarder {
+        &self.0.forwarder
     }
 
     fn remote_ballot(&self, shard: ShardId) -> Option<u64> {
-        self.0.switchboard.leading_ballot(&self.identity().cluster(), shard)
+        self.0.forwarder.leading_ballot(&self.identity().cluster(), shard)
     }
 
     fn stop(&self, reason: String) {

@@ -30,7 +30,7 @@ pub(super) enum Mail {
     /// Answered once the keeper may be stopped.
     Retire(oneshot::Sender<()>),
     Input(Input),
-    /// Holds its place in a [`Pigeonhole`] until it is taken in.
+    /// Holds its place in a [`ReplyQuota`] until it is taken in.
     Reply {
         from: AcceptorId,
         reply: Reply,
@@ -41,12 +41,12 @@ pub(super) enum Mail {
 }
 
 /// The room that one acceptor's replies may take in the mailbox.
-pub(super) struct Pigeonhole {
+pub(super) struct ReplyQuota {
     owner: AcceptorId,
     room: Arc<Semaphore>,
 }
 
-impl Pigeonhole {
+impl ReplyQuota {
     pub fn new(owner: AcceptorId) -> Self {
         Self { owner, room: Arc::new(Semaphore::new(REPLIES_MAX as usize)) }
     }
@@ -119,12 +119,12 @@ mod tests {
         let session = Session { ballot: Ballot::default(), incarnation: Incarnation(1) };
         let fetched = Fetched { slots: Slot(0)..Slot(0), shares: Vec::new() };
         for (reply, most) in [(Reply::Lost(session), 2048), (Reply::Fetched(session, fetched), 4)] {
-            let pigeonhole = Pigeonhole::new(AcceptorId(7));
+            let reply_quota = ReplyQuota::new(AcceptorId(7));
             let mut unread: Vec<_> =
-                (0..10_000).filter_map(|_| pigeonhole.admit(reply.clone())).collect();
+                (0..10_000).filter_map(|_| reply_quota.admit(reply.clone())).collect();
             assert_eq!(unread.len(), most);
             unread.pop();
-            assert!(pigeonhole.admit(reply).is_some());
+            assert!(reply_quota.admit(reply).is_some());
         }
     }
 

@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use super::driver::{self, Driver, KeeperLinks, Links};
-use super::mailbox::{Mail, Pigeonhole};
+use super::mailbox::{Mail, ReplyQuota};
 use super::workers::Workers;
 use super::{Applied, Handle};
 use crate::keeper::restart_point;
@@ -114,10 +114,10 @@ fn connect(
         told.deliver(Input::FromKeeper(from, message));
     });
     let acceptors = settings.quorums.acceptor_ids().map(|id| {
-        let (handle, pigeonhole) = (handle.clone(), Pigeonhole::new(id));
+        let (handle, reply_quota) = (handle.clone(), ReplyQuota::new(id));
         let sender =
             net::dial(identity, Peer::Seat(shard, Seat::Acceptor(id)), move |event| match event {
-                Event::Message(reply) => pigeonhole
+                Event::Message(reply) => reply_quota
                     .admit(reply)
                     .into_iter()
                     .for_each(|mail| _ = handle.mailbox.send(mail)),

@@ -37,9 +37,9 @@ impl Handover {
         }
         // A keeper that saw the next leader first would give up on what it had sent to this one.
         // And a successor that has the whole log need fetch nothing back from the acceptors.
-        let is_ready = cx.peers.alive(cx.now).all(|(id, beacon)| {
-            beacon.done_with >= Some(ballot)
-                && (id != successor || beacon.committed >= cx.log.end())
+        let is_ready = cx.peers.alive(cx.now).all(|(id, heartbeat)| {
+            heartbeat.done_with >= Some(ballot)
+                && (id != successor || heartbeat.committed >= cx.log.end())
         });
         let waited = cx.now - *self.drained_at.get_or_insert(cx.now);
         (is_ready || waited > cx.settings.tuning.election_timeout / 2).then_some(successor)

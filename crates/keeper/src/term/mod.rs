@@ -1,13 +1,13 @@
 //! A [`Term`] is this keeper leading under one ballot. [`paxos::Leader`] decides; the term does
 //! what that takes with real bytes. Dropping it drops all that was executed ahead of commit.
 
-mod brake;
-mod courier;
 mod crowd;
 mod handover;
-mod intake;
-mod read_points;
+mod proposer;
+mod read_index_queue;
 mod rebuilder;
+mod replicator;
+mod throttle;
 
 use std::time::{Duration, SystemTime};
 
@@ -23,19 +23,19 @@ use crate::messages::{Lead, Write};
 use crate::outbox::{self, Lane, Outbox, Output};
 use crate::peers::Peers;
 use crate::status::AcceptorStatus;
-use brake::Node;
-use courier::Courier;
 use handover::Handover;
-use intake::Intake;
-pub(crate) use intake::hand_back;
-use read_points::ReadPoints;
+use proposer::Proposer;
+pub(crate) use proposer::hand_back;
+use read_index_queue::ReadIndexQueue;
 use rebuilder::{Rebuilder, Run};
+use replicator::Replicator;
+use throttle::Node;
 
 pub(crate) struct Term {
     leader: Leader,
     stage: Stage,
     handover: Option<Handover>,
-    courier: Courier,
+    replicator: Replicator,
 }
 
 enum Stage {
@@ -46,8 +46,8 @@ enum Stage {
     /// Waiting until all that was recovered is committed and applied.
     Settling,
     Serving {
-        intake: Box<Intake>,
-        read_points: ReadPoints,
+        proposer: Box<Proposer>,
+        read_index_queue: ReadIndexQueue,
     },
 }
 
@@ -56,7 +56,7 @@ pub(crate) enum Finished {
     Executed { executor: Box<Executor>, batches: Vec<Executed> },
     Scouted(Foresight),
     Sifted(Sifted),
-    Courier(courier::Finished),
+    Replicator(replicator::Finished),
 }
 
 /// The parts of the keeper that a term works on.
@@ -90,7 +90,7 @@ impl Term {
             leader,
             stage: Stage::Recovering { rebuilder: Rebuilder::default(), stuck: None },
             handover: None,
-            courier: Courier::new(settings.quorums),
+            replicator: Replicator::new(settings.quorums),
         }
     }
 
@@ -116,11 +116,11 @@ impl Term {
     }
 
     pub fn is_slowing_writes(&self) -> bool {
-        matches!(&self.stage, Stage::Serving { intake, .. } if intake.is_slowing_writes())
+        matches!(&self.stage, Stage::Serving { proposer, .. } if proposer.is_slowing_writes())
     }
 
     pub fn acceptors(&self) -> Vec<AcceptorStatus> {
-        self.courier.statuses(&self.leader)
+        self.replicator.statuses(&self.leader)
     }
 
     pub fn handle_reply(&mut self, from: AcceptorId, reply: Reply, now: Duration) {
@@ -138,31 +138,31 @@ impl Term {
 
     pub fn handle_submit(&mut self, from: KeeperId, writes: Vec<Write>, cx: &mut Context) {
         match &mut self.stage {
-            Stage::Serving { intake, .. } => intake.enqueue(from, writes, cx),
+            Stage::Serving { proposer, .. } => proposer.enqueue(from, writes, cx),
             _ => unreachable!("the keeper hands back writes unless this term serves"),
         }
     }
 
     pub fn handle_ask(&mut self, from: KeeperId, ask: u64) {
-        if let Stage::Serving { read_points, .. } = &mut self.stage {
-            read_points.ask(from, ask, &self.leader);
+        if let Stage::Serving { read_index_queue, .. } = &mut self.stage {
+            read_index_queue.ask(from, ask, &self.leader);
         }
     }
 
     /// Does nothing unless the term serves. There is no way back: keepers that are handed a
     /// write back will not offer it to this ballot again.
     pub fn hand_over(&mut self, to: KeeperId, cx: &mut Context) {
-        if let (Stage::Serving { intake, .. }, None) = (&mut self.stage, &self.handover) {
+        if let (Stage::Serving { proposer, .. }, None) = (&mut self.stage, &self.handover) {
             tracing::info!(ballot = %self.leader.ballot(), to = to.0, "handing over");
-            intake.close(self.leader.ballot(), cx.out);
+            proposer.close(self.leader.ballot(), cx.out);
             self.handover = Some(Handover::new(to, cx.now));
         }
     }
 
     /// Who should campaign, if a handover has come so far that the term may end.
     pub fn successor(&mut self, cx: &Context) -> Option<KeeperId> {
-        let Stage::Serving { intake, .. } = &self.stage else { return None };
-        let is_drained = intake.is_idle() && cx.log.committed().end() == cx.log.end();
+        let Stage::Serving { proposer, .. } = &self.stage else { return None };
+        let is_drained = proposer.is_idle() && cx.log.committed().end() == cx.log.end();
         self.handover.as_mut()?.poll(self.leader.ballot(), is_drained, cx)
     }
 
@@ -171,22 +171,22 @@ impl Term {
         cx.log.commit(self.leader.committed());
         if !self.is_recovering() {
             self.leader.trim(cx.log.committed().start(), cx.now);
-            self.courier.poll(&mut self.leader, cx);
+            self.replicator.poll(&mut self.leader, cx);
         }
         if matches!(self.stage, Stage::Settling) && cx.log.applied() == cx.log.end() {
             tracing::info!(ballot = %self.leader.ballot(), slot = %cx.log.end(), "leading");
-            let intake = Box::new(Intake::new(cx));
-            self.stage = Stage::Serving { intake, read_points: ReadPoints::default() };
+            let proposer = Box::new(Proposer::new(cx));
+            self.stage = Stage::Serving { proposer, read_index_queue: ReadIndexQueue::default() };
         }
-        if let Stage::Serving { intake, read_points } = &mut self.stage {
+        if let Stage::Serving { proposer, read_index_queue } = &mut self.stage {
             let laggards = || {
                 let standbys =
                     cx.peers.laggards(cx.now).map(|(id, bytes)| (Node::Standby(id), bytes));
-                self.courier.laggards(&self.leader, cx).chain(standbys).collect()
+                self.replicator.laggards(&self.leader, cx).chain(standbys).collect()
             };
-            intake.observe(&self.leader, laggards, cx.now);
-            intake.poll(&self.leader, wall_clock, cx);
-            read_points.poll(&mut self.leader, cx);
+            proposer.observe(&self.leader, laggards, cx.now);
+            proposer.poll(&self.leader, wall_clock, cx);
+            read_index_queue.poll(&mut self.leader, cx);
         }
 
         let fit = self.stuck().is_none() && cx.log.jammed_for(cx.now) < cx.settings.timing().stall;
@@ -203,23 +203,27 @@ impl Term {
                     return;
                 };
                 for Rebuilt { entry, forged } in slots {
-                    forged.into_iter().for_each(|id| self.courier.note_forgery(id, entry.tag.slot));
+                    forged
+                        .into_iter()
+                        .for_each(|id| self.replicator.note_forgery(id, entry.tag.slot));
                     self.leader.extend(&entry.tag);
                     cx.log.append(entry);
                 }
                 self.leader.rebuild_failed(failed);
             }
-            (Finished::Executed { executor, batches }, Stage::Serving { intake, .. }) => {
-                let batches = intake.finish_executing(executor, batches, cx.log.end());
+            (Finished::Executed { executor, batches }, Stage::Serving { proposer, .. }) => {
+                let batches = proposer.finish_executing(executor, batches, cx.log.end());
                 self.propose(batches, cx);
             }
-            (Finished::Scouted(found), Stage::Serving { intake, .. }) => {
-                intake.finish_scouting(found);
+            (Finished::Scouted(found), Stage::Serving { proposer, .. }) => {
+                proposer.finish_scouting(found);
             }
-            (Finished::Sifted(sifted), Stage::Serving { intake, .. }) => {
-                intake.finish_sifting(sifted);
+            (Finished::Sifted(sifted), Stage::Serving { proposer, .. }) => {
+                proposer.finish_sifting(sifted);
             }
-            (Finished::Courier(finished), _) => self.courier.finish(finished, &mut self.leader, cx),
+            (Finished::Replicator(finished), _) => {
+                self.replicator.finish(finished, &mut self.leader, cx)
+            }
             _ => unreachable!("a stage outlasts its jobs"),
         }
     }
@@ -227,8 +231,8 @@ impl Term {
     pub fn end(self, cx: &mut Context) {
         cx.log.commit(self.leader.committed());
         cx.log.abandon_in_flight();
-        if let Stage::Serving { intake, .. } = self.stage {
-            intake.end(&self.leader, cx);
+        if let Stage::Serving { proposer, .. } = self.stage {
+            proposer.end(&self.leader, cx);
         }
     }
 
@@ -280,6 +284,6 @@ impl Term {
             cx.log.append(entry.clone());
             entries.push(entry);
         }
-        self.courier.deal(entries, self.leader.ballot(), cx);
+        self.replicator.deal(entries, self.leader.ballot(), cx);
     }
 }

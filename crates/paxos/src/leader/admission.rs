@@ -22,7 +22,7 @@ impl Leader {
             if standing == Standing::Unconfirmed && self.has_stood_since(link.first_round) {
                 standing = Standing::CatchingUp;
             }
-            let caught_up = link.outflow.is_some() && link.matched >= link.admission_end;
+            let caught_up = link.inflights.is_some() && link.matched >= link.admission_end;
             if standing == Standing::CatchingUp && caught_up {
                 standing = Standing::Voting;
             }

@@ -46,7 +46,7 @@ impl Leader {
             answered,
             damaged,
             inflow: Inflow { shares, end, asked, bytes: _ },
-            outflow,
+            inflights,
             matched,
             admission_end,
             id: _,
@@ -66,10 +66,10 @@ impl Leader {
             self.links().filter(|it| counts(it.answered) && it.answered >= *first_round).count();
 
         let evidence =
-            (&promise.ledger, promise.committed, promise.proven, shares.len(), end, asked);
+            (&promise.hard_state, promise.committed, promise.proven, shares.len(), end, asked);
         (
             (standing, counts(*first_round), promised_before, answered_after),
-            (outflow.as_ref().map(|outflow| outflow.next()), matched, damaged),
+            (inflights.as_ref().map(|inflights| inflights.next()), matched, damaged),
             recovering.then_some(evidence),
             (!link.is_voting()).then_some((admission_end, link.came_empty())),
         )

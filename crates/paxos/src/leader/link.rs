@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::messages::Promise;
-use crate::{AcceptorId, Outflow, Round, Share, Slot};
+use crate::{AcceptorId, Inflights, Round, Share, Slot};
 
 /// Dropped whole when the session breaks, so no vote outlives the incarnation that cast it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -21,7 +21,7 @@ pub(super) struct Link {
     pub low_on_space: bool,
     pub inflow: Inflow,
     /// None during recovery, and for an acceptor whose log contradicts ours.
-    pub outflow: Option<Outflow>,
+    pub inflights: Option<Inflights>,
     pub matched: Slot,
     /// An earlier incarnation may have voted for any slot below this, and for none above.
     pub admission_end: Slot,
@@ -60,7 +60,7 @@ impl Link {
             damaged: promise.damaged.clone(),
             low_on_space: false,
             inflow: Inflow::default(),
-            outflow: None,
+            inflights: None,
             matched: Slot::default(),
             admission_end: Slot::default(),
             promise,
@@ -73,7 +73,7 @@ impl Link {
 
     /// Whether the incarnation came back with nothing at all, not even a trim point.
     pub fn came_empty(&self) -> bool {
-        !self.is_voting() && self.promise.ledger.chain().end() == Slot(0)
+        !self.is_voting() && self.promise.hard_state.chain().end() == Slot(0)
     }
 
     /// The end of the prefix it votes for. A share that it cannot read back is no vote.
@@ -84,8 +84,8 @@ impl Link {
 
     /// How long it has owed us an answer that involves its disk.
     pub fn stalled_for(&self, now: Duration) -> Duration {
-        match (&self.outflow, self.inflow.asked) {
-            (Some(outflow), _) => outflow.stalled_for(now),
+        match (&self.inflights, self.inflow.asked) {
+            (Some(inflights), _) => inflights.stalled_for(now),
             (None, Some((_, asked_at))) => now - asked_at,
             (None, None) => Duration::ZERO,
         }

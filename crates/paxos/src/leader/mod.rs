@@ -19,7 +19,7 @@ pub use recovery::{Recovery, Shortfall};
 
 use crate::messages::{Confirm, Prepare, Promise};
 use crate::{
-    AcceptorId, Ballot, Chain, Quorums, Reply, Request, Roster, Round, Session, Slot, Tag,
+    AcceptorId, AcceptorSet, Ballot, Chain, Quorums, Reply, Request, Round, Session, Slot, Tag,
 };
 
 /// These decide how soon a failure is noticed, never whether an answer is right.
@@ -42,8 +42,8 @@ pub struct Leader {
     chain: Chain,
     committed: Slot,
     peers: Vec<Peer>,
-    /// See [`Ledger::veterans`](crate::Ledger::veterans).
-    veterans: Roster,
+    /// See [`HardState::veterans`](crate::HardState::veterans).
+    veterans: AcceptorSet,
     round: Round,
     round_begun_at: Duration,
     /// False while the keeper reports that it cannot do a leader's work.
@@ -103,7 +103,7 @@ impl Leader {
             committed: committed.end(),
             chain: committed,
             peers: vec![Peer::default(); quorums.acceptors()],
-            veterans: Roster::default(),
+            veterans: AcceptorSet::default(),
             round: Round::default(),
             round_begun_at: now,
             fit: true,
@@ -138,8 +138,8 @@ impl Leader {
         self.peers[id.index()].link.as_ref().map(|link| AcceptorView {
             standing: link.standing,
             matched: link.matched,
-            next: link.outflow.as_ref().map(|outflow| outflow.next()),
-            acknowledged_bytes: link.outflow.as_ref().map_or(0, |it| it.acknowledged_bytes()),
+            next: link.inflights.as_ref().map(|inflights| inflights.next()),
+            acknowledged_bytes: link.inflights.as_ref().map_or(0, |it| it.acknowledged_bytes()),
             answered: link.answered,
             damaged: &link.damaged,
         })
@@ -167,9 +167,9 @@ impl Leader {
             Reply::Accepted { session, matched } => {
                 let matched = matched.min(self.chain.end());
                 if let Some(link) = self.heard(from, session, now)
-                    && let Some(outflow) = &mut link.outflow
+                    && let Some(inflights) = &mut link.inflights
                 {
-                    outflow.acknowledge(matched, now);
+                    inflights.acknowledge(matched, now);
                     link.matched = link.matched.max(matched);
                 }
             }
@@ -240,8 +240,8 @@ impl Leader {
         let first_round = self.next_round();
         let peer = &mut self.peers[from.index()];
         let awaited = promise.session.ballot == self.ballot && promise.attempt == peer.attempt;
-        if awaited && peer.link.is_none() && promise.ledger.is_well_formed() {
-            self.veterans.merge(promise.ledger.veterans());
+        if awaited && peer.link.is_none() && promise.hard_state.is_well_formed() {
+            self.veterans.merge(promise.hard_state.veterans());
             peer.link = Some(Link::new(from, promise, first_round, now));
             if self.phase == Phase::Replicating {
                 self.start_replicating_to(from, now);

@@ -64,7 +64,7 @@ impl Leader {
             return Recovery::Wait(Shortfall::Promises);
         }
         let first = self.chain.end();
-        let trim = witnesses.iter().map(|link| link.promise.ledger.chain().start()).max();
+        let trim = witnesses.iter().map(|link| link.promise.hard_state.chain().start()).max();
         if let Some(trim) = trim.filter(|&trim| trim > first) {
             return Recovery::StartOver(trim);
         }
@@ -137,9 +137,9 @@ impl Leader {
         let latest = witnesses
             .iter()
             .map(|link| &link.promise)
-            .filter(|promise| promise.ledger.accepted(slot).is_some())
-            .max_by_key(|promise| (slot < promise.committed, promise.ledger.accepted(slot)))
-            .map(|promise| promise.ledger.chain());
+            .filter(|promise| promise.hard_state.accepted(slot).is_some())
+            .max_by_key(|promise| (slot < promise.committed, promise.hard_state.accepted(slot)))
+            .map(|promise| promise.hard_state.chain());
         if previous.is_some() && latest.is_some_and(|chain| chain.previous(slot) != previous) {
             // It was executed on top of a slot that lost, so it cannot have been committed.
             return Verdict::Free;
@@ -148,9 +148,9 @@ impl Leader {
         // Shares match by dealing, whatever the ballots at which they were last accepted.
         let dealing = latest.and_then(|chain| chain.dealing(slot));
         let (holders, others): (Vec<&Link>, Vec<&Link>) = witnesses.iter().partition(|link| {
-            dealing.is_some() && link.promise.ledger.chain().dealing(slot) == dealing
+            dealing.is_some() && link.promise.hard_state.chain().dealing(slot) == dealing
         });
-        // Only a ledger that lies can put one dealing's slot after another predecessor.
+        // Only a hard state that lies can put one dealing's slot after another predecessor.
         let follows = |share: &&Share| previous.is_none_or(|it| it == share.tag.previous);
         let shares = holders.iter().filter_map(|link| link.inflow.share(slot));
         let shares: Vec<Share> = shares.filter(follows).cloned().collect();
@@ -184,7 +184,7 @@ impl Leader {
         for (id, peer) in self.quorums.acceptor_ids().zip(&mut self.peers) {
             let Some(Link { inflow, promise, .. }) = &mut peer.link else { continue };
             inflow.discard_below(self.chain.end());
-            let held = promise.ledger.chain();
+            let held = promise.hard_state.chain();
             let slots = self.chain.end().max(inflow.end).max(held.start())..held.end();
             if inflow.asked.is_none() && inflow.bytes < FETCHED_BYTES_MAX && !slots.is_empty() {
                 inflow.asked = Some((slots.start, now));
@@ -204,7 +204,7 @@ impl Leader {
         if inflow.asked.take_if(|(first, _)| *first == fetched.slots.start).is_none() {
             return;
         }
-        let held = promise.ledger.chain();
+        let held = promise.hard_state.chain();
         for share in fetched.shares {
             let tag = &share.tag;
             // The number comes from the certificate, not from what the acceptor claims.

@@ -8,13 +8,13 @@ use std::time::Duration;
 use super::link::Link;
 use super::{Leader, Phase};
 use crate::messages::Accept;
-use crate::{AcceptorId, Outflow, Request, Share, Slot};
+use crate::{AcceptorId, Inflights, Request, Share, Slot};
 
 impl Leader {
     /// The next slot that `id` needs, if there is one and it has room for it.
     pub fn wanted_by(&self, id: AcceptorId) -> Option<Slot> {
-        let outflow = self.peers[id.index()].link.as_ref()?.outflow.as_ref()?;
-        (outflow.has_room() && outflow.next() < self.chain.end()).then(|| outflow.next())
+        let inflights = self.peers[id.index()].link.as_ref()?.inflights.as_ref()?;
+        (inflights.has_room() && inflights.next() < self.chain.end()).then(|| inflights.next())
     }
 
     /// Sends consecutive `shares`, less any that `id` no longer needs.
@@ -22,23 +22,23 @@ impl Leader {
         let Some(next) = self.wanted_by(id) else { return };
         shares.retain(|share| share.tag.slot >= next);
         if shares.first().is_some_and(|share| share.tag.slot == next) {
-            for parcel in Outflow::parcels(shares, |share| share.body.len()) {
+            for parcel in Inflights::parcels(shares, |share| share.body.len()) {
                 self.send_accept(id, parcel, now);
             }
         }
     }
 
     /// Sends `shares` in place of damaged ones.
-    pub fn send_mend(&mut self, id: AcceptorId, shares: Vec<Share>) {
+    pub fn send_repair(&mut self, id: AcceptorId, shares: Vec<Share>) {
         assert_own_shares(id, &shares);
         if let Some(link) = &self.peers[id.index()].link {
-            self.outbox.push((id, Request::Mend(link.promise.session, shares)));
+            self.outbox.push((id, Request::Repair(link.promise.session, shares)));
         }
     }
 
     /// The highest trim point in the acceptors' promises, as far as it is known to be committed.
     pub fn promised_trim(&self) -> Slot {
-        let starts = self.links().map(|link| link.promise.ledger.chain().start());
+        let starts = self.links().map(|link| link.promise.hard_state.chain().start());
         starts.max().unwrap_or_default().min(self.committed)
     }
 
@@ -70,14 +70,14 @@ impl Leader {
 
     pub(super) fn start_replicating_to(&mut self, id: AcceptorId, now: Duration) {
         let Some(link) = &mut self.peers[id.index()].link else { return };
-        let first = self.chain.parts_from(link.promise.ledger.chain());
+        let first = self.chain.parts_from(link.promise.hard_state.chain());
         // It knows of a commit that we lack: more disks were lost than the budget allows. It
         // keeps what it has, for an operator to salvage.
         if first < link.promise.committed || first > self.chain.end() {
             return;
         }
         link.admission_end = self.chain.end();
-        link.outflow = Some(Outflow::new(first));
+        link.inflights = Some(Inflights::new(first));
         // What it already holds, it accepts again by tag.
         self.send_accept(id, Vec::new(), now);
     }
@@ -95,20 +95,21 @@ impl Leader {
     }
 
     fn is_quorum(&self, counts: impl Fn(&Link) -> bool) -> bool {
-        let voters = self.links().filter(|link| link.is_voting() && link.outflow.is_some());
+        let voters = self.links().filter(|link| link.is_voting() && link.inflights.is_some());
         voters.filter(|link| counts(link)).count() >= self.quorums.accept()
     }
 
     fn send_accept(&mut self, id: AcceptorId, shares: Vec<Share>, now: Duration) {
         assert_own_shares(id, &shares);
-        let Some(Link { outflow: Some(outflow), promise, .. }) = &mut self.peers[id.index()].link
+        let Some(Link { inflights: Some(inflights), promise, .. }) =
+            &mut self.peers[id.index()].link
         else {
             return;
         };
         let trim = self.chain.start();
-        let first = outflow.next().max(trim);
+        let first = inflights.next().max(trim);
         let bytes = shares.iter().map(|share| share.body.len()).sum();
-        outflow.sent(first + shares.len() as u64, bytes, now);
+        inflights.sent(first + shares.len() as u64, bytes, now);
         let previous = self.chain.previous(first).unwrap_or_default();
         let (committed, veterans) = (self.committed, self.veterans);
         let accept = Accept { first, previous, shares, committed, trim, veterans };

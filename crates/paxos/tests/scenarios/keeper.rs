@@ -141,8 +141,8 @@ impl Keeper {
         self.read = Some(self.leader.next_round());
     }
 
-    pub fn mend(&mut self, ids: &Ids, slot: Slot) {
-        ids.iter().for_each(|id| self.leader.send_mend(id, vec![self.share(slot, id)]));
+    pub fn repair(&mut self, ids: &Ids, slot: Slot) {
+        ids.iter().for_each(|id| self.leader.send_repair(id, vec![self.share(slot, id)]));
     }
 
     pub fn poll(&mut self, now: Duration) {

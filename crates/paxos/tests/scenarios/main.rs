@@ -67,7 +67,7 @@ enum Command {
     },
     Read,
     Trim(u64),
-    Mend(Ids, #[arg(key = "slot")] u64),
+    Repair(Ids, #[arg(key = "slot")] u64),
     /// Another keeper says that it has committed the slots below this.
     Hear(u64),
     /// A standby that can reach only these acceptors asks whether it should campaign.
@@ -82,7 +82,7 @@ enum Command {
     /// From now on they return wrong bytes, under a good checksum.
     Forge(Ids),
     Wait(#[arg(key = "ms")] u64),
-    /// Prints the acceptors' ledgers.
+    /// Prints the acceptors' hard states.
     Show,
 }
 
@@ -136,7 +136,7 @@ impl Stage {
             }
             Command::Read => keeper.read(),
             Command::Trim(to) => keeper.leader.trim(Slot(*to), now),
-            Command::Mend(ids, slot) => keeper.mend(ids, Slot(*slot)),
+            Command::Repair(ids, slot) => keeper.repair(ids, Slot(*slot)),
             Command::Hear(committed) => keeper.leader.hear_of_commit(Slot(*committed)),
             Command::Status => return Some(keeper.status()),
             _ => return None,

@@ -16,7 +16,7 @@ use itertools::Itertools;
 use model::Machine;
 use paxos::acceptor::Write;
 use paxos::leader::{AcceptorView, Standing};
-use paxos::{AcceptorId, Ballot, DealingId, Leader, Ledger, Reply, Request, Share, Slot};
+use paxos::{AcceptorId, Ballot, DealingId, HardState, Leader, Reply, Request, Share, Slot};
 
 /// Written as `1-3/6`, which is 1, 2, 3 and 6.
 pub struct Ids(pub Vec<AcceptorId>);
@@ -69,9 +69,13 @@ pub fn slots(slots: &Range<Slot>) -> String {
 }
 
 pub fn machine(machine: &Machine) -> String {
-    let ledger = machine.acceptor().ledger();
-    let log = log(ledger, |slot| machine.disk().dealing(slot).is_none());
-    format!("promised {}, {log}{}", term(ledger.promised()), doubt(machine.acceptor().is_proven()))
+    let hard_state = machine.acceptor().hard_state();
+    let log = log(hard_state, |slot| machine.disk().dealing(slot).is_none());
+    format!(
+        "promised {}, {log}{}",
+        term(hard_state.promised()),
+        doubt(machine.acceptor().is_proven())
+    )
 }
 
 pub fn leader(leader: &Leader) -> String {
@@ -115,14 +119,14 @@ fn request(request: &Request) -> String {
             }
         }
         Request::Fetch(_, wanted) => format!("Fetch {}", slots(wanted)),
-        Request::Mend(_, mended) => format!("Mend {}", shares(mended)),
+        Request::Repair(_, repaired) => format!("Repair {}", shares(repaired)),
     }
 }
 
 fn write(write: &Write) -> String {
     match write {
         Write::Truncate(from) => format!("truncate from {from}"),
-        Write::Ledger(_) => "save ledger".into(),
+        Write::HardState(_) => "save hard state".into(),
         Write::Append { .. } => "append".into(),
     }
 }
@@ -132,7 +136,7 @@ fn reply(reply: &Reply) -> String {
         Reply::Probed(_) => "Probed".into(),
         Reply::Promise(it) => {
             let damaged = |slot| it.damaged.iter().any(|slots| slots.contains(&slot));
-            format!("Promise {}{}", log(&it.ledger, damaged), doubt(it.proven))
+            format!("Promise {}{}", log(&it.hard_state, damaged), doubt(it.proven))
         }
         Reply::Confirmed(..) => "Confirmed".into(),
         Reply::Accepted { matched, .. } => format!("Accepted, matched {matched}"),
@@ -142,14 +146,14 @@ fn reply(reply: &Reply) -> String {
     }
 }
 
-fn log(ledger: &Ledger, is_damaged: impl Fn(Slot) -> bool) -> String {
+fn log(hard_state: &HardState, is_damaged: impl Fn(Slot) -> bool) -> String {
     let entry = |slot| {
         let (dealt, accepted) =
-            (letter(ledger.chain().dealing(slot)?), term(ledger.accepted(slot)?));
+            (letter(hard_state.chain().dealing(slot)?), term(hard_state.accepted(slot)?));
         let again = if dealt == accepted { String::new() } else { format!("@{accepted}") };
         Some(format!("{dealt}{again}{}", if is_damaged(slot) { "!" } else { "" }))
     };
-    let slots = (0..ledger.chain().end().0).map(Slot);
+    let slots = (0..hard_state.chain().end().0).map(Slot);
     format!("[{}]", slots.map(|slot| entry(slot).unwrap_or(".".into())).join(" "))
 }
 

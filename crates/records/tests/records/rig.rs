@@ -12,7 +12,7 @@ use etcd_proto::*;
 use paxos::{ClusterId, DealingId, ShardId, Slot, Tag};
 use prost::Message;
 use records::{Budget, Failure, Records, Rejection, Request, Retention};
-use store::{Applier, Executor, Folder, Options, Reader, Scribe, Sifter, View, Work};
+use store::{Applier, Executor, Flusher, Folder, Options, Reader, Sifter, View, Work};
 use tempfile::TempDir;
 
 pub const FOREVER: Retention = Retention { age: Duration::MAX, bytes: u64::MAX };
@@ -29,7 +29,7 @@ pub struct Rig {
     executor: Executor,
     sifter: Sifter,
     applier: Applier,
-    scribe: Scribe,
+    flusher: Flusher,
     in_flight: VecDeque<Entry>,
     next_slot: Slot,
     _folder: TempDir,
@@ -44,7 +44,7 @@ impl Rig {
         let tuning = Tuning { reserve_bytes: 1, ..tuning };
         let options = Options::new(ClusterId(1), ShardId(0), &tuning);
         let folder = TempDir::new().unwrap();
-        let (applier, scribe, reader) =
+        let (applier, flusher, reader) =
             Folder::lock(folder.path(), options.clone()).unwrap().open().unwrap();
         let executor = Executor::new(reader.clone(), Arc::new(Records::new(retention)), options);
         Self {
@@ -55,7 +55,7 @@ impl Rig {
             reader,
             logged_bytes: 0,
             applier,
-            scribe,
+            flusher,
             in_flight: VecDeque::new(),
             next_slot: Slot(0),
             _folder: folder,
@@ -94,7 +94,7 @@ impl Rig {
     }
 
     pub fn save(&mut self) {
-        self.scribe.work().unwrap();
+        self.flusher.work().unwrap();
     }
 
     pub fn write(&mut self, request: Request) -> Outcome {

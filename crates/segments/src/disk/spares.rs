@@ -18,7 +18,7 @@ const EXTENSION: &str = "spare";
 
 /// Longer than the pauses between a busy log's trims. A log that shrinks or rests gives its space
 /// back, and the deleted records in it.
-const SHELF_LIFE: Duration = Duration::from_secs(5);
+const SHARE_READER_LIFE: Duration = Duration::from_secs(5);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A busy log's size swings by about so many files. With fewer, it frees one at each low and makes
@@ -33,21 +33,21 @@ const FREE_STEP_BYTES: u64 = 4 << 20;
 const FREE_PAUSE: Duration = Duration::from_millis(4);
 
 /// Oldest first, each with the time at which it will be freed.
-type Shelf = Mutex<VecDeque<(PathBuf, Instant)>>;
+type ShareReader = Mutex<VecDeque<(PathBuf, Instant)>>;
 
-pub struct Spares(Arc<Shelf>);
+pub struct Spares(Arc<ShareReader>);
 
 impl Spares {
     /// Those that an earlier run left in `folder` are only freed.
     pub fn new(folder: &Path) -> io::Result<Self> {
-        let shelf = Arc::new(Shelf::default());
+        let share_reader = Arc::new(ShareReader::default());
         for entry in fs::read_dir(folder)? {
             let path = entry?.path();
-            shelf.lock().extend(is_spare(&path).then(|| (path, Instant::now())));
+            share_reader.lock().extend(is_spare(&path).then(|| (path, Instant::now())));
         }
-        let swept = Arc::downgrade(&shelf);
+        let swept = Arc::downgrade(&share_reader);
         std::thread::Builder::new().name("spares".into()).spawn(move || sweep(&swept))?;
-        Ok(Self(shelf))
+        Ok(Self(share_reader))
     }
 
     pub fn give(&self, path: &Path) -> io::Result<()> {
@@ -57,7 +57,7 @@ impl Spares {
         }
         let spare = path.with_file_name(format!("{}.{EXTENSION}", file.metadata()?.ino()));
         fs::rename(path, &spare)?;
-        self.0.lock().push_back((spare, Instant::now() + SHELF_LIFE));
+        self.0.lock().push_back((spare, Instant::now() + SHARE_READER_LIFE));
         Ok(())
     }
 
@@ -69,13 +69,13 @@ impl Spares {
     /// Moves a spare to `path`, if there is one. Only the newest few are taken, so that a surplus
     /// grows old and is freed. Taken in turn, all would go round for as long as the log is busy.
     pub fn take(&self, path: &Path) -> io::Result<()> {
-        let mut shelf = self.0.lock();
+        let mut share_reader = self.0.lock();
         let usable = |&index: &usize| {
-            let (spare, until) = &shelf[index];
+            let (spare, until) = &share_reader[index];
             *until > Instant::now() && open_alone(spare).is_some()
         };
-        let chosen = (0..shelf.len()).rev().filter(usable).take(IN_CIRCULATION).last();
-        match chosen.and_then(|index| shelf.remove(index)) {
+        let chosen = (0..share_reader.len()).rev().filter(usable).take(IN_CIRCULATION).last();
+        match chosen.and_then(|index| share_reader.remove(index)) {
             Some((spare, _)) => fs::rename(spare, path),
             None => Ok(()),
         }
@@ -86,9 +86,9 @@ pub fn is_spare(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == EXTENSION)
 }
 
-fn sweep(shelf: &Weak<Shelf>) {
-    while let Some(shelf) = shelf.upgrade() {
-        let stale = shelf.lock().pop_front_if(|(_, until)| *until <= Instant::now());
+fn sweep(share_reader: &Weak<ShareReader>) {
+    while let Some(share_reader) = share_reader.upgrade() {
+        let stale = share_reader.lock().pop_front_if(|(_, until)| *until <= Instant::now());
         match stale {
             // One that cannot be freed now is tried again after the next start.
             Some((spare, _)) => _ = free(&spare),

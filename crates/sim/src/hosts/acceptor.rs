@@ -26,8 +26,8 @@ pub struct AcceptorHost {
     backups: Vec<MemoryDisk>,
     /// Its disk was harmed, and has not been found whole since.
     harmed: bool,
-    /// The same for one copy of the ledger, which does no harm until the other is torn.
-    ledger_rotted: bool,
+    /// The same for one copy of the hard state, which does no harm until the other is torn.
+    hard_state_rotted: bool,
 }
 
 struct Process {
@@ -49,7 +49,7 @@ impl AcceptorHost {
             process: None,
             backups: Vec::new(),
             harmed: false,
-            ledger_rotted: false,
+            hard_state_rotted: false,
         }
     }
 
@@ -65,18 +65,23 @@ impl AcceptorHost {
         };
         let segment_bytes = cx.scenario.tuning.segment_bytes;
         let options = Options { segment_bytes, reserve_bytes: 0, quota_bytes: None };
-        let (storage, ledger, committed) =
+        let (storage, hard_state, committed) =
             match Storage::open(self.machine.disk.clone(), seat, options) {
                 Ok(opened) => opened,
                 Err(error) => return self.machine.fail(error, cx),
             };
         let incarnation = Incarnation(cx.dice.random());
-        let chain = ledger.chain();
-        tracing::debug!("starts with {}..{}, {}", chain.start(), chain.end(), ledger.promised());
-        cx.oracle.votes.started(self.id, &ledger, self.harmed);
-        self.ledger_rotted = false;
+        let chain = hard_state.chain();
+        tracing::debug!(
+            "starts with {}..{}, {}",
+            chain.start(),
+            chain.end(),
+            hard_state.promised()
+        );
+        cx.oracle.votes.started(self.id, &hard_state, self.harmed);
+        self.hard_state_rotted = false;
         let now = self.machine.clock.read(cx.now);
-        let rules = Acceptor::new(seat, incarnation, ledger, committed, now);
+        let rules = Acceptor::new(seat, incarnation, hard_state, committed, now);
         let (queue, is_purging, may_hide_rot) = (Vec::new(), false, false);
         self.process = Some(Process { rules, storage, queue, is_purging, may_hide_rot });
         for keeper in 0..cx.scenario.keepers {
@@ -101,34 +106,34 @@ impl AcceptorHost {
 
     pub fn handle(&mut self, from: KeeperId, request: Request, cx: &mut Context) {
         let Some(Process { rules, storage, queue, .. }) = &mut self.process else { return };
-        let (was_proven, promised) = (rules.is_proven(), rules.ledger().promised());
-        let (start, end) = (rules.ledger().chain().start(), rules.ledger().chain().end());
-        rules.set_disk_health(storage.shelf().health());
+        let (was_proven, promised) = (rules.is_proven(), rules.hard_state().promised());
+        let (start, end) = (rules.hard_state().chain().start(), rules.hard_state().chain().end());
+        rules.set_disk_health(storage.share_reader().health());
         let effect = rules.handle(request, self.machine.clock.read(cx.now));
 
-        let (ledger, mut moments) = (rules.ledger(), Vec::new());
+        let (hard_state, mut moments) = (rules.hard_state(), Vec::new());
         if rules.is_proven() && !was_proven {
             tracing::info!(
                 "an acceptor was admitted{}",
                 if self.harmed { " after a loss" } else { "" }
             );
-            cx.oracle.votes.admitted(self.id, ledger, &storage.shelf().health().damaged);
+            cx.oracle.votes.admitted(self.id, hard_state, &storage.share_reader().health().damaged);
             moments.push(Moment::Admission);
         }
-        if ledger.chain().start() > start {
-            let jumped = ledger.chain().start() > end;
+        if hard_state.chain().start() > start {
+            let jumped = hard_state.chain().start() > end;
             tracing::info!("an acceptor trimmed{}", if jumped { " past its end" } else { "" });
             moments.push(Moment::Trim);
         }
         if let Effect::SyncThenSend { writes, reply } = &effect {
-            cx.oracle.votes.decided(self.id, ledger, reply);
+            cx.oracle.votes.decided(self.id, hard_state, reply);
             if writes.iter().any(|write| matches!(write, Write::Truncate(_))) {
                 tracing::info!("an acceptor replaced a dealing that lost");
                 moments.push(Moment::Truncation);
             }
         }
         cx.moments.extend(moments.into_iter().map(|moment| (moment, from, self.id)));
-        if ledger.promised() > promised && cx.is_stormy() && cx.dice.random() {
+        if hard_state.promised() > promised && cx.is_stormy() && cx.dice.random() {
             shelve(&mut self.backups, self.machine.disk.fork());
         }
 
@@ -194,21 +199,22 @@ impl AcceptorHost {
     /// Whether it may lack something that it once had, and so counts against the budget.
     pub fn is_lossy(&mut self) -> bool {
         let may_hide_rot = self.process.as_ref().is_some_and(|process| process.may_hide_rot);
-        self.harmed = self.harmed && (self.ledger_rotted || may_hide_rot || !self.is_whole());
+        self.harmed = self.harmed && (self.hard_state_rotted || may_hide_rot || !self.is_whole());
         self.harmed || self.forges
     }
 
     /// Whether it is proven, and its disk holds every vote that it believes it has cast.
-    /// Damage that it has seen counts until it is mended, even if more rot flips the bit back.
+    /// Damage that it has seen counts until it is repaired, even if more rot flips the bit back.
     pub fn is_whole(&self) -> bool {
         let Some(Process { rules, storage, queue, .. }) = &self.process else { return false };
-        let chain = rules.ledger().chain();
+        let chain = rules.hard_state().chain();
         rules.is_proven()
             && queue.is_empty()
-            && storage.shelf().damaged_slots() == 0
+            && storage.share_reader().damaged_slots() == 0
             && Contents::read(self.machine.disk.clone()).is_ok_and(|contents| {
-                let fetched = contents.shelf.fetch(chain.start()..chain.end()).expect("reads work");
-                contents.ledger.promised() == rules.ledger().promised()
+                let fetched =
+                    contents.share_reader.fetch(chain.start()..chain.end()).expect("reads work");
+                contents.hard_state.promised() == rules.hard_state().promised()
                     && fetched.shares.len() as u64 == chain.end() - chain.start()
             })
     }
@@ -216,7 +222,7 @@ impl AcceptorHost {
     /// The end of its log, if it is proven.
     pub fn votes_to(&self) -> Option<Slot> {
         let rules = &self.process.as_ref()?.rules;
-        rules.is_proven().then(|| rules.ledger().chain().end())
+        rules.is_proven().then(|| rules.hard_state().chain().end())
     }
 
     /// Whether its share of the committed `slot` would outlast a loss of power at this instant.
@@ -225,8 +231,8 @@ impl AcceptorHost {
         let is_right = |share: &Share| Some(share.tag.dealing) == cx.oracle.votes.dealing(slot);
         self.harmed
             || Contents::read(Arc::new(self.machine.disk.fork_synced())).is_ok_and(|contents| {
-                let fetched = contents.shelf.fetch(slot..slot + 1).expect("reads work");
-                slot < contents.ledger.chain().start() || fetched.shares.iter().any(is_right)
+                let fetched = contents.share_reader.fetch(slot..slot + 1).expect("reads work");
+                slot < contents.hard_state.chain().start() || fetched.shares.iter().any(is_right)
             })
     }
 
@@ -267,7 +273,7 @@ impl AcceptorHost {
         slots: Range<Slot>,
         cx: &mut Context,
     ) -> acceptor::Result<()> {
-        let mut fetched = process.storage.shelf().fetch(slots)?;
+        let mut fetched = process.storage.share_reader().fetch(slots)?;
         if self.forges {
             forge(&mut fetched, cx);
         }
@@ -277,15 +283,18 @@ impl AcceptorHost {
 
     fn scrub(&self, process: &mut Process, cx: &mut Context) -> acceptor::Result<()> {
         self.scrub_later(cx);
-        let shelf = process.storage.shelf();
+        let share_reader = process.storage.share_reader();
         // Reading a sound disk over and over would take most of the run, and find nothing.
         if self.harmed || cx.dice.random_bool(0.05) {
-            shelf.scrub(shelf.span(), usize::MAX)?;
-            assert!(self.harmed || shelf.damaged_slots() == 0, "P1: a sound disk lost a share");
+            share_reader.scrub(share_reader.span(), usize::MAX)?;
+            assert!(
+                self.harmed || share_reader.damaged_slots() == 0,
+                "P1: a sound disk lost a share"
+            );
         }
         // The server does this so seldom that a storm would be over first.
-        if self.ledger_rotted && !cx.is_stormy() {
-            process.storage.scrub_ledger()?;
+        if self.hard_state_rotted && !cx.is_stormy() {
+            process.storage.scrub_hard_state()?;
         }
         if cx.dice.random_bool(0.1) {
             process.is_purging = process.storage.purge()?;
@@ -320,7 +329,7 @@ impl AcceptorHost {
         let any = cx.dice.random_range(0..files.len());
         let (name, _) = files.swap_remove(cx.dice.pick(&[newest, any]));
         self.harmed = true;
-        self.ledger_rotted |= !name.ends_with(".segment");
+        self.hard_state_rotted |= !name.ends_with(".segment");
         Some(name)
     }
 }

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use dealing::Dealer;
 use keeper::messages::Message;
-use keeper::{Input, Keeper, Output, Settings, State, Status, Ticket};
+use keeper::{Input, Keeper, Output, RequestId, Settings, State, Status};
 use paxos::{AcceptorId, Ballot, KeeperId, Request, Slot};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use segments::MemoryDisk;
 use store::index::MemoryIndex;
-use store::{Applier, Folder, Reader, Scribe, Snapshot};
+use store::{Applier, Flusher, Folder, Reader, Snapshot};
 
 use super::{Machine, choose_backup, shelve};
 use crate::context::{Context, Event, KeeperTask, Node};
@@ -22,7 +22,7 @@ use crate::network::Packet;
 use crate::oracle::{Call, Operation};
 use crate::scenario::CLUSTER;
 
-type Store = (Applier, Scribe, Reader);
+type Store = (Applier, Flusher, Reader);
 
 pub struct KeeperHost {
     pub id: KeeperId,
@@ -47,8 +47,8 @@ struct Process {
     jobs: usize,
     /// The ballot of its term, while it has one.
     ballot: Option<Ballot>,
-    last_ticket: Ticket,
-    waiting: BTreeMap<Ticket, Waiting>,
+    last_request_id: RequestId,
+    waiting: BTreeMap<RequestId, Waiting>,
 }
 
 struct Waiting {
@@ -111,16 +111,16 @@ impl KeeperHost {
     /// A client calls, with an operation to write or else to read.
     pub fn call(&mut self, operation: Option<Operation>, cx: &mut Context) {
         let Some(process) = &mut self.process else { return };
-        process.last_ticket.0 += 1;
-        let (ticket, history) = (process.last_ticket, &mut cx.oracle.history);
+        process.last_request_id.0 += 1;
+        let (request_id, history) = (process.last_request_id, &mut cx.oracle.history);
         let (call, input) = match operation {
             Some(operation) => {
                 let (call, command) = history.begin_write(operation);
-                (call, Input::Write(ticket, command))
+                (call, Input::Write(request_id, command))
             }
-            None => (history.begin_read(), Input::Read(ticket)),
+            None => (history.begin_read(), Input::Read(request_id)),
         };
-        process.waiting.insert(ticket, Waiting { call, called_at: cx.now, deadline: None });
+        process.waiting.insert(request_id, Waiting { call, called_at: cx.now, deadline: None });
         self.deliver(input, cx);
     }
 
@@ -224,7 +224,7 @@ impl KeeperHost {
             poll_at: Duration::MAX,
             jobs: 0,
             ballot: None,
-            last_ticket: Ticket(cx.dice.random::<u64>() >> 1),
+            last_request_id: RequestId(cx.dice.random::<u64>() >> 1),
             waiting: BTreeMap::new(),
         });
         self.poll_by(cx.now, cx);
@@ -255,8 +255,8 @@ impl KeeperHost {
         let mut process = self.process.take().expect("only a live keeper is polled");
         let now = self.machine.clock.read(cx.now);
         for input in process.inbox.drain(..) {
-            if let Input::Write(ticket, _) | Input::Read(ticket) = &input {
-                let waiting = process.waiting.get_mut(ticket).expect("its client waits");
+            if let Input::Write(request_id, _) | Input::Read(request_id) = &input {
+                let waiting = process.waiting.get_mut(request_id).expect("its client waits");
                 waiting.deadline = Some(now + cx.scenario.tuning.request_timeout);
             }
             process.keeper.handle(input, now);
@@ -276,16 +276,16 @@ impl KeeperHost {
                         Event::Keeper(self.id, self.machine.life, KeeperTask::Run(job)),
                     );
                 }
-                Output::Wrote(ticket, result) => {
-                    let waiting = process.waiting.remove(&ticket).expect("one answer each");
+                Output::Wrote(request_id, result) => {
+                    let waiting = process.waiting.remove(&request_id).expect("one answer each");
                     if result.is_ok() {
                         self.served[0] = self.served[0].max(waiting.called_at);
                     }
                     self.note_answer(result.is_ok(), cx.now - waiting.called_at);
                     cx.oracle.history.end_write(waiting.call, result);
                 }
-                Output::MayRead(ticket, result) => {
-                    let waiting = process.waiting.remove(&ticket).expect("one answer each");
+                Output::MayRead(request_id, result) => {
+                    let waiting = process.waiting.remove(&request_id).expect("one answer each");
                     self.note_answer(result.is_ok(), cx.now - waiting.called_at);
                     if result.is_ok() {
                         match cx.oracle.history.end_read(waiting.call, &process.reader.snapshot()) {
@@ -331,7 +331,7 @@ impl KeeperHost {
                     cx.oracle.votes.proposed(session.ballot, accept, &cx.oracle.dealings)
                 }
                 Request::Fetch(..) => Some(Moment::Fetch),
-                Request::Mend(..) => Some(Moment::Mend),
+                Request::Repair(..) => Some(Moment::Repair),
                 Request::Probe | Request::Confirm(..) => None,
             };
             cx.moments.extend(moment.map(|moment| (moment, self.id, *to)));

@@ -49,7 +49,7 @@ pub enum Moment {
     Admission,
     Truncation,
     Trim,
-    Mend,
+    Repair,
     /// A leader has just told its successor to campaign.
     Handover,
 }
@@ -123,7 +123,7 @@ impl Nemesis {
             (Admission, 0.5),
             (Truncation, 0.5),
             (Trim, 0.1),
-            (Mend, 0.8),
+            (Repair, 0.8),
             (Handover, 0.8),
         ];
         let nemesis = Self {
@@ -241,7 +241,7 @@ impl World {
             return true;
         }
         let forgers = self.acceptors.iter().filter(|host| host.id != id && host.forges).count();
-        // A forger never mends, so a second would leave no budget for anything else.
+        // A forger never repairs, so a second would leave no budget for anything else.
         self.may_lose(id) && (fault != Forgery || forgers == 0)
     }
 

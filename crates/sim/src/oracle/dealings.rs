@@ -12,7 +12,8 @@ pub struct Dealings(BTreeMap<(Slot, DealingId), Vec<Share>>);
 
 impl Dealings {
     pub fn sent(&mut self, to: AcceptorId, request: &Request) {
-        let (Request::Accept(_, Accept { shares, .. }) | Request::Mend(_, shares)) = request else {
+        let (Request::Accept(_, Accept { shares, .. }) | Request::Repair(_, shares)) = request
+        else {
             return;
         };
         for share in shares {

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use paxos::messages::Accept;
-use paxos::{AcceptorId, Ballot, Chain, DealingId, Ledger, Quorums, Reply, Slot};
+use paxos::{AcceptorId, Ballot, Chain, DealingId, HardState, Quorums, Reply, Slot};
 
 use super::Dealings;
 use crate::nemesis::Moment;
@@ -139,7 +139,7 @@ impl Votes {
         assert!(self.holds(chain, end), "P4: a keeper applied ..{end}, which was not committed");
     }
 
-    pub fn started(&mut self, id: AcceptorId, ledger: &Ledger, harmed: bool) {
+    pub fn started(&mut self, id: AcceptorId, hard_state: &HardState, harmed: bool) {
         let highest = self.terms.last_key_value().map(|(&ballot, _)| ballot).unwrap_or_default();
         let started_after = (highest, self.end());
         let voter = &mut self.voters[id.index()];
@@ -148,37 +148,41 @@ impl Votes {
             (voter.promised, voter.voted) = Default::default();
         }
         let (ballot, end) = voter.voted;
-        assert!(ledger.promised() >= voter.promised, "P1: a crash undid a promise");
-        let stands = end <= ledger.chain().start() || ledger.accepted(last_of(end)) == Some(ballot);
-        assert!(stands || ledger.promised() > ballot, "P1: a crash undid a vote");
-        self.check_ledger(id, ledger);
+        assert!(hard_state.promised() >= voter.promised, "P1: a crash undid a promise");
+        let stands =
+            end <= hard_state.chain().start() || hard_state.accepted(last_of(end)) == Some(ballot);
+        assert!(stands || hard_state.promised() > ballot, "P1: a crash undid a vote");
+        self.check_hard_state(id, hard_state);
     }
 
-    pub fn admitted(&mut self, id: AcceptorId, ledger: &Ledger, damaged: &[Range<Slot>]) {
+    pub fn admitted(&mut self, id: AcceptorId, hard_state: &HardState, damaged: &[Range<Slot>]) {
         if !damaged.is_empty() {
-            tracing::info!("an acceptor was admitted with damage still to mend");
+            tracing::info!("an acceptor was admitted with damage still to repair");
         }
         let voter = &mut self.voters[id.index()];
         let (ballot, end) = voter.started_after;
         voter.excused = false;
         assert!(
-            ledger.promised() >= ballot,
+            hard_state.promised() >= ballot,
             "P6: a leader that {ballot} had replaced admitted {id}"
         );
-        assert!(self.holds(ledger.chain(), end), "P6: acceptor {id} was admitted without ..{end}");
-        self.check_ledger(id, ledger);
+        assert!(
+            self.holds(hard_state.chain(), end),
+            "P6: acceptor {id} was admitted without ..{end}"
+        );
+        self.check_hard_state(id, hard_state);
     }
 
-    /// An acceptor's rules have arrived at `ledger`, and will send `reply` once that is on disk.
-    pub fn decided(&self, id: AcceptorId, ledger: &Ledger, reply: &Reply) {
+    /// An acceptor's rules have arrived at `hard_state`, and will send `reply` once that is on disk.
+    pub fn decided(&self, id: AcceptorId, hard_state: &HardState, reply: &Reply) {
         if let Reply::Accepted { session, matched } = *reply
-            && matched > ledger.chain().start()
+            && matched > hard_state.chain().start()
         {
             let slot = last_of(matched);
-            let is_vote = ledger.accepted(slot) == Some(session.ballot);
+            let is_vote = hard_state.accepted(slot) == Some(session.ballot);
             assert!(is_vote, "P1: acceptor {id} acknowledges slot {slot} without accepting it");
         }
-        self.check_ledger(id, ledger);
+        self.check_hard_state(id, hard_state);
     }
 
     /// `reply` leaves an acceptor.
@@ -198,9 +202,9 @@ impl Votes {
         }
     }
 
-    fn check_ledger(&self, id: AcceptorId, ledger: &Ledger) {
+    fn check_hard_state(&self, id: AcceptorId, hard_state: &HardState) {
         let (chain, &Voter { seat, mut owes, excused, .. }) =
-            (ledger.chain(), &self.voters[id.index()]);
+            (hard_state.chain(), &self.voters[id.index()]);
         if self.holders[seat] == id {
             owes = self
                 .voters
@@ -211,7 +215,7 @@ impl Votes {
         let keeps_its_word = excused || self.holds(chain, owes);
         assert!(keeps_its_word, "P1: acceptor {id} dropped its vote for the committed ..{owes}");
         let slot = last_of(chain.end());
-        if let Some(ballot) = ledger.accepted(slot) {
+        if let Some(ballot) = hard_state.accepted(slot) {
             let proposed = self.terms.get(&ballot).and_then(|it| it.proposed.get(slot.0 as usize));
             let was_proposed = proposed.copied() == chain.dealing(slot);
             assert!(was_proposed, "P4: acceptor {id} accepted what {ballot} did not propose");

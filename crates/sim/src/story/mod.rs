@@ -113,7 +113,7 @@ impl Story {
             self.world.start(node);
         }
         let end = self.world.cx.oracle.votes.end();
-        self.require("every acceptor to catch up and be mended", |world| {
+        self.require("every acceptor to catch up and be repaired", |world| {
             let mut acceptors = world.seated_acceptors();
             acceptors
                 .clone()

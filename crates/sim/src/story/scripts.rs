@@ -98,7 +98,7 @@ fn the_feeder_of_a_keeper_that_starts_over_keeps_its_disk_bound() {
 }
 
 #[test]
-fn a_head_start_outlasts_a_pause_unless_that_takes_too_much_memory() {
+fn a_retained_log_outlasts_a_pause_unless_that_takes_too_much_memory() {
     for (window_bytes, starts_over_again) in [(1 << 20, false), (4000, true)] {
         let (mut story, standby, node) = outrun_a_standby(window_bytes);
         story.world.start(node);

@@ -136,7 +136,7 @@ fn cleaning_gives_way_to_a_crowd_but_only_while_there_is_room() {
 }
 
 #[test]
-fn a_scribe_that_was_held_up_trims_as_it_catches_up() {
+fn a_flusher_that_was_held_up_trims_as_it_catches_up() {
     let options = Options { checkpoint_bytes: 2 * SEGMENT, ..scaled() };
     let (folder, disk, _) = in_memory(&options);
     let mut rig = Rig::new(folder, options);
@@ -260,9 +260,9 @@ fn a_store_that_has_just_started_over_shows_only_what_is_on_its_own_disk() {
         rig.write(vec![put("hot", 8000)]);
     }
     let trim = rig.reader.chain().start();
-    let (mut applier, mut scribe, reader) = rig.folder.start_over(trim).unwrap();
+    let (mut applier, mut flusher, reader) = rig.folder.start_over(trim).unwrap();
     applier.apply(vec![rig.log[trim.0 as usize].clone()]).unwrap();
-    scribe.work().unwrap();
+    flusher.work().unwrap();
     assert!((8000..20_000).contains(&reader.bytes_on_disk()));
 }
 

@@ -88,9 +88,9 @@ fn the_scrub_finds_rot_that_no_client_has_read() {
     let mut names = disk.list().unwrap();
     names.sort();
     disk.edit(&names[names.len() / 2].0, |bytes| bytes[5000] ^= 1);
-    assert!(!rig.scribe.has_work(), "the scrub is paced");
+    assert!(!rig.flusher.has_work(), "the scrub is paced");
     rig.pass(Duration::from_secs(1));
-    assert!(matches!(rig.scribe.work(), Err(Error::Damaged(_))));
+    assert!(matches!(rig.flusher.work(), Err(Error::Damaged(_))));
     assert!(rig.reader.fault().is_some() && rig.applier.apply(Vec::new()).is_err());
 
     rig.resume(rig.folder.start_over(rig.reader.chain().start()).unwrap());
@@ -163,8 +163,8 @@ fn a_failed_sync_stops_the_store() {
     rig.execute(vec![vec![put("unlucky", 10)]], None);
     rig.commit(1);
     disk.fail_next_sync();
-    assert!(matches!(rig.scribe.work(), Err(Error::Io(_))));
-    assert!(matches!(rig.scribe.work(), Err(Error::Io(_))), "a retry proves nothing");
+    assert!(matches!(rig.flusher.work(), Err(Error::Io(_))));
+    assert!(matches!(rig.flusher.work(), Err(Error::Io(_))), "a retry proves nothing");
     assert!(matches!(rig.reader.fault(), Some(Error::Io(_))));
 }
 

@@ -82,7 +82,7 @@ impl Run {
                     self.rig.sifter.finish(chore.run().unwrap());
                 }
             }
-            800..920 => self.rig.scribe.work().unwrap(),
+            800..920 => self.rig.flusher.work().unwrap(),
             920..970 => self.check(),
             970..985 => self.check_held(),
             985..992 => self.rig.change_leader(),
@@ -155,7 +155,7 @@ impl Run {
     fn crash(&mut self) {
         if let Some(disk) = &self.disk {
             disk.cut_power_after(self.rng.random_range(0..8));
-            let _ = self.rig.scribe.work();
+            let _ = self.rig.flusher.work();
             disk.crash(&mut self.rng);
         }
         self.replace(|folder| folder.open().unwrap());
@@ -171,7 +171,7 @@ impl Run {
 
     fn replace(
         &mut self,
-        open: impl Fn(&Folder) -> (store::Applier, store::Scribe, store::Reader),
+        open: impl Fn(&Folder) -> (store::Applier, store::Flusher, store::Reader),
     ) {
         self.rig.resume(open(&self.rig.folder));
         self.held.iter_mut().for_each(|held| held.2 = true);

@@ -10,14 +10,14 @@ use dealing::{Entry, Plaintext, Seed};
 use paxos::{ClusterId, DealingId, ShardId, Slot, Tag};
 use segments::MemoryDisk;
 use store::index::MemoryIndex;
-use store::{Applier, Executor, Folder, Options, Reader, Scribe, Sifter, Slice, Work};
+use store::{Applier, Executor, Flusher, Folder, Options, Reader, Sifter, Slice, Work};
 
 use crate::script::{Map, Script, Step, contents, encode, follow};
 
 pub struct Rig {
     pub options: Options,
     pub applier: Applier,
-    pub scribe: Scribe,
+    pub flusher: Flusher,
     pub reader: Reader,
     pub executor: Executor,
     pub sifter: Sifter,
@@ -56,14 +56,14 @@ pub fn files(folder: &Path) -> Vec<PathBuf> {
 
 impl Rig {
     pub fn new(folder: Folder, options: Options) -> Self {
-        let (applier, scribe, reader) = folder.open().unwrap();
+        let (applier, flusher, reader) = folder.open().unwrap();
         let executor = Executor::new(reader.clone(), Arc::new(Script), options.clone());
         Self {
             sifter: Sifter::new(&executor),
             executor,
             options,
             applier,
-            scribe,
+            flusher,
             reader,
             folder,
             log: Vec::new(),
@@ -78,8 +78,8 @@ impl Rig {
     }
 
     /// Takes over a store that was just opened, and feeds it the committed entries that it lacks.
-    pub fn resume(&mut self, opened: (Applier, Scribe, Reader)) {
-        (self.applier, self.scribe, self.reader) = opened;
+    pub fn resume(&mut self, opened: (Applier, Flusher, Reader)) {
+        (self.applier, self.flusher, self.reader) = opened;
         self.applier.apply(self.log[self.reader.applied().0 as usize..].to_vec()).unwrap();
         self.change_leader();
     }
@@ -153,12 +153,12 @@ impl Rig {
 
     pub fn pass(&mut self, time: Duration) {
         self.now += time;
-        self.scribe.tick(time);
+        self.flusher.tick(time);
     }
 
     pub fn settle(&mut self) {
-        while self.scribe.has_work() {
-            self.scribe.work().unwrap();
+        while self.flusher.has_work() {
+            self.flusher.work().unwrap();
         }
     }
 

@@ -65,7 +65,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     ensure!(
         !tally.seats.is_empty(),
-        "{} holds no ledger and no share, so it is not an acceptor's folder. If it is a keeper's, \
+        "{} holds no hard state and no share, so it is not an acceptor's folder. If it is a keeper's, \
          it holds the records themselves, unencrypted",
         args.folder.display()
     );

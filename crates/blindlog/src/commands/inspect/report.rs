@@ -36,7 +36,9 @@ fn holdings(tally: &Tally) -> String {
             number.to_string(),
             held.shares.to_string(),
             held.slots.map(|(low, high)| format!("{low} to {high}")).unwrap_or_default(),
-            held.ledger.as_ref().map_or("no ledger".into(), |it| it.chain().start().to_string()),
+            held.hard_state
+                .as_ref()
+                .map_or("no hard state".into(), |it| it.chain().start().to_string()),
             held.dealings.len().to_string(),
         ]
     });
@@ -52,7 +54,7 @@ fn accounts(tally: &Tally) -> String {
     let parts = [
         (tally.shares.bytes(), "shares"),
         (tally.label_bytes, "their labels, lengths, offsets and checksums"),
-        (tally.ledger_bytes, "ledgers, two copies of each"),
+        (tally.hard_state_bytes, "hard states, two copies of each"),
         (tally.zero_bytes, "zeros"),
         (tally.scrap_bytes, "scraps: the rest of what was partly overwritten, torn or damaged"),
     ];
@@ -82,12 +84,12 @@ fn fields(tally: &Tally) -> String {
             body.len()
         );
     }
-    if let Some(ledger) = tally.seats.values().find_map(|held| held.ledger.as_ref()) {
+    if let Some(hard_state) = tally.seats.values().find_map(|held| held.hard_state.as_ref()) {
         text += &format!(
-            "\n\n  A ledger gives the cluster, shard and share number, the last ballot promised, \
+            "\n\n  A hard state gives the cluster, shard and share number, the last ballot promised, \
              the slots from\n  which each leader dealt and was accepted, and a bit for each \
              acceptor that has ever voted:\n\n    {}",
-            json!(ledger)
+            json!(hard_state)
         );
     }
     if !tally.notes.is_empty() {

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use acceptor::{Entry, Exhibit};
-use paxos::{AcceptorId, ClusterId, DealingId, Ledger, ShardId, Slot};
+use paxos::{AcceptorId, ClusterId, DealingId, HardState, ShardId, Slot};
 
 use super::noise::{Noise, TEXT_RUN_SUSPECT, longest_text_run};
 
@@ -16,7 +16,7 @@ pub struct Tally {
     pub file_times: Vec<SystemTime>,
     pub vanished_files: usize,
     /// With the shares' own, these add up to the files' lengths.
-    pub ledger_bytes: u64,
+    pub hard_state_bytes: u64,
     pub label_bytes: u64,
     pub zero_bytes: u64,
     pub scrap_bytes: u64,
@@ -33,7 +33,7 @@ pub struct Tally {
 /// What was found of one share number of one shard.
 #[derive(Default)]
 pub struct Holdings {
-    pub ledger: Option<Ledger>,
+    pub hard_state: Option<HardState>,
     pub shares: u64,
     /// The lowest and the highest.
     pub slots: Option<(Slot, Slot)>,
@@ -50,10 +50,10 @@ impl Tally {
         for (length, exhibit) in exhibits {
             let length = length as u64;
             match exhibit {
-                Exhibit::Ledger(seat, ledger) => {
-                    self.ledger_bytes += length;
+                Exhibit::HardState(seat, hard_state) => {
+                    self.hard_state_bytes += length;
                     let holdings = self.seats.entry((seat.cluster, seat.shard, seat.number));
-                    holdings.or_default().ledger.get_or_insert(ledger);
+                    holdings.or_default().hard_state.get_or_insert(hard_state);
                 }
                 Exhibit::Share { entry, synced } => {
                     self.label_bytes += length - entry.share.body.len() as u64;

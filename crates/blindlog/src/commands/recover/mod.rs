@@ -140,7 +140,7 @@ fn replay(
     cluster: ClusterId,
     folder: &Folder,
 ) -> Result<Option<Salvaged>> {
-    let (mut applier, mut scribe, reader) = folder.start_over(start)?;
+    let (mut applier, mut flusher, reader) = folder.start_over(start)?;
     let progress = ProgressBar::new(remains.end() - start);
     let dealing = DealingId(rand::random());
     let (mut replay, mut committed_revision) = (remains.replay(start), 0);
@@ -152,11 +152,11 @@ fn replay(
             committed_revision = records::revision(&reader.snapshot())?;
         }
         while reader.usage().unwritten_bytes > UNWRITTEN_BYTES_MAX {
-            scribe.work()?;
+            flusher.work()?;
         }
         progress.inc(1);
     }
-    scribe.work()?;
+    flusher.work()?;
     progress.finish_and_clear();
     let revision = records::revision(&reader.snapshot())?;
     let end = reader.applied();

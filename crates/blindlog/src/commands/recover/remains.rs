@@ -74,7 +74,7 @@ impl Remains {
     /// The slots from which a replay could yield the whole state, the latest first.
     pub fn trim_points(&self) -> Vec<Slot> {
         let mut points: Vec<Slot> =
-            self.folders.iter().map(|it| it.ledger.chain().start()).collect();
+            self.folders.iter().map(|it| it.hard_state.chain().start()).collect();
         points.sort_unstable_by(|a, b| b.cmp(a));
         points.dedup();
         points
@@ -87,7 +87,7 @@ impl Remains {
 
     /// No folder has heard of this slot, or any after it.
     pub fn end(&self) -> Slot {
-        self.folders.iter().map(|folder| folder.ledger.chain().end()).max().unwrap_or_default()
+        self.folders.iter().map(|folder| folder.hard_state.chain().end()).max().unwrap_or_default()
     }
 
     pub fn replay(&self, start: Slot) -> Replay<'_> {
@@ -101,15 +101,15 @@ impl Replay<'_> {
     pub fn next_entry(&mut self) -> Result<Option<Entry>> {
         let (slot, folders) = (self.next, &self.remains.folders);
         let latest = folders.iter().max_by_key(|folder| {
-            let accepted = folder.ledger.accepted(slot);
+            let accepted = folder.hard_state.accepted(slot);
             (accepted.is_some() && slot < folder.committed, accepted)
         });
-        let dealing = latest.and_then(|folder| folder.ledger.chain().dealing(slot));
+        let dealing = latest.and_then(|folder| folder.hard_state.chain().dealing(slot));
 
         let mut shares = Vec::new();
         for (folder, (ahead, read_to)) in folders.iter().zip(&mut self.read_ahead) {
             if *read_to <= slot {
-                let fetched = folder.shelf.fetch(slot..self.remains.end().max(slot))?;
+                let fetched = folder.share_reader.fetch(slot..self.remains.end().max(slot))?;
                 (*ahead, *read_to) = (fetched.shares.into(), fetched.slots.end);
             }
             shares.extend(ahead.pop_front_if(|share| share.tag.slot == slot));

@@ -1,4 +1,4 @@
-//! The [`Switchboard`] forwards a request to the leader of a shard in which this keeper has no
+//! The [`Forwarder`] forwards a request to the leader of a shard in which this keeper has no
 //! seat, or is catching up. Every keeper keeps asking every other what it leads, so that one hop
 //! is enough.
 //!
@@ -38,7 +38,7 @@ pub type Answerer =
     Box<dyn Fn(Handle, Bytes) -> Pin<Box<dyn Future<Output = Bytes> + Send>> + Send + Sync>;
 
 #[derive(Default)]
-pub(super) struct Switchboard {
+pub(super) struct Forwarder {
     remotes: RwLock<HashMap<String, Arc<Remote>>>,
     out_of_reach_since: RwLock<HashMap<ShardId, Instant>>,
     pub answerer: OnceLock<Answerer>,
@@ -50,7 +50,7 @@ struct Remote {
     questions: Line,
 }
 
-impl Switchboard {
+impl Forwarder {
     pub async fn write(&self, cluster: &Cluster, shard: ShardId, command: Bytes) -> WriteResult {
         self.call(cluster, shard, Kind::Write, command).await
     }
@@ -165,7 +165,7 @@ pub(super) fn answer(host: &Host, call: Call, back: &net::Sender<Return>) {
     let (host, back) = (host.clone(), back.clone());
     tokio::spawn(async move {
         let outcome =
-            match (host.seat_for_other_keepers(shard), kind, host.switchboard().answerer.get()) {
+            match (host.seat_for_other_keepers(shard), kind, host.forwarder().answerer.get()) {
                 (Some(keeper), Kind::Write, _) => {
                     keeper.write(body).await.map_or_else(Outcome::Refused, Outcome::Done)
                 }

@@ -1,5 +1,5 @@
-//! The [`Shelf`] is the reading side of an acceptor's storage. Any thread may use it while
-//! another writes, and whatever damage a read meets is remembered until it is mended.
+//! The [`ShareReader`] is the reading side of an acceptor's storage. Any thread may use it while
+//! another writes, and whatever damage a read meets is remembered until it is repaired.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -19,7 +19,7 @@ const FETCH_BYTES: usize = 4 << 20;
 /// Bounds memory. The next scrub finds whatever is left out.
 const DAMAGED_RANGES_MAX: usize = 1 << 16;
 
-/// Bounds the size of a heartbeat's answer. Mending these brings the next into view.
+/// Bounds the size of a heartbeat's answer. Repairing these brings the next into view.
 const REPORTED_RANGES_MAX: usize = 64;
 
 /// More than what the log adds to a share on average, padding included.
@@ -29,7 +29,7 @@ const SHARE_OVERHEAD_BYTES: u64 = 256;
 const FULL_ROOM_BYTES: u64 = 32 << 20;
 
 #[derive(Clone)]
-pub struct Shelf {
+pub struct ShareReader {
     seat: Seat,
     log: Reader,
     state: Arc<Mutex<State>>,
@@ -50,7 +50,7 @@ pub(crate) struct Space {
     pub room_bytes: u64,
 }
 
-impl Shelf {
+impl ShareReader {
     pub(crate) fn new(seat: Seat, chain: Chain, log: Reader) -> Self {
         let state = State { chain, damaged: RangeSet::new(), space: Space::default() };
         Self { seat, log, state: Arc::new(Mutex::new(state)) }
@@ -94,7 +94,7 @@ impl Shelf {
     pub fn shed_shares_if_full(&self, request: &mut Request, queued_bytes: u64) {
         let shares = match request {
             Request::Accept(_, accept) => &mut accept.shares,
-            Request::Mend(_, shares) => shares,
+            Request::Repair(_, shares) => shares,
             _ => return,
         };
         if queued_bytes + stored_bytes(shares) > self.state.lock().space.room_bytes {
@@ -116,12 +116,12 @@ impl Shelf {
         }
     }
 
-    pub(crate) fn is_mended_by(&self, share: &Share) -> bool {
+    pub(crate) fn is_repaired_by(&self, share: &Share) -> bool {
         let (state, tag) = (self.state.lock(), &share.tag);
         state.damaged.contains(&tag.slot) && state.chain.dealing(tag.slot) == Some(tag.dealing)
     }
 
-    pub(crate) fn note_mended(&self, slots: Range<Slot>) {
+    pub(crate) fn note_repaired(&self, slots: Range<Slot>) {
         self.state.lock().damaged.remove(slots);
     }
 

@@ -1,4 +1,4 @@
-//! The brake in a model cluster: a write is a slot and a byte, and the quorum and the laggard each
+//! The throttle in a model cluster: a write is a slot and a byte, and the quorum and the laggard each
 //! store so many a millisecond.
 
 use std::collections::VecDeque;
@@ -71,7 +71,7 @@ fn a_node_that_wastes_the_help_soon_costs_next_to_nothing() {
 }
 
 #[test]
-fn a_node_that_exploits_the_brake_for_ever_takes_at_most_a_third() {
+fn a_node_that_exploits_the_throttle_for_ever_takes_at_most_a_third() {
     let outcome = Model { slots_behind: 1_000_000, seconds: 900, ..SATURATED }.run(|_| 6);
     assert!((0.66..0.7).contains(&outcome.throughput), "{outcome:?}");
 }
@@ -87,9 +87,9 @@ fn clients_that_do_not_slow_down_are_not_refused_for_a_laggards_sake() {
 }
 
 impl Model {
-    /// `pace` is how many slots the laggard stores in a millisecond, given whether the brake is on.
+    /// `pace` is how many slots the laggard stores in a millisecond, given whether the throttle is on.
     fn run(self, pace: impl Fn(bool) -> u64) -> Outcome {
-        let mut brake = Brake::new(3500 * MS, Duration::ZERO);
+        let mut throttle = CatchUpThrottle::new(3500 * MS, Duration::ZERO);
         let (mut committed, mut laggard) = (Slot(self.slots_behind), Slot(0));
         let (mut queued, mut in_flight) = (0, VecDeque::new());
         let mut outcome = Outcome::default();
@@ -99,7 +99,7 @@ impl Model {
                 let stored = in_flight.pop_front_if(|sent| *sent + round_trip <= now);
                 committed = committed + u64::from(stored.is_some());
             }
-            laggard = committed.min(laggard + pace(brake.is_on()));
+            laggard = committed.min(laggard + pace(throttle.is_on()));
             if laggard == committed {
                 outcome.caught_up_after.get_or_insert(now);
             }
@@ -113,19 +113,19 @@ impl Model {
 
             let behind =
                 (laggard < committed).then_some((Node::Acceptor(AcceptorId(7)), laggard.0));
-            brake.observe(
+            throttle.observe(
                 committed,
                 queued + in_flight.len(),
                 || behind.into_iter().collect(),
                 now,
             );
-            outcome.braked += MS * u32::from(brake.is_on());
-            let turn = brake.next_turn(queued);
+            outcome.braked += MS * u32::from(throttle.is_on());
+            let turn = throttle.next_turn(queued);
             let writes = queued.min(WINDOW - in_flight.len()).min(turn.writes_max);
             if writes > 0 && turn.at <= now {
                 queued -= writes;
                 in_flight.extend(std::iter::repeat_n(now, writes));
-                brake.count_run(now, committed + in_flight.len() as u64, writes, writes);
+                throttle.count_run(now, committed + in_flight.len() as u64, writes, writes);
             }
         }
         let most = u64::from(self.seconds) * 1000 * CAPACITY;

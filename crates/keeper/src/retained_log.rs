@@ -1,4 +1,4 @@
-//! A [`HeadStart`] keeps entries readable for a while after they are trimmed. A follower that
+//! A [`RetainedLog`] keeps entries readable for a while after they are trimmed. A follower that
 //! starts over begins right at the trim point, and would else find it gone again, time after time.
 //!
 //! Those that it still lacks move to memory as the trim point passes them: the disk's bound has no
@@ -20,7 +20,7 @@ use crate::outbox::{Finished, Lane, Outbox};
 /// How much is kept, in windows. By default that is 256 MiB, or half a second of the peak.
 const WINDOWS_MAX: usize = 4;
 
-pub(crate) struct HeadStart {
+pub(crate) struct RetainedLog {
     until: Duration,
     /// Who was told to start over, and the first slot that each lacks.
     starters: BTreeMap<KeeperId, Slot>,
@@ -41,7 +41,7 @@ pub(crate) struct Rescued {
     to: Snapshot,
 }
 
-impl HeadStart {
+impl RetainedLog {
     pub fn new(log: &Log) -> Self {
         Self {
             until: Duration::ZERO,

@@ -10,14 +10,14 @@ use bytes::Bytes;
 use paxos::{Ballot, KeeperId};
 
 use crate::Settings;
-use crate::messages::{MESSAGE_BYTES, Message, Outcome, Refusal, Ticket, Write, fill};
+use crate::messages::{MESSAGE_BYTES, Message, Outcome, Refusal, RequestId, Write, fill};
 use crate::outbox::{Outbox, Output};
 
-/// Tickets rise with time, so both maps are in order of deadline.
+/// Request ids rise with time, so both maps are in order of deadline.
 #[derive(Default)]
 pub(crate) struct Writes {
-    unsent: BTreeMap<Ticket, Waiting>,
-    sent: BTreeMap<Ticket, Waiting>,
+    unsent: BTreeMap<RequestId, Waiting>,
+    sent: BTreeMap<RequestId, Waiting>,
     /// The term that `sent` went to.
     sent_to: Ballot,
     /// The highest ballot whose term is known to take no more.
@@ -35,20 +35,21 @@ impl Writes {
         let tuning = &settings.tuning;
         // A leader holds no more than this, so the rest could only wait to be refused.
         if self.bytes > tuning.queue_bytes + tuning.window_bytes {
-            return out.push(Output::Wrote(write.ticket, Err(Refusal::Busy)));
+            return out.push(Output::Wrote(write.request_id, Err(Refusal::Busy)));
         }
         self.bytes += write.weight();
-        self.unsent.insert(write.ticket, Waiting { write, deadline: now + tuning.request_timeout });
+        self.unsent
+            .insert(write.request_id, Waiting { write, deadline: now + tuning.request_timeout });
     }
 
-    pub fn handle_outcome(&mut self, ticket: Ticket, outcome: Outcome, out: &mut Outbox) {
-        let Some(waiting) = self.sent.remove(&ticket) else { return };
+    pub fn handle_outcome(&mut self, request_id: RequestId, outcome: Outcome, out: &mut Outbox) {
+        let Some(waiting) = self.sent.remove(&request_id) else { return };
         match outcome {
             Outcome::Done(reply) => self.answer(waiting, Ok(reply), out),
             Outcome::Refused(refusal) => self.answer(waiting, Err(refusal), out),
             Outcome::Returned(ballot) => {
                 self.close(ballot);
-                self.unsent.insert(ticket, waiting);
+                self.unsent.insert(request_id, waiting);
             }
         }
     }
@@ -58,7 +59,7 @@ impl Writes {
         self.ended = self.ended.max(ballot);
     }
 
-    /// See [`Beacon::done_with`](crate::messages::Beacon::done_with).
+    /// See [`Heartbeat::done_with`](crate::messages::Heartbeat::done_with).
     pub fn done_with(&self) -> Option<Ballot> {
         (self.sent.is_empty() || self.sent_to > self.ended).then_some(self.ended)
     }
@@ -97,20 +98,20 @@ impl Writes {
         let count = fill(self.unsent.values().map(|waiting| waiting.write.weight()), MESSAGE_BYTES);
         let mut writes = Vec::with_capacity(count);
         while writes.len() < count
-            && let Some((ticket, waiting)) = self.unsent.pop_first()
+            && let Some((request_id, waiting)) = self.unsent.pop_first()
         {
             writes.push(waiting.write.clone());
-            self.sent.insert(ticket, waiting);
+            self.sent.insert(request_id, waiting);
         }
         writes
     }
 
     fn answer(&mut self, waiting: Waiting, result: Result<Bytes, Refusal>, out: &mut Outbox) {
         self.bytes -= waiting.write.weight();
-        out.push(Output::Wrote(waiting.write.ticket, result));
+        out.push(Output::Wrote(waiting.write.request_id, result));
     }
 }
 
-fn pop_expired(writes: &mut BTreeMap<Ticket, Waiting>, now: Duration) -> Option<Waiting> {
+fn pop_expired(writes: &mut BTreeMap<RequestId, Waiting>, now: Duration) -> Option<Waiting> {
     writes.first_entry().filter(|first| first.get().deadline <= now).map(|first| first.remove())
 }

@@ -1,4 +1,4 @@
-//! An [`Outflow`] streams consecutive slots to one peer, never too far ahead of its answers.
+//! An [`Inflights`] streams consecutive slots to one peer, never too far ahead of its answers.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,7 +15,7 @@ const MESSAGE_BYTES: usize = 256;
 const PARCEL_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Outflow {
+pub struct Inflights {
     next: Slot,
     /// The end and size of each message not yet acknowledged.
     in_flight: VecDeque<(Slot, usize)>,
@@ -24,7 +24,7 @@ pub struct Outflow {
     progress_at: Duration,
 }
 
-impl Outflow {
+impl Inflights {
     pub fn new(next: Slot) -> Self {
         Self {
             next,
@@ -105,45 +105,45 @@ mod tests {
 
     #[test]
     fn a_full_window_opens_only_when_a_whole_message_is_acknowledged() {
-        let mut outflow = Outflow::new(Slot(0));
-        outflow.sent(Slot(2), IN_FLIGHT_BYTES_MAX, SECOND);
-        outflow.acknowledge(Slot(1), SECOND);
-        assert!(!outflow.has_room());
-        outflow.acknowledge(Slot(2), SECOND);
-        assert!(outflow.has_room());
+        let mut inflights = Inflights::new(Slot(0));
+        inflights.sent(Slot(2), IN_FLIGHT_BYTES_MAX, SECOND);
+        inflights.acknowledge(Slot(1), SECOND);
+        assert!(!inflights.has_room());
+        inflights.acknowledge(Slot(2), SECOND);
+        assert!(inflights.has_room());
     }
 
     #[test]
     fn a_backlog_leaves_in_messages_that_a_slow_link_carries_in_time() {
         let [half, large] = [PARCEL_BYTES / 2, PARCEL_BYTES * 2];
-        let parcels = Outflow::parcels(vec![half, half, large, half], |&bytes| bytes);
+        let parcels = Inflights::parcels(vec![half, half, large, half], |&bytes| bytes);
         assert_eq!(parcels, [vec![half, half], vec![large], vec![half]]);
     }
 
     #[test]
     fn empty_messages_fill_the_window_too() {
-        let mut outflow = Outflow::new(Slot(0));
-        (0..IN_FLIGHT_BYTES_MAX / MESSAGE_BYTES).for_each(|_| outflow.sent(Slot(0), 0, SECOND));
-        assert!(!outflow.has_room());
+        let mut inflights = Inflights::new(Slot(0));
+        (0..IN_FLIGHT_BYTES_MAX / MESSAGE_BYTES).for_each(|_| inflights.sent(Slot(0), 0, SECOND));
+        assert!(!inflights.has_room());
     }
 
     #[test]
     fn it_skips_what_the_peer_has_and_never_goes_back() {
-        let mut outflow = Outflow::new(Slot(3));
-        outflow.acknowledge(Slot(5), SECOND);
-        outflow.acknowledge(Slot(4), SECOND);
-        assert_eq!(outflow.next(), Slot(5));
+        let mut inflights = Inflights::new(Slot(3));
+        inflights.acknowledge(Slot(5), SECOND);
+        inflights.acknowledge(Slot(4), SECOND);
+        assert_eq!(inflights.next(), Slot(5));
     }
 
     #[test]
     fn a_stall_counts_from_the_last_progress_and_not_while_idle() {
-        let mut outflow = Outflow::new(Slot(0));
-        assert_eq!(outflow.stalled_for(SECOND * 10), Duration::ZERO);
-        outflow.sent(Slot(1), 1, SECOND * 10);
-        outflow.sent(Slot(2), 1, SECOND * 12);
-        assert_eq!(outflow.stalled_for(SECOND * 13), SECOND * 3);
-        outflow.acknowledge(Slot(1), SECOND * 13);
-        outflow.acknowledge(Slot(1), SECOND * 14);
-        assert_eq!(outflow.stalled_for(SECOND * 15), SECOND * 2);
+        let mut inflights = Inflights::new(Slot(0));
+        assert_eq!(inflights.stalled_for(SECOND * 10), Duration::ZERO);
+        inflights.sent(Slot(1), 1, SECOND * 10);
+        inflights.sent(Slot(2), 1, SECOND * 12);
+        assert_eq!(inflights.stalled_for(SECOND * 13), SECOND * 3);
+        inflights.acknowledge(Slot(1), SECOND * 13);
+        inflights.acknowledge(Slot(1), SECOND * 14);
+        assert_eq!(inflights.stalled_for(SECOND * 15), SECOND * 2);
     }
 }

@@ -1,10 +1,10 @@
-//! The [`Brake`] slows writes for a node that keeps pace with a saturated cluster but cannot gain.
+//! The [`CatchUpThrottle`] slows writes for a node that keeps pace with a saturated cluster but cannot gain.
 //!
 //! Clients that never pause drive the log as fast as the quorum's disks or links go. A node that
 //! is behind, and no faster than the others, would stay behind for ever. So the leader halves its
 //! rate for a while, as long as the node uses the time to gain.
 //!
-//! Any acceptor can pretend to be such a node, so the harm is bounded. The brake is not applied to
+//! Any acceptor can pretend to be such a node, so the harm is bounded. The throttle is not applied to
 //! a cluster with headroom, gives way when writes pile up behind it, and is off for at least a
 //! third of the time. See `journal/catching-up-at-saturation.md`.
 
@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use paxos::{AcceptorId, KeeperId, Slot};
 
-/// The brake is applied for at most this many spans on end, and then rests for half as long.
+/// The throttle is applied for at most this many spans on end, and then rests for half as long.
 const SPANS_ON_MAX: u32 = 8;
 /// The rest doubles each time that braking did not help, up to about two minutes.
 const SPANS_OFF_MAX: u32 = 32;
@@ -38,7 +38,7 @@ pub(super) struct Turn {
     pub writes_max: usize,
 }
 
-pub(super) struct Brake {
+pub(super) struct CatchUpThrottle {
     span_length: Duration,
     span: Span,
     observed_at: Duration,
@@ -67,14 +67,14 @@ enum State {
     On { spans: u32, usual: Usual, next_run_at: Duration },
 }
 
-/// The load just before the brake was applied.
+/// The load just before the throttle was applied.
 struct Usual {
     bytes_per_second: f64,
     writes_per_run: usize,
     writes_held: usize,
 }
 
-impl Brake {
+impl CatchUpThrottle {
     pub fn new(span_length: Duration, now: Duration) -> Self {
         Self {
             span_length,

@@ -1,4 +1,4 @@
-//! The leader's [`Intake`]: commands queue, are executed in batches ahead of commit, and are
+//! The leader's [`Proposer`]: commands queue, are executed in batches ahead of commit, and are
 //! answered in slot order once their slot commits.
 
 use std::collections::VecDeque;
@@ -9,11 +9,11 @@ use dealing::Plaintext;
 use paxos::{Ballot, KeeperId, Leader, Slot};
 use store::{Executed, Executor, Foresight, Scout, Sifted, Sifter, Work};
 
-use super::brake::{Brake, Laggards};
 use super::crowd::Crowd;
+use super::throttle::{CatchUpThrottle, Laggards};
 use super::{Context, Finished};
 use crate::log::ENTRY_BYTES;
-use crate::messages::{MESSAGE_BYTES, Message, Outcome, Refusal, Ticket, Write, fill};
+use crate::messages::{MESSAGE_BYTES, Message, Outcome, Refusal, RequestId, Write, fill};
 use crate::outbox::{Lane, Outbox};
 
 /// How often an idle leader offers the state machine a turn at housekeeping.
@@ -24,10 +24,10 @@ const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(200);
 /// and soon the whole `batch_interval` when they come more often.
 const GATHERING_PER_COMMAND: Duration = Duration::from_micros(500);
 
-/// The keeper where a client waits, and its ticket there.
-type Client = (KeeperId, Ticket);
+/// The keeper where a client waits, and its request id there.
+type Client = (KeeperId, RequestId);
 
-pub(super) struct Intake {
+pub(super) struct Proposer {
     queue: VecDeque<Queued>,
     queue_bytes: usize,
     closed: bool,
@@ -41,7 +41,7 @@ pub(super) struct Intake {
     was_productive: bool,
     scout: Scout,
     sifter: Sifter,
-    brake: Brake,
+    throttle: CatchUpThrottle,
     crowd: Crowd,
     /// Even a failed compare waits here, since it has read uncommitted state.
     replies: VecDeque<(Slot, Client, Bytes)>,
@@ -53,7 +53,7 @@ struct Queued {
     deadline: Duration,
 }
 
-impl Intake {
+impl Proposer {
     pub fn new(cx: &Context) -> Self {
         let (machine, options) = (cx.settings.machine.clone(), cx.settings.store.clone());
         let executor = Box::new(Executor::new(cx.log.reader().clone(), machine, options));
@@ -69,7 +69,7 @@ impl Intake {
             executed_at: Duration::ZERO,
             last_batch_commands: 0,
             was_productive: false,
-            brake: Brake::new(cx.settings.timing().stall, cx.now),
+            throttle: CatchUpThrottle::new(cx.settings.timing().stall, cx.now),
             crowd: Crowd::new(cx.now),
             replies: VecDeque::new(),
         }
@@ -85,7 +85,7 @@ impl Intake {
                 self.queue_bytes += write.weight();
                 self.queue.push_back(Queued { from, write, deadline });
             } else {
-                refused.push(((from, write.ticket), Outcome::Refused(Refusal::Busy)));
+                refused.push(((from, write.request_id), Outcome::Refused(Refusal::Busy)));
             }
         }
         tell(refused, cx.out);
@@ -106,11 +106,11 @@ impl Intake {
     pub fn observe(&mut self, leader: &Leader, laggards: impl FnOnce() -> Laggards, now: Duration) {
         let writes_held = self.queue.len() + self.executing.len() + self.replies.len();
         self.crowd.observe(writes_held, now);
-        self.brake.observe(leader.committed(), writes_held, laggards, now);
+        self.throttle.observe(leader.committed(), writes_held, laggards, now);
     }
 
     pub fn is_slowing_writes(&self) -> bool {
-        self.brake.is_on()
+        self.throttle.is_on()
     }
 
     pub fn poll(&mut self, leader: &Leader, wall_clock: SystemTime, cx: &mut Context) {
@@ -146,7 +146,7 @@ impl Intake {
         if !batches.is_empty() {
             let bytes = batches.iter().map(|executed| executed.batch.len() + ENTRY_BYTES).sum();
             let end = first + batches.len() as u64;
-            self.brake.count_run(self.executed_at, end, self.executing.len(), bytes);
+            self.throttle.count_run(self.executed_at, end, self.executing.len(), bytes);
         }
         let mut clients = self.executing.drain(..);
         let mut proposals = Vec::with_capacity(batches.len());
@@ -188,7 +188,7 @@ impl Intake {
     fn dequeue(&mut self) -> (Client, Bytes) {
         let Queued { from, write, .. } = self.queue.pop_front().expect("the caller counted");
         self.queue_bytes -= write.weight();
-        ((from, write.ticket), write.command)
+        ((from, write.request_id), write.command)
     }
 
     fn scout(&mut self, ballot: Ballot, cx: &mut Context) {
@@ -217,7 +217,7 @@ impl Intake {
         if slots_free == 0 || bytes_free == 0 {
             return;
         }
-        let turn = self.brake.next_turn(self.queue.len());
+        let turn = self.throttle.next_turn(self.queue.len());
         let admissible = if executor.clients_must_wait() {
             0
         } else {
@@ -273,7 +273,7 @@ impl Intake {
 
 /// Answers writes that were submitted to a term that is over, or closing.
 pub(crate) fn hand_back(from: KeeperId, ballot: Ballot, writes: Vec<Write>, out: &mut Outbox) {
-    let outcomes = writes.iter().map(|write| (write.ticket, Outcome::Returned(ballot)));
+    let outcomes = writes.iter().map(|write| (write.request_id, Outcome::Returned(ballot)));
     out.send(from, Message::Outcomes(outcomes.collect()));
 }
 
@@ -288,7 +288,7 @@ fn tell(mut outcomes: Vec<(Client, Outcome)>, out: &mut Outbox) {
         });
         let now;
         (now, rest) = rest.split_at(fill(sizes, MESSAGE_BYTES));
-        let message = now.iter().map(|((_, ticket), outcome)| (*ticket, outcome.clone()));
+        let message = now.iter().map(|((_, request_id), outcome)| (*request_id, outcome.clone()));
         out.send(keeper, Message::Outcomes(message.collect()));
     }
 }

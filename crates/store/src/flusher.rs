@@ -1,4 +1,4 @@
-//! The [`Scribe`] does all of the store's writing, in an order that any crash may interrupt:
+//! The [`Flusher`] does all of the store's writing, in an order that any crash may interrupt:
 //!
 //! 1. Entries are synced to the segments.
 //! 2. Only then may a checkpoint that covers them begin.
@@ -29,7 +29,7 @@ const REST_BEFORE_PURGE: Duration = Duration::from_secs(30);
 /// The log, until the folder is opened again and takes it away.
 pub(crate) type Lease = Arc<Mutex<Option<Log>>>;
 
-pub struct Scribe {
+pub struct Flusher {
     shared: Arc<Shared>,
     lease: Lease,
     disk: Arc<dyn Disk>,
@@ -46,7 +46,7 @@ pub struct Scribe {
     ticked: bool,
 }
 
-impl Scribe {
+impl Flusher {
     pub(crate) fn new(
         shared: Arc<Shared>,
         lease: Lease,
@@ -69,7 +69,7 @@ impl Scribe {
         }
     }
 
-    /// Tells the scribe that time has passed, which paces the scrub and the watch on free space.
+    /// Tells the flusher that time has passed, which paces the scrub and the watch on free space.
     pub fn tick(&mut self, elapsed: Duration) {
         let earned = self.shared.options.scrub_bytes_per_second as f64 * elapsed.as_secs_f64();
         self.scrub_credit_bytes =

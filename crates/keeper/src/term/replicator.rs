@@ -1,4 +1,4 @@
-//! The [`Courier`] gets each acceptor the shares it needs next.
+//! The [`Replicator`] gets each acceptor the shares it needs next.
 //!
 //! A new slot is dealt once for everyone, and its shares are kept for a moment. An acceptor that
 //! needs anything older gets its share dealt again from the entry, which yields the same bytes.
@@ -13,7 +13,7 @@ use paxos::leader::{AcceptorView, Standing};
 use paxos::{AcceptorId, Ballot, Leader, Quorums, Round, Share, Slot};
 
 use super::Context;
-use super::brake::Node;
+use super::throttle::Node;
 use crate::log::weight;
 use crate::messages::{MESSAGE_BYTES, fill};
 use crate::outbox::Lane;
@@ -28,7 +28,7 @@ const DEALT_BYTES_MAX: usize = 64 << 20;
 /// in one message and cost each acceptor one sync.
 const DEALING_JOB_BYTES: usize = 1 << 20;
 
-pub(super) struct Courier {
+pub(super) struct Replicator {
     /// Recent slots' shares, by acceptor. Empty while the slot is being dealt.
     dealt: BTreeMap<Slot, Vec<Share>>,
     dealt_bytes: usize,
@@ -40,11 +40,11 @@ struct Route {
     redealing: bool,
     pace: Pace,
     progress: Progress,
-    /// Damage below this slot has been sent a mend, perhaps not yet written.
-    mended_to: Slot,
-    mended_at: Duration,
-    /// Mends are not acknowledged, so the next waits for this round to come back instead.
-    mend_round: Round,
+    /// Damage below this slot has been sent a repair, perhaps not yet written.
+    repaired_to: Slot,
+    repaired_at: Duration,
+    /// Repairs are not acknowledged, so the next waits for this round to come back instead.
+    repair_round: Round,
     forged_shares: u64,
 }
 
@@ -56,10 +56,10 @@ pub(crate) enum Finished {
 #[derive(Clone, Copy)]
 pub(crate) enum Purpose {
     CatchUp,
-    Mend,
+    Repair,
 }
 
-impl Courier {
+impl Replicator {
     pub fn new(quorums: Quorums) -> Self {
         let routes = quorums.acceptor_ids().map(|_| Route::default()).collect();
         Self { dealt: BTreeMap::new(), dealt_bytes: 0, routes }
@@ -74,7 +74,7 @@ impl Courier {
                 (cx.settings.dealer.clone(), Vec::from_iter(entries.drain(..count)));
             cx.run(Lane::Any, ballot, move || {
                 let slots = job.iter().map(|entry| dealer.deal(entry)).collect();
-                Ok(super::Finished::Courier(Finished::Dealt(slots)))
+                Ok(super::Finished::Replicator(Finished::Dealt(slots)))
             });
         }
     }
@@ -92,8 +92,8 @@ impl Courier {
             needed_from = needed_from.min(view.next.unwrap_or(needed_from));
             let wanted = leader.wanted_by(id).filter(|slot| !self.dealt.contains_key(slot));
             let errand = route
-                .next_mend(&view, leader.chain().start(), cx)
-                .map(|slots| (Purpose::Mend, slots))
+                .next_repair(&view, leader.chain().start(), cx)
+                .map(|slots| (Purpose::Repair, slots))
                 .or(wanted.map(|first| (Purpose::CatchUp, first..leader.chain().end())));
             // Pacing protects clients, so it is off when they are waiting for this very work.
             if let Some((purpose, slots)) = errand
@@ -130,11 +130,11 @@ impl Courier {
                 match (purpose, shares.last()) {
                     (_, None) => {}
                     (Purpose::CatchUp, _) => leader.send_shares(to, shares, cx.now),
-                    (Purpose::Mend, Some(last)) => {
-                        tracing::info!(acceptor = %to, first = %shares[0].tag.slot, slots = shares.len(), "mending");
-                        (route.mended_to, route.mended_at) = (last.tag.slot + 1, cx.now);
-                        route.mend_round = leader.next_round();
-                        leader.send_mend(to, shares);
+                    (Purpose::Repair, Some(last)) => {
+                        tracing::info!(acceptor = %to, first = %shares[0].tag.slot, slots = shares.len(), "repairing");
+                        (route.repaired_to, route.repaired_at) = (last.tag.slot + 1, cx.now);
+                        route.repair_round = leader.next_round();
+                        leader.send_repair(to, shares);
                     }
                 }
             }
@@ -193,15 +193,20 @@ impl Courier {
 }
 
 impl Route {
-    fn next_mend(&mut self, view: &AcceptorView, trim: Slot, cx: &Context) -> Option<Range<Slot>> {
-        if cx.now - self.mended_at > cx.settings.timing().silence {
+    fn next_repair(
+        &mut self,
+        view: &AcceptorView,
+        trim: Slot,
+        cx: &Context,
+    ) -> Option<Range<Slot>> {
+        if cx.now - self.repaired_at > cx.settings.timing().silence {
             // Whatever is still reported by now did not arrive, or has rotted anew.
-            self.mended_to = Slot::default();
+            self.repaired_to = Slot::default();
         }
-        let first = self.mended_to.max(trim);
+        let first = self.repaired_to.max(trim);
         let mut damage =
             view.damaged.iter().map(|slots| slots.start.max(first)..slots.end.min(view.matched));
-        damage.find(|slots| !slots.is_empty()).filter(|_| view.answered >= self.mend_round)
+        damage.find(|slots| !slots.is_empty()).filter(|_| view.answered >= self.repair_round)
     }
 }
 
@@ -212,7 +217,7 @@ fn redeal(to: AcceptorId, purpose: Purpose, slots: Range<Slot>, ballot: Ballot, 
         let bytes_read = entries.iter().map(weight).sum();
         let wanted = entries.iter().take_while(|entry| entry.tag.slot < slots.end);
         let shares = wanted.map(|entry| dealer.deal_one(entry, to)).collect();
-        Ok(super::Finished::Courier(Finished::Redealt { to, purpose, shares, bytes_read }))
+        Ok(super::Finished::Replicator(Finished::Redealt { to, purpose, shares, bytes_read }))
     });
 }
 

@@ -1,24 +1,24 @@
-//! A [`Ledger`] is everything an acceptor remembers apart from the shares themselves.
+//! A [`HardState`] is everything an acceptor remembers apart from the shares themselves.
 
 use serde::{Deserialize, Serialize};
 
 use crate::runs::Runs;
-use crate::{Ballot, Chain, Roster, Slot, Tag};
+use crate::{AcceptorSet, Ballot, Chain, Slot, Tag};
 
 /// Small, because it holds runs, and rarely written: a share that only lengthens the last run
-/// is its own record on disk (see [`Ledger::fit_to_log`]).
+/// is its own record on disk (see [`HardState::fit_to_log`]).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Ledger {
+pub struct HardState {
     pub(crate) promised: Ballot,
     chain: Chain,
     /// The ballot at which each slot of the chain was last accepted.
     accepted: Runs<Ballot>,
-    pub(crate) veterans: Roster,
+    pub(crate) veterans: AcceptorSet,
 }
 
-impl wire::Message for Ledger {}
+impl wire::Message for HardState {}
 
-impl Ledger {
+impl HardState {
     pub fn promised(&self) -> Ballot {
         self.promised
     }
@@ -33,12 +33,12 @@ impl Ledger {
 
     /// The acceptors known to have held a committed slot. A wiped disk cannot tell that it was
     /// ever anything else, so the others remember for it.
-    pub fn veterans(&self) -> Roster {
+    pub fn veterans(&self) -> AcceptorSet {
         self.veterans
     }
 
-    /// Reconciles a ledger read from disk with the last share found there, if any. The caller
-    /// must then cut its log of shares to the span of [`Ledger::chain`].
+    /// Reconciles a hard state read from disk with the last share found there, if any. The caller
+    /// must then cut its log of shares to the span of [`HardState::chain`].
     pub fn fit_to_log(&mut self, last: Option<&Tag>) {
         let end = last.map_or(self.chain.start(), |tag| tag.slot + 1);
         let last_dealing = self.chain.previous(self.chain.end());
@@ -48,12 +48,12 @@ impl Ledger {
                 self.chain.stretch(end);
                 self.accepted.extend(end, ballot);
             }
-            // Shares that the ledger knows nothing about have no ballot, so they are no votes.
+            // Shares that the hard state knows nothing about have no ballot, so they are no votes.
             _ => {}
         }
     }
 
-    /// False only for a ledger that was decoded from bad bytes.
+    /// False only for a hard state that was decoded from bad bytes.
     pub fn is_well_formed(&self) -> bool {
         self.chain.is_well_formed()
             && self.accepted.is_well_formed()
@@ -96,48 +96,49 @@ mod tests {
     use super::*;
     use crate::chain::tests::tags;
 
-    fn ledger(text: &str) -> Ledger {
-        let mut ledger = Ledger { promised: Ballot { number: 1, nonce: 1 }, ..Ledger::default() };
+    fn hard_state(text: &str) -> HardState {
+        let mut hard_state =
+            HardState { promised: Ballot { number: 1, nonce: 1 }, ..HardState::default() };
         for tag in tags(text) {
-            ledger.push(&tag);
+            hard_state.push(&tag);
         }
-        ledger
+        hard_state
     }
 
-    fn fitted(mut ledger: Ledger, log: &str) -> Ledger {
-        ledger.fit_to_log(tags(log).last());
-        ledger
+    fn fitted(mut hard_state: HardState, log: &str) -> HardState {
+        hard_state.fit_to_log(tags(log).last());
+        hard_state
     }
 
     #[test]
     fn shares_that_lengthen_the_last_run_are_votes() {
-        assert_eq!(fitted(ledger("ab"), "abbb"), ledger("abbb"));
+        assert_eq!(fitted(hard_state("ab"), "abbb"), hard_state("abbb"));
     }
 
     #[test]
     fn they_take_that_runs_ballot_and_not_a_later_promise() {
         let promised = Ballot { number: 2, nonce: 2 };
         assert_eq!(
-            fitted(Ledger { promised, ..ledger("a") }, "aaa"),
-            Ledger { promised, ..ledger("aaa") }
+            fitted(HardState { promised, ..hard_state("a") }, "aaa"),
+            HardState { promised, ..hard_state("aaa") }
         );
     }
 
     #[test]
     fn slots_whose_shares_never_landed_are_no_votes() {
-        assert_eq!(fitted(ledger("aabb"), "aa"), ledger("aa"));
-        assert_eq!(fitted(ledger("aabb"), ""), ledger(""));
+        assert_eq!(fitted(hard_state("aabb"), "aa"), hard_state("aa"));
+        assert_eq!(fitted(hard_state("aabb"), ""), hard_state(""));
     }
 
     #[test]
     fn shares_of_an_unknown_run_are_no_votes() {
-        assert_eq!(fitted(ledger("aa"), "aab"), ledger("aa"));
-        assert_eq!(fitted(ledger(""), "aa"), ledger(""));
+        assert_eq!(fitted(hard_state("aa"), "aab"), hard_state("aa"));
+        assert_eq!(fitted(hard_state(""), "aa"), hard_state(""));
     }
 
     #[test]
     fn the_trim_point_outlives_the_shares() {
-        let mut trimmed = ledger("aaaa");
+        let mut trimmed = hard_state("aaaa");
         trimmed.trim(Slot(3));
         let chain = fitted(trimmed, "").chain;
         assert_eq!((chain.start(), chain.end()), (Slot(3), Slot(3)));
@@ -146,10 +147,10 @@ mod tests {
     /// Otherwise `fit_to_log` would give the share the wrong dealing or ballot, or none.
     #[test]
     fn a_new_dealing_or_ballot_must_be_written_down() {
-        assert!(ledger("").push(&tags("a")[0]));
-        assert!(!ledger("a").push(&tags("aa")[1]));
-        assert!(ledger("a").push(&tags("ab")[1]));
+        assert!(hard_state("").push(&tags("a")[0]));
+        assert!(!hard_state("a").push(&tags("aa")[1]));
+        assert!(hard_state("a").push(&tags("ab")[1]));
         let promised = Ballot { number: 2, nonce: 2 };
-        assert!(Ledger { promised, ..ledger("a") }.push(&tags("aa")[1]));
+        assert!(HardState { promised, ..hard_state("a") }.push(&tags("aa")[1]));
     }
 }

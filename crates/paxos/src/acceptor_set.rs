@@ -1,4 +1,4 @@
-//! A [`Roster`] is a set of acceptors.
+//! A [`AcceptorSet`] is a set of acceptors.
 
 use serde::{Deserialize, Serialize};
 
@@ -6,9 +6,9 @@ use crate::AcceptorId;
 
 /// One bit for each share number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Roster([u64; 4]);
+pub struct AcceptorSet([u64; 4]);
 
-impl Roster {
+impl AcceptorSet {
     pub fn contains(&self, AcceptorId(number): AcceptorId) -> bool {
         self.0[usize::from(number / 64)] >> (number % 64) & 1 == 1
     }

@@ -6,10 +6,10 @@ use std::time::Duration;
 use paxos::{KeeperId, Leader, Round};
 
 use super::Context;
-use crate::messages::{Message, ReadPoint};
+use crate::messages::{Message, ReadIndex};
 
 #[derive(Default)]
-pub(super) struct ReadPoints {
+pub(super) struct ReadIndexQueue {
     /// Oldest first.
     asks: VecDeque<Ask>,
     next_round_at: Duration,
@@ -17,7 +17,7 @@ pub(super) struct ReadPoints {
 
 struct Ask {
     from: KeeperId,
-    point: ReadPoint,
+    point: ReadIndex,
     /// The first round to begin after the ask arrived.
     round: Round,
 }
@@ -25,10 +25,10 @@ struct Ask {
 /// Several seconds of rounds. Past that the askers have given up, or will ask again.
 const ASKS_MAX: usize = 20_000;
 
-impl ReadPoints {
+impl ReadIndexQueue {
     pub fn ask(&mut self, from: KeeperId, ask: u64, leader: &Leader) {
         let committed = leader.committed();
-        let point = ReadPoint { ask, committed, previous: leader.chain().previous(committed) };
+        let point = ReadIndex { ask, committed, previous: leader.chain().previous(committed) };
         if self.asks.len() >= ASKS_MAX {
             self.asks.pop_front();
         }
@@ -44,7 +44,7 @@ impl ReadPoints {
         // The answer to a keeper's latest ask serves its earlier ones too.
         for keeper in cx.settings.keeper_ids() {
             if let Some(ask) = self.asks.range(..ready).rfind(|ask| ask.from == keeper) {
-                cx.out.send(keeper, Message::ReadPoint(ask.point));
+                cx.out.send(keeper, Message::ReadIndex(ask.point));
             }
         }
         self.asks.drain(..ready);

@@ -1,7 +1,7 @@
-//! The [`LedgerFile`] keeps the ledger, and the seat that it belongs to, in two copies:
+//! The [`HardStateFile`] keeps the hard state, and the seat that it belongs to, in two copies:
 //!
 //! ```text
-//! checksum 4 | length 4 | format version 4 | seat and ledger | padding
+//! checksum 4 | length 4 | format version 4 | seat and hard state | padding
 //! ```
 //!
 //! They are overwritten one after the other, so a crash tears at most one, and rot in one loses
@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
 use paxos::acceptor::Seat;
-use paxos::{AcceptorId, ClusterId, Ledger, ShardId};
+use paxos::{AcceptorId, ClusterId, HardState, ShardId};
 use segments::{Disk, File};
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +29,7 @@ const HEADER_BYTES: usize = 12;
 /// 64 KiB on a real disk: room for the runs of more than a thousand leaders.
 const RESERVED_BLOCKS: usize = 16;
 
-pub struct LedgerFile {
+pub struct HardStateFile {
     seat: Seat,
     copies: [Arc<dyn File>; 2],
     block_bytes: usize,
@@ -38,10 +38,10 @@ pub struct LedgerFile {
 }
 
 /// The two copies as they were found. `None` stands for one that is missing or damaged.
-pub struct Copies([Option<(Seat, Ledger)>; 2]);
+pub struct Copies([Option<(Seat, HardState)>; 2]);
 
 #[derive(Serialize, Deserialize)]
-struct Stored(ClusterId, ShardId, AcceptorId, Ledger);
+struct Stored(ClusterId, ShardId, AcceptorId, HardState);
 
 impl wire::Message for Stored {}
 
@@ -51,7 +51,7 @@ impl Copies {
     }
 
     /// The first copy is written first, so it is never the older.
-    pub fn newest(&self) -> Option<&(Seat, Ledger)> {
+    pub fn newest(&self) -> Option<&(Seat, HardState)> {
         self.0.iter().flatten().next()
     }
 
@@ -60,20 +60,25 @@ impl Copies {
     }
 }
 
-impl LedgerFile {
-    /// Makes both copies say `ledger`, which must be as good as the newest of those `found`.
-    pub fn create(disk: &dyn Disk, found: &Copies, seat: Seat, ledger: &Ledger) -> Result<Self> {
+impl HardStateFile {
+    /// Makes both copies say `hard_state`, which must be as good as the newest of those `found`.
+    pub fn create(
+        disk: &dyn Disk,
+        found: &Copies,
+        seat: Seat,
+        hard_state: &HardState,
+    ) -> Result<Self> {
         let copies = [disk.open_to_write(NAMES[0])?, disk.open_to_write(NAMES[1])?];
         disk.sync_names()?;
         let mut file = Self { seat, copies, block_bytes: disk.block_bytes(), saved: Vec::new() };
         // The copy that was believed must not be at risk until the other is whole.
         let order = if found.0[0].is_some() { [1, 0] } else { [0, 1] };
-        file.write(ledger, order, RESERVED_BLOCKS)?;
+        file.write(hard_state, order, RESERVED_BLOCKS)?;
         Ok(file)
     }
 
-    pub fn save(&mut self, ledger: &Ledger) -> Result<()> {
-        self.write(ledger, [0, 1], 1)
+    pub fn save(&mut self, hard_state: &HardState) -> Result<()> {
+        self.write(hard_state, [0, 1], 1)
     }
 
     /// Writes again any copy that the device no longer holds. A sound one is never put at risk.
@@ -94,13 +99,18 @@ impl LedgerFile {
         Ok(())
     }
 
-    fn write(&mut self, ledger: &Ledger, order: [usize; 2], blocks_min: usize) -> Result<()> {
+    fn write(
+        &mut self,
+        hard_state: &HardState,
+        order: [usize; 2],
+        blocks_min: usize,
+    ) -> Result<()> {
         let Seat { cluster, shard, number } = self.seat;
-        let stored = wire::encode(Stored(cluster, shard, number, ledger.clone())).concat();
+        let stored = wire::encode(Stored(cluster, shard, number, hard_state.clone())).concat();
         let covered = [&VERSION.to_le_bytes()[..], &stored].concat();
         let mut bytes = Vec::new();
         bytes.put_u32_le(crc32fast::hash(&covered));
-        bytes.put_u32_le(u32::try_from(covered.len()).expect("a ledger is small"));
+        bytes.put_u32_le(u32::try_from(covered.len()).expect("a hard state is small"));
         bytes.put_slice(&covered);
         bytes.resize(bytes.len().div_ceil(self.block_bytes).max(blocks_min) * self.block_bytes, 0);
         self.saved = bytes;
@@ -113,25 +123,27 @@ impl LedgerFile {
     }
 }
 
-fn read_copy(disk: &dyn Disk, name: &str) -> Result<Option<(Seat, Ledger)>> {
+fn read_copy(disk: &dyn Disk, name: &str) -> Result<Option<(Seat, HardState)>> {
     let file = match disk.open(name) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         file => file?,
     };
     // A read that the device fails is damage like any other.
     let bytes = file.read_at(0, file.length()? as usize).unwrap_or_default();
-    Ok(decode(bytes.into())?.map(|(_, seat, ledger)| (seat, ledger)))
+    Ok(decode(bytes.into())?.map(|(_, seat, hard_state)| (seat, hard_state)))
 }
 
 /// Also returns how much of `bytes` that took.
-pub fn decode(bytes: Bytes) -> Result<Option<(usize, Seat, Ledger)>> {
+pub fn decode(bytes: Bytes) -> Result<Option<(usize, Seat, HardState)>> {
     let Some((version, stored)) = unwrap(bytes) else { return Ok(None) };
     let length = HEADER_BYTES + stored.len();
     if version != VERSION {
         return Err(Error::Version(version));
     }
-    let Ok(Stored(cluster, shard, number, ledger)) = wire::decode(stored) else { return Ok(None) };
-    Ok(ledger.is_well_formed().then_some((length, Seat { cluster, shard, number }, ledger)))
+    let Ok(Stored(cluster, shard, number, hard_state)) = wire::decode(stored) else {
+        return Ok(None);
+    };
+    Ok(hard_state.is_well_formed().then_some((length, Seat { cluster, shard, number }, hard_state)))
 }
 
 /// The version and what follows it, if the checksum holds.

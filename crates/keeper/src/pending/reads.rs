@@ -1,4 +1,4 @@
-//! Clients' [`Reads`], which wait for two things: a read point that the leader confirmed after
+//! Clients' [`Reads`], which wait for two things: a read index that the leader confirmed after
 //! they arrived, and this keeper's store reaching it. No clock decides either.
 
 use std::collections::VecDeque;
@@ -8,14 +8,14 @@ use paxos::{Ballot, KeeperId};
 
 use crate::Settings;
 use crate::log::Log;
-use crate::messages::{Message, ReadPoint, Refusal, Ticket};
+use crate::messages::{Message, ReadIndex, Refusal, RequestId};
 use crate::outbox::{Outbox, Output};
 
 /// Five seconds of Larkspur's peak, in about 8 MB.
 const WAITING_MAX: usize = 100_000;
 
 pub(crate) struct Reads {
-    /// Oldest first. Those with a read point come before those without.
+    /// Oldest first. Those with a read index come before those without.
     waiting: VecDeque<Read>,
     /// Starts at random, so that an answer meant for an earlier run matches no ask of this one.
     next_ask: u64,
@@ -23,11 +23,11 @@ pub(crate) struct Reads {
 }
 
 struct Read {
-    ticket: Ticket,
+    request_id: RequestId,
     deadline: Duration,
     /// The first ask made after it arrived. The answer to that, or to any later one, will do.
     ask: u64,
-    point: Option<ReadPoint>,
+    point: Option<ReadIndex>,
 }
 
 impl Reads {
@@ -35,15 +35,21 @@ impl Reads {
         Self { waiting: VecDeque::new(), next_ask: random >> 1, last_ask: None }
     }
 
-    pub fn arrive(&mut self, ticket: Ticket, settings: &Settings, now: Duration, out: &mut Outbox) {
+    pub fn arrive(
+        &mut self,
+        request_id: RequestId,
+        settings: &Settings,
+        now: Duration,
+        out: &mut Outbox,
+    ) {
         if self.waiting.len() >= WAITING_MAX {
-            return out.push(Output::MayRead(ticket, Err(Refusal::Busy)));
+            return out.push(Output::MayRead(request_id, Err(Refusal::Busy)));
         }
         let deadline = now + settings.tuning.request_timeout;
-        self.waiting.push_back(Read { ticket, deadline, ask: self.next_ask, point: None });
+        self.waiting.push_back(Read { request_id, deadline, ask: self.next_ask, point: None });
     }
 
-    pub fn handle_read_point(&mut self, point: ReadPoint) {
+    pub fn handle_read_index(&mut self, point: ReadIndex) {
         let first = self.waiting.partition_point(|read| read.point.is_some());
         let covered = |read: &&mut Read| (read.ask..self.next_ask).contains(&point.ask);
         for read in self.waiting.range_mut(first..).take_while(covered) {
@@ -53,7 +59,7 @@ impl Reads {
 
     pub fn refuse_all(&mut self, out: &mut Outbox) {
         for read in self.waiting.drain(..) {
-            out.push(Output::MayRead(read.ticket, Err(Refusal::NoLeader)));
+            out.push(Output::MayRead(read.request_id, Err(Refusal::NoLeader)));
         }
     }
 
@@ -72,7 +78,7 @@ impl Reads {
                 None if leader.is_none() => Err(Refusal::NoLeader),
                 _ => Err(Refusal::TimedOut),
             };
-            out.push(Output::MayRead(read.ticket, result));
+            out.push(Output::MayRead(read.request_id, result));
             self.waiting.pop_front();
         }
 
@@ -81,14 +87,14 @@ impl Reads {
         let patience = settings.timing().heartbeat * 4;
         let unanswered = self.last_ask.is_none_or(|(to, at)| to != ballot || now - at > patience);
         if newest.ask == self.next_ask || unanswered {
-            out.send(leader, Message::AskReadPoint { ask: self.next_ask });
+            out.send(leader, Message::AskReadIndex { ask: self.next_ask });
             self.next_ask += 1;
             self.last_ask = Some((ballot, now));
         }
     }
 }
 
-fn has_reached(log: &Log, point: &ReadPoint) -> bool {
+fn has_reached(log: &Log, point: &ReadIndex) -> bool {
     let previous = log.committed().previous(point.committed);
     log.applied() >= point.committed && (previous.is_none() || previous == point.previous)
 }

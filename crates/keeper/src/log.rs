@@ -35,6 +35,8 @@ pub(crate) struct Log {
     flusher: Option<Flusher>,
     ticked_at: Duration,
     written_at: Duration,
+    /// Someone waits for the entries below this to be synced.
+    awaited: Slot,
     applied: Slot,
     /// When the backlog last shrank, or was empty.
     applied_at: Duration,
@@ -67,6 +69,7 @@ impl Log {
             flusher: Some(flusher),
             ticked_at: now,
             written_at: now,
+            awaited: Slot(0),
             applied: committed.end(),
             applied_at: now,
             committed,
@@ -139,9 +142,29 @@ impl Log {
         }
     }
 
-    pub fn abandon_in_flight(&mut self) {
-        self.tail.truncate((self.committed.end() - self.applied) as usize);
-        self.tail_bytes = self.backlog_bytes;
+    /// Drops the entries from `from` on, which must not lie below the commit point.
+    pub fn truncate(&mut self, from: Slot) {
+        assert!(from >= self.committed.end(), "slot {from} is committed");
+        let dropped = self.tail.drain((from.min(self.end()) - self.applied) as usize..);
+        self.tail_bytes -= dropped.map(|entry| weight(&entry)).sum::<usize>();
+    }
+
+    /// Every entry of the present log below this slot is on this keeper's disk.
+    #[allow(dead_code)]
+    pub fn synced(&self) -> Slot {
+        self.reader.synced()
+    }
+
+    /// Someone waits for the entries below `end` to be synced, so they do not gather.
+    #[allow(dead_code)]
+    pub fn sync_soon(&mut self, end: Slot) {
+        self.awaited = self.awaited.max(end);
+    }
+
+    /// The entries from the commit point to the end.
+    #[allow(dead_code)]
+    pub fn uncommitted(&self) -> std::collections::vec_deque::Iter<'_, Entry> {
+        self.tail.range((self.committed.end() - self.applied) as usize..)
     }
 
     /// About a message's worth of entries from `first` on, all below `end`, which must not lie
@@ -173,6 +196,7 @@ impl Log {
         }
         if self.flusher.as_ref().is_some_and(Flusher::has_work)
             && (self.reader.usage().unwritten_bytes >= FLUSHER_GATHERING_BYTES
+                || self.awaited.min(self.applied) > self.reader.synced()
                 || out.is_due(self.written_at + FLUSHER_GATHERING, now))
             && let Some(mut flusher) = self.flusher.take()
         {

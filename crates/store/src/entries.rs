@@ -50,6 +50,10 @@ impl Entries {
         self.tail.read().unwritten_bytes
     }
 
+    pub fn synced(&self) -> Slot {
+        Slot(self.log.span().end)
+    }
+
     pub fn bytes_on_disk(&self) -> u64 {
         self.log.bytes_on_disk()
     }

@@ -58,6 +58,11 @@ impl Reader {
         self.shared.state().mark.chain.end()
     }
 
+    /// The first slot that is not on the disk.
+    pub fn synced(&self) -> Slot {
+        self.shared.entries.synced()
+    }
+
     pub fn snapshot(&self) -> Snapshot {
         Snapshot { state: self.shared.state(), shared: self.shared.clone() }
     }

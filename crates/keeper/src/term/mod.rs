@@ -230,7 +230,7 @@ impl Term {
 
     pub fn end(self, cx: &mut Context) {
         cx.log.commit(self.leader.committed());
-        cx.log.abandon_in_flight();
+        cx.log.truncate(cx.log.committed().end());
         if let Stage::Serving { proposer, .. } = self.stage {
             proposer.end(&self.leader, cx);
         }

@@ -66,7 +66,7 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.acceptor }} has rot that is not being mended. Check its disk."
+          summary: "{{ $labels.acceptor }} has rot that is not being repaired. Check its disk."
 
       - alert: BlindlogSlowWrites
         expr: |

@@ -13,7 +13,7 @@ fn an_acceptor_links_nothing_that_rebuilds_or_holds_records() {
     let tree = String::from_utf8(tree.stdout).unwrap();
     let crates: Vec<_> = tree.lines().filter_map(|line| line.split(' ').next()).collect();
     assert!(crates.contains(&"paxos"));
-    for trusted in ["dealing", "store", "records", "keeper", "etcd-api"] {
+    for trusted in ["dealing", "store", "records", "keeper", "keeper-server", "etcd-api"] {
         assert!(!crates.contains(&trusted), "the acceptor depends on {trusted}");
     }
 }

@@ -71,7 +71,7 @@ impl Api {
         let header =
             tokio::time::timeout(STATUS_PATIENCE, self.confirmed_header(shard, quota)).await;
         let header = header.unwrap_or_else(|_| Err(errors::refused(Refusal::NoLeader)));
-        let all = Vec::from_iter(keepers.values().map(keeper::Handle::status));
+        let all = Vec::from_iter(keepers.values().map(keeper_server::Handle::status));
         let (status, cluster) =
             (all.first().cloned().unwrap_or_default(), self.host.identity().cluster());
         let leader = status.leader.and_then(|id| cluster.shard(shard).holder(Seat::Keeper(id)));

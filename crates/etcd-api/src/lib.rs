@@ -49,7 +49,7 @@ struct Api {
     /// As it was at the start, for what never changes.
     cluster: Arc<Cluster>,
     member_id: u64,
-    host: keeper::Host,
+    host: keeper_server::Host,
     branches: Branches,
     gate: Gate,
     quota: KeeperQuota,
@@ -61,7 +61,10 @@ struct Api {
 
 /// Serves a keeper's clients. Once `stop` is ready, it sends them elsewhere, answers the calls
 /// that are under way, and returns.
-pub async fn serve(host: keeper::Host, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
+pub async fn serve(
+    host: keeper_server::Host,
+    stop: impl Future<Output = ()>,
+) -> anyhow::Result<()> {
     let gate = Gate::new(host.identity().clone());
     let (cluster, node) = (host.identity().cluster(), host.identity().node().clone());
     let address = node.client_listen_address().expect("every keeper has one");

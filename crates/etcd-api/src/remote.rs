@@ -81,7 +81,11 @@ impl Api {
         }
     }
 
-    async fn answer_remotely(&self, keeper: keeper::Handle, question: Bytes) -> Outcome<Bytes> {
+    async fn answer_remotely(
+        &self,
+        keeper: keeper_server::Handle,
+        question: Bytes,
+    ) -> Outcome<Bytes> {
         let malformed = || errors::rejected(Rejection::Malformed);
         let (is_long, request) = match wire::decode(question).map_err(|_| malformed())? {
             Question::Read { is_long, request } => (is_long, request),

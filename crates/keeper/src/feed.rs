@@ -12,13 +12,14 @@ use std::time::Duration;
 use dealing::Entry;
 use paxos::{Inflights, KeeperId, Slot};
 
-use crate::Settings;
+use crate::job::{Finished, Lane, Loaded, Rescued};
 use crate::log::{Excerpt, Log, weight};
 use crate::messages::{Feed, Follow, Message};
-use crate::outbox::{Finished, Lane, Outbox, Output};
+use crate::outbox::{Outbox, Output};
 use crate::pace::{Pace, allowance};
 use crate::peers::Peers;
-use crate::retained_log::{Rescued, RetainedLog};
+use crate::retained_log::RetainedLog;
+use crate::settings::Settings;
 
 #[derive(Default)]
 pub(crate) struct Followers {
@@ -34,12 +35,6 @@ struct Follower {
     pace: Pace,
     /// The last entry that was sent, and when.
     last: Option<(Entry, Duration)>,
-}
-
-pub(crate) struct Loaded {
-    follower: KeeperId,
-    subscription: u64,
-    entries: Vec<Entry>,
 }
 
 pub(crate) struct Subscription {

@@ -1,6 +1,7 @@
 //! The [`Keeper`] routes inputs to its parts, and has each of them act in turn.
 
-mod office;
+mod leadership;
+mod parts;
 mod report;
 
 use std::time::{Duration, SystemTime};
@@ -11,15 +12,18 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use store::{Applier, Flusher, Reader};
 
-use crate::Settings;
 use crate::feed::{Followers, Subscription};
+use crate::job::{Done, Finished};
 use crate::log::Log;
 use crate::messages::{Heartbeat, Lead, Message, RequestId, Write};
-use crate::outbox::{Done, Finished, Outbox, Output};
+use crate::outbox::{Outbox, Output};
 use crate::peers::Peers;
 use crate::pending::{Reads, Writes};
 use crate::progress::Progress;
+use crate::settings::Settings;
 use crate::term::{self, Context, Term};
+pub use parts::Keeper;
+use parts::context;
 
 pub enum Input {
     /// Request ids must rise, from a random start.
@@ -32,48 +36,11 @@ pub enum Input {
     Done(Done),
     /// Passes leadership to this keeper, or to the best. Does nothing unless we lead, and it is
     /// among [`Status::successors`](crate::Status::successors).
-    HandOver(Option<KeeperId>),
-    /// Never to campaign again, and to hand over as soon as another keeper is fit. Clients are
+    TransferLeadership(Option<KeeperId>),
+    /// Never to campaign again, and to transfer leadership as soon as another keeper is fit. Clients are
     /// still served. See [`Keeper::may_leave`].
     Retire,
 }
-
-pub struct Keeper {
-    settings: Settings,
-    rng: StdRng,
-    out: Outbox,
-    log: Log,
-    writes: Writes,
-    reads: Reads,
-    peers: Peers,
-    followers: Followers,
-    subscription: Subscription,
-    progress: Progress,
-    election: Election,
-    /// Since when it has known of no leader that serves.
-    unserved_since: Option<Duration>,
-    probe_at: Duration,
-    /// Set to let another keeper try first.
-    abstain_until: Duration,
-    retired: bool,
-    term: Option<Term>,
-    job_failure: Option<store::Error>,
-}
-
-/// Borrows all that a term works on, and not the term itself.
-macro_rules! context {
-    ($keeper:ident, $now:ident) => {
-        &mut Context {
-            settings: &$keeper.settings,
-            log: &mut $keeper.log,
-            peers: &$keeper.peers,
-            rng: &mut $keeper.rng,
-            out: &mut $keeper.out,
-            now: $now,
-        }
-    };
-}
-use context;
 
 impl Keeper {
     /// `now`, here and below, is any clock that never runs backwards. `rng` draws the seeds of
@@ -143,7 +110,7 @@ impl Keeper {
             Input::FromKeeper(from, message) => self.handle_message(from, message, now),
             Input::Done(Done(Ok(finished))) => self.finish(finished, now),
             Input::Done(Done(Err(error))) => self.job_failure = Some(error),
-            Input::HandOver(to) => self.hand_over(to, now),
+            Input::TransferLeadership(to) => self.transfer_leadership(to, now),
             Input::Retire => self.retired = true,
         }
     }
@@ -252,7 +219,7 @@ impl Keeper {
             term.hear_of_commit(self.peers.committed());
             term.poll(wall_clock, context!(self, now));
         }
-        self.hand_over_if_due(now);
+        self.transfer_leadership_if_due(now);
 
         let leader = self.peers.leader(now);
         if leader.is_some() {
@@ -290,7 +257,7 @@ impl Keeper {
             retired: self.retired,
             done_with: self.writes.done_with(),
         };
-        // Writes wait for every step of a handover, so none is left for the next heartbeat.
+        // Writes wait for every step of a leader transfer, so none is left for the next heartbeat.
         let is_closing = leader.is_some_and(|(_, lead)| lead.closing);
         if self.peers.own_heartbeat().is_none_or(|(last, at)| {
             (last.lead, last.retired) != (heartbeat.lead, heartbeat.retired)
@@ -305,7 +272,7 @@ impl Keeper {
 }
 
 /// Where a store that has met `fault` starts over, if that would repair it.
-pub(crate) fn restart_point(fault: store::Error) -> store::Result<Slot> {
+pub fn restart_point(fault: store::Error) -> store::Result<Slot> {
     let store::Error::Damaged(_) = fault else { return Err(fault) };
     tracing::error!(%fault, "the store is only a cache, and will be refilled");
     Ok(Slot(0))

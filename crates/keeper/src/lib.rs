@@ -5,10 +5,11 @@
 //! acknowledged before it began.
 //!
 //! [`Keeper`] is the whole behaviour, without sockets, clocks or threads: inputs go in, and
-//! [`Output`]s come out. [`start`] drives it on a real machine; the simulator drives it too.
+//! [`Output`]s come out. The `keeper-server` crate drives it on a real machine, and the
+//! simulator drives it too.
 //!
 //! ```text
-//!  client ─▶ desk ─▶ (to the leader, which may be this keeper)
+//!  client ─▶ pending ─▶ (to the leader, which may be this keeper)
 //!                      term::proposer ─▶ log ─▶ term::replicator ─▶ acceptors
 //!                                       │ committed
 //!                                       ├─▶ store
@@ -16,6 +17,7 @@
 //! ```
 
 mod feed;
+mod job;
 mod keeper;
 mod log;
 pub mod messages;
@@ -25,15 +27,13 @@ mod peers;
 mod pending;
 mod progress;
 mod retained_log;
-mod server;
 mod settings;
-pub mod site_key;
 mod status;
 mod term;
 
-pub use keeper::{Input, Keeper};
+pub use job::{Done, Job, Lane};
+pub use keeper::{Input, Keeper, restart_point};
 pub use messages::{Refusal, RequestId};
-pub use outbox::{Done, Job, Lane, Output};
-pub use server::{Answerer, Applied, Handle, Host, start};
+pub use outbox::Output;
 pub use settings::Settings;
 pub use status::{AcceptorState, AcceptorStatus, Lag, State, Status};

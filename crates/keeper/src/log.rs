@@ -15,8 +15,9 @@ use dealing::Entry;
 use paxos::{Chain, Slot};
 use store::{Applier, Flusher, Reader, Snapshot};
 
+use crate::job::{Finished, Lane, LogResult};
 use crate::messages::{MESSAGE_BYTES, fill};
-use crate::outbox::{self, Lane, Outbox};
+use crate::outbox::Outbox;
 
 /// Applying pauses while the disk is this far behind: most of a second at peak.
 const UNWRITTEN_BYTES_MAX: u64 = 256 << 20;
@@ -47,11 +48,6 @@ pub(crate) struct Log {
     backlog_bytes: usize,
     /// All that was committed since this keeper started, which measures the live load.
     committed_bytes: u64,
-}
-
-pub(crate) enum Finished {
-    Applied { applier: Applier, chain: Chain },
-    Written(Flusher),
 }
 
 /// Some consecutive entries, which may have to be read from disk.
@@ -186,7 +182,7 @@ impl Log {
                 (self.reader.clone(), self.excerpt(self.applied, self.committed.end()));
             out.run(Lane::Applier, move || {
                 applier.apply(backlog.load()?)?;
-                Ok(outbox::Finished::Log(Finished::Applied { applier, chain: reader.chain() }))
+                Ok(Finished::Log(LogResult::Applied { applier, chain: reader.chain() }))
             });
         }
         if let Some(flusher) = &mut self.flusher
@@ -203,14 +199,14 @@ impl Log {
             self.written_at = now;
             out.run(Lane::Flusher, move || {
                 flusher.work()?;
-                Ok(outbox::Finished::Log(Finished::Written(flusher)))
+                Ok(Finished::Log(LogResult::Written(flusher)))
             });
         }
     }
 
-    pub fn finish(&mut self, finished: Finished, now: Duration) {
+    pub fn finish(&mut self, finished: LogResult, now: Duration) {
         match finished {
-            Finished::Applied { applier, chain } => {
+            LogResult::Applied { applier, chain } => {
                 let applied = self.tail.drain(..(chain.end() - self.applied) as usize);
                 let bytes: usize = applied.map(|entry| weight(&entry)).sum();
                 self.tail_bytes -= bytes;
@@ -219,7 +215,7 @@ impl Log {
                 self.committed.trim(chain.start());
                 self.applier = Some(applier);
             }
-            Finished::Written(flusher) => self.flusher = Some(flusher),
+            LogResult::Written(flusher) => self.flusher = Some(flusher),
         }
     }
 }

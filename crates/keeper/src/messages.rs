@@ -72,7 +72,7 @@ pub struct Lead {
     pub ballot: Ballot,
     /// False until every recovered slot is committed and applied.
     pub serving: bool,
-    /// It is handing over: it still confirms reads, but will execute no more writes.
+    /// It is transferring leadership: it still confirms reads, but will execute no more writes.
     pub closing: bool,
 }
 

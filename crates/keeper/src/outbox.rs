@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use paxos::{AcceptorId, Ballot, KeeperId, Request, Slot};
+use paxos::{AcceptorId, KeeperId, Request, Slot};
 
+use crate::job::{Finished, Job, Lane};
 use crate::messages::{Message, Refusal, RequestId};
-use crate::{feed, log, retained_log, term};
 
 pub enum Output {
     ToAcceptor(AcceptorId, Request),
@@ -22,44 +22,12 @@ pub enum Output {
     Stop(store::Error),
 }
 
-/// Work that is too slow for the keeper's own thread. Jobs may run at once and end in any order:
-/// one that needs something exclusively owns it, and hands it back in its result.
-pub struct Job {
-    pub lane: Lane,
-    work: Box<dyn FnOnce() -> Result<Finished, store::Error> + Send>,
-}
-
-/// The jobs of one lane work on the same data one after another, so they do best on one thread.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Lane {
-    Executor,
-    Applier,
-    Flusher,
-    Any,
-}
-
-/// A job's result, to be given back as [`Input::Done`](crate::Input::Done).
-pub struct Done(pub(crate) Result<Finished, store::Error>);
-
-pub(crate) enum Finished {
-    Log(log::Finished),
-    Feed(feed::Loaded),
-    Rescued(retained_log::Rescued),
-    Term(Ballot, term::Finished),
-}
-
 pub(crate) struct Outbox {
     id: KeeperId,
     outputs: Vec<Output>,
     /// Messages to this very keeper.
     pub loopback: Vec<Message>,
     pub wake_at: Duration,
-}
-
-impl Job {
-    pub fn run(self) -> Done {
-        Done((self.work)())
-    }
 }
 
 impl Outbox {
@@ -97,7 +65,7 @@ impl Outbox {
         lane: Lane,
         work: impl FnOnce() -> Result<Finished, store::Error> + Send + 'static,
     ) {
-        self.push(Output::Run(Job { lane, work: Box::new(work) }));
+        self.push(Output::Run(Job::new(lane, work)));
     }
 
     /// Whether `at` has come. If not, the keeper will be polled again when it does.

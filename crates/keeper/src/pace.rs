@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use crate::Settings;
 use crate::log::Log;
+use crate::settings::Settings;
 
 /// How much may be sent at once after a quiet spell.
 const BURST_BYTES: u64 = 32 << 20;

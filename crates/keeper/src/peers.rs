@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use paxos::{KeeperId, Slot};
 
-use crate::Settings;
 use crate::messages::{Heartbeat, Lead};
+use crate::settings::Settings;
 
 pub(crate) struct Peers {
     id: KeeperId,

@@ -12,10 +12,11 @@ use dealing::Entry;
 use paxos::{KeeperId, Slot};
 use store::Snapshot;
 
-use crate::Settings;
+use crate::job::{Finished, Lane, Rescued};
 use crate::log::{Excerpt, Log, weight};
 use crate::messages::MESSAGE_BYTES;
-use crate::outbox::{Finished, Lane, Outbox};
+use crate::outbox::Outbox;
+use crate::settings::Settings;
 
 /// How much is kept, in windows. By default that is 256 MiB, or half a second of the peak.
 const WINDOWS_MAX: usize = 4;
@@ -31,14 +32,6 @@ pub(crate) struct RetainedLog {
     pin: Snapshot,
     /// While entries are being read: the log's committed bytes when that began.
     rescuing_since: Option<u64>,
-}
-
-/// The wanted entries between two trim points.
-pub(crate) struct Rescued {
-    from: Slot,
-    /// None if they are too many to keep.
-    entries: Option<Vec<Entry>>,
-    to: Snapshot,
 }
 
 impl RetainedLog {
@@ -105,7 +98,7 @@ impl RetainedLog {
     }
 
     pub fn finish(&mut self, rescued: Rescued) {
-        // An earlier head start may have asked for them.
+        // An earlier retained log may have asked for them.
         if rescued.from != self.pin.trim() {
             return;
         }

@@ -25,7 +25,7 @@ pub struct Settings {
 }
 
 impl Settings {
-    pub(crate) fn timing(&self) -> Timing {
+    pub fn timing(&self) -> Timing {
         Timing::for_election_timeout(self.tuning.election_timeout)
     }
 
@@ -36,7 +36,7 @@ impl Settings {
         if self.is_only_shard { Duration::MAX } else { self.tuning.election_timeout * 3 }
     }
 
-    pub(crate) fn keeper_ids(&self) -> impl Iterator<Item = KeeperId> + use<> {
+    pub fn keeper_ids(&self) -> impl Iterator<Item = KeeperId> + use<> {
         (0..self.keepers).map(|index| KeeperId(index as u8))
     }
 }

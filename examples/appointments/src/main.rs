@@ -22,7 +22,7 @@ async fn main() -> Result<()> {
     let [_, config, name] = &std::env::args().collect::<Vec<_>>()[..] else {
         bail!("usage: appointments CLUSTER_TOML KEEPER_NAME");
     };
-    let host = keeper::start(Cluster::load(config)?, name, || Diary).await?;
+    let host = keeper_server::start(Cluster::load(config)?, name, || Diary).await?;
     let (_, keeper) = host.shards().pop_first().context("this keeper has no seat in any shard")?;
     let mut requests = BufReader::new(stdin()).lines();
     loop {
@@ -38,7 +38,7 @@ async fn main() -> Result<()> {
     }
 }
 
-async fn answer(keeper: &keeper::Handle, request: &str) -> Result<String> {
+async fn answer(keeper: &keeper_server::Handle, request: &str) -> Result<String> {
     let answer = match request.split_once(' ') {
         Some(("book", patient)) if patient.len() <= NAME_BYTES_MAX => {
             keeper.write(patient.to_owned().into()).await?.to_vec()

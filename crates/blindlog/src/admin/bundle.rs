@@ -32,7 +32,7 @@ fn write(cluster: &Cluster, holder: &str) -> Result<()> {
         copy(from, &folder.join("pki").join(name.file_name().expect("it is a file")))?;
     }
 
-    let site_key = keeper::site_key::path(cluster);
+    let site_key = keeper_server::site_key::path(cluster);
     if node.is_some_and(|node| node.role == Role::Keeper) && site_key.exists() {
         copy(&site_key, &folder.join("pki/site.key"))?;
     }

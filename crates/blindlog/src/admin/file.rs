@@ -59,7 +59,8 @@ impl ClusterFile {
 
     /// Makes a site key in `pki/`, and names it in the file. Only for a cluster without shares.
     pub fn create_site_key(&mut self) -> Result<()> {
-        let check = keeper::site_key::create(&keeper::site_key::path(&self.parse()?))?;
+        let check =
+            keeper_server::site_key::create(&keeper_server::site_key::path(&self.parse()?))?;
         let mut value = Value::from(check.to_string());
         value.decor_mut().set_suffix("  # of pki/site.key: keepers need that, and escrow a copy");
         self.document["site_key_check"] = value.into();

@@ -1,7 +1,7 @@
 //! `blindlog serve`: runs one node until it is stopped, replaced, or meets a fault it cannot repair.
 //!
 //! All that a node has acknowledged is already on disk, so it may be killed at any moment.
-//! SIGTERM and SIGINT are gentler only to clients: a keeper first hands over, and answers them.
+//! SIGTERM and SIGINT are gentler only to clients: a keeper first transfers leadership, and answers them.
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -79,12 +79,13 @@ async fn run_acceptor(cluster: Cluster, node: &Node) -> Result<()> {
 
 /// Clients come back as soon as the port opens, and until it has caught up they are better off
 /// with the other keepers.
-async fn start_keeper(cluster: Cluster, node: &Node) -> Result<keeper::Host> {
+async fn start_keeper(cluster: Cluster, node: &Node) -> Result<keeper_server::Host> {
     let retention = Retention::from(&cluster.tuning_of(node));
     let has_branches = cluster.partitioning.has_branches();
     let records = move || Records::new(retention).with_branches(has_branches);
-    let host = keeper::start(cluster, &node.name, records).await?;
-    let is_behind = |shard: &keeper::Handle| shard.status().state == keeper::State::CatchingUp;
+    let host = keeper_server::start(cluster, &node.name, records).await?;
+    let is_behind =
+        |shard: &keeper_server::Handle| shard.status().state == keeper::State::CatchingUp;
     let began = Instant::now();
     while host.shards().values().any(is_behind) && began.elapsed() < CATCHING_UP_MAX {
         tokio::time::sleep(Duration::from_millis(10)).await;

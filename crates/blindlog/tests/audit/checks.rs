@@ -53,10 +53,10 @@ pub struct Evidence {
 impl Evidence {
     pub fn gather(stage: &Stage, twin: String) -> Self {
         let cluster = stage.cluster();
-        let path = keeper::site_key::path(&cluster);
+        let path = keeper_server::site_key::path(&cluster);
         let spellings = |text: Vec<u8>| vec![hex::decode(text.trim_ascii()).unwrap(), text];
         Self {
-            dealer: keeper::site_key::dealer(&cluster, &path).unwrap(),
+            dealer: keeper_server::site_key::dealer(&cluster, &path).unwrap(),
             keyless_dealer: Dealer::new(cluster.sharing, cluster.quorums()),
             site_key: std::fs::read(path).map(spellings).unwrap_or_default(),
             recordings: stage.taps.iter().map(|tap| tap.recording()).collect(),

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use etcd_proto::{WatchCreateRequest, WatchResponse};
-use keeper::{Handle, Refusal};
+use keeper::Refusal;
+use keeper_server::Handle;
 use parking_lot::Mutex;
 use paxos::ShardId;
 use prost::Message;

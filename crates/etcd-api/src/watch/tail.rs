@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use etcd_proto::WatchCreateRequest;
-use keeper::{Handle, Refusal};
+use keeper::Refusal;
+use keeper_server::Handle;
 use parking_lot::Mutex;
 use records::watch::{Recent, Run};
 use serde::{Deserialize, Serialize};

@@ -5,7 +5,7 @@ use std::time::Duration;
 use paxos::AcceptorId;
 use paxos::leader::Shortfall;
 
-use super::Keeper;
+use super::parts::Keeper;
 use crate::status::{AcceptorState, State, Status};
 use crate::term::Term;
 

@@ -1,4 +1,4 @@
-//! The front desk, where this keeper's own clients wait while the leader does the work.
+//! Pending requests: this keeper's own clients wait here while the leader does the work.
 
 mod reads;
 mod writes;

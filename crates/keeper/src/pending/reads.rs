@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use paxos::{Ballot, KeeperId};
 
-use crate::Settings;
 use crate::log::Log;
 use crate::messages::{Message, ReadIndex, Refusal, RequestId};
 use crate::outbox::{Outbox, Output};
+use crate::settings::Settings;
 
 /// Five seconds of Larkspur's peak, in about 8 MB.
 const WAITING_MAX: usize = 100_000;

@@ -9,9 +9,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use paxos::{Ballot, KeeperId};
 
-use crate::Settings;
 use crate::messages::{MESSAGE_BYTES, Message, Outcome, Refusal, RequestId, Write, fill};
 use crate::outbox::{Outbox, Output};
+use crate::settings::Settings;
 
 /// Request ids rise with time, so both maps are in order of deadline.
 #[derive(Default)]

@@ -1,8 +1,9 @@
 //! A [`Term`] is this keeper leading under one ballot. [`paxos::Leader`] decides; the term does
 //! what that takes with real bytes. Dropping it drops all that was executed ahead of commit.
 
-mod crowd;
-mod handover;
+mod backpressure;
+mod context;
+mod leader_transfer;
 mod proposer;
 mod read_index_queue;
 mod rebuilder;
@@ -14,27 +15,26 @@ use std::time::{Duration, SystemTime};
 use dealing::{Entry, Plaintext, Rebuilt, Seed};
 use paxos::leader::{Recovery, Shortfall};
 use paxos::{AcceptorId, Ballot, KeeperId, Leader, Reply, Slot, Tag};
-use rand::rngs::StdRng;
-use store::{Executed, Executor, Foresight, Sifted};
 
-use crate::Settings;
+use crate::job::{Run, TermResult};
 use crate::log::Log;
 use crate::messages::{Lead, Write};
-use crate::outbox::{self, Lane, Outbox, Output};
-use crate::peers::Peers;
+use crate::outbox::Output;
+use crate::settings::Settings;
 use crate::status::AcceptorStatus;
-use handover::Handover;
+pub(crate) use context::Context;
+use leader_transfer::LeaderTransfer;
 use proposer::Proposer;
 pub(crate) use proposer::hand_back;
 use read_index_queue::ReadIndexQueue;
-use rebuilder::{Rebuilder, Run};
+use rebuilder::Rebuilder;
 use replicator::Replicator;
 use throttle::Node;
 
 pub(crate) struct Term {
     leader: Leader,
     stage: Stage,
-    handover: Option<Handover>,
+    transfer: Option<LeaderTransfer>,
     replicator: Replicator,
 }
 
@@ -51,35 +51,6 @@ enum Stage {
     },
 }
 
-pub(crate) enum Finished {
-    Rebuilt(usize, Run),
-    Executed { executor: Box<Executor>, batches: Vec<Executed> },
-    Scouted(Foresight),
-    Sifted(Sifted),
-    Replicator(replicator::Finished),
-}
-
-/// The parts of the keeper that a term works on.
-pub(crate) struct Context<'a> {
-    pub settings: &'a Settings,
-    pub log: &'a mut Log,
-    pub peers: &'a Peers,
-    pub rng: &'a mut StdRng,
-    pub out: &'a mut Outbox,
-    pub now: Duration,
-}
-
-impl Context<'_> {
-    fn run(
-        &mut self,
-        lane: Lane,
-        ballot: Ballot,
-        job: impl FnOnce() -> Result<Finished, store::Error> + Send + 'static,
-    ) {
-        self.out.run(lane, move || Ok(outbox::Finished::Term(ballot, job()?)));
-    }
-}
-
 impl Term {
     pub fn new(ballot: Ballot, log: &Log, settings: &Settings, now: Duration) -> Self {
         let committed = log.committed().clone();
@@ -89,7 +60,7 @@ impl Term {
         Self {
             leader,
             stage: Stage::Recovering { rebuilder: Rebuilder::default(), stuck: None },
-            handover: None,
+            transfer: None,
             replicator: Replicator::new(settings.quorums),
         }
     }
@@ -100,7 +71,7 @@ impl Term {
 
     pub fn lead(&self) -> Lead {
         let serving = matches!(self.stage, Stage::Serving { .. });
-        Lead { ballot: self.leader.ballot(), serving, closing: self.handover.is_some() }
+        Lead { ballot: self.leader.ballot(), serving, closing: self.transfer.is_some() }
     }
 
     pub fn is_recovering(&self) -> bool {
@@ -151,19 +122,19 @@ impl Term {
 
     /// Does nothing unless the term serves. There is no way back: keepers that are handed a
     /// write back will not offer it to this ballot again.
-    pub fn hand_over(&mut self, to: KeeperId, cx: &mut Context) {
-        if let (Stage::Serving { proposer, .. }, None) = (&mut self.stage, &self.handover) {
-            tracing::info!(ballot = %self.leader.ballot(), to = to.0, "handing over");
+    pub fn transfer_leadership(&mut self, to: KeeperId, cx: &mut Context) {
+        if let (Stage::Serving { proposer, .. }, None) = (&mut self.stage, &self.transfer) {
+            tracing::info!(ballot = %self.leader.ballot(), to = to.0, "transferring leadership");
             proposer.close(self.leader.ballot(), cx.out);
-            self.handover = Some(Handover::new(to, cx.now));
+            self.transfer = Some(LeaderTransfer::new(to, cx.now));
         }
     }
 
-    /// Who should campaign, if a handover has come so far that the term may end.
+    /// Who should campaign, if a leader transfer has come so far that the term may end.
     pub fn successor(&mut self, cx: &Context) -> Option<KeeperId> {
         let Stage::Serving { proposer, .. } = &self.stage else { return None };
         let is_drained = proposer.is_idle() && cx.log.committed().end() == cx.log.end();
-        self.handover.as_mut()?.poll(self.leader.ballot(), is_drained, cx)
+        self.transfer.as_mut()?.poll(self.leader.ballot(), is_drained, cx)
     }
 
     pub fn poll(&mut self, wall_clock: SystemTime, cx: &mut Context) {
@@ -196,9 +167,9 @@ impl Term {
         }
     }
 
-    pub fn finish(&mut self, finished: Finished, cx: &mut Context) {
+    pub fn finish(&mut self, finished: TermResult, cx: &mut Context) {
         match (finished, &mut self.stage) {
-            (Finished::Rebuilt(part, run), Stage::Recovering { rebuilder, .. }) => {
+            (TermResult::Rebuilt(part, run), Stage::Recovering { rebuilder, .. }) => {
                 let Some(Run { slots, failed }) = rebuilder.finish(part, run) else {
                     return;
                 };
@@ -211,17 +182,17 @@ impl Term {
                 }
                 self.leader.rebuild_failed(failed);
             }
-            (Finished::Executed { executor, batches }, Stage::Serving { proposer, .. }) => {
+            (TermResult::Executed { executor, batches }, Stage::Serving { proposer, .. }) => {
                 let batches = proposer.finish_executing(executor, batches, cx.log.end());
                 self.propose(batches, cx);
             }
-            (Finished::Scouted(found), Stage::Serving { proposer, .. }) => {
+            (TermResult::Scouted(found), Stage::Serving { proposer, .. }) => {
                 proposer.finish_scouting(found);
             }
-            (Finished::Sifted(sifted), Stage::Serving { proposer, .. }) => {
+            (TermResult::Sifted(sifted), Stage::Serving { proposer, .. }) => {
                 proposer.finish_sifting(sifted);
             }
-            (Finished::Replicator(finished), _) => {
+            (TermResult::Replicator(finished), _) => {
                 self.replicator.finish(finished, &mut self.leader, cx)
             }
             _ => unreachable!("a stage outlasts its jobs"),

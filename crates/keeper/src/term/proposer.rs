@@ -9,12 +9,13 @@ use dealing::Plaintext;
 use paxos::{Ballot, KeeperId, Leader, Slot};
 use store::{Executed, Executor, Foresight, Scout, Sifted, Sifter, Work};
 
-use super::crowd::Crowd;
+use super::backpressure::Backpressure;
+use super::context::Context;
 use super::throttle::{CatchUpThrottle, Laggards};
-use super::{Context, Finished};
+use crate::job::{Lane, TermResult};
 use crate::log::ENTRY_BYTES;
 use crate::messages::{MESSAGE_BYTES, Message, Outcome, Refusal, RequestId, Write, fill};
-use crate::outbox::{Lane, Outbox};
+use crate::outbox::Outbox;
 
 /// How often an idle leader offers the state machine a turn at housekeeping.
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(200);
@@ -42,7 +43,7 @@ pub(super) struct Proposer {
     scout: Scout,
     sifter: Sifter,
     throttle: CatchUpThrottle,
-    crowd: Crowd,
+    backpressure: Backpressure,
     /// Even a failed compare waits here, since it has read uncommitted state.
     replies: VecDeque<(Slot, Client, Bytes)>,
 }
@@ -70,7 +71,7 @@ impl Proposer {
             last_batch_commands: 0,
             was_productive: false,
             throttle: CatchUpThrottle::new(cx.settings.timing().stall, cx.now),
-            crowd: Crowd::new(cx.now),
+            backpressure: Backpressure::new(cx.now),
             replies: VecDeque::new(),
         }
     }
@@ -105,7 +106,7 @@ impl Proposer {
 
     pub fn observe(&mut self, leader: &Leader, laggards: impl FnOnce() -> Laggards, now: Duration) {
         let writes_held = self.queue.len() + self.executing.len() + self.replies.len();
-        self.crowd.observe(writes_held, now);
+        self.backpressure.observe(writes_held, now);
         self.throttle.observe(leader.committed(), writes_held, laggards, now);
     }
 
@@ -198,13 +199,13 @@ impl Proposer {
             bytes <= MESSAGE_BYTES
         });
         if let Some(errand) = self.scout.next_errand(next_run.map(|write| &write.command)) {
-            cx.run(Lane::Any, ballot, move || Ok(Finished::Scouted(errand.run()?)));
+            cx.run(Lane::Any, ballot, move || Ok(TermResult::Scouted(errand.run()?)));
         }
     }
 
     fn sift(&mut self, ballot: Ballot, cx: &mut Context) {
         while let Some(chore) = self.sifter.next_chore() {
-            cx.run(Lane::Any, ballot, move || Ok(Finished::Sifted(chore.run()?)));
+            cx.run(Lane::Any, ballot, move || Ok(TermResult::Sifted(chore.run()?)));
         }
     }
 
@@ -261,12 +262,12 @@ impl Proposer {
             now: wall_clock,
             low_on_space,
             standby_low_on_space,
-            pressure: self.crowd.pressure(),
+            pressure: self.backpressure.pressure(),
         };
         let mut executor = self.executor.take().expect("checked above");
         cx.run(Lane::Executor, leader.ballot(), move || {
             let batches = executor.run(work)?;
-            Ok(Finished::Executed { executor, batches })
+            Ok(TermResult::Executed { executor, batches })
         });
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use paxos::{KeeperId, Leader, Round};
 
-use super::Context;
+use super::context::Context;
 use crate::messages::{Message, ReadIndex};
 
 #[derive(Default)]

@@ -1,10 +1,10 @@
 //! The [`Rebuilder`] turns fetched shares back into entries, on several cores and in slot order.
 
-use dealing::{Dealer, Rebuilt};
+use dealing::Dealer;
 use paxos::{Ballot, Share};
 
-use super::Context;
-use crate::outbox::Lane;
+use super::context::Context;
+use crate::job::{Lane, Run, TermResult};
 
 /// Slots to take on at a time. Their bytes are bounded by what recovery may have fetched.
 pub(super) const SLOTS_MAX: usize = 4096;
@@ -15,13 +15,6 @@ const JOBS_MAX: usize = 4;
 pub(super) struct Rebuilder {
     /// One for each job, in slot order. None while it runs.
     parts: Vec<Option<Run>>,
-}
-
-#[derive(Default)]
-pub(crate) struct Run {
-    pub slots: Vec<Rebuilt>,
-    /// The shares of the slot after these, if they did not rebuild.
-    pub failed: Vec<Share>,
 }
 
 impl Rebuilder {
@@ -37,9 +30,7 @@ impl Rebuilder {
             let (part, dealer) = (self.parts.len(), cx.settings.dealer.clone());
             let own = slots.by_ref().take(slots_each).collect();
             self.parts.push(None);
-            cx.run(Lane::Any, ballot, move || {
-                Ok(super::Finished::Rebuilt(part, rebuild(&dealer, own)))
-            });
+            cx.run(Lane::Any, ballot, move || Ok(TermResult::Rebuilt(part, rebuild(&dealer, own))));
         }
     }
 

@@ -12,11 +12,11 @@ use dealing::Entry;
 use paxos::leader::{AcceptorView, Standing};
 use paxos::{AcceptorId, Ballot, Leader, Quorums, Round, Share, Slot};
 
-use super::Context;
+use super::context::Context;
 use super::throttle::Node;
+use crate::job::{Lane, Purpose, ReplicatorResult, TermResult};
 use crate::log::weight;
 use crate::messages::{MESSAGE_BYTES, fill};
-use crate::outbox::Lane;
 use crate::pace::{Pace, allowance};
 use crate::progress::Progress;
 use crate::status::{AcceptorState, AcceptorStatus};
@@ -48,17 +48,6 @@ struct Route {
     forged_shares: u64,
 }
 
-pub(crate) enum Finished {
-    Dealt(Vec<Vec<Share>>),
-    Redealt { to: AcceptorId, purpose: Purpose, shares: Vec<Share>, bytes_read: usize },
-}
-
-#[derive(Clone, Copy)]
-pub(crate) enum Purpose {
-    CatchUp,
-    Repair,
-}
-
 impl Replicator {
     pub fn new(quorums: Quorums) -> Self {
         let routes = quorums.acceptor_ids().map(|_| Route::default()).collect();
@@ -74,7 +63,7 @@ impl Replicator {
                 (cx.settings.dealer.clone(), Vec::from_iter(entries.drain(..count)));
             cx.run(Lane::Any, ballot, move || {
                 let slots = job.iter().map(|entry| dealer.deal(entry)).collect();
-                Ok(super::Finished::Replicator(Finished::Dealt(slots)))
+                Ok(TermResult::Replicator(ReplicatorResult::Dealt(slots)))
             });
         }
     }
@@ -115,15 +104,15 @@ impl Replicator {
         }
     }
 
-    pub fn finish(&mut self, finished: Finished, leader: &mut Leader, cx: &mut Context) {
+    pub fn finish(&mut self, finished: ReplicatorResult, leader: &mut Leader, cx: &mut Context) {
         match finished {
-            Finished::Dealt(slots) => {
+            ReplicatorResult::Dealt(slots) => {
                 for shares in slots {
                     self.dealt_bytes += size(&shares);
                     self.dealt.insert(shares[0].tag.slot, shares);
                 }
             }
-            Finished::Redealt { to, purpose, shares, bytes_read } => {
+            ReplicatorResult::Redealt { to, purpose, shares, bytes_read } => {
                 let route = &mut self.routes[to.index()];
                 route.redealing = false;
                 route.pace.spend(bytes_read, allowance(cx.log, cx.settings, cx.now));
@@ -217,7 +206,7 @@ fn redeal(to: AcceptorId, purpose: Purpose, slots: Range<Slot>, ballot: Ballot, 
         let bytes_read = entries.iter().map(weight).sum();
         let wanted = entries.iter().take_while(|entry| entry.tag.slot < slots.end);
         let shares = wanted.map(|entry| dealer.deal_one(entry, to)).collect();
-        Ok(super::Finished::Replicator(Finished::Redealt { to, purpose, shares, bytes_read }))
+        Ok(TermResult::Replicator(ReplicatorResult::Redealt { to, purpose, shares, bytes_read }))
     });
 }
 

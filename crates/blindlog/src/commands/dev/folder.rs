@@ -92,7 +92,7 @@ fn resume(args: &Args, path: PathBuf) -> Result<Cluster> {
         bail!("--site-key: this cluster was made without one, and cannot take one now; {ADVICE}");
     }
     // Otherwise only the keepers' logs would say what is wrong.
-    keeper::site_key::dealer(&cluster, &keeper::site_key::path(&cluster))?;
+    keeper_server::site_key::dealer(&cluster, &keeper_server::site_key::path(&cluster))?;
     let first = super::client_addresses(&cluster).next().expect("there are keepers");
     if let Some(port) = args.base_port.filter(|port| !first.ends_with(&format!(":{port}"))) {
         bail!("--base-port {port}: this cluster's ports start at {first}; {ADVICE}");

@@ -14,7 +14,7 @@ use anyhow::{Context, Result, bail, ensure};
 use config::{Cluster, Shard};
 use dealing::{Entry, Seed};
 use indicatif::ProgressBar;
-use keeper::site_key;
+use keeper_server::site_key;
 use paxos::{ClusterId, DealingId, Slot, Tag};
 use store::Folder;
 

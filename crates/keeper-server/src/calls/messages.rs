@@ -6,7 +6,7 @@ use bytes::Bytes;
 use paxos::ShardId;
 use serde::{Deserialize, Serialize};
 
-use crate::Refusal;
+use keeper::Refusal;
 
 #[derive(Serialize, Deserialize)]
 pub enum Call {

@@ -8,11 +8,11 @@ use paxos::{AcceptorId, KeeperId, Request, Slot};
 use store::{Applier, Flusher, Folder, Reader};
 use tokio::sync::{oneshot, watch};
 
-use super::mailbox::{Mail, turn_away_during};
-use super::workers::Workers;
-use super::{Applied, ReadResult, WriteResult};
-use crate::messages::Message;
-use crate::{Input, Keeper, Output, RequestId, Settings, Status};
+use crate::mailbox::{Mail, turn_away_during};
+use crate::workers::Workers;
+use crate::{Applied, ReadResult, WriteResult};
+use keeper::messages::Message;
+use keeper::{Input, Keeper, Output, RequestId, Settings, Status};
 
 /// Mail to take in between two polls, so that a flood of it cannot delay heartbeats.
 const MAIL_PER_POLL: usize = 1024;
@@ -23,21 +23,21 @@ const MAIL_PER_POLL: usize = 1024;
 const BUSY_MAIL: usize = 200;
 const BUSY_STANDBY_INTERVAL: Duration = Duration::from_millis(1);
 
-pub(super) type Store = (Applier, Flusher, Reader);
+pub(crate) type Store = (Applier, Flusher, Reader);
 
-pub(super) struct Links {
+pub(crate) struct Links {
     pub acceptors: BTreeMap<AcceptorId, net::Sender<Request>>,
     pub keepers: BTreeMap<KeeperId, KeeperLinks>,
     pub _service: net::Service,
 }
 
 /// Two connections, so that a heartbeat or a client's answer never queues behind megabytes.
-pub(super) struct KeeperLinks {
+pub(crate) struct KeeperLinks {
     pub urgent: net::Sender<Message>,
     pub bulk: net::Sender<Message>,
 }
 
-pub(super) struct Driver {
+pub(crate) struct Driver {
     keeper: Keeper,
     settings: Settings,
     folder: Folder,
@@ -109,11 +109,11 @@ impl Driver {
             if now >= self.status_at {
                 self.status_at = now + self.settings.timing().heartbeat / 2;
                 let status = self.keeper.status(now);
-                let gathers = mail_lately > BUSY_MAIL && status.state == crate::State::Standby;
+                let gathers = mail_lately > BUSY_MAIL && status.state == keeper::State::Standby;
                 interval = if gathers { BUSY_STANDBY_INTERVAL } else { Duration::ZERO };
                 mail_lately = 0;
                 let before = self.status.send_replace(Arc::new(status));
-                let is_leader = |status: &Status| status.state == crate::State::Leader;
+                let is_leader = |status: &Status| status.state == keeper::State::Leader;
                 elections_won
                     .inc_by((is_leader(&self.status.borrow()) && !is_leader(&before)).into());
             }

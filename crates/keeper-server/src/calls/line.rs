@@ -11,7 +11,7 @@ use paxos::ShardId;
 use tokio::sync::oneshot;
 
 use super::messages::{Call, Kind, Outcome, Return, Seats};
-use crate::Refusal;
+use keeper::Refusal;
 
 pub struct Line {
     pub sender: net::Sender<Call>,

@@ -1,11 +1,11 @@
-//! The [`Crowd`] is the writes that the leader holds, against how many it usually does.
+//! [`Backpressure`] compares the writes that the leader holds with how many it usually does.
 //!
-//! It swells at once when a burst arrives, and within a round trip when a disk, a link or a core
+//! Their number rises at once when a burst arrives, and within a round trip when a disk, a link or a core
 //! falls behind. Either way, cleaning should stand aside. See `journal/giving-way.md`.
 
 use std::time::Duration;
 
-/// How long a larger crowd takes to become the usual one, and a smaller. While a disk is slow for
+/// How long a larger number takes to become the usual one, and a smaller. While a disk is slow for
 /// a spell, the log is best left full: that is when the least is rewritten.
 const RISE: Duration = Duration::from_secs(20);
 const FALL: Duration = Duration::from_secs(4);
@@ -14,13 +14,13 @@ const FALL: Duration = Duration::from_secs(4);
 const RATIO_NOTICED: f64 = 1.15;
 const RATIO_FULL: f64 = 1.4;
 
-pub(super) struct Crowd {
+pub(super) struct Backpressure {
     held: f64,
     usual: f64,
     observed_at: Duration,
 }
 
-impl Crowd {
+impl Backpressure {
     pub fn new(now: Duration) -> Self {
         Self { held: 0.0, usual: 0.0, observed_at: now }
     }
@@ -46,13 +46,13 @@ mod tests {
 
     #[test]
     fn only_a_change_is_pressure() {
-        let (mut crowd, mut now) = (Crowd::new(Duration::ZERO), Duration::ZERO);
+        let (mut backpressure, mut now) = (Backpressure::new(Duration::ZERO), Duration::ZERO);
         let mut pressure_after = |millis, held| {
             for _ in 0..millis {
                 now += Duration::from_millis(1);
-                crowd.observe(held, now);
+                backpressure.observe(held, now);
             }
-            crowd.pressure()
+            backpressure.pressure()
         };
         assert_eq!(pressure_after(120_000, 1000), 0.0);
         assert_eq!(pressure_after(5, 1100), 0.0);

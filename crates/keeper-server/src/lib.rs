@@ -1,5 +1,7 @@
-//! Runs a [`Keeper`](crate::Keeper) on a real machine: tokio carries the messages, one thread
+//! Runs a [`Keeper`](keeper::Keeper) on a real machine: tokio carries the messages, one thread
 //! drives each shard's keeper, and a pool runs its jobs.
+//!
+//! It trusts what the keeper trusts. Its own part is to carry messages, jobs and the time.
 
 mod balance;
 mod calls;
@@ -7,6 +9,7 @@ mod driver;
 mod host;
 mod mailbox;
 mod shard;
+pub mod site_key;
 mod workers;
 
 use std::sync::{Arc, mpsc};
@@ -17,12 +20,12 @@ use paxos::{KeeperId, Slot};
 use store::{Reader, Snapshot};
 use tokio::sync::{oneshot, watch};
 
-use crate::{Input, Refusal, Status};
 pub use calls::Answerer;
 pub use host::{Host, start};
+use keeper::{Input, Refusal, Status};
 use mailbox::Mail;
 
-/// A handover takes a few round trips. This leaves time for a failed one and an election as well.
+/// A leader transfer takes a few round trips. This leaves time for a failed one and an election as well.
 const RETIREMENT_MAX: Duration = Duration::from_secs(2);
 
 /// One shard's running keeper, as its clients see it.
@@ -59,9 +62,9 @@ impl Handle {
         Ok(answered.await.unwrap_or(Err(Refusal::NoLeader))?.snapshot())
     }
 
-    /// Begins to pass leadership on, unnoticed by clients. See [`Input::HandOver`].
-    pub fn hand_over(&self, to: Option<KeeperId>) {
-        self.deliver(Input::HandOver(to));
+    /// Begins to pass leadership on, unnoticed by clients. See [`Input::TransferLeadership`].
+    pub fn transfer_leadership(&self, to: Option<KeeperId>) {
+        self.deliver(Input::TransferLeadership(to));
     }
 
     /// Gives up leading and relaying for good. Returns once no other keeper needs this one and

@@ -1,11 +1,11 @@
-//! When a keeper takes office and when it leaves: campaigning, handing over and stepping down.
+//! When a keeper begins and stops leading: campaigns, leader transfers and stepping down.
 
 use std::time::Duration;
 
 use paxos::{KeeperId, Request};
 use rand::Rng;
 
-use super::{Keeper, context};
+use super::parts::{Keeper, context};
 use crate::messages::Message;
 use crate::outbox::Output;
 use crate::term::{Context, Term};
@@ -37,16 +37,16 @@ impl Keeper {
         self.term = Some(Term::new(ballot, &self.log, &self.settings, now));
     }
 
-    pub(super) fn hand_over(&mut self, to: Option<KeeperId>, now: Duration) {
+    pub(super) fn transfer_leadership(&mut self, to: Option<KeeperId>, now: Duration) {
         let fit = self.peers.successors(now).into_iter().find(|&id| to.is_none_or(|to| to == id));
         if let (Some(term), Some(to)) = (&mut self.term, fit) {
-            term.hand_over(to, context!(self, now));
+            term.transfer_leadership(to, context!(self, now));
         }
     }
 
-    pub(super) fn hand_over_if_due(&mut self, now: Duration) {
+    pub(super) fn transfer_leadership_if_due(&mut self, now: Duration) {
         if self.retired {
-            self.hand_over(None, now);
+            self.transfer_leadership(None, now);
         }
         let Some(term) = self.term.as_mut().filter(|term| term.lead().closing) else { return };
         let (ballot, cx) = (term.lead().ballot, context!(self, now));

@@ -19,11 +19,11 @@ use net::Identity;
 use parking_lot::RwLock;
 use paxos::ShardId;
 
-use super::{Handle, Host, WriteResult};
-use crate::{Refusal, State};
+use crate::{Handle, Host, WriteResult};
+use keeper::{Refusal, State};
 use line::Line;
 use messages::{Call, Kind, Outcome, Return};
-pub(super) use messages::{Seats, Standing};
+pub(crate) use messages::{Seats, Standing};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Enough to learn who has taken over a seat. A call that waits holds up its client's connection.
@@ -38,7 +38,7 @@ pub type Answerer =
     Box<dyn Fn(Handle, Bytes) -> Pin<Box<dyn Future<Output = Bytes> + Send>> + Send + Sync>;
 
 #[derive(Default)]
-pub(super) struct Forwarder {
+pub(crate) struct Forwarder {
     remotes: RwLock<HashMap<String, Arc<Remote>>>,
     out_of_reach_since: RwLock<HashMap<ShardId, Instant>>,
     pub answerer: OnceLock<Answerer>,
@@ -158,7 +158,7 @@ impl Forwarder {
 }
 
 /// The other end of a [`Line`].
-pub(super) fn answer(host: &Host, call: Call, back: &net::Sender<Return>) {
+pub(crate) fn answer(host: &Host, call: Call, back: &net::Sender<Return>) {
     let Call::Request { id, kind, shard, body } = call else {
         return back.send(Return::Seats(seats_of(host)));
     };
@@ -178,7 +178,7 @@ pub(super) fn answer(host: &Host, call: Call, back: &net::Sender<Return>) {
     });
 }
 
-pub(super) fn seats_of(host: &Host) -> Seats {
+pub(crate) fn seats_of(host: &Host) -> Seats {
     host.shards()
         .into_keys()
         .filter_map(|id| Some((id, standing(&host.seat_for_other_keepers(id)?))))

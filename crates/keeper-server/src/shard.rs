@@ -11,21 +11,21 @@ use store::{Folder, StateMachine};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use super::driver::{self, Driver, KeeperLinks, Links};
-use super::mailbox::{Mail, ReplyQuota};
-use super::workers::Workers;
-use super::{Applied, Handle};
-use crate::keeper::restart_point;
-use crate::messages::Message;
-use crate::{Input, Settings, Status};
+use crate::driver::{self, Driver, KeeperLinks, Links};
+use crate::mailbox::{Mail, ReplyQuota};
+use crate::workers::Workers;
+use crate::{Applied, Handle};
+use keeper::messages::Message;
+use keeper::restart_point;
+use keeper::{Input, Settings, Status};
 
-pub(super) struct Running {
+pub(crate) struct Running {
     pub handle: Handle,
     thread: std::thread::JoinHandle<()>,
     _retirement: JoinSet<()>,
 }
 
-pub(super) fn settings(
+pub(crate) fn settings(
     cluster: &Cluster,
     node: &Node,
     shard: ShardId,

@@ -17,10 +17,11 @@ use tenancy::{Landlord, Tenancy};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use super::calls::{self, Answerer, Forwarder};
-use super::shard::{self, Running};
-use super::{Handle, WriteResult, balance};
-use crate::{State, site_key};
+use crate::calls::{self, Answerer, Forwarder};
+use crate::shard::{self, Running};
+use crate::site_key;
+use crate::{Handle, WriteResult, balance};
+use keeper::State;
 
 #[derive(Clone)]
 pub struct Host(Arc<Shared>);
@@ -156,11 +157,11 @@ impl Host {
         (!is_leaving).then_some(keeper)
     }
 
-    pub(super) fn seat_for_other_keepers(&self, shard: ShardId) -> Option<Handle> {
+    pub(crate) fn seat_for_other_keepers(&self, shard: ShardId) -> Option<Handle> {
         self.seat(shard).filter(|_| !self.0.is_retired.load(Ordering::Relaxed))
     }
 
-    pub(super) fn forwarder(&self) -> &Forwarder {
+    pub(crate) fn forwarder(&self) -> &Forwarder {
         &self.0.forwarder
     }
 

@@ -1,4 +1,4 @@
-//! A [`Handover`] winds a term down so that no client notices, and picks who leads next.
+//! A [`LeaderTransfer`] winds a term down so that no client notices, and picks who leads next.
 //!
 //! ```text
 //!   leader   closing ─▶ all in flight is committed ─▶ ends the term, sends TakeOver
@@ -12,15 +12,15 @@ use std::time::Duration;
 
 use paxos::{Ballot, KeeperId};
 
-use super::Context;
+use super::context::Context;
 
-pub(super) struct Handover {
+pub(super) struct LeaderTransfer {
     to: KeeperId,
     begun_at: Duration,
     drained_at: Option<Duration>,
 }
 
-impl Handover {
+impl LeaderTransfer {
     pub fn new(to: KeeperId, now: Duration) -> Self {
         Self { to, begun_at: now, drained_at: None }
     }

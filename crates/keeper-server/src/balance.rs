@@ -10,17 +10,17 @@ use std::time::{Duration, Instant};
 use config::Seat;
 use paxos::ShardId;
 
-use super::Host;
-use super::calls::{Seats, Standing, seats_of};
+use crate::Host;
+use crate::calls::{Seats, Standing, seats_of};
 
-/// Longer than a handover takes to be seen, and uneven, so that keepers seldom act at once.
+/// Longer than a leader transfer takes to be seen, and uneven, so that keepers seldom act at once.
 const PAUSE_MILLISECONDS: std::ops::Range<u64> = 300..900;
 
-/// For this long no keeper must have come, gone or given up a seat. A handover holds writes until
+/// For this long no keeper must have come, gone or given up a seat. A leader transfer holds writes until
 /// all who seem alive have spoken, and one that is on its way out never will.
 const CALM: Duration = Duration::from_secs(2);
 
-pub(super) async fn keep_balanced(host: &Host) -> Infallible {
+pub(crate) async fn keep_balanced(host: &Host) -> Infallible {
     let own = &host.identity().node().name;
     let (mut seated, mut changed_at) = (Vec::new(), Instant::now());
     loop {
@@ -32,19 +32,19 @@ pub(super) async fn keep_balanced(host: &Host) -> Infallible {
             (seated, changed_at) = (now, Instant::now());
         }
         if changed_at.elapsed() > CALM
-            && let Some((shard, heir)) = next_handover(&keepers, own)
+            && let Some((shard, heir)) = next_transfer(&keepers, own)
             && let Some(Seat::Keeper(id)) = host.identity().cluster().shard(shard).seat_of(heir)
             && let Some(keeper) = host.seat(shard)
         {
-            tracing::info!(%shard, "handing over to {heir}, to even out the leaders");
-            keeper.hand_over(Some(id));
+            tracing::info!(%shard, "transferring leadership to {heir}, to even out the leaders");
+            keeper.transfer_leadership(Some(id));
         }
     }
 }
 
-/// The first step of a shortest chain of handovers that ends at a keeper with two fewer. Those in
+/// The first step of a shortest chain of leader transfers that ends at a keeper with two fewer. Those in
 /// between find the rest of it for themselves.
-fn next_handover<'a>(
+fn next_transfer<'a>(
     keepers: &'a BTreeMap<String, Seats>,
     own: &'a str,
 ) -> Option<(ShardId, &'a str)> {
@@ -84,13 +84,13 @@ mod tests {
         }
         for name in Vec::from_iter(keepers.keys().cloned()).iter().cycle().take(100) {
             if let Some((shard, heir)) =
-                next_handover(&keepers, name).map(|(s, h)| (s, h.to_owned()))
+                next_transfer(&keepers, name).map(|(s, h)| (s, h.to_owned()))
             {
                 let led = keepers.get_mut(name).unwrap().insert(shard, Standing::Standby);
                 keepers.get_mut(&heir).unwrap().insert(shard, led.unwrap());
             }
         }
-        assert!(keepers.keys().all(|name| next_handover(&keepers, name).is_none()));
+        assert!(keepers.keys().all(|name| next_transfer(&keepers, name).is_none()));
         keepers
             .values()
             .map(|it| it.values().filter(|&&it| it != Standing::Standby).count())

@@ -4,10 +4,10 @@
 use std::collections::HashMap;
 use std::sync::mpsc;
 
-use super::mailbox::Mail;
-use crate::{Input, Job, Lane};
+use crate::mailbox::Mail;
+use keeper::{Input, Job, Lane};
 
-pub(super) struct Workers {
+pub(crate) struct Workers {
     lanes: HashMap<Lane, mpsc::Sender<Job>>,
     pool: tokio::runtime::Handle,
     mailbox: mpsc::Sender<Mail>,

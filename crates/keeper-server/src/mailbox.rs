@@ -9,9 +9,9 @@ use bytes::Bytes;
 use paxos::{AcceptorId, Reply};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use super::{ReadResult, WriteResult};
-use crate::messages::Message;
-use crate::{Input, Refusal};
+use crate::{ReadResult, WriteResult};
+use keeper::messages::Message;
+use keeper::{Input, Refusal};
 
 /// Other mail waits behind this many for a millisecond or two. An honest acceptor gets here only
 /// if the keeper's thread stands still for as many of its syncs.
@@ -24,7 +24,7 @@ const DAMAGED_RANGES_MAX: usize = 256;
 /// How soon the end of slow work is noticed.
 const LOOK_INTERVAL: Duration = Duration::from_millis(5);
 
-pub(super) enum Mail {
+pub(crate) enum Mail {
     Write(Bytes, oneshot::Sender<WriteResult>),
     Read(oneshot::Sender<ReadResult>),
     /// Answered once the keeper may be stopped.
@@ -41,7 +41,7 @@ pub(super) enum Mail {
 }
 
 /// The room that one acceptor's replies may take in the mailbox.
-pub(super) struct ReplyQuota {
+pub(crate) struct ReplyQuota {
     owner: AcceptorId,
     room: Arc<Semaphore>,
 }
@@ -69,7 +69,7 @@ impl ReplyQuota {
 /// Waits for the results of `jobs`, drops them, and then does `work` on another thread. Meanwhile
 /// new requests are refused, and peers' messages are lost, as they may always be. Also returns
 /// the mail that must wait: orders, and the outcomes of writes that were sent on before.
-pub(super) fn turn_away_during<T: Send>(
+pub(crate) fn turn_away_during<T: Send>(
     inbox: &mpsc::Receiver<Mail>,
     mut jobs: usize,
     work: impl FnOnce() -> T + Send,

@@ -1,0 +1,95 @@
+//! A [`Job`], and what each kind of job gives back.
+//!
+//! The results are plain data, and are all defined here so that the parts which start jobs need
+//! not import each other.
+
+use dealing::{Entry, Rebuilt};
+use paxos::{AcceptorId, Ballot, Chain, KeeperId, Share, Slot};
+use store::{Applier, Executed, Executor, Flusher, Foresight, Sifted, Snapshot};
+
+/// Work that is too slow for the keeper's own thread. Jobs may run at once and end in any order:
+/// one that needs something exclusively owns it, and hands it back in its result.
+pub struct Job {
+    pub lane: Lane,
+    work: Box<dyn FnOnce() -> Result<Finished, store::Error> + Send>,
+}
+
+/// The jobs of one lane work on the same data one after another, so they do best on one thread.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Lane {
+    Executor,
+    Applier,
+    Flusher,
+    Any,
+}
+
+/// A job's result, to be given back as [`Input::Done`](crate::Input::Done).
+pub struct Done(pub(crate) Result<Finished, store::Error>);
+
+pub(crate) enum Finished {
+    Log(LogResult),
+    Feed(Loaded),
+    Rescued(Rescued),
+    Term(Ballot, TermResult),
+}
+
+pub(crate) enum LogResult {
+    Applied { applier: Applier, chain: Chain },
+    Written(Flusher),
+}
+
+/// Stored entries, read for a follower.
+pub(crate) struct Loaded {
+    pub follower: KeeperId,
+    pub subscription: u64,
+    pub entries: Vec<Entry>,
+}
+
+/// The entries that the retained log wants between two trim points.
+pub(crate) struct Rescued {
+    pub from: Slot,
+    /// None if they are too many to keep.
+    pub entries: Option<Vec<Entry>>,
+    pub to: Snapshot,
+}
+
+pub(crate) enum TermResult {
+    Rebuilt(usize, Run),
+    Executed { executor: Box<Executor>, batches: Vec<Executed> },
+    Scouted(Foresight),
+    Sifted(Sifted),
+    Replicator(ReplicatorResult),
+}
+
+/// Consecutive slots, rebuilt from their shares.
+#[derive(Default)]
+pub(crate) struct Run {
+    pub slots: Vec<Rebuilt>,
+    /// The shares of the slot after these, if they did not rebuild.
+    pub failed: Vec<Share>,
+}
+
+pub(crate) enum ReplicatorResult {
+    Dealt(Vec<Vec<Share>>),
+    Redealt { to: AcceptorId, purpose: Purpose, shares: Vec<Share>, bytes_read: usize },
+}
+
+/// Why shares were dealt again.
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose {
+    CatchUp,
+    Repair,
+}
+
+impl Job {
+    pub(crate) fn new(
+        lane: Lane,
+        work: impl FnOnce() -> Result<Finished, store::Error> + Send + 'static,
+    ) -> Self {
+        Self { lane, work: Box::new(work) }
+    }
+
+    pub fn run(self) -> Done {
+        Done((self.work)())
+    }
+}

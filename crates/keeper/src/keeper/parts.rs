@@ -1,0 +1,52 @@
+//! What a [`Keeper`] is made of. Its methods are in the files beside this one, by topic.
+
+use std::time::Duration;
+
+use paxos::Election;
+use rand::rngs::StdRng;
+
+use crate::feed::{Followers, Subscription};
+use crate::log::Log;
+use crate::outbox::Outbox;
+use crate::peers::Peers;
+use crate::pending::{Reads, Writes};
+use crate::progress::Progress;
+use crate::settings::Settings;
+use crate::term::Term;
+
+pub struct Keeper {
+    pub(super) settings: Settings,
+    pub(super) rng: StdRng,
+    pub(super) out: Outbox,
+    pub(super) log: Log,
+    pub(super) writes: Writes,
+    pub(super) reads: Reads,
+    pub(super) peers: Peers,
+    pub(super) followers: Followers,
+    pub(super) subscription: Subscription,
+    pub(super) progress: Progress,
+    pub(super) election: Election,
+    /// Since when it has known of no leader that serves.
+    pub(super) unserved_since: Option<Duration>,
+    pub(super) probe_at: Duration,
+    /// Set to let another keeper try first.
+    pub(super) abstain_until: Duration,
+    pub(super) retired: bool,
+    pub(super) term: Option<Term>,
+    pub(super) job_failure: Option<store::Error>,
+}
+
+/// Borrows all that a term works on, and not the term itself.
+macro_rules! context {
+    ($keeper:ident, $now:ident) => {
+        &mut Context {
+            settings: &$keeper.settings,
+            log: &mut $keeper.log,
+            peers: &$keeper.peers,
+            rng: &mut $keeper.rng,
+            out: &mut $keeper.out,
+            now: $now,
+        }
+    };
+}
+pub(super) use context;

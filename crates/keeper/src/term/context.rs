@@ -1,0 +1,33 @@
+//! The [`Context`] that a term and its parts are lent at each call.
+
+use std::time::Duration;
+
+use paxos::Ballot;
+use rand::rngs::StdRng;
+
+use crate::job::{Finished, Lane, TermResult};
+use crate::log::Log;
+use crate::outbox::Outbox;
+use crate::peers::Peers;
+use crate::settings::Settings;
+
+/// The parts of the keeper that a term works on.
+pub(crate) struct Context<'a> {
+    pub settings: &'a Settings,
+    pub log: &'a mut Log,
+    pub peers: &'a Peers,
+    pub rng: &'a mut StdRng,
+    pub out: &'a mut Outbox,
+    pub now: Duration,
+}
+
+impl Context<'_> {
+    pub(super) fn run(
+        &mut self,
+        lane: Lane,
+        ballot: Ballot,
+        job: impl FnOnce() -> Result<TermResult, store::Error> + Send + 'static,
+    ) {
+        self.out.run(lane, move || Ok(Finished::Term(ballot, job()?)));
+    }
+}

@@ -53,7 +53,7 @@ func run(options trial.Options) (restarts []restart, err error) {
 }
 
 func restartOne(t *trial.Trial, node *cluster.Node, signal syscall.Signal) restart {
-	r, handovers := restart{node: node.Name}, timesLogged(t, node, "handing over")
+	r, transfers := restart{node: node.Name}, timesLogged(t, node, "transferring leadership")
 	leads := node == t.Leader()
 	if leads {
 		r.node += " (leader)"
@@ -62,7 +62,7 @@ func restartOne(t *trial.Trial, node *cluster.Node, signal syscall.Signal) resta
 	t.Note("stop %s", r.node)
 	t.Must(node.Stop(signal))
 	r.exit = t.Load.Now() - began
-	t.Require(!leads || timesLogged(t, node, "handing over") > handovers, "%s left without handing over", node)
+	t.Require(!leads || timesLogged(t, node, "transferring leadership") > transfers, "%s left without a leader transfer", node)
 	t.Work(t.Keepers().Except(node))
 	t.AwaitEveryClient() // those that were the stopped keeper's too, since they roam
 	t.Revive(cluster.Nodes{node})

@@ -319,7 +319,7 @@ impl KeeperHost {
         for output in outputs {
             if let Output::ToKeeper(to, Message::TakeOver(_)) = output {
                 let either = cx.dice.pick(&[self.id, *to]);
-                cx.moments.push((Moment::Handover, either, AcceptorId::from_index(0)));
+                cx.moments.push((Moment::LeaderTransfer, either, AcceptorId::from_index(0)));
             }
             let Output::ToAcceptor(to, request) = output else { continue };
             cx.oracle.dealings.sent(*to, request);

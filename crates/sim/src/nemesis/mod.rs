@@ -51,7 +51,7 @@ pub enum Moment {
     Trim,
     Repair,
     /// A leader has just told its successor to campaign.
-    Handover,
+    LeaderTransfer,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -75,7 +75,7 @@ pub enum Fault {
     Stranding,
     Schism,
     ColdStart,
-    HandOver,
+    TransferLeadership,
     Retirement,
 }
 
@@ -104,7 +104,7 @@ impl Nemesis {
             (Stranding, 5),
             (Schism, 5),
             (ColdStart, 1),
-            (HandOver, 4),
+            (TransferLeadership, 4),
             (Retirement, 2),
         ] {
             if dice.random_bool(variety) {
@@ -124,7 +124,7 @@ impl Nemesis {
             (Truncation, 0.5),
             (Trim, 0.1),
             (Repair, 0.8),
-            (Handover, 0.8),
+            (LeaderTransfer, 0.8),
         ];
         let nemesis = Self {
             faults,
@@ -221,7 +221,7 @@ impl World {
             Fault::Duel => self.provoke_a_duel(),
             Fault::Stranding => self.strand_the_leader(until),
             Fault::Schism => self.begin_a_schism(),
-            Fault::HandOver => self.ask_for_a_handover(),
+            Fault::TransferLeadership => self.ask_for_a_leader_transfer(),
             Fault::Retirement => self.retire(victim, until),
             Fault::ColdStart => {
                 let all = self.nodes();

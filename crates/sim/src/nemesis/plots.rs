@@ -45,11 +45,11 @@ impl World {
     }
 
     /// Asks every keeper, since more than one may believe that it leads.
-    pub(super) fn ask_for_a_handover(&mut self) {
+    pub(super) fn ask_for_a_leader_transfer(&mut self) {
         let rival = self.choose_a_rival();
         let to = self.cx.dice.pick(&[None, Some(self.cx.scenario.seat_of(rival))]);
         for host in &mut self.keepers {
-            host.deliver(Input::HandOver(to), &mut self.cx);
+            host.deliver(Input::TransferLeadership(to), &mut self.cx);
         }
     }
 

@@ -1,7 +1,7 @@
 //! The course of every run: a storm, and then four demands that only a live cluster can meet.
 
 #[cfg(test)]
-mod handovers;
+mod leader_transfers;
 #[cfg(test)]
 mod moves;
 #[cfg(test)]

@@ -53,7 +53,7 @@ fn outrun_a_standby(window_bytes: usize) -> (Story, usize, Node) {
         scenario.workload.pause_max = 4 * MS;
     });
     story.require_service("the first start");
-    // For long enough that its last feed, and any head start, are over.
+    // For long enough that its last feed, and any retained log, are over.
     let standby = 1 - usize::from(story.leader().0);
     let node = Node::Keeper(story.world.keepers[standby].id);
     story.world.kill(node);

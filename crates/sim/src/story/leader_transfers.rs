@@ -1,4 +1,4 @@
-//! Scripts of handovers under load. The seeds show that they are safe in any storm; these show
+//! Scripts of leader transfers under load. The seeds show that they are safe in any storm; these show
 //! that in calm weather no client notices one.
 
 use std::time::Duration;
@@ -16,11 +16,11 @@ use crate::network::Cut;
 const STALL_MAX: Duration = Duration::from_millis(250);
 
 #[test]
-fn no_client_notices_a_handover() {
+fn no_client_notices_a_leader_transfer() {
     let mut story = busy();
     for step in [1, 2, 2, 1, 1, 2] {
         let successor = story.keeper_after_the_leader(step);
-        story.tell(story.leader(), Input::HandOver(Some(successor)));
+        story.tell(story.leader(), Input::TransferLeadership(Some(successor)));
         story.wait(500 * MS);
         assert_eq!(story.leader(), successor);
     }
@@ -35,7 +35,7 @@ fn a_write_that_is_slow_to_reach_the_old_leader_goes_to_the_new_one() {
     story.world.cx.cut(Node::Keeper(other), Node::Keeper(leader), cut);
     story.world.call(usize::from(other.0), true);
     story.wait(20 * MS);
-    story.tell(leader, Input::HandOver(Some(successor)));
+    story.tell(leader, Input::TransferLeadership(Some(successor)));
     story.wait(1000 * MS);
     assert_eq!(story.leader(), successor);
     assert!(story.longest_wait() < 200 * MS + STALL_MAX, "{:?}", story.longest_wait());
@@ -69,7 +69,7 @@ fn a_keeper_that_is_down_is_not_handed_over_to() {
     let status = |story: &Story| story.world.keepers[usize::from(leader.0)].status(&story.world.cx);
     let before = status(&story).unwrap();
     assert_eq!(before.successors, [up]);
-    story.tell(leader, Input::HandOver(Some(down)));
+    story.tell(leader, Input::TransferLeadership(Some(down)));
     story.wait(1000 * MS);
     assert_eq!(status(&story).unwrap().ballot, before.ballot);
 }
@@ -79,11 +79,11 @@ fn a_successor_that_dies_costs_time_and_no_request() {
     for delay in (0..150).step_by(10) {
         let mut story = busy();
         let successor = story.keeper_after_the_leader(1);
-        story.tell(story.leader(), Input::HandOver(Some(successor)));
+        story.tell(story.leader(), Input::TransferLeadership(Some(successor)));
         story.wait(delay * MS);
         let status = story.world.keepers[usize::from(successor.0)].status(&story.world.cx);
         if status.is_some_and(|status| status.state == keeper::State::Leader) {
-            return assert!(delay > 20, "no handover was interrupted");
+            return assert!(delay > 20, "no leader transfer was interrupted");
         }
         story.world.condemned = vec![Node::Keeper(successor)];
         story.world.kill(Node::Keeper(successor));

@@ -10,7 +10,9 @@ use paxos::{ClusterId, Quorums, ShardId, Sharing, Slot};
 
 use crate::layout::{FORMAT, Layout, Preamble, Wan};
 use crate::lines::{Finding, locate};
-use crate::{Client, KeyId, Node, Partitioning, Role, Shard, SiteKeyCheck, Tuning, Zone};
+use crate::{
+    Client, KeyId, Node, Partitioning, PublicKey, Role, Shard, SiteKeyCheck, Tuning, Zone,
+};
 use crate::{clients, rules};
 
 #[derive(Clone, Debug)]
@@ -26,6 +28,7 @@ pub struct Cluster {
     pub partitioning: Partitioning,
     pub tuning: Tuning,
     pub revoked_keys: BTreeSet<KeyId>,
+    pub(crate) public_key: Option<PublicKey>,
     clients: BTreeMap<String, Client>,
     inherited_slots: Vec<Slot>,
     quorums: Quorums,
@@ -45,6 +48,11 @@ pub enum Error {
     Malformed { path: PathBuf, cause: Box<toml::de::Error> },
     #[error("{path} has format = {found}, and this blindlog reads only format {FORMAT}")]
     Format { path: PathBuf, found: u32 },
+    #[error(
+        "{path} has no public_key. If that line was lost, put it back from another node's copy. \
+         A cluster that was made by a release without signing keys can only be run by that release"
+    )]
+    NoPublicKey { path: PathBuf },
     #[error("{path} is refused:{}", bullets(findings))]
     Refused { path: PathBuf, findings: Vec<Finding> },
 }
@@ -84,6 +92,7 @@ impl Cluster {
             id: layout.id,
             sharing: layout.sharing,
             site_key_check: layout.site_key_check,
+            public_key: layout.public_key,
             edition: layout.edition,
             edition_id: layout.edition_id,
             partitioning: Partitioning {
@@ -108,6 +117,11 @@ impl Cluster {
         self.quorums
     }
 
+    /// A file without one is only a layout: it can be planned, but no node runs from it.
+    pub fn public_key(&self) -> Result<PublicKey, Error> {
+        self.public_key.ok_or_else(|| Error::NoPublicKey { path: self.path.clone() })
+    }
+
     /// All that stored shares depend on besides the id, and so can never change, in words that
     /// are fit for a file's name. Nodes compare it with each other's, and with their folders'.
     pub fn charter(&self) -> String {
@@ -118,7 +132,8 @@ impl Cluster {
         let Partitioning { shards, depth } = self.partitioning;
         let depth = depth.map(|depth| format!("-depth-{depth}")).unwrap_or_default();
         let quorums = format!("{threshold}-of-{acceptors}.quorums-{prepare}-{accept}");
-        format!("{sharing}.{quorums}.shards-{shards}{depth}.{key}")
+        let signer = self.public_key.map(|it| format!(".public-key-{:.32}", it.to_string()));
+        format!("{sharing}.{quorums}.shards-{shards}{depth}.{key}{}", signer.unwrap_or_default())
     }
 
     pub fn zones(&self) -> &[Zone] {

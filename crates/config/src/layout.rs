@@ -33,6 +33,8 @@ pub struct Layout {
     pub sharing: Sharing,
     #[serde(default, deserialize_with = "units::site_key_check")]
     pub site_key_check: Option<SiteKeyCheck>,
+    #[serde(default, deserialize_with = "units::public_key")]
+    pub public_key: Option<PublicKey>,
     #[serde(default)]
     pub edition: u64,
     #[serde(default)]
@@ -69,6 +71,10 @@ pub struct QuorumSizes {
 /// Says that shares are dealt under a site key, and which. It is no secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SiteKeyCheck(pub u64);
+
+/// Verifies what keepers have signed with `pki/signing.key`. It is no secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PublicKey(pub [u8; 32]);
 
 /// A place whose machines may fail, or be read, all at once.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -185,6 +191,12 @@ impl Wan {
 impl fmt::Display for SiteKeyCheck {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:016x}", self.0)
+    }
+}
+
+impl fmt::Display for PublicKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(self.0))
     }
 }
 

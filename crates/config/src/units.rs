@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 use paxos::{ClusterId, Slot};
 use serde::de::{Deserialize, Deserializer, Error};
 
-use crate::SiteKeyCheck;
+use crate::{PublicKey, SiteKeyCheck};
 
 /// A span of time such as "700ms", which may be zero.
 pub fn delay<'de, D: Deserializer<'de>>(input: D) -> Result<Duration, D::Error> {
@@ -59,6 +59,12 @@ pub fn site_key_check<'de, D: Deserializer<'de>>(
 ) -> Result<Option<SiteKeyCheck>, D::Error> {
     hexadecimal(input, "the site key's check, and never the key itself,")
         .map(|it| Some(SiteKeyCheck(it)))
+}
+
+pub fn public_key<'de, D: Deserializer<'de>>(input: D) -> Result<Option<PublicKey>, D::Error> {
+    hex::FromHex::from_hex(String::deserialize(input)?)
+        .map(|bytes| Some(PublicKey(bytes)))
+        .map_err(|_| Error::custom("write the public key as 64 hexadecimal digits"))
 }
 
 /// A name becomes a folder and the DNS name in a certificate, so it must be fit for both.

@@ -117,6 +117,7 @@ impl Scene {
             inherited_slots: Slot(0),
             quorums: CLUSTER.quorums(),
             dealer: Arc::new(fixture::dealer()),
+            signing_key: Arc::new(dealing::SigningKey::from_bytes(&[7; 32]).unwrap()),
             machine: Arc::new(Records::new(Retention::from(&CLUSTER.tuning))),
             tuning: CLUSTER.tuning.clone(),
             store: store::Options { log_bytes_floor: 1 << 20, ..fixture::store_options() },

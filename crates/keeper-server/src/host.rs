@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use anyhow::{Context, anyhow};
 use bytes::Bytes;
 use config::{Cluster, Role, Seat};
-use dealing::Dealer;
+use dealing::{Dealer, SigningKey};
 use net::Identity;
 use parking_lot::RwLock;
 use paxos::ShardId;
@@ -19,8 +19,8 @@ use tokio::task::JoinSet;
 
 use crate::calls::{self, Answerer, Forwarder};
 use crate::shard::{self, Running};
-use crate::site_key;
 use crate::{Handle, WriteResult, balance};
+use crate::{signing_key, site_key};
 use keeper::State;
 
 #[derive(Clone)]
@@ -38,6 +38,7 @@ struct Opener {
     host: Host,
     listener: Arc<net::Listener>,
     dealer: Arc<Dealer>,
+    signing_key: Arc<SigningKey>,
     machine: Box<dyn Fn() -> Arc<dyn StateMachine> + Send + Sync>,
 }
 
@@ -51,6 +52,7 @@ pub async fn start<M: StateMachine>(
     (cluster.node(name).filter(|node| node.role == Role::Keeper))
         .with_context(|| format!("{name} is not a keeper"))?;
     let dealer = Arc::new(site_key::dealer(&cluster, &site_key::path(&cluster))?);
+    let signing_key = Arc::new(signing_key::load(&cluster)?);
     let identity = Identity::load(&cluster, name)?;
     let host = Host(Arc::new(Shared {
         shards: RwLock::default(),
@@ -63,8 +65,8 @@ pub async fn start<M: StateMachine>(
     let listener = Arc::new(net::listen(&identity, move || asked.status()).await?);
     let calls = listener.serve_calls(move |call, back| calls::answer(&called, call, back));
     let machine = Box::new(move || Arc::new(machine()) as Arc<dyn StateMachine>);
-    let tenancy =
-        Tenancy::begin(&identity, Opener { host: host.clone(), listener, dealer, machine }).await?;
+    let opener = Opener { host: host.clone(), listener, dealer, signing_key, machine };
+    let tenancy = Tenancy::begin(&identity, opener).await?;
 
     let running = host.clone();
     tokio::spawn(async move {
@@ -186,6 +188,7 @@ impl Landlord for Opener {
             shard,
             id,
             self.dealer.clone(),
+            self.signing_key.clone(),
             (self.machine)(),
         );
         let on_failure = move |reason| host.stop(reason);

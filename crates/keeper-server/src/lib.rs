@@ -7,8 +7,10 @@ mod balance;
 mod calls;
 mod driver;
 mod host;
+mod key_file;
 mod mailbox;
 mod shard;
+pub mod signing_key;
 pub mod site_key;
 mod workers;
 

@@ -4,7 +4,7 @@ use std::sync::{Arc, mpsc};
 
 use anyhow::Context;
 use config::{Cluster, Node, Seat};
-use dealing::Dealer;
+use dealing::{Dealer, SigningKey};
 use net::{Event, Identity, Peer};
 use paxos::{KeeperId, ShardId};
 use store::{Folder, StateMachine};
@@ -31,6 +31,7 @@ pub(crate) fn settings(
     shard: ShardId,
     id: KeeperId,
     dealer: Arc<Dealer>,
+    signing_key: Arc<SigningKey>,
     machine: Arc<dyn StateMachine>,
 ) -> Settings {
     let tuning = cluster.tuning_of(node);
@@ -43,6 +44,7 @@ pub(crate) fn settings(
         inherited_slots: cluster.inherited_slots(shard),
         quorums: cluster.quorums(),
         dealer,
+        signing_key,
         machine,
         store: store::Options::new(cluster.id, shard, &tuning).among(cluster.tenants_of(node)),
         tuning,

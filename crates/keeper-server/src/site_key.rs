@@ -1,13 +1,12 @@
 //! The site key's file, `pki/site.key`, and the dealer that a cluster's configuration calls for.
 
-use std::fs;
-use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail};
 use config::{Cluster, SiteKeyCheck};
 use dealing::{Dealer, SiteKey};
-use zeroize::Zeroizing;
+
+use crate::key_file;
 
 pub fn path(cluster: &Cluster) -> PathBuf {
     cluster.pki_dir().join("site.key")
@@ -15,9 +14,8 @@ pub fn path(cluster: &Cluster) -> PathBuf {
 
 /// Makes the key of a new cluster. Returns what its `cluster.toml` must give as `site_key_check`.
 pub fn create(path: &Path) -> Result<SiteKeyCheck> {
-    ensure!(!path.exists(), "{} already holds a site key, and is left alone", path.display());
     let key = SiteKey::random(&mut rand::rng());
-    net::pki::write_whole(path, &Zeroizing::new(hex::encode(key.expose()) + "\n"), 0o600)?;
+    key_file::create(path, key.expose())?;
     Ok(SiteKeyCheck(key.check()))
 }
 
@@ -26,7 +24,7 @@ pub fn create(path: &Path) -> Result<SiteKeyCheck> {
 pub fn dealer(cluster: &Cluster, path: &Path) -> Result<Dealer> {
     let dealer = Dealer::new(cluster.sharing, cluster.quorums());
     let (file, config) = (path.display(), cluster.path().display());
-    match (read(path)?, cluster.site_key_check) {
+    match (key_file::read(path, SiteKey::from_bytes)?, cluster.site_key_check) {
         (None, None) => Ok(dealer),
         (Some(key), Some(check)) if key.check() == check.0 => Ok(dealer.with_site_key(key)),
         (Some(key), Some(check)) => bail!(
@@ -44,15 +42,4 @@ pub fn dealer(cluster: &Cluster, path: &Path) -> Result<Dealer> {
              `blindlog recover --new-site-key` can add one"
         ),
     }
-}
-
-fn read(path: &Path) -> Result<Option<SiteKey>> {
-    let text = match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-        text => Zeroizing::new(text.with_context(|| format!("cannot read {}", path.display()))?),
-    };
-    // The decoder's own complaint would quote a part of the key.
-    let bytes = Zeroizing::new(hex::decode(text.trim_ascii()).unwrap_or_default());
-    let key = SiteKey::from_bytes(&bytes);
-    key.map(Some).with_context(|| format!("{} must hold 64 hexadecimal digits", path.display()))
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use config::Tuning;
-use dealing::Dealer;
+use dealing::{Dealer, SigningKey};
 use paxos::leader::Timing;
 use paxos::{ClusterId, KeeperId, Quorums, ShardId, Slot};
 use store::StateMachine;
@@ -19,6 +19,7 @@ pub struct Settings {
     pub inherited_slots: Slot,
     pub quorums: Quorums,
     pub dealer: Arc<Dealer>,
+    pub signing_key: Arc<SigningKey>,
     pub machine: Arc<dyn StateMachine>,
     pub tuning: Tuning,
     pub store: store::Options,

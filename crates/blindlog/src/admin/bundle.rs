@@ -14,6 +14,12 @@ pub fn path(cluster: &Cluster, holder: &str) -> PathBuf {
     cluster.path().with_file_name("bundles").join(holder)
 }
 
+/// The secrets that every keeper needs, and no acceptor or client may have.
+pub fn keepers_keys(cluster: &Cluster) -> Vec<PathBuf> {
+    let site_key = cluster.site_key_check.map(|_| keeper_server::site_key::path(cluster));
+    Vec::from_iter(site_key.into_iter().chain([keeper_server::signing_key::path(cluster)]))
+}
+
 /// Writes a bundle for everyone who has a certificate.
 pub fn refresh(cluster: &Cluster) -> Result<()> {
     for holder in pki::holders(cluster).filter(|it| pki::key_path(cluster, it).exists()) {
@@ -32,9 +38,10 @@ fn write(cluster: &Cluster, holder: &str) -> Result<()> {
         copy(from, &folder.join("pki").join(name.file_name().expect("it is a file")))?;
     }
 
-    let site_key = keeper_server::site_key::path(cluster);
-    if node.is_some_and(|node| node.role == Role::Keeper) && site_key.exists() {
-        copy(&site_key, &folder.join("pki/site.key"))?;
+    if node.is_some_and(|node| node.role == Role::Keeper) {
+        for from in keepers_keys(cluster).iter().filter(|path| path.exists()) {
+            copy(from, &folder.join("pki").join(from.file_name().expect("it is a file")))?;
+        }
     }
 
     let administers = cluster.client(holder).is_some_and(|client| client.admin);

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use config::{Cluster, KeyId, Shard};
+use keeper_server::{signing_key, site_key};
 use paxos::Slot;
 use toml_edit::{Array, DocumentMut, InlineTable, Table, Value};
 
@@ -59,12 +60,23 @@ impl ClusterFile {
 
     /// Makes a site key in `pki/`, and names it in the file. Only for a cluster without shares.
     pub fn create_site_key(&mut self) -> Result<()> {
-        let check =
-            keeper_server::site_key::create(&keeper_server::site_key::path(&self.parse()?))?;
-        let mut value = Value::from(check.to_string());
-        value.decor_mut().set_suffix("  # of pki/site.key: keepers need that, and escrow a copy");
-        self.document["site_key_check"] = value.into();
+        let check = site_key::create(&site_key::path(&self.parse()?))?;
+        self.name_key("site_key_check", check, "site.key");
         Ok(())
+    }
+
+    /// The same for the signing key, which every cluster has.
+    pub fn create_signing_key(&mut self) -> Result<()> {
+        let public = signing_key::create(&signing_key::path(&self.parse()?))?;
+        self.name_key("public_key", public, "signing.key");
+        Ok(())
+    }
+
+    fn name_key(&mut self, field: &str, public: impl ToString, file: &str) {
+        let mut value = Value::from(public.to_string());
+        let comment = format!("  # of pki/{file}: keepers need that, and escrow a copy");
+        value.decor_mut().set_suffix(comment);
+        self.document[field] = value.into();
     }
 
     pub fn revoke(&mut self, keys: &[KeyId]) -> Result<()> {

@@ -47,5 +47,12 @@ pub fn hand_out(cluster: &Cluster, holders: &[&str]) -> Result<()> {
             bundle::path(cluster, "")
         ),
     });
+    let is_for_keeper = cluster.keepers().any(|keeper| holders.contains(&keeper.name.as_str()));
+    for key in bundle::keepers_keys(cluster).iter().filter(|key| is_for_keeper && !key.exists()) {
+        say(format!(
+            "{key:?} is missing, and so no keeper's bundle has it. A keeper needs it too: get it \
+             from another keeper, or from escrow."
+        ));
+    }
     Ok(())
 }

@@ -54,6 +54,7 @@ pub fn run(args: Args) -> Result<()> {
 
     // First what may be refused, so that the folder is still empty for a second try.
     args.authority.take_over(&file.parse()?)?;
+    file.create_signing_key()?;
     if args.site_key {
         file.create_site_key()?;
     }
@@ -73,6 +74,9 @@ pub fn run(args: Args) -> Result<()> {
     say(format!(
         "\n3. Watch it come up:  blindlog status --config {dir}/cluster.toml\n\n\
          Whoever has {dir}/ can read every record. Back it up, and keep it off the providers' machines."
+    ));
+    say(format!(
+        "Put a copy of {dir}/pki/signing.key in escrow: new keepers need it if both sites are lost."
     ));
     if args.site_key {
         say(format!(

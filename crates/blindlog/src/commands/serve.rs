@@ -37,6 +37,8 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let cluster = Cluster::load(&args.config)?;
     let node = find_node(&cluster, &args.node)?.clone();
+    // Before the folder is stamped with a charter that lacks it.
+    cluster.public_key()?;
     let threads = args.threads.map(NonZeroUsize::get).unwrap_or(match node.role {
         Role::Keeper => 4,
         Role::Acceptor => 1,

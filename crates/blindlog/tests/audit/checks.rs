@@ -43,6 +43,8 @@ pub struct Evidence {
     pub keyless_dealer: Dealer,
     /// As bytes and as the file's text, or nothing.
     pub site_key: Vec<Vec<u8>>,
+    /// The same of the signing key.
+    pub keepers_keys: Vec<Vec<u8>>,
     /// One for each machine, oldest first.
     pub recordings: Vec<Recording>,
     pub saved: Vec<(String, String)>,
@@ -59,6 +61,9 @@ impl Evidence {
             dealer: keeper_server::site_key::dealer(&cluster, &path).unwrap(),
             keyless_dealer: Dealer::new(cluster.sharing, cluster.quorums()),
             site_key: std::fs::read(path).map(spellings).unwrap_or_default(),
+            keepers_keys: spellings(
+                std::fs::read(keeper_server::signing_key::path(&cluster)).unwrap(),
+            ),
             recordings: stage.taps.iter().map(|tap| tap.recording()).collect(),
             saved: stage.saved.lock().clone(),
             twin,
@@ -123,14 +128,15 @@ pub fn resent_shares_are_identical(evidence: &Evidence) -> Result<()> {
     Ok(())
 }
 
-/// No piece of a key, value, client's prefix, seed or site key, nor of a common hash of one of
-/// those or of a batch.
+/// No piece of a key, value, client's prefix, seed or keepers' key, nor of a common hash of one
+/// of those or of a batch.
 pub fn no_secret_appears(evidence: &Evidence) -> Result<()> {
     let entries = evidence.pool(&evidence.recordings);
     let saved = evidence.saved.iter().flat_map(|(key, value)| [key, value]);
     let mut secrets: Vec<Vec<u8>> = saved.map(|text| text.clone().into_bytes()).collect();
     secrets.extend(entries.iter().map(|(entry, _)| seed_of(entry)));
     secrets.extend(evidence.site_key.clone());
+    secrets.extend(evidence.keepers_keys.clone());
     secrets.push(CLIENT_PREFIX.into());
     let batches = entries.iter().map(|(entry, _)| &entry.batch.expose()[..]);
     let hashed = secrets.iter().map(Vec::as_slice).chain(batches);

@@ -70,6 +70,9 @@ impl Stage {
         let site_key = stage.folder.path().join("pki/site.key");
         let check = has_site_key.then(|| keeper_server::site_key::create(&site_key).unwrap());
         let check = check.map(|it| format!("site_key_check = \"{it}\"\n")).unwrap_or_default();
+        let public =
+            keeper_server::signing_key::create(&site_key.with_file_name("signing.key")).unwrap();
+        let check = format!("{check}public_key = \"{public}\"\n");
         let dev = DevCluster { id: ClusterId(7), base_port: BASE_PORT, sharing, wan: false };
         let text = dev.to_toml().replace("127.0.0.1", &private_host().to_string());
         let (layout, _) = text.split_once("[tuning]").unwrap();

@@ -57,7 +57,10 @@ impl Site {
     pub fn configure(&self, edit: impl FnOnce(String) -> String) {
         let (id, sharing) = (ClusterId(7), Sharing::Ssms);
         let dev = DevCluster { id, base_port: self.base_port, sharing, wan: false };
-        fs::write(self.path("cluster.toml"), edit(dev.to_toml())).unwrap();
+        _ = fs::remove_file(self.path("pki/signing.key"));
+        let public = keeper_server::signing_key::create(&self.path("pki/signing.key")).unwrap();
+        let text = format!("public_key = \"{public}\"\n{}", dev.to_toml());
+        fs::write(self.path("cluster.toml"), edit(text)).unwrap();
     }
 
     /// Runs `blindlog` to its end, and returns what it printed, or what it complained of.

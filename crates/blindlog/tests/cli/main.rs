@@ -9,4 +9,5 @@ mod monitor;
 mod production;
 mod recover;
 mod replace;
+mod signing_key;
 mod site_key;

@@ -97,14 +97,16 @@ fn a_bundle_holds_no_secret_but_its_own() {
         let bundle = site.path(&format!("admin/bundles/{name}"));
         let expected =
             format!("blindlog.service cluster.toml pki/ca.pem pki/{name}.pem pki/{name}-key.pem");
-        let expected = expected + if name.starts_with("keeper") { " pki/site.key" } else { "" };
+        let keys = if name.starts_with("keeper") { " pki/site.key pki/signing.key" } else { "" };
+        let expected = expected + keys;
         assert_eq!(files_under(&bundle), expected.split(' ').map(str::to_owned).collect());
         let all = shell(&site, &format!("cd {bundle:?}; cat *.* pki/*"));
         assert_eq!(all.matches("BEGIN PRIVATE KEY").count(), 1);
         assert!(all.contains(&shell(&site, &format!("cat admin/pki/{name}-key.pem"))));
         let site_key = shell(&site, "cat admin/pki/site.key");
-        for about_records in ["prescription/", "pharmacy", site_key.trim()] {
-            assert_eq!(all.contains(about_records), name.starts_with("keeper"), "{name}");
+        let signing_key = shell(&site, "cat admin/pki/signing.key");
+        for secret in ["prescription/", "pharmacy", site_key.trim(), signing_key.trim()] {
+            assert_eq!(all.contains(secret), name.starts_with("keeper"), "{name}");
         }
     }
     let expected = ["pki/ca.pem", "pki/client.pem", "pki/client-key.pem"].map(str::to_owned);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dealing::Dealer;
+use dealing::{Dealer, SigningKey};
 use keeper::messages::Message;
 use keeper::{Input, Keeper, Output, RequestId, Settings, State, Status};
 use paxos::{AcceptorId, Ballot, KeeperId, Request, Slot};
@@ -210,6 +210,7 @@ impl KeeperHost {
             inherited_slots: Slot(0),
             quorums: scenario.quorums,
             dealer: Arc::new(Dealer::new(scenario.sharing, scenario.quorums)),
+            signing_key: Arc::new(SigningKey::from_bytes(&[7; 32]).expect("32 bytes")),
             machine: cx.oracle.history.state_machine((&scenario.tuning).into()),
             tuning: scenario.tuning.clone(),
             store: scenario.store.clone(),

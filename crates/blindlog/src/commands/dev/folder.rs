@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::net::TcpListener;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use config::{Cluster, DevCluster};
@@ -57,10 +57,8 @@ impl Folder {
 
 fn create(args: &Args, path: PathBuf) -> Result<Cluster> {
     let data = path.with_file_name("data");
-    let holds_files =
-        |node: fs::DirEntry| node.path().read_dir().is_ok_and(|mut d| d.next().is_some());
     ensure!(
-        !data.read_dir().is_ok_and(|nodes| nodes.flatten().any(holds_files)),
+        !holds_data(&data),
         "{} holds a cluster's data, but its cluster.toml is missing; put that back, or choose \
          another --dir",
         data.display()
@@ -71,6 +69,7 @@ fn create(args: &Args, path: PathBuf) -> Result<Cluster> {
     }
     let mut file = ClusterFile::new(&text, path.clone())?;
     check_ports(&file.parse()?, "choose other ports with --base-port")?;
+    file.create_signing_key()?;
     if args.site_key {
         file.create_site_key()?;
     }
@@ -80,7 +79,13 @@ fn create(args: &Args, path: PathBuf) -> Result<Cluster> {
 
 fn resume(args: &Args, path: PathBuf) -> Result<Cluster> {
     const ADVICE: &str = "leave the flag out to resume it, or choose another --dir for a new one";
-    let cluster = Cluster::load(&path)?;
+    let mut cluster = Cluster::load(&path)?;
+    // A layout that was written by hand, and has never run.
+    if cluster.public_key().is_err() && !holds_data(&path.with_file_name("data")) {
+        let mut file = ClusterFile::read(&path)?;
+        file.create_signing_key()?;
+        cluster = file.save()?;
+    }
     if let Some(sharing) = args.sharing.filter(|&sharing| sharing != cluster.sharing) {
         bail!("--sharing {sharing}: this cluster uses {} for life; {ADVICE}", cluster.sharing);
     }
@@ -93,12 +98,19 @@ fn resume(args: &Args, path: PathBuf) -> Result<Cluster> {
     }
     // Otherwise only the keepers' logs would say what is wrong.
     keeper_server::site_key::dealer(&cluster, &keeper_server::site_key::path(&cluster))?;
+    keeper_server::signing_key::load(&cluster)?;
     let first = super::client_addresses(&cluster).next().expect("there are keepers");
     if let Some(port) = args.base_port.filter(|port| !first.ends_with(&format!(":{port}"))) {
         bail!("--base-port {port}: this cluster's ports start at {first}; {ADVICE}");
     }
     check_ports(&cluster, "if that node is still running, stop it first")?;
     switch_wan(args, cluster)
+}
+
+fn holds_data(data: &Path) -> bool {
+    let holds_files =
+        |node: fs::DirEntry| node.path().read_dir().is_ok_and(|mut d| d.next().is_some());
+    data.read_dir().is_ok_and(|nodes| nodes.flatten().any(holds_files))
 }
 
 fn switch_wan(args: &Args, cluster: Cluster) -> Result<Cluster> {

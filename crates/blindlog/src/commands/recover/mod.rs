@@ -14,7 +14,7 @@ use anyhow::{Context, Result, bail, ensure};
 use config::{Cluster, Shard};
 use dealing::{Entry, Seed};
 use indicatif::ProgressBar;
-use keeper_server::site_key;
+use keeper_server::{signing_key, site_key};
 use paxos::{ClusterId, DealingId, Slot, Tag};
 use store::Folder;
 
@@ -54,6 +54,7 @@ struct Salvaged {
 
 pub fn run(args: Args) -> Result<()> {
     let lost = Cluster::load(&args.config)?;
+    lost.public_key()?;
     let lost_key = args.site_key.unwrap_or_else(|| site_key::path(&lost));
     let dealer = site_key::dealer(&lost, &lost_key)?;
     for folder in &args.folders {
@@ -82,6 +83,7 @@ pub fn run(args: Args) -> Result<()> {
     file::set(&mut file.document, "inherited_slots", file::slots(&ends)?);
     file.seal()?;
     net::pki::create(&cluster)?;
+    file.create_signing_key()?;
     if args.new_site_key {
         file.create_site_key()?;
     } else if lost.site_key_check.is_some() {
@@ -113,8 +115,9 @@ fn explain_start(cluster: &Cluster, into: &Path, keepers: BTreeSet<&str>, has_ne
         say("\nNo client may read anything yet, since an acceptor's cluster.toml has no rights. \
              Write the [[client]] tables again before step 2.");
     }
+    say(format!("\nPut a copy of {} in escrow.", signing_key::path(cluster).display()));
     if has_new_key {
-        say(format!("\nPut a copy of {} in escrow.", site_key::path(cluster).display()));
+        say(format!("Put a copy of {} in escrow.", site_key::path(cluster).display()));
     }
 }
 

@@ -173,9 +173,4 @@ fn explain_start(cluster: &Cluster, new: &Node) {
         new.zone,
         cluster.path(),
     ));
-    let lacks_site_key =
-        cluster.site_key_check.is_some() && !keeper_server::site_key::path(cluster).exists();
-    if new.role == Role::Keeper && lacks_site_key {
-        say("As a keeper, it also needs pki/site.key, from another keeper or from escrow.");
-    }
 }

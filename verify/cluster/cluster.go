@@ -4,6 +4,7 @@ package cluster
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -94,6 +95,12 @@ func Binary() string {
 		}
 	}
 	return filepath.Join("..", built)
+}
+
+// LiarBinary is the lying acceptor: $BLINDLOG_LIAR_BIN, or what `cargo build --release -p
+// liar-server` puts beside the program under test.
+func LiarBinary() string {
+	return cmp.Or(os.Getenv("BLINDLOG_LIAR_BIN"), filepath.Join(filepath.Dir(Binary()), "blindlog-liar"))
 }
 
 // Stop ends every process and frees the ports. The folder stays.

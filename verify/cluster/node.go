@@ -20,7 +20,8 @@ type Node struct {
 	Client           string // where clients reach a keeper
 	Share            int    // an acceptor's
 
-	Env []string // added to the environment from its next start on
+	Env  []string // added to the environment from its next start on
+	Plot string   // if set, a lying acceptor that follows this plot runs in its place
 
 	public       string   // where the switchboard answers for it
 	storesConfig bool     // its cluster.toml changes, and so is part of its disk
@@ -67,6 +68,9 @@ func (n *Node) start() error {
 	serve := exec.Command(Binary(), "serve", "--config", n.config(), "--node", n.Name)
 	if n.command != nil {
 		serve = exec.Command(Binary(), n.command...)
+	}
+	if n.Plot != "" {
+		serve = exec.Command(LiarBinary(), "--config", n.config(), "--node", n.Name, "--plot", n.Plot)
 	}
 	serve.Env = append(os.Environ(), n.Env...)
 	serve.Stdout, serve.Stderr = log, log

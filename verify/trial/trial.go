@@ -282,6 +282,7 @@ func (t *Trial) Release() {
 	} else {
 		t.HealAndReset()
 	}
+	t.reformLiars()
 	t.Nodes.Thaw()
 	t.Must(t.Nodes.Start())
 }

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use acceptor::{Contents, Options, Storage};
+use liar::{Liar, Outgoing, Plot};
 use paxos::acceptor::{Effect, Seat, Write};
 use paxos::messages::Fetched;
 use paxos::{Acceptor, AcceptorId, Incarnation, KeeperId, Reply, Request, Session, Share, Slot};
@@ -22,6 +23,8 @@ pub struct AcceptorHost {
     pub machine: Machine,
     /// It answers fetches with wrong bytes under valid checksums.
     pub forges: bool,
+    /// All that it hears and says goes through this.
+    liar: Option<Liar>,
     process: Option<Process>,
     backups: Vec<MemoryDisk>,
     /// Its disk was harmed, and has not been found whole since.
@@ -46,6 +49,7 @@ impl AcceptorHost {
             id,
             machine: Machine::new(Node::Acceptor(id), cx),
             forges: false,
+            liar: None,
             process: None,
             backups: Vec::new(),
             harmed: false,
@@ -58,11 +62,7 @@ impl AcceptorHost {
             return;
         }
         self.machine.boot(cx);
-        let seat = Seat {
-            cluster: CLUSTER,
-            shard: cx.scenario.shard,
-            number: cx.scenario.number_of(self.id),
-        };
+        let seat = self.seat(cx);
         let segment_bytes = cx.scenario.tuning.segment_bytes;
         let options = Options { segment_bytes, reserve_bytes: 0, quota_bytes: None };
         let (storage, hard_state, committed) =
@@ -104,7 +104,25 @@ impl AcceptorHost {
         cx.oracle.votes.reseated(self.id);
     }
 
+    /// From now on it lies, for good.
+    #[cfg_attr(not(test), expect(dead_code))]
+    pub fn corrupt(&mut self, plot: Plot, cx: &mut Context) {
+        tracing::debug!("a{} begins to lie: {plot:?}", self.id);
+        self.liar = Some(Liar::new(self.seat(cx), plot, cx.loot.clone(), cx.scenario.timeout()));
+    }
+
     pub fn handle(&mut self, from: KeeperId, request: Request, cx: &mut Context) {
+        let (Some(liar), Some(_)) = (&mut self.liar, &self.process) else {
+            return self.handle_honestly(from, request, cx);
+        };
+        let heard = liar.hear(from, request, &mut *cx.dice);
+        self.send_lies(from, heard.replies, cx);
+        if let Some(request) = heard.pass_on {
+            self.handle_honestly(from, request, cx);
+        }
+    }
+
+    fn handle_honestly(&mut self, from: KeeperId, request: Request, cx: &mut Context) {
         let Some(Process { rules, storage, queue, .. }) = &mut self.process else { return };
         let (was_proven, promised) = (rules.is_proven(), rules.hard_state().promised());
         let (start, end) = (rules.hard_state().chain().start(), rules.hard_state().chain().end());
@@ -123,6 +141,7 @@ impl AcceptorHost {
         if hard_state.chain().start() > start {
             let jumped = hard_state.chain().start() > end;
             tracing::info!("an acceptor trimmed{}", if jumped { " past its end" } else { "" });
+            cx.oracle.check_erasure(Node::Acceptor(self.id), hard_state.chain().start());
             moments.push(Moment::Trim);
         }
         if let Effect::SyncThenSend { writes, reply } = &effect {
@@ -266,7 +285,7 @@ impl AcceptorHost {
     }
 
     fn fetch(
-        &self,
+        &mut self,
         process: &Process,
         to: KeeperId,
         session: Session,
@@ -306,9 +325,30 @@ impl AcceptorHost {
         Ok(())
     }
 
-    fn reply(&self, to: KeeperId, reply: Reply, cx: &mut Context) {
+    fn reply(&mut self, to: KeeperId, reply: Reply, cx: &mut Context) {
         cx.oracle.votes.replied(self.id, &reply);
-        cx.send(Packet::Reply(self.id, to, reply));
+        match &mut self.liar {
+            None => cx.send(Packet::Reply(self.id, to, reply)),
+            Some(liar) => {
+                let lies = liar.distort(to, reply, &mut *cx.dice);
+                self.send_lies(to, lies, cx);
+            }
+        }
+    }
+
+    fn send_lies(&self, to: KeeperId, lies: Vec<Outgoing>, cx: &mut Context) {
+        for Outgoing { reply, delay } in lies {
+            let packet = Packet::Reply(self.id, to, reply);
+            if delay.is_zero() {
+                cx.send(packet);
+            } else {
+                cx.schedule(cx.now + delay, Event::Arrival(packet));
+            }
+        }
+    }
+
+    fn seat(&self, cx: &Context) -> Seat {
+        Seat { cluster: CLUSTER, shard: cx.scenario.shard, number: cx.scenario.number_of(self.id) }
     }
 
     fn later(&self, task: AcceptorTask, cx: &mut Context) {

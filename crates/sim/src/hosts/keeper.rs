@@ -235,6 +235,7 @@ impl KeeperHost {
         let cause = if slot == Slot(0) { "after damage" } else { "behind the trim point" };
         tracing::info!(%slot, "a keeper started over {cause}");
         assert!(slot > Slot(0) || self.harmed, "P5: a keeper gave up on a sound store");
+        cx.oracle.check_erasure(Node::Keeper(self.id), slot);
         self.machine.life += 1;
         let store = folder.start_over(slot);
         self.harmed = store.is_err();

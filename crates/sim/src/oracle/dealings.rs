@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use dealing::Dealer;
 use paxos::messages::Accept;
 use paxos::{AcceptorId, DealingId, Request, Share, Slot};
 
@@ -35,6 +36,18 @@ impl Dealings {
     pub fn previous(&self, slot: Slot, dealing: DealingId) -> DealingId {
         let shares = self.0.get(&(slot, dealing));
         shares.unwrap_or_else(|| panic!("P4: {slot}/{dealing} was never dealt"))[0].tag.previous
+    }
+
+    /// The trim point that this dealing's batch sets, going by the shares that were sent.
+    pub fn trim_point(&self, slot: Slot, dealing: DealingId, dealer: &Dealer) -> Option<Slot> {
+        let rebuilt = dealer.rebuild(&self.0[&(slot, dealing)]);
+        store::trim_point(&rebuilt.expect("a committed slot has been dealt to a quorum").entry)
+    }
+
+    /// The last that enough shares have been sent of.
+    #[cfg(test)]
+    pub fn last(&self) -> (Slot, DealingId) {
+        *self.0.iter().rfind(|(_, shares)| shares.len() >= 5).expect("something was dealt").0
     }
 
     #[cfg(test)]

@@ -9,6 +9,10 @@ mod history;
 mod model;
 mod votes;
 
+use dealing::Dealer;
+use paxos::Slot;
+
+use crate::context::Node;
 use crate::scenario::Scenario;
 use dealings::Dealings;
 pub use history::Call;
@@ -20,11 +24,36 @@ pub struct Oracle {
     pub dealings: Dealings,
     pub votes: Votes,
     pub history: History,
+    dealer: Dealer,
+    /// The highest trim point seen so far in a committed batch.
+    trim: Slot,
 }
 
 impl Oracle {
     pub fn new(scenario: &Scenario) -> Self {
         let (dealings, history) = (Dealings::default(), History::new());
-        Self { dealings, votes: Votes::new(scenario), history }
+        let dealer = Dealer::new(scenario.sharing, scenario.quorums);
+        Self { dealings, votes: Votes::new(scenario), history, dealer, trim: Slot(0) }
+    }
+
+    /// The trim point that the last batch to be dealt would set, if it sets one.
+    #[cfg(test)]
+    pub fn latest_trim_proposed(&self) -> Slot {
+        let (slot, dealing) = self.dealings.last();
+        let in_batch = self.dealings.trim_point(slot, dealing, &self.dealer);
+        in_batch.unwrap_or_default().max(self.trim)
+    }
+
+    /// `node` is about to erase all below `trim`. Some committed batch must have allowed that.
+    pub fn check_erasure(&mut self, node: Node, trim: Slot) {
+        if trim > self.trim {
+            let mut committed = (0..self.votes.end().0).rev().map(Slot);
+            let latest = committed.find_map(|slot| {
+                self.dealings.trim_point(slot, self.votes.dealing(slot)?, &self.dealer)
+            });
+            self.trim = latest.unwrap_or_default();
+        }
+        let allowed = self.trim;
+        assert!(trim <= allowed, "P1: {node} erases ..{trim}, and the log allows only ..{allowed}");
     }
 }

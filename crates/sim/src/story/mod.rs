@@ -3,6 +3,8 @@
 #[cfg(test)]
 mod leader_transfers;
 #[cfg(test)]
+mod liars;
+#[cfg(test)]
 mod moves;
 #[cfg(test)]
 mod scripts;

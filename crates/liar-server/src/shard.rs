@@ -1,0 +1,72 @@
+//! One shard's liar, in front of a real acceptor's rules and storage, all on one thread.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant};
+
+use acceptor::{Options, Storage};
+use anyhow::Result;
+use config::Tuning;
+use liar::{Liar, Loot, Outgoing, Plot};
+use net::Sender;
+use paxos::acceptor::Seat;
+use paxos::{Acceptor, Incarnation, KeeperId, Reply, Request};
+use segments::RealDisk;
+use tokio::runtime::Handle;
+
+pub struct Shard {
+    liar: Liar,
+    honest: Acceptor,
+    storage: Storage,
+}
+
+impl Shard {
+    pub fn open(
+        folder: &Path,
+        seat: Seat,
+        tuning: &Tuning,
+        plot: &Plot,
+        loot: &Loot,
+    ) -> Result<Self> {
+        let options =
+            Options { segment_bytes: tuning.segment_bytes, reserve_bytes: 0, quota_bytes: None };
+        let (storage, hard_state, committed) =
+            Storage::open(Arc::new(RealDisk::open(folder)?), seat, options)?;
+        let incarnation = Incarnation(rand::random());
+        let honest = Acceptor::new(seat, incarnation, hard_state, committed, Duration::ZERO);
+        let liar = Liar::new(seat, plot.clone(), loot.clone(), tuning.election_timeout);
+        Ok(Self { liar, honest, storage })
+    }
+
+    pub fn serve(mut self, inbox: Receiver<(KeeperId, Request, Sender<Reply>)>, runtime: &Handle) {
+        let (started, rng) = (Instant::now(), &mut rand::rng());
+        while let Ok(first) = inbox.recv() {
+            let mut effects = Vec::new();
+            for (from, request, link) in [first].into_iter().chain(inbox.try_iter().take(1000)) {
+                let heard = self.liar.hear(from, request, rng);
+                send(heard.replies, &link, runtime);
+                if let Some(request) = heard.pass_on {
+                    effects.push(((from, link), self.honest.handle(request, started.elapsed())));
+                }
+            }
+            for ((to, link), reply) in self.storage.carry_out(effects).expect("the disk works") {
+                send(self.liar.distort(to, reply, rng), &link, runtime);
+            }
+        }
+    }
+}
+
+fn send(replies: Vec<Outgoing>, link: &Sender<Reply>, runtime: &Handle) {
+    for Outgoing { reply, delay } in replies {
+        if delay.is_zero() {
+            link.send(reply);
+            continue;
+        }
+        let link = link.clone();
+        runtime.spawn(async move {
+            tokio::time::sleep(delay).await;
+            link.send(reply);
+        });
+    }
+}

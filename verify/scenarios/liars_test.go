@@ -1,0 +1,96 @@
+// Attacks by acceptors that lie. Each of them once worked: see journal/lying-acceptors.md.
+
+package scenarios
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"blindlog/verify/cluster"
+	"blindlog/verify/load"
+	"blindlog/verify/trial"
+)
+
+// With the WAN's delays, provider-a's answers are always among the first five.
+func attack(t *testing.T, script func(*trial.Trial)) {
+	if os.Getenv("KNOWN_FAILURES") == "" {
+		t.Skip("fails until keepers verify what acceptors tell them")
+	}
+	t.Parallel()
+	report, err := trial.Run(trial.Options{Load: load.Light, WAN: true}, script)
+	t.Logf("%+v", report)
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAFalseTrimPointEmptiesNoStore(t *testing.T) {
+	attack(t, func(t *trial.Trial) {
+		t.Must(t.Load.Fill(1000, cluster.Patience))
+		t.Corrupt("empty-a-store", t.Pick(1, t.Zones("provider-a")))
+		time.Sleep(2 * trial.SeveralElections)
+		t.ReadBack(t.Keepers())
+		t.ReplaceLeader()
+		t.ReplaceLeader()
+	})
+}
+
+// In the end only the shares are left, so whatever honest acceptors erased too early is missed.
+func TestATrimPointInFlightIsNotPassedOn(t *testing.T) {
+	attack(t, func(t *trial.Trial) {
+		t.Must(t.Load.Fill(1000, cluster.Patience))
+		t.Corrupt("trim-too-early", t.Pick(1, t.Zones("provider-a")))
+		for range 4 {
+			t.Churn(t.Keepers()[0], 8<<20)
+			t.ReplaceLeader()
+		}
+		t.Inflict(trial.Wipe, t.Keepers())
+	})
+}
+
+func TestAFalsePredecessorDropsNoWrite(t *testing.T) {
+	attack(t, func(t *trial.Trial) {
+		t.Corrupt("drop-a-write", t.Pick(1, t.Zones("provider-a")))
+		for range 3 {
+			leader := cluster.Nodes{t.Leader()}
+			standbys := t.Keepers().Except(leader...)
+			t.Inflict(trial.Kill, standbys)
+			t.ExpectService(leader)
+			t.Inflict(trial.Wipe, leader)
+			t.Revive(standbys)
+			t.ExpectService(standbys)
+			t.Revive(leader)
+			t.Work(t.Keepers())
+		}
+	})
+}
+
+func TestEmptySharesDoNotFillAKeepersMemory(t *testing.T) {
+	attack(t, func(t *trial.Trial) {
+		liars := t.Zones("provider-a")
+		t.Corrupt("flood", liars[:1])
+		t.Corrupt("hold-up-recovery", liars[1:])
+		t.Work(t.Keepers())
+		leader := t.Leader()
+		t.Inflict(trial.Kill, cluster.Nodes{leader})
+		for range 100 {
+			time.Sleep(50 * time.Millisecond)
+			for _, keeper := range t.Keepers().Except(leader) {
+				usage, err := keeper.Usage()
+				t.Must(err)
+				t.Require(usage.PeakBytes < 512<<20, "%v has grown to %d MiB", keeper, usage.PeakBytes>>20)
+			}
+		}
+		t.ExpectService(t.Keepers().Except(leader))
+	})
+}
+
+func TestOutbiddingDoesNotStopTheLog(t *testing.T) {
+	attack(t, func(t *trial.Trial) {
+		t.Corrupt("outbid", t.Pick(1, t.Zones("provider-a")))
+		time.Sleep(time.Second)
+		t.ExpectService(t.Keepers())
+		t.ReplaceLeader()
+	})
+}

@@ -9,7 +9,7 @@ use etcd_proto::*;
 use records::{Budget, Records, Request, Retention};
 use segments::MemoryDisk;
 use store::index::MemoryIndex;
-use store::{Applier, Draft, Executor, Flusher, Folder, Index, Reader, StateMachine, View, Work};
+use store::{Draft, Executor, Folder, Index, Reader, StateMachine, View, Work};
 
 use crate::fixture::{disk_with_log, entry, log_on, store_options};
 use crate::{Target, join, split};
@@ -79,8 +79,7 @@ pub const COMMANDS: Target = Target {
 };
 
 struct Store {
-    applier: Applier,
-    flusher: Flusher,
+    parts: store::Store,
     reader: Reader,
     disk: Arc<MemoryDisk>,
     index: Arc<MemoryIndex>,
@@ -89,8 +88,8 @@ struct Store {
 impl Store {
     fn open(disk: Arc<MemoryDisk>, index: Arc<MemoryIndex>) -> store::Result<Self> {
         let folder = Folder::new(disk.clone(), index.clone(), store_options());
-        let (applier, flusher, reader) = folder.open()?;
-        Ok(Self { applier, flusher, reader, disk, index })
+        let parts = folder.open()?;
+        Ok(Self { reader: parts.reader.clone(), parts, disk, index })
     }
 
     fn empty() -> Self {
@@ -101,7 +100,7 @@ impl Store {
         let mut store = Self::empty();
         for request in script() {
             store.execute(records(), request.encode()).unwrap();
-            store.flusher.work().unwrap();
+            store.parts.settle().unwrap();
         }
         store
     }
@@ -109,7 +108,7 @@ impl Store {
     fn apply(&mut self, batch: &[u8]) -> store::Result<()> {
         let slot = self.reader.applied();
         let previous = self.reader.chain().previous(slot).unwrap_or_default();
-        self.applier.apply(vec![entry(slot.0, 1, previous.0, batch)])
+        self.parts.applier.apply(vec![entry(slot.0, 1, previous.0, batch)])
     }
 
     fn execute(&mut self, machine: Arc<dyn StateMachine>, command: Bytes) -> store::Result<Bytes> {
@@ -148,8 +147,8 @@ impl Store {
         for _ in 0..3 {
             let slice = sifter.sift(&executor)?;
             self.run(&mut executor, vec![join([b"c".into(), b"head".into()]).into()], slice)?;
-            self.flusher.tick(Duration::from_secs(60));
-            self.flusher.work()?;
+            self.parts.maintainer.tick(Duration::from_secs(60));
+            self.parts.settle()?;
         }
         let snapshot = Self::open(self.disk, self.index)?.reader.snapshot();
         snapshot.scan(&[], None).try_for_each(|row| snapshot.body(&row?.1).map(drop))

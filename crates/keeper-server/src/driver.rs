@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant, SystemTime};
 
 use paxos::{AcceptorId, KeeperId, Request, Slot};
-use store::{Applier, Flusher, Folder, Reader};
+use store::{Folder, Reader, Store};
 use tokio::sync::{oneshot, watch};
 
 use crate::mailbox::{Mail, turn_away_during};
@@ -22,8 +22,6 @@ const MAIL_PER_POLL: usize = 1024;
 /// A leader does not: a write takes four of its polls, and its batches gather anyway.
 const BUSY_MAIL: usize = 200;
 const BUSY_STANDBY_INTERVAL: Duration = Duration::from_millis(1);
-
-pub(crate) type Store = (Applier, Flusher, Reader);
 
 pub(crate) struct Links {
     pub acceptors: BTreeMap<AcceptorId, net::Sender<Request>>,
@@ -74,7 +72,7 @@ impl Driver {
         applied: watch::Sender<Applied>,
     ) -> Self {
         Self {
-            reader: store.2.clone(),
+            reader: store.reader.clone(),
             keeper: Keeper::new(settings.clone(), store, rand::make_rng(), Duration::ZERO),
             settings,
             folder,
@@ -193,7 +191,7 @@ impl Driver {
         let (jobs, folder) = (std::mem::take(&mut self.jobs_running), &self.folder);
         let (store, kept) = turn_away_during(inbox, jobs, || folder.start_over(slot));
         let store = store?;
-        self.reader = store.2.clone();
+        self.reader = store.reader.clone();
         let now = self.started.elapsed();
         self.keeper.start_over(store, now);
         kept.into_iter().for_each(|mail| self.take_in(mail, now));

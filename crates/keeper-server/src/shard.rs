@@ -7,11 +7,11 @@ use config::{Cluster, Node, Seat};
 use dealing::{Dealer, SigningKey};
 use net::{Event, Identity, Peer};
 use paxos::{KeeperId, ShardId};
-use store::{Folder, StateMachine};
+use store::{Folder, StateMachine, Store};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use crate::driver::{self, Driver, KeeperLinks, Links};
+use crate::driver::{Driver, KeeperLinks, Links};
 use crate::mailbox::{Mail, ReplyQuota};
 use crate::workers::Workers;
 use crate::{Applied, Handle};
@@ -101,7 +101,7 @@ async fn retire_when_leaving(identity: Identity, shard: ShardId, handle: Handle)
     }
 }
 
-fn open(folder: &Folder) -> store::Result<driver::Store> {
+fn open(folder: &Folder) -> store::Result<Store> {
     folder.open().or_else(|fault| folder.start_over(restart_point(fault)?))
 }
 

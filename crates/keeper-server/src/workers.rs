@@ -16,7 +16,7 @@ pub(crate) struct Workers {
 impl Workers {
     pub fn start(mailbox: mpsc::Sender<Mail>) -> std::io::Result<Self> {
         let mut lanes = HashMap::new();
-        for lane in [Lane::Executor, Lane::Applier, Lane::Flusher] {
+        for lane in [Lane::Executor, Lane::Applier, Lane::Flusher, Lane::Maintainer] {
             let ((sender, jobs), mailbox) = (mpsc::channel(), mailbox.clone());
             let thread = std::thread::Builder::new().name(format!("{lane:?}").to_lowercase());
             thread.spawn(move || jobs.iter().for_each(|job| finish(job, &mailbox)))?;

@@ -5,7 +5,7 @@
 
 use dealing::{Entry, Rebuilt};
 use paxos::{AcceptorId, Ballot, Chain, KeeperId, Share, Slot};
-use store::{Applier, Executed, Executor, Flusher, Foresight, Sifted, Snapshot};
+use store::{Applier, Executed, Executor, Flusher, Foresight, Maintainer, Sifted, Snapshot};
 
 /// Work that is too slow for the keeper's own thread. Jobs may run at once and end in any order:
 /// one that needs something exclusively owns it, and hands it back in its result.
@@ -20,6 +20,7 @@ pub enum Lane {
     Executor,
     Applier,
     Flusher,
+    Maintainer,
     Any,
 }
 
@@ -36,6 +37,7 @@ pub(crate) enum Finished {
 pub(crate) enum LogResult {
     Applied { applier: Applier, chain: Chain },
     Written(Flusher),
+    Maintained(Box<Maintainer>),
 }
 
 /// Stored entries, read for a follower.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use paxos::{AcceptorId, Election, KeeperId, Reply, Slot};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use store::{Applier, Flusher, Reader};
+use store::Store;
 
 use crate::feed::{Followers, Subscription};
 use crate::job::{Done, Finished};
@@ -45,15 +45,12 @@ pub enum Input {
 impl Keeper {
     /// `now`, here and below, is any clock that never runs backwards. `rng` draws the seeds of
     /// dealings, so outside tests it must be seeded by the operating system.
-    pub fn new(
-        settings: Settings,
-        store: (Applier, Flusher, Reader),
-        mut rng: StdRng,
-        now: Duration,
-    ) -> Self {
+    pub fn new(settings: Settings, store: Store, mut rng: StdRng, now: Duration) -> Self {
+        let mut log = Log::new(store, now);
+        log.truncate(log.committed().end());
         Self {
             out: Outbox::new(settings.id),
-            log: Log::new(store, now),
+            log,
             writes: Writes::default(),
             reads: Reads::new(rng.next_u64()),
             peers: Peers::new(&settings),
@@ -74,7 +71,7 @@ impl Keeper {
 
     /// Follows [`Output::StartOver`]. Clients' writes never depended on the store, and go on
     /// waiting. Their reads did, and are forgotten with all else.
-    pub fn start_over(&mut self, store: (Applier, Flusher, Reader), now: Duration) {
+    pub fn start_over(&mut self, store: Store, now: Duration) {
         let fresh = Self::new(self.settings.clone(), store, StdRng::from_rng(&mut self.rng), now);
         *self = Self { writes: std::mem::take(&mut self.writes), retired: self.retired, ..fresh };
     }

@@ -1,19 +1,18 @@
-//! The keeper's [`Log`]: the store, and the entries that have not reached it yet.
+//! The keeper's [`Log`]: the store, and the entries that it has not applied yet.
 //!
 //! ```text
-//!   trim          applied       committed        end
-//!    │── store ─────│── backlog ───│── in flight ──│
+//!   trim          applied       committed          end
+//!    │── the map ───│── backlog ───│── uncommitted ──│
 //! ```
 //!
-//! Only a leader has entries in flight, and they never touch its disk. So the store holds nothing
-//! that could be taken back, and a standby needs no rule for truncating.
+//! Every entry goes to the disk as it is appended, so [`Log::synced`] may lie anywhere on this line.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use dealing::Entry;
 use paxos::{Chain, Slot};
-use store::{Applier, Flusher, Reader, Snapshot};
+use store::{Appender, Applier, Flusher, Maintainer, Reader, Snapshot, Store};
 
 use crate::job::{Finished, Lane, LogResult};
 use crate::messages::{MESSAGE_BYTES, fill};
@@ -21,9 +20,9 @@ use crate::outbox::Outbox;
 
 /// Applying pauses while the disk is this far behind: most of a second at peak.
 const UNWRITTEN_BYTES_MAX: u64 = 256 << 20;
-/// How often the flusher is told the time, by which it scrubs and checks for free space.
-const FLUSHER_TICK: Duration = Duration::from_millis(100);
-/// No client waits for the flusher, and a sync costs as much as writing 100 KB. So entries gather.
+/// How often the maintainer is told the time, by which it scrubs and checks for free space.
+const MAINTAINER_TICK: Duration = Duration::from_millis(100);
+/// A sync costs as much as writing 100 KB, so entries gather unless someone waits for them.
 const FLUSHER_GATHERING: Duration = Duration::from_millis(20);
 const FLUSHER_GATHERING_BYTES: u64 = 1 << 20;
 /// What an entry costs besides its batch.
@@ -31,9 +30,11 @@ pub(crate) const ENTRY_BYTES: usize = 128;
 
 pub(crate) struct Log {
     reader: Reader,
-    /// None while a job has it.
+    appender: Appender,
+    /// Each of these is None while a job has it.
     applier: Option<Applier>,
     flusher: Option<Flusher>,
+    maintainer: Option<Box<Maintainer>>,
     ticked_at: Duration,
     written_at: Duration,
     /// Someone waits for the entries below this to be synced.
@@ -42,7 +43,7 @@ pub(crate) struct Log {
     /// When the backlog last shrank, or was empty.
     applied_at: Duration,
     committed: Chain,
-    /// The backlog, then the entries in flight.
+    /// The backlog, then the uncommitted entries.
     tail: VecDeque<Entry>,
     tail_bytes: usize,
     backlog_bytes: usize,
@@ -57,10 +58,14 @@ pub(crate) enum Excerpt {
 }
 
 impl Log {
-    pub fn new((applier, flusher, reader): (Applier, Flusher, Reader), now: Duration) -> Self {
-        let committed = reader.chain();
+    /// The log ends with the uncommitted entries that the store found on its disk.
+    pub fn new(store: Store, now: Duration) -> Self {
+        let Store { appender, applier, flusher, maintainer, reader } = store;
+        let (committed, tail) = (reader.chain(), VecDeque::from(appender.uncommitted()));
         Self {
             reader,
+            appender,
+            maintainer: Some(Box::new(maintainer)),
             applier: Some(applier),
             flusher: Some(flusher),
             ticked_at: now,
@@ -69,8 +74,8 @@ impl Log {
             applied: committed.end(),
             applied_at: now,
             committed,
-            tail: VecDeque::new(),
-            tail_bytes: 0,
+            tail_bytes: tail.iter().map(weight).sum(),
+            tail,
             backlog_bytes: 0,
             committed_bytes: 0,
         }
@@ -126,10 +131,14 @@ impl Log {
     pub fn append(&mut self, entry: Entry) {
         assert_eq!(entry.tag.slot, self.end());
         self.tail_bytes += weight(&entry);
+        self.appender.append(entry.clone());
         self.tail.push_back(entry);
     }
 
     pub fn commit(&mut self, end: Slot) {
+        if end > self.committed.end() {
+            self.appender.commit(end);
+        }
         while self.committed.end() < end {
             let entry = &self.tail[(self.committed.end() - self.applied) as usize];
             self.committed.push(&entry.tag);
@@ -141,14 +150,15 @@ impl Log {
     /// Drops the entries from `from` on, which must not lie below the commit point.
     pub fn truncate(&mut self, from: Slot) {
         assert!(from >= self.committed.end(), "slot {from} is committed");
+        self.appender.truncate(from);
+        self.awaited = self.awaited.min(from);
         let dropped = self.tail.drain((from.min(self.end()) - self.applied) as usize..);
         self.tail_bytes -= dropped.map(|entry| weight(&entry)).sum::<usize>();
     }
 
     /// Every entry of the present log below this slot is on this keeper's disk.
-    #[allow(dead_code)]
     pub fn synced(&self) -> Slot {
-        self.reader.synced()
+        self.appender.synced()
     }
 
     /// Someone waits for the entries below `end` to be synced, so they do not gather.
@@ -173,6 +183,12 @@ impl Log {
     }
 
     pub fn poll(&mut self, now: Duration, out: &mut Outbox) {
+        self.flush(now, out);
+        self.apply(now, out);
+        self.maintain(now, out);
+    }
+
+    fn apply(&mut self, now: Duration, out: &mut Outbox) {
         if self.applied == self.committed.end() {
             self.applied_at = now;
         } else if self.reader.usage().unwritten_bytes < UNWRITTEN_BYTES_MAX
@@ -185,21 +201,39 @@ impl Log {
                 Ok(Finished::Log(LogResult::Applied { applier, chain: reader.chain() }))
             });
         }
-        if let Some(flusher) = &mut self.flusher
-            && now - self.ticked_at >= FLUSHER_TICK
-        {
-            flusher.tick(now - std::mem::replace(&mut self.ticked_at, now));
+    }
+
+    fn flush(&mut self, now: Duration, out: &mut Outbox) {
+        if !self.flusher.as_ref().is_some_and(Flusher::has_work) {
+            return;
         }
-        if self.flusher.as_ref().is_some_and(Flusher::has_work)
-            && (self.reader.usage().unwritten_bytes >= FLUSHER_GATHERING_BYTES
-                || self.awaited.min(self.applied) > self.reader.synced()
-                || out.is_due(self.written_at + FLUSHER_GATHERING, now))
+        let is_awaited = self.awaited > self.synced();
+        let mut has_gathered = || {
+            self.reader.usage().unwritten_bytes >= FLUSHER_GATHERING_BYTES
+                || out.is_due(self.written_at + FLUSHER_GATHERING, now)
+        };
+        let is_trimmed = || self.maintainer.as_ref().is_some_and(|it| !it.can_free_space());
+        if (is_awaited || has_gathered() && is_trimmed())
             && let Some(mut flusher) = self.flusher.take()
         {
             self.written_at = now;
             out.run(Lane::Flusher, move || {
                 flusher.work()?;
                 Ok(Finished::Log(LogResult::Written(flusher)))
+            });
+        }
+    }
+
+    fn maintain(&mut self, now: Duration, out: &mut Outbox) {
+        if let Some(maintainer) = &mut self.maintainer
+            && now - self.ticked_at >= MAINTAINER_TICK
+        {
+            maintainer.tick(now - std::mem::replace(&mut self.ticked_at, now));
+        }
+        if let Some(mut maintainer) = self.maintainer.take_if(|it| it.has_work()) {
+            out.run(Lane::Maintainer, move || {
+                maintainer.work()?;
+                Ok(Finished::Log(LogResult::Maintained(maintainer)))
             });
         }
     }
@@ -216,6 +250,7 @@ impl Log {
                 self.applier = Some(applier);
             }
             LogResult::Written(flusher) => self.flusher = Some(flusher),
+            LogResult::Maintained(maintainer) => self.maintainer = Some(maintainer),
         }
     }
 }

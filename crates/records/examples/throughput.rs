@@ -23,7 +23,7 @@ use rand::RngExt;
 use rand_distr::Zipf;
 use records::{Budget, Records, Request, Retention};
 use rustix::time::{ClockId, clock_gettime};
-use store::{Applier, Executor, Folder, Options, Reader, Result, Sifter, Work};
+use store::{Applier, Executor, Folder, Options, Reader, Result, Sifter, Store, Work};
 
 const RECORDS_PER_PATIENT: u64 = 10;
 /// How many runs a round trip of 25 ms holds.
@@ -164,7 +164,7 @@ fn main() -> Result<()> {
 
 fn load(args: &Args, options: &Options, retention: Retention) -> Result<()> {
     let folder = Folder::lock(&args.dir, options.clone())?;
-    let (applier, mut flusher, reader) = folder.open()?;
+    let Store { applier, mut flusher, mut maintainer, reader, .. } = folder.open()?;
     let executor =
         Executor::new(reader.clone(), Arc::new(Records::new(retention)), options.clone());
     let (done, flusher_micros) = (AtomicBool::new(false), &AtomicU64::new(0));
@@ -180,7 +180,7 @@ fn load(args: &Args, options: &Options, retention: Retention) -> Result<()> {
     thread::scope(|scope| {
         scope.spawn(|| {
             let mut counted = Duration::ZERO;
-            while !done.load(Relaxed) && flusher.work().is_ok() {
+            while !done.load(Relaxed) && flusher.work().and_then(|()| maintainer.work()).is_ok() {
                 let before = std::mem::replace(&mut counted, cpu(ClockId::ThreadCPUTime));
                 flusher_micros.fetch_add((counted - before).as_micros() as u64, Relaxed);
                 thread::sleep(Duration::from_millis(2));

@@ -18,11 +18,12 @@ pub struct Applier {
 
 impl Applier {
     /// `entries` must be committed, and follow the last one applied. Readers see all or none.
+    /// They need not have been appended first.
     pub fn apply(&mut self, entries: Vec<Entry>) -> Result<()> {
         self.shared.check()?;
         let updated = self.shared.update(|state| {
             entries.iter().try_for_each(|entry| apply(state, entry))?;
-            self.shared.entries.extend(entries);
+            self.shared.entries.append_committed(entries);
             Ok(())
         });
         self.shared.watch(updated).map(drop)
@@ -31,7 +32,7 @@ impl Applier {
 
 pub(crate) fn apply(state: &mut State, entry: &Entry) -> Result<()> {
     let (tag, mark) = (&entry.tag, &mut state.mark);
-    if (tag.cluster, tag.shard) != (mark.cluster, mark.shard) || !mark.chain.is_continued_by(tag) {
+    if !mark.is_own(tag) || !mark.chain.is_continued_by(tag) {
         let (slot, end) = (tag.slot, mark.chain.end());
         return Err(Error::damaged(format!("slot {slot} does not follow the log ending at {end}")));
     }

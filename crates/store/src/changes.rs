@@ -2,8 +2,8 @@
 //!
 //! It is a stack of sorted runs that never change, so a snapshot shares them all and adding a
 //! batch copies nothing. A batch arrives sorted and becomes a run of its own, and runs are merged
-//! to keep the stack short: small ones by the applier, large ones by the flusher, for whom no client
-//! waits. Each run has a hash table, so a lookup seldom compares keys.
+//! to keep the stack short: small ones by the applier, large ones by the maintainer, for whom no
+//! client waits. Each run has a hash table, so a lookup seldom compares keys.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -101,6 +101,10 @@ impl Changes {
         }
     }
 
+    pub(crate) fn large_merge_is_due(&self) -> bool {
+        self.due(0..self.small_from()).is_some()
+    }
+
     /// The result fits this stack still after any number of `add` and `merge_small`.
     pub(crate) fn merge_large(&self) -> Option<Merged> {
         self.merge(0..self.small_from())
@@ -116,8 +120,8 @@ impl Changes {
         last_large.map_or(0, |position| position + 1)
     }
 
-    /// Merges as many of the newest of `among` as are due.
-    fn merge(&self, among: Range<usize>) -> Option<Merged> {
+    /// As many of the newest of `among` as are due to be merged.
+    fn due(&self, among: Range<usize>) -> Option<Range<usize>> {
         let (mut newer_bytes, mut from) = (0, None);
         for position in among.clone().rev() {
             let bytes = self.runs[position].bytes.len();
@@ -126,7 +130,11 @@ impl Changes {
             }
             newer_bytes += bytes;
         }
-        let positions = from?..among.end;
+        Some(from?..among.end)
+    }
+
+    fn merge(&self, among: Range<usize>) -> Option<Merged> {
+        let positions = self.due(among)?;
         let parts = &self.runs[positions.clone()];
         let mut run = Run::with_room(
             parts.last()?.last,

@@ -1,19 +1,20 @@
-//! The committed entries: the newest in memory, and all that were written in the segments.
+//! The log's entries: the newest in memory, and all that were written in the segments.
+//!
+//! The commit point and the end of what is synced move independently, and either may be ahead.
+//! An entry leaves memory only once both have passed it.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
-use dealing::{Entry, Plaintext};
+use dealing::Entry;
 use parking_lot::RwLock;
 use paxos::Slot;
 
 use crate::batch::entry_bytes;
+use crate::record::{self, PREFIX_BYTES};
 use crate::row::Place;
 use crate::{Error, Result};
-
-/// On disk an entry is its tag and seed, at most 75 bytes, padded to this size; then its batch.
-const PREFIX_BYTES: usize = 80;
 
 /// The prefix, and an allowance for the frame that the segments add.
 pub(crate) const ENTRY_OVERHEAD_BYTES: usize = PREFIX_BYTES + 32;
@@ -23,67 +24,122 @@ pub(crate) struct Entries {
     log: segments::Reader,
 }
 
-/// Every entry that is not yet in the segments, after some that are.
+/// Every entry that is uncommitted or not yet in the segments, after some others.
 struct Tail {
     start: Slot,
     entries: VecDeque<Entry>,
+    committed: Slot,
+    /// Below this, the segments hold these very entries.
+    synced: Slot,
+    /// What `synced` will be after the write in progress. A truncation lowers both.
+    writing_to: Slot,
+    /// Whether the segments go on past `writing_to`, with entries that were dropped.
+    must_truncate: bool,
     bytes: u64,
     unwritten_bytes: u64,
 }
 
+/// What the segments should hold from `first` on.
+pub(crate) struct Unwritten {
+    pub first: Slot,
+    pub entries: Vec<Entry>,
+    pub committed: Slot,
+}
+
 impl Entries {
-    pub fn new(log: segments::Reader) -> Self {
-        let start = Slot(log.span().end);
-        let tail = Tail { start, entries: VecDeque::new(), bytes: 0, unwritten_bytes: 0 };
+    /// `uncommitted` lies in the segments from `committed` on. Whatever follows it there is dropped.
+    pub fn new(log: segments::Reader, committed: Slot, uncommitted: VecDeque<Entry>) -> Self {
+        let synced = committed + uncommitted.len() as u64;
+        let tail = Tail {
+            start: committed,
+            committed,
+            synced,
+            writing_to: synced,
+            must_truncate: log.span().end > synced.0,
+            bytes: total_bytes(&uncommitted),
+            unwritten_bytes: 0,
+            entries: uncommitted,
+        };
         Self { tail: RwLock::new(tail), log }
     }
 
-    pub fn extend(&self, entries: Vec<Entry>) {
-        let bytes = total_bytes(&entries);
+    pub fn append(&self, entry: Entry) {
+        self.tail.write().append(entry);
+    }
+
+    pub fn commit(&self, end: Slot) {
         let mut tail = self.tail.write();
-        tail.entries.extend(entries);
-        tail.bytes += bytes;
-        tail.unwritten_bytes += bytes;
+        assert!(end <= tail.end(), "slot {end} lies past the end of the log");
+        tail.committed = tail.committed.max(end);
+    }
+
+    pub fn truncate(&self, from: Slot) {
+        self.tail.write().truncate(from);
+    }
+
+    /// Commits `entries`, which replace any uncommitted ones of other dealings in their slots.
+    pub fn append_committed(&self, entries: Vec<Entry>) {
+        let mut tail = self.tail.write();
+        for entry in entries {
+            let slot = entry.tag.slot;
+            if slot < tail.committed {
+                continue;
+            }
+            if tail.entries.get(tail.position(slot)).is_none_or(|held| held.tag != entry.tag) {
+                tail.truncate(slot);
+                tail.append(entry);
+            }
+            tail.committed = slot + 1;
+        }
+    }
+
+    pub fn end(&self) -> Slot {
+        self.tail.read().end()
+    }
+
+    pub fn synced(&self) -> Slot {
+        self.tail.read().synced
+    }
+
+    pub fn uncommitted(&self) -> Vec<Entry> {
+        let tail = self.tail.read();
+        tail.entries.range(tail.position(tail.committed)..).cloned().collect()
     }
 
     pub fn unwritten_bytes(&self) -> u64 {
         self.tail.read().unwritten_bytes
     }
 
-    pub fn synced(&self) -> Slot {
-        Slot(self.log.span().end)
+    pub fn differ_from_disk(&self) -> bool {
+        let tail = self.tail.read();
+        tail.must_truncate || tail.synced < tail.end()
     }
 
     pub fn bytes_on_disk(&self) -> u64 {
         self.log.bytes_on_disk()
     }
 
-    /// Writes and syncs `unwritten`, which `log` lacks next, then lets go of all but the newest
-    /// `keep_bytes` of the entries that it has.
-    pub fn write_out(
-        &self,
-        log: &mut segments::Log,
-        unwritten: &[Entry],
-        keep_bytes: u64,
-    ) -> Result<()> {
-        for entry in unwritten {
-            let mut prefix = [0; PREFIX_BYTES];
-            postcard::to_slice(entry, &mut prefix).expect("a tag and a seed fit");
-            log.append(&[&prefix[..], entry.batch.expose()])?;
-        }
-        log.sync()?;
+    /// The next entries for the segments, of about `bytes_max` in all.
+    pub fn begin_write(&self, bytes_max: usize) -> Unwritten {
+        let mut tail = self.tail.write();
+        let entries = tail.run(tail.synced..tail.end(), bytes_max);
+        (tail.writing_to, tail.must_truncate) = (tail.synced + entries.len() as u64, false);
+        Unwritten { first: tail.synced, entries, committed: tail.committed }
+    }
 
+    /// They are synced. Lets go of all but the newest `keep_bytes` of the entries that may go.
+    pub fn finish_write(&self, keep_bytes: u64) {
         // Declared first so that the batches are freed after the lock is released.
         let mut evicted = Vec::new();
         let mut tail = self.tail.write();
-        tail.unwritten_bytes -= total_bytes(unwritten);
-        while tail.start.0 < log.span().end && tail.bytes > keep_bytes {
+        tail.unwritten_bytes -= tail.bytes_of(tail.synced..tail.writing_to);
+        tail.synced = tail.writing_to;
+        while tail.start < tail.synced.min(tail.committed) && tail.bytes > keep_bytes {
             let entry = tail.entries.pop_front().expect("the tail reaches the log's end");
             tail.start = tail.start + 1;
             tail.bytes -= entry_bytes(entry.batch.len());
             evicted.push(entry);
         }
-        Ok(())
     }
 
     /// A prefix of `slots`, which must all be applied. Not empty unless `slots` is.
@@ -93,19 +149,11 @@ impl Entries {
         }
         let tail = self.tail.read();
         if slots.start >= tail.start {
-            let wanted = (slots.start - tail.start) as usize..(slots.end - tail.start) as usize;
-            let mut bytes = 0;
-            let fits = |entry: &&Entry| {
-                let first = bytes == 0;
-                bytes += entry_bytes(entry.batch.len());
-                first || bytes <= bytes_max as u64
-            };
-            return Ok(tail.entries.range(wanted).take_while(fits).cloned().collect());
+            return Ok(tail.run(slots, bytes_max));
         }
         let end = slots.end.min(tail.start);
         drop(tail);
-        let run = self.log.read_run(slots.start.0..end.0, bytes_max)?;
-        (slots.start.0..).zip(run).map(|(slot, bytes)| decode(Slot(slot), bytes)).collect()
+        record::read(&self.log, slots.start, end, bytes_max)?.map(|it| Ok(it?.entry)).collect()
     }
 
     pub fn announce(&self, place: Place) {
@@ -135,16 +183,84 @@ impl Entries {
     }
 }
 
-fn total_bytes(entries: &[Entry]) -> u64 {
-    entries.iter().map(|entry| entry_bytes(entry.batch.len())).sum()
+impl Tail {
+    fn end(&self) -> Slot {
+        self.start + self.entries.len() as u64
+    }
+
+    fn position(&self, slot: Slot) -> usize {
+        (slot - self.start) as usize
+    }
+
+    fn range(&self, slots: Range<Slot>) -> impl Iterator<Item = &Entry> {
+        self.entries.range(self.position(slots.start)..self.position(slots.end))
+    }
+
+    fn bytes_of(&self, slots: Range<Slot>) -> u64 {
+        total_bytes(self.range(slots))
+    }
+
+    fn run(&self, slots: Range<Slot>, bytes_max: usize) -> Vec<Entry> {
+        let mut bytes = 0;
+        let fits = |entry: &&Entry| {
+            let first = bytes == 0;
+            bytes += entry_bytes(entry.batch.len());
+            first || bytes <= bytes_max as u64
+        };
+        self.range(slots).take_while(fits).cloned().collect()
+    }
+
+    fn append(&mut self, entry: Entry) {
+        assert_eq!(entry.tag.slot, self.end());
+        self.bytes += entry_bytes(entry.batch.len());
+        self.unwritten_bytes += entry_bytes(entry.batch.len());
+        self.entries.push_back(entry);
+    }
+
+    fn truncate(&mut self, from: Slot) {
+        assert!(from >= self.committed, "slot {from} is committed");
+        let end = self.end();
+        if from >= end {
+            return;
+        }
+        self.bytes -= self.bytes_of(from..end);
+        self.unwritten_bytes -= self.bytes_of(from.max(self.synced)..end);
+        self.entries.truncate(self.position(from));
+        self.must_truncate |= from < self.writing_to;
+        self.synced = self.synced.min(from);
+        self.writing_to = self.writing_to.min(from);
+    }
 }
 
-fn decode(slot: Slot, bytes: Bytes) -> Result<Entry> {
-    let prefix = bytes.get(..PREFIX_BYTES).and_then(|prefix| postcard::from_bytes(prefix).ok());
-    match prefix {
-        Some(entry @ Entry { tag, .. }) if tag.slot == slot => {
-            Ok(Entry { batch: Plaintext::new(bytes.slice(PREFIX_BYTES..)), ..entry })
-        }
-        _ => Err(Error::damaged(format!("slot {slot} holds something else"))),
+fn total_bytes<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> u64 {
+    entries.into_iter().map(|entry| entry_bytes(entry.batch.len())).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use dealing::Seed;
+    use paxos::Tag;
+    use segments::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_write_in_progress_does_not_count_for_the_entries_that_replace_its_own() {
+        let log = segments::Reader::open(Arc::new(MemoryDisk::new())).unwrap();
+        let entries = Entries::new(log, Slot(0), VecDeque::new());
+        let append = |slot| {
+            let tag = Tag { slot: Slot(slot), ..Tag::default() };
+            let seed = Seed::random(&mut rand::rng());
+            entries.append(Entry { tag, seed, batch: Default::default() });
+        };
+        (0..3).for_each(append);
+        assert_eq!(entries.begin_write(usize::MAX).entries.len(), 3);
+        entries.truncate(Slot(1));
+        (1..3).for_each(append);
+        entries.finish_write(0);
+        assert_eq!((entries.synced(), entries.unwritten_bytes()), (Slot(1), 2 * entry_bytes(0)));
+        assert_eq!(entries.begin_write(usize::MAX).first, Slot(1));
     }
 }

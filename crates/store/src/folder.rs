@@ -8,18 +8,25 @@ use parking_lot::Mutex;
 use paxos::{Chain, Slot};
 use segments::{Disk, Log, RealDisk};
 
-use crate::applier::apply;
 use crate::batch::Totals;
+use crate::commit_file::CommitFile;
 use crate::entries::Entries;
 use crate::flusher::Lease;
-use crate::index::{Changes, Checkpoint, Index, LsmIndex, Mark};
+use crate::index::{Checkpoint, Index, LsmIndex, Mark};
 use crate::reader::Shared;
-use crate::snapshot::State;
-use crate::{Applier, Error, Flusher, Options, Reader, Result};
+use crate::replay::{Replayed, replay};
+use crate::{Appender, Applier, Error, Flusher, Maintainer, Options, Reader, Result};
 
-const REPLAY_STEP_BYTES: usize = 4 << 20;
+/// An open store. Each part may work on a thread of its own.
+pub struct Store {
+    pub appender: Appender,
+    pub applier: Applier,
+    pub flusher: Flusher,
+    pub maintainer: Maintainer,
+    pub reader: Reader,
+}
 
-/// Each opening replaces the one before: its applier and flusher fail from then on, and its
+/// Each opening replaces the one before: its applier, flusher and maintainer fail from then on, and its
 /// snapshots either answer as they did or fail.
 #[derive(Clone)]
 pub struct Folder {
@@ -50,9 +57,9 @@ impl Folder {
         Self { index, disk, options, opened: Arc::default() }
     }
 
-    /// Loads the last checkpoint and replays the entries after it. A new store begins at slot 0.
-    /// After [`Error::Damaged`], start over.
-    pub fn open(&self) -> Result<(Applier, Flusher, Reader)> {
+    /// Loads the last checkpoint and replays the committed entries after it. A new store begins
+    /// at slot 0. After [`Error::Damaged`], start over.
+    pub fn open(&self) -> Result<Store> {
         let mut opened = self.opened.lock();
         close(&mut opened);
         let checkpoint = self.index.load()?;
@@ -75,7 +82,7 @@ impl Folder {
 
     /// Erases the store, and opens an empty one whose first entry will be `start`. That must be
     /// a committed trim point, and the map is whole once the batch that set it has been applied.
-    pub fn start_over(&self, start: Slot) -> Result<(Applier, Flusher, Reader)> {
+    pub fn start_over(&self, start: Slot) -> Result<Store> {
         let mut opened = self.opened.lock();
         close(&mut opened);
         let (log, checkpoint) = self.create(start)?;
@@ -111,56 +118,42 @@ impl Folder {
         log: Log,
         checkpoint: Arc<dyn Checkpoint>,
         opened: &mut Option<Opened>,
-    ) -> Result<(Applier, Flusher, Reader)> {
-        let entries = Entries::new(log.reader());
-        let state = replay(checkpoint, &log, &entries)?;
+    ) -> Result<Store> {
+        let commit_file = CommitFile::find(&*self.disk)?;
+        let Replayed { state, uncommitted } = replay(checkpoint, &log, commit_file)?;
+        let entries = Entries::new(log.reader(), state.mark.chain.end(), uncommitted);
         let shared = Arc::new(Shared::new(self.options.clone(), entries, state));
         let lease = Arc::new(Mutex::new(Some(log)));
         *opened = Some(Opened { shared: shared.clone(), lease: lease.clone() });
-        let flusher = Flusher::new(shared.clone(), lease, self.disk.clone(), self.index.clone());
-        Ok((Applier { shared: shared.clone() }, flusher, Reader { shared }))
+        let (disk, index) = (self.disk.clone(), self.index.clone());
+        Ok(Store {
+            appender: Appender { shared: shared.clone() },
+            applier: Applier { shared: shared.clone() },
+            flusher: Flusher { shared: shared.clone(), lease: lease.clone() },
+            maintainer: Maintainer::new(shared.clone(), lease, disk, index, commit_file),
+            reader: Reader { shared },
+        })
     }
 }
 
-/// Waits for the flusher, if it is at work.
+impl Store {
+    /// Does the flusher's and the maintainer's work on this thread, until there is none.
+    pub fn settle(&mut self) -> Result<()> {
+        while self.flusher.has_work() || self.maintainer.has_work() {
+            if !self.maintainer.can_free_space() {
+                self.flusher.work()?;
+            }
+            self.maintainer.work()?;
+        }
+        self.reader.shared.check()
+    }
+}
+
+/// Waits for the flusher and the maintainer, if they are at work.
 fn close(opened: &mut Option<Opened>) {
     if let Some(Opened { shared, lease }) = opened.take() {
         shared.fail(&Error::Replaced);
+        let _idle = shared.maintenance.lock();
         lease.lock().take();
     }
-}
-
-fn replay(checkpoint: Arc<dyn Checkpoint>, log: &Log, entries: &Entries) -> Result<State> {
-    let (start, end) = (Slot(log.span().start), Slot(log.span().end));
-    let mark = checkpoint.mark().clone();
-    if !mark.chain.is_well_formed() || !mark.totals.are_plausible(mark.chain.start()) {
-        return Err(Error::damaged("the index's mark makes no sense"));
-    }
-    let saved = mark.chain.end();
-    if saved < start || saved > end {
-        return Err(Error::damaged(format!(
-            "the index ends at slot {saved}, outside the log's {start} to {end}"
-        )));
-    }
-
-    let (recent, saving) = (Changes::default(), Changes::default());
-    let mut state = State { recent, saving, checkpoint, mark, replay_cost: 0, pin: Arc::default() };
-    while state.mark.chain.end() < end {
-        for entry in entries.run(state.mark.chain.end()..end, REPLAY_STEP_BYTES)? {
-            apply(&mut state, &entry)?;
-        }
-    }
-    let trim = state.mark.chain.start();
-    if trim < start || log.damage_at_open().iter().any(|damaged| damaged.end > trim.0) {
-        return Err(Error::damaged("a part of the log is missing or unreadable"));
-    }
-    if saved > trim {
-        let last = Slot(saved.0 - 1);
-        let tag = entries.run(last..saved, 0)?[0].tag;
-        if tag.cluster != state.mark.cluster || Some(tag.dealing) != state.mark.chain.dealing(last)
-        {
-            return Err(Error::damaged("the index was made from another log"));
-        }
-    }
-    Ok(State { pin: Arc::new(trim), ..state })
 }

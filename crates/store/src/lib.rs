@@ -1,9 +1,11 @@
-//! A keeper's state: the committed log, and the ordered map that replaying it yields.
+//! A keeper's state: the log, and the ordered map that replaying its committed part yields.
 //!
 //! ```text
-//! commands -> Executor -> batches -> (Paxos) -> Applier -> Flusher -> segments, index
-//!                ^                                 |
-//!                +------- Reader, Snapshot <-------+
+//! commands -> Executor -> batches -> Appender -> Flusher -> segments
+//!                ^                      |
+//!                |                   (Paxos)
+//!                |                      v
+//!                +- Reader, Snapshot <- Applier -> Maintainer -> index, trimming
 //! ```
 //!
 //! Only the leader runs a [`StateMachine`]. Its [`Executor`] turns what that writes into batches
@@ -11,15 +13,20 @@
 //! inside its batch; the [`Index`] says where. The executor also rewrites the oldest rows that
 //! still live, so that the log can be trimmed: replaying from the trim point yields the state.
 //!
-//! The store is told only of committed entries, and trusts them. It does not trust its disk:
-//! what is damaged there yields an [`Error`], never a wrong answer, and the keeper then starts
-//! over from the others. Apart from the real index, nothing here has a thread or a clock.
+//! The log may end in entries that are not committed yet. They are written like any other, and can
+//! be truncated; no reader, checkpoint or trim rests on them.
+//!
+//! The store trusts the entries that it is given. It does not trust its disk: damage there yields
+//! an [`Error`], never a wrong answer, and the keeper then starts over from the others. Apart from
+//! the real index, nothing here has a thread or a clock.
 
+mod appender;
 mod applier;
 mod batch;
 mod changes;
 mod chore;
 mod cleaner;
+mod commit_file;
 mod draft;
 mod entries;
 mod error;
@@ -28,9 +35,12 @@ mod flusher;
 mod folder;
 mod forecast;
 pub mod index;
+mod maintainer;
 mod merge;
 mod options;
 mod reader;
+mod record;
+mod replay;
 mod row;
 mod scout;
 mod sifter;
@@ -38,6 +48,7 @@ mod snapshot;
 
 use bytes::Bytes;
 
+pub use appender::Appender;
 pub use applier::Applier;
 pub use batch::KEY_BYTES_MAX;
 pub use batch::{Written, trim_point, writes};
@@ -46,8 +57,9 @@ pub use draft::Draft;
 pub use error::{Error, Result};
 pub use executor::{Executed, Executor, Work};
 pub use flusher::Flusher;
-pub use folder::Folder;
+pub use folder::{Folder, Store};
 pub use index::Index;
+pub use maintainer::Maintainer;
 pub use options::Options;
 pub use reader::{Reader, Usage};
 pub use row::{Footprint, Row};

@@ -28,11 +28,13 @@ pub struct Usage {
     pub low_on_space: bool,
 }
 
-/// What the applier, the flusher and the readers of one store have in common.
+/// What the parts of one store have in common.
 pub(crate) struct Shared {
     pub options: Options,
     pub entries: Entries,
     pub low_on_space: AtomicBool,
+    /// Held while the maintainer works, so that closing the store can wait for it.
+    pub maintenance: Mutex<()>,
     state: Mutex<Arc<State>>,
     /// Held from reading a state to publishing its successor.
     turn: Mutex<()>,
@@ -56,11 +58,6 @@ impl Reader {
 
     pub fn applied(&self) -> Slot {
         self.shared.state().mark.chain.end()
-    }
-
-    /// The first slot that is not on the disk.
-    pub fn synced(&self) -> Slot {
-        self.shared.entries.synced()
     }
 
     pub fn snapshot(&self) -> Snapshot {
@@ -103,6 +100,7 @@ impl Shared {
             low_on_space: AtomicBool::new(false),
             pins: Mutex::new([Arc::downgrade(&state.pin)].into()),
             state: Mutex::new(Arc::new(state)),
+            maintenance: Mutex::new(()),
             turn: Mutex::new(()),
             fault: OnceLock::new(),
         }

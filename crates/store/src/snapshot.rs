@@ -30,7 +30,7 @@ pub(crate) struct State {
     pub mark: Mark,
     /// What it would take to replay `recent`, in bytes of log or their worth in rows.
     pub replay_cost: u64,
-    /// The trim point, below which no row of this state has its body. The flusher watches it.
+    /// The trim point, below which no row of this state has its body. The maintainer watches it.
     pub pin: Arc<Slot>,
 }
 

@@ -12,7 +12,7 @@ use etcd_proto::*;
 use paxos::{ClusterId, DealingId, ShardId, Slot, Tag};
 use prost::Message;
 use records::{Budget, Failure, Records, Rejection, Request, Retention};
-use store::{Applier, Executor, Flusher, Folder, Options, Reader, Sifter, View, Work};
+use store::{Executor, Folder, Options, Reader, Sifter, Store, View, Work};
 use tempfile::TempDir;
 
 pub const FOREVER: Retention = Retention { age: Duration::MAX, bytes: u64::MAX };
@@ -28,8 +28,7 @@ pub struct Rig {
     pub logged_bytes: usize,
     executor: Executor,
     sifter: Sifter,
-    applier: Applier,
-    flusher: Flusher,
+    store: Store,
     in_flight: VecDeque<Entry>,
     next_slot: Slot,
     _folder: TempDir,
@@ -44,8 +43,8 @@ impl Rig {
         let tuning = Tuning { reserve_bytes: 1, ..tuning };
         let options = Options::new(ClusterId(1), ShardId(0), &tuning);
         let folder = TempDir::new().unwrap();
-        let (applier, flusher, reader) =
-            Folder::lock(folder.path(), options.clone()).unwrap().open().unwrap();
+        let store = Folder::lock(folder.path(), options.clone()).unwrap().open().unwrap();
+        let reader = store.reader.clone();
         let executor = Executor::new(reader.clone(), Arc::new(Records::new(retention)), options);
         Self {
             now: SystemTime::UNIX_EPOCH + Duration::from_secs(1_800_000_000),
@@ -54,8 +53,7 @@ impl Rig {
             executor,
             reader,
             logged_bytes: 0,
-            applier,
-            flusher,
+            store,
             in_flight: VecDeque::new(),
             next_slot: Slot(0),
             _folder: folder,
@@ -90,11 +88,11 @@ impl Rig {
     }
 
     pub fn commit(&mut self) {
-        self.applier.apply(self.in_flight.drain(..).collect()).unwrap();
+        self.store.applier.apply(self.in_flight.drain(..).collect()).unwrap();
     }
 
     pub fn save(&mut self) {
-        self.flusher.work().unwrap();
+        self.store.settle().unwrap();
     }
 
     pub fn write(&mut self, request: Request) -> Outcome {

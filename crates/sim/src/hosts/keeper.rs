@@ -13,7 +13,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use segments::MemoryDisk;
 use store::index::MemoryIndex;
-use store::{Applier, Flusher, Folder, Reader, Snapshot};
+use store::{Folder, Reader, Snapshot, Store};
 
 use super::{Machine, choose_backup, shelve};
 use crate::context::{Context, Event, KeeperTask, Node};
@@ -21,8 +21,6 @@ use crate::nemesis::Moment;
 use crate::network::Packet;
 use crate::oracle::{Call, Operation};
 use crate::scenario::CLUSTER;
-
-type Store = (Applier, Flusher, Reader);
 
 pub struct KeeperHost {
     pub id: KeeperId,
@@ -215,7 +213,7 @@ impl KeeperHost {
             tuning: scenario.tuning.clone(),
             store: scenario.store.clone(),
         };
-        let (reader, rng) = (store.2.clone(), StdRng::seed_from_u64(cx.dice.random()));
+        let (reader, rng) = (store.reader.clone(), StdRng::seed_from_u64(cx.dice.random()));
         tracing::debug!("starts with {}..{}", reader.chain().start(), reader.applied());
         self.process = Some(Process {
             keeper: Keeper::new(settings, store, rng, self.machine.clock.read(cx.now)),
@@ -298,7 +296,8 @@ impl KeeperHost {
                 }
                 Output::StartOver(slot) => {
                     let Some(store) = self.start_over(&process.folder, slot, cx) else { return };
-                    (process.reader, process.jobs, process.ballot) = (store.2.clone(), 0, None);
+                    (process.reader, process.jobs, process.ballot) =
+                        (store.reader.clone(), 0, None);
                     process.waiting.retain(|_, waiting| matches!(waiting.call, Call::Write(_)));
                     process.keeper.start_over(store, now);
                     self.process = Some(Process { poll_at: Duration::MAX, ..process });

@@ -12,7 +12,7 @@ mod tree;
 
 use std::sync::Arc;
 
-use paxos::{Chain, ClusterId, ShardId, Slot};
+use paxos::{Chain, ClusterId, ShardId, Slot, Tag};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use lsm::LsmIndex;
@@ -69,4 +69,10 @@ pub struct Mark {
     pub(crate) shard: ShardId,
     pub(crate) chain: Chain,
     pub(crate) totals: Totals,
+}
+
+impl Mark {
+    pub(crate) fn is_own(&self, tag: &Tag) -> bool {
+        (tag.cluster, tag.shard) == (self.cluster, self.shard)
+    }
 }

@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use segments::{Disk, RealDisk};
 use store::index::MemoryIndex;
-use store::{Folder, Options, View};
+use store::{Folder, Options, Store, View};
 
 use crate::rig::{Rig, files, in_memory, options};
 use crate::script::{delete, put};
@@ -260,7 +260,7 @@ fn a_store_that_has_just_started_over_shows_only_what_is_on_its_own_disk() {
         rig.write(vec![put("hot", 8000)]);
     }
     let trim = rig.reader.chain().start();
-    let (mut applier, mut flusher, reader) = rig.folder.start_over(trim).unwrap();
+    let Store { mut applier, mut flusher, reader, .. } = rig.folder.start_over(trim).unwrap();
     applier.apply(vec![rig.log[trim.0 as usize].clone()]).unwrap();
     flusher.work().unwrap();
     assert!((8000..20_000).contains(&reader.bytes_on_disk()));

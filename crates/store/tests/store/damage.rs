@@ -11,7 +11,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use segments::{Disk, MemoryDisk};
 use store::index::MemoryIndex;
-use store::{Error, Folder, Options, Result};
+use store::{Error, Folder, Options, Result, Store};
 use tempfile::TempDir;
 
 use crate::rig::{Rig, files, in_memory, options};
@@ -34,7 +34,7 @@ fn used(folder: Folder) -> Rig {
 
 /// The entries that the folder lacks may come from other keepers; the rest must be right.
 fn read_back(folder: &Folder, log: &[dealing::Entry]) -> Result<Map> {
-    let (mut applier, _, reader) = folder.open()?;
+    let Store { mut applier, reader, .. } = folder.open()?;
     applier.apply(log[reader.applied().0 as usize..].to_vec())?;
     contents(&reader.snapshot()).inspect_err(|_| assert!(reader.fault().is_some()))
 }
@@ -88,10 +88,10 @@ fn the_scrub_finds_rot_that_no_client_has_read() {
     let mut names = disk.list().unwrap();
     names.sort();
     disk.edit(&names[names.len() / 2].0, |bytes| bytes[5000] ^= 1);
-    assert!(!rig.flusher.has_work(), "the scrub is paced");
+    assert!(!rig.store.maintainer.has_work(), "the scrub is paced");
     rig.pass(Duration::from_secs(1));
-    assert!(matches!(rig.flusher.work(), Err(Error::Damaged(_))));
-    assert!(rig.reader.fault().is_some() && rig.applier.apply(Vec::new()).is_err());
+    assert!(matches!(rig.store.maintainer.work(), Err(Error::Damaged(_))));
+    assert!(rig.reader.fault().is_some() && rig.store.applier.apply(Vec::new()).is_err());
 
     rig.resume(rig.folder.start_over(rig.reader.chain().start()).unwrap());
     rig.check();
@@ -152,7 +152,7 @@ fn a_folder_that_is_in_use_or_another_clusters_is_left_alone() {
     let stranger = Options { cluster: ClusterId(8), ..small() };
     let opened = Folder::lock(path.path(), stranger).unwrap().open();
     assert!(matches!(opened, Err(Error::Foreign { cluster: ClusterId(7), .. })));
-    let (_, _, reader) = Folder::lock(path.path(), small()).unwrap().open().unwrap();
+    let reader = Folder::lock(path.path(), small()).unwrap().open().unwrap().reader;
     assert_eq!(contents(&reader.snapshot()).unwrap().len(), 1);
 }
 
@@ -163,8 +163,8 @@ fn a_failed_sync_stops_the_store() {
     rig.execute(vec![vec![put("unlucky", 10)]], None);
     rig.commit(1);
     disk.fail_next_sync();
-    assert!(matches!(rig.flusher.work(), Err(Error::Io(_))));
-    assert!(matches!(rig.flusher.work(), Err(Error::Io(_))), "a retry proves nothing");
+    assert!(matches!(rig.store.flusher.work(), Err(Error::Io(_))));
+    assert!(matches!(rig.store.flusher.work(), Err(Error::Io(_))), "a retry proves nothing");
     assert!(matches!(rig.reader.fault(), Some(Error::Io(_))));
 }
 
@@ -174,6 +174,6 @@ fn a_batch_of_an_unknown_format_changes_nothing() {
     let mut entry = rig.log.last().unwrap().clone();
     (entry.tag.slot, entry.tag.previous) = (entry.tag.slot + 1, entry.tag.dealing);
     entry.batch = Plaintext::new(vec![99, 0, 0, 0, 0]);
-    assert!(matches!(rig.applier.apply(vec![entry]), Err(Error::UnknownFormat(_))));
+    assert!(matches!(rig.store.applier.apply(vec![entry]), Err(Error::UnknownFormat(_))));
     assert_eq!(rig.reader.applied(), Slot(rig.log.len() as u64));
 }

@@ -5,3 +5,4 @@ mod damage;
 mod model;
 mod rig;
 mod script;
+mod uncommitted;

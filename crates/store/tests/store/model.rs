@@ -1,4 +1,4 @@
-//! Random commands, cleaning, leader changes and crashes, checked against a plain map.
+//! Random commands, cleaning, truncations and crashes, checked against a plain map.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,7 +7,7 @@ use paxos::{Chain, Slot};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use segments::MemoryDisk;
-use store::{Error, Folder, Options, Snapshot};
+use store::{Error, Folder, Options, Snapshot, Store};
 
 use crate::rig::{Rig, in_memory, options};
 use crate::script::{Map, Step, contents};
@@ -82,7 +82,8 @@ impl Run {
                     self.rig.sifter.finish(chore.run().unwrap());
                 }
             }
-            800..920 => self.rig.flusher.work().unwrap(),
+            800..860 => self.rig.store.flusher.work().unwrap(),
+            860..920 => self.rig.store.maintainer.work().unwrap(),
             920..970 => self.check(),
             970..985 => self.check_held(),
             985..992 => self.rig.change_leader(),
@@ -151,29 +152,41 @@ impl Run {
         }
     }
 
-    /// A crash loses entries, which the other keepers still have, but never leaves damage.
+    /// A crash loses what was not synced, and never leaves damage.
     fn crash(&mut self) {
         if let Some(disk) = &self.disk {
-            disk.cut_power_after(self.rng.random_range(0..8));
-            let _ = self.rig.flusher.work();
+            let Store { flusher, maintainer, .. } = &mut self.rig.store;
+            disk.cut_power_after(self.rng.random_range(0..12));
+            let _ = maintainer.work();
+            let _ = flusher.work().and_then(|()| maintainer.work());
             disk.crash(&mut self.rng);
         }
-        self.replace(|folder| folder.open().unwrap());
+        let synced = self.rig.store.appender.synced();
+        let store = self.rig.folder.open().unwrap();
+        let (mut chain, suffix) = (store.reader.chain(), store.appender.uncommitted());
+        let applied = chain.end().0 as usize;
+        assert!(applied <= self.rig.log.len(), "an uncommitted entry was applied");
+        suffix.iter().for_each(|entry| chain.push(&entry.tag));
+        assert!(chain.end() >= synced && chain.end() == store.appender.synced());
+        for (found, held) in suffix.iter().zip(self.rig.entries().skip(applied)) {
+            let is_same = found.tag == held.tag && found.batch.expose() == held.batch.expose();
+            assert!(is_same || found.tag.slot >= synced, "a synced entry was lost");
+        }
+        // The next leader may keep some of the suffix.
+        self.rig.commit_elsewhere(self.rng.random_range(0..4));
+        self.replace(store);
     }
 
     fn start_over(&mut self) {
         let (trim, usage) = (self.rig.reader.chain().start(), self.rig.reader.usage());
         let old_reader = self.rig.reader.clone();
-        self.replace(|folder| folder.start_over(trim).unwrap());
+        self.replace(self.rig.folder.start_over(trim).unwrap());
         assert!(matches!(old_reader.fault(), Some(Error::Replaced)));
         assert_eq!(self.rig.reader.usage().live_bytes, usage.live_bytes);
     }
 
-    fn replace(
-        &mut self,
-        open: impl Fn(&Folder) -> (store::Applier, store::Flusher, store::Reader),
-    ) {
-        self.rig.resume(open(&self.rig.folder));
+    fn replace(&mut self, store: Store) {
+        self.rig.resume(store);
         self.held.iter_mut().for_each(|held| held.2 = true);
         self.check();
     }

@@ -10,14 +10,13 @@ use dealing::{Entry, Plaintext, Seed};
 use paxos::{ClusterId, DealingId, ShardId, Slot, Tag};
 use segments::MemoryDisk;
 use store::index::MemoryIndex;
-use store::{Applier, Executor, Flusher, Folder, Options, Reader, Sifter, Slice, Work};
+use store::{Executor, Folder, Options, Reader, Sifter, Slice, Store, Work};
 
 use crate::script::{Map, Script, Step, contents, encode, follow};
 
 pub struct Rig {
     pub options: Options,
-    pub applier: Applier,
-    pub flusher: Flusher,
+    pub store: Store,
     pub reader: Reader,
     pub executor: Executor,
     pub sifter: Sifter,
@@ -56,14 +55,14 @@ pub fn files(folder: &Path) -> Vec<PathBuf> {
 
 impl Rig {
     pub fn new(folder: Folder, options: Options) -> Self {
-        let (applier, flusher, reader) = folder.open().unwrap();
+        let store = folder.open().unwrap();
+        let reader = store.reader.clone();
         let executor = Executor::new(reader.clone(), Arc::new(Script), options.clone());
         Self {
             sifter: Sifter::new(&executor),
             executor,
             options,
-            applier,
-            flusher,
+            store,
             reader,
             folder,
             log: Vec::new(),
@@ -78,15 +77,29 @@ impl Rig {
     }
 
     /// Takes over a store that was just opened, and feeds it the committed entries that it lacks.
-    pub fn resume(&mut self, opened: (Applier, Flusher, Reader)) {
-        (self.applier, self.flusher, self.reader) = opened;
-        self.applier.apply(self.log[self.reader.applied().0 as usize..].to_vec()).unwrap();
+    pub fn resume(&mut self, store: Store) {
+        (self.reader, self.store) = (store.reader.clone(), store);
+        self.store.applier.apply(self.log[self.reader.applied().0 as usize..].to_vec()).unwrap();
         self.change_leader();
+    }
+
+    /// The committed entries, then those in flight.
+    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
+        self.log.iter().chain(self.in_flight.iter().map(|(entry, _)| entry))
+    }
+
+    /// Commits batches in flight, and tells no store.
+    pub fn commit_elsewhere(&mut self, batches: usize) {
+        for (entry, commands) in self.in_flight.drain(..batches.min(self.in_flight.len())) {
+            commands.iter().for_each(|steps| drop(follow(&mut self.committed, steps)));
+            self.log.push(entry);
+        }
     }
 
     /// Loses the batches in flight.
     pub fn change_leader(&mut self) {
         self.in_flight.clear();
+        self.store.appender.truncate(Slot(self.log.len() as u64));
         self.ahead = self.committed.clone();
         self.term += 1;
         self.propose(Plaintext::default(), Vec::new());
@@ -121,11 +134,8 @@ impl Rig {
 
     pub fn commit(&mut self, batches: usize) {
         let first = self.log.len();
-        for (entry, commands) in self.in_flight.drain(..batches.min(self.in_flight.len())) {
-            commands.iter().for_each(|steps| drop(follow(&mut self.committed, steps)));
-            self.log.push(entry);
-        }
-        self.applier.apply(self.log[first..].to_vec()).unwrap();
+        self.commit_elsewhere(batches);
+        self.store.applier.apply(self.log[first..].to_vec()).unwrap();
     }
 
     /// Takes one command all the way to the disk, after the chores that are due. Returns how
@@ -153,13 +163,11 @@ impl Rig {
 
     pub fn pass(&mut self, time: Duration) {
         self.now += time;
-        self.flusher.tick(time);
+        self.store.maintainer.tick(time);
     }
 
     pub fn settle(&mut self) {
-        while self.flusher.has_work() {
-            self.flusher.work().unwrap();
-        }
+        self.store.settle().unwrap();
     }
 
     pub fn check(&self) {
@@ -186,6 +194,7 @@ impl Rig {
             previous: last.map_or(DealingId(0), |last| last.tag.dealing),
         };
         let entry = Entry { tag, seed: Seed::random(&mut rand::rng()), batch };
+        self.store.appender.append(entry.clone());
         self.in_flight.push_back((entry, commands));
     }
 }

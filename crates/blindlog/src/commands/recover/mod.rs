@@ -143,23 +143,24 @@ fn replay(
     cluster: ClusterId,
     folder: &Folder,
 ) -> Result<Option<Salvaged>> {
-    let (mut applier, mut flusher, reader) = folder.start_over(start)?;
+    let mut store = folder.start_over(start)?;
+    let reader = store.reader.clone();
     let progress = ProgressBar::new(remains.end() - start);
     let dealing = DealingId(rand::random());
     let (mut replay, mut committed_revision) = (remains.replay(start), 0);
     while let Some(Entry { tag, batch, .. }) = replay.next_entry()? {
         let tag = Tag { cluster, dealing, previous: dealing, ..tag };
         let entry = Entry { tag, seed: Seed::random(&mut rand::rng()), batch };
-        applier.apply(vec![entry])?;
+        store.applier.apply(vec![entry])?;
         if tag.slot < remains.committed() {
             committed_revision = records::revision(&reader.snapshot())?;
         }
         while reader.usage().unwritten_bytes > UNWRITTEN_BYTES_MAX {
-            flusher.work()?;
+            store.settle()?;
         }
         progress.inc(1);
     }
-    flusher.work()?;
+    store.settle()?;
     progress.finish_and_clear();
     let revision = records::revision(&reader.snapshot())?;
     let end = reader.applied();

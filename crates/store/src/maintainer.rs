@@ -1,0 +1,255 @@
+//! The [`Maintainer`] does the store's slow work, beside the flusher: checkpoints, merges, trimming
+//! and the scrub. It acts only on entries that are both applied and synced, in an order that any
+//! crash may interrupt:
+//!
+//! 1. A checkpoint begins only once all that it covers is synced.
+//! 2. A trim point counts only once the commit file covers the batch that set it.
+//! 3. Only what no durable checkpoint or live snapshot needs is trimmed.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use paxos::Slot;
+use segments::{Disk, Found, Log};
+
+use crate::commit_file::CommitFile;
+use crate::flusher::Lease;
+use crate::index::{Changes, Index, Mark};
+use crate::reader::Shared;
+use crate::snapshot::State;
+use crate::{Error, Result, trim_point};
+
+/// The scrub reads this much at a time, so that trimming never waits long for it.
+const SCRUB_STEP_BYTES: u64 = 1 << 20;
+
+/// Trimmed entries are copied out of their segment once the trim point has rested this long.
+const REST_BEFORE_PURGE: Duration = Duration::from_secs(30);
+
+pub struct Maintainer {
+    shared: Arc<Shared>,
+    lease: Lease,
+    log: segments::Reader,
+    disk: Arc<dyn Disk>,
+    index: Arc<dyn Index>,
+    /// The end of the checkpoint that is on its way, or was saved last.
+    saving_to: Slot,
+    /// That checkpoint, while it waits for its entries to be synced.
+    unsynced_mark: Option<Mark>,
+    commit_file: Option<CommitFile>,
+    /// The trim point that opening the store again would find, whatever is truncated.
+    recorded_trim: Slot,
+    /// The durable end when it was last searched for a trim point, and at the last tick.
+    searched: Slot,
+    end_at_tick: Slot,
+    trimmed: Slot,
+    /// How long ago that was.
+    rested: Duration,
+    scrubbed: Slot,
+    scrub_credit_bytes: u64,
+    ticked: bool,
+}
+
+impl Maintainer {
+    pub(crate) fn new(
+        shared: Arc<Shared>,
+        lease: Lease,
+        disk: Arc<dyn Disk>,
+        index: Arc<dyn Index>,
+        commit_file: Option<CommitFile>,
+    ) -> Self {
+        let saved = shared.state().checkpoint.mark().chain.clone();
+        let log = lease.lock().as_ref().expect("the store is being opened").reader();
+        Self {
+            saving_to: saved.end(),
+            unsynced_mark: None,
+            commit_file,
+            recorded_trim: saved.start(),
+            searched: saved.end(),
+            end_at_tick: saved.end(),
+            trimmed: Slot(0),
+            rested: Duration::ZERO,
+            scrubbed: Slot(0),
+            scrub_credit_bytes: 0,
+            ticked: true,
+            shared,
+            lease,
+            log,
+            disk,
+            index,
+        }
+    }
+
+    /// Says that time has passed, which paces the scrub and the watch on free space.
+    pub fn tick(&mut self, elapsed: Duration) {
+        let earned = self.shared.options.scrub_bytes_per_second as f64 * elapsed.as_secs_f64();
+        self.scrub_credit_bytes =
+            self.scrub_credit_bytes.saturating_add(earned as u64).min(8 * SCRUB_STEP_BYTES);
+        self.rested += elapsed;
+        self.ticked = true;
+    }
+
+    /// Work also arises without new entries, so ask several times a second.
+    pub fn has_work(&self) -> bool {
+        let state = self.shared.state();
+        self.shared.check().is_ok()
+            && (self.ticked
+                || self.can_free_space()
+                || self.checkpoint_is_due(&state)
+                || state.recent.large_merge_is_due()
+                || self.scrub_credit_bytes >= SCRUB_STEP_BYTES)
+    }
+
+    /// Whether it has work that leads to trimming. Entries that nobody waits for should let that
+    /// go first, to keep the folder within its bound.
+    pub fn can_free_space(&self) -> bool {
+        let state = self.shared.state();
+        let end = self.durable_end(&state);
+        self.trimmable(&state) > self.trimmed
+            || state.mark.chain.start() > self.recorded_trim && end > self.searched
+            || self.unsynced_mark.is_some() && end >= self.saving_to
+            || !self.index.latest().is_ok_and(|latest| Arc::ptr_eq(&latest, &state.checkpoint))
+    }
+
+    pub fn work(&mut self) -> Result<()> {
+        let shared = self.shared.clone();
+        let _working = shared.maintenance.lock();
+        shared.check()?;
+        shared.watch(self.try_work())
+    }
+
+    fn try_work(&mut self) -> Result<()> {
+        self.adopt_checkpoint()?;
+        self.save_checkpoint()?;
+        self.record_commit()?;
+        self.trim()?;
+        self.merge_recent()?;
+        self.scrub()?;
+        self.watch_space()
+    }
+
+    /// The entries below this are committed, and on the disk.
+    fn durable_end(&self, state: &State) -> Slot {
+        state.mark.chain.end().min(self.shared.entries.synced())
+    }
+
+    fn with_log<T>(&self, change: impl FnOnce(&mut Log) -> segments::Result<T>) -> Result<T> {
+        Ok(change(self.lease.lock().as_mut().ok_or(Error::Replaced)?)?)
+    }
+
+    fn adopt_checkpoint(&self) -> Result<()> {
+        let latest = self.index.latest()?;
+        if !Arc::ptr_eq(&latest, &self.shared.state().checkpoint) {
+            self.shared.update(|state| {
+                if latest.mark().chain.end() == self.saving_to {
+                    state.saving = Changes::default();
+                }
+                state.checkpoint = latest;
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+
+    fn checkpoint_is_due(&self, state: &State) -> bool {
+        let idle = state.checkpoint.mark().chain.end() == self.saving_to;
+        let wanted = state.replay_cost >= self.shared.options.checkpoint_bytes
+            || state.mark.chain.start() > state.checkpoint.forgotten_below();
+        idle && wanted && state.mark.chain.end() > self.saving_to
+    }
+
+    fn save_checkpoint(&mut self) -> Result<()> {
+        if self.checkpoint_is_due(&self.shared.state()) {
+            let state = self.shared.update(|state| {
+                state.saving = std::mem::take(&mut state.recent);
+                state.replay_cost = 0;
+                Ok(())
+            })?;
+            self.saving_to = state.mark.chain.end();
+            self.unsynced_mark = Some(state.mark.clone());
+        }
+        let synced = self.shared.entries.synced();
+        if let Some(mark) = self.unsynced_mark.take_if(|mark| mark.chain.end() <= synced) {
+            self.index.save(self.shared.state().saving.clone(), mark);
+        }
+        Ok(())
+    }
+
+    /// Moves the commit file on if that allows a trim, or if the log has come to rest.
+    fn record_commit(&mut self) -> Result<()> {
+        let state = self.shared.state();
+        let (chain, end) = (&state.mark.chain, self.durable_end(&state));
+        let is_resting = self.ticked && std::mem::replace(&mut self.end_at_tick, end) == end;
+        let is_unrecorded = end > state.checkpoint.mark().chain.end()
+            && self.commit_file.is_none_or(|file| file.slot < Slot(end.0 - 1));
+        let may_trim = chain.start() > self.recorded_trim && end > self.searched;
+        if !(may_trim || is_resting && is_unrecorded) {
+            return Ok(());
+        }
+        self.searched = end;
+        let last = self.shared.entries.run(Slot(end.0 - 1)..end, 0)?.remove(0);
+        let trim = if end == chain.end() { Some(chain.start()) } else { trim_point(&last) };
+        let trim = trim.unwrap_or_default().max(self.recorded_trim);
+        if is_resting || trim > self.recorded_trim {
+            self.commit_file = Some(CommitFile::write(&*self.disk, self.commit_file, &last.tag)?);
+            self.recorded_trim = trim;
+        }
+        Ok(())
+    }
+
+    fn merge_recent(&self) -> Result<()> {
+        let Some(merged) = self.shared.state().recent.merge_large() else { return Ok(()) };
+        let adopt = |state: &mut State| {
+            state.recent.adopt(merged);
+            Ok(())
+        };
+        self.shared.update(adopt).map(drop)
+    }
+
+    fn trimmable(&self, state: &State) -> Slot {
+        let replay_from = state.checkpoint.mark().chain.end();
+        self.recorded_trim.min(replay_from).min(self.shared.lowest_pin())
+    }
+
+    fn trim(&mut self) -> Result<()> {
+        let below = self.trimmable(&self.shared.state());
+        if below > self.trimmed {
+            self.with_log(|log| log.trim(below.0))?;
+            (self.trimmed, self.rested) = (below, Duration::ZERO);
+        } else if self.ticked && self.rested >= REST_BEFORE_PURGE {
+            // At every tick, since one that finds nothing to do may only have lacked room.
+            self.with_log(Log::purge)?;
+        }
+        Ok(())
+    }
+
+    /// Reads the log round and round, to find rot before a client does.
+    fn scrub(&mut self) -> Result<()> {
+        if self.scrub_credit_bytes < SCRUB_STEP_BYTES {
+            return Ok(());
+        }
+        self.scrub_credit_bytes -= SCRUB_STEP_BYTES;
+        let state = self.shared.state();
+        let mut next = self.scrubbed.max(state.mark.chain.start()).0;
+        let end = self.durable_end(&state).0;
+        for found in self.log.scrub(next..end, SCRUB_STEP_BYTES as usize)? {
+            match found {
+                Found::Intact(number, _) => next = number + 1,
+                Found::Damaged(entries) => return Err(segments::Error::Damaged { entries }.into()),
+            }
+        }
+        self.scrubbed = Slot(if next < end { next } else { 0 });
+        Ok(())
+    }
+
+    fn watch_space(&mut self) -> Result<()> {
+        self.ticked = false;
+        let options = &self.shared.options;
+        // Merging the index takes room for a second copy of it.
+        let reserve = options.reserve_bytes + self.shared.state().checkpoint.bytes_on_disk();
+        let low = self.disk.free_bytes()? < reserve
+            || options.quota_bytes.is_some_and(|quota| self.log.bytes_on_disk() > quota);
+        self.shared.low_on_space.store(low, Ordering::Relaxed);
+        Ok(())
+    }
+}

@@ -18,7 +18,8 @@ use keeper::{Input, Keeper, Output, RequestId, Settings, Status};
 const MAIL_PER_POLL: usize = 1024;
 
 /// Each poll of a standby's sends messages, which wake further threads at both ends. So once this
-/// much has come within half a heartbeat (8,000 a second), it lets mail gather between polls.
+/// much has come within half a heartbeat (8,000 a second), it lets mail gather between polls,
+/// until entries come that the leader's shares are waiting on.
 /// A leader does not: a write takes four of its polls, and its batches gather anyway.
 const BUSY_MAIL: usize = 200;
 const BUSY_STANDBY_INTERVAL: Duration = Duration::from_millis(1);
@@ -26,12 +27,16 @@ const BUSY_STANDBY_INTERVAL: Duration = Duration::from_millis(1);
 pub(crate) struct Links {
     pub acceptors: BTreeMap<AcceptorId, net::Sender<Request>>,
     pub keepers: BTreeMap<KeeperId, KeeperLinks>,
+    /// Signals that entries have come for which a leader awaits our answer.
+    pub appends: mpsc::Receiver<()>,
     pub _service: net::Service,
 }
 
-/// Two connections, so that a heartbeat or a client's answer never queues behind megabytes.
+/// Three connections, so that a heartbeat or a client's answer never queues behind megabytes, nor
+/// an entry whose shares are waiting behind a catch-up.
 pub(crate) struct KeeperLinks {
     pub urgent: net::Sender<Message>,
+    pub backup: net::Sender<Message>,
     pub bulk: net::Sender<Message>,
 }
 
@@ -99,6 +104,7 @@ impl Driver {
             let timeout = self.keeper.wake_at().saturating_sub(self.started.elapsed());
             let first = inbox.recv_timeout(timeout).ok();
             let now = self.started.elapsed();
+            _ = self.links.appends.try_recv();
             for mail in first.into_iter().chain(inbox.try_iter()).take(MAIL_PER_POLL) {
                 self.take_in(mail, now);
                 mail_lately += 1;
@@ -120,7 +126,9 @@ impl Driver {
             let end = self.reader.applied();
             self.applied
                 .send_if_modified(|applied| std::mem::replace(&mut applied.end, end) != end);
-            std::thread::sleep((now + interval).saturating_sub(self.started.elapsed()));
+            if let Some(rest) = (now + interval).checked_sub(self.started.elapsed()) {
+                _ = self.links.appends.recv_timeout(rest);
+            }
         }
         turn_away_during(inbox, self.jobs_running, || ());
         Ok(())
@@ -161,6 +169,9 @@ impl Driver {
                 Output::ToAcceptor(id, request) => self.links.acceptors[&id].send(request),
                 Output::ToKeeper(id, message @ (Message::Feed(_) | Message::Submit { .. })) => {
                     self.links.keepers[&id].bulk.send(message);
+                }
+                Output::ToKeeper(id, message @ (Message::Append(_) | Message::Fetched(_))) => {
+                    self.links.keepers[&id].backup.send(message);
                 }
                 Output::ToKeeper(id, message) => self.links.keepers[&id].urgent.send(message),
                 Output::Run(job) => {

@@ -112,8 +112,13 @@ fn connect(
     handle: &Handle,
 ) -> Links {
     let (shard, told) = (settings.shard, handle.clone());
+    let (signal, appends) = mpsc::sync_channel(1);
     let service = listener.serve::<Message, Message>(shard, move |from, message, _| {
+        let is_awaited = matches!(&message, Message::Append(it) if !it.entries.is_empty());
         told.deliver(Input::FromKeeper(from, message));
+        if is_awaited {
+            _ = signal.try_send(());
+        }
     });
     let acceptors = settings.quorums.acceptor_ids().map(|id| {
         let (handle, reply_quota) = (handle.clone(), ReplyQuota::new(id));
@@ -133,6 +138,7 @@ fn connect(
     let dial =
         |id| net::dial(identity, Peer::Seat(shard, Seat::Keeper(id)), |_: Event<Message>| {});
     let others = settings.keeper_ids().filter(|&id| id != settings.id);
-    let keepers = others.map(|id| (id, KeeperLinks { urgent: dial(id), bulk: dial(id) }));
-    Links { acceptors: acceptors.collect(), keepers: keepers.collect(), _service: service }
+    let keepers =
+        others.map(|id| (id, KeeperLinks { urgent: dial(id), backup: dial(id), bulk: dial(id) }));
+    Links { acceptors: acceptors.collect(), keepers: keepers.collect(), appends, _service: service }
 }

@@ -40,6 +40,8 @@ struct Follower {
 pub(crate) struct Subscription {
     id: u64,
     upstream: Option<KeeperId>,
+    /// The end of the last feed. A backup gets none, and so has nothing to acknowledge.
+    fed: Slot,
     acknowledged: Slot,
     acknowledged_at: Duration,
     /// When an entry last came, or none was missing.
@@ -74,7 +76,12 @@ impl Followers {
     /// From its heartbeat, since a follower may have turned to another keeper.
     pub fn hear_of_commit(&mut self, from: KeeperId, committed: Slot) {
         self.retained_log.iter_mut().for_each(|retained_log| retained_log.hear(from, committed));
-        self.each.entry(from).and_modify(|follower| follower.inflights.skip_to(committed));
+        self.skip_to(from, committed);
+    }
+
+    /// The follower has the slots below `end` from elsewhere.
+    pub fn skip_to(&mut self, id: KeeperId, end: Slot) {
+        self.each.entry(id).and_modify(|follower| follower.inflights.skip_to(end));
     }
 
     pub fn poll(&mut self, log: &Log, settings: &Settings, now: Duration, out: &mut Outbox) {
@@ -189,6 +196,7 @@ impl Subscription {
         Self {
             id,
             upstream: None,
+            fed: Slot::default(),
             acknowledged: Slot::default(),
             acknowledged_at: now,
             satisfied_at: now,
@@ -218,7 +226,7 @@ impl Subscription {
         let upstream = leader.map(|leader| relay.unwrap_or(leader));
 
         let moved = std::mem::replace(&mut self.upstream, upstream) != upstream;
-        let news = moved || log.applied() > self.acknowledged;
+        let news = moved || log.applied().min(self.fed) > self.acknowledged;
         if let Some(upstream) = upstream
             && (news || now - self.acknowledged_at >= timing.heartbeat)
         {
@@ -230,18 +238,21 @@ impl Subscription {
 
     pub fn handle_feed(&mut self, feed: Feed, log: &mut Log, now: Duration, out: &mut Outbox) {
         // Each request made before we last started over has been told a later trim point.
-        if feed.subscription == self.id && feed.trim > log.end() && feed.trim < Slot::LIMIT {
+        let end = log.committed().end();
+        if feed.subscription == self.id && feed.trim > end && feed.trim < Slot::LIMIT {
             return out.push(Output::StartOver(feed.trim));
         }
         for entry in feed.entries {
             let slot = entry.tag.slot;
-            if log.committed().is_continued_by(&entry.tag) {
-                log.append(entry);
+            self.fed = self.fed.max(Slot(slot.0.saturating_add(1)));
+            // An entry that has committed proves that all before it have.
+            if log.precedes(&entry.tag) {
+                log.overwrite(entry);
                 log.commit(slot + 1);
                 self.satisfied_at = now;
-            } else if slot == log.end() {
+            } else if slot == log.committed().end() {
                 return tracing::error!(%slot, "another keeper's log contradicts ours; ignoring it");
-            } else if slot > log.end() && feed.subscription == self.id {
+            } else if slot > log.committed().end() && feed.subscription == self.id {
                 // Something was lost on the way: subscribe again.
                 (self.id, self.upstream) = (self.id.wrapping_add(1), None);
             }

@@ -31,6 +31,8 @@ pub(crate) enum Finished {
     Log(LogResult),
     Feed(Loaded),
     Rescued(Rescued),
+    /// Stored entries, read for a keeper that is recovering.
+    Copies(KeeperId, Vec<Entry>),
     Term(Ballot, TermResult),
 }
 

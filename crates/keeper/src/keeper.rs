@@ -12,6 +12,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use store::Store;
 
+use crate::copies::Copies;
 use crate::feed::{Followers, Subscription};
 use crate::job::{Done, Finished};
 use crate::log::Log;
@@ -46,11 +47,10 @@ impl Keeper {
     /// `now`, here and below, is any clock that never runs backwards. `rng` draws the seeds of
     /// dealings, so outside tests it must be seeded by the operating system.
     pub fn new(settings: Settings, store: Store, mut rng: StdRng, now: Duration) -> Self {
-        let mut log = Log::new(store, now);
-        log.truncate(log.committed().end());
         Self {
             out: Outbox::new(settings.id),
-            log,
+            log: Log::new(store, now),
+            copies: Copies::default(),
             writes: Writes::default(),
             reads: Reads::new(rng.next_u64()),
             peers: Peers::new(&settings),
@@ -73,7 +73,13 @@ impl Keeper {
     /// waiting. Their reads did, and are forgotten with all else.
     pub fn start_over(&mut self, store: Store, now: Duration) {
         let fresh = Self::new(self.settings.clone(), store, StdRng::from_rng(&mut self.rng), now);
-        *self = Self { writes: std::mem::take(&mut self.writes), retired: self.retired, ..fresh };
+        let copies = std::mem::take(&mut self.copies).survive(&self.log);
+        *self = Self {
+            writes: std::mem::take(&mut self.writes),
+            copies,
+            retired: self.retired,
+            ..fresh
+        };
     }
 
     pub fn handle(&mut self, input: Input, now: Duration) {
@@ -161,6 +167,21 @@ impl Keeper {
             (Message::Feed(feed), None) => {
                 self.subscription.handle_feed(feed, &mut self.log, now, &mut self.out);
             }
+            (Message::Append(append), term) => {
+                let (log, settings) = (&mut self.log, &self.settings);
+                if let Some(reply) =
+                    self.copies.handle_append(append, term.is_none(), log, settings)
+                {
+                    self.out.send(from, Message::Appended(reply));
+                }
+            }
+            (Message::Appended(reply), Some(term)) => term.handle_appended(from, reply, now),
+            (Message::Fetch(slot, dealing), _) => {
+                self.copies.handle_fetch(from, (slot, dealing), &self.log, &mut self.out);
+            }
+            (Message::Fetched(entries), Some(term)) if term.is_recovering() => {
+                self.copies.keep(entries);
+            }
             // One that was delayed must not unseat a later leader.
             (Message::TakeOver(ballot), None)
                 if !self.retired && ballot >= self.election.highest_ballot() =>
@@ -169,9 +190,9 @@ impl Keeper {
                 self.election.saw(ballot);
                 self.campaign(now);
             }
-            (Message::AskReadIndex { .. }, None)
+            (Message::AskReadIndex { .. } | Message::Appended(_), None)
             | (Message::Feed(_), Some(_))
-            | (Message::TakeOver(_), _) => {}
+            | (Message::TakeOver(_) | Message::Fetched(_), _) => {}
         }
     }
 
@@ -197,6 +218,9 @@ impl Keeper {
                 self.followers.finish(loaded, &self.log, &self.settings, now, &mut self.out);
             }
             (Finished::Rescued(rescued), _) => self.followers.keep(rescued),
+            (Finished::Copies(to, entries), _) => {
+                self.copies.finish_loading(to, entries, &mut self.out);
+            }
             (Finished::Term(ballot, finished), Some(term)) if term.lead().ballot == ballot => {
                 term.finish(finished, context!(self, now));
             }
@@ -235,6 +259,10 @@ impl Keeper {
         if is_outage || self.progress.needs_longer_than(settings.tuning.request_timeout) {
             self.reads.refuse_all(out);
         }
+        for (id, matched) in self.term.iter().flat_map(Term::backed_up) {
+            self.followers.skip_to(id, matched.min(log.committed().end()));
+        }
+        self.copies.release(log);
         self.followers.poll(log, settings, now, out);
         self.subscription.poll(log, peers, settings, now, out);
         log.poll(now, out);

@@ -10,12 +10,12 @@
 //!
 //! ```text
 //!  client ─▶ pending ─▶ (to the leader, which may be this keeper)
-//!                      term::proposer ─▶ log ─▶ term::replicator ─▶ acceptors
-//!                                       │ committed
-//!                                       ├─▶ store
-//!                                       └─▶ feed ─▶ standby ─▶ standby
+//!                term::proposer ─▶ log ─▶ store
+//!                                   ├─ first ─▶ term::backup ─▶ standby ─ feed ─▶ standby
+//!                                   └─ then ──▶ term::replicator ─▶ acceptors
 //! ```
 
+mod copies;
 mod feed;
 mod job;
 mod keeper;

@@ -11,11 +11,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use dealing::Entry;
-use paxos::{Chain, Slot};
+use paxos::{Chain, DealingId, Slot, Tag};
 use store::{Appender, Applier, Flusher, Maintainer, Reader, Snapshot, Store};
 
 use crate::job::{Finished, Lane, LogResult};
-use crate::messages::{MESSAGE_BYTES, fill};
+use crate::messages::{MESSAGE_BYTES, Position, fill};
 use crate::outbox::Outbox;
 
 /// Applying pauses while the disk is this far behind: most of a second at peak.
@@ -109,18 +109,19 @@ impl Log {
         self.backlog_bytes
     }
 
-    /// Whether replaying up to the end yields the whole state. See [`Reader::is_whole`].
-    pub fn is_whole(&self) -> bool {
-        self.reader.is_whole() || self.trim_in_tail() >= Some(self.committed.start())
+    /// Whether replaying up to `end` yields the whole state. See [`Reader::is_whole`].
+    pub fn is_whole(&self, end: Slot) -> bool {
+        self.reader.is_whole() || self.trim_in_tail(end) >= Some(self.committed.start())
     }
 
-    /// The latest trim point that a batch vouches for, committed or not. The log must be whole.
-    pub fn sealed_trim(&self) -> Slot {
-        self.trim_in_tail().unwrap_or_default().max(self.committed.start())
+    /// The latest trim point that a batch below `end` vouches for, committed or not. The log must
+    /// be whole.
+    pub fn sealed_trim(&self, end: Slot) -> Slot {
+        self.trim_in_tail(end).unwrap_or_default().max(self.committed.start())
     }
 
-    fn trim_in_tail(&self) -> Option<Slot> {
-        self.tail.iter().rev().find_map(store::trim_point)
+    fn trim_in_tail(&self, end: Slot) -> Option<Slot> {
+        self.tail.range(..(end - self.applied) as usize).rev().find_map(store::trim_point)
     }
 
     /// How long the store has taken nothing from the backlog.
@@ -162,15 +163,43 @@ impl Log {
     }
 
     /// Someone waits for the entries below `end` to be synced, so they do not gather.
-    #[allow(dead_code)]
     pub fn sync_soon(&mut self, end: Slot) {
         self.awaited = self.awaited.max(end);
     }
 
     /// The entries from the commit point to the end.
-    #[allow(dead_code)]
     pub fn uncommitted(&self) -> std::collections::vec_deque::Iter<'_, Entry> {
         self.tail.range((self.committed.end() - self.applied) as usize..)
+    }
+
+    pub fn uncommitted_at(&self, slot: Slot) -> Option<&Entry> {
+        self.uncommitted().nth(slot.0.checked_sub(self.committed.end().0)? as usize)
+    }
+
+    /// Committed or not.
+    pub fn dealing(&self, slot: Slot) -> Option<DealingId> {
+        self.committed.dealing(slot).or_else(|| Some(self.uncommitted_at(slot)?.tag.dealing))
+    }
+
+    pub fn position(&self) -> Position {
+        let last = self.uncommitted().next_back();
+        last.map_or(Position::end_of(&self.committed), |entry| Position::after(&entry.tag))
+    }
+
+    /// Whether `tag` is for an uncommitted slot, and the log has what comes before it.
+    pub fn precedes(&self, tag: &Tag) -> bool {
+        let before = tag.slot.0.checked_sub(1).and_then(|slot| self.uncommitted_at(Slot(slot)));
+        self.committed.is_continued_by(tag)
+            || before.is_some_and(|it| it.tag.dealing == tag.previous)
+    }
+
+    /// Puts `entry` in its slot. A different dealing there is dropped, with all that follows it.
+    pub fn overwrite(&mut self, entry: Entry) {
+        assert!(self.precedes(&entry.tag), "slot {} does not continue the log", entry.tag.slot);
+        if self.dealing(entry.tag.slot) != Some(entry.tag.dealing) {
+            self.truncate(entry.tag.slot);
+            self.append(entry);
+        }
     }
 
     /// About a message's worth of entries from `first` on, all below `end`, which must not lie

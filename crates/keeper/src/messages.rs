@@ -4,9 +4,11 @@
 //! Any message may be lost, delayed or overtaken, but none is delivered twice. They carry
 //! plaintext, so none has `Debug`.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use dealing::Entry;
-use paxos::{Ballot, DealingId, Slot};
+use paxos::{Ballot, Chain, DealingId, Slot, Tag};
 use serde::{Deserialize, Serialize};
 
 /// A message that carries bulk is closed once it holds this much.
@@ -30,6 +32,11 @@ pub enum Message {
     Feed(Feed),
     /// The leader of this ballot has stepped down in favour of the receiver.
     TakeOver(Ballot),
+    Append(Append),
+    Appended(Appended),
+    /// A recovering leader asks for this entry and those after it, committed or not.
+    Fetch(Slot, DealingId),
+    Fetched(Vec<Entry>),
 }
 
 /// Names one request of a client. A keeper never repeats one, even across restarts.
@@ -116,6 +123,49 @@ pub struct Feed {
     pub entries: Vec<Entry>,
 }
 
+/// The end of a log. The last dealing tells it from every other log of that length.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    pub end: Slot,
+    /// None if the log is empty.
+    pub last: Option<DealingId>,
+}
+
+/// Raft's AppendEntries: a leader's uncommitted entries, if any, and its commit point.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Append {
+    pub ballot: Ballot,
+    /// By the leader's clock, for the answer to repeat.
+    pub sent_at: Duration,
+    pub committed: Position,
+    /// Where `entries` begin. Every uncommitted slot below it has been sent before.
+    pub first: Slot,
+    pub entries: Vec<Entry>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Appended {
+    pub ballot: Ballot,
+    pub sent_at: Duration,
+    /// It has the leader's uncommitted entries below this, if only in memory.
+    pub held: Slot,
+    /// Something was lost, and must be sent again from `held`.
+    pub has_gap: bool,
+    /// The end of its log, and how much of that is on its disk.
+    pub position: Position,
+    pub synced: Slot,
+}
+
+impl Position {
+    pub(crate) fn end_of(chain: &Chain) -> Self {
+        Self { end: chain.end(), last: chain.previous(chain.end()) }
+    }
+
+    pub(crate) fn after(tag: &Tag) -> Self {
+        Self { end: tag.slot + 1, last: Some(tag.dealing) }
+    }
+}
+
 impl Write {
     /// What holding this write costs, so that a flood of tiny ones is bounded too.
     pub(crate) fn weight(&self) -> usize {
@@ -136,12 +186,16 @@ impl wire::Message for Message {
                     }
                 }
             }
-            Self::Feed(feed) => feed.entries.visit_bulk(visit),
+            Self::Feed(Feed { entries, .. })
+            | Self::Append(Append { entries, .. })
+            | Self::Fetched(entries) => entries.visit_bulk(visit),
             Self::Heartbeat(_)
             | Self::AskReadIndex { .. }
             | Self::ReadIndex(_)
             | Self::Follow(_)
-            | Self::TakeOver(_) => {}
+            | Self::TakeOver(_)
+            | Self::Appended(_)
+            | Self::Fetch(..) => {}
         }
     }
 }

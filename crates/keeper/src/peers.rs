@@ -38,6 +38,16 @@ impl Peers {
         self.standbys(now).map(|(id, _)| id).take_while(|&id| id < self.id).last()
     }
 
+    pub fn can_relay(&self, id: KeeperId, now: Duration) -> bool {
+        self.standbys(now).any(|(standby, _)| standby == id)
+    }
+
+    /// When its heartbeats ceased, if they have.
+    pub fn silent_since(&self, id: KeeperId, now: Duration) -> Option<Duration> {
+        let heard_at = self.heartbeats[usize::from(id.0)].map_or(Duration::ZERO, |(_, at)| at);
+        (now - heard_at > self.max_age).then_some(heard_at)
+    }
+
     /// The other keepers that are fit to take over, the best informed first.
     pub fn successors(&self, now: Duration) -> Vec<KeeperId> {
         let mut fit: Vec<_> = self

@@ -4,7 +4,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use keeper::messages::{Feed, Message};
+use keeper::messages::{Append, Feed, Message};
 use paxos::messages::Accept;
 use paxos::{AcceptorId, KeeperId, Reply, Request, Slot};
 use rand::RngExt;
@@ -19,6 +19,9 @@ pub struct Network {
     /// Added to feeds alone, as by a long queue on the connections that carry them.
     pub feed_lag: Duration,
     pub entries_fed: usize,
+    /// The connections that carry appends are down, so that standbys depend on the feed.
+    pub drops_appends: bool,
+    pub entries_appended: usize,
 }
 
 #[derive(Clone, Default)]
@@ -49,7 +52,14 @@ impl Network {
         let (keepers, acceptors) = scenario.machines();
         let nodes = keepers + acceptors;
         let links = vec![vec![Link::default(); nodes]; nodes];
-        Self { keepers, links, feed_lag: Duration::ZERO, entries_fed: 0 }
+        Self {
+            keepers,
+            links,
+            feed_lag: Duration::ZERO,
+            entries_fed: 0,
+            drops_appends: false,
+            entries_appended: 0,
+        }
     }
 
     fn link(&mut self, (from, to): (Node, Node)) -> &mut Link {
@@ -125,6 +135,12 @@ impl Context {
             at += self.network.feed_lag;
             self.network.entries_fed += feed.entries.len();
         }
+        if let Packet::Message(_, _, Message::Append(append)) = &packet {
+            if self.network.drops_appends {
+                return;
+            }
+            self.network.entries_appended += append.entries.len();
+        }
         if dice.random_bool(duplication) && !matches!(packet, Packet::Message(..)) {
             let again = at + dice.skewed(long);
             self.schedule(again, Event::Arrival(packet.clone()));
@@ -170,7 +186,16 @@ impl Packet {
                 let entries = feed.entries.split_off(cut(feed.entries.len())?);
                 Some(Self::Message(*from, *to, Message::Feed(Feed { entries, ..*feed })))
             }
+            Self::Message(from, to, Message::Append(append)) => {
+                let entries = append.entries.split_off(cut(append.entries.len())?);
+                let rest = Append { first: entries[0].tag.slot, entries, ..*append };
+                Some(Self::Message(*from, *to, Message::Append(rest)))
+            }
             // The leader asks for the rest itself.
+            Self::Message(_, _, Message::Fetched(entries)) => {
+                entries.truncate(cut(entries.len())?);
+                None
+            }
             Self::Reply(_, _, Reply::Fetched(_, fetched)) => {
                 let kept = cut(fetched.shares.len())?;
                 fetched.slots.end = fetched.shares[kept].tag.slot;
@@ -246,6 +271,13 @@ fn describe_message(message: &Message, f: &mut fmt::Formatter<'_>) -> fmt::Resul
         Message::AskReadIndex { .. } => write!(f, "asks for a read index"),
         Message::ReadIndex(point) => write!(f, "read index {}", point.committed),
         Message::TakeOver(ballot) => write!(f, "take over from {ballot}"),
+        Message::Append(Append { ballot, committed, first, entries, .. }) => {
+            let end = *first + entries.len() as u64;
+            write!(f, "append {ballot} {first}..{end}, committed {}", committed.end)
+        }
+        Message::Appended(appended) => write!(f, "{appended:?}"),
+        Message::Fetch(slot, _) => write!(f, "asks for a copy of {slot}"),
+        Message::Fetched(entries) => write!(f, "{} copies", entries.len()),
         Message::Follow(follow) => write!(f, "{follow:?}"),
         Message::Feed(Feed { trim, entries, .. }) => {
             let first = entries.first().map_or(*trim, |entry| entry.tag.slot);

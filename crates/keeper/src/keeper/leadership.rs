@@ -80,7 +80,7 @@ impl Keeper {
 
     /// Whether a keeper that is fit to lead has far less to recover.
     fn is_outdone(&self, now: Duration) -> bool {
-        let far_ahead = self.log.end() + self.settings.tuning.window_slots as u64;
+        let far_ahead = self.log.committed().end() + self.settings.tuning.window_slots as u64;
         self.peers.better_candidates(far_ahead, now) > 0
     }
 

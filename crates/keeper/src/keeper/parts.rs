@@ -5,6 +5,7 @@ use std::time::Duration;
 use paxos::Election;
 use rand::rngs::StdRng;
 
+use crate::copies::Copies;
 use crate::feed::{Followers, Subscription};
 use crate::log::Log;
 use crate::outbox::Outbox;
@@ -19,6 +20,7 @@ pub struct Keeper {
     pub(super) rng: StdRng,
     pub(super) out: Outbox,
     pub(super) log: Log,
+    pub(super) copies: Copies,
     pub(super) writes: Writes,
     pub(super) reads: Reads,
     pub(super) peers: Peers,
@@ -42,6 +44,7 @@ macro_rules! context {
         &mut Context {
             settings: &$keeper.settings,
             log: &mut $keeper.log,
+            copies: &$keeper.copies,
             peers: &$keeper.peers,
             rng: &mut $keeper.rng,
             out: &mut $keeper.out,

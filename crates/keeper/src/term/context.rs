@@ -5,6 +5,7 @@ use std::time::Duration;
 use paxos::Ballot;
 use rand::rngs::StdRng;
 
+use crate::copies::Copies;
 use crate::job::{Finished, Lane, TermResult};
 use crate::log::Log;
 use crate::outbox::Outbox;
@@ -15,6 +16,7 @@ use crate::settings::Settings;
 pub(crate) struct Context<'a> {
     pub settings: &'a Settings,
     pub log: &'a mut Log,
+    pub copies: &'a Copies,
     pub peers: &'a Peers,
     pub rng: &'a mut StdRng,
     pub out: &'a mut Outbox,

@@ -1,8 +1,10 @@
 //! A [`Term`] is this keeper leading under one ballot. [`paxos::Leader`] decides; the term does
-//! what that takes with real bytes. Dropping it drops all that was executed ahead of commit.
+//! what that takes with real bytes. Its uncommitted entries stay in the log when it ends.
 
 mod backpressure;
+mod backup;
 mod context;
+mod copy_fetcher;
 mod leader_transfer;
 mod proposer;
 mod read_index_queue;
@@ -18,11 +20,13 @@ use paxos::{AcceptorId, Ballot, KeeperId, Leader, Reply, Slot, Tag};
 
 use crate::job::{Run, TermResult};
 use crate::log::Log;
-use crate::messages::{Lead, Write};
+use crate::messages::{Appended, Lead, Write};
 use crate::outbox::Output;
 use crate::settings::Settings;
 use crate::status::AcceptorStatus;
+use backup::Backups;
 pub(crate) use context::Context;
+use copy_fetcher::CopyFetcher;
 use leader_transfer::LeaderTransfer;
 use proposer::Proposer;
 pub(crate) use proposer::hand_back;
@@ -36,13 +40,19 @@ pub(crate) struct Term {
     stage: Stage,
     transfer: Option<LeaderTransfer>,
     replicator: Replicator,
+    /// None during recovery.
+    backups: Option<Backups>,
 }
 
 enum Stage {
     Recovering {
         rebuilder: Rebuilder,
+        copy_fetcher: CopyFetcher,
         stuck: Option<(Shortfall, Duration)>,
     },
+    /// Waiting for a quorum to accept the recovered chain. Until then a later leader may still need
+    /// the entries beyond it, so they stay in the log.
+    Establishing,
     /// Waiting until all that was recovered is committed and applied.
     Settling,
     Serving {
@@ -59,9 +69,14 @@ impl Term {
         leader.hear_of_commit(settings.inherited_slots);
         Self {
             leader,
-            stage: Stage::Recovering { rebuilder: Rebuilder::default(), stuck: None },
+            stage: Stage::Recovering {
+                rebuilder: Rebuilder::default(),
+                copy_fetcher: CopyFetcher::default(),
+                stuck: None,
+            },
             transfer: None,
             replicator: Replicator::new(settings.quorums),
+            backups: None,
         }
     }
 
@@ -114,6 +129,19 @@ impl Term {
         }
     }
 
+    pub fn handle_appended(&mut self, from: KeeperId, reply: Appended, now: Duration) {
+        if let Some(backups) =
+            self.backups.as_mut().filter(|_| reply.ballot == self.leader.ballot())
+        {
+            backups.handle_appended(from, reply, self.leader.chain(), now);
+        }
+    }
+
+    /// See [`Backups::matched`].
+    pub fn backed_up(&self) -> impl Iterator<Item = (KeeperId, Slot)> {
+        self.backups.iter().flat_map(Backups::matched)
+    }
+
     pub fn handle_ask(&mut self, from: KeeperId, ask: u64) {
         if let Stage::Serving { read_index_queue, .. } = &mut self.stage {
             read_index_queue.ask(from, ask, &self.leader);
@@ -140,9 +168,16 @@ impl Term {
     pub fn poll(&mut self, wall_clock: SystemTime, cx: &mut Context) {
         self.recover(cx);
         cx.log.commit(self.leader.committed());
-        if !self.is_recovering() {
+        if matches!(self.stage, Stage::Establishing) && self.leader.is_established() {
+            self.stage = Stage::Settling;
+            cx.log.truncate(self.leader.chain().end());
+            // Once this commits, nothing that an older leader left behind can come back.
+            self.propose(vec![Plaintext::default()], cx);
+        }
+        if let Some(backups) = &mut self.backups {
             self.leader.trim(cx.log.committed().start(), cx.now);
-            self.replicator.poll(&mut self.leader, cx);
+            backups.poll(&self.leader, cx);
+            self.replicator.poll(&mut self.leader, backups.released(), cx);
         }
         if matches!(self.stage, Stage::Settling) && cx.log.applied() == cx.log.end() {
             tracing::info!(ballot = %self.leader.ballot(), slot = %cx.log.end(), "leading");
@@ -178,7 +213,7 @@ impl Term {
                         .into_iter()
                         .for_each(|id| self.replicator.note_forgery(id, entry.tag.slot));
                     self.leader.extend(&entry.tag);
-                    cx.log.append(entry);
+                    cx.log.overwrite(entry);
                 }
                 self.leader.rebuild_failed(failed);
             }
@@ -201,40 +236,44 @@ impl Term {
 
     pub fn end(self, cx: &mut Context) {
         cx.log.commit(self.leader.committed());
-        cx.log.truncate(cx.log.committed().end());
         if let Stage::Serving { proposer, .. } = self.stage {
             proposer.end(&self.leader, cx);
         }
     }
 
     fn recover(&mut self, cx: &mut Context) {
-        let Stage::Recovering { rebuilder, stuck } = &mut self.stage else {
+        let Stage::Recovering { rebuilder, copy_fetcher, stuck } = &mut self.stage else {
             return;
         };
         if rebuilder.is_busy() || cx.log.backlog_bytes() >= cx.settings.tuning.window_bytes {
             return;
         }
-        if !cx.log.is_whole() {
+        if copy_fetcher.adopt(&mut self.leader, cx) {
+            *stuck = None;
+        }
+        let end = self.leader.chain().end();
+        if !cx.log.is_whole(end) {
             // The batch that set our trim point was committed, and is still to come. Until it is
             // seen, that point is one acceptor's word, and must not be passed on to the others.
-            self.leader.hear_of_commit(cx.log.end() + 1);
+            self.leader.hear_of_commit(end + 1);
         }
         let since = stuck.take().map_or(cx.now, |(_, since)| since);
         match self.leader.recover(rebuilder::SLOTS_MAX, cx.now) {
             Recovery::Rebuild(slots) => rebuilder.begin(slots, self.leader.ballot(), cx),
-            Recovery::Fetching => {}
-            Recovery::Wait(shortfall) => *stuck = Some((shortfall, since)),
+            Recovery::Fetching => copy_fetcher.ask(false, &self.leader, cx),
+            Recovery::Wait(shortfall) => {
+                *stuck = Some((shortfall, since));
+                copy_fetcher.ask(true, &self.leader, cx);
+            }
             Recovery::StartOver(trim) => cx.out.push(Output::StartOver(trim)),
             Recovery::Done => {
-                let in_flight = cx.log.end() - self.leader.committed();
-                tracing::info!(end = %cx.log.end(), in_flight, "recovered the log");
-                self.stage = Stage::Settling;
+                let in_flight = end - self.leader.committed();
+                tracing::info!(%end, in_flight, "recovered the log");
+                (self.stage, self.backups) = (Stage::Establishing, Some(Backups::new(cx)));
                 // Trimmed slots are never dealt again, even if our old disk still has them: a
                 // provider may since have been given another share number.
-                let trim = self.leader.promised_trim().min(cx.log.sealed_trim());
+                let trim = self.leader.promised_trim().min(cx.log.sealed_trim(end));
                 self.leader.trim(trim, cx.now);
-                // Once this commits, nothing that an older leader left behind can come back.
-                self.propose(vec![Plaintext::default()], cx);
             }
         }
     }

@@ -68,10 +68,11 @@ impl Replicator {
         }
     }
 
-    pub fn poll(&mut self, leader: &mut Leader, cx: &mut Context) {
+    /// No share of a slot from `released` on leaves.
+    pub fn poll(&mut self, leader: &mut Leader, released: Slot, cx: &mut Context) {
         let mut needed_from = leader.chain().end();
         for id in cx.settings.quorums.acceptor_ids() {
-            self.send_dealt(id, leader, cx.now);
+            self.send_dealt(id, leader, released, cx.now);
             let route = &mut self.routes[id.index()];
             let Some(view) = leader.acceptor(id) else {
                 route.progress = Progress::default();
@@ -79,11 +80,13 @@ impl Replicator {
             };
             route.progress.observe(view.matched, leader.committed(), cx.now);
             needed_from = needed_from.min(view.next.unwrap_or(needed_from));
-            let wanted = leader.wanted_by(id).filter(|slot| !self.dealt.contains_key(slot));
+            let wanted = leader
+                .wanted_by(id)
+                .filter(|slot| *slot < released && !self.dealt.contains_key(slot));
             let errand = route
                 .next_repair(&view, leader.chain().start(), cx)
                 .map(|slots| (Purpose::Repair, slots))
-                .or(wanted.map(|first| (Purpose::CatchUp, first..leader.chain().end())));
+                .or(wanted.map(|first| (Purpose::CatchUp, first..released)));
             // Pacing protects clients, so it is off when they are waiting for this very work.
             if let Some((purpose, slots)) = errand
                 && !route.redealing
@@ -170,11 +173,12 @@ impl Replicator {
         self.routes.iter().enumerate().map(status).collect()
     }
 
-    fn send_dealt(&self, id: AcceptorId, leader: &mut Leader, now: Duration) {
-        while let Some(first) = leader.wanted_by(id)
+    fn send_dealt(&self, id: AcceptorId, leader: &mut Leader, released: Slot, now: Duration) {
+        while let Some(first) = leader.wanted_by(id).filter(|&first| first < released)
             && self.dealt.get(&first).is_some_and(|shares| !shares.is_empty())
         {
-            let ready = self.dealt.range(first..).map_while(|(_, shares)| shares.get(id.index()));
+            let ready =
+                self.dealt.range(first..released).map_while(|(_, shares)| shares.get(id.index()));
             let count = fill(ready.clone().map(|share| share.body.len()), MESSAGE_BYTES);
             leader.send_shares(id, ready.take(count).cloned().collect(), now);
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::link::{Inflow, Link};
 use super::{Leader, Phase};
 use crate::messages::Fetched;
-use crate::{AcceptorId, DealingId, Request, Session, Share, Slot};
+use crate::{AcceptorId, Chain, DealingId, Request, Session, Share, Slot};
 
 /// Fetching from an acceptor pauses once this much of what it sent is waiting to be rebuilt.
 const FETCHED_BYTES_MAX: usize = 16 << 20;
@@ -92,6 +92,23 @@ impl Leader {
         Recovery::Rebuild(slots)
     }
 
+    /// The dealing that recovery must put in `slot`, if it puts anything there. None until a quorum
+    /// has promised, or if there is no such dealing.
+    pub fn candidate(&self, slot: Slot) -> Option<DealingId> {
+        let witnesses = self.witnesses();
+        let is_trimmed = witnesses.iter().any(|it| it.promise.hard_state.chain().start() > slot);
+        if witnesses.len() < self.quorums.prepare() || is_trimmed {
+            return None;
+        }
+        latest(slot, &witnesses)?.dealing(slot)
+    }
+
+    /// Whether a quorum has accepted the chain that this term recovered.
+    pub fn is_established(&self) -> bool {
+        let has_proposed = self.chain.previous(self.chain.end()) == Some(self.ballot.dealing());
+        self.phase == Phase::Replicating && (has_proposed || self.committed == self.chain.end())
+    }
+
     /// No threshold of these `shares`, offered for the next slot, passed the seal.
     pub fn rebuild_failed(&mut self, shares: Vec<Share>) {
         if let Phase::Recovering(notes) = &mut self.phase {
@@ -133,13 +150,7 @@ impl Leader {
     }
 
     fn judge(&self, slot: Slot, previous: Option<DealingId>, witnesses: &[&Link]) -> Verdict {
-        // If anything was committed here, it is the dealing with the highest accepted ballot.
-        let latest = witnesses
-            .iter()
-            .map(|link| &link.promise)
-            .filter(|promise| promise.hard_state.accepted(slot).is_some())
-            .max_by_key(|promise| (slot < promise.committed, promise.hard_state.accepted(slot)))
-            .map(|promise| promise.hard_state.chain());
+        let latest = latest(slot, witnesses);
         if previous.is_some() && latest.is_some_and(|chain| chain.previous(slot) != previous) {
             // It was executed on top of a slot that lost, so it cannot have been committed.
             return Verdict::Free;
@@ -230,4 +241,14 @@ impl Leader {
         }
         self.admit();
     }
+}
+
+/// If anything was committed in `slot`, it is this chain's dealing: the highest accepted ballot's.
+fn latest<'a>(slot: Slot, witnesses: &[&'a Link]) -> Option<&'a Chain> {
+    witnesses
+        .iter()
+        .map(|link| &link.promise)
+        .filter(|promise| promise.hard_state.accepted(slot).is_some())
+        .max_by_key(|promise| (slot < promise.committed, promise.hard_state.accepted(slot)))
+        .map(|promise| promise.hard_state.chain())
 }

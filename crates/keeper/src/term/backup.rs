@@ -1,0 +1,160 @@
+//! The leader's [`Backups`]: a standby has each entry before any of its shares leaves.
+//!
+//! ```text
+//!   leader ── Append ──▶ backup ── Appended ──▶ leader ── shares ──▶ acceptors
+//!                          └── once committed, the feed ──▶ the other standby
+//! ```
+//!
+//! One standby is the backup, normally the head of the feed's chain. It commits what it holds by
+//! reference, so the leader still sends each entry once. See [`crate::copies`] for its side.
+
+use std::time::Duration;
+
+use paxos::{Ballot, Chain, Inflights, KeeperId, Leader, Slot};
+
+use super::context::Context;
+use crate::log::weight;
+use crate::messages::{Append, Appended, Message, Position};
+
+pub(super) struct Backups {
+    standbys: Vec<Standby>,
+    released: Slot,
+}
+
+#[derive(Default)]
+struct Standby {
+    id: KeeperId,
+    /// The first slot not yet sent to it.
+    next: Slot,
+    /// It has our uncommitted entries below this, if only in memory.
+    held: Slot,
+    /// Its log is ours below this, and is on its disk below `synced`.
+    matched: Slot,
+    synced: Slot,
+    told_committed: Slot,
+    sent_at: Option<Duration>,
+    /// The `sent_at` of the latest message that it answered.
+    answered: Duration,
+    /// No message that it has yet to answer is older than this.
+    owes_since: Option<Duration>,
+    /// Messages sent before this may still report the gap that was then mended.
+    rewound_at: Duration,
+    /// It was slow, and the other is preferred until then.
+    avoided_until: Duration,
+}
+
+impl Backups {
+    pub fn new(cx: &Context) -> Self {
+        let others = cx.settings.keeper_ids().filter(|&id| id != cx.settings.id);
+        // A keeper whose heartbeats have ceased is not waited for a second time.
+        let standby = |id| Standby {
+            id,
+            owes_since: cx.peers.silent_since(id, cx.now),
+            ..Standby::default()
+        };
+        Self { standbys: others.map(standby).collect(), released: Slot::default() }
+    }
+
+    /// The shares of the slots below this may leave.
+    pub fn released(&self) -> Slot {
+        self.released
+    }
+
+    /// How far each standby's log is ours. It needs no feed below there.
+    pub fn matched(&self) -> impl Iterator<Item = (KeeperId, Slot)> {
+        self.standbys.iter().map(|standby| (standby.id, standby.matched))
+    }
+
+    pub fn handle_appended(
+        &mut self,
+        from: KeeperId,
+        reply: Appended,
+        chain: &Chain,
+        now: Duration,
+    ) {
+        let standby = self.standbys.iter_mut().find(|standby| standby.id == from);
+        let Some(standby) = standby.filter(|standby| reply.sent_at >= standby.answered) else {
+            return;
+        };
+        standby.answered = reply.sent_at;
+        standby.owes_since = (Some(reply.sent_at) < standby.sent_at).then_some(reply.sent_at);
+        standby.held = reply.held;
+        let Position { end, last } = reply.position;
+        let is_ours = last.is_some() && chain.previous(end) == last;
+        standby.matched = if is_ours { end } else { Slot::default() };
+        standby.synced = reply.synced.min(standby.matched);
+        if reply.has_gap && reply.sent_at >= standby.rewound_at {
+            (standby.next, standby.rewound_at) = (reply.held, now);
+        }
+    }
+
+    pub fn poll(&mut self, leader: &Leader, cx: &mut Context) {
+        let (timing, end, now) = (cx.settings.timing(), leader.chain().end(), cx.now);
+        let patience = cx.settings.tuning.election_timeout / 2;
+        let is_slow = |standby: &Standby| standby.owes_for(now) > timing.heartbeat;
+        let is_present = |standby: &Standby| standby.owes_for(now) <= patience;
+
+        for standby in self.standbys.iter_mut().filter(|standby| is_slow(standby)) {
+            standby.avoided_until = now + timing.stall;
+        }
+        let rank = |it: &&Standby| {
+            (is_slow(it), now < it.avoided_until, !cx.peers.can_relay(it.id, now), it.id)
+        };
+        // If even the best is slow, whichever answers first will do.
+        let backup =
+            self.standbys.iter().min_by_key(rank).filter(|it| !is_slow(it)).map(|it| it.id);
+        for standby in &mut self.standbys {
+            if !is_present(standby) {
+                standby.matched = Slot::default();
+            } else if backup.is_none_or(|id| id == standby.id) {
+                standby.send_entries(leader.ballot(), end, cx);
+            }
+            standby.send_commit(leader.ballot(), cx);
+        }
+
+        // With no standby present, the leader goes on alone.
+        let present = self.standbys.iter().filter(|standby| is_present(standby));
+        let held = present.map(|standby| standby.held).max().unwrap_or(end);
+        cx.log.sync_soon(end);
+        self.released = self.released.max(leader.committed()).max(held.min(end));
+    }
+}
+
+impl Standby {
+    fn owes_for(&self, now: Duration) -> Duration {
+        self.owes_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    fn send_entries(&mut self, ballot: Ballot, end: Slot, cx: &mut Context) {
+        let committed = cx.log.committed().end();
+        let unsent = cx.log.uncommitted().take((end - committed) as usize);
+        let unsent = unsent.skip((self.next - committed) as usize).cloned().collect();
+        for entries in Inflights::parcels(unsent, weight) {
+            let append = Append { entries, ..self.empty_append(ballot, cx) };
+            self.next = append.first + append.entries.len() as u64;
+            self.send(append, cx);
+        }
+    }
+
+    /// At once if it holds entries that have committed, and otherwise at each heartbeat: that shows
+    /// whether it is there, and whether it has lost anything.
+    fn send_commit(&mut self, ballot: Ballot, cx: &mut Context) {
+        if self.told_committed < cx.log.committed().end().min(self.next)
+            || self.sent_at.is_none_or(|at| cx.now - at >= cx.settings.timing().heartbeat)
+        {
+            self.send(self.empty_append(ballot, cx), cx);
+        }
+    }
+
+    fn empty_append(&self, ballot: Ballot, cx: &Context) -> Append {
+        let committed = Position::end_of(cx.log.committed());
+        let first = self.next.max(committed.end);
+        Append { ballot, sent_at: cx.now, committed, first, entries: Vec::new() }
+    }
+
+    fn send(&mut self, append: Append, cx: &mut Context) {
+        (self.told_committed, self.sent_at) = (append.committed.end, Some(cx.now));
+        self.owes_since.get_or_insert(cx.now);
+        cx.out.send(self.id, Message::Append(append));
+    }
+}

@@ -52,6 +52,7 @@ fn outrun_a_standby(window_bytes: usize) -> (Story, usize, Node) {
         scenario.keepers = 2;
         scenario.workload.pause_max = 4 * MS;
     });
+    story.world.cx.network.drops_appends = true;
     story.require_service("the first start");
     // For long enough that its last feed, and any retained log, are over.
     let standby = 1 - usize::from(story.leader().0);
@@ -120,6 +121,7 @@ fn require_one_feed(meanwhile: impl FnOnce(&mut Story, Node, Node)) {
         scenario.keepers = 2;
         scenario.workload.pause_max = 20 * MS;
     });
+    story.world.cx.network.drops_appends = true;
     story.require_service("the first start");
     let leader = usize::from(story.leader().0);
     let [from, to] = [leader, 1 - leader].map(|index| Node::Keeper(story.world.keepers[index].id));
@@ -153,6 +155,7 @@ fn a_standby_that_loses_sight_of_the_leader_is_not_sent_its_feed_again() {
 #[test]
 fn a_feed_whose_end_was_lost_is_made_good_without_another_write() {
     let mut story = calm(Tuning::default(), |scenario| scenario.keepers = 2);
+    story.world.cx.network.drops_appends = true;
     story.require_service("the first start");
     story.wait(1000 * MS);
     let leader = usize::from(story.leader().0);
@@ -396,12 +399,12 @@ pub(super) fn calm(tuning: Tuning, adjust: impl FnOnce(&mut Scenario)) -> Story 
     Story { world: World::new(scenario, Dice::new(0)), events: 0 }
 }
 
-fn acceptor(number: u8) -> Node {
+pub(super) fn acceptor(number: u8) -> Node {
     Node::Acceptor(AcceptorId(number))
 }
 
 impl Story {
-    fn leave_a_slot_on_two_acceptors(&mut self) {
+    pub(super) fn leave_a_slot_on_two_acceptors(&mut self) {
         let (leader, cx) = (self.leader(), &mut self.world.cx);
         let cut = Cut { until: cx.now + 100 * MS, holds: false };
         (3..=7).for_each(|id| cx.cut(Node::Keeper(leader), acceptor(id), cut));

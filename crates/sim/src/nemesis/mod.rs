@@ -291,7 +291,7 @@ impl World {
         self.cx.schedule(at, Event::Start(node));
     }
 
-    fn cut_power(&mut self, node: Node, until: Duration) {
+    pub fn cut_power(&mut self, node: Node, until: Duration) {
         self.restart(node, until);
         let (machine, cx) = self.machine(node);
         machine.lose_power(cx);

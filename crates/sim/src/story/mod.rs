@@ -1,6 +1,8 @@
 //! The course of every run: a storm, and then four demands that only a live cluster can meet.
 
 #[cfg(test)]
+mod backups;
+#[cfg(test)]
 mod leader_transfers;
 #[cfg(test)]
 mod liars;
@@ -161,6 +163,12 @@ impl Story {
         let fresh = world.condemned.pop().expect("there are keepers");
         world.start(fresh);
         self.require_service("losing every keeper");
+    }
+
+    #[cfg(test)]
+    fn crash_for_good(&mut self, nodes: &[Node]) {
+        nodes.iter().for_each(|&node| self.world.kill(node));
+        self.world.condemned.extend(nodes);
     }
 
     /// A write and a read, both begun from now on, must succeed at every keeper that may run.

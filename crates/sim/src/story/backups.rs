@@ -1,0 +1,177 @@
+//! A slot that one or two acceptors hold can be neither rebuilt nor ruled out while others are
+//! down. These scripts leave such a slot behind, and require a keeper's copy to settle it.
+
+use std::time::Duration;
+
+use config::Tuning;
+use paxos::KeeperId;
+
+use super::Story;
+use super::scripts::{MS, acceptor, calm};
+use crate::context::Node;
+use crate::network::Cut;
+
+#[test]
+fn the_leader_and_an_acceptor_restart_while_two_acceptors_are_dead() {
+    let mut story = serving();
+    story.crash_for_good(&[acceptor(6), acceptor(7)]);
+    story.leave_a_slot_on_two_acceptors();
+    for node in [Node::Keeper(story.leader()), acceptor(5)] {
+        story.world.kill(node);
+        story.world.start(node);
+    }
+    story.require_service("the restarts");
+}
+
+#[test]
+fn the_leader_and_an_acceptor_crash_while_two_acceptors_catch_up() {
+    let mut story = serving();
+    story.crash_the_leader_over_an_undecided_slot();
+    story.require_service("the crashes");
+}
+
+#[test]
+fn no_share_leaves_before_a_standby_has_its_entry() {
+    let mut story = serving();
+    story.cut_the_leader_from(&story.standbys(), 100 * MS);
+    story.crash_the_leader_over_an_undecided_slot();
+    story.require_service("the leader's last messages to the standbys were lost");
+}
+
+#[test]
+fn the_keeper_that_is_elected_fetches_the_copy_from_the_one_that_has_it() {
+    let mut story = serving();
+    let [backup, other] = story.standbys();
+    story.crash_the_leader_over_an_undecided_slot();
+    // The backup cannot lead.
+    let cut = Cut { until: Duration::MAX, holds: true };
+    (1..=7).for_each(|id| story.world.cx.cut(backup, acceptor(id), cut));
+    story.require_service("the crashes");
+    assert_eq!(Node::Keeper(story.leader()), other);
+}
+
+#[test]
+fn a_leader_that_is_deposed_keeps_the_only_copy() {
+    let mut story = serving();
+    story.crash_for_good(&story.standbys());
+    story.wait(1000 * MS);
+    story.leave_a_slot_on_two_acceptors();
+    (1..=7).for_each(|id| story.world.kill(acceptor(id)));
+    story.require("the leader to step down", |world| world.leader().is_none());
+    (1..=5).for_each(|id| story.world.start(acceptor(id)));
+    story.require_service("a cold start of five acceptors");
+}
+
+#[test]
+fn a_standby_that_is_catching_up_keeps_its_copy_while_it_starts_over() {
+    let small = Tuning { segment_bytes: 600, log_bytes_floor: 0, ..Tuning::default() };
+    let mut story = calm(Tuning { history_bytes: 0, ..small }, |scenario| {
+        scenario.keepers = 2;
+        scenario.workload.pause_max = 4 * MS;
+    });
+    story.require_service("the first start");
+    let standby = Node::Keeper(KeeperId(1 - story.leader().0));
+    story.world.kill(standby);
+    story.wait(1000 * MS);
+    story.world.cx.scenario.workload.pause_max = Duration::from_hours(1);
+    story.world.cx.network.feed_lag = Duration::from_hours(1);
+    story.world.start(standby);
+    story.wait(1000 * MS);
+    story.crash_the_leader_over_an_undecided_slot();
+    story.require_service("the crashes");
+}
+
+#[test]
+fn a_backup_that_has_restarted_is_sent_its_copies_again() {
+    let mut story = serving();
+    let [backup, other] = story.standbys();
+    story.crash_for_good(&[other]);
+    story.cut_the_leader_from(&[3, 4, 5, 6, 7].map(acceptor), 400 * MS);
+    story.world.call(usize::from(story.leader().0), true);
+    story.wait(10 * MS);
+    story.world.cut_power(backup, story.world.cx.now + 10 * MS);
+    story.wait(150 * MS);
+    story.crash_the_leader_over_an_undecided_slot();
+    story.require_service("the crashes");
+}
+
+#[test]
+fn each_standby_is_sent_each_entry_once() {
+    let mut story = calm(Tuning::default(), |scenario| scenario.workload.pause_max = 4 * MS);
+    story.require_service("the first start");
+    story.wait(5000 * MS);
+    let leader = usize::from(story.leader().0);
+    let counts = |story: &Story| {
+        let (cx, host) = (&story.world.cx, &story.world.keepers[leader]);
+        let slots = host.status(cx).unwrap().committed.0 as usize;
+        [slots, cx.network.entries_appended, cx.network.entries_fed]
+    };
+    let before = counts(&story);
+    story.wait(1000 * MS);
+    let after = counts(&story);
+    let [slots, appended, fed] = [0, 1, 2].map(|index| after[index] - before[index]);
+    assert!(slots > 100 && appended.abs_diff(slots) < 10 && fed.abs_diff(slots) < 10);
+}
+
+#[test]
+fn a_backup_that_fails_delays_writes_only_briefly() {
+    type Fault = fn(&mut Story, [Node; 2]);
+    let stall_disks: Fault = |story, standbys| {
+        for node in standbys {
+            story.world.machine(node).0.disk_stalled_until = Duration::MAX;
+        }
+    };
+    let crash_one: Fault = |story, [backup, _]| story.crash_for_good(&[backup]);
+    let crash_both: Fault = |story, standbys| story.crash_for_good(&standbys);
+    for (fault, longest) in [(stall_disks, 30 * MS), (crash_one, 100 * MS), (crash_both, 450 * MS)]
+    {
+        let mut story = serving();
+        let (leader, standbys) = (usize::from(story.leader().0), story.standbys());
+        story.world.keepers[leader].longest_wait = Duration::ZERO;
+        fault(&mut story, standbys);
+        for _ in 0..100 {
+            story.world.call(leader, true);
+            story.wait(10 * MS);
+        }
+        story.wait(30 * MS);
+        let host = &story.world.keepers[leader];
+        assert!(
+            host.clients_waiting() == 0 && host.longest_wait < longest,
+            "{:?}",
+            host.longest_wait
+        );
+    }
+}
+
+fn serving() -> Story {
+    let mut story = calm(Tuning::default(), |_| {});
+    story.world.keepers.iter_mut().for_each(|host| host.machine.clock.rate = 1000);
+    story.require_service("the first start");
+    // Until no standby is avoided for having started late.
+    story.wait(5000 * MS);
+    story
+}
+
+impl Story {
+    /// The backup first.
+    fn standbys(&self) -> [Node; 2] {
+        let mut others = (0..3).map(KeeperId).filter(|&id| id != self.leader());
+        [(); 2].map(|()| Node::Keeper(others.next().unwrap()))
+    }
+
+    fn cut_the_leader_from(&mut self, nodes: &[Node], time: Duration) {
+        let leader = Node::Keeper(self.leader());
+        let cut = Cut { until: self.world.cx.now + time, holds: false };
+        nodes.iter().for_each(|&node| self.world.cx.cut(leader, node, cut));
+    }
+
+    /// Two acceptors hold the slot, one is silent, and two have restarted and may have forgotten.
+    fn crash_the_leader_over_an_undecided_slot(&mut self) {
+        self.leave_a_slot_on_two_acceptors();
+        self.crash_for_good(&[Node::Keeper(self.leader()), acceptor(5)]);
+        for node in [acceptor(6), acceptor(7)] {
+            self.world.kill(node);
+            self.world.start(node);
+        }
+    }
+}

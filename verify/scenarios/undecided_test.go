@@ -25,6 +25,20 @@ func restart(t *trial.Trial, nodes cluster.Nodes) {
 	t.Revive(nodes)
 }
 
+func TestAllTenKilledAndTwoAcceptorsStayDown(t *testing.T) {
+	inBothModes(t, nil, func(t *trial.Trial) {
+		for _, stranded := range []bool{true, false} {
+			if stranded {
+				strand(t, t.Leader())
+			}
+			t.Inflict(trial.Kill, t.Nodes)
+			restart(t, t.Nodes.Except(t.Pick(2, t.Acceptors()[2:])...))
+			t.ExpectService(t.Keepers())
+			t.Restore()
+		}
+	})
+}
+
 func TestLeaderAndAnAcceptorRestartWhileTwoAreDead(t *testing.T) {
 	inBothModes(t, nil, func(t *trial.Trial) {
 		t.Inflict(trial.Kill, t.Acceptors()[5:])

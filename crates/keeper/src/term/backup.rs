@@ -1,4 +1,5 @@
-//! The leader's [`Backups`]: a standby has each entry before any of its shares leaves.
+//! The leader's [`Backups`]: before any share of an entry leaves, a standby has that entry, and
+//! so has some keeper's disk.
 //!
 //! ```text
 //!   leader ── Append ──▶ backup ── Appended ──▶ leader ── shares ──▶ acceptors
@@ -115,8 +116,10 @@ impl Backups {
         // With no standby present, the leader goes on alone.
         let present = self.standbys.iter().filter(|standby| is_present(standby));
         let held = present.map(|standby| standby.held).max().unwrap_or(end);
+        // Our own disk is usually first, since a standby lets its writes gather.
         cx.log.sync_soon(end);
-        self.released = self.released.max(leader.committed()).max(held.min(end));
+        let synced = self.standbys.iter().map(|it| it.synced).fold(cx.log.synced(), Slot::max);
+        self.released = self.released.max(leader.committed()).max(held.min(synced).min(end));
     }
 }
 

@@ -270,7 +270,10 @@ impl KeeperHost {
                 Output::ToKeeper(to, message) => cx.send(Packet::Message(self.id, to, message)),
                 Output::Run(job) => {
                     process.jobs += 1;
-                    let at = self.machine.after_work(cx);
+                    let mut at = self.machine.after_work(cx);
+                    if job.lane == keeper::Lane::Flusher {
+                        at = at.max(self.machine.syncs_stalled_until);
+                    }
                     cx.schedule(
                         at,
                         Event::Keeper(self.id, self.machine.life, KeeperTask::Run(job)),

@@ -22,6 +22,8 @@ pub struct Machine {
     pub doom: Option<Doom>,
     pub paused_until: Duration,
     pub disk_stalled_until: Duration,
+    /// Unlike a stalled disk, this holds up only a keeper's flusher.
+    pub syncs_stalled_until: Duration,
     pub clock: Clock,
     /// Counts the processes that have run here, and the times that they started over.
     pub life: u64,
@@ -52,6 +54,7 @@ impl Machine {
             doom: None,
             paused_until: Duration::ZERO,
             disk_stalled_until: Duration::ZERO,
+            syncs_stalled_until: Duration::ZERO,
             clock: Clock { started: Duration::ZERO, rate, jumped: Duration::ZERO, wall },
             life: 0,
         }

@@ -12,6 +12,24 @@ use crate::context::Node;
 use crate::network::Cut;
 
 #[test]
+fn service_resumes_after_a_power_cut_with_two_acceptors_staying_down() {
+    let mut story = serving();
+    story.leave_a_slot_on_two_acceptors();
+    story.cut_all_power(vec![acceptor(6), acceptor(7)]);
+    story.require_service("a power cut");
+}
+
+#[test]
+fn no_share_leaves_before_a_keeper_has_synced_its_entry() {
+    let mut story = serving();
+    let until = story.world.cx.now + 100 * MS;
+    story.world.keepers.iter_mut().for_each(|host| host.machine.syncs_stalled_until = until);
+    story.leave_a_slot_on_two_acceptors();
+    story.cut_all_power(vec![acceptor(6), acceptor(7)]);
+    story.require_service("a power cut while the keepers' disks were slow");
+}
+
+#[test]
 fn the_leader_and_an_acceptor_restart_while_two_acceptors_are_dead() {
     let mut story = serving();
     story.crash_for_good(&[acceptor(6), acceptor(7)]);

@@ -171,6 +171,17 @@ impl Story {
         self.world.condemned.extend(nodes);
     }
 
+    /// Every machine loses what it had not synced, and all but `staying_down` start again.
+    #[cfg(test)]
+    fn cut_all_power(&mut self, staying_down: Vec<Node>) {
+        let world = &mut self.world;
+        world.condemned = staying_down;
+        for node in world.nodes() {
+            let back_at = world.cx.now + world.cx.dice.skewed(world.cx.scenario.timeout());
+            world.cut_power(node, back_at);
+        }
+    }
+
     /// A write and a read, both begun from now on, must succeed at every keeper that may run.
     fn require_service(&mut self, after: &str) {
         let since = self.world.cx.now;

@@ -114,7 +114,11 @@ func TestOneCallWatchesSeveralShards(t *testing.T) {
 		quiet = append(quiet, client.Watch(bounded(t), "quiet", clientv3.WithProgressNotify()))
 		folder := func(i int) string { return fmt.Sprintf("%s/%d/", keeper, i) }
 		var watches []clientv3.WatchChan
-		for i := range 20 {
+		// Each cluster has a hash of its own, so twenty folders may happen to miss a shard.
+		for i, probed := 0, map[uint64]bool{}; i < 20 || len(probed) < 4 && i < 200; i++ {
+			probe, err := client.Get(bounded(t), folder(i)+"name")
+			must(t, err)
+			probed[probe.Header.ClusterId] = true
 			watches = append(watches, client.Watch(bounded(t), folder(i), clientv3.WithPrefix()))
 		}
 		shards := map[uint64]bool{}

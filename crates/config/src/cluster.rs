@@ -10,16 +10,15 @@ use paxos::{ClusterId, Quorums, ShardId, Sharing, Slot};
 
 use crate::layout::{FORMAT, Layout, Preamble, Wan};
 use crate::lines::{Finding, locate};
-use crate::{
-    Client, KeyId, Node, Partitioning, PublicKey, Role, Shard, SiteKeyCheck, Tuning, Zone,
-};
+use crate::{Client, KeyCheck, KeyId, Node, Partitioning, PublicKey, Role, Shard, Tuning, Zone};
 use crate::{clients, rules};
 
 #[derive(Clone, Debug)]
 pub struct Cluster {
     pub id: ClusterId,
     pub sharing: Sharing,
-    pub site_key_check: Option<SiteKeyCheck>,
+    pub site_key_check: Option<KeyCheck>,
+    pub shard_key_check: Option<KeyCheck>,
     /// Raised by each change that is to spread from node to node.
     pub edition: u64,
     /// Drawn anew for each edition, to tell apart two that were given the same number. See
@@ -92,6 +91,7 @@ impl Cluster {
             id: layout.id,
             sharing: layout.sharing,
             site_key_check: layout.site_key_check,
+            shard_key_check: layout.shard_key_check,
             public_key: layout.public_key,
             edition: layout.edition,
             edition_id: layout.edition_id,
@@ -131,9 +131,13 @@ impl Cluster {
         let key = self.site_key_check.map_or("no-site-key".into(), |it| format!("site-key-{it}"));
         let Partitioning { shards, depth } = self.partitioning;
         let depth = depth.map(|depth| format!("-depth-{depth}")).unwrap_or_default();
+        let hash = self.shard_key_check.map(|it| format!("-key-{it}")).unwrap_or_default();
         let quorums = format!("{threshold}-of-{acceptors}.quorums-{prepare}-{accept}");
         let signer = self.public_key.map(|it| format!(".public-key-{:.32}", it.to_string()));
-        format!("{sharing}.{quorums}.shards-{shards}{depth}.{key}{}", signer.unwrap_or_default())
+        format!(
+            "{sharing}.{quorums}.shards-{shards}{depth}{hash}.{key}{}",
+            signer.unwrap_or_default()
+        )
     }
 
     pub fn zones(&self) -> &[Zone] {

@@ -31,8 +31,10 @@ pub struct Layout {
     #[serde(deserialize_with = "units::cluster_id")]
     pub id: ClusterId,
     pub sharing: Sharing,
-    #[serde(default, deserialize_with = "units::site_key_check")]
-    pub site_key_check: Option<SiteKeyCheck>,
+    #[serde(default, deserialize_with = "units::key_check")]
+    pub site_key_check: Option<KeyCheck>,
+    #[serde(default, deserialize_with = "units::key_check")]
+    pub shard_key_check: Option<KeyCheck>,
     #[serde(default, deserialize_with = "units::public_key")]
     pub public_key: Option<PublicKey>,
     #[serde(default)]
@@ -68,9 +70,9 @@ pub struct QuorumSizes {
     pub accept: u8,
 }
 
-/// Says that shares are dealt under a site key, and which. It is no secret.
+/// Says which site key, or which shard key, is the cluster's. It is no secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SiteKeyCheck(pub u64);
+pub struct KeyCheck(pub u64);
 
 /// Verifies what keepers have signed with `pki/signing.key`. It is no secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -188,7 +190,7 @@ impl Wan {
     }
 }
 
-impl fmt::Display for SiteKeyCheck {
+impl fmt::Display for KeyCheck {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:016x}", self.0)
     }

@@ -24,7 +24,7 @@ pub use clients::{ADMINISTRATOR, Client, KeyId};
 pub use cluster::{Cluster, Error, shard_folder};
 pub use description::{EXAMPLE_DESCRIPTION, lay_out};
 pub use dev::DevCluster;
-pub use layout::{Node, PublicKey, Role, SiteKeyCheck, Zone};
+pub use layout::{KeyCheck, Node, PublicKey, Role, Zone};
 pub use partition::Partitioning;
 pub use placement::{rebalance, with_shards};
 pub use plan::{Load, Plan};

@@ -31,6 +31,7 @@ impl Cluster {
             ("the id", self.id == new.id),
             ("the sharing", self.sharing == new.sharing),
             ("the site key", self.site_key_check == new.site_key_check),
+            ("the shard key", self.shard_key_check == new.shard_key_check),
             ("the public key", self.public_key == new.public_key),
             ("[quorums]", self.quorums() == new.quorums()),
             ("the number of shards, and `partition_depth`,", self.partitioning == new.partitioning),

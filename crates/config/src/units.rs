@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 use paxos::{ClusterId, Slot};
 use serde::de::{Deserialize, Deserializer, Error};
 
-use crate::{PublicKey, SiteKeyCheck};
+use crate::{KeyCheck, PublicKey};
 
 /// A span of time such as "700ms", which may be zero.
 pub fn delay<'de, D: Deserializer<'de>>(input: D) -> Result<Duration, D::Error> {
@@ -54,11 +54,8 @@ pub fn cluster_id<'de, D: Deserializer<'de>>(input: D) -> Result<ClusterId, D::E
     hexadecimal(input, "the cluster's id").map(ClusterId)
 }
 
-pub fn site_key_check<'de, D: Deserializer<'de>>(
-    input: D,
-) -> Result<Option<SiteKeyCheck>, D::Error> {
-    hexadecimal(input, "the site key's check, and never the key itself,")
-        .map(|it| Some(SiteKeyCheck(it)))
+pub fn key_check<'de, D: Deserializer<'de>>(input: D) -> Result<Option<KeyCheck>, D::Error> {
+    hexadecimal(input, "the key's check, and never the key itself,").map(|it| Some(KeyCheck(it)))
 }
 
 pub fn public_key<'de, D: Deserializer<'de>>(input: D) -> Result<Option<PublicKey>, D::Error> {

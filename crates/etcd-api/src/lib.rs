@@ -29,6 +29,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use config::Cluster;
+use keeper_server::shard_key::ShardMap;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
@@ -49,6 +50,7 @@ struct Api {
     /// As it was at the start, for what never changes.
     cluster: Arc<Cluster>,
     member_id: u64,
+    shard_map: ShardMap,
     host: keeper_server::Host,
     branches: Branches,
     gate: Gate,
@@ -63,6 +65,7 @@ struct Api {
 /// that are under way, and returns.
 pub async fn serve(
     host: keeper_server::Host,
+    shard_map: ShardMap,
     stop: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
     let gate = Gate::new(host.identity().clone());
@@ -76,6 +79,7 @@ pub async fn serve(
         quota: KeeperQuota::new(&cluster),
         tails: watch::Tails::new(cluster.shards().len()),
         cluster,
+        shard_map,
         host,
         branches: Branches::default(),
         gate,

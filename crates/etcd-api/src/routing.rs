@@ -28,7 +28,7 @@ impl Api {
             return Err(Rejection::CompactsShards);
         }
         let spans = request.spans().into_iter();
-        let mut shards = spans.map(|it| self.cluster.partitioning.shard_of_range(it.key, it.end));
+        let mut shards = spans.map(|it| self.shard_map.shard_of_range(it.key, it.end));
         let first = shards.next().unwrap_or(Some(ShardId(0)));
         first.filter(|_| shards.all(|shard| shard == first)).ok_or(Rejection::SpansShards)
     }
@@ -45,7 +45,7 @@ impl Api {
             let known = branches.iter().rposition(|branch| self.branches.contains(branch));
             for branch in &branches[known.map_or(0, |at| at + 1)..] {
                 let marked =
-                    self.host.write(partitioning.shard_of(branch), records::mark_branch(branch));
+                    self.host.write(self.shard_map.shard_of(branch), records::mark_branch(branch));
                 marked.await.map_err(errors::refused)?;
                 self.branches.insert(branch);
             }

@@ -10,6 +10,7 @@ mod host;
 mod key_file;
 mod mailbox;
 mod shard;
+pub mod shard_key;
 pub mod signing_key;
 pub mod site_key;
 mod workers;

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
-use config::{Cluster, SiteKeyCheck};
+use config::{Cluster, KeyCheck};
 use dealing::{Dealer, SiteKey};
 
 use crate::key_file;
@@ -13,10 +13,10 @@ pub fn path(cluster: &Cluster) -> PathBuf {
 }
 
 /// Makes the key of a new cluster. Returns what its `cluster.toml` must give as `site_key_check`.
-pub fn create(path: &Path) -> Result<SiteKeyCheck> {
+pub fn create(path: &Path) -> Result<KeyCheck> {
     let key = SiteKey::random(&mut rand::rng());
     key_file::create(path, key.expose())?;
-    Ok(SiteKeyCheck(key.check()))
+    Ok(KeyCheck(key.check()))
 }
 
 /// Fails unless the file at `path` is the key that `cluster` names. Under any other, a keeper
@@ -30,7 +30,7 @@ pub fn dealer(cluster: &Cluster, path: &Path) -> Result<Dealer> {
         (Some(key), Some(check)) => bail!(
             "{file} is not this cluster's site key: its check is {}, and {config} asks for \
              {check}. Copy the right one from another keeper, or from escrow",
-            SiteKeyCheck(key.check())
+            KeyCheck(key.check())
         ),
         (None, Some(_)) => bail!(
             "this cluster has a site key, but {file} is missing. Copy it from another keeper, or \

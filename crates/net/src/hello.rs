@@ -14,8 +14,8 @@ use crate::{Error, Result};
 /// Raised whenever the encoding of any message between nodes changes.
 const VERSION: u32 = 2;
 const BYTES_MAX: usize = 1 << 20;
-/// More than any true one has. A false one ends up in the log.
-const CHARTER_CHARS_MAX: usize = 120;
+/// A true one is a file's name, and so has no more. A false one ends up in the log.
+const CHARTER_CHARS_MAX: usize = 255;
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]

@@ -12,6 +12,7 @@ mod range;
 mod rejection;
 mod request;
 mod rows;
+mod shard_key;
 mod sweep;
 mod txn;
 mod validate;
@@ -19,6 +20,7 @@ pub mod watch;
 mod write;
 
 use bytes::Bytes;
+use dealing::ShardKey;
 use prost::Message;
 use store::{Draft, StateMachine, View};
 
@@ -27,6 +29,7 @@ pub use range::{Budget, merge_range, names_a_revision};
 pub use rejection::{Failure, Rejection, decode_reply};
 pub use request::{Request, Span};
 pub use rows::KEY_BYTES_MAX;
+pub use shard_key::shard_key;
 pub use sweep::Retention;
 
 use range::Reading;
@@ -39,16 +42,22 @@ pub struct Records {
     retention: Retention,
     pace: Pace,
     has_branches: bool,
+    shard_key: Option<ShardKey>,
 }
 
 impl Records {
     pub fn new(retention: Retention) -> Self {
-        Self { retention, pace: Pace::default(), has_branches: true }
+        Self { retention, pace: Pace::default(), has_branches: true, shard_key: None }
     }
 
     /// In a cluster that never [marks a branch](mark_branch), commands need not look for one.
     pub fn with_branches(self, has_branches: bool) -> Self {
         Self { has_branches, ..self }
+    }
+
+    /// Stores the key with the first record, where [`shard_key()`] finds it.
+    pub fn with_shard_key(self, shard_key: Option<ShardKey>) -> Self {
+        Self { shard_key, ..self }
     }
 
     fn try_execute(&self, command: Bytes, draft: &mut Draft) -> Result<Bytes, Failure> {
@@ -68,7 +77,11 @@ impl Records {
             Request::Txn(txn) => rejection::accept(&writing.txn(txn)?),
             Request::Compact(compact) => rejection::accept(&writing.compact(compact)?),
         };
+        let is_first = writing.makes_first_revision();
         self.pace.count(writing.finish());
+        if let Some(key) = self.shard_key.as_ref().filter(|_| is_first) {
+            shard_key::save(key, draft);
+        }
         Ok(reply)
     }
 }

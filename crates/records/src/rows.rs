@@ -5,6 +5,7 @@
 //! | `b` + partition |          |           |
 //! | `c`         | [`Counters`] |           |
 //! | `k` + key   | [`Latest`]   |           |
+//! | `s`         | the shard key |          |
 //! | `v` + stamp | [`Version`]  | the value |
 //!
 //! Writing or reading a present record takes point lookups only, and a range walks small heads,

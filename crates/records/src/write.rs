@@ -32,6 +32,11 @@ impl<'a> Writing<'a> {
         Ok(Self { draft, before: counters, counters, stamp, budget: BUDGET })
     }
 
+    /// Whether it has made the first change that this store ever had. An empty one is at 1.
+    pub fn makes_first_revision(&self) -> bool {
+        self.before.revision == 1 && self.counters.revision > 1
+    }
+
     /// Returns how many versions were written.
     pub fn finish(self) -> usize {
         if self.counters != self.before {

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use config::{Cluster, Role};
+use keeper_server::{shard_key, signing_key, site_key};
 use net::pki;
 
 pub fn path(cluster: &Cluster, holder: &str) -> PathBuf {
@@ -16,8 +17,12 @@ pub fn path(cluster: &Cluster, holder: &str) -> PathBuf {
 
 /// The secrets that every keeper needs, and no acceptor or client may have.
 pub fn keepers_keys(cluster: &Cluster) -> Vec<PathBuf> {
-    let site_key = cluster.site_key_check.map(|_| keeper_server::site_key::path(cluster));
-    Vec::from_iter(site_key.into_iter().chain([keeper_server::signing_key::path(cluster)]))
+    let keys = [
+        Some(signing_key::path(cluster)),
+        cluster.shard_key_check.map(|_| shard_key::path(cluster)),
+        cluster.site_key_check.map(|_| site_key::path(cluster)),
+    ];
+    keys.into_iter().flatten().collect()
 }
 
 /// Writes a bundle for everyone who has a certificate.

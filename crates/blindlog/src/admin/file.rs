@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use config::{Cluster, KeyId, Shard};
-use keeper_server::{signing_key, site_key};
+use dealing::ShardKey;
+use keeper_server::{shard_key, signing_key, site_key};
 use paxos::Slot;
 use toml_edit::{Array, DocumentMut, InlineTable, Table, Value};
 
@@ -65,10 +66,17 @@ impl ClusterFile {
         Ok(())
     }
 
-    /// The same for the signing key, which every cluster has.
-    pub fn create_signing_key(&mut self) -> Result<()> {
-        let public = signing_key::create(&signing_key::path(&self.parse()?))?;
+    /// The same for the signing key and, with several shards, the shard key. That is `inherited`
+    /// if there are records already.
+    pub fn create_keys(&mut self, inherited: Option<ShardKey>) -> Result<()> {
+        let cluster = self.parse()?;
+        let public = signing_key::create(&signing_key::path(&cluster))?;
         self.name_key("public_key", public, "signing.key");
+        if cluster.shards().len() > 1 {
+            let key = inherited.unwrap_or_else(|| ShardKey::random(&mut rand::rng()));
+            let check = shard_key::create(&shard_key::path(&cluster), &key)?;
+            self.name_key("shard_key_check", check, "shard.key");
+        }
         Ok(())
     }
 

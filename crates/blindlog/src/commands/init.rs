@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use net::pki;
 use paxos::ClusterId;
 
+use crate::admin::bundle;
 use crate::admin::file::ClusterFile;
 use crate::admin::issuer::Issuer;
 use crate::commands::cert::{AuthoritySource, Lifetime};
@@ -54,7 +55,7 @@ pub fn run(args: Args) -> Result<()> {
 
     // First what may be refused, so that the folder is still empty for a second try.
     args.authority.take_over(&file.parse()?)?;
-    file.create_signing_key()?;
+    file.create_keys(None)?;
     if args.site_key {
         file.create_site_key()?;
     }
@@ -75,13 +76,12 @@ pub fn run(args: Args) -> Result<()> {
         "\n3. Watch it come up:  blindlog status --config {dir}/cluster.toml\n\n\
          Whoever has {dir}/ can read every record. Back it up, and keep it off the providers' machines."
     ));
-    say(format!(
-        "Put a copy of {dir}/pki/signing.key in escrow: new keepers need it if both sites are lost."
-    ));
+    say("Put a copy of these in escrow now. New keepers need them if both sites are lost:");
+    for key in bundle::keepers_keys(&cluster) {
+        say(format!("     {}", key.display()));
+    }
     if args.site_key {
-        say(format!(
-            "Put a copy of {dir}/pki/site.key in escrow now: no record can be recovered without it."
-        ));
+        say("No record can be recovered without the site key.");
     }
     Ok(())
 }

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use config::{Cluster, Node, Role};
+use keeper_server::shard_key::ShardMap;
 use records::{Records, Retention};
 
 use crate::commands::find_node;
@@ -56,8 +57,9 @@ async fn play_role(cluster: Cluster, node: &Node) -> Result<()> {
             () = stop_request => Ok(()),
         },
         Role::Keeper => {
+            let shard_map = ShardMap::load(&cluster)?;
             let keeper = tokio::select! {
-                keeper = start_keeper(cluster, node) => keeper?,
+                keeper = start_keeper(cluster, node, &shard_map) => keeper?,
                 () = &mut stop_request => return Ok(()),
             };
             let retired = async {
@@ -66,7 +68,7 @@ async fn play_role(cluster: Cluster, node: &Node) -> Result<()> {
                 keeper.retire().await;
             };
             tokio::select! {
-                outcome = etcd_api::serve(keeper.clone(), retired) => outcome,
+                outcome = etcd_api::serve(keeper.clone(), shard_map, retired) => outcome,
                 fault = keeper.stopped() => Err(fault),
             }
         }
@@ -81,10 +83,17 @@ async fn run_acceptor(cluster: Cluster, node: &Node) -> Result<()> {
 
 /// Clients come back as soon as the port opens, and until it has caught up they are better off
 /// with the other keepers.
-async fn start_keeper(cluster: Cluster, node: &Node) -> Result<keeper_server::Host> {
+async fn start_keeper(
+    cluster: Cluster,
+    node: &Node,
+    shard_map: &ShardMap,
+) -> Result<keeper_server::Host> {
     let retention = Retention::from(&cluster.tuning_of(node));
     let has_branches = cluster.partitioning.has_branches();
-    let records = move || Records::new(retention).with_branches(has_branches);
+    let shard_key = shard_map.key().cloned();
+    let records = move || {
+        Records::new(retention).with_branches(has_branches).with_shard_key(shard_key.clone())
+    };
     let host = keeper_server::start(cluster, &node.name, records).await?;
     let is_behind =
         |shard: &keeper_server::Handle| shard.status().state == keeper::State::CatchingUp;

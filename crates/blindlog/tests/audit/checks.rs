@@ -12,6 +12,7 @@ use bytes::Bytes;
 use config::Cluster;
 use dealing::{Dealer, Entry, SiteKey};
 use itertools::Itertools;
+use keeper_server::shard_key::{self, ShardMap};
 use paxos::{Request, Share, Tag};
 
 use crate::stage::{CLIENT_PREFIX, Stage};
@@ -43,8 +44,9 @@ pub struct Evidence {
     pub keyless_dealer: Dealer,
     /// As bytes and as the file's text, or nothing.
     pub site_key: Vec<Vec<u8>>,
-    /// The same of the signing key.
+    /// The same of the signing key and any shard key.
     pub keepers_keys: Vec<Vec<u8>>,
+    pub shard_map: ShardMap,
     /// One for each machine, oldest first.
     pub recordings: Vec<Recording>,
     pub saved: Vec<(String, String)>,
@@ -57,13 +59,13 @@ impl Evidence {
         let cluster = stage.cluster();
         let path = keeper_server::site_key::path(&cluster);
         let spellings = |text: Vec<u8>| vec![hex::decode(text.trim_ascii()).unwrap(), text];
+        let keys = [keeper_server::signing_key::path(&cluster), shard_key::path(&cluster)];
         Self {
             dealer: keeper_server::site_key::dealer(&cluster, &path).unwrap(),
             keyless_dealer: Dealer::new(cluster.sharing, cluster.quorums()),
             site_key: std::fs::read(path).map(spellings).unwrap_or_default(),
-            keepers_keys: spellings(
-                std::fs::read(keeper_server::signing_key::path(&cluster)).unwrap(),
-            ),
+            keepers_keys: keys.iter().flat_map(std::fs::read).flat_map(spellings).collect(),
+            shard_map: ShardMap::load(&cluster).unwrap(),
             recordings: stage.taps.iter().map(|tap| tap.recording()).collect(),
             saved: stage.saved.lock().clone(),
             twin,
@@ -189,9 +191,8 @@ pub fn no_pair_determines_a_seed(evidence: &Evidence) -> Result<()> {
 pub fn any_three_rebuild(evidence: &Evidence) -> Result<()> {
     let latest: BTreeMap<_, _> = evidence.saved.iter().cloned().collect();
     for shard in evidence.cluster.shards() {
-        let is_here = |(key, _): &(&String, _)| {
-            evidence.cluster.partitioning.shard_of(key.as_bytes()) == shard.id
-        };
+        let is_here =
+            |(key, _): &(&String, _)| evidence.shard_map.shard_of(key.as_bytes()) == shard.id;
         ensure!(latest.iter().any(|it| is_here(&it)), "shard {} was sent no record", shard.id);
         let machine = |name: &String| evidence.recordings.iter().rfind(|it| it.name == *name);
         for three in shard.acceptors.iter().filter_map(machine).combinations(3) {

@@ -73,6 +73,16 @@ pub fn each_is_caught(clean: &Evidence) {
     });
 }
 
+pub fn each_of_the_keepers_keys_is_caught(clean: &Evidence) {
+    let (entry, _) = clean.pool(&clean.recordings).remove(0);
+    assert_eq!(clean.keepers_keys.len(), 4, "a signing key and a shard key, in two spellings");
+    for spelling in &clean.keepers_keys {
+        let mut evidence = clean.clone();
+        send(&mut evidence, 0, Share::new(entry.tag, AcceptorId(1), spelling.clone().into()));
+        assert!(no_secret_appears(&evidence).is_err(), "the audit missed a keeper's key");
+    }
+}
+
 pub fn each_of_a_site_key_is_caught(clean: &Evidence) {
     let (entry, _) = clean.pool(&clean.recordings).remove(0);
     let unkeyed = clean.keyless_dealer.deal(&entry);

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use config::{Cluster, Shard};
+use keeper_server::shard_key::ShardMap;
 use paxos::{ShardId, Sharing};
 use serde_json::{Value, json};
 
@@ -44,6 +45,7 @@ fn providers_learn_nothing_while_the_seats_of_several_shards_move() {
     only_its_own_seats_are_spoken_of(&evidence, &first).unwrap();
     no_share_follows_a_move(&evidence, moved_at).unwrap();
     each_stray_is_caught(&evidence, &first, moved_at);
+    leaks::each_of_the_keepers_keys_is_caught(&evidence);
 }
 
 /// Each link is for a shard in which the machine had a seat, and carries that shard's shares alone.
@@ -142,5 +144,6 @@ fn with_spares(ten: String) -> String {
 
 fn key_in(cluster: &Cluster, shard: ShardId) -> String {
     let mut keys = std::iter::repeat_with(|| format!("patient/{}/chart", text(24)));
-    keys.find(|key| cluster.partitioning.shard_of(key.as_bytes()) == shard).unwrap()
+    let map = ShardMap::load(cluster).unwrap();
+    keys.find(|key| map.shard_of(key.as_bytes()) == shard).unwrap()
 }

@@ -79,8 +79,15 @@ impl Stage {
         let client = format!(
             "[[client]]\nname = \"study\"  # {CLIENT_PREFIX}\nread = [{CLIENT_PREFIX:?}]\n"
         );
-        let cluster =
-            configure(&edit([&check, layout, &client, TUNING].concat()), stage.folder.path());
+        let mut text = edit([&check, layout, &client, TUNING].concat());
+        if text.contains("[[shard]]") {
+            let key = dealing::ShardKey::random(&mut rand::rng());
+            let check =
+                keeper_server::shard_key::create(&site_key.with_file_name("shard.key"), &key)
+                    .unwrap();
+            text.insert_str(0, &format!("shard_key_check = \"{check}\"\n"));
+        }
+        let cluster = configure(&text, stage.folder.path());
         for node in cluster.nodes() {
             if cluster.zones().iter().any(|zone| zone.name == node.zone && !zone.trusted) {
                 stage.install_tap(&node.name);

@@ -9,5 +9,6 @@ mod monitor;
 mod production;
 mod recover;
 mod replace;
+mod shard_key;
 mod signing_key;
 mod site_key;

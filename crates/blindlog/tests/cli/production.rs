@@ -89,6 +89,7 @@ fn files_under(folder: &Path) -> BTreeSet<String> {
 fn a_bundle_holds_no_secret_but_its_own() {
     let site = Site::new();
     describe(&site);
+    shell(&site, "sed -i 's/^# shards = .*/shards = 2/' hospital.toml");
     site.run("init hospital.toml --dir admin --site-key").unwrap();
     assert_refused(site.run("init hospital.toml --dir admin"), "not empty");
     admin(&site, "plan").unwrap();
@@ -97,15 +98,14 @@ fn a_bundle_holds_no_secret_but_its_own() {
         let bundle = site.path(&format!("admin/bundles/{name}"));
         let expected =
             format!("blindlog.service cluster.toml pki/ca.pem pki/{name}.pem pki/{name}-key.pem");
-        let keys = if name.starts_with("keeper") { " pki/site.key pki/signing.key" } else { "" };
-        let expected = expected + keys;
+        let keys = " pki/site.key pki/signing.key pki/shard.key";
+        let expected = expected + if name.starts_with("keeper") { keys } else { "" };
         assert_eq!(files_under(&bundle), expected.split(' ').map(str::to_owned).collect());
         let all = shell(&site, &format!("cd {bundle:?}; cat *.* pki/*"));
         assert_eq!(all.matches("BEGIN PRIVATE KEY").count(), 1);
         assert!(all.contains(&shell(&site, &format!("cat admin/pki/{name}-key.pem"))));
-        let site_key = shell(&site, "cat admin/pki/site.key");
-        let signing_key = shell(&site, "cat admin/pki/signing.key");
-        for secret in ["prescription/", "pharmacy", site_key.trim(), signing_key.trim()] {
+        let keys = shell(&site, &format!("cd admin; cat {keys}"));
+        for secret in keys.lines().chain(["prescription/", "pharmacy"]) {
             assert_eq!(all.contains(secret), name.starts_with("keeper"), "{name}");
         }
     }

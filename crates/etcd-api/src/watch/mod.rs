@@ -219,7 +219,7 @@ impl Watches {
         if watch.watch_id != 0 && self.by_id.contains_key(&watch.watch_id) {
             return Err("mvcc: duplicate watch ID provided on the WatchStream");
         }
-        let shard = api.cluster.partitioning.shard_of_range(&watch.key, &watch.range_end);
+        let shard = api.shard_map.shard_of_range(&watch.key, &watch.range_end);
         let room = quota.watch(watch.encoded_len());
         Ok((shard.ok_or(SPANS_SHARDS)?, room.ok_or("etcdserver: too many requests")?))
     }

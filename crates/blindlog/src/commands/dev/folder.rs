@@ -69,7 +69,7 @@ fn create(args: &Args, path: PathBuf) -> Result<Cluster> {
     }
     let mut file = ClusterFile::new(&text, path.clone())?;
     check_ports(&file.parse()?, "choose other ports with --base-port")?;
-    file.create_signing_key()?;
+    file.create_keys(None)?;
     if args.site_key {
         file.create_site_key()?;
     }
@@ -83,7 +83,7 @@ fn resume(args: &Args, path: PathBuf) -> Result<Cluster> {
     // A layout that was written by hand, and has never run.
     if cluster.public_key().is_err() && !holds_data(&path.with_file_name("data")) {
         let mut file = ClusterFile::read(&path)?;
-        file.create_signing_key()?;
+        file.create_keys(None)?;
         cluster = file.save()?;
     }
     if let Some(sharing) = args.sharing.filter(|&sharing| sharing != cluster.sharing) {
@@ -99,6 +99,7 @@ fn resume(args: &Args, path: PathBuf) -> Result<Cluster> {
     // Otherwise only the keepers' logs would say what is wrong.
     keeper_server::site_key::dealer(&cluster, &keeper_server::site_key::path(&cluster))?;
     keeper_server::signing_key::load(&cluster)?;
+    keeper_server::shard_key::ShardMap::load(&cluster)?;
     let first = super::client_addresses(&cluster).next().expect("there are keepers");
     if let Some(port) = args.base_port.filter(|port| !first.ends_with(&format!(":{port}"))) {
         bail!("--base-port {port}: this cluster's ports start at {first}; {ADVICE}");

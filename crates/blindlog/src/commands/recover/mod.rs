@@ -12,13 +12,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use config::{Cluster, Shard};
-use dealing::{Entry, Seed};
+use dealing::{Entry, Seed, ShardKey};
 use indicatif::ProgressBar;
-use keeper_server::{signing_key, site_key};
+use keeper_server::site_key;
 use paxos::{ClusterId, DealingId, Slot, Tag};
 use store::Folder;
 
 use self::remains::Remains;
+use crate::admin::bundle;
 use crate::admin::file::{self, ClusterFile};
 use crate::output::{counted, say};
 use crate::stamp;
@@ -50,6 +51,7 @@ struct Salvaged {
     revision: i64,
     /// The last revision that the folders themselves say was committed.
     committed_revision: i64,
+    shard_key: Option<ShardKey>,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -69,13 +71,14 @@ pub fn run(args: Args) -> Result<()> {
     let mut file = ClusterFile::read(&args.config)?.moved_to(args.into.join("cluster.toml"));
     file::set(&mut file.document, "id", ClusterId(rand::random()).to_string());
     let cluster = file.parse()?;
-    let (mut ends, mut verdicts) = (Vec::new(), Vec::new());
+    let (mut ends, mut verdicts, mut shard_key) = (Vec::new(), Vec::new(), None);
     for (shard, remains) in cluster.shards().iter().zip(&shards) {
         let label = if shards.len() > 1 { format!("Shard {}: ", shard.id) } else { String::new() };
         let salvaged =
             salvage(remains, &cluster, shard).with_context(|| format!("shard {}", shard.id))?;
         verdicts.push(label + &verdict(&salvaged, remains, &lost));
         ends.push(salvaged.end);
+        shard_key = shard_key.or(salvaged.shard_key);
         if shard.moving.is_some() {
             file.set_shard(&Shard { moving: None, ..shard.clone() })?;
         }
@@ -83,7 +86,7 @@ pub fn run(args: Args) -> Result<()> {
     file::set(&mut file.document, "inherited_slots", file::slots(&ends)?);
     file.seal()?;
     net::pki::create(&cluster)?;
-    file.create_signing_key()?;
+    file.create_keys(shard_key)?;
     if args.new_site_key {
         file.create_site_key()?;
     } else if lost.site_key_check.is_some() {
@@ -97,11 +100,11 @@ pub fn run(args: Args) -> Result<()> {
     fs::write(cluster.path(), file.document.to_string())?;
 
     say(verdicts.join("\n\n"));
-    explain_start(&cluster, &args.into, keepers, args.new_site_key);
+    explain_start(&file.parse()?, &args.into, keepers);
     Ok(())
 }
 
-fn explain_start(cluster: &Cluster, into: &Path, keepers: BTreeSet<&str>, has_new_key: bool) {
+fn explain_start(cluster: &Cluster, into: &Path, keepers: BTreeSet<&str>) {
     say(format!(
         "\nThe new cluster is in {into}, with certificates of its own.\n\n\
          1. Correct the addresses in {into}/cluster.toml.\n\
@@ -115,9 +118,9 @@ fn explain_start(cluster: &Cluster, into: &Path, keepers: BTreeSet<&str>, has_ne
         say("\nNo client may read anything yet, since an acceptor's cluster.toml has no rights. \
              Write the [[client]] tables again before step 2.");
     }
-    say(format!("\nPut a copy of {} in escrow.", signing_key::path(cluster).display()));
-    if has_new_key {
-        say(format!("Put a copy of {} in escrow.", site_key::path(cluster).display()));
+    say("\nPut a copy of these in escrow:");
+    for key in bundle::keepers_keys(cluster) {
+        say(format!("     {}", key.display()));
     }
 }
 
@@ -163,14 +166,19 @@ fn replay(
     store.settle()?;
     progress.finish_and_clear();
     let revision = records::revision(&reader.snapshot())?;
-    let end = reader.applied();
+    let (end, shard_key) = (reader.applied(), records::shard_key(&reader.snapshot())?);
     // An empty log is whole too, but is nothing salvaged.
-    Ok((reader.is_whole() && end > start).then_some(Salvaged { end, revision, committed_revision }))
+    Ok((reader.is_whole() && end > start).then_some(Salvaged {
+        end,
+        revision,
+        committed_revision,
+        shard_key,
+    }))
 }
 
 fn verdict(salvaged: &Salvaged, remains: &Remains, lost: &Cluster) -> String {
     let given = remains.count();
-    let Salvaged { end, revision, committed_revision } = *salvaged;
+    let Salvaged { end, revision, committed_revision, .. } = *salvaged;
     let mut lines = vec![format!("Salvaged every write up to revision {revision}.")];
     if committed_revision < revision {
         lines.push(format!(

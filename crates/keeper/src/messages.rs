@@ -52,6 +52,8 @@ pub enum Refusal {
     Busy,
     #[error("the request timed out; a write may still take effect")]
     TimedOut,
+    #[error("the command would write or return too much for one slot; it had no effect")]
+    TooLarge,
 }
 
 /// Sent to every keeper at each heartbeat.

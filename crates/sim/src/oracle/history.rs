@@ -93,7 +93,7 @@ impl History {
                 assert!(is_its_own, "P4: write {number} got another's answer");
             }
             Err(Refusal::TimedOut) => {}
-            Err(Refusal::NoLeader | Refusal::Busy) => {
+            Err(Refusal::NoLeader | Refusal::Busy | Refusal::TooLarge) => {
                 let write = &mut self.writes[number];
                 assert!(!write.is_applied, "P4: write {number} was refused, yet took effect");
                 write.is_refused = true;

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use etcd_proto::RangeRequest;
 use paxos::ShardId;
 use records::{Budget, Failure, Rejection, Request};
@@ -13,9 +14,6 @@ use crate::answer::{Answer, LONG_READ, Outcome, SHORT_READ, sorted_out};
 use crate::quota::{ConnectionQuota, Lane};
 use crate::readers::off_thread;
 use crate::{Api, errors};
-
-/// A write that returns no more than this, such as a compare-and-swap, needs no lane.
-const FEW_RECORDS: usize = 2;
 
 impl Api {
     pub async fn kv(
@@ -69,15 +67,23 @@ impl Api {
         quota: &ConnectionQuota,
     ) -> Outcome<Answer> {
         self.mark_branches(&request).await?;
-        let mut lanes = Vec::new();
-        if request.returned_records_max() > FEW_RECORDS {
-            lanes.push(quota.short_calls.enter().await?);
-        }
-        let command = request.encode();
+        let (command, response_bytes_max) = (request.encode_short(), request.response_bytes_max());
         drop(request);
-        let reply = self.host.write(shard, command).await.map_err(errors::refused)?;
-        let outcome = records::decode_reply(reply).ok_or_else(errors::unknown_outcome)?;
+        // As with reads, the few that return much start over, once there is room for the response.
+        let (mut outcome, mut lanes) = (self.execute(shard, command.clone()).await?, Vec::new());
+        if outcome == Err(Rejection::ResponseTooLarge) {
+            lanes.push(quota.response_bytes.enter_many(response_bytes_max).await?);
+            lanes.push(self.quota.response_bytes.enter_many(response_bytes_max).await?);
+            outcome = self.execute(shard, records::lift_response_limit(&command)).await?;
+            let spare = response_bytes_max.saturating_sub(outcome.as_ref().map_or(0, Bytes::len));
+            lanes.iter_mut().for_each(|lane| drop(lane.split(spare)));
+        }
         Ok(outcome.map(|response| Answer { shard, response, lanes }))
+    }
+
+    async fn execute(&self, shard: ShardId, command: Bytes) -> Outcome<Bytes> {
+        let reply = self.host.write(shard, command).await.map_err(errors::refused)?;
+        records::decode_reply(reply).ok_or_else(errors::unknown_outcome)
     }
 
     pub async fn read(
@@ -100,7 +106,7 @@ impl Api {
         let read = Arc::new(Read { shard, snapshot, request });
 
         let (ours, thread) =
-            (quota.short_calls.enter().await?, self.quota.short_reads.enter().await?);
+            (quota.short_reads.enter().await?, self.quota.short_reads.enter().await?);
         let short = read.clone();
         let outcome = self.readers.run(move || {
             let _thread = thread;

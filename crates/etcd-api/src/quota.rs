@@ -21,9 +21,14 @@ const CONNECTION_REQUEST_BYTES: usize = 8 << 20;
 /// About what a call takes besides its message.
 const CALL_BYTES: usize = 2 << 10;
 
+/// For the long responses of writes, from before they are executed until they are sent. A keeper's
+/// must fit in the 256 MiB queue of its link from the leader.
+const KEEPER_RESPONSE_BYTES: usize = 6 * records::WRITE_RESPONSE_BYTES_MAX;
+const CONNECTION_RESPONSE_BYTES: usize = records::WRITE_RESPONSE_BYTES_MAX;
+
 /// Threads that may wait for the disk on behalf of short reads.
 const KEEPER_SHORT_READS: usize = 64;
-const CONNECTION_SHORT_CALLS: usize = 16;
+const CONNECTION_SHORT_READS: usize = 16;
 const KEEPER_LONG_READS: usize = 4;
 
 /// Room for some 30,000 watches, and about what one takes besides its request.
@@ -42,6 +47,7 @@ pub type Lane = OwnedSemaphorePermit;
 
 pub struct KeeperQuota {
     request_bytes: Semaphore,
+    pub response_bytes: Lanes,
     /// By shard, so that one that is stuck does not close the door on the others.
     pub writes: Vec<Throttle>,
     pub reads: Vec<Throttle>,
@@ -53,9 +59,9 @@ pub struct KeeperQuota {
 
 pub struct ConnectionQuota {
     request_bytes: Semaphore,
+    pub response_bytes: Lanes,
     pub party: Party,
-    /// For short reads, and for writes that may return many records.
-    pub short_calls: Lanes,
+    pub short_reads: Lanes,
     pub long_reads: Lanes,
     watch_bytes: Arc<Semaphore>,
     pub watch_pages: Lanes,
@@ -72,6 +78,7 @@ impl KeeperQuota {
         let throttles = || (0..cluster.shards().len()).map(throttle).collect();
         Self {
             request_bytes: Semaphore::new(KEEPER_REQUEST_BYTES),
+            response_bytes: Lanes::new(KEEPER_RESPONSE_BYTES),
             writes: throttles(),
             reads: throttles(),
             short_reads: Lanes::new(KEEPER_SHORT_READS),
@@ -89,8 +96,9 @@ impl ConnectionQuota {
     pub fn new() -> Self {
         Self {
             request_bytes: Semaphore::new(CONNECTION_REQUEST_BYTES),
+            response_bytes: Lanes::new(CONNECTION_RESPONSE_BYTES),
             party: Party::default(),
-            short_calls: Lanes::new(CONNECTION_SHORT_CALLS),
+            short_reads: Lanes::new(CONNECTION_SHORT_READS),
             long_reads: Lanes::new(1),
             watch_bytes: Arc::new(Semaphore::new(CONNECTION_WATCH_BYTES)),
             watch_pages: Lanes::new(CONNECTION_WATCH_PAGES),
@@ -101,7 +109,7 @@ impl ConnectionQuota {
 
     /// These are held while another keeper answers, so a shard that is stuck must have its own.
     pub fn remote_reads(&self, shard: ShardId) -> Lanes {
-        let new = || Lanes::new(CONNECTION_SHORT_CALLS);
+        let new = || Lanes::new(CONNECTION_SHORT_READS);
         self.remote_reads.lock().entry(shard).or_insert_with(new).clone()
     }
 
@@ -132,6 +140,11 @@ impl Lanes {
 
     pub async fn enter(&self) -> Result<Lane, Status> {
         patiently(self.0.clone().acquire_owned()).await
+    }
+
+    pub async fn enter_many(&self, count: usize) -> Result<Lane, Status> {
+        let count = u32::try_from(count).expect("responses are bounded");
+        patiently(self.0.clone().acquire_many_owned(count)).await
     }
 
     /// For a watch, which has no deadline.

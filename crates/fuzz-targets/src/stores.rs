@@ -125,6 +125,7 @@ impl Store {
         let (now, committed) = (SystemTime::UNIX_EPOCH, self.reader.snapshot().into());
         let work = Work {
             commands,
+            bytes_max: usize::MAX,
             slice,
             now,
             committed,
@@ -135,7 +136,7 @@ impl Store {
         let mut replies = Vec::new();
         for executed in executor.run(work)? {
             self.apply(executed.batch.expose())?;
-            replies.extend(executed.replies);
+            replies.extend(executed.replies.into_iter().map(Result::unwrap));
         }
         Ok(replies)
     }

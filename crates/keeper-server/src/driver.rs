@@ -167,7 +167,7 @@ impl Driver {
         for output in outputs {
             match output {
                 Output::ToAcceptor(id, request) => self.links.acceptors[&id].send(request),
-                Output::ToKeeper(id, message @ (Message::Feed(_) | Message::Submit { .. })) => {
+                Output::ToKeeper(id, message) if message.is_bulk() => {
                     self.links.keepers[&id].bulk.send(message);
                 }
                 Output::ToKeeper(id, message @ (Message::Append(_) | Message::Fetched(_))) => {

@@ -168,6 +168,26 @@ impl Position {
     }
 }
 
+impl Message {
+    /// Whether it may hold megabytes, which heartbeats and short replies must not wait behind.
+    pub fn is_bulk(&self) -> bool {
+        match self {
+            Self::Submit { .. } | Self::Feed(_) => true,
+            Self::Outcomes(outcomes) => {
+                outcomes.iter().map(|(_, outcome)| outcome.weight()).sum::<usize>() > 1 << 20
+            }
+            _ => false,
+        }
+    }
+}
+
+impl Outcome {
+    /// About what it adds to a message.
+    pub(crate) fn weight(&self) -> usize {
+        16 + if let Self::Done(reply) = self { reply.len() } else { 0 }
+    }
+}
+
 impl Write {
     /// What holding this write costs, so that a flood of tiny ones is bounded too.
     pub(crate) fn weight(&self) -> usize {

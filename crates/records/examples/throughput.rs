@@ -87,6 +87,7 @@ impl Leader<'_> {
             let work = Work {
                 committed,
                 commands,
+                bytes_max: usize::MAX,
                 slice,
                 now: SystemTime::now(),
                 low_on_space: false,

@@ -27,7 +27,9 @@ use store::{Draft, StateMachine, View};
 pub use branch::{check_range, mark_branch};
 pub use range::{Budget, merge_range, names_a_revision};
 pub use rejection::{Failure, Rejection, decode_reply};
-pub use request::{Request, Span};
+pub use request::{
+    Request, SHORT_RESPONSE_BYTES_MAX, Span, WRITE_RESPONSE_BYTES_MAX, lift_response_limit,
+};
 pub use rows::KEY_BYTES_MAX;
 pub use shard_key::shard_key;
 pub use sweep::Retention;
@@ -36,6 +38,9 @@ use range::Reading;
 use rows::{Counters, Latest, Record};
 use sweep::Pace;
 use write::Writing;
+
+/// Two for each command of the longest run. A key takes 7 bytes to name and some 500 to prefetch.
+const PREFETCHED_KEYS_MAX: usize = 16_384;
 
 /// The record store's state machine. All that bears on its answers is in the store's rows.
 pub struct Records {
@@ -65,11 +70,12 @@ impl Records {
             branch::mark(&command, draft)?;
             return Ok(rejection::accept(&()));
         }
+        let (command, response_bytes) = request::take_response_limit(command);
         let request = Request::decode(command)?;
         if self.has_branches {
             request.check_branches(draft)?;
         }
-        let mut writing = Writing::begin(draft)?;
+        let mut writing = Writing::begin(draft, response_bytes)?;
         let reply = match &request {
             Request::Range(range) => rejection::accept(&writing.range(range)?),
             Request::Put(put) => rejection::accept(&writing.put(put)?),
@@ -101,11 +107,17 @@ impl StateMachine for Records {
 
     fn prepare(&self, commands: &[Bytes], draft: &mut Draft) -> Result<(), store::Error> {
         let (mut keys, mut of_values) = (Vec::new(), Vec::new());
-        for request in commands.iter().cloned().flat_map(Request::decode) {
+        let commands = commands.iter().map(|it| request::take_response_limit(it.clone()).0);
+        for request in commands.flat_map(Request::decode) {
             request.visit_spans(&mut |span| {
-                keys.push(span.key.clone());
-                of_values.extend(span.expects_value.then(|| span.key.clone()));
+                if keys.len() < PREFETCHED_KEYS_MAX {
+                    keys.push(span.key.clone());
+                    of_values.extend(span.expects_value.then(|| span.key.clone()));
+                }
             });
+            if keys.len() == PREFETCHED_KEYS_MAX {
+                break;
+            }
         }
         // A transaction tends to compare the very key that it then writes.
         keys.dedup();

@@ -1,5 +1,5 @@
 //! A [`Request`] is one call of etcd's KV service. As a command it is a byte for its kind,
-//! followed by etcd's own encoding.
+//! followed by etcd's own encoding. One more byte in front asks for a short response.
 
 use bytes::{Buf, Bytes};
 use etcd_proto::compare::CompareTarget;
@@ -8,6 +8,13 @@ use etcd_proto::{CompactionRequest, DeleteRangeRequest, PutRequest, RangeRequest
 use prost::Message;
 
 use crate::Rejection;
+use crate::validate::WRITE_BYTES_MAX;
+
+/// The most bytes of records that a write may return, and the same for a short command.
+pub const WRITE_RESPONSE_BYTES_MAX: usize = 32 << 20;
+pub const SHORT_RESPONSE_BYTES_MAX: usize = 256 << 10;
+
+const SHORT: u8 = b's';
 
 #[derive(Clone)]
 pub enum Request {
@@ -55,8 +62,12 @@ impl Request {
         }
     }
 
-    /// The most records that the response can hold.
-    pub fn returned_records_max(&self) -> usize {
+    /// About the most bytes of records that a write can return.
+    pub fn response_bytes_max(&self) -> usize {
+        self.returned_records_max().saturating_mul(WRITE_BYTES_MAX).min(WRITE_RESPONSE_BYTES_MAX)
+    }
+
+    fn returned_records_max(&self) -> usize {
         match self {
             Self::Range(range) => returned(!range.count_only, &range.range_end),
             Self::Put(put) => usize::from(put.prev_kv),
@@ -78,12 +89,18 @@ impl Request {
     }
 
     pub fn encode(&self) -> Bytes {
+        lift_response_limit(&self.encode_short())
+    }
+
+    /// A command that is rejected, and changes nothing, if it would return more than
+    /// [`SHORT_RESPONSE_BYTES_MAX`].
+    pub fn encode_short(&self) -> Bytes {
         match self {
-            Self::Range(range) => command(b'r', range),
-            Self::Put(put) => command(b'p', put),
-            Self::DeleteRange(delete) => command(b'd', delete),
-            Self::Txn(txn) => command(b't', txn),
-            Self::Compact(compact) => command(b'c', compact),
+            Self::Range(range) => short_command(b'r', range),
+            Self::Put(put) => short_command(b'p', put),
+            Self::DeleteRange(delete) => short_command(b'd', delete),
+            Self::Txn(txn) => short_command(b't', txn),
+            Self::Compact(compact) => short_command(b'c', compact),
         }
     }
 
@@ -140,9 +157,22 @@ fn visit_spans_of<'a>(txn: &'a TxnRequest, is_expected: bool, visit: &mut impl F
     }
 }
 
-fn command(kind: u8, request: &impl Message) -> Bytes {
-    let mut command = Vec::with_capacity(1 + request.encoded_len());
-    command.push(kind);
+/// Turns what [`Request::encode_short`] gave into what [`Request::encode`] would.
+pub fn lift_response_limit(short: &Bytes) -> Bytes {
+    short.slice(1..)
+}
+
+/// Splits a command into its request and the most that it may return.
+pub(crate) fn take_response_limit(command: Bytes) -> (Bytes, usize) {
+    match command.first() {
+        Some(&SHORT) => (lift_response_limit(&command), SHORT_RESPONSE_BYTES_MAX),
+        _ => (command, WRITE_RESPONSE_BYTES_MAX),
+    }
+}
+
+fn short_command(kind: u8, request: &impl Message) -> Bytes {
+    let mut command = Vec::with_capacity(2 + request.encoded_len());
+    command.extend([SHORT, kind]);
     request.encode_raw(&mut command);
     command.into()
 }

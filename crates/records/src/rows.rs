@@ -34,6 +34,9 @@ const LEVEL_BITS: u32 = 3;
 /// About as many as a solid-state disk serves at once.
 const READS_AT_ONCE: usize = 32;
 
+/// Values past this much are not read ahead: the run is likely to end before it needs them.
+const PREFETCHED_VALUE_BYTES_MAX: usize = 16 << 20;
+
 /// Holds most keys and heads without allocating.
 type Buffer = SmallVec<[u8; 96]>;
 
@@ -314,9 +317,13 @@ impl Record {
 
     /// Has the disk begin on the present values of `keys`, whose [`Latest`] is prefetched.
     pub fn prefetch(draft: &mut Draft, keys: &[Bytes]) -> Result<(), Error> {
-        let mut row_keys = Vec::new();
+        let (mut row_keys, mut value_bytes) = (Vec::new(), 0);
         for key in keys {
+            if value_bytes >= PREFETCHED_VALUE_BYTES_MAX {
+                break;
+            }
             let record = Latest::load(draft, key)?.and_then(|latest| latest.record());
+            value_bytes += record.map_or(0, |record| record.facts.value_bytes as usize);
             row_keys.extend(record.map(|record| record.stamp.row_key()));
         }
         draft.prefetch(&Vec::from_iter(row_keys.iter().map(|row_key| &row_key[..])))?;

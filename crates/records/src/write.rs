@@ -13,7 +13,7 @@ use crate::txn::Action;
 use crate::{Failure, Rejection};
 
 /// Every other write waits while one runs, and its changes must fit in one slot.
-const BUDGET: Budget = Budget { keys: 1_000_000, response_bytes: 32 << 20 };
+const KEYS_MAX: usize = 1_000_000;
 const WRITTEN_BYTES_MAX: usize = 32 << 20;
 
 pub struct Writing<'a> {
@@ -26,10 +26,11 @@ pub struct Writing<'a> {
 }
 
 impl<'a> Writing<'a> {
-    pub fn begin(draft: &'a mut Draft) -> Result<Self, Failure> {
+    pub fn begin(draft: &'a mut Draft, response_bytes: usize) -> Result<Self, Failure> {
         let counters = Counters::load(draft)?;
         let stamp = Stamp { revision: counters.revision + 1, change: 0 };
-        Ok(Self { draft, before: counters, counters, stamp, budget: BUDGET })
+        let budget = Budget { keys: KEYS_MAX, response_bytes };
+        Ok(Self { draft, before: counters, counters, stamp, budget })
     }
 
     /// Whether it has made the first change that this store ever had. An empty one is at 1.

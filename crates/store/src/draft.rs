@@ -1,6 +1,7 @@
 //! A [`Draft`] is the map as the leader sees it: the committed rows, under the batches that are
 //! still in flight, under the batch that is being written.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, HashMap, VecDeque, btree_map};
 use std::mem;
 use std::time::SystemTime;
@@ -19,12 +20,20 @@ use crate::{Foresight, Result, Row, Scan, Snapshot, View};
 /// Batches in flight are soon forgotten, so merging their runs pays only if there are more.
 const UNMERGED_BATCHES_MAX: usize = 32;
 
+/// Scanning a row takes about as long as reading and checking this many bytes.
+const ROW_SCAN_COST: usize = 256;
+
+/// Room to undo this many writes is kept from one command to the next.
+const UNDO_KEPT_MAX: usize = 4096;
+
 pub struct Draft {
     open: BTreeMap<Short, Pending>,
     open_bytes: usize,
     /// What `open` held for each key before the running command wrote to it, oldest first.
     undo: Vec<(Short, Option<Pending>)>,
     command_bytes: usize,
+    /// What this run has read, in bytes of bodies or their worth in scanned rows.
+    read_bytes: Cell<usize>,
     /// The batches in flight, which end at `slot`, and what they write.
     in_flight: VecDeque<Bytes>,
     ahead: Changes,
@@ -117,6 +126,7 @@ impl Draft {
             open_bytes: 0,
             undo: Vec::new(),
             command_bytes: 0,
+            read_bytes: Cell::new(0),
             in_flight: VecDeque::new(),
             ahead: Changes::default(),
             prefetched: HashMap::new(),
@@ -134,6 +144,7 @@ impl Draft {
         let unapplied = (self.slot - committed.applied()) as usize;
         self.in_flight.drain(..self.in_flight.len() - unapplied);
         self.ahead.forget_below(committed.applied());
+        self.read_bytes.set(0);
         self.prefetched.clear();
         self.prefetched.extend(rows);
         (self.committed, self.now, self.low_on_space) = (committed, now, low_on_space);
@@ -146,11 +157,16 @@ impl Draft {
     /// Puts what has been written so far beyond the reach of `discard`.
     pub(crate) fn end_command(&mut self) {
         self.undo.clear();
+        self.undo.shrink_to(UNDO_KEPT_MAX);
         self.command_bytes = 0;
     }
 
     pub(crate) fn open_bytes(&self) -> usize {
         self.open_bytes
+    }
+
+    pub(crate) fn read_bytes(&self) -> usize {
+        self.read_bytes.get()
     }
 
     pub(crate) fn slot(&self) -> Slot {
@@ -240,10 +256,12 @@ impl View for Draft {
         let range = (from, to);
         let open = self.open.range::<[u8], _>(bounds(range));
         let open = open.map(|(key, pending)| Ok((key.clone(), pending.row.clone())));
-        self.committed.scan_under(vec![Box::new(open), self.ahead.layer(range)], range)
+        let rows = self.committed.scan_under(vec![Box::new(open), self.ahead.layer(range)], range);
+        Box::new(rows.inspect(|_| self.read_bytes.update(|bytes| bytes + ROW_SCAN_COST)))
     }
 
     fn body(&self, row: &Row) -> Result<Bytes> {
+        self.read_bytes.update(|bytes| bytes + row.body_len());
         match &row.body {
             Body::Logged(place) if place.slot >= self.committed.applied() => {
                 let batch = self.in_flight.len() - (self.slot - place.slot) as usize;

@@ -9,6 +9,14 @@ use dealing::Plaintext;
 use crate::cleaner::{Cleaner, Run};
 use crate::{Draft, Foresight, Options, Reader, Result, Slice, StateMachine};
 
+/// The most that one command may write, and the most that its reply may hold. With what shares its
+/// batch and its message, that is well within the 128 MiB of a link's frame and an acceptor's queue.
+/// A batch that could not be sent would stop the log for good.
+pub const COMMAND_BYTES_MAX: usize = 40 << 20;
+
+/// A run takes no further command once it has read this much: some tens of milliseconds' worth.
+const RUN_READ_BYTES_MAX: usize = 64 << 20;
+
 /// Lives for one term of leadership. Its batches must take consecutive slots, starting with the
 /// first one that was not applied when it was made; if one of them is lost, so is the executor.
 ///
@@ -26,6 +34,8 @@ pub struct Work {
     /// slots that the executor takes for its own.
     pub committed: Foresight,
     pub commands: Vec<Bytes>,
+    /// The run takes no further command once its batches and replies hold this much.
+    pub bytes_max: usize,
     /// From this executor's [`Sifter`](crate::Sifter).
     pub slice: Option<Slice>,
     pub now: SystemTime,
@@ -41,8 +51,14 @@ pub struct Work {
 /// One slot's batch, and the replies that may leave once it is committed.
 pub struct Executed {
     pub batch: Plaintext,
-    pub replies: Vec<Bytes>,
+    pub replies: Vec<Reply>,
 }
+
+pub type Reply = Result<Bytes, TooLarge>;
+
+/// The command went past [`COMMAND_BYTES_MAX`], and was undone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TooLarge;
 
 impl Executor {
     pub fn new(reader: Reader, machine: Arc<dyn StateMachine>, options: Options) -> Self {
@@ -51,7 +67,10 @@ impl Executor {
         Self { reader, machine, options, draft, cleaner }
     }
 
-    /// Every command gets a slot, even if it wrote nothing: it may have read what is not yet
+    /// Runs the first command, and as many after it as fit: a small command may write, return or
+    /// read a great deal. Those that got no reply were not executed.
+    ///
+    /// Each one executed gets a slot, even if it wrote nothing: it may have read what is not yet
     /// committed. After an error the store is at fault, and runs nothing more.
     pub fn run(&mut self, work: Work) -> Result<Vec<Executed>> {
         self.reader.shared.check()?;
@@ -69,7 +88,7 @@ impl Executor {
         self.draft.refresh(work.committed, work.now, work.low_on_space);
         self.machine.prepare(unforeseen, &mut self.draft)?;
         let before = self.draft.totals();
-        let mut executed = self.execute(work.commands)?;
+        let mut executed = self.execute(work.commands, work.bytes_max)?;
         self.cleaner.count(Run {
             now: work.now,
             before,
@@ -86,18 +105,29 @@ impl Executor {
         Ok(executed)
     }
 
-    fn execute(&mut self, commands: Vec<Bytes>) -> Result<Vec<Executed>> {
+    fn execute(&mut self, commands: Vec<Bytes>, bytes_max: usize) -> Result<Vec<Executed>> {
         let mut executed = Vec::new();
         let mut replies = Vec::new();
+        // The sealed batches, and all replies.
+        let mut held_bytes = 0;
         for command in commands {
             if replies.len() >= self.options.batch_commands_max
                 || self.draft.open_bytes() >= self.options.batch_bytes_max
             {
                 self.housekeep()?;
+                held_bytes += self.draft.open_bytes();
                 executed.push(self.seal(std::mem::take(&mut replies))?);
             }
-            replies.push(self.machine.execute(command, &mut self.draft)?);
-            self.draft.end_command();
+            let reply = self.machine.execute(command, &mut self.draft)?;
+            let reply = self.end_command(reply.len()).map(|()| reply);
+            held_bytes += reply.as_ref().map_or(0, Bytes::len);
+            let is_full = reply.is_err()
+                || held_bytes + self.draft.open_bytes() >= bytes_max
+                || self.draft.read_bytes() >= RUN_READ_BYTES_MAX;
+            replies.push(reply);
+            if is_full {
+                break;
+            }
         }
         self.housekeep()?;
         if !replies.is_empty() || self.draft.open_bytes() > 0 {
@@ -107,7 +137,18 @@ impl Executor {
     }
 
     fn housekeep(&mut self) -> Result<()> {
-        self.machine.housekeep(&mut self.draft)
+        self.machine.housekeep(&mut self.draft)?;
+        _ = self.end_command(0);
+        Ok(())
+    }
+
+    fn end_command(&mut self, reply_bytes: usize) -> Result<(), TooLarge> {
+        if self.draft.written_bytes().max(reply_bytes) > COMMAND_BYTES_MAX {
+            self.draft.discard();
+            return Err(TooLarge);
+        }
+        self.draft.end_command();
+        Ok(())
     }
 
     fn rewrite(&mut self, slice: Slice, executed: &mut Vec<Executed>) -> Result<()> {
@@ -134,7 +175,7 @@ impl Executor {
         Ok(())
     }
 
-    fn seal(&mut self, replies: Vec<Bytes>) -> Result<Executed> {
+    fn seal(&mut self, replies: Vec<Reply>) -> Result<Executed> {
         Ok(Executed { batch: self.draft.seal(self.options.block_bytes)?, replies })
     }
 }

@@ -55,7 +55,7 @@ pub use batch::{Written, trim_point, writes};
 pub use chore::{Chore, Sifted, Slice};
 pub use draft::Draft;
 pub use error::{Error, Result};
-pub use executor::{Executed, Executor, Work};
+pub use executor::{COMMAND_BYTES_MAX, Executed, Executor, Reply, TooLarge, Work};
 pub use flusher::Flusher;
 pub use folder::{Folder, Store};
 pub use index::Index;
@@ -72,6 +72,7 @@ pub use snapshot::Snapshot;
 pub trait StateMachine: Send + Sync + 'static {
     /// Runs one command after all earlier ones, committed or not, and returns its reply.
     /// An error means a fault of this keeper; a command that is rejected gets a reply.
+    /// One that writes or returns more than [`COMMAND_BYTES_MAX`] is undone, but only afterwards.
     fn execute(&self, command: Bytes, draft: &mut Draft) -> Result<Bytes>;
 
     /// Shown some commands just before they run, to [prefetch](Draft::prefetch) what they will

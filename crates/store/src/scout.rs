@@ -14,6 +14,9 @@ use crate::{Draft, Executor, Reader, Result, Row, Snapshot, StateMachine};
 /// A millisecond's work, if the index is in memory. That much is lost if the run begins first.
 const ERRAND_COMMANDS_MAX: usize = 256;
 
+/// No errand begins once this many rows are gathered: four for each command of the longest run.
+const GATHERED_ROWS_MAX: usize = 32_768;
+
 /// A snapshot, and the rows of it that the first few commands of a run will read.
 pub struct Foresight {
     pub(crate) snapshot: Snapshot,
@@ -56,7 +59,8 @@ impl Scout {
 
     /// `queue` holds the commands of the next run. Call it only while the term lasts.
     pub fn next_errand<'a>(&mut self, queue: impl Iterator<Item = &'a Bytes>) -> Option<Errand> {
-        if self.is_errand_out {
+        let rows = self.gathered.as_ref().map_or(0, |gathered| gathered.rows.len());
+        if self.is_errand_out || rows >= GATHERED_ROWS_MAX {
             return None;
         }
         let seen = self.gathered.as_ref().map_or(0, |gathered| gathered.commands);

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use dealing::Plaintext;
 use paxos::{Ballot, KeeperId, Leader, Slot};
-use store::{Executed, Executor, Foresight, Scout, Sifted, Sifter, Work};
+use store::{Executed, Executor, Foresight, Reply, Scout, Sifted, Sifter, TooLarge, Work};
 
 use super::backpressure::Backpressure;
 use super::context::Context;
@@ -25,6 +25,9 @@ const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(200);
 /// and soon the whole `batch_interval` when they come more often.
 const GATHERING_PER_COMMAND: Duration = Duration::from_micros(500);
 
+/// However few commands fitted in the last run, this many are offered to the next.
+const RUN_COMMANDS_MIN: usize = 64;
+
 /// The keeper where a client waits, and its request id there.
 type Client = (KeeperId, RequestId);
 
@@ -35,7 +38,10 @@ pub(super) struct Proposer {
     had_quorum_at: Duration,
     /// None while a job has it.
     executor: Option<Box<Executor>>,
-    executing: Vec<Client>,
+    /// The executor may leave some of these for a later run.
+    executing: Vec<Queued>,
+    /// Follows how many commands fit in a run, so that the rest are not prefetched over and over.
+    run_commands_max: usize,
     executed_at: Duration,
     last_batch_commands: u32,
     /// The last run made slots, so housekeeping may have more to do.
@@ -45,13 +51,20 @@ pub(super) struct Proposer {
     throttle: CatchUpThrottle,
     backpressure: Backpressure,
     /// Even a failed compare waits here, since it has read uncommitted state.
-    replies: VecDeque<(Slot, Client, Bytes)>,
+    replies: VecDeque<(Slot, Client, Reply)>,
+    reply_bytes: usize,
 }
 
 struct Queued {
     from: KeeperId,
     write: Write,
     deadline: Duration,
+}
+
+impl Queued {
+    fn client(&self) -> Client {
+        (self.from, self.write.request_id)
+    }
 }
 
 impl Proposer {
@@ -67,12 +80,14 @@ impl Proposer {
             sifter: Sifter::new(&executor),
             executor: Some(executor),
             executing: Vec::new(),
+            run_commands_max: usize::MAX,
             executed_at: Duration::ZERO,
             last_batch_commands: 0,
             was_productive: false,
             throttle: CatchUpThrottle::new(cx.settings.timing().stall, cx.now),
             backpressure: Backpressure::new(cx.now),
             replies: VecDeque::new(),
+            reply_bytes: 0,
         }
     }
 
@@ -95,13 +110,13 @@ impl Proposer {
     /// Hands back the commands that wait, and executes nothing more.
     pub fn close(&mut self, ballot: Ballot, out: &mut Outbox) {
         self.closed = true;
-        let untouched = (0..self.queue.len()).map(|_| self.dequeue().0);
+        let untouched = (0..self.queue.len()).map(|_| self.dequeue().client());
         tell(untouched.map(|client| (client, Outcome::Returned(ballot))).collect(), out);
     }
 
     /// Whether every command that was executed has been answered.
     pub fn is_idle(&self) -> bool {
-        self.executor.is_some() && self.replies.is_empty()
+        self.executor.is_some() && self.replies.is_empty() && self.queue.is_empty()
     }
 
     pub fn observe(&mut self, leader: &Leader, laggards: impl FnOnce() -> Laggards, now: Duration) {
@@ -115,6 +130,10 @@ impl Proposer {
     }
 
     pub fn poll(&mut self, leader: &Leader, wall_clock: SystemTime, cx: &mut Context) {
+        if self.closed {
+            // The last run may have left some.
+            self.close(leader.ballot(), cx.out);
+        }
         let mut outcomes = self.take_committed(leader.committed());
         if leader.has_quorum() {
             self.had_quorum_at = cx.now;
@@ -122,7 +141,7 @@ impl Proposer {
         let is_outage = cx.now - self.had_quorum_at > cx.settings.patience();
         while self.queue.front().is_some_and(|queued| is_outage || queued.deadline <= cx.now) {
             let refusal = if leader.has_quorum() { Refusal::Busy } else { Refusal::NoLeader };
-            outcomes.push((self.dequeue().0, Outcome::Refused(refusal)));
+            outcomes.push((self.dequeue().client(), Outcome::Refused(refusal)));
         }
         tell(outcomes, cx.out);
 
@@ -144,21 +163,22 @@ impl Proposer {
         self.sifter.consult(&executor);
         self.executor = Some(executor);
         self.was_productive = !batches.is_empty();
+        self.requeue_after(batches.iter().map(|executed| executed.replies.len()).sum());
         if !batches.is_empty() {
             let bytes = batches.iter().map(|executed| executed.batch.len() + ENTRY_BYTES).sum();
             let end = first + batches.len() as u64;
             self.throttle.count_run(self.executed_at, end, self.executing.len(), bytes);
         }
-        let mut clients = self.executing.drain(..);
+        let mut clients = self.executing.drain(..).map(|queued| queued.client());
         let mut proposals = Vec::with_capacity(batches.len());
         for Executed { batch, replies } in batches {
             let slot = first + proposals.len() as u64;
             for reply in replies {
+                self.reply_bytes += reply.as_ref().map_or(0, Bytes::len);
                 self.replies.push_back((slot, clients.next().expect("one reply each"), reply));
             }
             proposals.push(batch);
         }
-        assert!(clients.next().is_none(), "a command got no reply");
         proposals
     }
 
@@ -173,28 +193,45 @@ impl Proposer {
     pub fn end(mut self, leader: &Leader, cx: &mut Context) {
         self.close(leader.ballot(), cx.out);
         let mut outcomes = self.take_committed(leader.committed());
-        let unknown = self.replies.iter().map(|&(_, client, _)| client).chain(self.executing);
+        let executing = self.executing.iter().map(Queued::client);
+        let unknown = self.replies.iter().map(|&(_, client, _)| client).chain(executing);
         outcomes.extend(unknown.map(|client| (client, Outcome::Refused(Refusal::TimedOut))));
         tell(outcomes, cx.out);
     }
 
     fn take_committed(&mut self, committed: Slot) -> Vec<(Client, Outcome)> {
         let count = self.replies.partition_point(|&(slot, ..)| slot < committed);
-        self.replies
-            .drain(..count)
-            .map(|(_, client, reply)| (client, Outcome::Done(reply)))
-            .collect()
+        let outcome = |(_, client, reply): (Slot, Client, Reply)| match reply {
+            Ok(reply) => {
+                self.reply_bytes -= reply.len();
+                (client, Outcome::Done(reply))
+            }
+            Err(TooLarge) => (client, Outcome::Refused(Refusal::TooLarge)),
+        };
+        self.replies.drain(..count).map(outcome).collect()
     }
 
-    fn dequeue(&mut self) -> (Client, Bytes) {
-        let Queued { from, write, .. } = self.queue.pop_front().expect("the caller counted");
-        self.queue_bytes -= write.weight();
-        ((from, write.request_id), write.command)
+    fn dequeue(&mut self) -> Queued {
+        let queued = self.queue.pop_front().expect("the caller counted");
+        self.queue_bytes -= queued.write.weight();
+        queued
+    }
+
+    /// Puts the commands that the run did not reach back at the front of the queue, in order.
+    fn requeue_after(&mut self, executed: usize) {
+        let fitting =
+            if executed < self.executing.len() { executed } else { self.run_commands_max };
+        self.run_commands_max = fitting.saturating_mul(2).max(RUN_COMMANDS_MIN);
+        for queued in self.executing.drain(executed..).rev() {
+            self.queue_bytes += queued.write.weight();
+            self.queue.push_front(queued);
+        }
     }
 
     fn scout(&mut self, ballot: Ballot, cx: &mut Context) {
         let mut bytes = 0;
-        let next_run = self.queue.iter().map(|queued| &queued.write).take_while(|write| {
+        let writes = self.queue.iter().take(self.run_commands_max).map(|queued| &queued.write);
+        let next_run = writes.take_while(|write| {
             bytes += write.weight();
             bytes <= MESSAGE_BYTES
         });
@@ -214,7 +251,7 @@ impl Proposer {
         let Some(executor) = &self.executor else { return };
         let slots_free =
             tuning.window_slots.saturating_sub((cx.log.end() - leader.committed()) as usize);
-        let bytes_free = tuning.window_bytes.saturating_sub(cx.log.tail_bytes());
+        let bytes_free = tuning.window_bytes.saturating_sub(cx.log.tail_bytes() + self.reply_bytes);
         if slots_free == 0 || bytes_free == 0 {
             return;
         }
@@ -246,10 +283,11 @@ impl Proposer {
             return;
         }
 
-        let weights = self.queue.iter().take(admissible).map(|queued| queued.write.weight());
-        let count = fill(weights, bytes_free.min(MESSAGE_BYTES));
-        let (clients, commands) = (0..count).map(|_| self.dequeue()).unzip();
-        self.executing = clients;
+        let offered = self.queue.iter().take(admissible.min(self.run_commands_max));
+        let bytes_max = bytes_free.min(MESSAGE_BYTES);
+        let count = fill(offered.map(|queued| queued.write.weight()), bytes_max);
+        self.executing = (0..count).map(|_| self.dequeue()).collect();
+        let commands = self.executing.iter().map(|queued| queued.write.command.clone()).collect();
         self.executed_at = cx.now;
         self.last_batch_commands = count.max(1) as u32;
         let slice = self.sifter.take_slice();
@@ -258,6 +296,7 @@ impl Proposer {
         let work = Work {
             committed: self.scout.take(),
             commands,
+            bytes_max,
             slice,
             now: wall_clock,
             low_on_space,
@@ -283,10 +322,7 @@ fn tell(mut outcomes: Vec<(Client, Outcome)>, out: &mut Outbox) {
     let mut rest = &outcomes[..];
     while let Some(&((keeper, _), _)) = rest.first() {
         let own = rest.iter().take_while(|((to, _), _)| *to == keeper);
-        let sizes = own.map(|(_, outcome)| match outcome {
-            Outcome::Done(reply) => reply.len() + 16,
-            _ => 16,
-        });
+        let sizes = own.map(|(_, outcome)| outcome.weight());
         let now;
         (now, rest) = rest.split_at(fill(sizes, MESSAGE_BYTES));
         let message = now.iter().map(|((_, request_id), outcome)| (*request_id, outcome.clone()));

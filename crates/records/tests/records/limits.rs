@@ -4,6 +4,7 @@ use bytes::Bytes;
 use etcd_proto::range_request::{SortOrder, SortTarget};
 use etcd_proto::{PutRequest, RangeRequest};
 use records::{Budget, KEY_BYTES_MAX, Rejection, Request};
+use records::{SHORT_RESPONSE_BYTES_MAX, lift_response_limit};
 
 use crate::rig::*;
 
@@ -45,6 +46,18 @@ fn an_enormous_command_changes_nothing() {
     let read_all = txn([put("a", ""), Request::Range(everything())]);
     assert_eq!(rig.write(read_all), Err(Rejection::ResponseTooLarge));
     assert_eq!((rig.revision(), rig.rows()), before);
+}
+
+#[test]
+fn a_short_command_that_would_return_much_changes_nothing_until_its_limit_is_lifted() {
+    let mut rig = Rig::new(FOREVER);
+    rig.write_all([put("large", vec![0; SHORT_RESPONSE_BYTES_MAX])]);
+    let revision = rig.revision();
+    let short = txn([put("a", ""), Request::Range(everything())]).encode_short();
+    let outcomes = rig.execute(vec![short.clone(), lift_response_limit(&short)]);
+    assert!(outcomes[0] == Err(Rejection::ResponseTooLarge) && outcomes[1].is_ok());
+    rig.commit();
+    assert_eq!(rig.revision(), revision + 1);
 }
 
 #[test]

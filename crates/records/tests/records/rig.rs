@@ -67,6 +67,7 @@ impl Rig {
         let work = Work {
             committed,
             commands,
+            bytes_max: usize::MAX,
             slice,
             now: self.now,
             low_on_space: self.low_on_space,
@@ -82,7 +83,7 @@ impl Rig {
             self.logged_bytes += executed.batch.len();
             let seed = Seed::random(&mut rand::rng());
             self.in_flight.push_back(Entry { tag, seed, batch: executed.batch });
-            replies.extend(executed.replies);
+            replies.extend(executed.replies.into_iter().map(Result::unwrap));
         }
         replies.into_iter().map(|reply| records::decode_reply(reply).unwrap()).collect()
     }

@@ -1,5 +1,6 @@
 //! The store from outside, with a stand-in for the keeper around it.
 
+mod bounds;
 mod cleaning;
 mod damage;
 mod model;

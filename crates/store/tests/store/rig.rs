@@ -10,7 +10,7 @@ use dealing::{Entry, Plaintext, Seed};
 use paxos::{ClusterId, DealingId, ShardId, Slot, Tag};
 use segments::MemoryDisk;
 use store::index::MemoryIndex;
-use store::{Executor, Folder, Options, Reader, Sifter, Slice, Store, Work};
+use store::{Executor, Folder, Options, Reader, Reply, Sifter, Slice, Store, Work};
 
 use crate::script::{Map, Script, Step, contents, encode, follow};
 
@@ -26,6 +26,7 @@ pub struct Rig {
     pub committed: Map,
     pub low_on_space: bool,
     pub pressure: f64,
+    pub run_bytes_max: usize,
     in_flight: VecDeque<(Entry, Vec<Vec<Step>>)>,
     ahead: Map,
     term: u64,
@@ -69,6 +70,7 @@ impl Rig {
             committed: Map::new(),
             low_on_space: false,
             pressure: 0.0,
+            run_bytes_max: usize::MAX,
             in_flight: VecDeque::new(),
             ahead: Map::new(),
             term: 1,
@@ -110,26 +112,38 @@ impl Rig {
 
     /// Checks each reply, and leaves the batches in flight.
     pub fn execute(&mut self, commands: Vec<Vec<Step>>, slice: Option<Slice>) {
+        let count = commands.len();
+        let replies = self.run(commands, slice);
+        assert!(replies.len() == count && replies.iter().all(Result::is_ok));
+    }
+
+    /// The same, for commands that may not all fit.
+    pub fn run(&mut self, commands: Vec<Vec<Step>>, slice: Option<Slice>) -> Vec<Reply> {
         let work = Work {
             committed: self.reader.snapshot().into(),
             commands: commands.iter().map(encode).collect(),
+            bytes_max: self.run_bytes_max,
             slice,
             now: self.now,
             low_on_space: self.low_on_space,
             standby_low_on_space: false,
             pressure: self.pressure,
         };
-        let mut commands = commands.into_iter();
+        let (mut commands, mut replies) = (commands.into_iter(), Vec::new());
         for executed in self.executor.run(work).unwrap() {
             assert!(executed.replies.len() <= self.options.batch_commands_max);
-            let batched: Vec<_> = commands.by_ref().take(executed.replies.len()).collect();
-            for (steps, reply) in batched.iter().zip(executed.replies) {
-                assert!(reply == follow(&mut self.ahead, steps), "a command read wrongly");
+            let mut batched = Vec::new();
+            for (reply, steps) in executed.replies.iter().zip(&mut commands) {
+                if let Ok(reply) = reply {
+                    assert!(*reply == follow(&mut self.ahead, &steps), "a command read wrongly");
+                    batched.push(steps);
+                }
             }
             self.propose(executed.batch, batched);
+            replies.extend(executed.replies);
         }
-        assert!(commands.next().is_none(), "a command got no slot");
         self.sifter.consult(&self.executor);
+        replies
     }
 
     pub fn commit(&mut self, batches: usize) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use paxos::acceptor::Seat;
-use paxos::{HardState, Slot, Tag};
+use paxos::{HardState, Signed, Slot, Tag, Watermarks};
 use segments::{Disk, Reader};
 
 use crate::entry::Entry;
@@ -13,8 +13,8 @@ use crate::{Error, Result, ShareReader};
 pub struct Contents {
     pub seat: Seat,
     pub hard_state: HardState,
-    /// The hard state's dealings below this slot are known to be committed.
-    pub committed: Slot,
+    /// The latest in the folder. Their commit point holds for the slots of the hard state.
+    pub watermarks: Signed<Watermarks>,
     /// Reads the shares.
     pub share_reader: ShareReader,
 }
@@ -27,29 +27,25 @@ impl Contents {
         Self::reconcile(seat, hard_state, Reader::open(disk)?)
     }
 
-    /// The hard state is written before the first share of each run and not after, so a crash can
+    /// The hard state is written before the first share of each term and not after, so a crash can
     /// leave it ahead of the log, and it is usually far behind.
     pub(crate) fn reconcile(seat: Seat, mut hard_state: HardState, log: Reader) -> Result<Self> {
-        let last = last_entry(&log, hard_state.chain().start())?.filter(|it| seat.owns(&it.share));
+        let last = last_entry(&log, hard_state.span().start)?.filter(|it| seat.owns(&it.share));
 
         // Up to its own end, the hard state vouches even for shares that no longer read back.
-        let vouched_end = hard_state.chain().end().min(Slot(log.span().end));
+        let vouched_end = hard_state.end.min(Slot(log.span().end));
         let vouched = vouched_end.0.checked_sub(1).map(Slot).and_then(|slot| {
             Some(Tag { slot, dealing: hard_state.chain().dealing(slot)?, ..Tag::default() })
         });
         let beyond = last.as_ref().map(|it| it.share.tag).filter(|tag| tag.slot >= vouched_end);
         hard_state.fit_to_log(beyond.or(vouched).as_ref());
 
-        let chain = hard_state.chain();
-        let last = last.filter(|it| chain.dealing(it.share.tag.slot) == Some(it.share.tag.dealing));
-        let committed = last.map_or(chain.start(), |entry| entry.committed);
-        let committed = committed.clamp(chain.start(), chain.end());
-        Ok(Self {
-            seat,
-            committed,
-            share_reader: ShareReader::new(seat, chain.clone(), log),
-            hard_state,
-        })
+        let last = last.filter(|it| hard_state.expects(&it.share.tag)).map(|it| it.watermarks);
+        let saved = hard_state.watermarks;
+        let watermarks =
+            last.filter(|it| it.unverified().cover(saved.unverified())).unwrap_or(saved);
+        let share_reader = ShareReader::new(seat, hard_state.chain(), log);
+        Ok(Self { seat, hard_state, watermarks, share_reader })
     }
 }
 

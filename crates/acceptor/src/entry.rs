@@ -1,14 +1,14 @@
 //! An [`Entry`] is how a share lies in the log, under the number of its slot.
 
 use bytes::Bytes;
-use paxos::{Share, Slot};
+use paxos::{Share, Signed, Slot, Watermarks};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
 pub struct Entry {
     pub share: Share,
-    /// What was known to be committed when the share was written.
-    pub committed: Slot,
+    /// The latest when the share was written. Those of a repaired share claim nothing.
+    pub watermarks: Signed<Watermarks>,
 }
 
 impl Entry {

@@ -130,7 +130,7 @@ impl Landlord for Host {
             quota_bytes: tuning.quota_bytes,
         };
         let disk = Arc::new(RealDisk::open(&folder)?);
-        let (storage, hard_state, committed) =
+        let (storage, hard_state, watermarks) =
             tokio::task::spawn_blocking(move || Storage::open(disk, seat, options))
                 .await?
                 .with_context(|| format!("cannot start from {}", folder.display()))?;
@@ -159,7 +159,7 @@ impl Landlord for Host {
 
         let incarnation = Incarnation(rand::random());
         let rules =
-            Mutex::new(Acceptor::new(seat, incarnation, hard_state, committed, Duration::ZERO));
+            Mutex::new(Acceptor::new(seat, incarnation, hard_state, watermarks, Duration::ZERO));
         let started = Instant::now();
         let server =
             Arc::new(Server { rules, started, share_reader, writer, queued_bytes: Arc::default() });

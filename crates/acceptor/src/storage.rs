@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use paxos::acceptor::{Effect, Seat, Write};
-use paxos::{HardState, Reply, Share, Slot};
+use paxos::{HardState, Reply, Share, Signed, Slot, Watermarks};
 use segments::{Disk, Log, Reader};
 
 use crate::contents::{self, Contents};
@@ -32,12 +32,12 @@ pub struct Storage {
 }
 
 impl Storage {
-    /// Also returns the hard state and the commit point for [`paxos::Acceptor::new`], both durable.
+    /// Also returns the hard state and the watermarks for [`paxos::Acceptor::new`], both durable.
     pub fn open(
         disk: Arc<dyn Disk>,
         seat: Seat,
         options: Options,
-    ) -> Result<(Self, HardState, Slot)> {
+    ) -> Result<(Self, HardState, Signed<Watermarks>)> {
         let copies = Copies::read(&*disk)?;
         let hard_state = match copies.newest() {
             Some((found, hard_state)) => check_seat(*found, seat).map(|()| hard_state.clone())?,
@@ -48,19 +48,19 @@ impl Storage {
         }
         let segment_bytes = options.segment_bytes;
         let mut log = Log::open(disk.clone(), segments::Options { segment_bytes })?;
-        let Contents { hard_state, committed, share_reader, .. } =
+        let Contents { hard_state, watermarks, share_reader, .. } =
             Contents::reconcile(seat, hard_state, log.reader())?;
 
         // The log is cut first: the hard state must never be found with shares that it has disowned.
-        let chain = hard_state.chain();
-        log.expect_from(chain.start().0);
-        log.truncate(chain.end().0)?;
+        let span = hard_state.span();
+        log.expect_from(span.start.0);
+        log.truncate(span.end.0)?;
         let hard_state_file = HardStateFile::create(&*disk, &copies, seat, &hard_state)?;
-        log.trim(chain.start().0)?;
+        log.trim(span.start.0)?;
         log.damage_at_open().into_iter().for_each(|entries| share_reader.note_damaged(entries));
         let storage = Self { disk, options, hard_state_file, log, share_reader };
         storage.measure_space()?;
-        Ok((storage, hard_state, committed))
+        Ok((storage, hard_state, watermarks))
     }
 
     pub fn share_reader(&self) -> &ShareReader {
@@ -117,10 +117,10 @@ impl Storage {
             Write::HardState(hard_state) => {
                 self.log.sync()?;
                 self.hard_state_file.save(&hard_state)?;
-                self.share_reader.change_chain(|chain| chain.clone_from(hard_state.chain()));
-                self.log.trim(hard_state.chain().start().0)?;
+                self.share_reader.change_chain(|chain| *chain = hard_state.chain());
+                self.log.trim(hard_state.span().start.0)?;
             }
-            Write::Append { shares, committed } => {
+            Write::Append { shares, watermarks } => {
                 self.share_reader.change_chain(|chain| {
                     let end = chain.end();
                     let tags = shares.iter().map(|share| &share.tag);
@@ -128,7 +128,7 @@ impl Storage {
                 });
                 for share in shares {
                     assert_eq!(share.tag.slot.0, self.log.span().end, "the log is contiguous");
-                    self.log.append(&wire::encode(Entry { share, committed }))?;
+                    self.log.append(&wire::encode(Entry { share, watermarks }))?;
                 }
             }
         }
@@ -139,8 +139,9 @@ impl Storage {
         shares.retain(|share| self.share_reader.is_repaired_by(share));
         for run in shares.chunk_by(|a, b| a.tag.slot + 1 == b.tag.slot) {
             let first = run[0].tag.slot;
-            let encode =
-                |share: &Share| wire::encode(Entry { share: share.clone(), committed: Slot(0) });
+            let encode = |share: &Share| {
+                wire::encode(Entry { share: share.clone(), watermarks: Signed::default() })
+            };
             self.log.repair(first.0, &run.iter().map(encode).collect::<Vec<_>>())?;
             self.share_reader.note_repaired(first..first + run.len() as u64);
         }

@@ -2,6 +2,7 @@
 //! so that an acceptor can only relay such a statement, and never make one up.
 
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
+use paxos::{Sign, Signature, Verify};
 use rand::CryptoRng;
 use zeroize::Zeroizing;
 
@@ -34,11 +35,6 @@ impl SigningKey {
         &*self.seed
     }
 
-    /// The same message always gets the same signature.
-    pub fn sign(&self, message: &[u8]) -> [u8; 64] {
-        self.pair.sign(message).as_ref().try_into().expect("an Ed25519 signature has 64 bytes")
-    }
-
     pub fn verifying_key(&self) -> VerifyingKey {
         VerifyingKey(self.pair.public_key().as_ref().try_into().expect("it has 32 bytes"))
     }
@@ -49,9 +45,21 @@ impl SigningKey {
     }
 }
 
-impl VerifyingKey {
-    #[must_use]
-    pub fn verify(&self, message: &[u8], signature: &[u8; 64]) -> bool {
+impl Sign for SigningKey {
+    /// The same message always gets the same signature.
+    fn sign(&self, message: &[u8]) -> Signature {
+        self.pair.sign(message).as_ref().try_into().expect("an Ed25519 signature has 64 bytes")
+    }
+}
+
+impl Verify for SigningKey {
+    fn verify(&self, message: &[u8], signature: &Signature) -> bool {
+        self.verifying_key().verify(message, signature)
+    }
+}
+
+impl Verify for VerifyingKey {
+    fn verify(&self, message: &[u8], signature: &Signature) -> bool {
         UnparsedPublicKey::new(&ED25519, &self.0).verify(message, signature).is_ok()
     }
 }

@@ -63,6 +63,18 @@ pub(crate) enum TermResult {
     Scouted(Foresight),
     Sifted(Sifted),
     Replicator(ReplicatorResult),
+    Audited(AcceptorId, Finding),
+}
+
+/// How an acceptor's answer to a challenge compares with the share that it was dealt.
+pub(crate) enum Finding {
+    Sound {
+        bytes: usize,
+    },
+    Missing,
+    Forged,
+    /// The leader no longer has the entry to compare with.
+    Trimmed,
 }
 
 /// Consecutive slots, rebuilt from their shares.

@@ -7,7 +7,7 @@ mod report;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use paxos::{AcceptorId, Election, KeeperId, Reply, Slot};
+use paxos::{AcceptorId, AcceptorSet, Election, KeeperId, Reply, Slot, Unverified};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use store::Store;
@@ -15,13 +15,16 @@ use store::Store;
 use crate::copies::Copies;
 use crate::feed::{Followers, Subscription};
 use crate::job::{Done, Finished};
+use crate::liars::Liars;
 use crate::log::Log;
+use crate::lost_acceptors::LostAcceptors;
 use crate::messages::{Heartbeat, Lead, Message, RequestId, Write};
 use crate::outbox::{Outbox, Output};
 use crate::peers::Peers;
 use crate::pending::{Reads, Writes};
 use crate::progress::Progress;
 use crate::settings::Settings;
+use crate::status::Offence;
 use crate::term::{self, Context, Term};
 pub use parts::Keeper;
 use parts::context;
@@ -33,6 +36,11 @@ pub enum Input {
     FromAcceptor(AcceptorId, Reply),
     /// The connection to an acceptor broke, or was made anew.
     AcceptorReconnected(AcceptorId),
+    /// Another machine has this share number now, and is not to blame for the last one's lies.
+    AcceptorReplaced(AcceptorId),
+    /// An operator vouches that these acceptors' disks are gone, and that the others are sound.
+    /// It holds until a leader serves. See [`Status::declare_lost`](crate::Status::declare_lost).
+    DeclareLost(AcceptorSet),
     FromKeeper(KeeperId, Message),
     Done(Done),
     /// Passes leadership to this keeper, or to the best. Does nothing unless we lead, and it is
@@ -57,7 +65,13 @@ impl Keeper {
             followers: Followers::default(),
             subscription: Subscription::new(rng.next_u64(), now),
             progress: Progress::default(),
-            election: Election::new(settings.quorums, settings.tuning.election_timeout / 2),
+            election: Election::new(
+                settings.quorums,
+                settings.signer(),
+                settings.tuning.election_timeout / 2,
+            ),
+            liars: Liars::default(),
+            lost_acceptors: LostAcceptors::default(),
             unserved_since: None,
             probe_at: now,
             abstain_until: now,
@@ -77,6 +91,8 @@ impl Keeper {
         *self = Self {
             writes: std::mem::take(&mut self.writes),
             copies,
+            liars: std::mem::take(&mut self.liars),
+            lost_acceptors: std::mem::take(&mut self.lost_acceptors),
             retired: self.retired,
             ..fresh
         };
@@ -96,13 +112,13 @@ impl Keeper {
                 self.reads.arrive(request_id, &self.settings, now, &mut self.out)
             }
             Input::FromAcceptor(from, Reply::Probed(probed)) => {
-                self.election.handle_probed(from, probed, now);
+                if self.election.handle_probed(from, probed, now) == Err(Unverified::Forged) {
+                    self.liars.accuse(from, Offence::ForgedSignature);
+                }
             }
-            // Its commit point is another log's.
-            Input::FromAcceptor(_, Reply::Promise(it)) if it.shard != self.settings.shard => {}
             Input::FromAcceptor(from, reply) => {
                 if let Some(term) = &mut self.term {
-                    term.handle_reply(from, reply, now);
+                    term.handle_reply(from, reply, context!(self, now));
                 }
             }
             Input::AcceptorReconnected(id) => {
@@ -110,6 +126,11 @@ impl Keeper {
                     term.handle_reconnection(id);
                 }
             }
+            Input::AcceptorReplaced(id) => {
+                self.liars.forget(id);
+                self.term.iter_mut().for_each(|term| term.handle_replacement(id));
+            }
+            Input::DeclareLost(lost) => self.lost_acceptors.declare(lost, self.settings.quorums),
             Input::FromKeeper(from, message) => self.handle_message(from, message, now),
             Input::Done(Done(Ok(finished))) => self.finish(finished, now),
             Input::Done(Done(Err(error))) => self.job_failure = Some(error),
@@ -238,7 +259,9 @@ impl Keeper {
         self.campaign_if_due(now);
         if let Some(term) = &mut self.term {
             term.hear_of_commit(self.peers.committed());
+            term.declare_lost(self.lost_acceptors.declared());
             term.poll(wall_clock, context!(self, now));
+            self.lost_acceptors.observe(term.leader(), now);
         }
         self.transfer_leadership_if_due(now);
 
@@ -248,6 +271,9 @@ impl Keeper {
             self.progress.observe(self.log.applied(), goal.unwrap_or(self.peers.committed()), now);
         }
         let serving = leader.filter(|(_, lead)| lead.serving).map(|(id, lead)| (id, lead.ballot));
+        if serving.is_some() {
+            self.lost_acceptors = LostAcceptors::default();
+        }
         let Self { log, peers, settings, out, .. } = self;
         self.writes.poll(serving, now, out);
         self.reads.poll(serving, log, settings, now, out);

@@ -54,7 +54,7 @@ pub(crate) struct Log {
 /// Some consecutive entries, which may have to be read from disk.
 pub(crate) enum Excerpt {
     InMemory(Vec<Entry>),
-    Stored { snapshot: Snapshot, first: Slot },
+    Stored { snapshot: Snapshot, first: Slot, bytes_max: usize },
 }
 
 impl Log {
@@ -111,17 +111,9 @@ impl Log {
 
     /// Whether replaying up to `end` yields the whole state. See [`Reader::is_whole`].
     pub fn is_whole(&self, end: Slot) -> bool {
-        self.reader.is_whole() || self.trim_in_tail(end) >= Some(self.committed.start())
-    }
-
-    /// The latest trim point that a batch below `end` vouches for, committed or not. The log must
-    /// be whole.
-    pub fn sealed_trim(&self, end: Slot) -> Slot {
-        self.trim_in_tail(end).unwrap_or_default().max(self.committed.start())
-    }
-
-    fn trim_in_tail(&self, end: Slot) -> Option<Slot> {
-        self.tail.range(..(end - self.applied) as usize).rev().find_map(store::trim_point)
+        let mut newest_first = self.tail.range(..(end - self.applied) as usize).rev();
+        self.reader.is_whole()
+            || newest_first.find_map(store::trim_point) >= Some(self.committed.start())
     }
 
     /// How long the store has taken nothing from the backlog.
@@ -206,9 +198,23 @@ impl Log {
     /// below the commit point.
     pub fn excerpt(&self, first: Slot, end: Slot) -> Excerpt {
         if first < self.applied {
-            return Excerpt::Stored { snapshot: self.reader.snapshot(), first };
+            return Excerpt::Stored {
+                snapshot: self.reader.snapshot(),
+                first,
+                bytes_max: MESSAGE_BYTES,
+            };
         }
         Excerpt::of(self.tail.range((first - self.applied) as usize..(end - self.applied) as usize))
+    }
+
+    /// Just the entry of `slot`.
+    pub fn entry(&self, slot: Slot) -> Excerpt {
+        match self.excerpt(slot, slot + 1) {
+            Excerpt::Stored { snapshot, first, .. } => {
+                Excerpt::Stored { snapshot, first, bytes_max: 0 }
+            }
+            in_memory => in_memory,
+        }
     }
 
     pub fn poll(&mut self, now: Duration, out: &mut Outbox) {
@@ -295,7 +301,8 @@ impl Excerpt {
     pub fn load(self) -> Result<Vec<Entry>, store::Error> {
         match self {
             Self::InMemory(entries) => Ok(entries),
-            Self::Stored { snapshot, first } => match snapshot.entries(first, MESSAGE_BYTES) {
+            Self::Stored { snapshot, first, bytes_max } => match snapshot.entries(first, bytes_max)
+            {
                 Err(store::Error::Trimmed) => Ok(Vec::new()),
                 entries => entries,
             },

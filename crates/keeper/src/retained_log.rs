@@ -75,7 +75,7 @@ impl RetainedLog {
         if (self.start()..self.pin.trim()).contains(&first) {
             Excerpt::of(self.trimmed.range((first - self.start()) as usize..))
         } else {
-            Excerpt::Stored { snapshot: self.pin.clone(), first }
+            Excerpt::Stored { snapshot: self.pin.clone(), first, bytes_max: MESSAGE_BYTES }
         }
     }
 

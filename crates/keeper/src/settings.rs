@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use config::Tuning;
-use dealing::{Dealer, SigningKey};
+use dealing::Dealer;
 use paxos::leader::Timing;
-use paxos::{ClusterId, KeeperId, Quorums, ShardId, Slot};
+use paxos::{ClusterId, KeeperId, Quorums, ShardId, Sign, Signer, Slot};
 use store::StateMachine;
 
 #[derive(Clone)]
@@ -19,7 +19,7 @@ pub struct Settings {
     pub inherited_slots: Slot,
     pub quorums: Quorums,
     pub dealer: Arc<Dealer>,
-    pub signing_key: Arc<SigningKey>,
+    pub signing_key: Arc<dyn Sign>,
     pub machine: Arc<dyn StateMachine>,
     pub tuning: Tuning,
     pub store: store::Options,
@@ -28,6 +28,10 @@ pub struct Settings {
 impl Settings {
     pub fn timing(&self) -> Timing {
         Timing::for_election_timeout(self.tuning.election_timeout)
+    }
+
+    pub(crate) fn signer(&self) -> Signer {
+        Signer::new(self.shard, self.signing_key.clone())
     }
 
     /// Well over a failover. Once an outage has lasted this long, requests are refused at once:

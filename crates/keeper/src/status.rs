@@ -1,5 +1,7 @@
 //! What a keeper tells operators. It holds counts and positions, never anything from a record.
 
+use std::fmt;
+
 use paxos::{AcceptorId, KeeperId, Slot};
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +32,10 @@ pub struct Status {
     pub waiting_for: Option<String>,
     /// The acceptors that do not answer this keeper.
     pub unheard: Vec<AcceptorId>,
+    /// The acceptors that this keeper has caught since it started. None of them is a spare.
+    pub liars: Vec<Liar>,
+    /// If not empty, recovery cannot end until one of these answers, or they are declared lost.
+    pub declare_lost: Vec<AcceptorId>,
     /// Empty unless this keeper leads, or is about to.
     pub acceptors: Vec<AcceptorStatus>,
 }
@@ -49,8 +55,6 @@ pub struct AcceptorStatus {
     pub state: AcceptorState,
     pub lag: Lag,
     pub damaged_slots: u64,
-    /// Shares with a valid checksum and the wrong bytes that it returned to this leader.
-    pub forged_shares: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,10 +65,39 @@ pub enum AcceptorState {
     Down,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Liar {
+    pub acceptor: AcceptorId,
+    pub offence: Offence,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Offence {
+    ForgedSignature,
+    /// The share had the right tag and a valid checksum, and the wrong bytes.
+    ForgedShare,
+    /// Several challenges found shares missing that it had not reported as damaged.
+    MissingShares,
+    /// Unlike the others this may be a hung disk, and is withdrawn when the answer comes.
+    IgnoredChallenges,
+}
+
 /// How far a node is behind the commit point.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Lag {
     pub slots: u64,
     /// Present while it is catching up and gaining.
     pub seconds_left: Option<u64>,
+}
+
+impl fmt::Display for Offence {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::ForgedSignature => "forged a keeper's signature",
+            Self::ForgedShare => "returned a forged share",
+            Self::MissingShares => "lacks shares that it acknowledged",
+            Self::IgnoredChallenges => "does not return a share that it acknowledged",
+        })
+    }
 }

@@ -1,11 +1,16 @@
-//! The [`Acceptor`]'s rules. It keeps tags and ballots; shares only pass through, to the disk.
+//! The [`Acceptor`]'s rules. It keeps what keepers have signed; shares only pass through, to the
+//! disk. It checks no signature, since it hears only from keepers and can trust them.
 
 use std::ops::Range;
 use std::time::Duration;
 
+use crate::hard_state::HardState;
+use crate::ids::{AcceptorId, ClusterId, Incarnation, ShardId, Slot};
 use crate::messages::{Accept, Confirm, Confirmed, Prepare, Probed, Promise};
-use crate::{AcceptorId, ClusterId, HardState, Incarnation, Reply, Request, Session, ShardId};
-use crate::{Share, Slot};
+use crate::messages::{Reply, Request, Session};
+use crate::share::Share;
+use crate::signed::Signed;
+use crate::statements::Watermarks;
 
 /// Whose shares an acceptor holds. It refuses all others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -49,9 +54,9 @@ pub enum Write {
     Truncate(Slot),
     /// Replaces the hard state. Shares below the start of its chain can then be dropped, and the
     /// next append may leave a gap up to there.
-    HardState(HardState),
-    /// `committed` is stored beside the shares, for [`Acceptor::new`].
-    Append { shares: Vec<Share>, committed: Slot },
+    HardState(Box<HardState>),
+    /// `watermarks` are stored beside the shares, for [`Acceptor::new`].
+    Append { shares: Vec<Share>, watermarks: Signed<Watermarks> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -61,9 +66,8 @@ pub struct Acceptor {
     /// Never stored: a restored disk image would restore it too.
     proven: bool,
     hard_state: HardState,
-    /// The slots below this are known to be those of the promised ballot's leader.
-    matched: Slot,
-    committed: Slot,
+    /// The latest. Their commit point holds for the slots of the hard state.
+    watermarks: Signed<Watermarks>,
     leader_heard_at: Duration,
     disk: DiskHealth,
 }
@@ -75,25 +79,25 @@ impl Seat {
 }
 
 impl Acceptor {
-    /// `hard_state` and `committed` are whatever the disk holds, however old that is.
+    /// `hard_state` and `watermarks` are whatever the disk holds, however old that is.
     pub fn new(
         seat: Seat,
         incarnation: Incarnation,
         hard_state: HardState,
-        committed: Slot,
+        watermarks: Signed<Watermarks>,
         now: Duration,
     ) -> Self {
-        let chain = hard_state.chain();
-        Self {
+        let mut acceptor = Self {
             seat,
             incarnation,
             proven: false,
-            matched: chain.start(),
-            committed: committed.clamp(chain.start(), chain.end()),
+            watermarks: hard_state.watermarks,
             hard_state,
             leader_heard_at: now,
             disk: DiskHealth::default(),
-        }
+        };
+        acceptor.learn(watermarks);
+        acceptor
     }
 
     pub fn is_proven(&self) -> bool {
@@ -107,8 +111,8 @@ impl Acceptor {
     /// What decides its future answers, less its names and its clock. For the model checker.
     #[cfg(feature = "model")]
     pub fn essence(&self) -> impl std::hash::Hash {
-        let Self { proven, hard_state, matched, committed, disk, .. } = self;
-        (proven, hard_state, matched, committed, disk)
+        let Self { proven, hard_state, watermarks, disk, .. } = self;
+        (proven, hard_state, watermarks, disk)
     }
 
     pub fn set_disk_health(&mut self, disk: DiskHealth) {
@@ -130,7 +134,7 @@ impl Acceptor {
             | Request::Repair(session, _)
                 if session != self.session() =>
             {
-                let outbid = session.ballot < promised;
+                let outbid = session.ballot < self.hard_state.promised();
                 Effect::Send(if outbid { Reply::Outbid { promised } } else { Reply::Lost(session) })
             }
             Request::Confirm(_, confirm) => self.handle_confirm(confirm, now),
@@ -141,36 +145,42 @@ impl Acceptor {
     }
 
     fn session(&self) -> Session {
-        Session { ballot: self.hard_state.promised, incarnation: self.incarnation }
+        Session { ballot: self.hard_state.promised(), incarnation: self.incarnation }
     }
 
     fn handle_prepare(&mut self, prepare: Prepare, now: Duration) -> Effect {
-        if prepare.ballot < self.hard_state.promised {
+        let ballot = *prepare.ballot.unverified();
+        if prepare.ballot.shard() != self.seat.shard {
+            return Effect::Send(Reply::Lost(Session { ballot, ..self.session() }));
+        }
+        if ballot < self.hard_state.promised() {
             return Effect::Send(Reply::Outbid { promised: self.hard_state.promised });
         }
         let mut writes = Vec::new();
         // Ballots are never reused, so an equal one is the same leader asking again.
-        if prepare.ballot > self.hard_state.promised {
+        if ballot > self.hard_state.promised() {
             self.hard_state.promised = prepare.ballot;
-            self.matched = self.hard_state.chain().start();
             self.leader_heard_at = now;
-            writes.push(Write::HardState(self.hard_state.clone()));
+            writes.push(Write::HardState(Box::new(self.hard_state.clone())));
         }
         let promise = Promise {
-            shard: self.seat.shard,
             session: self.session(),
             attempt: prepare.attempt,
             proven: self.proven,
-            hard_state: self.hard_state.clone(),
-            committed: self.committed,
+            opening: self.hard_state.opening.clone(),
+            watermarks: self.watermarks,
+            end: self.hard_state.end,
             damaged: self.disk.damaged.clone(),
         };
-        Effect::SyncThenSend { writes, reply: Reply::Promise(promise) }
+        Effect::SyncThenSend { writes, reply: Reply::Promise(Box::new(promise)) }
     }
 
     fn handle_confirm(&mut self, confirm: Confirm, now: Duration) -> Effect {
         self.proven |= confirm.admitted;
-        self.learn_committed(confirm.committed);
+        // Until then our slots may hold other dealings than the ones that it committed.
+        if self.has_opening() {
+            self.learn(confirm.watermarks);
+        }
         if confirm.healthy {
             self.leader_heard_at = now;
         }
@@ -180,80 +190,87 @@ impl Acceptor {
     }
 
     fn handle_accept(&mut self, mut accept: Accept) -> Effect {
-        if self.disk.full && !self.fits(&accept) {
+        let lost = Effect::Send(Reply::Lost(self.session()));
+        let Some(mut next) = self.hard_state_under(&accept) else { return lost };
+        if !self.fits(&accept, &next) {
+            if !self.disk.full {
+                return lost;
+            }
             // `Lost` would bring the same shares again at once. This way the leader's window
             // fills and it retries only after a stall, while trims still get through.
-            accept = Accept { first: accept.trim, shares: Vec::new(), ..accept };
+            accept.shares.clear();
         }
-        if !self.fits(&accept) {
-            return Effect::Send(Reply::Lost(self.session()));
-        }
-        let end = accept.first + accept.shares.len() as u64;
+
         let mut writes = Vec::new();
-        // Slots above the new trim point stay, matched or not: they may be votes that count.
-        let mut hard_state_changed = accept.trim > self.hard_state.chain().start();
-        self.hard_state.trim(accept.trim);
-        hard_state_changed |= self.hard_state.veterans.merge(accept.veterans);
-
-        let chain = self.hard_state.chain();
+        if next.end < self.hard_state.end {
+            writes.push(Write::Truncate(next.end));
+        }
+        if next != self.hard_state {
+            writes.push(Write::HardState(Box::new(next.clone())));
+        }
+        self.learn(accept.watermarks);
         let mut shares = accept.shares;
-        let is_held = |Share { tag, .. }: &&Share| {
-            tag.slot < chain.start() || chain.dealing(tag.slot) == Some(tag.dealing)
-        };
-        shares.drain(..shares.iter().take_while(is_held).count());
-        // Only a different dealing displaces anything. What merely lies beyond this message may
-        // be the rest of what the leader is proposing again.
-        let first_new = shares.first().map_or(end, |share| share.tag.slot);
-        if !shares.is_empty() && first_new < chain.end() {
-            self.hard_state.truncate(first_new);
-            writes.push(Write::Truncate(first_new));
-            hard_state_changed = true;
-        }
-        hard_state_changed |= self.hard_state.restamp_below(first_new);
-        for share in &shares {
-            hard_state_changed |= self.hard_state.push(&share.tag);
-        }
-        self.matched = self.matched.max(end).max(self.hard_state.chain().start());
-        self.learn_committed(accept.committed);
-
-        if hard_state_changed {
-            writes.push(Write::HardState(self.hard_state.clone()));
-        }
+        shares.retain(|share| share.tag.slot >= next.end);
+        next.end = next.end + shares.len() as u64;
         if !shares.is_empty() {
-            writes.push(Write::Append { shares, committed: self.committed });
+            writes.push(Write::Append { shares, watermarks: self.watermarks });
         }
-        let reply = Reply::Accepted { session: self.session(), matched: self.matched };
+        self.hard_state = next;
+        let reply = Reply::Accepted { session: self.session(), matched: self.hard_state.end };
         Effect::SyncThenSend { writes, reply }
     }
 
-    /// Whether `accept` is an unbroken chain of our own shares, which joins the log without a
-    /// gap and contradicts nothing known to be committed.
-    fn fits(&self, accept: &Accept) -> bool {
-        let chain = self.hard_state.chain();
-        let start = chain.start().max(accept.trim);
-        let mut next = (accept.first, accept.previous);
-        let joins = accept.first <= start || chain.previous(accept.first) == Some(accept.previous);
-        joins
-            && start < Slot::LIMIT
-            && accept.shares.iter().all(|share| {
-                let tag = &share.tag;
-                let follows = (tag.slot, tag.previous) == next;
-                next = (next.0 + 1, tag.dealing);
-                let settled = (start..self.committed).contains(&tag.slot);
-                let contradicts = settled && chain.dealing(tag.slot) != Some(tag.dealing);
-                follows && !contradicts && self.seat.owns(share) && share.is_intact()
+    /// The hard state with the opening and the trim point of `accept`. None if we lack the
+    /// opening, or if it contradicts a slot that we know to be committed.
+    fn hard_state_under(&self, accept: &Accept) -> Option<HardState> {
+        let mut next = self.hard_state.clone();
+        if !self.has_opening() {
+            let opening = accept.opening.as_deref()?;
+            // Only a different dealing displaces anything. The rest are now votes at this ballot.
+            let parting = opening.unverified().log(next.span()).parts_from(&next.chain());
+            if parting < self.watermarks.unverified().committed.min(next.end) {
+                return None;
+            }
+            (next.opening, next.end) = (opening.clone(), parting);
+        }
+        let (old, new) = (next.watermarks.unverified(), accept.watermarks.unverified());
+        if new.trim > old.trim || new.cover(old) && new.veterans != old.veterans {
+            next.watermarks = accept.watermarks;
+        }
+        next.set_end(next.end);
+        Some(next)
+    }
+
+    /// Whether `accept` is an unbroken run of our own shares that joins the log without a gap.
+    fn fits(&self, accept: &Accept, hard_state: &HardState) -> bool {
+        let start = hard_state.span().start;
+        accept.first <= hard_state.end
+            && accept.shares.iter().zip(accept.first.0..).all(|(share, slot)| {
+                share.tag.slot == Slot(slot)
+                    && (share.tag.slot < start || hard_state.expects(&share.tag))
+                    && self.seat.owns(share)
+                    && share.is_intact()
             })
     }
 
     fn handle_repair(&self, mut shares: Vec<Share>) -> Effect {
         shares.retain(|share| {
-            let held = self.hard_state.chain().dealing(share.tag.slot) == Some(share.tag.dealing);
-            held && self.seat.owns(share) && share.is_intact()
+            let held = self.hard_state.span().contains(&share.tag.slot);
+            held && self.hard_state.expects(&share.tag)
+                && self.seat.owns(share)
+                && share.is_intact()
         });
         Effect::Repair(shares)
     }
 
-    fn learn_committed(&mut self, leader_committed: Slot) {
-        self.committed = self.committed.max(leader_committed.min(self.matched));
+    /// Whether the opening is that of the promised ballot.
+    fn has_opening(&self) -> bool {
+        self.hard_state.opening.unverified().ballot == self.hard_state.promised()
+    }
+
+    fn learn(&mut self, watermarks: Signed<Watermarks>) {
+        if watermarks.unverified().cover(self.watermarks.unverified()) {
+            self.watermarks = watermarks;
+        }
     }
 }

@@ -82,10 +82,9 @@ impl Chain {
         self.dealings.is_well_formed()
     }
 
-    /// Lengthens the last run.
-    pub(crate) fn stretch(&mut self, end: Slot) {
-        let last = self.dealings.last().expect("an empty chain has no last run");
-        self.dealings.extend(end, last);
+    /// Puts `dealing` in every slot from the present end up to `end`.
+    pub(crate) fn extend(&mut self, end: Slot, dealing: DealingId) {
+        self.dealings.extend(end, dealing);
     }
 }
 
@@ -101,7 +100,7 @@ pub(crate) mod tests {
         (0..).map(Slot).zip(dealings.zip(previous)).map(tag).collect()
     }
 
-    fn chain(text: &str, trim: u64) -> Chain {
+    pub fn chain(text: &str, trim: u64) -> Chain {
         let mut chain = Chain::default();
         tags(text).iter().for_each(|tag| chain.push(tag));
         chain.trim(Slot(trim));

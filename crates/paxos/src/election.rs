@@ -5,58 +5,65 @@
 
 use std::time::Duration;
 
+use crate::ids::{AcceptorId, Ballot};
 use crate::messages::Probed;
-use crate::{AcceptorId, Ballot, Quorums};
-
-/// How far one campaign goes beyond what a threshold of acceptors has promised. Otherwise a single
-/// one could claim the last ballot there is, and no leader could ever follow the next.
-const LEAP_MAX: u64 = 1024;
+use crate::quorums::Quorums;
+use crate::signed::{Signer, Unverified};
 
 #[derive(Clone, Debug)]
 pub struct Election {
     quorums: Quorums,
+    signer: Signer,
     /// An answer older than this says nothing about the present.
     max_age: Duration,
-    /// Each acceptor's last answer to a probe, and when it came.
-    answers: Vec<Option<(Probed, Duration)>>,
-    /// How much of the silence that each tells of has counted.
-    witnessed: Vec<Duration>,
+    answers: Vec<Answer>,
     highest: Ballot,
-    /// The last that this keeper campaigned with.
-    own: Ballot,
+}
+
+/// An acceptor's last answer to a probe.
+#[derive(Clone, Debug, Default)]
+struct Answer {
+    at: Option<Duration>,
+    /// How much of the silence that it tells of has counted.
+    witnessed: Duration,
+    /// The same, but zero once a new ballot has been seen.
+    leaderless_for: Duration,
+    /// After a bad signature, its ballots are ignored until then: checking them costs time.
+    ignored_until: Duration,
 }
 
 impl Election {
-    pub fn new(quorums: Quorums, max_age: Duration) -> Self {
-        Self {
-            quorums,
-            max_age,
-            answers: vec![None; quorums.acceptors()],
-            witnessed: vec![Duration::ZERO; quorums.acceptors()],
-            highest: Ballot::default(),
-            own: Ballot::default(),
-        }
+    pub fn new(quorums: Quorums, signer: Signer, max_age: Duration) -> Self {
+        let answers = vec![Answer::default(); quorums.acceptors()];
+        Self { quorums, signer, max_age, answers, highest: Ballot::default() }
     }
 
     /// A silence counts only while this keeper was being answered promptly. Whatever holds up its
     /// own probes, such as a starved machine, may well be holding up the leader's heartbeats too.
-    pub fn handle_probed(&mut self, from: AcceptorId, mut probed: Probed, now: Duration) {
-        self.saw(probed.promised);
-        let since_last = self.answers[from.index()].map(|(_, at)| now - at);
-        let step = since_last.map_or(Duration::MAX, |gap| gap.min(self.max_age / 3));
-        let witnessed = &mut self.witnessed[from.index()];
-        *witnessed = witnessed.saturating_add(step).min(probed.leaderless_for);
-        probed.leaderless_for = *witnessed;
-        self.answers[from.index()] = Some((probed, now));
+    pub fn handle_probed(
+        &mut self,
+        from: AcceptorId,
+        probed: Probed,
+        now: Duration,
+    ) -> Result<(), Unverified> {
+        let answer = &mut self.answers[from.index()];
+        if *probed.promised.unverified() > self.highest && now >= answer.ignored_until {
+            let verified = self.signer.verify(&probed.promised);
+            let promised = *verified.inspect_err(|_| answer.ignored_until = now + self.max_age)?;
+            self.saw(promised);
+        }
+        let answer = &mut self.answers[from.index()];
+        let step = answer.at.map_or(Duration::MAX, |at| (now - at).min(self.max_age / 3));
+        answer.witnessed = answer.witnessed.saturating_add(step).min(probed.leaderless_for);
+        (answer.at, answer.leaderless_for) = (Some(now), answer.witnessed);
+        Ok(())
     }
 
     /// A new ballot means that someone has begun to campaign since the answers were given.
     pub fn saw(&mut self, ballot: Ballot) {
         if ballot > self.highest {
             self.highest = ballot;
-            for (probed, _) in self.answers.iter_mut().flatten() {
-                probed.leaderless_for = Duration::ZERO;
-            }
+            self.answers.iter_mut().for_each(|answer| answer.leaderless_for = Duration::ZERO);
         }
     }
 
@@ -71,40 +78,40 @@ impl Election {
     /// Whether a prepare quorum is in reach, and has had no leader for `patience`.
     pub fn is_vacant(&self, patience: Duration, now: Duration) -> bool {
         let answers = self.quorums.acceptor_ids().filter_map(|id| self.answer(id, now));
-        answers.filter(|probed| probed.leaderless_for >= patience).count() >= self.quorums.prepare()
+        answers.filter(|answer| answer.leaderless_for >= patience).count() >= self.quorums.prepare()
     }
 
     pub fn next_ballot(&mut self, nonce: u64) -> Ballot {
-        let answers = self.answers.iter().flatten();
-        let mut promised: Vec<u64> = answers.map(|(probed, _)| probed.promised.number).collect();
-        promised.sort_unstable();
-        let attested = promised.into_iter().rev().nth(self.quorums.threshold() - 1).unwrap_or(0);
-        let credible = attested.max(self.own.number).saturating_add(LEAP_MAX);
-        self.own = Ballot { number: self.highest.number.min(credible).saturating_add(1), nonce };
-        self.highest = Ballot::default();
-        self.saw(self.own);
-        self.own
+        self.saw(Ballot { number: self.highest.number + 1, nonce });
+        self.highest
     }
 
-    fn answer(&self, acceptor: AcceptorId, now: Duration) -> Option<Probed> {
-        let (probed, at) = self.answers[acceptor.index()]?;
-        (now - at <= self.max_age).then_some(probed)
+    fn answer(&self, acceptor: AcceptorId, now: Duration) -> Option<&Answer> {
+        let answer = &self.answers[acceptor.index()];
+        (now - answer.at? <= self.max_age).then_some(answer)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ids::ShardId;
+    use crate::signed::{Signed, TestKey};
 
     const TIMEOUT: Duration = Duration::from_millis(700);
 
+    fn election() -> Election {
+        Election::new(Quorums::new(7, 3, 5, 5).unwrap(), TestKey(1).signer(ShardId(0)), TIMEOUT / 2)
+    }
+
     /// How long after the leader's last heartbeat a keeper campaigns, if it is answered so often.
     fn campaigns_after(gap_millis: u64) -> u128 {
-        let quorums = Quorums::new(7, 3, 5, 5).unwrap();
-        let (mut election, mut now) = (Election::new(quorums, TIMEOUT / 2), Duration::ZERO);
+        let (mut election, mut now) = (election(), Duration::ZERO);
         loop {
-            let probed = Probed { promised: Ballot::default(), leaderless_for: now };
-            quorums.acceptor_ids().for_each(|id| election.handle_probed(id, probed, now));
+            let probed = Probed { promised: Signed::default(), leaderless_for: now };
+            for id in election.quorums.acceptor_ids() {
+                election.handle_probed(id, probed, now).unwrap();
+            }
             if election.is_vacant(TIMEOUT, now) {
                 return now.as_millis();
             }
@@ -115,5 +122,18 @@ mod tests {
     #[test]
     fn a_keeper_that_is_held_up_itself_waits_longer_but_not_for_ever() {
         assert_eq!([50, 100, 500].map(campaigns_after), [700, 700, 3500]);
+    }
+
+    #[test]
+    fn only_a_signed_ballot_raises_the_next() {
+        let mut election = election();
+        for (acceptor, key, number, result) in
+            [(1, 1, 8, Ok(())), (2, 2, u64::MAX, Err(Unverified::Forged))]
+        {
+            let promised = TestKey(key).signer(ShardId(0)).sign(Ballot { number, nonce: 1 });
+            let probed = Probed { promised, leaderless_for: TIMEOUT };
+            assert_eq!(election.handle_probed(AcceptorId(acceptor), probed, TIMEOUT), result);
+        }
+        assert_eq!(election.next_ballot(0).number, 9);
     }
 }

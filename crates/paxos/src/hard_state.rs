@@ -1,156 +1,119 @@
 //! A [`HardState`] is everything an acceptor remembers apart from the shares themselves.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
-use crate::runs::Runs;
-use crate::{AcceptorSet, Ballot, Chain, Slot, Tag};
+use crate::chain::Chain;
+use crate::ids::{Ballot, Slot};
+use crate::share::Tag;
+use crate::signed::Signed;
+use crate::statements::{Opening, Watermarks};
 
-/// Small, because it holds runs, and rarely written: a share that only lengthens the last run
-/// is its own record on disk (see [`HardState::fit_to_log`]).
+/// Written only for a new ballot, opening, trim point or veteran. A share needs no more than its
+/// own record on disk (see [`HardState::fit_to_log`]).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct HardState {
-    pub(crate) promised: Ballot,
-    chain: Chain,
-    /// The ballot at which each slot of the chain was last accepted.
-    accepted: Runs<Ballot>,
-    pub(crate) veterans: AcceptorSet,
+    pub promised: Signed<Ballot>,
+    /// The latest that the acceptor has taken. Its shares are always a prefix of that term's log.
+    pub opening: Signed<Opening>,
+    /// As of the last write. Later ones are stored beside the shares.
+    pub watermarks: Signed<Watermarks>,
+    /// The end of that prefix.
+    pub end: Slot,
 }
 
 impl wire::Message for HardState {}
 
 impl HardState {
     pub fn promised(&self) -> Ballot {
-        self.promised
+        *self.promised.unverified()
     }
 
-    pub fn chain(&self) -> &Chain {
-        &self.chain
+    /// The slots that the acceptor votes for.
+    pub fn span(&self) -> Range<Slot> {
+        self.opening.unverified().recovered.start().max(self.watermarks.unverified().trim)..self.end
     }
 
-    pub fn accepted(&self, slot: Slot) -> Option<Ballot> {
-        self.accepted.get(slot)
+    /// The dealings in those slots.
+    pub fn chain(&self) -> Chain {
+        self.opening.unverified().log(self.span())
     }
 
-    /// The acceptors known to have held a committed slot. A wiped disk cannot tell that it was
-    /// ever anything else, so the others remember for it.
-    pub fn veterans(&self) -> AcceptorSet {
-        self.veterans
+    /// Whether `tag` names the dealing that the opening has in its slot.
+    pub fn expects(&self, tag: &Tag) -> bool {
+        self.opening.unverified().dealing(tag.slot) == Some(tag.dealing)
     }
 
     /// Reconciles a hard state read from disk with the last share found there, if any. The caller
-    /// must then cut its log of shares to the span of [`HardState::chain`].
+    /// must then cut its log of shares to [`HardState::span`].
     pub fn fit_to_log(&mut self, last: Option<&Tag>) {
-        let end = last.map_or(self.chain.start(), |tag| tag.slot + 1);
-        let last_dealing = self.chain.previous(self.chain.end());
-        match self.accepted.last() {
-            _ if end <= self.chain.end() => self.truncate(end),
-            Some(ballot) if last.map(|tag| tag.dealing) == last_dealing => {
-                self.chain.stretch(end);
-                self.accepted.extend(end, ballot);
-            }
-            // Shares that the hard state knows nothing about have no ballot, so they are no votes.
-            _ => {}
+        match last {
+            // A share of another term's log is no vote.
+            Some(tag) if tag.slot >= self.end && !self.expects(tag) => {}
+            _ => self.set_end(last.map_or(Slot(0), |tag| tag.slot + 1)),
         }
     }
 
     /// False only for a hard state that was decoded from bad bytes.
     pub fn is_well_formed(&self) -> bool {
-        self.chain.is_well_formed()
-            && self.accepted.is_well_formed()
-            && self.accepted.start() == self.chain.start()
-            && self.accepted.end() == self.chain.end()
+        self.opening.unverified().recovered.is_well_formed()
+            && self.span().start <= self.end
+            && self.end < Slot::LIMIT
+            && self.chain().end() == self.end
     }
 
-    /// Accepts the next slot at the promised ballot. Returns whether that began a run.
-    pub(crate) fn push(&mut self, tag: &Tag) -> bool {
-        let begins_run = self.accepted.last() != Some(self.promised) || tag.dealing != tag.previous;
-        self.chain.push(tag);
-        self.accepted.extend(tag.slot + 1, self.promised);
-        begins_run
-    }
-
-    /// Accepts the slots below `end` again, at the promised ballot. Returns whether any changed.
-    pub(crate) fn restamp_below(&mut self, end: Slot) -> bool {
-        // Only prefixes are stamped, so ballots never rise along the log and one look is enough.
-        let stale =
-            end > self.chain.start() && self.accepted(Slot(end.0 - 1)) != Some(self.promised);
-        if stale {
-            self.accepted.overwrite_below(end, self.promised);
-        }
-        stale
-    }
-
-    pub(crate) fn truncate(&mut self, from: Slot) {
-        self.chain.truncate(from);
-        self.accepted.truncate(from);
-    }
-
-    pub(crate) fn trim(&mut self, to: Slot) {
-        self.chain.trim(to);
-        self.accepted.trim(to);
+    /// Goes no lower than the trim point.
+    pub(crate) fn set_end(&mut self, end: Slot) {
+        self.end = end.max(self.span().start);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::chain::tests::tags;
+    use crate::chain::tests::{chain, tags};
+    use crate::ids::ShardId;
+    use crate::signed::TestKey;
+    use crate::statements::tests::opening;
 
-    fn hard_state(text: &str) -> HardState {
-        let mut hard_state =
-            HardState { promised: Ballot { number: 1, nonce: 1 }, ..HardState::default() };
-        for tag in tags(text) {
-            hard_state.push(&tag);
-        }
-        hard_state
-    }
-
-    fn fitted(mut hard_state: HardState, log: &str) -> HardState {
+    /// What an acceptor holds after a restart, if it had saved `end` under a term `c` that
+    /// recovered `aab` and trimmed to `trim`, and finds the shares of `log`.
+    fn fitted(trim: u64, end: u64, log: &str) -> Chain {
+        let signer = TestKey(1).signer(ShardId(0));
+        let mut hard_state = HardState {
+            opening: signer.sign(opening("aab", b'c')),
+            watermarks: signer.sign(Watermarks { trim: Slot(trim), ..Watermarks::default() }),
+            end: Slot(end),
+            ..HardState::default()
+        };
         hard_state.fit_to_log(tags(log).last());
-        hard_state
+        assert!(hard_state.is_well_formed());
+        hard_state.chain()
     }
 
     #[test]
-    fn shares_that_lengthen_the_last_run_are_votes() {
-        assert_eq!(fitted(hard_state("ab"), "abbb"), hard_state("abbb"));
-    }
-
-    #[test]
-    fn they_take_that_runs_ballot_and_not_a_later_promise() {
-        let promised = Ballot { number: 2, nonce: 2 };
-        assert_eq!(
-            fitted(HardState { promised, ..hard_state("a") }, "aaa"),
-            HardState { promised, ..hard_state("aaa") }
-        );
+    fn shares_that_the_opening_expects_are_votes() {
+        assert_eq!(fitted(0, 1, "aabcc"), chain("aabcc", 0));
     }
 
     #[test]
     fn slots_whose_shares_never_landed_are_no_votes() {
-        assert_eq!(fitted(hard_state("aabb"), "aa"), hard_state("aa"));
-        assert_eq!(fitted(hard_state("aabb"), ""), hard_state(""));
+        assert_eq!(fitted(0, 4, "aa"), chain("aa", 0));
+        assert_eq!(fitted(0, 4, ""), chain("", 0));
     }
 
     #[test]
-    fn shares_of_an_unknown_run_are_no_votes() {
-        assert_eq!(fitted(hard_state("aa"), "aab"), hard_state("aa"));
-        assert_eq!(fitted(hard_state(""), "aa"), hard_state(""));
+    fn shares_of_another_term_are_no_votes() {
+        assert_eq!(fitted(0, 2, "aabd"), chain("aa", 0));
+        let mut empty = HardState::default();
+        empty.fit_to_log(tags("aa").last());
+        assert_eq!(empty, HardState::default());
     }
 
     #[test]
     fn the_trim_point_outlives_the_shares() {
-        let mut trimmed = hard_state("aaaa");
-        trimmed.trim(Slot(3));
-        let chain = fitted(trimmed, "").chain;
+        let chain = fitted(3, 4, "");
         assert_eq!((chain.start(), chain.end()), (Slot(3), Slot(3)));
-    }
-
-    /// Otherwise `fit_to_log` would give the share the wrong dealing or ballot, or none.
-    #[test]
-    fn a_new_dealing_or_ballot_must_be_written_down() {
-        assert!(hard_state("").push(&tags("a")[0]));
-        assert!(!hard_state("a").push(&tags("aa")[1]));
-        assert!(hard_state("a").push(&tags("ab")[1]));
-        let promised = Ballot { number: 2, nonce: 2 };
-        assert!(HardState { promised, ..hard_state("a") }.push(&tags("aa")[1]));
     }
 }

@@ -89,7 +89,7 @@ impl AcceptorId {
 }
 
 impl Slot {
-    /// Beyond any real log and far from overflow. Nobody jumps to a trim point this high.
+    /// Beyond any real log and far from overflow. No claim to hold more is believed.
     pub const LIMIT: Slot = Slot(1 << 62);
 }
 

@@ -4,13 +4,11 @@
 //! This crate decides which dealing each slot holds. It owns no socket, file, clock or source of
 //! randomness, and never looks inside a share; servers and the simulator drive the same code.
 //!
-//! It trusts keepers fully. It trusts acceptors to be honest about their votes, but not to return
-//! the right bytes, nor to come back from a restart with the disk they had.
+//! It trusts keepers fully, and no single acceptor at all. It guarantees that a committed slot
+//! keeps its dealing under every later leader, as long as no more than
+//! [`Quorums::losses_tolerated`] acceptors at a time lie or lack something that they voted for.
 //!
-//! It guarantees that a committed slot keeps its dealing under every later leader, as long as no
-//! more than [`Quorums::losses_tolerated`] acceptors at a time lack something they voted for.
-//!
-//! Read [`messages`] first, then [`acceptor`], then [`leader`].
+//! Read [`messages`] first, then [`Opening`], then [`acceptor`], then [`leader`].
 
 pub mod acceptor;
 mod acceptor_set;
@@ -24,6 +22,8 @@ pub mod messages;
 mod quorums;
 mod runs;
 mod share;
+mod signed;
+mod statements;
 
 pub use acceptor::Acceptor;
 pub use acceptor_set::AcceptorSet;
@@ -37,3 +37,7 @@ pub use leader::Leader;
 pub use messages::{Reply, Request, Session};
 pub use quorums::{QuorumError, Quorums};
 pub use share::{Share, Sharing, Tag};
+#[cfg(feature = "test-key")]
+pub use signed::TestKey;
+pub use signed::{Sign, Signature, Signed, Signer, Statement, Unverified, Verify};
+pub use statements::{Opening, Watermarks};

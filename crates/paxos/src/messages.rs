@@ -1,6 +1,7 @@
 //! What keepers and acceptors say to each other. Acceptors only ever answer.
 //!
-//! Any message may be lost, delayed or overtaken.
+//! Any message may be lost, delayed or overtaken. Any part of a reply that is not [`Signed`] may
+//! be a lie.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -8,7 +9,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{AcceptorSet, Ballot, DealingId, HardState, Incarnation, Round, ShardId, Share, Slot};
+use crate::ids::{Ballot, Incarnation, Round, Slot};
+use crate::share::Share;
+use crate::signed::Signed;
+use crate::statements::{Opening, Watermarks};
 
 /// One ballot's conversation with one incarnation of an acceptor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -25,7 +29,8 @@ pub enum Request {
     Prepare(Prepare),
     Confirm(Session, Confirm),
     Accept(Session, Accept),
-    /// Asks for the shares of as many of these slots as fit in one reply.
+    /// Asks for the shares of as many of these slots as fit in one reply: to recover them, or to
+    /// check that the acceptor still has them.
     Fetch(Session, Range<Slot>),
     /// Replaces shares that the acceptor reported as damaged.
     Repair(Session, Vec<Share>),
@@ -34,7 +39,7 @@ pub enum Request {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Reply {
     Probed(Probed),
-    Promise(Promise),
+    Promise(Box<Promise>),
     Confirmed(Session, Confirmed),
     /// Every slot below `matched` is the leader's, accepted at its ballot, and on disk.
     Accepted {
@@ -44,7 +49,7 @@ pub enum Reply {
     Fetched(Session, Fetched),
     /// The acceptor has promised a higher ballot.
     Outbid {
-        promised: Ballot,
+        promised: Signed<Ballot>,
     },
     /// The acceptor restarted, or missed a message: the session must be opened anew.
     Lost(Session),
@@ -52,29 +57,28 @@ pub enum Reply {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Probed {
-    pub promised: Ballot,
+    pub promised: Signed<Ballot>,
     /// How long ago a leader that could make progress was last heard.
     pub leaderless_for: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Prepare {
-    pub ballot: Ballot,
+    pub ballot: Signed<Ballot>,
     /// Echoed, so that a promise delayed from an earlier incarnation is not taken for this one's.
     pub attempt: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Promise {
-    /// All other replies belong to the session that this opens, so no other needs to say it.
-    pub shard: ShardId,
     pub session: Session,
     pub attempt: u64,
     /// Whether a leader has admitted this incarnation. If not, its disk may be old or empty.
     pub proven: bool,
-    pub hard_state: HardState,
-    /// The hard state's dealings below this slot are known to be committed.
-    pub committed: Slot,
+    pub opening: Signed<Opening>,
+    pub watermarks: Signed<Watermarks>,
+    /// The acceptor holds the opening's log from the trim point up to here.
+    pub end: Slot,
     pub damaged: Vec<Range<Slot>>,
 }
 
@@ -82,7 +86,8 @@ pub struct Promise {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Confirm {
     pub round: Round,
-    pub committed: Slot,
+    /// Claims nothing until recovery is over.
+    pub watermarks: Signed<Watermarks>,
     /// False from a leader that cannot make progress, and would not mind being replaced.
     pub healthy: bool,
     /// Tells the incarnation that it has caught up, and is proven from now on.
@@ -100,14 +105,11 @@ pub struct Confirmed {
 /// Proposes `shares` from slot `first` on, and by tag alone every slot before it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Accept {
+    /// Left out once the acceptor has acknowledged it.
+    pub opening: Option<Box<Signed<Opening>>>,
+    pub watermarks: Signed<Watermarks>,
     pub first: Slot,
-    /// The leader's dealing in the slot before `first`.
-    pub previous: DealingId,
     pub shares: Vec<Share>,
-    pub committed: Slot,
-    pub trim: Slot,
-    /// See [`HardState::veterans`].
-    pub veterans: AcceptorSet,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -126,6 +128,9 @@ impl wire::Message for Request {
 }
 
 impl wire::Message for Reply {
+    /// Twice the tags in a full [`Fetched`] of the smallest shares.
+    const HEAD_BYTES_MAX: usize = 2 << 20;
+
     fn visit_bulk(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
         if let Self::Fetched(_, fetched) = self {
             fetched.shares.visit_bulk(visit);

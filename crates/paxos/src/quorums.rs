@@ -1,6 +1,6 @@
 //! The arithmetic that everything else rests on.
 
-use crate::AcceptorId;
+use crate::ids::AcceptorId;
 
 /// Sizes that are known to be safe together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -72,10 +72,15 @@ impl Quorums {
         self.accept
     }
 
-    /// Acceptors enough to include one from every prepare quorum, and so to vouch that no later
-    /// leader exists.
-    pub fn confirm(&self) -> usize {
+    /// Acceptors enough to include one from every prepare quorum.
+    pub fn blocking(&self) -> usize {
         self.acceptors - self.prepare + 1
+    }
+
+    /// Acceptors enough to vouch that no later leader exists, even if some of them lie. The paper
+    /// needs only [`Quorums::blocking`].
+    pub fn confirm(&self) -> usize {
+        self.blocking() + self.losses_tolerated()
     }
 
     /// Acceptors that may be down while the log keeps running and can still change leader.
@@ -83,8 +88,8 @@ impl Quorums {
         self.acceptors - self.prepare.max(self.accept)
     }
 
-    /// Acceptors that may have lost what they voted for. A committed slot must keep a threshold
-    /// of shares, and every prepare quorum one voter that remembers it.
+    /// The budget: acceptors that may lie, or have lost what they voted for. A committed slot must
+    /// keep a threshold of shares, and every prepare quorum one voter that tells of it.
     pub fn losses_tolerated(&self) -> usize {
         (self.accept - self.threshold).min(self.prepare + self.accept - self.acceptors - 1)
     }
@@ -97,7 +102,7 @@ mod tests {
     #[test]
     fn the_usual_layout_tolerates_two_of_each() {
         let quorums = Quorums::new(7, 3, 5, 5).unwrap();
-        assert_eq!(quorums.confirm(), 3);
+        assert_eq!(quorums.confirm(), 5);
         assert_eq!((quorums.crashes_tolerated(), quorums.losses_tolerated()), (2, 2));
     }
 
@@ -118,7 +123,8 @@ mod tests {
             assert!(q2 - lost >= t, "a committed slot can be rebuilt: {quorums:?}");
             assert!(q1 + q2 - lost > n, "a prepare quorum remembers it: {quorums:?}");
             assert!(t - 1 + lost.max(down) < q2, "fewer than t shares are free: {quorums:?}");
-            assert!(n - lost >= quorums.confirm(), "a cold start admits: {quorums:?}");
+            assert!(down + lost < q2, "a slot that nobody holds is free: {quorums:?}");
+            assert!(quorums.confirm() <= q2, "reads need no more than writes: {quorums:?}");
         }
     }
 }

@@ -50,15 +50,6 @@ impl<T: Copy + PartialEq> Runs<T> {
         self.end = end;
     }
 
-    /// Gives `value` to every slot below `end`.
-    pub fn overwrite_below(&mut self, end: Slot, value: T) {
-        let start = self.start();
-        assert!(start < end && end <= self.end);
-        self.trim(end);
-        self.runs.insert(0, (start, value));
-        self.runs.dedup_by_key(|&mut (_, value)| value);
-    }
-
     /// Drops `from` and all slots after it.
     pub fn truncate(&mut self, from: Slot) {
         self.end = from.clamp(self.start(), self.end);
@@ -108,13 +99,6 @@ mod tests {
         );
         let values: String = (0..8).map(|slot| runs.get(Slot(slot)).unwrap_or('.')).collect();
         assert_eq!(values, ".aabccc.");
-    }
-
-    #[test]
-    fn overwriting_splits_and_joins_runs() {
-        assert_eq!(changed(".aabb", |it| it.overwrite_below(Slot(2), 'c')), runs(".cabb"));
-        assert_eq!(changed(".aabb", |it| it.overwrite_below(Slot(3), 'b')), runs(".bbbb"));
-        assert_eq!(changed(".aabb", |it| it.overwrite_below(Slot(5), 'c')), runs(".cccc"));
     }
 
     #[test]

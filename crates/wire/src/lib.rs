@@ -15,6 +15,9 @@ use serde::de::DeserializeOwned;
 
 /// A value that can cross the network or rest on a disk.
 pub trait Message: Serialize + DeserializeOwned {
+    /// A head can take ten times its size once decoded, so one from an untrusted peer has a limit.
+    const HEAD_BYTES_MAX: usize = usize::MAX;
+
     /// Visits every `#[serde(skip)]` byte string of the value, always in the same order.
     fn visit_bulk(&mut self, _visit: &mut dyn FnMut(&mut Bytes)) {}
 }
@@ -40,9 +43,10 @@ pub fn encode(mut message: impl Message) -> Vec<Bytes> {
 
 /// The bulk strings of the result are slices of `bytes`, and keep all of it alive.
 pub fn decode<M: Message>(bytes: Bytes) -> Result<M, Malformed> {
-    let ((mut message, lengths), rest) =
-        postcard::take_from_bytes::<(M, Vec<usize>)>(&bytes).map_err(|_| Malformed)?;
-    let mut rest = bytes.slice_ref(rest);
+    let head = &bytes[..bytes.len().min(M::HEAD_BYTES_MAX)];
+    let ((mut message, lengths), unread) =
+        postcard::take_from_bytes::<(M, Vec<usize>)>(head).map_err(|_| Malformed)?;
+    let mut rest = bytes.slice(head.len() - unread.len()..);
     let mut lengths = lengths.into_iter();
     let mut fits = true;
     message.visit_bulk(&mut |bulk| match lengths.next() {
@@ -64,9 +68,20 @@ mod tests {
     }
 
     impl Message for Parcel {
+        const HEAD_BYTES_MAX: usize = 4;
+
         fn visit_bulk(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
             visit(&mut self.contents);
         }
+    }
+
+    #[test]
+    fn the_limit_is_on_the_head_and_not_on_the_bulk() {
+        let decoded = |label| {
+            let parcel = Parcel { label, contents: vec![7; 100].into() };
+            decode::<Parcel>(encode(parcel).concat().into()).map(|parcel| parcel.label)
+        };
+        assert_eq!([900, 90_000].map(decoded), [Ok(900), Err(Malformed)]);
     }
 
     #[test]

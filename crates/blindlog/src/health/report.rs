@@ -185,8 +185,6 @@ fn troubles(answer: &Answer, seats: &[Seat]) -> Vec<String> {
             .map(|(survey, _)| format!("it follows another edition {}", survey.cluster.edition)),
         left_out.map(|what| format!("waiting for {what}")).next(),
         count(sum(seats.iter().map(|(_, seen)| seen.damaged_slots())), "damaged slot"),
-        count(sum(views.map(|view| view.forged_shares)), "forged share")
-            .map(|forgeries| format!("returned {forgeries}: replace it")),
         is_low.then(|| "low on space".to_owned()),
         is_slowing.then(|| "slowing writes for a node that catches up".to_owned()),
         certificate.map(|it| format!("its certificate expires on {}", it.expiry_date())),

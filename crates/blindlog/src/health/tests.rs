@@ -21,7 +21,6 @@ fn report(shards: usize, change: impl FnOnce(&mut [Value])) -> Report {
         state: AcceptorState::Voting,
         lag: Default::default(),
         damaged_slots: 0,
-        forged_shares: 0,
     });
     let (state, acceptors) = (keeper::State::Leader, views.collect());
     let leader = keeper::Status { state, ballot: 4, acceptors, ..Default::default() };

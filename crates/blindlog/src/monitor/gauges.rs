@@ -39,7 +39,6 @@ const HELP: &[(&str, &str)] = &[
     ("acceptor_lag_slots", "How far this acceptor is behind the commit point."),
     ("acceptor_catch_up_seconds", "How long it needs to catch up. Absent unless it is gaining."),
     ("acceptor_damaged_slots", "Shares that this acceptor reports as damaged."),
-    ("acceptor_forged_shares", "Wrong shares with valid checksums that it gave this leader."),
 ];
 
 #[derive(Default)]
@@ -112,7 +111,6 @@ impl Gauges {
                     ("acceptor_voting", (view.state == AcceptorState::Voting).into()),
                     ("acceptor_lag_slots", view.lag.slots),
                     ("acceptor_damaged_slots", view.damaged_slots),
-                    ("acceptor_forged_shares", view.forged_shares),
                 ];
                 let left = view.lag.seconds_left.map(|it| ("acceptor_catch_up_seconds", it));
                 self.set(&[shard, ("acceptor", name)], values.into_iter().chain(left));

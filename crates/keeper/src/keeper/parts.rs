@@ -7,7 +7,9 @@ use rand::rngs::StdRng;
 
 use crate::copies::Copies;
 use crate::feed::{Followers, Subscription};
+use crate::liars::Liars;
 use crate::log::Log;
+use crate::lost_acceptors::LostAcceptors;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::pending::{Reads, Writes};
@@ -28,6 +30,8 @@ pub struct Keeper {
     pub(super) subscription: Subscription,
     pub(super) progress: Progress,
     pub(super) election: Election,
+    pub(super) liars: Liars,
+    pub(super) lost_acceptors: LostAcceptors,
     /// Since when it has known of no leader that serves.
     pub(super) unserved_since: Option<Duration>,
     pub(super) probe_at: Duration,
@@ -46,6 +50,7 @@ macro_rules! context {
             log: &mut $keeper.log,
             copies: &$keeper.copies,
             peers: &$keeper.peers,
+            liars: &mut $keeper.liars,
             rng: &mut $keeper.rng,
             out: &mut $keeper.out,
             now: $now,

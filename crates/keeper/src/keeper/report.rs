@@ -36,6 +36,8 @@ impl Keeper {
             slowing_writes: self.term.as_ref().is_some_and(Term::is_slowing_writes),
             waiting_for: self.waiting_for(now),
             unheard: self.unheard(now),
+            liars: self.liars.list(),
+            declare_lost: self.lost_acceptors.awaited_for(self.settings.timing().silence, now),
             acceptors: self.term.as_ref().map(Term::acceptors).unwrap_or_default(),
         }
     }

@@ -94,7 +94,10 @@ impl Reads {
     }
 }
 
+/// A store that started over lacks records until it has applied the batch that set its trim point.
 fn has_reached(log: &Log, point: &ReadIndex) -> bool {
     let previous = log.committed().previous(point.committed);
-    log.applied() >= point.committed && (previous.is_none() || previous == point.previous)
+    log.applied() >= point.committed
+        && (previous.is_none() || previous == point.previous)
+        && log.reader().is_whole()
 }

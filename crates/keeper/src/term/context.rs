@@ -7,6 +7,7 @@ use rand::rngs::StdRng;
 
 use crate::copies::Copies;
 use crate::job::{Finished, Lane, TermResult};
+use crate::liars::Liars;
 use crate::log::Log;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
@@ -18,6 +19,7 @@ pub(crate) struct Context<'a> {
     pub log: &'a mut Log,
     pub copies: &'a Copies,
     pub peers: &'a Peers,
+    pub liars: &'a mut Liars,
     pub rng: &'a mut StdRng,
     pub out: &'a mut Outbox,
     pub now: Duration,

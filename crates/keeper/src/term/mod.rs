@@ -1,6 +1,7 @@
 //! A [`Term`] is this keeper leading under one ballot. [`paxos::Leader`] decides; the term does
 //! what that takes with real bytes. Its uncommitted entries stay in the log when it ends.
 
+mod auditor;
 mod backpressure;
 mod backup;
 mod context;
@@ -16,14 +17,15 @@ use std::time::{Duration, SystemTime};
 
 use dealing::{Entry, Plaintext, Rebuilt, Seed};
 use paxos::leader::{Recovery, Shortfall};
-use paxos::{AcceptorId, Ballot, KeeperId, Leader, Reply, Slot, Tag};
+use paxos::{AcceptorId, AcceptorSet, Ballot, KeeperId, Leader, Reply, Slot, Tag};
 
 use crate::job::{Run, TermResult};
 use crate::log::Log;
 use crate::messages::{Appended, Lead, Write};
 use crate::outbox::Output;
 use crate::settings::Settings;
-use crate::status::AcceptorStatus;
+use crate::status::{AcceptorStatus, Offence};
+use auditor::Auditor;
 use backup::Backups;
 pub(crate) use context::Context;
 use copy_fetcher::CopyFetcher;
@@ -40,6 +42,7 @@ pub(crate) struct Term {
     stage: Stage,
     transfer: Option<LeaderTransfer>,
     replicator: Replicator,
+    auditor: Auditor,
     /// None during recovery.
     backups: Option<Backups>,
 }
@@ -64,7 +67,14 @@ enum Stage {
 impl Term {
     pub fn new(ballot: Ballot, log: &Log, settings: &Settings, now: Duration) -> Self {
         let committed = log.committed().clone();
-        let mut leader = Leader::new(settings.quorums, settings.timing(), ballot, committed, now);
+        let mut leader = Leader::new(
+            settings.quorums,
+            settings.timing(),
+            settings.signer(),
+            ballot,
+            committed,
+            now,
+        );
         // What was salvaged from another cluster is committed, though no acceptor here says so.
         leader.hear_of_commit(settings.inherited_slots);
         Self {
@@ -76,6 +86,7 @@ impl Term {
             },
             transfer: None,
             replicator: Replicator::new(settings.quorums),
+            auditor: Auditor::new(settings.quorums),
             backups: None,
         }
     }
@@ -109,13 +120,29 @@ impl Term {
         self.replicator.statuses(&self.leader)
     }
 
-    pub fn handle_reply(&mut self, from: AcceptorId, reply: Reply, now: Duration) {
-        self.leader.handle(from, reply, now);
+    pub fn handle_reply(&mut self, from: AcceptorId, reply: Reply, cx: &mut Context) {
+        match reply {
+            Reply::Fetched(session, fetched) if !self.is_recovering() => {
+                self.auditor.handle_fetched(from, session, fetched, &self.leader, cx);
+            }
+            reply => self.leader.handle(from, reply, cx.now),
+        }
+        for forger in self.leader.take_forgers().iter() {
+            cx.liars.accuse(forger, Offence::ForgedSignature);
+        }
     }
 
     /// Whatever was on its way over the old connection is lost.
     pub fn handle_reconnection(&mut self, id: AcceptorId) {
         self.leader.end_session(id);
+    }
+
+    pub fn handle_replacement(&mut self, id: AcceptorId) {
+        self.auditor.forget(id);
+    }
+
+    pub fn declare_lost(&mut self, lost: AcceptorSet) {
+        self.leader.declare_lost(lost);
     }
 
     pub fn hear_of_commit(&mut self, committed: Slot) {
@@ -176,6 +203,7 @@ impl Term {
         }
         if let Some(backups) = &mut self.backups {
             self.leader.trim(cx.log.committed().start(), cx.now);
+            self.auditor.poll(&mut self.leader, cx);
             backups.poll(&self.leader, cx);
             self.replicator.poll(&mut self.leader, backups.released(), cx);
         }
@@ -209,13 +237,11 @@ impl Term {
                     return;
                 };
                 for Rebuilt { entry, forged } in slots {
-                    forged
-                        .into_iter()
-                        .for_each(|id| self.replicator.note_forgery(id, entry.tag.slot));
+                    forged.into_iter().for_each(|id| cx.liars.accuse(id, Offence::ForgedShare));
                     self.leader.extend(&entry.tag);
                     cx.log.overwrite(entry);
                 }
-                self.leader.rebuild_failed(failed);
+                self.leader.rebuild_failed(&failed);
             }
             (TermResult::Executed { executor, batches }, Stage::Serving { proposer, .. }) => {
                 let batches = proposer.finish_executing(executor, batches, cx.log.end());
@@ -230,12 +256,15 @@ impl Term {
             (TermResult::Replicator(finished), _) => {
                 self.replicator.finish(finished, &mut self.leader, cx)
             }
+            (TermResult::Audited(id, finding), _) => self.auditor.finish(id, finding, cx),
             _ => unreachable!("a stage outlasts its jobs"),
         }
     }
 
     pub fn end(self, cx: &mut Context) {
         cx.log.commit(self.leader.committed());
+        // Only a leader can see that a challenge has been answered after all.
+        cx.settings.quorums.acceptor_ids().for_each(|id| cx.liars.excuse(id));
         if let Stage::Serving { proposer, .. } = self.stage {
             proposer.end(&self.leader, cx);
         }
@@ -253,8 +282,7 @@ impl Term {
         }
         let end = self.leader.chain().end();
         if !cx.log.is_whole(end) {
-            // The batch that set our trim point was committed, and is still to come. Until it is
-            // seen, that point is one acceptor's word, and must not be passed on to the others.
+            // The batch that set our trim point was committed, and is still to come.
             self.leader.hear_of_commit(end + 1);
         }
         let since = stuck.take().map_or(cx.now, |(_, since)| since);
@@ -270,10 +298,6 @@ impl Term {
                 let in_flight = end - self.leader.committed();
                 tracing::info!(%end, in_flight, "recovered the log");
                 (self.stage, self.backups) = (Stage::Establishing, Some(Backups::new(cx)));
-                // Trimmed slots are never dealt again, even if our old disk still has them: a
-                // provider may since have been given another share number.
-                let trim = self.leader.promised_trim().min(cx.log.sealed_trim(end));
-                self.leader.trim(trim, cx.now);
             }
         }
     }

@@ -23,7 +23,11 @@ impl Rebuilder {
     }
 
     /// `slots` holds the shares of consecutive slots.
-    pub fn begin(&mut self, slots: Vec<Vec<Share>>, ballot: Ballot, cx: &mut Context) {
+    pub fn begin(&mut self, mut slots: Vec<Vec<Share>>, ballot: Ballot, cx: &mut Context) {
+        // The first shares are tried first, and each forgery among them costs another try.
+        for shares in &mut slots {
+            shares.sort_by_key(|share| cx.liars.contains(share.number));
+        }
         let slots_each = slots.len().div_ceil(JOBS_MAX);
         let mut slots = slots.into_iter();
         while slots.len() > 0 {

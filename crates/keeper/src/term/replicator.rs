@@ -45,7 +45,6 @@ struct Route {
     repaired_at: Duration,
     /// Repairs are not acknowledged, so the next waits for this round to come back instead.
     repair_round: Round,
-    forged_shares: u64,
 }
 
 impl Replicator {
@@ -133,15 +132,6 @@ impl Replicator {
         }
     }
 
-    /// Logs only the first of each forger's shares: it could otherwise fill the keeper's disk.
-    pub fn note_forgery(&mut self, acceptor: AcceptorId, slot: Slot) {
-        let count = &mut self.routes[acceptor.index()].forged_shares;
-        if *count == 0 {
-            tracing::error!(%acceptor, %slot, "an acceptor returned a forged share");
-        }
-        *count += 1;
-    }
-
     /// The acceptors that are in touch but not keeping up, and the log's bytes that each has taken.
     pub fn laggards(&self, leader: &Leader, cx: &Context) -> impl Iterator<Item = (Node, u64)> {
         let ratio = cx.settings.dealer.batch_to_share_ratio();
@@ -167,8 +157,7 @@ impl Replicator {
             let damage = view.iter().flat_map(|view| view.damaged);
             let damaged_slots =
                 damage.map(|slots| slots.end - slots.start).fold(0, u64::saturating_add);
-            let (lag, forged_shares) = (route.progress.lag(), route.forged_shares);
-            AcceptorStatus { id, state, lag, damaged_slots, forged_shares }
+            AcceptorStatus { id, state, lag: route.progress.lag(), damaged_slots }
         };
         self.routes.iter().enumerate().map(status).collect()
     }

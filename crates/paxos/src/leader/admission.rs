@@ -1,4 +1,4 @@
-//! Whose word counts.
+//! Decides when a restarted acceptor may vote, and when a read may be answered.
 //!
 //! A restored disk looks healthy, so every start of an acceptor is a new incarnation that may
 //! have forgotten promises and votes. It is admitted in two steps: the leader makes sure that no
@@ -10,7 +10,7 @@ use crate::Round;
 
 impl Leader {
     /// No later leader existed when this round began, so a read that arrived before then may
-    /// be answered from the commit point.
+    /// be answered from the commit point. That takes five of seven, since two may be lying.
     pub fn confirmed_round(&self) -> Round {
         self.reached_by(self.quorums.confirm(), |link| link.answered).unwrap_or_default()
     }
@@ -41,15 +41,8 @@ impl Leader {
         self.links().filter(move |link| (link.first_round..=link.answered).contains(&round))
     }
 
-    /// How many of `suspects` must be assumed to have lost something, if `certain` of them have.
-    ///
-    /// Ordinarily that is the budget. But more certain losses than the budget allows are proof
-    /// that it was exceeded, and then we would rather wait.
-    pub(super) fn presumed_forgetful(&self, suspects: usize, certain: usize) -> usize {
-        suspects.min(self.quorums.losses_tolerated()).max(certain)
-    }
-
-    /// An empty disk is a loss only if it once held something. Otherwise it is merely behind.
+    /// How many of `among` came back empty although they once held something. An empty disk that
+    /// never did is merely behind.
     pub(super) fn wiped<'a>(&self, among: impl IntoIterator<Item = &'a Link>) -> usize {
         let is_wiped = |link: &&Link| link.came_empty() && self.veterans.contains(link.id);
         among.into_iter().filter(is_wiped).count()
@@ -58,15 +51,14 @@ impl Leader {
     /// Whether the ballot is known to have been the highest in force when `since`, or any later
     /// round, began.
     ///
-    /// Proven acceptors count in full. The others count too, less as many as may have lost their
-    /// memory, which is what lets a cluster start cold with nobody proven.
+    /// Everyone present counts, proven or not, less as many as may be lying or have forgotten.
+    /// That is the budget, unless more disks than that are known to be wiped.
     fn has_stood_since(&self, since: Round) -> bool {
         let mut rounds = self.links().map(|link| link.first_round).filter(|&round| round >= since);
         rounds.any(|round| {
             let present = self.present_at(round);
-            let unproven = present.clone().filter(|link| !link.is_voting()).count();
-            let forgetful = self.presumed_forgetful(unproven, self.wiped(present.clone()));
-            present.count() - forgetful >= self.quorums.confirm()
+            let doubted = self.quorums.losses_tolerated().max(self.wiped(present.clone()));
+            present.count() >= self.quorums.blocking() + doubted
         })
     }
 }

@@ -6,8 +6,8 @@
 
 use std::hash::Hash;
 
-use super::link::{Inflow, Link, Standing};
-use super::{Leader, Phase};
+use super::Leader;
+use super::link::{Link, Standing};
 use crate::{AcceptorId, Round};
 
 impl Leader {
@@ -21,6 +21,9 @@ impl Leader {
             outbid_by,
             peers: _,
             veterans: _,
+            watermarks: _,
+            forgers: _,
+            signer: _,
             quorums: _,
             timing: _,
             round: _,
@@ -40,23 +43,26 @@ impl Leader {
 
     fn essence_of_link<'a>(&self, link: &'a Link) -> impl Hash + use<'a> {
         let Link {
-            promise,
+            held,
+            held_committed,
             standing,
             first_round,
             answered,
             damaged,
-            inflow: Inflow { shares, end, asked, bytes: _ },
+            inflow,
             inflights,
+            has_opening,
             matched,
             admission_end,
             id: _,
+            session: _,
             heard_at: _,
             low_on_space: _,
         } = link;
 
         // Rounds matter only in who answered after whose promise, and only for the promises at
         // which a count may yet be taken.
-        let recovering = self.phase != Phase::Replicating;
+        let recovering = !self.is_replicating();
         let awaits_count = |it: &&Link| recovering || it.standing == Standing::Unconfirmed;
         let oldest = self.links().filter(awaits_count).map(|it| it.first_round).min();
         let counts = |round: Round| oldest.is_some_and(|oldest| round >= oldest);
@@ -65,11 +71,10 @@ impl Leader {
         let answered_after =
             self.links().filter(|it| counts(it.answered) && it.answered >= *first_round).count();
 
-        let evidence =
-            (&promise.hard_state, promise.committed, promise.proven, shares.len(), end, asked);
+        let evidence = (held, held_committed, inflow.essence());
         (
             (standing, counts(*first_round), promised_before, answered_after),
-            (inflights.as_ref().map(|inflights| inflights.next()), matched, damaged),
+            (inflights.as_ref().map(|inflights| inflights.next()), has_opening, matched, damaged),
             recovering.then_some(evidence),
             (!link.is_voting()).then_some((admission_end, link.came_empty())),
         )

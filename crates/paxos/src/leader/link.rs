@@ -1,17 +1,24 @@
 //! A [`Link`] is what a leader knows about one incarnation of an acceptor.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+use super::inflow::Inflow;
 use crate::messages::Promise;
-use crate::{AcceptorId, Inflights, Round, Share, Slot};
+use crate::{AcceptorId, Chain, Inflights, Opening, Round, Session, Slot, Watermarks};
+
+/// Twice what an honest acceptor reports at a time.
+const DAMAGED_RANGES_MAX: usize = 128;
 
 /// Dropped whole when the session breaks, so no vote outlives the incarnation that cast it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Link {
     pub id: AcceptorId,
-    pub promise: Promise,
+    pub session: Session,
+    /// What it said in its promise that it holds. Each dealing is one that a keeper proposed.
+    pub held: Chain,
+    /// How much of `held` it knew to be committed.
+    pub held_committed: Slot,
     pub standing: Standing,
     pub heard_at: Duration,
     /// The first round begun after the promise arrived.
@@ -22,6 +29,8 @@ pub(super) struct Link {
     pub inflow: Inflow,
     /// None during recovery, and for an acceptor whose log contradicts ours.
     pub inflights: Option<Inflights>,
+    /// Whether it has acknowledged this term's opening.
+    pub has_opening: bool,
     pub matched: Slot,
     /// An earlier incarnation may have voted for any slot below this, and for none above.
     pub admission_end: Slot,
@@ -37,34 +46,39 @@ pub enum Standing {
     Voting,
 }
 
-/// Shares on their way back to a recovering leader.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct Inflow {
-    /// Ascending by slot.
-    pub shares: VecDeque<Share>,
-    pub bytes: usize,
-    /// The acceptor has sent all it can of the slots below this.
-    pub end: Slot,
-    /// The first slot of the fetch that is under way, and when it was asked for.
-    pub asked: Option<(Slot, Duration)>,
-}
-
 impl Link {
-    pub fn new(id: AcceptorId, promise: Promise, first_round: Round, now: Duration) -> Self {
-        Self {
+    /// `opening` and `watermarks` are those of `promise`, verified.
+    pub fn new(
+        id: AcceptorId,
+        promise: &Promise,
+        (opening, watermarks): (&Opening, &Watermarks),
+        first_round: Round,
+        now: Duration,
+    ) -> Self {
+        let held = opening.log(watermarks.trim..promise.end.min(Slot::LIMIT));
+        let mut link = Self {
             id,
+            session: promise.session,
+            held_committed: watermarks.committed.min(held.end()),
+            held,
             standing: if promise.proven { Standing::Voting } else { Standing::Unconfirmed },
             heard_at: now,
             first_round,
             answered: Round::default(),
-            damaged: promise.damaged.clone(),
+            damaged: Vec::new(),
             low_on_space: false,
             inflow: Inflow::default(),
             inflights: None,
+            has_opening: false,
             matched: Slot::default(),
             admission_end: Slot::default(),
-            promise,
-        }
+        };
+        link.set_damaged(&promise.damaged);
+        link
+    }
+
+    pub fn set_damaged(&mut self, damaged: &[Range<Slot>]) {
+        self.damaged = damaged.iter().take(DAMAGED_RANGES_MAX).cloned().collect();
     }
 
     pub fn is_voting(&self) -> bool {
@@ -73,7 +87,7 @@ impl Link {
 
     /// Whether the incarnation came back with nothing at all, not even a trim point.
     pub fn came_empty(&self) -> bool {
-        !self.is_voting() && self.promise.hard_state.chain().end() == Slot(0)
+        !self.is_voting() && self.held.end() == Slot(0)
     }
 
     /// The end of the prefix it votes for. A share that it cannot read back is no vote.
@@ -84,23 +98,10 @@ impl Link {
 
     /// How long it has owed us an answer that involves its disk.
     pub fn stalled_for(&self, now: Duration) -> Duration {
-        match (&self.inflights, self.inflow.asked) {
+        match (&self.inflights, self.inflow.asked_at()) {
             (Some(inflights), _) => inflights.stalled_for(now),
-            (None, Some((_, asked_at))) => now - asked_at,
+            (None, Some(asked_at)) => now - asked_at,
             (None, None) => Duration::ZERO,
-        }
-    }
-}
-
-impl Inflow {
-    pub fn share(&self, slot: Slot) -> Option<&Share> {
-        let index = self.shares.binary_search_by_key(&slot, |share| share.tag.slot).ok()?;
-        self.shares.get(index)
-    }
-
-    pub fn discard_below(&mut self, slot: Slot) {
-        while let Some(share) = self.shares.pop_front_if(|share| share.tag.slot < slot) {
-            self.bytes -= share.body.len();
         }
     }
 }

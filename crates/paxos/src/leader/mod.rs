@@ -1,11 +1,12 @@
 //! A [`Leader`] is one keeper's term under one ballot, from its first Prepare until it is deposed.
 //!
-//! This file keeps the sessions with the acceptors. `admission` decides whose word counts,
+//! This file keeps the sessions with the acceptors. `admission` decides who may vote,
 //! `recovery` finds what earlier leaders may have committed, and `replication` commits more.
 
 mod admission;
 #[cfg(feature = "model")]
 mod essence;
+mod inflow;
 mod link;
 mod recovery;
 mod replication;
@@ -18,9 +19,12 @@ pub use link::Standing;
 pub use recovery::{Recovery, Shortfall};
 
 use crate::messages::{Confirm, Prepare, Promise};
-use crate::{
-    AcceptorId, AcceptorSet, Ballot, Chain, Quorums, Reply, Request, Round, Session, Slot, Tag,
-};
+use crate::{AcceptorId, AcceptorSet, Ballot, Chain, Opening, Quorums, Reply, Request, Round};
+use crate::{Session, Signed, Signer, Slot, Tag, Unverified, Watermarks};
+
+/// How many sessions an acceptor may end in a row before its Prepares are spaced out. Each costs
+/// two signatures to check, so a liar could otherwise keep the keeper's thread busy.
+const SESSIONS_BURST: u32 = 16;
 
 /// These decide how soon a failure is noticed, never whether an answer is right.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -36,28 +40,33 @@ pub struct Timing {
 pub struct Leader {
     quorums: Quorums,
     timing: Timing,
-    ballot: Ballot,
+    signer: Signer,
+    ballot: Signed<Ballot>,
     phase: Phase,
     /// What the keeper had committed, then what this term recovered, then what it proposed.
     chain: Chain,
     committed: Slot,
     peers: Vec<Peer>,
-    /// See [`HardState::veterans`](crate::HardState::veterans).
+    /// See [`Watermarks::veterans`].
     veterans: AcceptorSet,
+    /// The last that were signed.
+    watermarks: Signed<Watermarks>,
     round: Round,
     round_begun_at: Duration,
     /// False while the keeper reports that it cannot do a leader's work.
     fit: bool,
-    /// When enough acceptors were last in touch to confirm a read.
+    /// When enough acceptors were last in touch that no rival could be elected without one.
     in_touch_at: Duration,
     outbid_by: Option<Ballot>,
+    /// Who has sent a forged signature since the keeper last asked.
+    forgers: AcceptorSet,
     outbox: Vec<(AcceptorId, Request)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Phase {
     Recovering(recovery::Notes),
-    Replicating,
+    Replicating { opening: Signed<Opening>, is_established: bool },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -65,6 +74,8 @@ struct Peer {
     /// Counts the sessions that have ended.
     attempt: u64,
     prepared_at: Option<Duration>,
+    /// When its last Prepare would have been due, had they all been spaced out.
+    paced_to: Duration,
     link: Option<Link>,
 }
 
@@ -80,6 +91,14 @@ pub struct AcceptorView<'a> {
     pub damaged: &'a [Range<Slot>],
 }
 
+impl AcceptorView<'_> {
+    /// Whether it says that it has no sound share of `slot`.
+    pub fn lacks(&self, slot: Slot) -> bool {
+        self.next.is_none_or(|next| next <= slot)
+            || self.damaged.iter().any(|slots| slots.contains(&slot))
+    }
+}
+
 impl Timing {
     pub fn for_election_timeout(timeout: Duration) -> Self {
         Self { heartbeat: timeout / 14, silence: timeout * 3 / 2, stall: timeout * 5 }
@@ -91,6 +110,7 @@ impl Leader {
     pub fn new(
         quorums: Quorums,
         timing: Timing,
+        signer: Signer,
         ballot: Ballot,
         committed: Chain,
         now: Duration,
@@ -98,23 +118,26 @@ impl Leader {
         Self {
             quorums,
             timing,
-            ballot,
-            phase: Phase::Recovering(recovery::Notes::default()),
+            ballot: signer.sign(ballot),
+            signer,
+            phase: Phase::Recovering(recovery::Notes::new(committed.start())),
             committed: committed.end(),
             chain: committed,
             peers: vec![Peer::default(); quorums.acceptors()],
             veterans: AcceptorSet::default(),
+            watermarks: Signed::default(),
             round: Round::default(),
             round_begun_at: now,
             fit: true,
             in_touch_at: now,
             outbid_by: None,
+            forgers: AcceptorSet::default(),
             outbox: Vec::new(),
         }
     }
 
     pub fn ballot(&self) -> Ballot {
-        self.ballot
+        *self.ballot.unverified()
     }
 
     pub fn chain(&self) -> &Chain {
@@ -145,9 +168,17 @@ impl Leader {
         })
     }
 
-    /// Appends a slot that was just rebuilt or, once recovery is over, just dealt.
+    /// Appends a slot that was just recovered or, once recovery is over, just dealt.
     pub fn extend(&mut self, tag: &Tag) {
+        match &mut self.phase {
+            Phase::Recovering(notes) => notes.failed.clear(),
+            Phase::Replicating { .. } => assert_eq!(tag.dealing, self.ballot().dealing()),
+        }
         self.chain.push(tag);
+    }
+
+    pub fn take_forgers(&mut self) -> AcceptorSet {
+        std::mem::take(&mut self.forgers)
     }
 
     pub fn take_requests(&mut self) -> Vec<(AcceptorId, Request)> {
@@ -156,11 +187,12 @@ impl Leader {
 
     pub fn handle(&mut self, from: AcceptorId, reply: Reply, now: Duration) {
         match reply {
-            Reply::Promise(promise) => self.handle_promise(from, promise, now),
+            Reply::Promise(promise) => self.handle_promise(from, &promise, now),
             Reply::Confirmed(session, confirmed) => {
+                let round = confirmed.round.min(self.round);
                 if let Some(link) = self.heard(from, session, now) {
-                    link.answered = link.answered.max(confirmed.round);
-                    link.damaged = confirmed.damaged;
+                    link.answered = link.answered.max(round);
+                    link.set_damaged(&confirmed.damaged);
                     link.low_on_space = confirmed.low_on_space;
                 }
             }
@@ -170,7 +202,7 @@ impl Leader {
                     && let Some(inflights) = &mut link.inflights
                 {
                     inflights.acknowledge(matched, now);
-                    link.matched = link.matched.max(matched);
+                    (link.has_opening, link.matched) = (true, link.matched.max(matched));
                 }
             }
             Reply::Fetched(session, fetched) => self.handle_fetched(from, session, fetched, now),
@@ -179,8 +211,8 @@ impl Leader {
                     self.end_session(from);
                 }
             }
-            Reply::Outbid { promised } if promised > self.ballot => self.outbid_by = Some(promised),
-            Reply::Outbid { .. } | Reply::Probed(_) => {}
+            Reply::Outbid { promised } => self.handle_outbid(from, promised),
+            Reply::Probed(_) => {}
         }
         self.admit();
         self.count_votes();
@@ -189,7 +221,7 @@ impl Leader {
     /// Forgets the acceptor's incarnation and its votes, and asks for a new promise.
     pub fn end_session(&mut self, id: AcceptorId) {
         let peer = &mut self.peers[id.index()];
-        *peer = Peer { attempt: peer.attempt + 1, prepared_at: None, link: None };
+        *peer = Peer { attempt: peer.attempt + 1, prepared_at: None, link: None, ..*peer };
     }
 
     /// Call after handling replies, and at least once a heartbeat.
@@ -203,13 +235,16 @@ impl Leader {
                 self.end_session(id);
             }
             let peer = &mut self.peers[id.index()];
-            if peer.link.is_none() && peer.prepared_at.is_none_or(|at| now - at >= heartbeat * 4) {
-                peer.prepared_at = Some(now);
+            if peer.link.is_none()
+                && peer.prepared_at.is_none_or(|at| now - at >= heartbeat * 4)
+                && peer.paced_to <= now + heartbeat * SESSIONS_BURST
+            {
+                (peer.prepared_at, peer.paced_to) = (Some(now), peer.paced_to.max(now) + heartbeat);
                 let prepare = Prepare { ballot: self.ballot, attempt: peer.attempt };
                 self.outbox.push((id, Request::Prepare(prepare)));
             }
         }
-        if self.links().count() >= self.quorums.confirm() {
+        if self.links().count() >= self.quorums.blocking() {
             self.in_touch_at = now;
         }
         let newcomer = self.links().any(|link| link.first_round > self.round);
@@ -223,11 +258,12 @@ impl Leader {
         self.round = self.next_round();
         self.round_begun_at = now;
         let healthy = self.fit && self.links().count() >= self.quorums.accept();
+        let watermarks = self.sign_watermarks();
         for (id, peer) in self.quorums.acceptor_ids().zip(&self.peers) {
             if let Some(link) = &peer.link {
-                let (round, committed, admitted) = (self.round, self.committed, link.is_voting());
-                let confirm = Confirm { round, committed, healthy, admitted };
-                self.outbox.push((id, Request::Confirm(link.promise.session, confirm)));
+                let (round, admitted) = (self.round, link.is_voting());
+                let confirm = Confirm { round, watermarks, healthy, admitted };
+                self.outbox.push((id, Request::Confirm(link.session, confirm)));
             }
         }
     }
@@ -236,23 +272,59 @@ impl Leader {
         Round(self.round.0 + 1)
     }
 
-    fn handle_promise(&mut self, from: AcceptorId, promise: Promise, now: Duration) {
-        let first_round = self.next_round();
-        let peer = &mut self.peers[from.index()];
-        let awaited = promise.session.ballot == self.ballot && promise.attempt == peer.attempt;
-        if awaited && peer.link.is_none() && promise.hard_state.is_well_formed() {
-            self.veterans.merge(promise.hard_state.veterans());
-            peer.link = Some(Link::new(from, promise, first_round, now));
-            if self.phase == Phase::Replicating {
-                self.start_replicating_to(from, now);
+    fn handle_promise(&mut self, from: AcceptorId, promise: &Promise, now: Duration) {
+        let peer = &self.peers[from.index()];
+        let awaited = promise.session.ballot == self.ballot() && promise.attempt == peer.attempt;
+        if !awaited || peer.prepared_at.is_none() || peer.link.is_some() {
+            return;
+        }
+        let (opening, watermarks) =
+            match (self.signer.verify(&promise.opening), self.signer.verify(&promise.watermarks)) {
+                (Ok(opening), Ok(watermarks)) => (opening, watermarks),
+                (Err(error), _) | (_, Err(error)) => return self.reject(from, error),
+            };
+        // What a later leader has committed need not be what this one recovers.
+        let latest = opening.ballot.max(watermarks.ballot);
+        if latest > self.ballot() {
+            self.outbid_by = self.outbid_by.max(Some(latest));
+            return self.end_session(from);
+        }
+        let link = Link::new(from, promise, (opening, watermarks), self.next_round(), now);
+        self.peers[from.index()].link = Some(link);
+        self.veterans.merge(watermarks.veterans);
+        if let Phase::Recovering(notes) = &mut self.phase {
+            notes.learn(opening, watermarks);
+        } else {
+            self.catch_up_with(watermarks, now);
+            self.start_replicating_to(from, now);
+        }
+    }
+
+    fn handle_outbid(&mut self, from: AcceptorId, promised: Signed<Ballot>) {
+        let was_asked = self.peers[from.index()].prepared_at.is_some();
+        if was_asked && *promised.unverified() > self.outbid_by.unwrap_or(self.ballot()) {
+            match self.signer.verify(&promised) {
+                Ok(&rival) => self.outbid_by = Some(rival),
+                Err(error) => self.reject(from, error),
             }
         }
+    }
+
+    fn reject(&mut self, from: AcceptorId, error: Unverified) {
+        if error == Unverified::Forged {
+            self.forgers.insert(from);
+        }
+        self.end_session(from);
+    }
+
+    fn is_replicating(&self) -> bool {
+        matches!(self.phase, Phase::Replicating { .. })
     }
 
     /// The link that a reply belongs to, unless its session has ended.
     fn heard(&mut self, from: AcceptorId, session: Session, now: Duration) -> Option<&mut Link> {
         let link = self.peers[from.index()].link.as_mut()?;
-        (link.promise.session == session).then(|| {
+        (link.session == session).then(|| {
             link.heard_at = now;
             link
         })

@@ -2,28 +2,35 @@
 //!
 //! Promises carry tags only. Shares are then fetched as a bounded stream, and the keeper rebuilds
 //! them in slot order. Nothing is proposed until the end of the log has been found.
+//!
+//! This departs from the paper in two ways, so that acceptors may lie:
+//!
+//! - The dealing to recover comes from the latest signed [`Opening`]. Each committed slot has an
+//!   honest voter in every prepare quorum, whose opening is at least as late as its vote. And each
+//!   later opening includes that slot, because its leader recovered in this same way.
+//! - An acceptor that says that it lacks a slot is doubted. See [`Votes`].
 
 use std::time::Duration;
 
-use super::link::{Inflow, Link};
+use super::inflow::Inflow;
+use super::link::Link;
 use super::{Leader, Phase};
+use crate::Watermarks;
 use crate::messages::Fetched;
-use crate::{AcceptorId, Chain, DealingId, Request, Session, Share, Slot};
+use crate::{AcceptorId, AcceptorSet, DealingId, Opening, Quorums, Request, Session, Share, Slot};
 
-/// Fetching from an acceptor pauses once this much of what it sent is waiting to be rebuilt.
-const FETCHED_BYTES_MAX: usize = 16 << 20;
-
-/// What the keeper should do next.
+/// What the keeper should do next. Whatever it is, a keeper's own copy of the next slot will do
+/// instead, if it has the dealing that [`Leader::candidate`] names.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Recovery {
     /// The shares of the next slots. Report back with [`Leader::extend`] for each one rebuilt,
     /// and with [`Leader::rebuild_failed`] for the first that is not.
     Rebuild(Vec<Vec<Share>>),
-    /// Shares are on their way.
+    /// Shares have been asked for. A liar may never send its own.
     Fetching,
     Wait(Shortfall),
-    /// The acceptors have trimmed slots that the keeper lacks. It has missed deletes, so it must
-    /// begin again, empty, at this slot.
+    /// A keeper has trimmed slots that this one lacks. It has missed deletes, so it must begin
+    /// again, empty, at this slot.
     StartOver(Slot),
     /// The chain holds all that may have been committed, and replication has begun.
     Done,
@@ -36,83 +43,91 @@ pub enum Shortfall {
     Shares(Slot),
 }
 
+/// What recovery has learned. All but `failed` is a keeper's word, and stays true whatever
+/// becomes of the acceptor that relayed it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Notes {
-    /// How far other keepers know the log to be committed.
+    /// The latest in any promise.
+    opening: Opening,
+    trim: Slot,
+    /// How far earlier leaders have said that the log is committed.
+    committed: Slot,
+    /// How far other keepers know it to be.
     committed_elsewhere: Slot,
-    /// Shares of the next slot that did not combine.
-    failed: Vec<Share>,
+    declared_lost: AcceptorSet,
+    /// Groups of acceptors whose shares of the next slot did not combine.
+    pub failed: Vec<AcceptorSet>,
 }
 
 enum Verdict {
-    Rebuild(DealingId, Vec<Share>),
-    Fetching,
-    Undecided,
+    Rebuild(Vec<Share>),
     Free,
+    /// It cannot be rebuilt from the shares at hand.
+    Short(Votes),
+}
+
+/// Who may have voted for a slot that cannot be rebuilt.
+struct Votes {
+    /// Those whose shares may be right.
+    sound: usize,
+    /// Those that made no promise, or have yet to send the share that they claim.
+    unanswered: AcceptorSet,
+    is_fetching: bool,
+    /// All others. Each says that it lacks the share, or sent a wrong one.
+    denials: usize,
+    /// How many of those certainly lost something.
+    losses: usize,
 }
 
 impl Leader {
     /// Takes the next step of recovery, offering at most `slots_max` slots to rebuild.
     pub fn recover(&mut self, slots_max: usize, now: Duration) -> Recovery {
-        if self.phase == Phase::Replicating {
-            return Recovery::Done;
-        }
-        self.committed = self.committed_by_predecessors().min(self.chain.end());
+        let Phase::Recovering(notes) = &self.phase else { return Recovery::Done };
+        // Those slots need no new vote, so a whole log can be rebuilt in bounded memory.
+        self.committed = self.committed.max(notes.committed.min(self.chain.end()));
         self.fetch(now);
-        let witnesses = self.witnesses();
-        if witnesses.len() < self.quorums.prepare() {
+        let Some((notes, witnesses)) = self.evidence() else {
             return Recovery::Wait(Shortfall::Promises);
-        }
+        };
         let first = self.chain.end();
-        let trim = witnesses.iter().map(|link| link.promise.hard_state.chain().start()).max();
-        if let Some(trim) = trim.filter(|&trim| trim > first) {
-            return Recovery::StartOver(trim);
+        if notes.trim > first {
+            return Recovery::StartOver(notes.trim);
         }
 
         let mut slots = Vec::new();
-        let mut previous = self.chain.previous(first);
         while slots.len() < slots_max {
             let slot = first + slots.len() as u64;
-            match self.judge(slot, previous, &witnesses) {
-                Verdict::Rebuild(dealing, shares) => {
-                    slots.push(shares);
-                    previous = Some(dealing);
-                }
+            match self.judge(slot, notes, &witnesses) {
+                Verdict::Rebuild(shares) => slots.push(shares),
                 _ if !slots.is_empty() => break,
-                Verdict::Fetching => return Recovery::Fetching,
-                Verdict::Free if slot >= self.known_committed() => {
-                    self.finish_recovery(now);
-                    return Recovery::Done;
+                Verdict::Short(votes) if self.is_needed(&votes, notes.declared_lost) => {
+                    let wait = Recovery::Wait(Shortfall::Shares(slot));
+                    return if votes.is_fetching { Recovery::Fetching } else { wait };
                 }
-                Verdict::Free | Verdict::Undecided => {
+                Verdict::Free if slot < self.known_committed() => {
                     return Recovery::Wait(Shortfall::Shares(slot));
+                }
+                Verdict::Free | Verdict::Short(_) => {
+                    self.finish_recovery(notes.trim, now);
+                    return Recovery::Done;
                 }
             }
         }
         Recovery::Rebuild(slots)
     }
 
-    /// The dealing that recovery must put in `slot`, if it puts anything there. None until a quorum
-    /// has promised, or if there is no such dealing.
+    /// The dealing that `slot` has if it was committed. None until a quorum has promised.
     pub fn candidate(&self, slot: Slot) -> Option<DealingId> {
-        let witnesses = self.witnesses();
-        let is_trimmed = witnesses.iter().any(|it| it.promise.hard_state.chain().start() > slot);
-        if witnesses.len() < self.quorums.prepare() || is_trimmed {
-            return None;
-        }
-        latest(slot, &witnesses)?.dealing(slot)
-    }
-
-    /// Whether a quorum has accepted the chain that this term recovered.
-    pub fn is_established(&self) -> bool {
-        let has_proposed = self.chain.previous(self.chain.end()) == Some(self.ballot.dealing());
-        self.phase == Phase::Replicating && (has_proposed || self.committed == self.chain.end())
+        let (notes, _) = self.evidence()?;
+        notes.opening.dealing(slot).filter(|_| slot >= notes.trim)
     }
 
     /// No threshold of these `shares`, offered for the next slot, passed the seal.
-    pub fn rebuild_failed(&mut self, shares: Vec<Share>) {
-        if let Phase::Recovering(notes) = &mut self.phase {
-            notes.failed = shares;
+    pub fn rebuild_failed(&mut self, shares: &[Share]) {
+        if let Phase::Recovering(notes) = &mut self.phase
+            && shares.first().is_some_and(|share| share.tag.slot == self.chain.end())
+        {
+            notes.failed.push(shares.iter().map(|share| share.number).collect());
         }
     }
 
@@ -126,80 +141,95 @@ impl Leader {
         }
     }
 
-    /// How far anyone at all has said that the log is committed.
+    /// An operator vouches that the budget of losses is spent on these, so that the other
+    /// acceptors' denials can be believed. It has no effect on one that answers.
+    pub fn declare_lost(&mut self, lost: AcceptorSet) {
+        if let Phase::Recovering(notes) = &mut self.phase
+            && lost.len() <= self.quorums.losses_tolerated()
+        {
+            notes.declared_lost = lost;
+        }
+    }
+
+    /// The acceptors that recovery waits for, if declaring them lost would end it.
+    pub fn awaited(&self) -> Option<AcceptorSet> {
+        let (notes, witnesses) = self.evidence()?;
+        let Verdict::Short(votes) = self.judge(self.chain.end(), notes, &witnesses) else {
+            return None;
+        };
+        let lost = votes.unanswered.iter().take(self.quorums.losses_tolerated()).collect();
+        (self.is_needed(&votes, notes.declared_lost) && !self.is_needed(&votes, lost))
+            .then_some(lost)
+    }
+
+    /// How far any keeper has said that the log is committed.
     pub fn known_committed(&self) -> Slot {
         let Phase::Recovering(notes) = &self.phase else { return self.committed };
-        self.committed_by_predecessors().max(notes.committed_elsewhere)
+        self.committed.max(notes.committed).max(notes.committed_elsewhere)
     }
 
-    /// An acceptor that promised this ballot has heard only from earlier ones, and what they
-    /// committed is what recovery finds. Those slots need no new vote, so a whole log can be
-    /// rebuilt in bounded memory.
-    fn committed_by_predecessors(&self) -> Slot {
-        self.links().map(|link| link.promise.committed).fold(self.committed, Slot::max)
-    }
-
-    /// The acceptors whose promises count as evidence: the most that were in force at once.
+    /// The notes and the witnesses, once there are enough of those. Witnesses are the acceptors
+    /// whose promises count: the most that were in force at once.
     ///
     /// A promise alone is not enough. Its acceptor could roll back before the quorum is complete,
     /// and help the old leader.
-    fn witnesses(&self) -> Vec<&Link> {
+    fn evidence(&self) -> Option<(&Notes, Vec<&Link>)> {
+        let Phase::Recovering(notes) = &self.phase else { return None };
         let rounds = self.links().map(|link| link.first_round);
-        let fullest = rounds.max_by_key(|&round| (self.present_at(round).count(), round));
-        fullest.into_iter().flat_map(|round| self.present_at(round)).collect()
+        let fullest = rounds.max_by_key(|&round| (self.present_at(round).count(), round))?;
+        let witnesses: Vec<&Link> = self.present_at(fullest).collect();
+        (witnesses.len() >= self.quorums.prepare()).then_some((notes, witnesses))
     }
 
-    fn judge(&self, slot: Slot, previous: Option<DealingId>, witnesses: &[&Link]) -> Verdict {
-        let latest = latest(slot, witnesses);
-        if previous.is_some() && latest.is_some_and(|chain| chain.previous(slot) != previous) {
+    fn judge(&self, slot: Slot, notes: &Notes, witnesses: &[&Link]) -> Verdict {
+        if let (Some(ours), Some(theirs)) =
+            (self.chain.previous(slot), notes.opening.previous(slot))
+            && ours != theirs
+        {
             // It was executed on top of a slot that lost, so it cannot have been committed.
             return Verdict::Free;
         }
 
         // Shares match by dealing, whatever the ballots at which they were last accepted.
-        let dealing = latest.and_then(|chain| chain.dealing(slot));
-        let (holders, others): (Vec<&Link>, Vec<&Link>) = witnesses.iter().partition(|link| {
-            dealing.is_some() && link.promise.hard_state.chain().dealing(slot) == dealing
-        });
-        // Only a hard state that lies can put one dealing's slot after another predecessor.
-        let follows = |share: &&Share| previous.is_none_or(|it| it == share.tag.previous);
-        let shares = holders.iter().filter_map(|link| link.inflow.share(slot));
-        let shares: Vec<Share> = shares.filter(follows).cloned().collect();
-        let failed = matches!(&self.phase, Phase::Recovering(notes) if notes.failed == shares);
-        if let Some(dealing) = dealing
-            && shares.len() >= self.quorums.threshold()
-            && !failed
-        {
-            return Verdict::Rebuild(dealing, shares);
-        }
-        if holders.iter().any(|link| link.inflow.end <= slot) {
-            return Verdict::Fetching;
+        let dealing = notes.opening.dealing(slot);
+        let (holders, others): (Vec<&Link>, Vec<&Link>) = witnesses
+            .iter()
+            .partition(|link| dealing.is_some() && link.held.dealing(slot) == dealing);
+        let shares: Vec<Share> =
+            holders.iter().filter_map(|link| link.inflow.share(slot)).cloned().collect();
+        let senders = shares.iter().map(|share| share.number).collect();
+        let has_failed =
+            slot == self.chain.end() && notes.failed.iter().any(|group| group.includes(senders));
+        if shares.len() >= self.quorums.threshold() && !has_failed {
+            return Verdict::Rebuild(shares);
         }
 
-        // It cannot be rebuilt. It is free only if it cannot have had a quorum of votes either,
-        // counting those we cannot hear and those that may have been lost.
+        let answered: Vec<&Link> =
+            holders.iter().copied().filter(|link| link.inflow.has_answered_for(slot)).collect();
+        let heard: AcceptorSet = answered.iter().chain(&others).map(|link| link.id).collect();
         let sound = shares.len().min(self.quorums.threshold() - 1);
-        let silent = self.quorums.acceptors() - witnesses.len();
-        let damaged = holders.len() - sound;
-        let unproven = others.iter().filter(|link| !link.promise.proven).count();
-        let lost = self.presumed_forgetful(damaged + unproven, damaged + self.wiped(others));
-        if sound + silent + lost < self.quorums.accept() {
-            Verdict::Free
-        } else {
-            Verdict::Undecided
-        }
+        let damaged = answered.len() - sound;
+        Verdict::Short(Votes {
+            sound,
+            unanswered: self.quorums.acceptor_ids().filter(|&id| !heard.contains(id)).collect(),
+            is_fetching: answered.len() < holders.len(),
+            denials: damaged + others.len(),
+            losses: damaged + self.wiped(others),
+        })
+    }
+
+    /// Whether the next slot, which has these `votes`, may have been committed.
+    fn is_needed(&self, votes: &Votes, declared_lost: AcceptorSet) -> bool {
+        self.chain.end() < self.known_committed()
+            || votes.most(self.quorums, declared_lost) >= self.quorums.accept()
     }
 
     /// Asks everyone, so that the fastest threshold sets the pace and a bad share has a spare.
     fn fetch(&mut self, now: Duration) {
-        for (id, peer) in self.quorums.acceptor_ids().zip(&mut self.peers) {
-            let Some(Link { inflow, promise, .. }) = &mut peer.link else { continue };
-            inflow.discard_below(self.chain.end());
-            let held = promise.hard_state.chain();
-            let slots = self.chain.end().max(inflow.end).max(held.start())..held.end();
-            if inflow.asked.is_none() && inflow.bytes < FETCHED_BYTES_MAX && !slots.is_empty() {
-                inflow.asked = Some((slots.start, now));
-                self.outbox.push((id, Request::Fetch(promise.session, slots)));
+        for link in self.peers.iter_mut().filter_map(|peer| peer.link.as_mut()) {
+            let wanted = self.chain.end().max(link.held.start())..link.held.end();
+            if let Some(slots) = link.inflow.next_fetch(wanted, now) {
+                self.outbox.push((link.id, Request::Fetch(link.session, slots)));
             }
         }
     }
@@ -211,28 +241,20 @@ impl Leader {
         fetched: Fetched,
         now: Duration,
     ) {
-        let Some(Link { inflow, promise, .. }) = self.heard(from, session, now) else { return };
-        if inflow.asked.take_if(|(first, _)| *first == fetched.slots.start).is_none() {
-            return;
-        }
-        let held = promise.hard_state.chain();
-        for share in fetched.shares {
-            let tag = &share.tag;
-            // The number comes from the certificate, not from what the acceptor claims.
-            let genuine = share.number == from
-                && held.dealing(tag.slot) == Some(tag.dealing)
-                && held.previous(tag.slot) == Some(tag.previous);
-            if genuine && (inflow.end..fetched.slots.end).contains(&tag.slot) {
-                inflow.end = tag.slot + 1;
-                inflow.bytes += share.body.len();
-                inflow.shares.push_back(share);
-            }
-        }
-        inflow.end = inflow.end.max(fetched.slots.end);
+        let Some(Link { inflow, held, .. }) = self.heard(from, session, now) else { return };
+        // The number comes from the certificate, not from what the acceptor claims.
+        inflow.receive(fetched, |Share { tag, number, .. }| {
+            *number == from && held.dealing(tag.slot) == Some(tag.dealing)
+        });
     }
 
-    fn finish_recovery(&mut self, now: Duration) {
-        self.phase = Phase::Replicating;
+    fn finish_recovery(&mut self, trim: Slot, now: Duration) {
+        // Trimmed slots are never dealt again, even if our old disk still has them: a provider
+        // may since have been given another share number.
+        self.chain.trim(trim);
+        let opening = Opening { ballot: self.ballot(), recovered: self.chain.clone() };
+        self.phase =
+            Phase::Replicating { opening: self.signer.sign(opening), is_established: false };
         for id in self.quorums.acceptor_ids() {
             if let Some(link) = &mut self.peers[id.index()].link {
                 link.inflow = Inflow::default();
@@ -243,12 +265,38 @@ impl Leader {
     }
 }
 
-/// If anything was committed in `slot`, it is this chain's dealing: the highest accepted ballot's.
-fn latest<'a>(slot: Slot, witnesses: &[&'a Link]) -> Option<&'a Chain> {
-    witnesses
-        .iter()
-        .map(|link| &link.promise)
-        .filter(|promise| promise.hard_state.accepted(slot).is_some())
-        .max_by_key(|promise| (slot < promise.committed, promise.hard_state.accepted(slot)))
-        .map(|promise| promise.hard_state.chain())
+impl Notes {
+    /// `trim` is where the keeper's own log begins.
+    pub fn new(trim: Slot) -> Self {
+        let mut notes = Self::default();
+        notes.learn_trim(trim);
+        notes
+    }
+
+    /// Both are verified, and come from earlier leaders. What those committed is what we recover.
+    pub fn learn(&mut self, opening: &Opening, watermarks: &Watermarks) {
+        if opening.ballot > self.opening.ballot {
+            self.opening = opening.clone();
+        }
+        self.committed = self.committed.max(watermarks.committed);
+        self.learn_trim(watermarks.trim.max(opening.recovered.start()));
+    }
+
+    /// The slot at a trim point is always committed.
+    fn learn_trim(&mut self, trim: Slot) {
+        if trim > self.trim {
+            (self.trim, self.committed) = (trim, self.committed.max(trim + 1));
+        }
+    }
+}
+
+impl Votes {
+    /// The most votes that the slot can have had. As many denials as the budget allows are taken
+    /// for lies or lost disks. More certain losses than that prove that the budget was exceeded,
+    /// and then we would rather wait.
+    fn most(&self, quorums: Quorums, declared_lost: AcceptorSet) -> usize {
+        let spent = self.unanswered.iter().filter(|&id| declared_lost.contains(id)).count();
+        let doubted = self.denials.min(quorums.losses_tolerated() - spent).max(self.losses);
+        self.sound + self.unanswered.len() + doubted
+    }
 }

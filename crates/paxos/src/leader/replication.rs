@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::link::Link;
 use super::{Leader, Phase};
 use crate::messages::Accept;
-use crate::{AcceptorId, Inflights, Request, Share, Slot};
+use crate::{AcceptorId, Inflights, Request, Session, Share, Signed, Slot, Watermarks};
 
 impl Leader {
     /// The next slot that `id` needs, if there is one and it has room for it.
@@ -32,25 +32,34 @@ impl Leader {
     pub fn send_repair(&mut self, id: AcceptorId, shares: Vec<Share>) {
         assert_own_shares(id, &shares);
         if let Some(link) = &self.peers[id.index()].link {
-            self.outbox.push((id, Request::Repair(link.promise.session, shares)));
+            self.outbox.push((id, Request::Repair(link.session, shares)));
         }
     }
 
-    /// The highest trim point in the acceptors' promises, as far as it is known to be committed.
-    pub fn promised_trim(&self) -> Slot {
-        let starts = self.links().map(|link| link.promise.hard_state.chain().start());
-        starts.max().unwrap_or_default().min(self.committed)
+    /// Asks `id` for its share of `slot`, to see whether it still has it. Returns the session in
+    /// which the answer will come, or None if the acceptor does not claim to have that share.
+    pub fn challenge(&mut self, id: AcceptorId, slot: Slot) -> Option<Session> {
+        self.acceptor(id).filter(|view| slot < view.matched && !view.lacks(slot))?;
+        let session = self.peers[id.index()].link.as_ref()?.session;
+        self.outbox.push((id, Request::Fetch(session, slot..slot + 1)));
+        Some(session)
     }
 
-    /// Passes on a trim point that has been committed.
+    /// Passes on a trim point that a committed slot has set. That slot itself always stays.
     pub fn trim(&mut self, to: Slot, now: Duration) {
-        assert!(to <= self.committed);
         if to > self.chain.start() {
+            assert!(self.is_replicating() && to < self.committed);
             self.chain.trim(to);
             for id in self.quorums.acceptor_ids() {
                 self.send_accept(id, Vec::new(), now);
             }
         }
+    }
+
+    /// Whether a quorum has accepted the opening and every recovered slot. From then on, no later
+    /// leader will look for anything else that earlier ones proposed.
+    pub fn is_established(&self) -> bool {
+        matches!(self.phase, Phase::Replicating { is_established: true, .. })
     }
 
     /// Whether enough acceptors are admitted to commit a new slot.
@@ -68,12 +77,22 @@ impl Leader {
         self.links().any(|link| link.low_on_space) && !self.is_quorum(|link| !link.low_on_space)
     }
 
+    /// Takes in the watermarks of a promise that came after recovery, so that ours cover them.
+    pub(super) fn catch_up_with(&mut self, watermarks: &Watermarks, now: Duration) {
+        if let Phase::Replicating { opening, .. } = &self.phase
+            && watermarks.committed <= opening.unverified().recovered.end()
+        {
+            self.committed = self.committed.max(watermarks.committed);
+            self.trim(watermarks.trim, now);
+        }
+    }
+
     pub(super) fn start_replicating_to(&mut self, id: AcceptorId, now: Duration) {
         let Some(link) = &mut self.peers[id.index()].link else { return };
-        let first = self.chain.parts_from(link.promise.hard_state.chain());
+        let first = self.chain.parts_from(&link.held);
         // It knows of a commit that we lack: more disks were lost than the budget allows. It
         // keeps what it has, for an operator to salvage.
-        if first < link.promise.committed || first > self.chain.end() {
+        if first < link.held_committed || first > self.chain.end() {
             return;
         }
         link.admission_end = self.chain.end();
@@ -82,8 +101,18 @@ impl Leader {
         self.send_accept(id, Vec::new(), now);
     }
 
+    /// Signs anew only if they have moved, which is about once a batch.
+    pub(super) fn sign_watermarks(&mut self) -> Signed<Watermarks> {
+        let (ballot, committed, trim) = (self.ballot(), self.committed, self.chain.start());
+        let latest = Watermarks { ballot, committed, trim, veterans: self.veterans };
+        if self.is_replicating() && latest != *self.watermarks.unverified() {
+            self.watermarks = self.signer.sign(latest);
+        }
+        self.watermarks
+    }
+
     pub(super) fn count_votes(&mut self) {
-        if self.phase == Phase::Replicating {
+        if self.is_replicating() {
             let voted = self.reached_by(self.quorums.accept(), |link| link.vote(self.committed));
             self.committed = self.committed.max(voted.unwrap_or_default());
             for link in self.peers.iter().filter_map(|peer| peer.link.as_ref()) {
@@ -91,6 +120,10 @@ impl Leader {
                     self.veterans.insert(link.id);
                 }
             }
+        }
+        let is_opened = !self.is_established() && self.is_quorum(|link| link.has_opening);
+        if let Phase::Replicating { opening, is_established } = &mut self.phase {
+            *is_established |= is_opened && self.committed >= opening.unverified().recovered.end();
         }
     }
 
@@ -101,19 +134,19 @@ impl Leader {
 
     fn send_accept(&mut self, id: AcceptorId, shares: Vec<Share>, now: Duration) {
         assert_own_shares(id, &shares);
-        let Some(Link { inflights: Some(inflights), promise, .. }) =
-            &mut self.peers[id.index()].link
+        let watermarks = self.sign_watermarks();
+        let (Phase::Replicating { opening, .. }, Some(link)) =
+            (&self.phase, &mut self.peers[id.index()].link)
         else {
             return;
         };
-        let trim = self.chain.start();
-        let first = inflights.next().max(trim);
+        let Some(inflights) = &mut link.inflights else { return };
+        let first = inflights.next().max(self.chain.start());
         let bytes = shares.iter().map(|share| share.body.len()).sum();
         inflights.sent(first + shares.len() as u64, bytes, now);
-        let previous = self.chain.previous(first).unwrap_or_default();
-        let (committed, veterans) = (self.committed, self.veterans);
-        let accept = Accept { first, previous, shares, committed, trim, veterans };
-        self.outbox.push((id, Request::Accept(promise.session, accept)));
+        let opening = (!link.has_opening).then(|| Box::new(opening.clone()));
+        let accept = Accept { opening, watermarks, first, shares };
+        self.outbox.push((id, Request::Accept(link.session, accept)));
     }
 }
 

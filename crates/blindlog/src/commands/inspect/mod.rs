@@ -106,7 +106,7 @@ fn list(name: &Path, exhibits: &[(usize, Exhibit)]) {
             say(format!(
                 "{name:?},{offset},{cluster},{shard},{slot},{dealing},{previous},{},{},{synced},{}",
                 entry.share.number,
-                entry.committed,
+                entry.watermarks.unverified().committed,
                 entry.share.body.len()
             ));
         }

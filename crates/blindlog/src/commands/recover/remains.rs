@@ -82,7 +82,11 @@ impl Remains {
 
     /// Every slot below this was committed.
     pub fn committed(&self) -> Slot {
-        self.folders.iter().map(|folder| folder.committed).max().unwrap_or_default()
+        self.folders
+            .iter()
+            .map(|folder| folder.watermarks.unverified().committed.min(folder.hard_state.end))
+            .max()
+            .unwrap_or_default()
     }
 
     /// No folder has heard of this slot, or any after it.
@@ -100,11 +104,8 @@ impl Replay<'_> {
     /// None at the first slot that does not rebuild, or does not follow the one before.
     pub fn next_entry(&mut self) -> Result<Option<Entry>> {
         let (slot, folders) = (self.next, &self.remains.folders);
-        let latest = folders.iter().max_by_key(|folder| {
-            let accepted = folder.hard_state.accepted(slot);
-            (accepted.is_some() && slot < folder.committed, accepted)
-        });
-        let dealing = latest.and_then(|folder| folder.hard_state.chain().dealing(slot));
+        let openings = folders.iter().map(|folder| folder.hard_state.opening.unverified());
+        let dealing = openings.max_by_key(|it| it.ballot).and_then(|it| it.dealing(slot));
 
         let mut shares = Vec::new();
         for (folder, (ahead, read_to)) in folders.iter().zip(&mut self.read_ahead) {

@@ -1,0 +1,42 @@
+//! [`Liars`] remembers the acceptors that this keeper has caught lying, to tell the operator.
+//!
+//! Their votes still count. Safety assumes that any two may lie, caught or not, and ignoring them
+//! would only stop the log sooner.
+
+use std::collections::BTreeMap;
+
+use paxos::AcceptorId;
+
+use crate::status::{Liar, Offence};
+
+#[derive(Default)]
+pub(crate) struct Liars(BTreeMap<AcceptorId, Offence>);
+
+impl Liars {
+    /// Logs only the first offence of each: it could otherwise fill the keeper's disk.
+    pub fn accuse(&mut self, acceptor: AcceptorId, offence: Offence) {
+        if self.0.get(&acceptor).is_none_or(|&known| known == Offence::IgnoredChallenges)
+            && self.0.insert(acceptor, offence) != Some(offence)
+        {
+            tracing::error!(%acceptor, "an acceptor {offence}; it is no spare, and should be replaced");
+        }
+    }
+
+    /// Withdraws [`Offence::IgnoredChallenges`], and no other.
+    pub fn excuse(&mut self, acceptor: AcceptorId) {
+        self.0.retain(|&id, &mut offence| (id, offence) != (acceptor, Offence::IgnoredChallenges));
+    }
+
+    /// Its share number has gone to another machine.
+    pub fn forget(&mut self, acceptor: AcceptorId) {
+        self.0.remove(&acceptor);
+    }
+
+    pub fn contains(&self, acceptor: AcceptorId) -> bool {
+        self.0.contains_key(&acceptor)
+    }
+
+    pub fn list(&self) -> Vec<Liar> {
+        self.0.iter().map(|(&acceptor, &offence)| Liar { acceptor, offence }).collect()
+    }
+}

@@ -1,0 +1,116 @@
+//! What keepers sign: a [`Ballot`] when they campaign, an [`Opening`] when recovery ends, and
+//! [`Watermarks`] as the term goes on.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::acceptor_set::AcceptorSet;
+use crate::chain::Chain;
+use crate::ids::{Ballot, DealingId, Slot};
+use crate::signed::Statement;
+
+/// Everything that one term will ever propose, by tag: the recovered chain, and after it the
+/// ballot's own dealing in every slot. It plays the part of PBFT's new-view message.
+///
+/// The paper's acceptors keep an accepted ballot for each slot. Ours keep the latest opening and a
+/// prefix of its log, and so vote for that prefix at its ballot. One signature covers the term.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Opening {
+    pub ballot: Ballot,
+    pub recovered: Chain,
+}
+
+/// How far the log had come under `ballot`. These only rise, so old ones are still true.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Watermarks {
+    pub ballot: Ballot,
+    pub committed: Slot,
+    /// The slots below this are needed no more, and the batch that says so is committed.
+    pub trim: Slot,
+    /// The acceptors known to have held a committed slot. A wiped disk cannot tell that it was
+    /// ever anything else, so the others remember for it.
+    pub veterans: AcceptorSet,
+}
+
+impl Opening {
+    /// None below the trim point, and before the first term.
+    pub fn dealing(&self, slot: Slot) -> Option<DealingId> {
+        if slot < self.recovered.end() {
+            self.recovered.dealing(slot)
+        } else {
+            (self.ballot != Ballot::default()).then(|| self.ballot.dealing())
+        }
+    }
+
+    /// The dealing that `slot` follows, if the opening knows it.
+    pub fn previous(&self, slot: Slot) -> Option<DealingId> {
+        if slot <= self.recovered.end() {
+            self.recovered.previous(slot)
+        } else {
+            self.dealing(Slot(slot.0 - 1))
+        }
+    }
+
+    /// The part of this term's log that lies within `slots`.
+    pub fn log(&self, slots: Range<Slot>) -> Chain {
+        let mut log = self.recovered.clone();
+        if let Some(own) = self.dealing(log.end()).filter(|_| slots.end > log.end()) {
+            log.extend(slots.end, own);
+        }
+        log.truncate(slots.end);
+        log.trim(slots.start);
+        log
+    }
+}
+
+impl Watermarks {
+    /// Whether these say all that `other` does.
+    pub fn cover(&self, other: &Self) -> bool {
+        self.committed >= other.committed
+            && self.trim >= other.trim
+            && self.veterans.includes(other.veterans)
+    }
+}
+
+impl Statement for Ballot {
+    const LABEL: &'static str = "blindlog ballot";
+}
+
+impl Statement for Opening {
+    const LABEL: &'static str = "blindlog opening";
+}
+
+impl Statement for Watermarks {
+    const LABEL: &'static str = "blindlog watermarks";
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+    use crate::chain::tests::chain;
+
+    /// The term named `letter`, which recovered `text`.
+    pub fn opening(text: &str, letter: u8) -> Opening {
+        let ballot = Ballot { number: letter.into(), nonce: letter.into() };
+        Opening { ballot, recovered: chain(text, 0) }
+    }
+
+    #[test]
+    fn a_terms_log_is_what_it_recovered_and_then_its_own_dealing() {
+        let opening = opening("aab", b'c');
+        for (slots, text) in [(0..2, "aa"), (0..3, "aab"), (0..5, "aabcc"), (4..6, "aabccc")] {
+            let log = opening.log(Slot(slots.start)..Slot(slots.end));
+            assert_eq!(log, chain(text, slots.start));
+            for slot in slots.map(Slot) {
+                assert_eq!(log.dealing(slot), opening.dealing(slot));
+                assert!(slot == Slot(0) || log.previous(slot) == opening.previous(slot));
+            }
+        }
+    }
+
+    #[test]
+    fn before_the_first_term_the_log_is_empty() {
+        assert_eq!(Opening::default().log(Slot(0)..Slot(9)), Chain::default());
+    }
+}

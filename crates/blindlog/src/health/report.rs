@@ -165,7 +165,6 @@ fn silence(error: &net::Error, seats: &[Seat]) -> String {
 
 fn troubles(answer: &Answer, seats: &[Seat]) -> Vec<String> {
     let keepers = || seats.iter().filter_map(|(_, seen)| seen.keeper.as_ref());
-    let views = seats.iter().filter_map(|(survey, seen)| survey.leaders_view(seen.node));
     let count = |count: Option<u64>, noun| {
         count.filter(|&count| count > 0).map(|count| counted(count as usize, noun))
     };

@@ -23,7 +23,7 @@ const DAMAGED_RANGES_MAX: usize = 1 << 16;
 const REPORTED_RANGES_MAX: usize = 64;
 
 /// More than what the log adds to a share on average, padding included.
-const SHARE_OVERHEAD_BYTES: u64 = 384;
+const SHARE_OVERHEAD_BYTES: u64 = 256;
 
 /// With less room than a leader may have in flight, some of its shares may be turned away.
 const FULL_ROOM_BYTES: u64 = 32 << 20;

@@ -55,21 +55,19 @@ async fn lead(cluster: &Cluster) {
     };
     let status = async || net::ask_status(cluster, node).await.unwrap()["shards"]["0"].take();
 
-    link.send(Request::Prepare(Prepare { ballot: BALLOT, attempt: 0 }));
+    let signer = paxos::TestKey(1).signer(ShardId(0));
+    let opening = signer.sign(paxos::Opening { ballot: BALLOT, ..Default::default() });
+    let watermarks = |committed| {
+        signer.sign(paxos::Watermarks { ballot: BALLOT, committed, ..Default::default() })
+    };
+    link.send(Request::Prepare(Prepare { ballot: signer.sign(BALLOT), attempt: 0 }));
     let Reply::Promise(promise) = reply().await else { panic!("no promise") };
     let session = promise.session;
     assert_eq!(status().await["state"], "catching-up");
 
     for share in (0..SLOTS).map(share) {
-        let Tag { slot: first, previous, .. } = share.tag;
-        let accept = Accept {
-            first,
-            previous,
-            shares: vec![share],
-            committed: first,
-            trim: Slot(0),
-            veterans: paxos::AcceptorSet::default(),
-        };
+        let (first, opening) = (share.tag.slot, Some(Box::new(opening.clone())));
+        let accept = Accept { opening, watermarks: watermarks(first), first, shares: vec![share] };
         link.send(Request::Accept(session, accept));
     }
     while reply().await != (Reply::Accepted { session, matched: Slot(SLOTS) }) {}
@@ -79,8 +77,12 @@ async fn lead(cluster: &Cluster) {
     let tail = paths.find(|path| path.extension().unwrap() == "segment").unwrap();
     let tail = std::fs::OpenOptions::new().write(true).open(tail).unwrap();
     std::os::unix::fs::FileExt::write_all_at(&tail, b"rot", 150_000).unwrap();
-    let confirm =
-        Confirm { round: Round(1), committed: Slot(SLOTS), healthy: true, admitted: true };
+    let confirm = Confirm {
+        round: Round(1),
+        watermarks: watermarks(Slot(SLOTS)),
+        healthy: true,
+        admitted: true,
+    };
     loop {
         link.send(Request::Confirm(session, confirm));
         let Reply::Confirmed(_, confirmed) = reply().await else { panic!("no confirmation") };

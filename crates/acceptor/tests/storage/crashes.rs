@@ -52,7 +52,7 @@ fn run(seed: u64) {
             (found.chain().start().0..after.chain().end().0.max(found.chain().end().0)).map(Slot)
         {
             let vote = |hard_state: &HardState| {
-                hard_state.chain().dealing(slot).zip(hard_state.accepted(slot))
+                Some((hard_state.chain().dealing(slot)?, hard_state.opening.unverified().ballot))
             };
             let was_displaced = before.chain().dealing(slot) != after.chain().dealing(slot);
             let allowed = [vote(floor), vote(&after)].contains(&vote(found))

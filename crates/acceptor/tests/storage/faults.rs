@@ -98,7 +98,7 @@ fn shares_of_another_dealing_are_never_served() {
 fn either_copy_of_the_hard_state_is_enough_and_without_both_the_node_starts_empty() {
     let (disk, mut leader) = filled();
     let whole = Contents::read(disk.clone()).unwrap();
-    assert_eq!((whole.seat, whole.committed), (SEAT, Slot(39)));
+    assert_eq!((whole.seat, whole.watermarks.unverified().committed), (SEAT, Slot(39)));
     for name in ["ledger.a", "ledger.b", "ledger.a"] {
         disk.edit(name, |bytes| bytes[20] ^= 1);
         assert_eq!(Node::start(&disk).rules.hard_state(), &whole.hard_state);
@@ -172,13 +172,13 @@ fn a_hard_state_of_a_later_format_is_refused_and_left_as_it_was() {
     // An upgrade may have been cut short between the two copies.
     for upgraded in [&["ledger.a"][..], &["ledger.b"], &["ledger.a", "ledger.b"]] {
         let (disk, _) = filled();
-        let covered = [&2_u32.to_le_bytes()[..], b"unheard of"].concat();
+        let covered = [&3_u32.to_le_bytes()[..], b"unheard of"].concat();
         let front = [crc32fast::hash(&covered), covered.len() as u32].map(u32::to_le_bytes);
         let later = [front.as_flattened(), &covered].concat();
         upgraded.iter().for_each(|name| disk.edit(name, |bytes| bytes.clone_from(&later)));
 
         let before = disk.list().unwrap();
-        assert!(matches!(Node::start_with(&disk, SEAT, OPTIONS), Err(Error::Version(2))));
+        assert!(matches!(Node::start_with(&disk, SEAT, OPTIONS), Err(Error::Version(3))));
         assert_eq!(disk.list().unwrap(), before);
     }
 }

@@ -8,7 +8,7 @@ use acceptor::{Options, Result, Storage};
 use paxos::acceptor::Seat;
 use paxos::messages::{Accept, Prepare};
 use paxos::{Acceptor, AcceptorId, Ballot, ClusterId, DealingId, Incarnation, Reply, Request};
-use paxos::{Session, ShardId, Share, Slot, Tag};
+use paxos::{Chain, Opening, Session, ShardId, Share, Slot, Tag, TestKey, Watermarks};
 use segments::MemoryDisk;
 
 pub const SEAT: Seat = Seat { cluster: ClusterId(7), shard: ShardId(0), number: AcceptorId(3) };
@@ -25,8 +25,8 @@ impl Node {
     }
 
     pub fn start_with(disk: &Arc<MemoryDisk>, seat: Seat, options: Options) -> Result<Self> {
-        let (storage, hard_state, committed) = Storage::open(disk.clone(), seat, options)?;
-        let rules = Acceptor::new(seat, Incarnation(1), hard_state, committed, Duration::ZERO);
+        let (storage, hard_state, watermarks) = Storage::open(disk.clone(), seat, options)?;
+        let rules = Acceptor::new(seat, Incarnation(1), hard_state, watermarks, Duration::ZERO);
         Ok(Self { rules, storage })
     }
 
@@ -57,6 +57,7 @@ impl Node {
 #[derive(Clone, Default)]
 pub struct Leader {
     pub ballot: Ballot,
+    pub recovered: Chain,
     pub shares: Vec<Share>,
     pub committed: Slot,
     pub trim: Slot,
@@ -68,6 +69,8 @@ impl Leader {
         let number = self.ballot.number + 1;
         self.ballot = Ballot { number, nonce: number };
         self.shares.truncate(kept);
+        self.recovered = Chain::default();
+        self.shares.iter().for_each(|share| self.recovered.push(&share.tag));
     }
 
     pub fn deal(&mut self, count: usize) {
@@ -85,17 +88,25 @@ impl Leader {
     }
 
     pub fn prepare(&self) -> Request {
-        Request::Prepare(Prepare { ballot: self.ballot, attempt: 0 })
+        Request::Prepare(Prepare {
+            ballot: TestKey(1).signer(SEAT.shard).sign(self.ballot),
+            attempt: 0,
+        })
     }
 
     pub fn accept(&self, slots: Range<usize>) -> Request {
+        let (&Self { ballot, committed, trim, .. }, signer) = (self, TestKey(1).signer(SEAT.shard));
+        let opening = Opening { ballot, recovered: self.recovered.clone() };
         let accept = Accept {
-            veterans: paxos::AcceptorSet::default(),
+            opening: Some(Box::new(signer.sign(opening))),
+            watermarks: signer.sign(Watermarks {
+                ballot,
+                committed,
+                trim,
+                ..Watermarks::default()
+            }),
             first: Slot(slots.start as u64),
-            previous: self.previous(slots.start),
             shares: self.shares[slots].to_vec(),
-            committed: self.committed,
-            trim: self.trim,
         };
         Request::Accept(self.session(), accept)
     }

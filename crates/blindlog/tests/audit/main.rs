@@ -77,7 +77,7 @@ fn catch_up_from_behind_the_trim_point(stage: &mut Stage) {
     });
     stage.serve("acceptor-6");
     stage.await_everyone();
-    let jumps = |request| matches!(request, Request::Accept(_, it) if it.first == it.trim && it.trim > left_at);
+    let jumps = |request| matches!(request, Request::Accept(_, it) if it.first == it.watermarks.unverified().trim && it.first > left_at);
     assert!(stage.tap("acceptor-6").recording().requests().any(jumps));
 }
 

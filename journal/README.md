@@ -6,6 +6,7 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 ## The protocol
 
 - [one-dealing-id-per-term](one-dealing-id-per-term.md): why a whole log's tags fit in one promise.
+- [signed-statements](signed-statements.md): letting any two acceptors lie, with one signature a term for the votes.
 - [admission-and-cold-start](admission-and-cold-start.md): trusting acceptors again when all have restarted.
 - [elections](elections.md): why acceptors, and not keepers, notice a dead leader.
 - [handover](handover.md): changing the leader, and restarting every node, unnoticed by clients.

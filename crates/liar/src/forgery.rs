@@ -1,49 +1,69 @@
-//! Makes values that the protocol's own types refuse to make, by way of their encoding.
+//! Makes what only a keeper should be able to make.
 
-use paxos::{AcceptorSet, Ballot, DealingId, HardState, Slot};
+use std::ops::Range;
+
+use bytes::Bytes;
+use paxos::acceptor::Seat;
+use paxos::messages::Fetched;
+use paxos::{AcceptorId, Ballot, Chain, DealingId, Opening, ShardId, Share, Signed, Slot};
+use paxos::{Statement, Tag};
+use rand::{Rng, RngExt};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
-/// Encodes like a [`HardState`].
-#[derive(Serialize, Deserialize)]
-pub struct RawHardState {
-    pub promised: Ballot,
-    pub dealings: RawRuns<DealingId>,
-    pub before_start: DealingId,
-    pub accepted: RawRuns<Ballot>,
-    pub veterans: AcceptorSet,
+/// About as many as the head of one reply may hold.
+const EMPTY_SHARES_MAX: u64 = 50_000;
+
+/// `statement`, about `shard`, under the signature of `genuine`.
+pub fn resign<T: Statement + DeserializeOwned>(
+    genuine: &Signed<T>,
+    shard: ShardId,
+    statement: &T,
+) -> Signed<T> {
+    let genuine = postcard::to_stdvec(genuine).expect("a Vec has room");
+    let mut forged = postcard::to_stdvec(&(shard, statement)).expect("a Vec has room");
+    forged.extend(genuine.last_chunk::<{ size_of::<paxos::Signature>() }>().expect("it is signed"));
+    postcard::from_bytes(&forged).expect("a shard, a statement and a signature")
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct RawRuns<T> {
-    pub runs: Vec<(Slot, T)>,
-    pub end: Slot,
+/// Outranks every real opening that a candidate with `ballot` can meet, and agrees with none.
+pub fn opening(ballot: Ballot, slots: Range<Slot>) -> Opening {
+    let (dealing, mut recovered) = (DealingId(1), Chain::empty_at(slots.start));
+    recovered.push(&Tag { slot: slots.start, dealing, previous: dealing, ..Tag::default() });
+    let ballot = Ballot { nonce: ballot.nonce.saturating_sub(1), ..ballot };
+    let recovered = Opening { ballot: Ballot { nonce: dealing.0, ..ballot }, recovered }.log(slots);
+    Opening { ballot, recovered }
 }
 
-pub fn edit(hard_state: &mut HardState, change: impl FnOnce(&mut RawHardState)) {
-    let mut raw = transcode(hard_state);
-    change(&mut raw);
-    *hard_state = transcode(&raw);
-}
-
-impl<T: Copy> RawRuns<T> {
-    pub fn trim(&mut self, to: Slot) {
-        let begun = self.runs.partition_point(|&(first, _)| first <= to);
-        if to >= self.end {
-            (self.runs, self.end) = (Vec::new(), to);
-        } else if begun > 0 {
-            self.runs.drain(..begun - 1);
-            self.runs[0].0 = to;
-        }
+pub fn share(genuine: &Share, rng: &mut impl Rng) -> Share {
+    let (mut tag, mut number, mut body) = (genuine.tag, genuine.number, genuine.body.to_vec());
+    let at = rng.random_range(0..body.len().max(1));
+    match (rng.random_range(0..10), body.get_mut(at)) {
+        (0, _) => number = AcceptorId(rng.random_range(0..9)),
+        (1, _) => tag.cluster.0 ^= 1,
+        (2, _) => tag.shard.0 ^= 1,
+        (3, _) => tag.previous.0 ^= 1,
+        (4, _) => body.truncate(at),
+        (5, _) | (_, None) => body.push(0),
+        (_, Some(byte)) => *byte ^= rng.random_range(1..=255),
     }
-
-    pub fn fill(&mut self, value: T) {
-        self.runs.truncate(1);
-        self.runs.iter_mut().for_each(|run| run.1 = value);
-    }
+    Share::new(tag, number, body.into())
 }
 
-fn transcode<T: DeserializeOwned>(value: &impl Serialize) -> T {
-    let bytes = postcard::to_stdvec(value).expect("a Vec has room");
-    postcard::from_bytes(&bytes).expect("the raw type mirrors the real one")
+/// Shares of the slots `asked`, with the tags of `claimed` and any `body`.
+pub fn shares(
+    seat: Seat,
+    claimed: &Opening,
+    asked: &Range<Slot>,
+    count: u64,
+    mut body: impl FnMut() -> Bytes,
+) -> Fetched {
+    let Seat { cluster, shard, number } = seat;
+    let slots = asked.start..asked.end.min(asked.start + count.min(EMPTY_SHARES_MAX));
+    let share = |slot| {
+        let (dealing, previous) = (claimed.dealing(slot)?, claimed.previous(slot));
+        let tag = Tag { cluster, shard, slot, dealing, previous: previous.unwrap_or_default() };
+        Some(Share::new(tag, number, body()))
+    };
+    let shares = (slots.start.0..slots.end.0).map(Slot).filter_map(share).collect();
+    Fetched { slots, shares }
 }

@@ -1,32 +1,36 @@
-//! The [`Liar`] follows its plot, and turns each lie in force into messages.
+//! The [`Liar`] turns the lies that are in force into messages.
 
-use std::collections::BTreeSet;
-use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use paxos::acceptor::Seat;
-use paxos::messages::{Fetched, Probed, Promise};
-use paxos::{Ballot, Chain, DealingId, KeeperId, Reply, Request, Share, Slot, Tag};
+use paxos::messages::{Confirmed, Fetched, Probed, Promise};
+use paxos::{Ballot, Incarnation, KeeperId, Opening, Reply, Request, Round, Session, Signed};
+use paxos::{Slot, Statement, Watermarks};
 use rand::{Rng, RngExt};
+use serde::de::DeserializeOwned;
 
-use crate::{Audience, Cue, Lie, Loot, Plot, forgery};
+use crate::forgery;
+use crate::lie::Lie::{self, *};
+use crate::loot::Loot;
+use crate::plot::Plot;
+use crate::stage::Stage;
 
-/// About as many as fit in one frame.
-const EMPTY_SHARES: u64 = 50_000;
+/// Enough that one of them arrives between any two honest answers.
+const FALSE_PROBES_MAX: u64 = 100;
 
 pub struct Liar {
     seat: Seat,
-    plot: Plot,
+    stage: Stage,
     loot: Loot,
     election_timeout: Duration,
-    act: usize,
-    proposals: u32,
-    latest: Ballot,
-    fooled: BTreeSet<KeeperId>,
-    /// What its last promise said that it holds.
-    claimed: Chain,
-    inventions: u64,
+    /// What it would promise if it had stored all that it was sent.
+    memory: Promise,
+    /// The opening in its last promise.
+    claimed: Opening,
+    /// The last that it was addressed in.
+    session: Session,
+    ballots_invented: u64,
 }
 
 /// What becomes of a request.
@@ -36,6 +40,7 @@ pub struct Heard {
     pub replies: Vec<Outgoing>,
 }
 
+/// For the keeper that asked.
 pub struct Outgoing {
     pub reply: Reply,
     pub delay: Duration,
@@ -43,125 +48,262 @@ pub struct Outgoing {
 
 impl Liar {
     pub fn new(seat: Seat, plot: Plot, loot: Loot, election_timeout: Duration) -> Self {
+        let session = Session { ballot: Ballot::default(), incarnation: Incarnation(0) };
+        let (attempt, proven, opening, watermarks, end, damaged) = Default::default();
         Self {
             seat,
-            plot,
+            stage: Stage::new(plot),
             loot,
             election_timeout,
-            act: 0,
-            proposals: 0,
-            latest: Ballot::default(),
-            fooled: BTreeSet::new(),
-            claimed: Chain::default(),
-            inventions: 0,
+            memory: Promise { session, attempt, proven, opening, watermarks, end, damaged },
+            claimed: Opening::default(),
+            session,
+            ballots_invented: 0,
         }
+    }
+
+    pub fn change_plot(&mut self, plot: Plot) {
+        self.stage = Stage::new(plot);
     }
 
     pub fn hear(&mut self, from: KeeperId, request: Request, rng: &mut impl Rng) -> Heard {
         self.loot.take_from(&request);
-        self.follow_the_plot(&request);
-        let mut replies = Vec::new();
-        match &request {
-            Request::Probe if self.tells(Lie::Occupied, from) => {
-                for step in 0..100 {
-                    let probed =
-                        Probed { promised: self.invent_ballot(), leaderless_for: Duration::ZERO };
-                    let delay = self.election_timeout / 7 * step / 100;
-                    replies.push(Outgoing { reply: Reply::Probed(probed), delay });
-                }
-            }
-            Request::Probe => {}
-            _ if self.tells(Lie::Outbid, from) => {
-                replies.push(Reply::Outbid { promised: self.invent_ballot() }.into());
-            }
-            Request::Fetch(session, slots) if self.tells(Lie::EmptyShares, from) => {
-                let reply = Reply::Fetched(*session, self.empty_shares(slots));
-                return Heard { pass_on: None, replies: vec![reply.into()] };
-            }
-            Request::Fetch(session, slots) if self.tells(Lie::NoProgress, from) => {
-                let nothing = Fetched { slots: slots.start..slots.start, shares: Vec::new() };
-                let delay = self.election_timeout / rng.random_range(2..20);
-                let replies = vec![Outgoing { reply: Reply::Fetched(*session, nothing), delay }];
-                return Heard { pass_on: None, replies };
-            }
-            _ => {}
+        self.stage.follow(from, &request);
+        self.remember(&request);
+        let lies = &self.stage.lies(from, rng);
+        let mut replies = self.volunteer(&request, lies, rng);
+        let mut pass_on = true;
+        if let Some(reply) = self.answer(&request, lies, rng) {
+            replies.extend(self.say(from, reply, lies, rng));
+            pass_on = !matches!(request, Request::Fetch(..));
         }
-        Heard { pass_on: Some(request), replies }
-    }
-
-    pub fn distort(&mut self, to: KeeperId, mut reply: Reply, _: &mut impl Rng) -> Vec<Outgoing> {
-        if let Reply::Promise(promise) = &mut reply {
-            let honest = promise.clone();
-            self.distort_promise(to, promise);
-            if *promise != honest {
-                self.fooled.insert(to);
-            }
-            self.claimed = promise.hard_state.chain().clone();
-        }
-        vec![reply.into()]
-    }
-
-    fn follow_the_plot(&mut self, request: &Request) {
-        let is_campaign = matches!(request, Request::Prepare(it) if it.ballot > self.latest);
-        match request {
-            Request::Prepare(prepare) => self.latest = self.latest.max(prepare.ballot),
-            Request::Accept(_, accept) if !accept.shares.is_empty() => self.proposals += 1,
-            _ => {}
-        }
-        if match self.plot.0[self.act].until {
-            Cue::Campaign => is_campaign,
-            Cue::Proposals(count) => self.proposals >= count,
-            Cue::Never => false,
-        } {
-            (self.act, self.proposals) = ((self.act + 1) % self.plot.0.len(), 0);
-        }
-    }
-
-    fn tells(&self, lie: Lie, to: KeeperId) -> bool {
-        let includes = |audience| audience == Audience::All || self.fooled.contains(&to);
-        self.plot.0[self.act].lies.iter().any(|&(it, audience)| it == lie && includes(audience))
-    }
-
-    fn invent_ballot(&mut self) -> Ballot {
-        self.inventions += 1;
-        Ballot { number: self.loot.highest_ballot().number + 1, nonce: self.inventions }
-    }
-
-    fn distort_promise(&self, to: KeeperId, promise: &mut Promise) {
-        let Promise { hard_state, committed, session, proven, .. } = promise;
-        let end = hard_state.chain().end();
-        let near_commit = Slot(committed.0.saturating_sub(8));
-        for (lie, trim) in [(Lie::TrimmedToEnd, end), (Lie::TrimmedToCommit, near_commit)] {
-            if self.tells(lie, to) {
-                forgery::edit(hard_state, |raw| {
-                    raw.dealings.trim(trim);
-                    raw.accepted.trim(trim);
-                });
-            }
-        }
-        if self.tells(Lie::ForeignChain, to) {
-            (*committed, *proven) = (Slot(0), true);
-            forgery::edit(hard_state, |raw| {
-                raw.dealings.fill(DealingId(1));
-                raw.accepted.fill(session.ballot);
-            });
-        }
-        if self.tells(Lie::EndlessChain, to) && end > hard_state.chain().start() {
-            forgery::edit(hard_state, |raw| {
-                (raw.dealings.end, raw.accepted.end) = (Slot(1 << 40), Slot(1 << 40));
-            });
-        }
-    }
-
-    fn empty_shares(&self, asked: &Range<Slot>) -> Fetched {
-        let Seat { cluster, shard, number } = self.seat;
-        let slots = asked.start..asked.end.min(asked.start + EMPTY_SHARES);
-        let share = |slot| {
-            let (dealing, previous) = (self.claimed.dealing(slot)?, self.claimed.previous(slot)?);
-            Some(Share::new(Tag { cluster, shard, slot, dealing, previous }, number, Bytes::new()))
+        pass_on &= match request {
+            Request::Accept(..) | Request::Repair(..) => !lies.contains(&AgreeWithoutStoring),
+            Request::Fetch(..) => !lies.contains(&IgnoreFetches),
+            _ => true,
         };
-        let shares = (slots.start.0..slots.end.0).map(Slot).filter_map(share).collect();
-        Fetched { slots, shares }
+        Heard { pass_on: pass_on.then_some(request), replies }
+    }
+
+    pub fn distort(&mut self, to: KeeperId, reply: Reply, rng: &mut impl Rng) -> Vec<Outgoing> {
+        let lies = &self.stage.lies(to, rng);
+        if let Reply::Promise(promise) = &reply {
+            self.memory.session = promise.session;
+        }
+        match reply {
+            // It has answered for itself.
+            Reply::Probed(_) | Reply::Fetched(..) => {}
+            _ if agrees(lies) => return Vec::new(),
+            _ => {}
+        }
+        Vec::from_iter(self.say(to, reply, lies, rng))
+    }
+
+    fn remember(&mut self, request: &Request) {
+        let memory = &mut self.memory;
+        match request {
+            Request::Probe => {}
+            Request::Prepare(prepare) => self.session.ballot = *prepare.ballot.unverified(),
+            Request::Confirm(session, _) | Request::Fetch(session, _) => self.session = *session,
+            Request::Repair(session, _) => self.session = *session,
+            Request::Accept(session, accept) => {
+                self.session = *session;
+                if let Some(opening) = &accept.opening {
+                    memory.opening = (**opening).clone();
+                }
+                memory.watermarks = accept.watermarks;
+                memory.end = accept.first + accept.shares.len() as u64;
+            }
+        }
+    }
+
+    /// What it says besides its answer.
+    fn volunteer(&mut self, request: &Request, lies: &[Lie], rng: &mut impl Rng) -> Vec<Outgoing> {
+        let mut replies = Vec::new();
+        let is_probe = matches!(request, Request::Probe);
+        for lie in lies {
+            match lie {
+                Occupied if is_probe => {
+                    let count = self.stage.plot.flood.min(FALSE_PROBES_MAX) as u32;
+                    for step in 0..count {
+                        let (promised, leaderless_for) = (self.invent_ballot(rng), Duration::ZERO);
+                        let reply = Reply::Probed(Probed { promised, leaderless_for });
+                        let delay = self.election_timeout / 7 * step / count;
+                        replies.push(Outgoing { reply, delay });
+                    }
+                }
+                StolenBallot => {
+                    let stolen = self.loot.piles().ballots.pick(rng);
+                    let promised = self.pass_off(stolen.unwrap_or_default(), rng);
+                    let probed = Probed { promised, leaderless_for: Duration::ZERO };
+                    let outbid = Reply::Outbid { promised };
+                    replies.push(if is_probe { Reply::Probed(probed) } else { outbid }.into());
+                }
+                Replay => replies.extend(self.replay(request, rng).map(Outgoing::from)),
+                Outbid if !is_probe => {
+                    replies.push(Reply::Outbid { promised: self.invent_ballot(rng) }.into());
+                }
+                Lost if !is_probe => replies.push(Reply::Lost(self.session).into()),
+                _ => {}
+            }
+        }
+        replies
+    }
+
+    /// Its own answer, if it does not want the honest one.
+    fn answer(&mut self, request: &Request, lies: &[Lie], rng: &mut impl Rng) -> Option<Reply> {
+        Some(match request {
+            Request::Fetch(_, _) if lies.contains(&IgnoreFetches) => return None,
+            Request::Fetch(session, slots) => {
+                let (seat, claimed, flood) = (self.seat, &self.claimed, self.stage.plot.flood);
+                let mut stolen = || self.loot.piles().shares.pick(rng).map(|share| share.body);
+                let fetched = if lies.contains(&EmptyShares) {
+                    forgery::shares(seat, claimed, slots, flood, Bytes::new)
+                } else if lies.contains(&StolenShares) {
+                    forgery::shares(seat, claimed, slots, 8, || stolen().unwrap_or_default())
+                } else if lies.contains(&NoProgress) {
+                    Fetched { slots: slots.start..slots.start, shares: Vec::new() }
+                } else if lies.contains(&AgreeWithoutStoring) {
+                    Fetched { slots: slots.clone(), shares: Vec::new() }
+                } else {
+                    return None;
+                };
+                Reply::Fetched(*session, fetched)
+            }
+            _ if !agrees(lies) => return None,
+            Request::Prepare(prepare) => {
+                let session = Session { ballot: self.session.ballot, ..self.memory.session };
+                let promise = Promise { session, attempt: prepare.attempt, ..self.memory.clone() };
+                Reply::Promise(Box::new(promise))
+            }
+            Request::Confirm(session, confirm) => {
+                let (round, damaged) = (confirm.round, Vec::new());
+                Reply::Confirmed(*session, Confirmed { round, damaged, low_on_space: false })
+            }
+            Request::Accept(session, _) => {
+                Reply::Accepted { session: *session, matched: self.memory.end }
+            }
+            Request::Probe | Request::Repair(..) => return None,
+        })
+    }
+
+    fn say(
+        &mut self,
+        to: KeeperId,
+        mut reply: Reply,
+        lies: &[Lie],
+        rng: &mut impl Rng,
+    ) -> Option<Outgoing> {
+        if !matches!(reply, Reply::Probed(_) | Reply::Confirmed(..)) || rng.random_ratio(1, 20) {
+            self.loot.piles().replies.add(&reply);
+        }
+        let honest = matches!(reply, Reply::Promise(_)).then(|| reply.clone());
+        lies.iter().for_each(|&lie| self.falsify(&mut reply, lie, rng));
+        if let Reply::Promise(promise) = &reply {
+            self.claimed = promise.opening.unverified().clone();
+            if honest.as_ref() != Some(&reply) {
+                self.stage.fooled.insert(to);
+            }
+        }
+        // In hundredths of the election timeout. A keeper gives up on silence after 150.
+        let delay = match reply {
+            _ if lies.contains(&Delay) => [10, 45, 140, 480][rng.random_range(0..4)],
+            Reply::Fetched(..) if lies.contains(&NoProgress) => rng.random_range(5..50),
+            _ => 0,
+        };
+        let delay = self.election_timeout * delay / 100;
+        (!lies.contains(&Silence)).then_some(Outgoing { reply, delay })
+    }
+
+    fn falsify(&mut self, reply: &mut Reply, lie: Lie, rng: &mut impl Rng) {
+        match (lie, reply) {
+            (Vacant, Reply::Probed(probed)) => probed.leaderless_for = Duration::MAX,
+            (Overclaim, Reply::Confirmed(_, confirmed)) => confirmed.round = Round(u64::MAX),
+            (Overclaim, Reply::Accepted { matched, .. }) => *matched = far_beyond(*matched, rng),
+            (Overclaim, Reply::Fetched(_, it)) => it.slots.end = far_beyond(it.slots.end, rng),
+            (LowOnSpace, Reply::Confirmed(_, confirmed)) => confirmed.low_on_space = true,
+            (Damaged, Reply::Confirmed(_, confirmed)) => {
+                let mut any = || Slot(rng.random_range(0..=self.memory.end.0));
+                let (start, end) = (any(), any());
+                // Out of order, and half the time backwards.
+                confirmed.damaged = vec![start..end, end..far_beyond(end, rng), Slot(0)..start];
+            }
+            (Withhold, Reply::Fetched(_, fetched)) => fetched.shares.clear(),
+            (ForgedShares, Reply::Fetched(_, fetched)) => {
+                fetched.shares.iter_mut().for_each(|it| *it = forgery::share(it, rng));
+            }
+            (_, Reply::Promise(promise)) => self.falsify_promise(promise, lie, rng),
+            _ => {}
+        }
+    }
+
+    fn falsify_promise(&mut self, promise: &mut Promise, lie: Lie, rng: &mut impl Rng) {
+        let Promise { session, proven, opening, watermarks, end, damaged, .. } = promise;
+        let (shard, genuine, held) = (self.seat.shard, *watermarks.unverified(), *end);
+        let mut forge = |committed, trim| {
+            let statement = Watermarks { committed, trim, ..genuine };
+            *watermarks = forgery::resign(watermarks, shard, &statement);
+        };
+        match lie {
+            TrimmedToEnd => forge(held, held),
+            TrimmedToCommit => forge(genuine.committed, Slot(genuine.committed - Slot(8))),
+            ForgedCommit => forge(far_beyond(held, rng), genuine.trim),
+            ForgedOpening => {
+                let slots = genuine.trim.min(Slot::LIMIT)..held.min(Slot::LIMIT);
+                *opening = forgery::resign(opening, shard, &forgery::opening(session.ballot, slots));
+            }
+            StolenOpening => {
+                let stolen = self.loot.piles().openings.pick(rng);
+                *opening = self.pass_off(stolen.unwrap_or_default(), rng);
+            }
+            StolenWatermarks => {
+                let stolen = self.loot.piles().watermarks.pick(rng);
+                *watermarks = self.pass_off(stolen.unwrap_or_default(), rng);
+            }
+            Proven => *proven = true,
+            Wiped => (*opening, *watermarks, *end) = Default::default(),
+            ShortLog => *end = Slot(held - Slot(rng.random_range(1..20))),
+            EndlessLog => *end = Slot([1 << 40, u64::MAX][rng.random_range(0..2)]),
+            Damaged => *damaged = Vec::from([Slot(0)..held]),
+            _ => {}
+        }
+    }
+
+    fn replay(&self, request: &Request, rng: &mut impl Rng) -> Option<Reply> {
+        let mut reply = self.loot.piles().replies.pick(rng)?;
+        match (&mut reply, request) {
+            (Reply::Promise(promise), Request::Prepare(prepare)) => {
+                (promise.session.ballot, promise.attempt) = (self.session.ballot, prepare.attempt);
+            }
+            (Reply::Fetched(session, fetched), Request::Fetch(_, slots)) => {
+                (*session, fetched.slots.start) = (self.session, slots.start);
+            }
+            (Reply::Confirmed(session, _) | Reply::Accepted { session, .. }, _) => {
+                *session = self.session;
+            }
+            _ => {}
+        }
+        Some(reply)
+    }
+
+    fn invent_ballot(&mut self, rng: &mut impl Rng) -> Signed<Ballot> {
+        self.ballots_invented += 1;
+        let next = self.stage.latest.0.number.max(self.session.ballot.number) + 1;
+        let number = if rng.random_ratio(1, 1000) { u64::MAX } else { next };
+        let genuine = self.loot.piles().ballots.pick(rng).unwrap_or_default();
+        forgery::resign(&genuine, self.seat.shard, &Ballot { number, nonce: self.ballots_invented })
+    }
+
+    /// What came from another shard is shown as it is, or labelled as this one's.
+    fn pass_off<T: Statement + DeserializeOwned>(
+        &self,
+        stolen: Signed<T>,
+        rng: &mut impl Rng,
+    ) -> Signed<T> {
+        if rng.random() {
+            return stolen;
+        }
+        forgery::resign(&stolen, self.seat.shard, stolen.unverified())
     }
 }
 
@@ -169,4 +311,12 @@ impl From<Reply> for Outgoing {
     fn from(reply: Reply) -> Self {
         Self { reply, delay: Duration::ZERO }
     }
+}
+
+fn agrees(lies: &[Lie]) -> bool {
+    lies.contains(&Agree) || lies.contains(&AgreeWithoutStoring)
+}
+
+fn far_beyond(slot: Slot, rng: &mut impl Rng) -> Slot {
+    Slot(slot.0.saturating_add([0, 1, 5, 1 << 40, u64::MAX][rng.random_range(0..5)]))
 }

@@ -12,6 +12,7 @@ mod liar;
 mod lie;
 mod loot;
 mod plot;
+mod stage;
 
 pub use liar::{Heard, Liar, Outgoing};
 pub use lie::Lie;

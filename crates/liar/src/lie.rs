@@ -2,20 +2,105 @@
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lie {
+    // About anything.
+    /// Says nothing.
+    Silence,
+    /// Says everything late, often just before the keeper would give up on it.
+    Delay,
+    /// Also repeats old replies, its accomplice's too, as if they belonged to this session.
+    Replay,
+    /// Says that it has lost the session.
+    Lost,
+
+    // About who leads.
     /// Says that it has promised a higher ballot, which it makes up.
     Outbid,
+    /// The same with a real ballot, from any shard.
+    StolenBallot,
+    /// Tells standbys that there has been no leader for ages.
+    Vacant,
     /// Tells standbys, over and over, that a new campaign has just begun.
     Occupied,
-    /// Promises with a trim point at the end of its log.
+
+    // About its votes.
+    /// Promises, confirms and votes for whoever asks, even a leader that it knows to be deposed.
+    Agree,
+    /// The same, and stores nothing.
+    AgreeWithoutStoring,
+    /// Confirms rounds and acknowledges slots that it has not been asked about yet.
+    Overclaim,
+    /// Reports shares as damaged, so that they are dealt again.
+    Damaged,
+    LowOnSpace,
+
+    // In a promise.
+    Proven,
+    /// Claims an empty disk.
+    Wiped,
+    /// Denies its last few slots.
+    ShortLog,
+    /// Claims a log that never ends.
+    EndlessLog,
+    /// Shows a real opening that is not its own: an old one, a later one, or another shard's.
+    StolenOpening,
+    StolenWatermarks,
+    /// Forges a trim point at the end of its log.
     TrimmedToEnd,
-    /// Promises with a trim point just below the commit point.
+    /// Forges a trim point a little below the commit point.
     TrimmedToCommit,
-    /// Promises with another dealing in every slot, accepted at the highest ballot.
-    ForeignChain,
-    /// Promises with a log that never ends.
-    EndlessChain,
-    /// Answers a fetch with a great many empty shares.
+    /// Forges a commit point at the end of its log, or beyond.
+    ForgedCommit,
+    /// Forges an opening just below the candidate's ballot, with another dealing in every slot.
+    ForgedOpening,
+
+    // In answer to a fetch.
+    /// Sends no shares, as if it had discarded them.
+    Withhold,
+    /// Sends wrong bytes under right checksums.
+    ForgedShares,
+    /// Sends real shares of other slots or acceptors, with the tags that were asked for.
+    StolenShares,
+    /// Sends a great many empty shares.
     EmptyShares,
-    /// Answers a fetch at once, and with no slot at all.
+    /// Sends an answer that covers no slot at all.
     NoProgress,
+    /// Never answers.
+    IgnoreFetches,
+}
+
+impl Lie {
+    pub const ALL: [Self; 29] = {
+        use Lie::*;
+        [
+            Silence,
+            Delay,
+            Replay,
+            Lost,
+            Outbid,
+            StolenBallot,
+            Vacant,
+            Occupied,
+            Agree,
+            AgreeWithoutStoring,
+            Overclaim,
+            Damaged,
+            LowOnSpace,
+            Proven,
+            Wiped,
+            ShortLog,
+            EndlessLog,
+            StolenOpening,
+            StolenWatermarks,
+            TrimmedToEnd,
+            TrimmedToCommit,
+            ForgedCommit,
+            ForgedOpening,
+            Withhold,
+            ForgedShares,
+            StolenShares,
+            EmptyShares,
+            NoProgress,
+            IgnoreFetches,
+        ]
+    };
 }

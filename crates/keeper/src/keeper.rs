@@ -277,7 +277,10 @@ impl Keeper {
         let Self { log, peers, settings, out, .. } = self;
         self.writes.poll(serving, now, out);
         self.reads.poll(serving, log, settings, now, out);
-        self.unserved_since = serving.is_none().then(|| self.unserved_since.unwrap_or(now));
+        // A leader that lacks the votes for a write cannot confirm a read either.
+        let has_votes = |(id, _)| peers.alive(now).any(|(it, beat)| it == id && !beat.lacks_votes);
+        let is_served = serving.is_some_and(has_votes);
+        self.unserved_since = (!is_served).then(|| self.unserved_since.unwrap_or(now));
         let is_outage = self.unserved_since.is_some_and(|since| now - since > settings.patience());
         if is_outage {
             self.writes.refuse_unsent(out);

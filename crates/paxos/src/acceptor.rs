@@ -238,16 +238,17 @@ impl Acceptor {
             next.watermarks = accept.watermarks;
         }
         next.set_end(next.end);
-        Some(next)
+        (next.end < Slot::LIMIT).then_some(next)
     }
 
     /// Whether `accept` is an unbroken run of our own shares that joins the log without a gap.
     fn fits(&self, accept: &Accept, hard_state: &HardState) -> bool {
-        let start = hard_state.span().start;
+        let (start, opening) = (hard_state.span().start, hard_state.opening.unverified());
         accept.first <= hard_state.end
             && accept.shares.iter().zip(accept.first.0..).all(|(share, slot)| {
                 share.tag.slot == Slot(slot)
                     && (share.tag.slot < start || hard_state.expects(&share.tag))
+                    && opening.previous(Slot(slot)).is_none_or(|it| it == share.tag.previous)
                     && self.seat.owns(share)
                     && share.is_intact()
             })

@@ -82,7 +82,7 @@ impl Election {
     }
 
     pub fn next_ballot(&mut self, nonce: u64) -> Ballot {
-        self.saw(Ballot { number: self.highest.number + 1, nonce });
+        self.saw(Ballot { number: self.highest.number.saturating_add(1), nonce });
         self.highest
     }
 

@@ -3,7 +3,6 @@
 package scenarios
 
 import (
-	"os"
 	"testing"
 	"time"
 
@@ -14,9 +13,6 @@ import (
 
 // With the WAN's delays, provider-a's answers are always among the first five.
 func attack(t *testing.T, script func(*trial.Trial)) {
-	if os.Getenv("KNOWN_FAILURES") == "" {
-		t.Skip("fails until keepers verify what acceptors tell them")
-	}
 	t.Parallel()
 	report, err := trial.Run(trial.Options{Load: load.Light, WAN: true}, script)
 	t.Logf("%+v", report)

@@ -6,9 +6,10 @@ use std::time::Duration;
 use acceptor::Storage;
 use paxos::messages::{Accept, Confirm, Prepare};
 use paxos::{Acceptor, AcceptorId, Ballot, Incarnation, Reply, Request, Round, Session, Slot};
+use paxos::{Chain, Opening, Watermarks};
 use segments::{Disk, MemoryDisk};
 
-use crate::fixture::{self, contents, dealer, disk_with_log, entry, log_on, right_checksums};
+use crate::fixture::{self, contents, dealer, disk_with_log, entry, log_on, right_checksums, sign};
 use crate::{Target, encode, join, split};
 
 const NUMBER: AcceptorId = AcceptorId(3);
@@ -71,9 +72,9 @@ impl Node {
         let options =
             acceptor::Options { segment_bytes: 1024, reserve_bytes: 1, quota_bytes: None };
         let (seat, now) = (fixture::seat(number), Duration::ZERO);
-        let (storage, hard_state, committed) = Storage::open(disk, seat, options)?;
+        let (storage, hard_state, watermarks) = Storage::open(disk, seat, options)?;
         Ok(Self {
-            rules: Acceptor::new(seat, Incarnation(1), hard_state, committed, now),
+            rules: Acceptor::new(seat, Incarnation(1), hard_state, watermarks, now),
             storage,
             now,
         })
@@ -96,33 +97,36 @@ pub fn session(term: u64) -> Session {
 }
 
 pub fn prepare(term: u64) -> Request {
-    Request::Prepare(Prepare { ballot: session(term).ballot, attempt: 0 })
+    Request::Prepare(Prepare { ballot: sign(session(term).ballot), attempt: 0 })
 }
 
-/// Proposes `slots`, which follow a slot of the term `previous`. All before them are committed.
-pub fn accept(to: AcceptorId, term: u64, slots: std::ops::Range<u64>, previous: u64) -> Accept {
-    let first = slots.start;
-    let entries =
-        slots.map(|slot| entry(slot, term, if slot == first { previous } else { term }, b""));
-    let shares: Vec<_> = entries.map(|entry| dealer().deal_one(&entry, to)).collect();
-    let (first, previous) = (Slot(first), shares[0].tag.previous);
+/// Proposes `slots`. All before them are committed, and were dealt in the first term.
+pub fn accept(to: AcceptorId, term: u64, slots: std::ops::Range<u64>) -> Accept {
+    let dealing = |slot: u64| if slot < slots.start { 1 } else { term };
+    let entry = |slot: u64| entry(slot, dealing(slot), slot.checked_sub(1).map_or(0, dealing), b"");
+    let mut recovered = Chain::default();
+    (0..slots.start).filter(|_| term > 1).for_each(|slot| recovered.push(&entry(slot).tag));
     Accept {
-        first,
-        previous,
-        shares,
-        committed: first,
-        trim: Slot(0),
-        veterans: Default::default(),
+        opening: Some(Box::new(sign(Opening { ballot: session(term).ballot, recovered }))),
+        watermarks: sign(watermarks(term, slots.start, 0)),
+        first: Slot(slots.start),
+        shares: slots.clone().map(|slot| dealer().deal_one(&entry(slot), to)).collect(),
     }
 }
 
+pub fn watermarks(term: u64, committed: u64, trim: u64) -> Watermarks {
+    let (ballot, committed, trim) = (session(term).ballot, Slot(committed), Slot(trim));
+    Watermarks { ballot, committed, trim, ..Watermarks::default() }
+}
+
 fn script() -> Vec<Request> {
-    let confirm = Confirm { round: Round(1), committed: Slot(2), healthy: true, admitted: true };
-    let later = Accept { trim: Slot(1), ..accept(NUMBER, 2, 3..5, 1) };
+    let committed = sign(watermarks(1, 2, 0));
+    let confirm = Confirm { round: Round(1), watermarks: committed, healthy: true, admitted: true };
+    let later = Accept { watermarks: sign(watermarks(2, 3, 1)), ..accept(NUMBER, 2, 3..5) };
     vec![
         prepare(1),
-        Request::Accept(session(1), accept(NUMBER, 1, 0..2, 0)),
-        Request::Accept(session(1), accept(NUMBER, 1, 2..4, 1)),
+        Request::Accept(session(1), accept(NUMBER, 1, 0..2)),
+        Request::Accept(session(1), accept(NUMBER, 1, 2..4)),
         Request::Confirm(session(1), confirm),
         Request::Probe,
         prepare(2),

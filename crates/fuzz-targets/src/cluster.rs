@@ -117,7 +117,7 @@ impl Scene {
             inherited_slots: Slot(0),
             quorums: CLUSTER.quorums(),
             dealer: Arc::new(fixture::dealer()),
-            signing_key: Arc::new(dealing::SigningKey::from_bytes(&[7; 32]).unwrap()),
+            signing_key: Arc::new(fixture::KEY),
             machine: Arc::new(Records::new(Retention::from(&CLUSTER.tuning))),
             tuning: CLUSTER.tuning.clone(),
             store: store::Options { log_bytes_floor: 1 << 20, ..fixture::store_options() },
@@ -164,7 +164,7 @@ impl Scene {
             match output {
                 Output::ToAcceptor(id, request) => {
                     if let Request::Prepare(prepare) = request {
-                        self.ballot = prepare.ballot;
+                        self.ballot = *prepare.ballot.unverified();
                     }
                     let acceptor = &mut self.acceptors[id.index()];
                     acceptor.now = self.now;
@@ -194,9 +194,9 @@ fn acceptor_with_a_past(id: AcceptorId) -> Node {
     let mut node = Node::start(Arc::new(MemoryDisk::new()), id).unwrap();
     let (term, slots) = if id.0 <= 4 { (2, 2..3) } else { (1, 2..4) };
     node.ask(prepare(1));
-    node.ask(Request::Accept(session(1), accept(id, 1, 0..2, 0)));
+    node.ask(Request::Accept(session(1), accept(id, 1, 0..2)));
     node.ask(prepare(term));
-    node.ask(Request::Accept(session(term), accept(id, term, slots, 1)));
+    node.ask(Request::Accept(session(term), accept(id, term, slots)));
     node
 }
 

@@ -6,6 +6,7 @@ use config::{Cluster, DevCluster, Tuning};
 use dealing::{Dealer, Entry, Plaintext, Seed};
 use paxos::acceptor::Seat;
 use paxos::{AcceptorId, ClusterId, DealingId, ShardId, Share, Sharing, Slot, Tag};
+use paxos::{Signed, Statement, TestKey};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use segments::{Disk, MemoryDisk};
@@ -15,6 +16,12 @@ pub const DEV: DevCluster =
 
 pub static CLUSTER: LazyLock<Cluster> =
     LazyLock::new(|| Cluster::parse(&DEV.to_toml(), "cluster.toml").unwrap());
+
+pub const KEY: TestKey = TestKey(7);
+
+pub fn sign<T: Statement>(statement: T) -> Signed<T> {
+    KEY.signer(ShardId(0)).sign(statement)
+}
 
 pub fn dealer() -> Dealer {
     Dealer::new(CLUSTER.sharing, CLUSTER.quorums())

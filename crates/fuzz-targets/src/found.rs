@@ -5,16 +5,17 @@ use std::sync::Arc;
 use keeper::RequestId;
 use keeper::messages::{Feed, Heartbeat, Message, Write};
 use paxos::messages::{Accept, Probed};
-use paxos::{Ballot, Chain, Reply, Request, Slot};
+use paxos::{Ballot, Chain, Opening, Reply, Request, ShardId, Signed, Slot, Statement, TestKey};
 
-use crate::acceptors::{Node, accept, prepare, session};
+use crate::acceptors::{Node, accept, prepare, session, watermarks};
 use crate::cluster::{HOSTILE, STEPS, Scene};
+use crate::fixture::{entry, sign};
 use crate::{join, stores};
 
 #[test]
 fn an_acceptor_cannot_use_up_the_ballots() {
     for number in [u64::MAX, u64::MAX - 1] {
-        let promised = Ballot { number, nonce: 0 };
+        let promised = forge(Ballot { number, nonce: 0 });
         let mut scene = Scene::new();
         scene.play(|reply| match reply {
             Reply::Probed(probed) => Some(Reply::Probed(Probed { promised, ..probed })),
@@ -26,30 +27,31 @@ fn an_acceptor_cannot_use_up_the_ballots() {
 
 #[test]
 fn a_trim_point_that_no_batch_vouches_for_erases_nothing() {
-    for trim in [Slot(1), Slot(1000)] {
+    for trim in [1, 1000] {
         let mut scene = Scene::new();
-        let lie = Accept { trim, ..accept(HOSTILE, 2, 2..3, 1) };
+        let lie = Accept { watermarks: forge(watermarks(2, 2, trim)), ..accept(HOSTILE, 2, 2..3) };
         scene.acceptors[HOSTILE.index()].ask(Request::Accept(session(2), lie));
+        assert_eq!(scene.acceptors[HOSTILE.index()].rules.hard_state().span().start, Slot(trim));
         scene.play(Some);
         for honest in &scene.acceptors[1..] {
-            assert_eq!(honest.rules.hard_state().chain().start(), Slot(0));
+            assert_eq!(honest.rules.hard_state().span().start, Slot(0));
         }
-        assert!(!scene.wrote);
-
-        let mut without_the_liar = Scene::new();
-        without_the_liar.acceptors = scene.acceptors;
-        without_the_liar.play(|_| None);
-        assert!(without_the_liar.wrote);
+        assert!(scene.wrote);
     }
 }
 
 #[test]
 fn a_slot_that_an_acceptor_grafts_onto_another_branch_is_not_rebuilt() {
     let mut scene = Scene::new();
-    let hostile = &mut scene.acceptors[HOSTILE.index()];
-    hostile.ask(prepare(3));
-    hostile.ask(Request::Accept(session(3), accept(HOSTILE, 1, 3..4, 2)));
-    scene.play(Some);
+    scene.play(|mut reply| {
+        if let Reply::Promise(promise) = &mut reply {
+            let mut recovered = promise.opening.unverified().log(Slot(0)..Slot(3));
+            recovered.push(&entry(3, 1, 2, b"").tag);
+            let ballot = Ballot { nonce: 3, ..session(2).ballot };
+            (promise.opening, promise.end) = (forge(Opening { ballot, recovered }), Slot(4));
+        }
+        Some(reply)
+    });
     assert!(scene.wrote);
 }
 
@@ -57,7 +59,8 @@ fn a_slot_that_an_acceptor_grafts_onto_another_branch_is_not_rebuilt() {
 fn an_acceptor_refuses_a_slot_that_it_could_not_start_from() {
     let mut node = Node::start(Arc::default(), HOSTILE).unwrap();
     node.ask(prepare(1));
-    let jump = Accept { trim: Slot(u64::MAX - 1), ..accept(HOSTILE, 1, 0..1, 0) };
+    let watermarks = sign(watermarks(1, 0, u64::MAX - 1));
+    let jump = Accept { watermarks, ..accept(HOSTILE, 1, 0..1) };
     assert_eq!(node.ask(Request::Accept(session(1), jump)), Some(Reply::Lost(session(1))));
 }
 
@@ -112,6 +115,10 @@ fn rows_with_a_vast_length_or_a_loop_are_damage() {
     assert!(reads(4, &[]));
     assert!(!reads(u64::MAX, &[]));
     assert!(!reads(4, &trail));
+}
+
+fn forge<T: Statement>(statement: T) -> Signed<T> {
+    TestKey(666).signer(ShardId(0)).sign(statement)
 }
 
 fn bytes(value: impl serde::Serialize) -> Vec<u8> {

@@ -24,7 +24,7 @@ struct Args {
     #[arg(long, value_name = "NAME")]
     node: String,
     /// One of the plots that crates/liar/src/plot.rs names.
-    #[arg(long)]
+    #[arg(long, value_parser = |name: &str| Plot::named(name).ok_or("there is no such plot"))]
     plot: Plot,
 }
 

@@ -31,10 +31,10 @@ impl Shard {
     ) -> Result<Self> {
         let options =
             Options { segment_bytes: tuning.segment_bytes, reserve_bytes: 0, quota_bytes: None };
-        let (storage, hard_state, committed) =
+        let (storage, hard_state, watermarks) =
             Storage::open(Arc::new(RealDisk::open(folder)?), seat, options)?;
         let incarnation = Incarnation(rand::random());
-        let honest = Acceptor::new(seat, incarnation, hard_state, committed, Duration::ZERO);
+        let honest = Acceptor::new(seat, incarnation, hard_state, watermarks, Duration::ZERO);
         let liar = Liar::new(seat, plot.clone(), loot.clone(), tuning.election_timeout);
         Ok(Self { liar, honest, storage })
     }

@@ -250,7 +250,8 @@ impl Liar {
             ForgedCommit => forge(far_beyond(held, rng), genuine.trim),
             ForgedOpening => {
                 let slots = genuine.trim.min(Slot::LIMIT)..held.min(Slot::LIMIT);
-                *opening = forgery::resign(opening, shard, &forgery::opening(session.ballot, slots));
+                *opening =
+                    forgery::resign(opening, shard, &forgery::opening(session.ballot, slots));
             }
             StolenOpening => {
                 let stolen = self.loot.piles().openings.pick(rng);

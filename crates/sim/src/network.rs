@@ -5,8 +5,8 @@ use std::fmt;
 use std::time::Duration;
 
 use keeper::messages::{Append, Feed, Message};
-use paxos::messages::Accept;
-use paxos::{AcceptorId, KeeperId, Reply, Request, Slot};
+use paxos::messages::{Accept, Confirm, Promise};
+use paxos::{AcceptorId, KeeperId, Opening, Reply, Request, Signed, Slot, Watermarks};
 use rand::RngExt;
 
 use crate::context::{Context, Dice, Event, Node};
@@ -178,8 +178,8 @@ impl Packet {
         match self {
             Self::Request(from, to, Request::Accept(session, accept)) => {
                 let shares = accept.shares.split_off(cut(accept.shares.len())?);
-                let (first, previous) = (shares[0].tag.slot, shares[0].tag.previous);
-                let rest = Accept { first, previous, shares, ..*accept };
+                let (first, opening) = (shares[0].tag.slot, accept.opening.clone());
+                let rest = Accept { first, opening, shares, ..*accept };
                 Some(Self::Request(*from, *to, Request::Accept(*session, rest)))
             }
             Self::Message(from, to, Message::Feed(feed)) => {
@@ -222,11 +222,18 @@ impl fmt::Display for Packet {
 fn describe_request(request: &Request, f: &mut fmt::Formatter<'_>) -> fmt::Result {
     match request {
         Request::Probe => write!(f, "probe"),
-        Request::Prepare(prepare) => write!(f, "prepare {} #{}", prepare.ballot, prepare.attempt),
-        Request::Confirm(session, confirm) => write!(f, "{} {confirm:?}", session.ballot),
-        Request::Accept(session, Accept { first, shares, committed, trim, .. }) => {
-            let (ballot, end) = (session.ballot, *first + shares.len() as u64);
-            write!(f, "accept {ballot} {first}..{end}, committed {committed}, trim {trim}")
+        Request::Prepare(prepare) => {
+            write!(f, "prepare {} #{}", prepare.ballot.unverified(), prepare.attempt)
+        }
+        Request::Confirm(session, confirm) => {
+            let Confirm { round, watermarks, healthy, admitted } = confirm;
+            write!(f, "confirm {} #{round}, {healthy} {admitted}", session.ballot)?;
+            describe_watermarks(watermarks, f)
+        }
+        Request::Accept(session, Accept { opening, watermarks, first, shares }) => {
+            write!(f, "accept {} {first}..{}", session.ballot, *first + shares.len() as u64)?;
+            describe_watermarks(watermarks, f)?;
+            opening.iter().try_for_each(|opening| describe_opening(opening, f))
         }
         Request::Fetch(_, slots) => write!(f, "fetch {}..{}", slots.start, slots.end),
         Request::Repair(_, shares) => write!(f, "repair {shares:?}"),
@@ -237,18 +244,11 @@ fn describe_reply(reply: &Reply, f: &mut fmt::Formatter<'_>) -> fmt::Result {
     match reply {
         Reply::Probed(probed) => write!(f, "leaderless for {:?}", probed.leaderless_for),
         Reply::Promise(promise) => {
-            let (ballot, chain) = (promise.session.ballot, promise.hard_state.chain());
+            let Promise { session, end, damaged, .. } = &**promise;
             let proof = if promise.proven { "proven" } else { "unproven" };
-            write!(f, "promise {ballot} {proof}, committed {}, holds", promise.committed)?;
-            let mut run = None;
-            for slot in (chain.start().0..chain.end().0).map(Slot) {
-                let vote = chain.dealing(slot).zip(promise.hard_state.accepted(slot));
-                if let Some((dealing, accepted)) = vote.filter(|_| vote != run) {
-                    write!(f, " {slot}:{:04x}@{}", dealing.0 >> 48, accepted.number)?;
-                }
-                run = vote;
-            }
-            write!(f, " ..{}, damaged {:?}", chain.end(), promise.damaged)
+            write!(f, "promise {} {proof}, holds ..{end}, damaged {damaged:?}", session.ballot)?;
+            describe_watermarks(&promise.watermarks, f)?;
+            describe_opening(&promise.opening, f)
         }
         Reply::Confirmed(session, confirmed) => write!(f, "{} {confirmed:?}", session.ballot),
         Reply::Accepted { session, matched } => {
@@ -258,9 +258,27 @@ fn describe_reply(reply: &Reply, f: &mut fmt::Formatter<'_>) -> fmt::Result {
             let (slots, shares) = (&fetched.slots, fetched.shares.len());
             write!(f, "fetched {shares} of {}..{}", slots.start, slots.end)
         }
-        Reply::Outbid { promised } => write!(f, "outbid by {promised}"),
+        Reply::Outbid { promised } => write!(f, "outbid by {}", promised.unverified()),
         Reply::Lost(session) => write!(f, "lost the session of {}", session.ballot),
     }
+}
+
+fn describe_watermarks(signed: &Signed<Watermarks>, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+    let Watermarks { committed, trim, .. } = signed.unverified();
+    write!(f, ", committed {committed}, trim {trim}")
+}
+
+fn describe_opening(signed: &Signed<Opening>, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+    let Opening { ballot, recovered } = signed.unverified();
+    write!(f, ", opening {ballot}")?;
+    let mut run = None;
+    for slot in (recovered.start().0..recovered.end().0).map(Slot).take(100_000) {
+        if let Some(dealing) = recovered.dealing(slot).filter(|&it| Some(it) != run) {
+            write!(f, " {slot}:{:04x}", dealing.0 >> 48)?;
+            run = Some(dealing);
+        }
+    }
+    write!(f, " ..{}", recovered.end())
 }
 
 fn describe_message(message: &Message, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -65,7 +65,7 @@ impl AcceptorHost {
         let seat = self.seat(cx);
         let segment_bytes = cx.scenario.tuning.segment_bytes;
         let options = Options { segment_bytes, reserve_bytes: 0, quota_bytes: None };
-        let (storage, hard_state, committed) =
+        let (storage, hard_state, watermarks) =
             match Storage::open(self.machine.disk.clone(), seat, options) {
                 Ok(opened) => opened,
                 Err(error) => return self.machine.fail(error, cx),
@@ -81,7 +81,7 @@ impl AcceptorHost {
         cx.oracle.votes.started(self.id, &hard_state, self.harmed);
         self.hard_state_rotted = false;
         let now = self.machine.clock.read(cx.now);
-        let rules = Acceptor::new(seat, incarnation, hard_state, committed, now);
+        let rules = Acceptor::new(seat, incarnation, hard_state, watermarks, now);
         let (queue, is_purging, may_hide_rot) = (Vec::new(), false, false);
         self.process = Some(Process { rules, storage, queue, is_purging, may_hide_rot });
         for keeper in 0..cx.scenario.keepers {
@@ -111,6 +111,10 @@ impl AcceptorHost {
         self.liar = Some(Liar::new(self.seat(cx), plot, cx.loot.clone(), cx.scenario.timeout()));
     }
 
+    pub fn is_liar(&self) -> bool {
+        self.liar.is_some() || self.forges
+    }
+
     pub fn handle(&mut self, from: KeeperId, request: Request, cx: &mut Context) {
         let (Some(liar), Some(_)) = (&mut self.liar, &self.process) else {
             return self.handle_honestly(from, request, cx);
@@ -125,7 +129,7 @@ impl AcceptorHost {
     fn handle_honestly(&mut self, from: KeeperId, request: Request, cx: &mut Context) {
         let Some(Process { rules, storage, queue, .. }) = &mut self.process else { return };
         let (was_proven, promised) = (rules.is_proven(), rules.hard_state().promised());
-        let (start, end) = (rules.hard_state().chain().start(), rules.hard_state().chain().end());
+        let (start, end) = (rules.hard_state().span().start, rules.hard_state().end);
         rules.set_disk_health(storage.share_reader().health());
         let effect = rules.handle(request, self.machine.clock.read(cx.now));
 
@@ -138,10 +142,10 @@ impl AcceptorHost {
             cx.oracle.votes.admitted(self.id, hard_state, &storage.share_reader().health().damaged);
             moments.push(Moment::Admission);
         }
-        if hard_state.chain().start() > start {
-            let jumped = hard_state.chain().start() > end;
+        if hard_state.span().start > start {
+            let jumped = hard_state.span().start > end;
             tracing::info!("an acceptor trimmed{}", if jumped { " past its end" } else { "" });
-            cx.oracle.check_erasure(Node::Acceptor(self.id), hard_state.chain().start());
+            cx.oracle.check_erasure(Node::Acceptor(self.id), hard_state.span().start);
             moments.push(Moment::Trim);
         }
         if let Effect::SyncThenSend { writes, reply } = &effect {
@@ -219,7 +223,7 @@ impl AcceptorHost {
     pub fn is_lossy(&mut self) -> bool {
         let may_hide_rot = self.process.as_ref().is_some_and(|process| process.may_hide_rot);
         self.harmed = self.harmed && (self.hard_state_rotted || may_hide_rot || !self.is_whole());
-        self.harmed || self.forges
+        self.harmed || self.is_liar()
     }
 
     /// Whether it is proven, and its disk holds every vote that it believes it has cast.
@@ -241,7 +245,7 @@ impl AcceptorHost {
     /// The end of its log, if it is proven.
     pub fn votes_to(&self) -> Option<Slot> {
         let rules = &self.process.as_ref()?.rules;
-        rules.is_proven().then(|| rules.hard_state().chain().end())
+        rules.is_proven().then(|| rules.hard_state().end)
     }
 
     /// Whether its share of the committed `slot` would outlast a loss of power at this instant.
@@ -251,7 +255,7 @@ impl AcceptorHost {
         self.harmed
             || Contents::read(Arc::new(self.machine.disk.fork_synced())).is_ok_and(|contents| {
                 let fetched = contents.share_reader.fetch(slot..slot + 1).expect("reads work");
-                slot < contents.hard_state.chain().start() || fetched.shares.iter().any(is_right)
+                slot < contents.hard_state.span().start || fetched.shares.iter().any(is_right)
             })
     }
 

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dealing::{Dealer, SigningKey};
+use dealing::Dealer;
 use keeper::messages::Message;
 use keeper::{Input, Keeper, Output, RequestId, Settings, State, Status};
-use paxos::{AcceptorId, Ballot, KeeperId, Request, Slot};
+use paxos::{AcceptorId, Ballot, KeeperId, Request, Slot, TestKey};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use segments::MemoryDisk;
@@ -208,7 +208,7 @@ impl KeeperHost {
             inherited_slots: Slot(0),
             quorums: scenario.quorums,
             dealer: Arc::new(Dealer::new(scenario.sharing, scenario.quorums)),
-            signing_key: Arc::new(SigningKey::from_bytes(&[7; 32]).expect("32 bytes")),
+            signing_key: Arc::new(TestKey(CLUSTER.0)),
             machine: cx.oracle.history.state_machine((&scenario.tuning).into()),
             tuning: scenario.tuning.clone(),
             store: scenario.store.clone(),
@@ -234,6 +234,7 @@ impl KeeperHost {
         tracing::info!(%slot, "a keeper started over {cause}");
         assert!(slot > Slot(0) || self.harmed, "P5: a keeper gave up on a sound store");
         cx.oracle.check_erasure(Node::Keeper(self.id), slot);
+        cx.oracle.votes.keeper_forgot();
         self.machine.life += 1;
         let store = folder.start_over(slot);
         self.harmed = store.is_err();
@@ -329,10 +330,11 @@ impl KeeperHost {
             cx.oracle.dealings.sent(*to, request);
             let moment = match request {
                 Request::Prepare(prepare) => {
-                    (process.ballot.replace(prepare.ballot).is_none()).then_some(Moment::Campaign)
+                    (process.ballot.replace(*prepare.ballot.unverified()).is_none())
+                        .then_some(Moment::Campaign)
                 }
                 Request::Accept(session, accept) => {
-                    cx.oracle.votes.proposed(session.ballot, accept, &cx.oracle.dealings)
+                    cx.oracle.votes.proposed(session.ballot, accept)
                 }
                 Request::Fetch(..) => Some(Moment::Fetch),
                 Request::Repair(..) => Some(Moment::Repair),

@@ -266,6 +266,7 @@ impl World {
         match victim {
             Node::Keeper(id) => {
                 let host = &mut self.keepers[usize::from(id.0)];
+                cx.oracle.votes.keeper_forgot();
                 match fault {
                     Fault::Wipe => host.wipe(),
                     Fault::RollBack => host.roll_back(cx),

@@ -32,12 +32,6 @@ impl Dealings {
         }
     }
 
-    /// The dealing that this one was executed on top of.
-    pub fn previous(&self, slot: Slot, dealing: DealingId) -> DealingId {
-        let shares = self.0.get(&(slot, dealing));
-        shares.unwrap_or_else(|| panic!("P4: {slot}/{dealing} was never dealt"))[0].tag.previous
-    }
-
     /// The trim point that this dealing's batch sets, going by the shares that were sent.
     pub fn trim_point(&self, slot: Slot, dealing: DealingId, dealer: &Dealer) -> Option<Slot> {
         let rebuilt = dealer.rebuild(&self.0[&(slot, dealing)]);

@@ -6,9 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use paxos::messages::Accept;
-use paxos::{AcceptorId, Ballot, Chain, DealingId, HardState, Quorums, Reply, Slot};
+use paxos::{AcceptorId, Ballot, Chain, DealingId, HardState, Opening, Quorums, Reply, Slot};
+use paxos::{Tag, Watermarks};
 
-use super::Dealings;
 use crate::nemesis::Moment;
 use crate::scenario::Scenario;
 
@@ -22,9 +22,12 @@ pub struct Votes {
     voters: Vec<Voter>,
     /// By seat: the machine that it was last given to.
     holders: Vec<AcceptorId>,
+    /// The highest ballot past phase 1 when a keeper last lost part of its disk.
+    forgotten: Option<Ballot>,
 }
 
 struct Term {
+    opening: Opening,
     /// From slot 0.
     proposed: Vec<DealingId>,
     /// How far each acceptor has voted.
@@ -52,12 +55,21 @@ impl Votes {
             (0..scenario.machines().1).map(|it| scenario.number_of(AcceptorId::from_index(it)));
         let voters = seats.map(|seat| Voter { seat: seat.index(), ..Voter::default() }).collect();
         let (quorums, holders) = (scenario.quorums, scenario.quorums.acceptor_ids().collect());
-        Self { quorums, log: Vec::new(), terms: BTreeMap::new(), voters, holders }
+        Self { quorums, log: Vec::new(), terms: BTreeMap::new(), voters, holders, forgotten: None }
     }
 
     /// From now on `id` owes all that any holder of its seat has voted for.
     pub fn reseated(&mut self, id: AcceptorId) {
         self.holders[self.voters[id.index()].seat] = id;
+    }
+
+    pub fn keeper_forgot(&mut self) {
+        self.forgotten = self.terms.last_key_value().map(|(&ballot, _)| ballot);
+    }
+
+    /// Whether a keeper has lost part of its disk, and no later term has committed anything since.
+    pub fn may_lack_a_copy(&self) -> bool {
+        self.forgotten.is_some() && self.forgotten >= self.log.last().map(|&(_, ballot)| ballot)
     }
 
     /// The end of what any keeper has committed.
@@ -70,21 +82,19 @@ impl Votes {
     }
 
     /// A keeper sends `accept`.
-    pub fn proposed(&mut self, ballot: Ballot, accept: &Accept, all: &Dealings) -> Option<Moment> {
-        let Accept { first, previous, ref shares, committed, trim, .. } = *accept;
+    pub fn proposed(&mut self, ballot: Ballot, accept: &Accept) -> Option<Moment> {
+        let Watermarks { committed, trim, .. } = *accept.watermarks.unverified();
         assert!(trim <= committed.min(self.end()), "P1: slot {trim} is no committed trim point");
-        let is_first = !self.terms.contains_key(&ballot);
-        let matched = || vec![Slot(0); self.voters.len()];
-        let term = self
-            .terms
-            .entry(ballot)
-            .or_insert_with(|| Term { proposed: Vec::new(), matched: matched() });
-        let known = term.proposed.len();
-        match shares.last() {
-            Some(share) => term.extend(share.tag.slot + 1, share.tag.dealing, all),
-            None if first > trim => term.extend(first, previous, all),
-            None => {}
+        let opening = accept.opening.as_ref().map(|signed| signed.unverified());
+        let known = self.terms.get(&ballot).map(|term| term.proposed.len());
+        let (is_first, known) = (known.is_none(), known.unwrap_or(0));
+        if is_first {
+            let term = self.open(ballot, opening.expect("P4: a term begins without an opening"));
+            self.terms.insert(ballot, term);
         }
+        let term = self.terms.get_mut(&ballot).expect("it has been opened");
+        assert!(opening.is_none_or(|it| *it == term.opening), "P4: {ballot} has two openings");
+        accept.shares.iter().for_each(|share| term.extend(&share.tag));
 
         let slots = term.proposed.iter().zip(&self.log).enumerate().skip(known);
         for (slot, (&proposed, &(dealing, committed_at))) in slots {
@@ -150,7 +160,7 @@ impl Votes {
         let (ballot, end) = voter.voted;
         assert!(hard_state.promised() >= voter.promised, "P1: a crash undid a promise");
         let stands =
-            end <= hard_state.chain().start() || hard_state.accepted(last_of(end)) == Some(ballot);
+            end <= hard_state.span().start || accepted(hard_state, last_of(end)) == Some(ballot);
         assert!(stands || hard_state.promised() > ballot, "P1: a crash undid a vote");
         self.check_hard_state(id, hard_state);
     }
@@ -167,7 +177,7 @@ impl Votes {
             "P6: a leader that {ballot} had replaced admitted {id}"
         );
         assert!(
-            self.holds(hard_state.chain(), end),
+            self.holds(&hard_state.chain(), end),
             "P6: acceptor {id} was admitted without ..{end}"
         );
         self.check_hard_state(id, hard_state);
@@ -176,10 +186,10 @@ impl Votes {
     /// An acceptor's rules have arrived at `hard_state`, and will send `reply` once that is on disk.
     pub fn decided(&self, id: AcceptorId, hard_state: &HardState, reply: &Reply) {
         if let Reply::Accepted { session, matched } = *reply
-            && matched > hard_state.chain().start()
+            && matched > hard_state.span().start
         {
             let slot = last_of(matched);
-            let is_vote = hard_state.accepted(slot) == Some(session.ballot);
+            let is_vote = accepted(hard_state, slot) == Some(session.ballot);
             assert!(is_vote, "P1: acceptor {id} acknowledges slot {slot} without accepting it");
         }
         self.check_hard_state(id, hard_state);
@@ -202,9 +212,26 @@ impl Votes {
         }
     }
 
+    /// What it says that it recovered must continue the committed log with earlier terms' slots.
+    fn open(&self, ballot: Ballot, opening: &Opening) -> Term {
+        let chain = &opening.recovered;
+        assert!(opening.ballot == ballot, "P4: {ballot} sends another term's opening");
+        assert!(chain.start() <= self.end(), "P1: {ballot} opens above the committed log");
+        let mut proposed =
+            Vec::from_iter(self.log[..chain.start().0 as usize].iter().map(|it| it.0));
+        for slot in proposed.len()..chain.end().0 as usize {
+            let dealing = chain.dealing(Slot(slot as u64)).expect("it is within the chain");
+            let mut earlier = self.terms.range(..ballot).rev();
+            let is_known = earlier.any(|(_, it)| it.has(slot, dealing, proposed.last().copied()));
+            assert!(is_known, "P4: {ballot} recovered a slot {slot} that nobody proposed there");
+            proposed.push(dealing);
+        }
+        Term { opening: opening.clone(), proposed, matched: vec![Slot(0); self.voters.len()] }
+    }
+
     fn check_hard_state(&self, id: AcceptorId, hard_state: &HardState) {
         let (chain, &Voter { seat, mut owes, excused, .. }) =
-            (hard_state.chain(), &self.voters[id.index()]);
+            (&hard_state.chain(), &self.voters[id.index()]);
         if self.holders[seat] == id {
             owes = self
                 .voters
@@ -215,7 +242,7 @@ impl Votes {
         let keeps_its_word = excused || self.holds(chain, owes);
         assert!(keeps_its_word, "P1: acceptor {id} dropped its vote for the committed ..{owes}");
         let slot = last_of(chain.end());
-        if let Some(ballot) = hard_state.accepted(slot) {
+        if let Some(ballot) = accepted(hard_state, slot) {
             let proposed = self.terms.get(&ballot).and_then(|it| it.proposed.get(slot.0 as usize));
             let was_proposed = proposed.copied() == chain.dealing(slot);
             assert!(was_proposed, "P4: acceptor {id} accepted what {ballot} did not propose");
@@ -230,17 +257,29 @@ impl Votes {
 }
 
 impl Term {
-    /// The leader's log has `dealing` just before `end`, and so all that that follows.
-    fn extend(&mut self, end: Slot, mut dealing: DealingId, all: &Dealings) {
-        let mut news = Vec::new();
-        for slot in (self.proposed.len() as u64..end.0).rev() {
-            news.push(dealing);
-            dealing = all.previous(Slot(slot), dealing);
-        }
-        let joint = self.proposed[..end.0 as usize - news.len()].last();
-        assert!(joint.is_none_or(|&it| it == dealing), "P4: one ballot proposes two logs");
-        self.proposed.extend(news.into_iter().rev());
+    /// What it has proposed in `slot`, or would.
+    fn dealing(&self, slot: usize) -> DealingId {
+        self.proposed.get(slot).copied().unwrap_or(self.opening.ballot.dealing())
     }
+
+    /// Whether its log has `dealing` in `slot`, and `previous` before that.
+    fn has(&self, slot: usize, dealing: DealingId, previous: Option<DealingId>) -> bool {
+        self.dealing(slot) == dealing && (slot == 0 || Some(self.dealing(slot - 1)) == previous)
+    }
+
+    fn extend(&mut self, tag: &Tag) {
+        let slot = tag.slot.0 as usize;
+        assert!(
+            self.has(slot, tag.dealing, Some(tag.previous)),
+            "P4: one ballot proposes two logs"
+        );
+        self.proposed.resize(self.proposed.len().max(slot + 1), tag.dealing);
+    }
+}
+
+/// The ballot at which the acceptor votes for `slot`, if it does.
+fn accepted(hard_state: &HardState, slot: Slot) -> Option<Ballot> {
+    hard_state.span().contains(&slot).then(|| hard_state.opening.unverified().ballot)
 }
 
 fn last_of(end: Slot) -> Slot {

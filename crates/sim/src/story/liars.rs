@@ -11,7 +11,6 @@ use super::scripts::{MS, calm};
 use crate::context::Node;
 
 #[test]
-#[ignore = "fails until keepers verify what acceptors tell them"]
 fn a_false_trim_point_empties_no_store() {
     let mut story = busy(Tuning::default());
     story.corrupt(3, "empty-a-store");
@@ -20,7 +19,6 @@ fn a_false_trim_point_empties_no_store() {
 }
 
 #[test]
-#[ignore = "fails until keepers verify what acceptors tell them"]
 fn a_trim_point_that_is_still_in_flight_is_not_passed_on() {
     let tuning = Tuning {
         segment_bytes: 2000,
@@ -39,7 +37,6 @@ fn a_trim_point_that_is_still_in_flight_is_not_passed_on() {
 }
 
 #[test]
-#[ignore = "fails until keepers verify what acceptors tell them"]
 fn a_false_predecessor_at_the_top_ballot_drops_no_write() {
     let mut story = calm(Tuning::default(), |_| {});
     story.require_service("the first start");
@@ -62,7 +59,6 @@ fn a_false_predecessor_at_the_top_ballot_drops_no_write() {
 }
 
 #[test]
-#[ignore = "fails until keepers verify what acceptors tell them"]
 fn empty_shares_do_not_fill_a_keepers_memory() {
     let mut story = busy(Tuning::default());
     story.corrupt(3, "flood");
@@ -76,7 +72,6 @@ fn empty_shares_do_not_fill_a_keepers_memory() {
 }
 
 #[test]
-#[ignore = "fails until keepers verify what acceptors tell them"]
 fn outbidding_every_leader_does_not_stop_the_log() {
     let mut story = busy(Tuning::default());
     story.corrupt(3, "outbid");
@@ -85,7 +80,6 @@ fn outbidding_every_leader_does_not_stop_the_log() {
 }
 
 #[test]
-#[ignore = "fails until keepers verify what acceptors tell them"]
 fn false_news_of_campaigns_does_not_put_off_an_election() {
     let mut story = busy(Tuning::default());
     story.world.cx.scenario.latency = 20 * MS;
@@ -106,7 +100,7 @@ fn busy(tuning: Tuning) -> Story {
 
 impl Story {
     fn corrupt(&mut self, number: usize, plot: &str) {
-        let plot = plot.parse().expect("there is such a plot");
+        let plot = liar::Plot::named(plot).expect("there is such a plot");
         self.world.acceptors[number - 1].corrupt(plot, &mut self.world.cx);
     }
 

@@ -8,6 +8,7 @@ mod leader_transfers;
 mod liars;
 #[cfg(test)]
 mod moves;
+mod operator;
 #[cfg(test)]
 mod scripts;
 
@@ -158,6 +159,7 @@ impl Story {
         for id in Vec::from_iter(world.seated_keepers().map(|host| host.id)) {
             world.kill(Node::Keeper(id));
             world.keepers[usize::from(id.0)].wipe();
+            world.cx.oracle.votes.keeper_forgot();
             world.condemned.push(Node::Keeper(id));
         }
         let fresh = world.condemned.pop().expect("there are keepers");
@@ -215,6 +217,7 @@ impl Story {
                     statuses.map(|it| (it.state, it.applied, it.waiting_for)).collect();
                 panic!("P5: waited in vain for {what}\n  keepers: {waits:?}");
             }
+            self.world.declare_lost_if_asked();
             let pause = self.world.cx.dice.up_to(timeout / 4);
             self.wait(pause);
         }

@@ -1,0 +1,36 @@
+//! The operator runs `declare-lost`, but only where the design allows a stall: keepers that may
+//! have had the only copies of a slot in flight have lost them, or are down for good.
+
+use keeper::Input;
+use paxos::AcceptorSet;
+
+use crate::context::Node;
+use crate::world::World;
+
+impl World {
+    pub fn declare_lost_if_asked(&mut self) {
+        let is_down_for_good = self.condemned.iter().any(|it| matches!(it, Node::Keeper(_)));
+        let may_lack_a_copy = is_down_for_good || self.cx.oracle.votes.may_lack_a_copy();
+        let mut statuses = self.keepers.iter().filter_map(|host| host.status(&self.cx));
+        if !may_lack_a_copy || statuses.all(|status| status.declare_lost.is_empty()) {
+            return;
+        }
+        // The operator is never wrong: no acceptor outside the declaration exceeds the budget.
+        let (mut lost, mut lossy) = (Vec::new(), 0);
+        for host in &mut self.acceptors {
+            let node = Node::Acceptor(host.id);
+            if !self.cx.is_seated(node) {
+                continue;
+            }
+            if self.condemned.contains(&node) || host.is_liar() {
+                lost.push(self.cx.scenario.number_of(host.id));
+            } else {
+                lossy += usize::from(host.is_lossy());
+            }
+        }
+        let room = self.cx.scenario.quorums.losses_tolerated().saturating_sub(lossy);
+        let lost = AcceptorSet::from_iter(lost.into_iter().take(room));
+        tracing::info!("story: the operator declares acceptors lost");
+        self.keepers.iter_mut().for_each(|it| it.deliver(Input::DeclareLost(lost), &mut self.cx));
+    }
+}

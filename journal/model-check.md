@@ -59,7 +59,7 @@ the model. A dash means that the model was not run, mostly because it lacks that
 | No truncation after a repeated prefix | `repeated_accept_keeps_the_rest` | **not caught**: no duplicates |
 | Keep slots above a trim point | `trim` | - |
 | Match by dealing, not by ballot | `dealing_is_for_life` | slot missed |
-| Take the highest accepted ballot | `highest_ballot_wins` | slot missed |
+| Take the highest accepted ballot | `latest_opening_wins` | slot missed |
 | Count the silent; count the unproven | `slot_waits_for_more_answers` | slot missed, for each |
 | Damaged is not absent | `damaged_is_not_absent` | - |
 | Certain losses count in full | `beyond_the_budget_*` | - |

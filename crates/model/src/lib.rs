@@ -18,3 +18,4 @@ mod world;
 
 pub use check::{Check, Rule, Size, properties};
 pub use machine::{Disk, Machine};
+pub use term::signer;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use paxos::acceptor::{DiskHealth, Effect, Seat, Write};
 use paxos::messages::Fetched;
 use paxos::{Acceptor, AcceptorId, ClusterId, DealingId, HardState, Incarnation, Reply, Request};
-use paxos::{ShardId, Share, Slot, Tag};
+use paxos::{ShardId, Share, Signed, Slot, Tag, Watermarks};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Machine {
@@ -28,7 +28,7 @@ pub struct Disk {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Stored {
     tag: Tag,
-    committed: Slot,
+    watermarks: Signed<Watermarks>,
     rotten: bool,
 }
 
@@ -87,9 +87,9 @@ impl Machine {
     fn boot(id: AcceptorId, incarnation: Incarnation, mut disk: Disk, now: Duration) -> Self {
         let last = disk.shares.values().last().copied();
         disk.hard_state.fit_to_log(last.as_ref().map(|stored| &stored.tag));
-        let committed = last.map(|stored| stored.committed).unwrap_or_default();
+        let watermarks = last.map(|stored| stored.watermarks).unwrap_or_default();
         let seat = Seat { cluster: ClusterId::default(), shard: ShardId::default(), number: id };
-        let acceptor = Acceptor::new(seat, incarnation, disk.hard_state.clone(), committed, now);
+        let acceptor = Acceptor::new(seat, incarnation, disk.hard_state.clone(), watermarks, now);
         Self { id, incarnation, acceptor, disk }
     }
 
@@ -114,14 +114,14 @@ impl Disk {
         match write {
             Write::Truncate(from) => self.shares.retain(|slot, _| slot < from),
             Write::HardState(hard_state) => {
-                self.hard_state = hard_state.clone();
-                self.shares.retain(|&slot, _| slot >= hard_state.chain().start());
+                self.hard_state = (**hard_state).clone();
+                self.shares.retain(|&slot, _| slot >= hard_state.span().start);
             }
-            &Write::Append { ref shares, committed } => {
+            &Write::Append { ref shares, watermarks } => {
                 for &Share { tag, .. } in shares {
-                    let end = self.hard_state.chain().start() + self.shares.len() as u64;
+                    let end = self.hard_state.span().start + self.shares.len() as u64;
                     assert_eq!(tag.slot, end, "the log is contiguous");
-                    self.shares.insert(end, Stored { tag, committed, rotten: false });
+                    self.shares.insert(end, Stored { tag, watermarks, rotten: false });
                 }
             }
         }

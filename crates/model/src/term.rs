@@ -11,12 +11,17 @@ use bytes::Bytes;
 use paxos::leader::{Recovery, Standing, Timing};
 use paxos::messages::Confirmed;
 use paxos::{AcceptorId, Ballot, Chain, Leader, Quorums, Reply, Request, Round, Session};
-use paxos::{AcceptorSet, Share, Slot, Tag};
+use paxos::{AcceptorSet, ShardId, Share, Signed, Signer, Slot, Tag, TestKey, Watermarks};
 
 use crate::{Machine, Rule};
 
 /// No clock decides safety, so none runs.
 pub const NOW: Duration = Duration::ZERO;
+
+/// The keepers' key.
+pub fn signer() -> Signer {
+    TestKey(1).signer(ShardId::default())
+}
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Term {
@@ -42,7 +47,7 @@ impl Term {
         let timing = Timing::for_election_timeout(Duration::from_secs(1));
         let ballot = Ballot { number, nonce: number };
         Self {
-            leader: Leader::new(quorums, timing, ballot, Chain::default(), NOW),
+            leader: Leader::new(quorums, timing, signer(), ballot, Chain::default(), NOW),
             without,
             opening: None,
             lines: vec![Line::default(); quorums.acceptors()],
@@ -200,10 +205,14 @@ impl Term {
 fn thin(mut request: Request) -> Request {
     match &mut request {
         // Acceptors still hear the commit point, with shares.
-        Request::Confirm(_, confirm) => confirm.committed = Slot(0),
+        Request::Confirm(_, confirm) => confirm.watermarks = Signed::default(),
         // This matters only beyond the budget. And with names in their hard states, acceptors would
         // not be interchangeable.
-        Request::Accept(_, accept) => accept.veterans = AcceptorSet::default(),
+        Request::Accept(_, accept) => {
+            let veterans = AcceptorSet::default();
+            accept.watermarks =
+                signer().sign(Watermarks { veterans, ..*accept.watermarks.unverified() });
+        }
         _ => {}
     }
     request

@@ -43,7 +43,7 @@ impl Keeper {
         let timing = Timing::for_election_timeout(ELECTION_TIMEOUT);
         Self {
             committed: log.end(),
-            leader: Leader::new(quorums, timing, ballot, log, now),
+            leader: Leader::new(quorums, timing, model::signer(), ballot, log, now),
             tracing: false,
             diary: Vec::new(),
             quorums,
@@ -214,7 +214,7 @@ impl Keeper {
             self.leader.extend(&tag);
         } else {
             self.diary.push(format!("finds that slot {} fails its seal", tag.slot));
-            self.leader.rebuild_failed(shares);
+            self.leader.rebuild_failed(&shares);
         }
     }
 

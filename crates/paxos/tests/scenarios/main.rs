@@ -171,12 +171,12 @@ impl Stage {
 
     fn probe(&mut self, ids: &Ids) -> &'static str {
         let now = self.acceptors.now;
-        let mut election = Election::new(self.quorums, ELECTION_TIMEOUT / 2);
+        let mut election = Election::new(self.quorums, model::signer(), ELECTION_TIMEOUT / 2);
         // A standby probes all the time, and takes the first word of a ballot for a new campaign.
         for id in ids.iter().chain(ids.iter()) {
             let (_, reply) = self.acceptors.machines[id.index()].handle(Request::Probe, now);
             let Some(Reply::Probed(probed)) = reply else { panic!("a probe is always answered") };
-            election.handle_probed(id, probed, now);
+            election.handle_probed(id, probed, now).expect("nothing is forged");
         }
         if election.is_vacant(ELECTION_TIMEOUT, now) { "vacant" } else { "no vacancy" }
     }

@@ -3,8 +3,9 @@
 //! A log is written slot by slot, from 0:
 //!
 //! ```text
-//! [. a@b! b | b]     .    trimmed              a@b  dealt by a, last accepted at b's ballot
-//!                    !    a damaged share      |    a leader's commit point
+//! [. a! b]@c     .    trimmed              a    dealt by term a
+//! [. a b | c]    !    a damaged share      |    a leader's commit point
+//!                @c   the acceptor has c's opening, so it votes for all of this at c's ballot
 //! ```
 
 use std::fmt;
@@ -16,7 +17,7 @@ use itertools::Itertools;
 use model::Machine;
 use paxos::acceptor::Write;
 use paxos::leader::{AcceptorView, Standing};
-use paxos::{AcceptorId, Ballot, DealingId, HardState, Leader, Reply, Request, Share, Slot};
+use paxos::{AcceptorId, Ballot, DealingId, Leader, Opening, Reply, Request, Share, Slot};
 
 /// Written as `1-3/6`, which is 1, 2, 3 and 6.
 pub struct Ids(pub Vec<AcceptorId>);
@@ -70,7 +71,8 @@ pub fn slots(slots: &Range<Slot>) -> String {
 
 pub fn machine(machine: &Machine) -> String {
     let hard_state = machine.acceptor().hard_state();
-    let log = log(hard_state, |slot| machine.disk().dealing(slot).is_none());
+    let opening = hard_state.opening.unverified();
+    let log = log(opening, hard_state.span(), |slot| machine.disk().dealing(slot).is_none());
     format!(
         "promised {}, {log}{}",
         term(hard_state.promised()),
@@ -111,8 +113,8 @@ fn request(request: &Request) -> String {
         Request::Prepare(_) => "Prepare".into(),
         Request::Confirm(_, it) => if it.admitted { "Confirm, admitted" } else { "Confirm" }.into(),
         Request::Accept(_, it) => {
-            let trim =
-                if it.trim > Slot(0) { format!(", trim {}", it.trim) } else { String::new() };
+            let trim = it.watermarks.unverified().trim;
+            let trim = if trim > Slot(0) { format!(", trim {trim}") } else { String::new() };
             match it.shares[..] {
                 [] => format!("Accept by tag below {}{trim}", it.first),
                 _ => format!("Accept {}{trim}", shares(&it.shares)),
@@ -136,25 +138,28 @@ fn reply(reply: &Reply) -> String {
         Reply::Probed(_) => "Probed".into(),
         Reply::Promise(it) => {
             let damaged = |slot| it.damaged.iter().any(|slots| slots.contains(&slot));
-            format!("Promise {}{}", log(&it.hard_state, damaged), doubt(it.proven))
+            let held = it.watermarks.unverified().trim..it.end;
+            format!("Promise {}{}", log(it.opening.unverified(), held, damaged), doubt(it.proven))
         }
         Reply::Confirmed(..) => "Confirmed".into(),
         Reply::Accepted { matched, .. } => format!("Accepted, matched {matched}"),
         Reply::Fetched(_, it) => format!("Fetched {}", shares(&it.shares)),
-        Reply::Outbid { promised } => format!("Outbid by {}", term(*promised)),
+        Reply::Outbid { promised } => format!("Outbid by {}", term(*promised.unverified())),
         Reply::Lost(_) => "Lost".into(),
     }
 }
 
-fn log(hard_state: &HardState, is_damaged: impl Fn(Slot) -> bool) -> String {
+/// `held` is a prefix of the log of the term that signed `opening`.
+fn log(opening: &Opening, held: Range<Slot>, is_damaged: impl Fn(Slot) -> bool) -> String {
     let entry = |slot| {
-        let (dealt, accepted) =
-            (letter(hard_state.chain().dealing(slot)?), term(hard_state.accepted(slot)?));
-        let again = if dealt == accepted { String::new() } else { format!("@{accepted}") };
-        Some(format!("{dealt}{again}{}", if is_damaged(slot) { "!" } else { "" }))
+        let dealt = letter(opening.dealing(slot).filter(|_| held.contains(&slot))?);
+        Some(format!("{dealt}{}", if is_damaged(slot) { "!" } else { "" }))
     };
-    let slots = (0..hard_state.chain().end().0).map(Slot);
-    format!("[{}]", slots.map(|slot| entry(slot).unwrap_or(".".into())).join(" "))
+    let entries = (0..held.end.0).map(|slot| entry(Slot(slot)).unwrap_or(".".into())).join(" ");
+    match term(opening.ballot) {
+        '-' => format!("[{entries}]"),
+        opened => format!("[{entries}]@{opened}"),
+    }
 }
 
 fn shares(shares: &[Share]) -> String {

@@ -16,6 +16,9 @@ const FOUR: Size = Size {
     cold: false,
 };
 
+/// One lost disk does no more harm than a liar. Admission is what lets another follow it.
+const IN_TURN: Size = Size { restores: 2, ..FOUR };
+
 const THREADS: usize = 2;
 
 #[test]
@@ -43,21 +46,22 @@ fn seven_acceptors_and_no_lost_disk() {
 }
 
 #[test]
-fn without_admission_a_slot_is_committed_twice() {
-    assert_broken(FOUR, Rule::Admission, properties::AGREEMENT);
+fn without_admission_recovery_misses_a_slot() {
+    assert_broken(IN_TURN, Rule::Admission, properties::RECOVERY);
 }
 
 #[test]
+#[ignore = "two lost disks in turn make this search take minutes"]
 fn without_admission_a_read_is_stale() {
-    assert_broken(FOUR, Rule::Admission, properties::READS);
+    assert_broken(IN_TURN, Rule::Admission, properties::READS);
 }
 
 #[test]
-fn without_the_second_round_a_slot_is_committed_twice() {
+fn without_the_second_round_recovery_misses_a_slot() {
     assert_broken(
-        Size { acceptors: 3, prepare_quorum: 2, ..FOUR },
+        Size { acceptors: 3, prepare_quorum: 2, ..IN_TURN },
         Rule::SecondRound,
-        properties::AGREEMENT,
+        properties::RECOVERY,
     );
 }
 

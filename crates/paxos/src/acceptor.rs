@@ -10,7 +10,7 @@ use crate::messages::{Accept, Confirm, Confirmed, Prepare, Probed, Promise};
 use crate::messages::{Reply, Request, Session};
 use crate::share::Share;
 use crate::signed::Signed;
-use crate::statements::Watermarks;
+use crate::statements::{Opening, Watermarks};
 
 /// Whose shares an acceptor holds. It refuses all others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -225,7 +225,10 @@ impl Acceptor {
     fn hard_state_under(&self, accept: &Accept) -> Option<HardState> {
         let mut next = self.hard_state.clone();
         if !self.has_opening() {
-            let opening = accept.opening.as_deref()?;
+            let opening = accept.opening.as_deref().filter(|signed| {
+                let Opening { ballot, recovered } = signed.unverified();
+                *ballot == next.promised() && recovered.is_well_formed()
+            })?;
             // Only a different dealing displaces anything. The rest are now votes at this ballot.
             let parting = opening.unverified().log(next.span()).parts_from(&next.chain());
             if parting < self.watermarks.unverified().committed.min(next.end) {

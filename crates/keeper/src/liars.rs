@@ -18,7 +18,8 @@ impl Liars {
         if self.0.get(&acceptor).is_none_or(|&known| known == Offence::IgnoredChallenges)
             && self.0.insert(acceptor, offence) != Some(offence)
         {
-            tracing::error!(%acceptor, "an acceptor {offence}; it is no spare, and should be replaced");
+            let advice = "it is no spare, and should be replaced";
+            tracing::error!(%acceptor, advice, "an acceptor {offence}");
         }
     }
 

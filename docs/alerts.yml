@@ -18,11 +18,12 @@ groups:
         annotations:
           summary: One more failure could stop shard {{ $labels.shard }}.
 
-      - alert: BlindlogForgedShares
-        expr: blindlog_acceptor_forged_shares > 0
+      # A keeper knows only what it caught itself, so take the worst.
+      - alert: BlindlogAcceptorLies
+        expr: max by (acceptor) (blindlog_acceptor_caught_lying) == 1
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.acceptor }} returned forged shares. Replace it."
+          summary: "{{ $labels.acceptor }} forges or withholds what it stores. `blindlog status` says which. Replace it."
 
       - alert: BlindlogRequestsFailing
         expr: |

@@ -100,6 +100,7 @@ fn turn_away(mail: Mail) -> Option<Mail> {
         Mail::Write(_, answer) => drop(answer.send(Err(Refusal::NoLeader))),
         Mail::Read(answer) => drop(answer.send(Err(Refusal::NoLeader))),
         Mail::Input(Input::FromKeeper(_, Message::Outcomes(_))) => return Some(mail),
+        Mail::Input(Input::AcceptorReplaced(_) | Input::DeclareLost(_)) => return Some(mail),
         Mail::Reply { .. } | Mail::Input(_) => {}
         order => return Some(order),
     }

@@ -6,7 +6,7 @@ use anyhow::Context;
 use config::{Cluster, Node, Seat};
 use dealing::{Dealer, SigningKey};
 use net::{Event, Identity, Peer};
-use paxos::{KeeperId, ShardId};
+use paxos::{AcceptorId, KeeperId, ShardId};
 use store::{Folder, StateMachine, Store};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -105,6 +105,12 @@ fn open(folder: &Folder) -> store::Result<Store> {
     folder.open().or_else(|fault| folder.start_over(restart_point(fault)?))
 }
 
+/// The name and generation of the acceptor that has share `id`.
+fn holder(cluster: &Cluster, shard: ShardId, id: AcceptorId) -> Option<(String, u32)> {
+    let node = cluster.node(cluster.shard(shard).holder(Seat::Acceptor(id))?)?;
+    Some((node.name.clone(), node.generation))
+}
+
 fn connect(
     identity: &Identity,
     listener: &net::Listener,
@@ -122,6 +128,8 @@ fn connect(
     });
     let acceptors = settings.quorums.acceptor_ids().map(|id| {
         let (handle, reply_quota) = (handle.clone(), ReplyQuota::new(id));
+        let layout = identity.layout();
+        let mut last_holder = holder(&layout.borrow(), shard, id);
         let sender =
             net::dial(identity, Peer::Seat(shard, Seat::Acceptor(id)), move |event| match event {
                 Event::Message(reply) => reply_quota
@@ -129,6 +137,12 @@ fn connect(
                     .into_iter()
                     .for_each(|mail| _ = handle.mailbox.send(mail)),
                 Event::Connected | Event::Disconnected => {
+                    // Between links, so that no reply of the old holder is blamed on the new.
+                    let holder = holder(&layout.borrow(), shard, id);
+                    if holder != last_holder {
+                        last_holder = holder;
+                        handle.deliver(Input::AcceptorReplaced(id));
+                    }
                     handle.deliver(Input::AcceptorReconnected(id))
                 }
             });

@@ -3,6 +3,7 @@
 //! It is also made inside keepers, from what untrusted acceptors say. So sums saturate, and no
 //! text of a node's gets in but a keeper's, or an error that has been escaped and cut short.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use config::{Move, Role};
@@ -38,6 +39,8 @@ pub struct NodeReport {
     pub log_bytes: Option<u64>,
     /// Of the shards in which it is catching up.
     pub percent_done: Option<u64>,
+    /// What keepers have caught this acceptor doing.
+    pub offences: Vec<keeper::Offence>,
     /// Empty if all is well with it.
     pub warnings: Vec<String>,
 }
@@ -64,12 +67,15 @@ type Seat<'a> = (&'a Survey<'a>, &'a Seen<'a>);
 impl Report {
     pub fn of(census: &Census) -> Self {
         let overview = Overview::of(census);
+        let nodes = Vec::from_iter(census.answers.iter().map(|it| NodeReport::of(&overview, it)));
+        let liars = nodes.iter().filter(|node| !node.offences.is_empty());
+        let liars = liars.map(|node| format!(" {} cannot be relied on: replace it.", node.name));
         Self {
             cluster: census.cluster.id.to_string(),
             serving: overview.is_serving(),
             failures_to_spare: overview.failures_to_spare(),
-            verdict: overview.verdict(),
-            nodes: census.answers.iter().map(|it| NodeReport::of(&overview, it)).collect(),
+            verdict: overview.verdict() + &String::from_iter(liars),
+            nodes,
             shards: overview.shards.iter().map(ShardReport::of).collect(),
         }
     }
@@ -84,12 +90,16 @@ impl NodeReport {
             let log_bytes = seen.keeper.as_ref().map(|status| status.disk_bytes);
             log_bytes.or(seen.acceptor.as_ref().map(|status| status.disk_bytes))
         });
-        let warnings = match &answer.said {
+        let offences = seats.iter().flat_map(|(survey, seen)| survey.offences(seen.node));
+        let offences = Vec::from_iter(BTreeSet::from_iter(offences));
+        let mut warnings = match &answer.said {
             Ok(_) => {
                 progress.iter().map(Progress::describe).chain(troubles(answer, &seats)).collect()
             }
             Err(error) => vec![silence(error, &seats)],
         };
+        // Also if it gives us no answer: a liar must not be able to hide that way.
+        warnings.extend(offences.iter().map(|offence| format!("it {offence}")));
         Self {
             name: answer.node.name.clone(),
             role: answer.node.role,
@@ -99,6 +109,7 @@ impl NodeReport {
             slots_behind: sum(seats.iter().filter_map(|&seat| Some(lag(seat)?.slots))),
             log_bytes: sum(log_bytes),
             percent_done: progress.map(|it| it.percent),
+            offences,
             warnings,
         }
     }

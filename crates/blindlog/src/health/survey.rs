@@ -68,6 +68,12 @@ impl<'a> Survey<'a> {
         self.leader()?.1.acceptors.iter().find(|view| Some(view.id) == acceptor.share)
     }
 
+    /// What any keeper has caught `acceptor` doing. Each knows only what it saw itself.
+    pub fn offences(&self, acceptor: &Node) -> impl Iterator<Item = keeper::Offence> {
+        let liars = self.keepers().flat_map(|(_, status)| &status.liars);
+        liars.filter(|liar| Some(liar.acceptor) == acceptor.share).map(|liar| liar.offence)
+    }
+
     pub fn is_serving(&self) -> bool {
         self.serving_leader().is_some() && self.spares().is_some()
     }
@@ -86,9 +92,12 @@ impl<'a> Survey<'a> {
     /// How many acceptors may fail, and how many keepers.
     pub fn spares(&self) -> Option<(usize, usize)> {
         let voters = || self.nodes.iter().filter(|seen| seen.state == State::Voting);
-        let damaged = voters().filter(|seen| seen.damaged_slots() > 0).count();
-        // A damaged acceptor still votes, but may be no help in recovering a slot.
-        let acceptors = voters().count().checked_sub(self.votes_needed())?.saturating_sub(damaged);
+        // One that is damaged or lies still votes, but may be no help in recovering a slot.
+        let is_unreliable =
+            |seen: &&Seen| seen.damaged_slots() > 0 || self.offences(seen.node).next().is_some();
+        let unreliable = voters().filter(is_unreliable).count();
+        let acceptors =
+            voters().count().checked_sub(self.votes_needed())?.saturating_sub(unreliable);
         Some((acceptors, self.keepers().count().checked_sub(1)?))
     }
 

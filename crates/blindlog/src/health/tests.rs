@@ -97,3 +97,29 @@ fn the_verdict_counts_the_scarcer_role() {
     let (_, damaged) = survey(|answers| answers[4]["damaged_slots"] = json!(1));
     assert!(damaged.contains("can take 1 more failure"));
 }
+
+#[test]
+fn a_liar_that_any_keeper_has_caught_is_named_and_is_no_spare() {
+    let caught = |acceptor: u8, offence| json!([{ "acceptor": acceptor, "offence": offence }]);
+    let one = report(1, |answers| {
+        answers[0]["liars"] = caught(5, "missing-shares");
+        answers[2]["liars"] = caught(5, "forged-signature");
+        answers[7]["damaged_slots"] = json!(1);
+    });
+    assert_eq!(one.failures_to_spare, Some(1));
+    assert!(
+        one.verdict.ends_with("acceptor-5 cannot be relied on: replace it."),
+        "{}",
+        one.verdict
+    );
+    assert_eq!(json!(one.nodes[7].offences), json!(["forged-signature", "missing-shares"]));
+    assert!(one.nodes[7].warnings.contains(&"it forged a keeper's signature".to_owned()));
+
+    let two = report(1, |answers| {
+        answers[1]["liars"] = caught(5, "forged-share");
+        answers[2]["liars"] = caught(7, "forged-share");
+        answers[9] = Value::Null;
+    });
+    assert_eq!((two.serving, two.failures_to_spare), (true, Some(0)));
+    assert!(two.nodes[9].warnings.contains(&"it returned a forged share".to_owned()));
+}

@@ -34,6 +34,10 @@ const HELP: &[(&str, &str)] = &[
     ("in_flight_slots", "Slots proposed here and not yet committed."),
     ("lag_slots", "How far this keeper is behind the commit point."),
     ("catch_up_seconds", "How long this keeper needs to catch up. Absent unless it is gaining."),
+    (
+        "acceptor_caught_lying",
+        "Whether this keeper has caught this acceptor forging or withholding.",
+    ),
     // Of a leader's acceptors.
     ("acceptor_voting", "Whether the leader counts this acceptor's votes."),
     ("acceptor_lag_slots", "How far this acceptor is behind the commit point."),
@@ -114,6 +118,14 @@ impl Gauges {
                 ];
                 let left = view.lag.seconds_left.map(|it| ("acceptor_catch_up_seconds", it));
                 self.set(&[shard, ("acceptor", name)], values.into_iter().chain(left));
+            }
+            for (number, name) in cluster.quorums().acceptor_ids().zip(&cluster.shard(id).acceptors)
+            {
+                let is_caught = status.liars.iter().any(|liar| liar.acceptor == number);
+                self.set(
+                    &[shard, ("acceptor", name)],
+                    [("acceptor_caught_lying", is_caught.into())],
+                );
             }
         }
     }

@@ -24,6 +24,9 @@ pub struct Catalog {
     sealed_bytes: u64,
     /// Follows all of `sealed`. A log that is open only for reading has none.
     pub tail: Option<Tail>,
+    pub next_serial: u64,
+    /// The serial of the segment that is being purged, and the first entry not yet copied from it.
+    pub purging: Option<(u64, u64)>,
     opened: LruCache<u64, Arc<Opened>>,
     tables_bytes: usize,
 }
@@ -58,9 +61,16 @@ impl Catalog {
             sealed_bytes: sealed.iter().map(|segment| segment.bytes).sum(),
             sealed,
             tail: None,
+            next_serial: 0,
+            purging: None,
             opened: LruCache::unbounded(),
             tables_bytes: 0,
         }
+    }
+
+    pub fn take_serial(&mut self) -> u64 {
+        self.next_serial += 1;
+        self.next_serial - 1
     }
 
     pub fn check_holds(&self, number: u64) -> Result<()> {

@@ -44,6 +44,7 @@ mod frame;
 mod log;
 mod name;
 mod reader;
+mod reclaimer;
 mod recover;
 mod seal;
 mod table;
@@ -57,6 +58,7 @@ pub use disk::MemoryDisk;
 pub use disk::{Disk, File, RealDisk, WriteBuffer};
 pub use log::{Log, Options};
 pub use reader::{Found, Reader};
+pub use reclaimer::Reclaimer;
 
 pub type Result<T> = std::result::Result<T, Error>;
 

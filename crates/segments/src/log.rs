@@ -1,6 +1,6 @@
 //! The [`Log`] is the one writer of a folder.
 
-use std::io::{self, Write};
+use std::io::Write;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,15 +9,11 @@ use parking_lot::Mutex;
 
 use crate::catalog::{Segment, Tail};
 use crate::disk::WriteBuffer;
-use crate::frame::{self, Blocks, PAYLOAD_BYTES_MAX, Spot};
+use crate::frame::{self, PAYLOAD_BYTES_MAX, Spot};
 use crate::name::Name;
 use crate::recover::Recovered;
-use crate::seal::{add_table, settle, unless_missing};
-use crate::table::Table;
-use crate::{Disk, Error, File, Found, Reader, Result};
-
-/// How much one call of [`Log::purge`] copies: a few milliseconds' worth.
-const PURGE_STEP_BYTES: usize = 2 << 20;
+use crate::seal::{add_table, settle, write_copy};
+use crate::{Disk, Error, File, Reader, Reclaimer, Result};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -37,9 +33,6 @@ pub struct Log {
     unsynced: Vec<Range<u32>>,
     /// The synced entries.
     span: Range<u64>,
-    next_serial: u64,
-    /// The serial of the segment that is being purged, and the first entry not yet copied from it.
-    purging: Option<(u64, u64)>,
     damage_in_tail: Vec<Range<u64>>,
     stopped: bool,
 }
@@ -51,6 +44,7 @@ impl Log {
         disk.disown_retired();
         let mut recovered = Recovered::read_durably(&*disk)?;
         let (tail, file) = recovered.repair(&*disk)?;
+        recovered.catalog.next_serial = tail.serial + 1;
         let span = recovered.catalog.span.clone();
         Ok(Self {
             buffer: disk.write_buffer()?,
@@ -62,8 +56,6 @@ impl Log {
             written_bytes: 0,
             unsynced: Vec::new(),
             span,
-            next_serial: tail.serial + 1,
-            purging: None,
             damage_in_tail: recovered.damaged,
             stopped: false,
         })
@@ -76,6 +68,10 @@ impl Log {
 
     pub fn reader(&self) -> Reader {
         self.reader.clone()
+    }
+
+    pub fn reclaimer(&self) -> Reclaimer {
+        Reclaimer(self.reader())
     }
 
     /// Missing segments, and what was damaged in the tail. Only a scrub finds the rest.
@@ -111,9 +107,9 @@ impl Log {
                 return Ok(());
             }
             log.move_tail(from)?;
-            log.purging = None;
             // Holding the lock keeps readers from missing a file between its two names.
             let mut catalog = log.reader.catalog.lock();
+            catalog.purging = None;
             for segment in catalog.extract(u64::MAX, |segment| segment.end > from) {
                 let kept = settle(&*log.reader.disk, Segment { end: from, ..segment })?;
                 kept.into_iter().for_each(|segment| catalog.insert(segment));
@@ -126,6 +122,12 @@ impl Log {
     /// Drops the entries below `below`, which may lie past the end, and deletes the segments that
     /// hold nothing else. The caller keeps the trim point, and trims again after each opening.
     pub fn trim(&mut self, below: u64) -> Result<()> {
+        self.begin_trim(below)?;
+        self.change(|log| log.reclaimer().finish_trim())
+    }
+
+    /// The quick half of [`Log::trim`]. [`Reclaimer::finish_trim`] is the other.
+    pub fn begin_trim(&mut self, below: u64) -> Result<()> {
         self.change(|log| {
             if below <= log.span.start {
                 return Ok(());
@@ -136,7 +138,7 @@ impl Log {
                 log.sync_tail()?;
             }
             log.set_start(below);
-            log.remove(|segment| segment.end <= below, |disk, name| disk.retire(name))
+            Ok(())
         })
     }
 
@@ -153,7 +155,7 @@ impl Log {
             if end > log.tail.first {
                 log.roll()?;
             }
-            log.write_copy(first, entries)
+            write_copy(&log.reader, first, entries)
         })
     }
 
@@ -162,40 +164,21 @@ impl Log {
     /// there was one to take, and room for it. It is wasted while the trim point moves, so wait for
     /// that to rest.
     pub fn purge(&mut self) -> Result<bool> {
+        self.purge_tail()?;
+        self.change(|log| log.reclaimer().purge(u64::MAX))
+    }
+
+    /// The half of [`Log::purge`] that needs the writer, and seldom has anything to do.
+    /// [`Reclaimer::purge`] is the other.
+    pub fn purge_tail(&mut self) -> Result<()> {
         self.change(|log| {
-            let start = log.span.start;
-            if log.tail.first < start {
+            if log.tail.first < log.span.start {
                 log.roll()?;
             }
             if log.file.length()? > log.written_bytes.into() {
                 log.file.shorten(log.written_bytes.into())?;
             }
-            let oldest = log.reader.catalog.lock().sealed().first().copied();
-            let Some(oldest) = oldest.filter(|it| it.name.first < start) else { return Ok(false) };
-            if log.reader.disk.free_bytes()? < 2 * oldest.bytes {
-                return Ok(false);
-            }
-            let serial = oldest.name.serial;
-            let next = log.purging.filter(|it| it.0 == serial).map_or(start, |it| it.1.max(start));
-            if next >= oldest.end {
-                log.remove(
-                    |segment| segment.name.serial == serial,
-                    |disk, name| disk.remove(name),
-                )?;
-                log.reader.disk.sync_names()?;
-            }
-            let found = log.reader.salvage(next..oldest.end, PURGE_STEP_BYTES)?;
-            for run in found.split(|found| matches!(found, Found::Damaged(_))) {
-                let entries = run.iter().filter_map(|found| match found {
-                    Found::Intact(_, payload) => Some(vec![payload.clone()]),
-                    Found::Damaged(_) => None,
-                });
-                if let Some(first) = run.first() {
-                    log.write_copy(first.entries().start, &entries.collect::<Vec<_>>())?;
-                }
-            }
-            log.purging = found.last().map(|found| (serial, found.entries().end));
-            Ok(true)
+            Ok(())
         })
     }
 
@@ -304,48 +287,7 @@ impl Log {
         self.reader.catalog.lock().span.start = start;
     }
 
-    /// Deletes the `unwanted` among the segments that start below the span.
-    fn remove(
-        &mut self,
-        unwanted: impl Fn(&Segment) -> bool,
-        how: fn(&dyn Disk, &str) -> io::Result<()>,
-    ) -> Result<()> {
-        let segments = self.reader.catalog.lock().extract(self.span.start, unwanted);
-        for segment in segments {
-            unless_missing(how(&*self.reader.disk, &segment.name.to_string()))?;
-        }
-        Ok(())
-    }
-
-    /// Writes a sealed segment. Until it is whole, its name claims no entries.
-    fn write_copy(&mut self, first: u64, entries: &[Vec<Bytes>]) -> Result<()> {
-        if entries.is_empty() {
-            return Ok(());
-        }
-        let disk = self.reader.disk.clone();
-        let (mut blocks, mut table) = (Blocks::new(disk.block_bytes()), Table::empty_at(first));
-        let name = Name { first, end: Some(first), serial: self.take_serial() };
-        let length = |blocks: &Blocks| u32::try_from(blocks.len()).expect("a copy is a few MB");
-        for (number, pieces) in (first..).zip(entries) {
-            let offset = length(&blocks);
-            let spot = Spot { serial: name.serial, offset };
-            blocks.extend_from_slice(&frame::header(spot, number, first, pieces));
-            pieces.iter().for_each(|piece| blocks.extend_from_slice(piece));
-            table.push(offset..length(&blocks));
-        }
-        table.encode(&mut blocks, disk.block_bytes());
-        let file = disk.open_to_write(&name.to_string())?;
-        file.write_at(0, &blocks)?;
-        file.sync()?;
-        let segment = Segment { name, end: table.end(), bytes: blocks.len() as u64 };
-        let segment = settle(&*disk, segment)?.expect("the copy has entries");
-        disk.sync_names()?;
-        self.reader.catalog.lock().insert(segment);
-        Ok(())
-    }
-
-    fn take_serial(&mut self) -> u64 {
-        self.next_serial += 1;
-        self.next_serial - 1
+    fn take_serial(&self) -> u64 {
+        self.reader.catalog.lock().take_serial()
     }
 }

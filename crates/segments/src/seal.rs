@@ -2,11 +2,13 @@
 
 use std::io::{self, ErrorKind};
 
+use bytes::Bytes;
+
 use crate::catalog::Segment;
-use crate::frame::Blocks;
+use crate::frame::{self, Blocks, Spot};
 use crate::name::Name;
 use crate::table::Table;
-use crate::{Disk, Error, File, Result};
+use crate::{Disk, Error, File, Reader, Result};
 
 /// A recycled file that is too long by no more than this part is padded with zeros instead of cut:
 /// freeing even a few blocks can hold up the whole device.
@@ -45,6 +47,33 @@ pub fn settle(disk: &dyn Disk, segment: Segment) -> Result<Option<Segment>> {
     let name = Name { end: Some(segment.end), ..segment.name };
     unless_missing(disk.rename(&old, &name.to_string()))?;
     Ok(Some(Segment { name, ..segment }))
+}
+
+/// Writes a sealed segment. Until it is whole, its name claims no entries.
+pub fn write_copy(log: &Reader, first: u64, entries: &[Vec<Bytes>]) -> Result<()> {
+    if entries.is_empty() {
+        return Ok(());
+    }
+    let disk = log.disk.clone();
+    let (mut blocks, mut table) = (Blocks::new(disk.block_bytes()), Table::empty_at(first));
+    let name = Name { first, end: Some(first), serial: log.catalog.lock().take_serial() };
+    let length = |blocks: &Blocks| u32::try_from(blocks.len()).expect("a copy is a few MB");
+    for (number, pieces) in (first..).zip(entries) {
+        let offset = length(&blocks);
+        let spot = Spot { serial: name.serial, offset };
+        blocks.extend_from_slice(&frame::header(spot, number, first, pieces));
+        pieces.iter().for_each(|piece| blocks.extend_from_slice(piece));
+        table.push(offset..length(&blocks));
+    }
+    table.encode(&mut blocks, disk.block_bytes());
+    let file = disk.open_to_write(&name.to_string())?;
+    file.write_at(0, &blocks)?;
+    file.sync()?;
+    let segment = Segment { name, end: table.end(), bytes: blocks.len() as u64 };
+    let segment = settle(&*disk, segment)?.expect("the copy has entries");
+    disk.sync_names()?;
+    log.catalog.lock().insert(segment);
+    Ok(())
 }
 
 /// A file that someone else deleted is damage for readers to find, not a reason to stop.

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use paxos::Slot;
-use segments::{Disk, Found, Log};
+use segments::{Disk, Found, Log, Reclaimer};
 
 use crate::commit_file::CommitFile;
 use crate::flusher::Lease;
@@ -30,6 +30,7 @@ pub struct Maintainer {
     shared: Arc<Shared>,
     lease: Lease,
     log: segments::Reader,
+    reclaimer: Reclaimer,
     disk: Arc<dyn Disk>,
     index: Arc<dyn Index>,
     /// The end of the checkpoint that is on its way, or was saved last.
@@ -59,7 +60,8 @@ impl Maintainer {
         commit_file: Option<CommitFile>,
     ) -> Self {
         let saved = shared.state().checkpoint.mark().chain.clone();
-        let log = lease.lock().as_ref().expect("the store is being opened").reader();
+        let handles = lease.lock().as_ref().map(|log| (log.reader(), log.reclaimer()));
+        let (log, reclaimer) = handles.expect("the store is being opened");
         Self {
             saving_to: saved.end(),
             unsynced_mark: None,
@@ -75,6 +77,7 @@ impl Maintainer {
             shared,
             lease,
             log,
+            reclaimer,
             disk,
             index,
         }
@@ -133,6 +136,7 @@ impl Maintainer {
         state.mark.chain.end().min(self.shared.entries.synced())
     }
 
+    /// The flusher waits meanwhile, so `change` must be brief.
     fn with_log<T>(&self, change: impl FnOnce(&mut Log) -> segments::Result<T>) -> Result<T> {
         Ok(change(self.lease.lock().as_mut().ok_or(Error::Replaced)?)?)
     }
@@ -214,11 +218,13 @@ impl Maintainer {
     fn trim(&mut self) -> Result<()> {
         let below = self.trimmable(&self.shared.state());
         if below > self.trimmed {
-            self.with_log(|log| log.trim(below.0))?;
+            self.with_log(|log| log.begin_trim(below.0))?;
+            self.reclaimer.finish_trim()?;
             (self.trimmed, self.rested) = (below, Duration::ZERO);
         } else if self.ticked && self.rested >= REST_BEFORE_PURGE {
             // At every tick, since one that finds nothing to do may only have lacked room.
-            self.with_log(Log::purge)?;
+            self.with_log(Log::purge_tail)?;
+            self.reclaimer.purge(self.durable_end(&self.shared.state()).0)?;
         }
         Ok(())
     }

@@ -90,11 +90,11 @@ impl Plot {
     /// Each plot leaves out most lies, since some hide the effect of others.
     pub fn draw(rng: &mut impl Rng) -> Self {
         let acts = *[1, 1, 2, 3, 5].choose(rng).expect("there are choices");
-        let flood = *[3, 20].choose(rng).expect("there are choices");
+        let flood = if rng.random_ratio(1, 100) { u64::MAX } else { rng.random_range(1..10) };
         Self { acts: (0..acts).map(|_| Act::draw(rng)).collect(), flood }
     }
 
-    fn of(acts: Vec<Act>) -> Self {
+    pub fn of(acts: Vec<Act>) -> Self {
         Self { acts, flood: u64::MAX }
     }
 

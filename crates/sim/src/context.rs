@@ -7,7 +7,6 @@ use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 use keeper::{Done, Job};
-use liar::Loot;
 use paxos::{AcceptorId, KeeperId, Session, Slot};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -26,8 +25,6 @@ pub struct Context {
     /// Only if seats move.
     pub pool: Option<Pool>,
     pub oracle: Oracle,
-    /// What the liars have been sent.
-    pub loot: Loot,
     /// What the machines have just done that the nemesis may want to spoil.
     pub moments: Vec<(Moment, KeeperId, AcceptorId)>,
     /// By time, and then in the order of scheduling.
@@ -78,7 +75,6 @@ impl Context {
             network: Network::new(&scenario),
             pool: (scenario.seating == Seating::Moving).then(|| Pool::new(&scenario, &mut dice)),
             oracle: Oracle::new(&scenario),
-            loot: Loot::default(),
             moments: Vec::new(),
             agenda: BTreeMap::new(),
             scheduled: 0,

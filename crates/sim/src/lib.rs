@@ -8,6 +8,7 @@
 //! message and answer. At last the `story` heals the cluster, and requires it to work again.
 //!
 //! With [`Seating::Moving`], the machines are a `pool`, whose seats change hands all the while.
+//! With [`Mode::liars`], one or two acceptors lie in every way that the `liar` crate knows.
 //!
 //! A broken promise is a panic, like a failed assertion in the code under test.
 
@@ -27,7 +28,10 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 pub use recorder::{Coverage, Detail};
-pub use scenario::Seating;
+pub use scenario::{Mode, Seating};
+
+/// A run takes a few MiB, and a recovery may hold 16 more from each acceptor.
+const MEMORY_BYTES_MAX: u64 = 256 << 20;
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Report {
@@ -37,19 +41,23 @@ pub struct Report {
 }
 
 /// Panics, saying how to replay the seed, if any check fails.
-pub fn run(seed: u64, seating: Seating, detail: Detail) -> Report {
-    let (fingerprint, coverage) =
-        recorder::record(seed, seating, detail, || story::play(seed, seating));
+pub fn run(seed: u64, mode: impl Into<Mode>, detail: Detail) -> Report {
+    let (mode, mut fingerprint) = (mode.into(), 0);
+    let ((), coverage) = recorder::record(seed, mode, detail, || {
+        let bytes = allocation_counter::measure(|| fingerprint = story::play(seed, mode)).bytes_max;
+        assert!(bytes <= MEMORY_BYTES_MAX, "bounds: the run took {} MiB", bytes >> 20);
+    });
     Report { coverage, fingerprint }
 }
 
 /// Runs `seeds` in ascending order, and calls `passed` after each.
 pub fn run_many(
     seeds: Range<u64>,
-    seating: Seating,
+    mode: impl Into<Mode>,
     threads: usize,
     passed: impl Fn(u64) + Sync,
 ) -> Coverage {
+    let mode = mode.into();
     let next = AtomicU64::new(seeds.start);
     let work = || {
         let mut coverage = Coverage::default();
@@ -58,7 +66,7 @@ pub fn run_many(
             if seed >= seeds.end {
                 return coverage;
             }
-            coverage.add(run(seed, seating, Detail::Silent).coverage);
+            coverage.add(run(seed, mode, Detail::Silent).coverage);
             passed(seed);
         }
     };

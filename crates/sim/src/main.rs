@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use clap::Parser;
-use sim::{Detail, Seating};
+use sim::{Detail, Mode};
 
 /// Simulates a blindlog cluster under faults. Stops at the first seed that breaks a promise.
 #[derive(Parser)]
@@ -14,9 +14,8 @@ struct Args {
     /// How many seeds to run.
     #[arg(long, default_value_t = 10_000)]
     count: u64,
-    /// Whether seats stay put, or move between machines.
-    #[arg(long, default_value = "fixed")]
-    seating: Seating,
+    #[command(flatten)]
+    mode: Mode,
     /// One for each core, unless given.
     #[arg(long)]
     threads: Option<usize>,
@@ -26,14 +25,14 @@ struct Args {
 }
 
 fn main() {
-    let Args { seed, count, seating, threads, trace } = Args::parse();
+    let Args { seed, count, mode, threads, trace } = Args::parse();
     if let Some(detail) = trace {
-        sim::run(seed, seating, detail);
+        sim::run(seed, mode, detail);
         return println!("seed {seed} passed");
     }
     let cores = || std::thread::available_parallelism().map_or(1, usize::from);
     let (threads, end, started) = (threads.unwrap_or_else(cores), seed + count, Instant::now());
-    let coverage = sim::run_many(seed..end, seating, threads, |passed| {
+    let coverage = sim::run_many(seed..end, mode, threads, |passed| {
         if (passed - seed + 1).is_multiple_of(10_000) {
             eprintln!("reached seed {passed} after {:.0?}", started.elapsed());
         }

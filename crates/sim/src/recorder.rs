@@ -14,7 +14,7 @@ use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
 
 use crate::context::Node;
 use crate::oracle;
-use crate::scenario::Seating;
+use crate::scenario::{Mode, Seating};
 
 /// How much of a run to print.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd, clap::ValueEnum)]
@@ -39,21 +39,16 @@ struct Recorder;
 
 thread_local! {
     static RUN: Cell<Option<(u64, Detail)>> = const { Cell::new(None) };
-    static SEATING: Cell<Seating> = const { Cell::new(Seating::Fixed) };
+    static MODE: Cell<Mode> = const { Cell::new(Mode { seating: Seating::Fixed, liars: false }) };
     static SCENE: Cell<(Duration, Option<Node>)> = const { Cell::new((Duration::ZERO, None)) };
     static COVERAGE: RefCell<Coverage> = RefCell::default();
 }
 
-pub fn record<T>(
-    seed: u64,
-    seating: Seating,
-    detail: Detail,
-    run: impl FnOnce() -> T,
-) -> (T, Coverage) {
+pub fn record<T>(seed: u64, mode: Mode, detail: Detail, run: impl FnOnce() -> T) -> (T, Coverage) {
     static INSTALL: Once = Once::new();
     INSTALL.call_once(install);
     RUN.set(Some((seed, detail)));
-    SEATING.set(seating);
+    MODE.set(mode);
     set_scene(Duration::ZERO, None);
     let result = run();
     RUN.set(None);
@@ -135,9 +130,11 @@ fn install() {
         let Some((seed, _)) = RUN.get() else { return default_hook(panic) };
         let reason = panic.payload_as_str().unwrap_or("a panic");
         let place = panic.location().map(ToString::to_string).unwrap_or_default();
-        let seating = format!("{:?}", SEATING.get()).to_lowercase();
-        let replay =
-            format!("cargo run --release -p sim -- --seed {seed} --seating {seating} --trace");
+        let seating = format!("{:?}", MODE.get().seating).to_lowercase();
+        let liars = if MODE.get().liars { " --liars" } else { "" };
+        let replay = format!(
+            "cargo run --release -p sim -- --seed {seed} --seating {seating}{liars} --trace"
+        );
         let scene = scene();
         eprintln!(
             "seed {seed} failed: {reason}\n  at {}, {place}\n  replay: {replay}",

@@ -23,6 +23,23 @@ pub enum Seating {
     Moving,
 }
 
+/// The kind of run that a seed makes.
+#[derive(Clone, Copy, Debug, PartialEq, clap::Args)]
+pub struct Mode {
+    /// Whether seats stay put, or move between machines.
+    #[arg(long, default_value = "fixed")]
+    pub seating: Seating,
+    /// Have as many acceptors lie as the quorums allow, or one fewer.
+    #[arg(long)]
+    pub liars: bool,
+}
+
+impl From<Seating> for Mode {
+    fn from(seating: Seating) -> Self {
+        Self { seating, liars: false }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub shard: ShardId,
@@ -65,7 +82,8 @@ pub struct Workload {
 }
 
 impl Scenario {
-    pub fn draw(seating: Seating, is_only_shard: bool, dice: &mut Dice) -> Self {
+    pub fn draw(mode: Mode, is_only_shard: bool, dice: &mut Dice) -> Self {
+        let seating = mode.seating;
         let tuning = tuning(dice);
         let timeout = tuning.election_timeout;
         let store = store::Options {
@@ -80,7 +98,7 @@ impl Scenario {
             shard: SHARD,
             is_only_shard,
             seating,
-            quorums: quorums(seating, dice),
+            quorums: quorums(mode, dice),
             keepers: dice.pick(&[2, 3, 3, 3]),
             sharing: dice.pick(&[Sharing::Shamir, Sharing::Ssms]),
             storm: timeout * dice.random_range(5..if seating == Seating::Fixed { 20 } else { 50 }),
@@ -134,16 +152,16 @@ impl Scenario {
     }
 }
 
-fn quorums(seating: Seating, dice: &mut Dice) -> Quorums {
+fn quorums(Mode { seating, liars }: Mode, dice: &mut Dice) -> Quorums {
     let mut quorums = Quorums::new(7, 3, 5, 5).ok().filter(|_| dice.random_bool(0.7));
     while quorums.is_none() {
         let n = dice.random_range(3..=8);
         let (threshold, prepare) = (dice.random_range(2..=3), dice.random_range(2..=n));
         let slack = dice.pick(&[0, 0, 0, 1]);
         quorums = Quorums::new(n, threshold, prepare, n + threshold - prepare + slack).ok();
-        // A move is a crash and a lost disk.
-        let has_no_room = |it: &mut Quorums| it.crashes_tolerated().min(it.losses_tolerated()) == 0;
-        quorums.take_if(|it| seating == Seating::Moving && has_no_room(it));
+        // A move, like a liar, is a crash and a lost disk.
+        let room = usize::from(seating == Seating::Moving) + usize::from(liars);
+        quorums.take_if(|it| it.crashes_tolerated().min(it.losses_tolerated()) < room);
     }
     quorums.expect("the loop has ended")
 }

@@ -1,6 +1,6 @@
 //! A short run of the simulator. The binary makes the long ones.
 
-use sim::{Detail, Seating};
+use sim::{Detail, Mode, Seating};
 
 #[test]
 fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
@@ -40,6 +40,25 @@ fn seats_change_hands_and_every_promise_is_kept() {
     }
 }
 
+#[test]
+fn acceptors_lie_and_every_promise_is_kept() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let lying = |seating| Mode { seating, liars: true };
+    let mut coverage = sim::run_many(0..400, lying(Seating::Fixed), threads, drop);
+    coverage.add(sim::run_many(0..40, lying(Seating::Moving), threads, drop));
+    for path in [
+        "keeper: an acceptor forged a keeper's signature",
+        "keeper: an acceptor lacks shares that it acknowledged",
+        "keeper: an acceptor does not return a share that it acknowledged",
+        "keeper: an acceptor returned a forged share",
+        "sim: fault: a leader was cut off as it committed on the liars' votes",
+        "sim: fault: Betrayal",
+        "sim: story: the operator declares acceptors lost",
+    ] {
+        assert!(coverage.has_reached(path), "no seed reached \"{path}\":\n{coverage}");
+    }
+}
+
 /// In these a Prepare and its Promise both went astray.
 #[test]
 fn a_promise_from_another_shard_is_not_believed() {
@@ -50,8 +69,9 @@ fn a_promise_from_another_shard_is_not_believed() {
 
 #[test]
 fn a_seed_always_takes_the_same_course() {
-    for seating in [Seating::Fixed, Seating::Moving] {
-        let run = move |seed| sim::run(seed, seating, Detail::Silent);
+    let lying = Mode { seating: Seating::Fixed, liars: true };
+    for mode in [Seating::Fixed.into(), Seating::Moving.into(), lying] {
+        let run = move |seed| sim::run(seed, mode, Detail::Silent);
         for seed in 0..20 {
             let elsewhere = std::thread::spawn(move || run(seed)).join().unwrap();
             assert_eq!(run(seed), elsewhere);

@@ -40,6 +40,9 @@ struct Mutant {
     /// Whether the rule matters only while seats move.
     #[serde(default)]
     moves: bool,
+    /// Whether it matters only if acceptors lie.
+    #[serde(default)]
+    liars: bool,
     /// For a rule that lives in a driver, which the simulator replaces: the crate that tests it.
     tested_in: Option<String>,
     /// Why no check can catch it.
@@ -74,8 +77,8 @@ fn main() -> Result<()> {
     // One that no longer applies should be reported now, not after an hour.
     mutants.iter().try_for_each(|mutant| scratch.edited(mutant).map(drop))?;
     if names.is_empty() {
-        for moves in [false, true] {
-            let failure = scratch.try_out(&Mutant { moves, ..Mutant::default() })?;
+        for (moves, liars) in [(false, false), (true, false), (false, true), (true, true)] {
+            let failure = scratch.try_out(&Mutant { moves, liars, ..Mutant::default() })?;
             ensure!(failure.is_none(), "the code fails as it is: {}", failure.unwrap_or_default());
         }
     }
@@ -107,7 +110,7 @@ impl Scratch {
         if let Some(package) = &mutant.tested_in {
             return self.test(package);
         }
-        let mut failure = self.simulate(if mutant.moves { "moving" } else { "fixed" })?;
+        let mut failure = self.simulate(mutant)?;
         for package in TESTED_CRATES {
             if failure.is_none() {
                 failure = self.test(package)?;
@@ -116,10 +119,12 @@ impl Scratch {
         Ok(failure)
     }
 
-    fn simulate(&self, seating: &str) -> Result<Option<String>> {
+    fn simulate(&self, mutant: &Mutant) -> Result<Option<String>> {
+        let seating = if mutant.moves { "moving" } else { "fixed" };
         self.build(&["build", "--release", "--package", "sim", "--bin", "sim"])?;
         let mut sim = Command::new(self.copy.join("target/release/sim"));
         sim.arg(format!("--count={}", self.args.seeds)).args(["--seating", seating]);
+        sim.args(mutant.liars.then_some("--liars"));
         let output = sim.args(self.args.threads.map(|it| format!("--threads={it}"))).output()?;
         if output.status.success() {
             return Ok(None);
@@ -127,7 +132,8 @@ impl Scratch {
         let errors = String::from_utf8_lossy(&output.stderr);
         let failure = errors.lines().find(|line| line.starts_with("seed "));
         let failure = failure.with_context(|| format!("the simulator died: {errors}"))?;
-        Ok(Some(format!("simulator, {}", failure.replacen(" failed", "", 1))))
+        let with = if mutant.liars { " with liars" } else { "" };
+        Ok(Some(format!("simulator{with}, {}", failure.replacen(" failed", "", 1))))
     }
 
     fn test(&self, package: &str) -> Result<Option<String>> {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use acceptor::{Contents, Options, Storage};
-use liar::{Liar, Outgoing, Plot};
+use liar::{Liar, Loot, Outgoing, Plot};
 use paxos::acceptor::{Effect, Seat, Write};
 use paxos::messages::Fetched;
 use paxos::{Acceptor, AcceptorId, Incarnation, KeeperId, Reply, Request, Session, Share, Slot};
@@ -104,15 +104,26 @@ impl AcceptorHost {
         cx.oracle.votes.reseated(self.id);
     }
 
-    /// From now on it lies, for good.
-    #[cfg_attr(not(test), expect(dead_code))]
-    pub fn corrupt(&mut self, plot: Plot, cx: &mut Context) {
-        tracing::debug!("a{} begins to lie: {plot:?}", self.id);
-        self.liar = Some(Liar::new(self.seat(cx), plot, cx.loot.clone(), cx.scenario.timeout()));
+    /// From now on it counts as a liar, for good. It tells no lie until it is given a plot.
+    pub fn corrupt(&mut self, loot: &Loot, cx: &mut Context) {
+        let (plot, timeout) = (Plot::always(&[]), cx.scenario.timeout());
+        self.liar = Some(Liar::new(self.seat(cx), plot, loot.clone(), timeout));
+        cx.oracle.votes.corrupted(self.id);
+        cx.oracle.history.may_lack_space = true;
+        cx.oracle.accusations.lies(cx.scenario.number_of(self.id));
+    }
+
+    pub fn follow(&mut self, plot: Plot) {
+        tracing::debug!("a{} now follows {plot:?}", self.id);
+        self.liar.as_mut().expect("it has been corrupted").change_plot(plot);
+    }
+
+    pub fn has_plot(&self) -> bool {
+        self.liar.is_some()
     }
 
     pub fn is_liar(&self) -> bool {
-        self.liar.is_some() || self.forges
+        self.has_plot() || self.forges
     }
 
     pub fn handle(&mut self, from: KeeperId, request: Request, cx: &mut Context) {
@@ -120,7 +131,7 @@ impl AcceptorHost {
             return self.handle_honestly(from, request, cx);
         };
         let heard = liar.hear(from, request, &mut *cx.dice);
-        self.send_lies(from, heard.replies, cx);
+        self.send(from, heard.replies, cx);
         if let Some(request) = heard.pass_on {
             self.handle_honestly(from, request, cx);
         }
@@ -249,10 +260,11 @@ impl AcceptorHost {
     }
 
     /// Whether its share of the committed `slot` would outlast a loss of power at this instant.
-    /// One whose disk was harmed is excused.
+    /// A liar is excused, and so is one whose disk was harmed.
     pub fn has_synced(&self, slot: Slot, cx: &Context) -> bool {
         let is_right = |share: &Share| Some(share.tag.dealing) == cx.oracle.votes.dealing(slot);
         self.harmed
+            || self.has_plot()
             || Contents::read(Arc::new(self.machine.disk.fork_synced())).is_ok_and(|contents| {
                 let fetched = contents.share_reader.fetch(slot..slot + 1).expect("reads work");
                 slot < contents.hard_state.span().start || fetched.shares.iter().any(is_right)
@@ -330,18 +342,18 @@ impl AcceptorHost {
     }
 
     fn reply(&mut self, to: KeeperId, reply: Reply, cx: &mut Context) {
-        cx.oracle.votes.replied(self.id, &reply);
         match &mut self.liar {
-            None => cx.send(Packet::Reply(self.id, to, reply)),
+            None => self.send(to, vec![reply.into()], cx),
             Some(liar) => {
                 let lies = liar.distort(to, reply, &mut *cx.dice);
-                self.send_lies(to, lies, cx);
+                self.send(to, lies, cx);
             }
         }
     }
 
-    fn send_lies(&self, to: KeeperId, lies: Vec<Outgoing>, cx: &mut Context) {
-        for Outgoing { reply, delay } in lies {
+    fn send(&self, to: KeeperId, replies: Vec<Outgoing>, cx: &mut Context) {
+        for Outgoing { reply, delay } in replies {
+            cx.oracle.votes.replied(self.id, &reply);
             let packet = Packet::Reply(self.id, to, reply);
             if delay.is_zero() {
                 cx.send(packet);
@@ -373,6 +385,7 @@ impl AcceptorHost {
         let any = cx.dice.random_range(0..files.len());
         let (name, _) = files.swap_remove(cx.dice.pick(&[newest, any]));
         self.harmed = true;
+        cx.oracle.accusations.has_damage(cx.scenario.number_of(self.id));
         self.hard_state_rotted |= !name.ends_with(".segment");
         Some(name)
     }

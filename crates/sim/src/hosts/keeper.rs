@@ -8,6 +8,7 @@ use std::time::Duration;
 use dealing::Dealer;
 use keeper::messages::Message;
 use keeper::{Input, Keeper, Output, RequestId, Settings, State, Status};
+use paxos::messages::{Accept, Confirm};
 use paxos::{AcceptorId, Ballot, KeeperId, Request, Slot, TestKey};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -19,7 +20,7 @@ use super::{Machine, choose_backup, shelve};
 use crate::context::{Context, Event, KeeperTask, Node};
 use crate::nemesis::Moment;
 use crate::network::Packet;
-use crate::oracle::{Call, Operation};
+use crate::oracle::{Call, Operation, was_refused_for_space};
 use crate::scenario::CLUSTER;
 
 pub struct KeeperHost {
@@ -282,7 +283,7 @@ impl KeeperHost {
                 }
                 Output::Wrote(request_id, result) => {
                     let waiting = process.waiting.remove(&request_id).expect("one answer each");
-                    if result.is_ok() {
+                    if result.as_ref().is_ok_and(|answer| !was_refused_for_space(answer)) {
                         self.served[0] = self.served[0].max(waiting.called_at);
                     }
                     self.note_answer(result.is_ok(), cx.now - waiting.called_at);
@@ -350,6 +351,14 @@ impl KeeperHost {
                 AcceptorId::from_index(cx.dice.random_range(0..cx.scenario.quorums.acceptors()));
             cx.moments.push((Moment::Commit, self.id, any));
         }
+        for output in outputs {
+            if let Output::ToAcceptor(_, Request::Accept(_, Accept { watermarks, .. }))
+            | Output::ToAcceptor(_, Request::Confirm(_, Confirm { watermarks, .. })) = output
+            {
+                cx.oracle.votes.check_signed(watermarks.unverified());
+            }
+        }
+        cx.oracle.accusations.check(&status.liars);
         let is_bounded = status.state != State::Leader || status.in_flight <= slots_max(cx);
         assert!(is_bounded, "bounds: {} slots are in flight", status.in_flight);
         process.ballot.take_if(|_| status.acceptors.is_empty());

@@ -1,8 +1,10 @@
 //! The [`Nemesis`] strikes at random times, and at the moments when a fault does most harm.
 //!
 //! It may crash, pause and cut off any number of nodes, and do what it likes to keepers' disks.
-//! It keeps one rule: no more acceptors than the quorums allow may lack something they once had.
+//! It keeps one rule: no more acceptors than the quorums allow may lie, or lack something
+//! they once had.
 
+mod liars;
 mod neighbours;
 mod plots;
 mod straddle;
@@ -16,6 +18,7 @@ use crate::context::{Context, Event, Node};
 use crate::hosts::Doom;
 use crate::network::Cut;
 use crate::world::World;
+pub use liars::choose_liars;
 pub use neighbours::Spill;
 pub use plots::Twist;
 
@@ -33,6 +36,7 @@ pub struct Nemesis {
     resting_until: Duration,
     /// A second schism would only undo the first.
     schism_until: Duration,
+    ambush: Option<liars::Ambush>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -77,6 +81,10 @@ pub enum Fault {
     ColdStart,
     TransferLeadership,
     Retirement,
+    // Only in a run with liars.
+    NewPlots,
+    Betrayal,
+    Ambush,
 }
 
 impl Nemesis {
@@ -136,6 +144,7 @@ impl Nemesis {
             rest: timeout / dice.pick(&[1, 4, 30]),
             resting_until: Duration::ZERO,
             schism_until: Duration::ZERO,
+            ambush: None,
         };
         tracing::debug!("{nemesis:?}");
         nemesis
@@ -162,6 +171,9 @@ impl World {
 
     /// `keeper` and `acceptor` are the two that the moment is about.
     pub fn strike_at(&mut self, moment: Moment, keeper: KeeperId, acceptor: AcceptorId) {
+        if moment == Moment::Commit {
+            self.spring_the_ambush(keeper);
+        }
         let (cx, nemesis) = (&mut self.cx, &mut self.nemesis);
         let is_tempted = |&(it, chance): &_| it == moment && cx.dice.random_bool(chance);
         if (nemesis.resting_until..cx.scenario.storm).contains(&cx.now)
@@ -223,6 +235,9 @@ impl World {
             Fault::Schism => self.begin_a_schism(),
             Fault::TransferLeadership => self.ask_for_a_leader_transfer(),
             Fault::Retirement => self.retire(victim, until),
+            Fault::NewPlots => self.change_plots(),
+            Fault::Betrayal => self.betray_the_leader(),
+            Fault::Ambush => self.lay_an_ambush(),
             Fault::ColdStart => {
                 let all = self.nodes();
                 let spared = self.cx.dice.pick(&[0, self.keepers.len()]);
@@ -280,7 +295,10 @@ impl World {
                     Fault::Wipe => host.wipe(),
                     Fault::RollBack => host.roll_back(cx),
                     Fault::LostFile => host.lose_file(cx),
-                    Fault::Forgery => host.forges = true,
+                    Fault::Forgery => {
+                        host.forges = true;
+                        cx.oracle.accusations.forges_shares(cx.scenario.number_of(id));
+                    }
                     _ => host.rot(cx),
                 }
             }

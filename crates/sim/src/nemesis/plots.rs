@@ -99,10 +99,10 @@ impl World {
         self.acceptors.iter_mut().for_each(|host| host.back_up());
         self.incite(rival);
 
-        let mut loyal: Vec<_> = self.seated_acceptors().map(|host| host.id).collect();
-        loyal.shuffle(&mut *self.cx.dice);
-        let any = self.cx.dice.random_range(1..=quorums.prepare());
-        let rebels = loyal.split_off(loyal.len() - self.cx.dice.pick(&[any, quorums.prepare()]));
+        // Liars are in neither camp: they hear both keepers.
+        let (mut loyal, needed) = (self.honest_acceptors(), quorums.prepare() - self.liars().len());
+        let any = self.cx.dice.random_range(1..=needed);
+        let rebels = loyal.split_off(loyal.len() - self.cx.dice.pick(&[any, needed]));
         let until = self.cx.scenario.storm.min(self.cx.now + self.cx.scenario.timeout() * 3);
         self.nemesis.schism_until = until;
         let schism = Schism { keepers: [leader, rival], camps: [loyal, rebels], until };

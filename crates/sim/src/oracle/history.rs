@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use keeper::Refusal;
 use parking_lot::Mutex;
-use records::{Records, Retention};
+use records::{Records, Rejection, Retention};
 use store::{Draft, Snapshot, StateMachine, View};
 
 use super::model::{Model, Operation};
@@ -24,6 +24,8 @@ pub struct History {
     executions: Arc<Mutex<Vec<Execution>>>,
     /// The executions known to be committed, in order, and the state after each.
     path: Vec<(usize, Model)>,
+    /// An acceptor whose vote is needed may claim to be short of space, and puts are then refused.
+    pub may_lack_space: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -58,7 +60,12 @@ struct Signing {
 impl History {
     pub fn new() -> Self {
         let executions = Arc::new(Mutex::new(vec![Execution::default()]));
-        Self { writes: Vec::new(), executions, path: vec![(0, Model::new())] }
+        Self {
+            writes: Vec::new(),
+            executions,
+            path: vec![(0, Model::new())],
+            may_lack_space: false,
+        }
     }
 
     pub fn state_machine(&self, retention: Retention) -> Arc<dyn StateMachine> {
@@ -135,7 +142,9 @@ impl History {
             assert!(!write.is_refused, "P4: write {number} was refused, yet took effect");
             assert!(!write.is_applied, "P4: write {number} took effect twice");
             write.is_applied = true;
-            model.check_reply(&write.operation, number, reply.clone());
+            if !(self.may_lack_space && is_no_space(reply)) {
+                model.check_reply(&write.operation, number, reply.clone());
+            }
             self.path.push((execution, model));
         }
         executions[execution].depth
@@ -161,6 +170,15 @@ impl StateMachine for Signing {
     fn housekeep(&self, draft: &mut Draft) -> store::Result<()> {
         self.records.housekeep(draft)
     }
+}
+
+/// Whether a write's answer, as the keeper gave it, is no service.
+pub fn was_refused_for_space(answer: &Bytes) -> bool {
+    is_no_space(&answer.slice(size_of::<u64>()..))
+}
+
+fn is_no_space(reply: &Bytes) -> bool {
+    records::decode_reply(reply.clone()) == Some(Err(Rejection::NoSpace))
 }
 
 fn signature(view: &impl View) -> store::Result<usize> {

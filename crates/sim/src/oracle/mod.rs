@@ -2,8 +2,10 @@
 //!
 //! It shares no logic with what it checks, and believes no node's account of itself beyond this:
 //! a keeper that says a slot is committed is held to it. Each failure opens with the promise at
-//! stake: P1 durable, P2 linearizable, P3 blind, P4 never wrong, P5 available, P6 no amnesia.
+//! stake: P1 durable, P2 linearizable, P3 blind, P4 never wrong, P5 available, P6 no amnesia,
+//! P7 no trust in providers.
 
+mod accusations;
 mod dealings;
 mod history;
 mod model;
@@ -14,13 +16,15 @@ use paxos::Slot;
 
 use crate::context::Node;
 use crate::scenario::Scenario;
+use accusations::Accusations;
 use dealings::Dealings;
-pub use history::Call;
 use history::History;
+pub use history::{Call, was_refused_for_space};
 pub use model::{Operation, shows_a_record};
 use votes::Votes;
 
 pub struct Oracle {
+    pub accusations: Accusations,
     pub dealings: Dealings,
     pub votes: Votes,
     pub history: History,
@@ -33,7 +37,8 @@ impl Oracle {
     pub fn new(scenario: &Scenario) -> Self {
         let (dealings, history) = (Dealings::default(), History::new());
         let dealer = Dealer::new(scenario.sharing, scenario.quorums);
-        Self { dealings, votes: Votes::new(scenario), history, dealer, trim: Slot(0) }
+        let (accusations, votes) = (Accusations::default(), Votes::new(scenario));
+        Self { accusations, dealings, votes, history, dealer, trim: Slot(0) }
     }
 
     /// The trim point that the last batch to be dealt would set, if it sets one.

@@ -37,6 +37,8 @@ struct Term {
 #[derive(Default)]
 struct Voter {
     seat: usize,
+    /// Its votes count, and it is held to none of them.
+    lies: bool,
     /// The highest promise that has left it.
     promised: Ballot,
     /// The last vote that has left it.
@@ -61,6 +63,10 @@ impl Votes {
     /// From now on `id` owes all that any holder of its seat has voted for.
     pub fn reseated(&mut self, id: AcceptorId) {
         self.holders[self.voters[id.index()].seat] = id;
+    }
+
+    pub fn corrupted(&mut self, id: AcceptorId) {
+        self.voters[id.index()].lies = true;
     }
 
     pub fn keeper_forgot(&mut self) {
@@ -143,6 +149,12 @@ impl Votes {
         true
     }
 
+    /// A keeper has signed these, and every later one will believe them.
+    pub fn check_signed(&self, watermarks: &Watermarks) {
+        let committed = watermarks.committed;
+        assert!(committed <= self.end(), "P1: a keeper signed ..{committed}, which is uncommitted");
+    }
+
     /// A keeper's store holds `chain`.
     pub fn check_committed(&self, chain: &Chain) {
         let end = chain.end();
@@ -154,7 +166,7 @@ impl Votes {
         let started_after = (highest, self.end());
         let voter = &mut self.voters[id.index()];
         (voter.started_after, voter.excused) = (started_after, harmed);
-        if harmed {
+        if harmed || voter.lies {
             (voter.promised, voter.voted) = Default::default();
         }
         let (ballot, end) = voter.voted;
@@ -172,6 +184,9 @@ impl Votes {
         let voter = &mut self.voters[id.index()];
         let (ballot, end) = voter.started_after;
         voter.excused = false;
+        if voter.lies {
+            return;
+        }
         assert!(
             hard_state.promised() >= ballot,
             "P6: a leader that {ballot} had replaced admitted {id}"
@@ -199,6 +214,11 @@ impl Votes {
     pub fn replied(&mut self, id: AcceptorId, reply: &Reply) {
         let voter = &mut self.voters[id.index()];
         match reply {
+            &Reply::Accepted { session, matched } if voter.lies => {
+                if let Some(term) = self.terms.get_mut(&session.ballot) {
+                    term.matched[id.index()] = term.matched[id.index()].max(matched);
+                }
+            }
             Reply::Promise(promise) => voter.promised = voter.promised.max(promise.session.ballot),
             &Reply::Accepted { session, matched } => {
                 voter.voted = voter.voted.max((session.ballot, matched));
@@ -230,7 +250,7 @@ impl Votes {
     }
 
     fn check_hard_state(&self, id: AcceptorId, hard_state: &HardState) {
-        let (chain, &Voter { seat, mut owes, excused, .. }) =
+        let (chain, &Voter { seat, mut owes, excused, lies, .. }) =
             (&hard_state.chain(), &self.voters[id.index()]);
         if self.holders[seat] == id {
             owes = self
@@ -239,7 +259,7 @@ impl Votes {
                 .filter(|it| it.seat == seat)
                 .fold(owes, |all, it| all.max(it.owes));
         }
-        let keeps_its_word = excused || self.holds(chain, owes);
+        let keeps_its_word = excused || lies || self.holds(chain, owes);
         assert!(keeps_its_word, "P1: acceptor {id} dropped its vote for the committed ..{owes}");
         let slot = last_of(chain.end());
         if let Some(ballot) = accepted(hard_state, slot) {

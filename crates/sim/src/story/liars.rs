@@ -101,7 +101,9 @@ fn busy(tuning: Tuning) -> Story {
 impl Story {
     fn corrupt(&mut self, number: usize, plot: &str) {
         let plot = liar::Plot::named(plot).expect("there is such a plot");
-        self.world.acceptors[number - 1].corrupt(plot, &mut self.world.cx);
+        let host = &mut self.world.acceptors[number - 1];
+        host.corrupt(&liar::Loot::default(), &mut self.world.cx);
+        host.follow(plot);
     }
 
     /// Gives the liars the elections that they can no longer bring about themselves.

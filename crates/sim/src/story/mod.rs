@@ -14,12 +14,15 @@ mod scripts;
 
 use std::time::Duration;
 
+use keeper::Input;
+use liar::{Act, Cue, Lie, Loot, Plot};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
 use crate::context::{Dice, Node};
+use crate::nemesis::choose_liars;
 use crate::recorder;
-use crate::scenario::{Scenario, Seating};
+use crate::scenario::{Mode, Scenario, Seating};
 use crate::world::World;
 
 /// In election timeouts. The slowest recovery that the design allows is a stuck term, which is
@@ -35,13 +38,20 @@ struct Story {
 }
 
 /// Returns the run's fingerprint.
-pub fn play(seed: u64, seating: Seating) -> u64 {
+pub fn play(seed: u64, mode: Mode) -> u64 {
     let mut dice = Dice::new(seed);
-    let scenario = Scenario::draw(seating, seed.is_multiple_of(2), &mut dice);
-    let mut story = Story { world: World::new(scenario, dice), events: 0 };
-    if seating == Seating::Moving && seed % 4 == 3 {
-        let world = World::new(story.world.cx.scenario.neighbour(), Dice::new(!seed));
-        let mut stories = [story, Story { world, events: 0 }];
+    let scenario = Scenario::draw(mode, seed.is_multiple_of(2), &mut dice);
+    // The same machines lie in both shards, and pool what they are sent.
+    let liars = mode.liars.then(|| (choose_liars(&scenario, &mut dice), Loot::default()));
+    let begin = |scenario, dice| {
+        let mut world = World::new(scenario, dice);
+        liars.iter().for_each(|(liars, loot)| world.enlist(liars, loot));
+        Story { world, events: 0 }
+    };
+    let mut story = begin(scenario, dice);
+    if mode.seating == Seating::Moving && seed % 4 == 3 {
+        let neighbour = begin(story.world.cx.scenario.neighbour(), Dice::new(!seed));
+        let mut stories = [story, neighbour];
         share_the_storm(&mut stories);
         return stories.map(end).into_iter().fold(0, u64::wrapping_add);
     }
@@ -74,6 +84,9 @@ fn end(mut story: Story) -> u64 {
     }
     story.heal();
     story.converge();
+    if !story.world.liars().is_empty() && story.world.cx.dice.random_bool(0.2) {
+        story.unmask_the_liars();
+    }
     if story.world.cx.dice.random() {
         story.lose_the_leader_and_acceptors();
     }
@@ -119,7 +132,7 @@ impl Story {
         }
         let end = self.world.cx.oracle.votes.end();
         self.require("every acceptor to catch up and be repaired", |world| {
-            let mut acceptors = world.seated_acceptors();
+            let mut acceptors = world.seated_acceptors().filter(|host| !host.has_plot());
             acceptors
                 .clone()
                 .all(|host| host.votes_to() >= Some(end) && host.machine.doom.is_none())
@@ -136,13 +149,39 @@ impl Story {
         });
     }
 
+    /// Whoever goes on discarding or forging must be named by a keeper.
+    fn unmask_the_liars(&mut self) {
+        use Lie::{AgreeWithoutStoring, ForgedShares, IgnoreFetches, Outbid, Withhold};
+        let lies = [Withhold, AgreeWithoutStoring, ForgedShares, Outbid, IgnoreFetches];
+        let lie = self.world.cx.dice.pick(&lies);
+        // A promise that makes no sense leaves it out of replication, with nothing to answer for.
+        let acts = vec![Act::new(&[], Cue::Proposals(2)), Act::new(&[lie], Cue::Never)];
+        for id in self.world.liars() {
+            self.world.acceptors[id.index()].follow(Plot::of(acts.clone()));
+            let hosts = self.world.keepers.iter_mut();
+            hosts.for_each(|it| it.deliver(Input::AcceptorReconnected(id), &mut self.world.cx));
+        }
+        self.require_liars_named();
+        self.world.change_plots();
+    }
+
+    fn require_liars_named(&mut self) {
+        self.require("the liars to be named", |world| {
+            let statuses = world.keepers.iter().filter_map(|host| host.status(&world.cx));
+            let named = Vec::from_iter(statuses.flat_map(|it| it.liars).map(|it| it.acceptor));
+            world.liars().iter().all(|id| named.contains(id))
+        });
+    }
+
     fn lose_the_leader_and_acceptors(&mut self) {
         let world = &mut self.world;
         let mut acceptors: Vec<_> = world.acceptors.iter().collect();
         acceptors.retain(|host| world.cx.is_seated(Node::Acceptor(host.id)));
         acceptors.shuffle(&mut *world.cx.dice);
-        acceptors.sort_by_key(|host| !host.forges);
+        acceptors.sort_by_key(|host| (!host.has_plot(), !host.forges));
         acceptors.truncate(world.cx.scenario.quorums.crashes_tolerated());
+        // A liar that stays up can do all that a dead one does, and more.
+        acceptors.retain(|host| !host.has_plot());
         let mut victims: Vec<_> = acceptors.iter().map(|host| Node::Acceptor(host.id)).collect();
         victims.extend(world.leader().map(Node::Keeper));
         tracing::info!(?victims, "story: the leader is lost, with as many acceptors as may be");
@@ -216,6 +255,9 @@ impl Story {
                 let waits: Vec<_> =
                     statuses.map(|it| (it.state, it.applied, it.waiting_for)).collect();
                 panic!("P5: waited in vain for {what}\n  keepers: {waits:?}");
+            }
+            for status in world.keepers.iter().filter_map(|host| host.status(&world.cx)) {
+                world.cx.oracle.accusations.check(&status.liars);
             }
             self.world.declare_lost_if_asked();
             let pause = self.world.cx.dice.up_to(timeout / 4);

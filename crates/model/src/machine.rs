@@ -80,6 +80,12 @@ impl Machine {
         }
     }
 
+    pub fn fetch(&self, slots: Range<Slot>) -> Fetched {
+        let sound = self.disk.shares.range(slots.clone()).filter(|(_, stored)| !stored.rotten);
+        let shares = sound.map(|(_, stored)| Share::new(stored.tag, self.id, Bytes::new()));
+        Fetched { slots, shares: shares.collect() }
+    }
+
     pub(crate) fn essence(&self) -> impl Hash {
         (self.acceptor.essence(), &self.disk)
     }
@@ -91,12 +97,6 @@ impl Machine {
         let seat = Seat { cluster: ClusterId::default(), shard: ShardId::default(), number: id };
         let acceptor = Acceptor::new(seat, incarnation, disk.hard_state.clone(), watermarks, now);
         Self { id, incarnation, acceptor, disk }
-    }
-
-    fn fetch(&self, slots: Range<Slot>) -> Fetched {
-        let sound = self.disk.shares.range(slots.clone()).filter(|(_, stored)| !stored.rotten);
-        let shares = sound.map(|(_, stored)| Share::new(stored.tag, self.id, Bytes::new()));
-        Fetched { slots, shares: shares.collect() }
     }
 }
 

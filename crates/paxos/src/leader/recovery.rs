@@ -10,17 +10,18 @@
 //!   later opening includes that slot, because its leader recovered in this same way.
 //! - An acceptor that says that it lacks a slot is doubted. See [`Votes`].
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::inflow::Inflow;
 use super::link::Link;
 use super::{Leader, Phase};
-use crate::Watermarks;
 use crate::messages::Fetched;
-use crate::{AcceptorId, AcceptorSet, DealingId, Opening, Quorums, Request, Session, Share, Slot};
+use crate::{AcceptorId, AcceptorSet, DealingId, Opening, Quorums, Request, Round, Session};
+use crate::{Share, Slot, Watermarks};
 
 /// What the keeper should do next. Whatever it is, a keeper's own copy of the next slot will do
-/// instead, if it has the dealing that [`Leader::candidate`] names.
+/// instead, if it has the dealing that [`Leader::candidate`] names and continues the chain.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Recovery {
     /// The shares of the next slots. Report back with [`Leader::extend`] for each one rebuilt,
@@ -63,7 +64,9 @@ enum Verdict {
     Rebuild(Vec<Share>),
     Free,
     /// It cannot be rebuilt from the shares at hand.
-    Short(Votes),
+    Short {
+        is_fetching: bool,
+    },
 }
 
 /// Who may have voted for a slot that cannot be rebuilt.
@@ -72,7 +75,6 @@ struct Votes {
     sound: usize,
     /// Those that made no promise, or have yet to send the share that they claim.
     unanswered: AcceptorSet,
-    is_fetching: bool,
     /// All others. Each says that it lacks the share, or sent a wrong one.
     denials: usize,
     /// How many of those certainly lost something.
@@ -86,7 +88,7 @@ impl Leader {
         // Those slots need no new vote, so a whole log can be rebuilt in bounded memory.
         self.committed = self.committed.max(notes.committed.min(self.chain.end()));
         self.fetch(now);
-        let Some((notes, witnesses)) = self.evidence() else {
+        let Some(notes) = self.evidence() else {
             return Recovery::Wait(Shortfall::Promises);
         };
         let first = self.chain.end();
@@ -97,17 +99,17 @@ impl Leader {
         let mut slots = Vec::new();
         while slots.len() < slots_max {
             let slot = first + slots.len() as u64;
-            match self.judge(slot, notes, &witnesses) {
+            match self.judge(slot, notes) {
                 Verdict::Rebuild(shares) => slots.push(shares),
                 _ if !slots.is_empty() => break,
-                Verdict::Short(votes) if self.is_needed(&votes, notes.declared_lost) => {
+                Verdict::Short { is_fetching } if self.is_needed(notes, notes.declared_lost) => {
                     let wait = Recovery::Wait(Shortfall::Shares(slot));
-                    return if votes.is_fetching { Recovery::Fetching } else { wait };
+                    return if is_fetching { Recovery::Fetching } else { wait };
                 }
                 Verdict::Free if slot < self.known_committed() => {
                     return Recovery::Wait(Shortfall::Shares(slot));
                 }
-                Verdict::Free | Verdict::Short(_) => {
+                Verdict::Free | Verdict::Short { .. } => {
                     self.finish_recovery(notes.trim, now);
                     return Recovery::Done;
                 }
@@ -118,7 +120,7 @@ impl Leader {
 
     /// The dealing that `slot` has if it was committed. None until a quorum has promised.
     pub fn candidate(&self, slot: Slot) -> Option<DealingId> {
-        let (notes, _) = self.evidence()?;
+        let notes = self.evidence()?;
         notes.opening.dealing(slot).filter(|_| slot >= notes.trim)
     }
 
@@ -153,13 +155,12 @@ impl Leader {
 
     /// The acceptors that recovery waits for, if declaring them lost would end it.
     pub fn awaited(&self) -> Option<AcceptorSet> {
-        let (notes, witnesses) = self.evidence()?;
-        let Verdict::Short(votes) = self.judge(self.chain.end(), notes, &witnesses) else {
-            return None;
-        };
+        let notes = self.evidence()?;
+        let Verdict::Short { .. } = self.judge(self.chain.end(), notes) else { return None };
+        // Every honest acceptor in reach answers the latest round.
+        let votes = self.votes(notes, &self.witnesses().next()?);
         let lost = votes.unanswered.iter().take(self.quorums.losses_tolerated()).collect();
-        (self.is_needed(&votes, notes.declared_lost) && !self.is_needed(&votes, lost))
-            .then_some(lost)
+        (self.is_needed(notes, notes.declared_lost) && !self.is_needed(notes, lost)).then_some(lost)
     }
 
     /// How far any keeper has said that the log is committed.
@@ -168,20 +169,25 @@ impl Leader {
         self.committed.max(notes.committed).max(notes.committed_elsewhere)
     }
 
-    /// The notes and the witnesses, once there are enough of those. Witnesses are the acceptors
-    /// whose promises count: the most that were in force at once.
+    /// The notes, once there are witnesses.
+    fn evidence(&self) -> Option<&Notes> {
+        let Phase::Recovering(notes) = &self.phase else { return None };
+        self.witnesses().next().map(|_| notes)
+    }
+
+    /// Each quorum of acceptors whose promises were in force at once, the latest first. Any one of
+    /// them can rule a slot out. Were only one asked, liars could see to it that it lacks an
+    /// honest acceptor, by answering one round and not another.
     ///
     /// A promise alone is not enough. Its acceptor could roll back before the quorum is complete,
     /// and help the old leader.
-    fn evidence(&self) -> Option<(&Notes, Vec<&Link>)> {
-        let Phase::Recovering(notes) = &self.phase else { return None };
-        let rounds = self.links().map(|link| link.first_round);
-        let fullest = rounds.max_by_key(|&round| (self.present_at(round).count(), round))?;
-        let witnesses: Vec<&Link> = self.present_at(fullest).collect();
-        (witnesses.len() >= self.quorums.prepare()).then_some((notes, witnesses))
+    fn witnesses(&self) -> impl Iterator<Item = Vec<&Link>> {
+        let rounds: BTreeSet<Round> = self.links().map(|link| link.first_round).collect();
+        let present = rounds.into_iter().rev().map(|round| self.present_at(round).collect());
+        present.filter(|witnesses: &Vec<&Link>| witnesses.len() >= self.quorums.prepare())
     }
 
-    fn judge(&self, slot: Slot, notes: &Notes, witnesses: &[&Link]) -> Verdict {
+    fn judge(&self, slot: Slot, notes: &Notes) -> Verdict {
         if let (Some(ours), Some(theirs)) =
             (self.chain.previous(slot), notes.opening.previous(slot))
             && ours != theirs
@@ -190,38 +196,42 @@ impl Leader {
             return Verdict::Free;
         }
 
-        // Shares match by dealing, whatever the ballots at which they were last accepted.
-        let dealing = notes.opening.dealing(slot);
-        let (holders, others): (Vec<&Link>, Vec<&Link>) = witnesses
-            .iter()
-            .partition(|link| dealing.is_some() && link.held.dealing(slot) == dealing);
+        // A share that passes the seal is good whoever sent it, witness or not.
+        let holders = || self.links().filter(|link| notes.is_held_by(link, slot));
         let shares: Vec<Share> =
-            holders.iter().filter_map(|link| link.inflow.share(slot)).cloned().collect();
+            holders().filter_map(|link| link.inflow.share(slot)).cloned().collect();
         let senders = shares.iter().map(|share| share.number).collect();
         let has_failed =
             slot == self.chain.end() && notes.failed.iter().any(|group| group.includes(senders));
         if shares.len() >= self.quorums.threshold() && !has_failed {
             return Verdict::Rebuild(shares);
         }
-
-        let answered: Vec<&Link> =
-            holders.iter().copied().filter(|link| link.inflow.has_answered_for(slot)).collect();
-        let heard: AcceptorSet = answered.iter().chain(&others).map(|link| link.id).collect();
-        let sound = shares.len().min(self.quorums.threshold() - 1);
-        let damaged = answered.len() - sound;
-        Verdict::Short(Votes {
-            sound,
-            unanswered: self.quorums.acceptor_ids().filter(|&id| !heard.contains(id)).collect(),
-            is_fetching: answered.len() < holders.len(),
-            denials: damaged + others.len(),
-            losses: damaged + self.wiped(others),
-        })
+        Verdict::Short { is_fetching: holders().any(|link| !link.inflow.has_answered_for(slot)) }
     }
 
-    /// Whether the next slot, which has these `votes`, may have been committed.
-    fn is_needed(&self, votes: &Votes, declared_lost: AcceptorSet) -> bool {
+    /// Whether the next slot, which cannot be rebuilt, may have been committed.
+    fn is_needed(&self, notes: &Notes, declared_lost: AcceptorSet) -> bool {
+        let mut counts = self.witnesses().map(|witnesses| self.votes(notes, &witnesses));
         self.chain.end() < self.known_committed()
-            || votes.most(self.quorums, declared_lost) >= self.quorums.accept()
+            || counts.all(|votes| votes.most(self.quorums, declared_lost) >= self.quorums.accept())
+    }
+
+    /// What `witnesses` say of the next slot.
+    fn votes(&self, notes: &Notes, witnesses: &[&Link]) -> Votes {
+        let slot = self.chain.end();
+        let (mut answered, others): (Vec<&Link>, Vec<&Link>) =
+            witnesses.iter().partition(|link| notes.is_held_by(link, slot));
+        answered.retain(|link| link.inflow.has_answered_for(slot));
+        let heard: AcceptorSet = answered.iter().chain(&others).map(|link| link.id).collect();
+        let shares = answered.iter().filter_map(|link| link.inflow.share(slot));
+        let sound = shares.count().min(self.quorums.threshold() - 1);
+        let damaged = answered.len() - sound;
+        Votes {
+            sound,
+            unanswered: self.quorums.acceptor_ids().filter(|&id| !heard.contains(id)).collect(),
+            denials: damaged + others.len(),
+            losses: damaged + self.wiped(others),
+        }
     }
 
     /// Asks everyone, so that the fastest threshold sets the pace and a bad share has a spare.
@@ -280,6 +290,12 @@ impl Notes {
         }
         self.committed = self.committed.max(watermarks.committed);
         self.learn_trim(watermarks.trim.max(opening.recovered.start()));
+    }
+
+    /// Shares match by dealing, whatever the ballots at which they were last accepted.
+    fn is_held_by(&self, link: &Link, slot: Slot) -> bool {
+        let dealing = self.opening.dealing(slot);
+        dealing.is_some() && link.held.dealing(slot) == dealing
     }
 
     /// The slot at a trim point is always committed.

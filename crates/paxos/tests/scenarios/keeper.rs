@@ -8,16 +8,17 @@ use itertools::Itertools;
 use paxos::leader::{Recovery, Shortfall, Timing};
 use paxos::{AcceptorId, Ballot, Chain, Leader, Quorums, Reply, Request, Round, Share, Slot, Tag};
 
+use crate::liars::FORGED;
 use crate::notation::{self, Ids};
 use crate::{Acceptors, ELECTION_TIMEOUT};
-
-const FORGED: Bytes = Bytes::from_static(b"forged");
 
 pub struct Keeper {
     pub leader: Leader,
     pub tracing: bool,
     /// What has happened since the script last looked.
     pub diary: Vec<String>,
+    /// Batches of earlier terms that it holds whole.
+    pub copies: Vec<Tag>,
     quorums: Quorums,
     recovering: bool,
     /// Why it last said that it was waiting.
@@ -46,6 +47,7 @@ impl Keeper {
             leader: Leader::new(quorums, timing, model::signer(), ballot, log, now),
             tracing: false,
             diary: Vec::new(),
+            copies: Vec::new(),
             quorums,
             recovering: true,
             complaint: None,
@@ -61,6 +63,11 @@ impl Keeper {
         let mut log = self.leader.chain().clone();
         log.truncate(self.leader.committed());
         log
+    }
+
+    pub fn proposals(&self) -> Vec<Tag> {
+        let chain = self.leader.chain();
+        (chain.start().0..chain.end().0).map(|slot| self.tag(Slot(slot))).collect()
     }
 
     pub fn talk(&mut self, ids: &Ids, until: Until, acceptors: &mut Acceptors) {
@@ -88,13 +95,7 @@ impl Keeper {
         let mut trace = Vec::new();
         for id in ids.iter() {
             let Some(request) = self.queue(id).pop_front() else { continue };
-            let machine = &mut acceptors.machines[id.index()];
-            let (writes, mut reply) = machine.handle(request.clone(), acceptors.now);
-            if let Some(Reply::Fetched(_, fetched)) = &mut reply
-                && acceptors.forgers.contains(&id)
-            {
-                fetched.shares.iter_mut().for_each(|it| *it = Share::new(it.tag, id, FORGED));
-            }
+            let (writes, reply) = acceptors.handle(id, &request);
             trace.push((id, notation::exchange(&request, &writes, reply.as_ref())));
             self.delivered.push((id, request));
             self.delayed.extend(reply.map(|reply| (id, reply)));
@@ -146,7 +147,8 @@ impl Keeper {
     }
 
     pub fn poll(&mut self, now: Duration) {
-        while self.recovering && self.recover(now) {}
+        self.diary.extend(notation::forgers(self.leader.take_forgers()));
+        while self.recovering && (self.use_copy() || self.recover(now)) {}
         for id in self.quorums.acceptor_ids() {
             while let Some(slot) = self.leader.wanted_by(id) {
                 self.leader.send_shares(id, vec![self.share(slot, id)], now);
@@ -168,9 +170,23 @@ impl Keeper {
     pub fn status(&self) -> Vec<String> {
         let mut lines = vec![notation::leader(&self.leader)];
         lines.extend(self.read.map(|_| "a read is waiting".into()));
+        let awaited = self.leader.awaited().map(|awaited| Ids(awaited.iter().collect()));
+        lines.extend(awaited.map(|ids| format!("would stop waiting if {ids} were declared lost")));
         let views = self.quorums.acceptor_ids().map(|id| (id, self.leader.acceptor(id)));
         lines.extend(notation::grouped(views.map(|(id, view)| (id, notation::view(view)))));
         lines
+    }
+
+    /// Returns whether it had a copy of the next slot.
+    fn use_copy(&mut self) -> bool {
+        let (chain, slot) = (self.leader.chain(), self.leader.chain().end());
+        let candidate = self.leader.candidate(slot);
+        let fits = |tag: &&Tag| Some(tag.dealing) == candidate && chain.is_continued_by(tag);
+        let Some(tag) = self.copies.iter().find(fits) else { return false };
+        let dealing = notation::letter(tag.dealing);
+        self.diary.push(format!("takes slot {slot} as {dealing}, from its copy"));
+        self.leader.extend(tag);
+        true
     }
 
     /// Returns whether there may be more to do at once.

@@ -7,6 +7,7 @@
 //! `UPDATE_GOLDENFILES=1 cargo test -p paxos` writes the answers into the scripts. Read the diff.
 
 mod keeper;
+mod liars;
 mod notation;
 
 use std::collections::BTreeMap;
@@ -16,9 +17,11 @@ use std::time::Duration;
 
 use goldenscript::Context;
 use keeper::{Keeper, Until};
+use liars::{Liars, Lie};
 use model::{Disk, Machine};
 use notation::Ids;
-use paxos::{AcceptorId, Ballot, Chain, Election, Quorums, Reply, Request, Slot};
+use paxos::acceptor::Write;
+use paxos::{AcceptorId, AcceptorSet, Ballot, Chain, Election, Quorums, Reply, Request, Slot};
 
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(700);
 
@@ -28,7 +31,7 @@ fn run(script: &Path) {
     let quorums = Quorums::new(7, 3, 5, 5).unwrap();
     let acceptors = Acceptors {
         machines: quorums.acceptor_ids().map(Machine::new).collect(),
-        forgers: Vec::new(),
+        liars: Liars::default(),
         now: Duration::ZERO,
     };
     let mut stage =
@@ -70,6 +73,10 @@ enum Command {
     Repair(Ids, #[arg(key = "slot")] u64),
     /// Another keeper says that it has committed the slots below this.
     Hear(u64),
+    /// The keeper gets a copy of every batch that the named term has proposed.
+    Copy(char),
+    /// The operator gives these acceptors up.
+    DeclareLost(Ids),
     /// A standby that can reach only these acceptors asks whether it should campaign.
     Probe(Ids),
     Status,
@@ -79,8 +86,8 @@ enum Command {
     BackUp(Ids),
     Restore(Ids),
     Rot(Ids, #[arg(key = "slot")] u64),
-    /// From now on they return wrong bytes, under a good checksum.
-    Forge(Ids),
+    /// From now on they tell these lies, and no others.
+    Lie(Ids, Vec<Lie>),
     Wait(#[arg(key = "ms")] u64),
     /// Prints the acceptors' hard states.
     Show,
@@ -95,7 +102,7 @@ struct Stage {
 
 struct Acceptors {
     machines: Vec<Machine>,
-    forgers: Vec<AcceptorId>,
+    liars: Liars,
     now: Duration,
 }
 
@@ -120,10 +127,14 @@ impl Stage {
             let log = log.map_or_else(Chain::default, |term| self.keepers[&term].committed_log());
             self.keepers.insert(name, Keeper::new(self.quorums, ballot, log, now));
         }
+        if let Command::Copy(term) = command {
+            let copies = self.keepers.get(term)?.proposals();
+            self.keepers.get_mut(&name)?.copies.extend(copies);
+        }
         let keeper = self.keepers.get_mut(&name)?;
         keeper.tracing = trace;
         match command {
-            Command::Campaign { .. } => {}
+            Command::Campaign { .. } | Command::Copy(_) => {}
             Command::Talk(ids) => keeper.talk(ids, Until::Quiet, acceptors),
             Command::Recover(ids) => keeper.talk(ids, Until::Recovered, acceptors),
             Command::Step(ids) => keeper.step(ids, acceptors),
@@ -138,6 +149,7 @@ impl Stage {
             Command::Trim(to) => keeper.leader.trim(Slot(*to), now),
             Command::Repair(ids, slot) => keeper.repair(ids, Slot(*slot)),
             Command::Hear(committed) => keeper.leader.hear_of_commit(Slot(*committed)),
+            Command::DeclareLost(ids) => keeper.leader.declare_lost(ids.iter().collect()),
             Command::Status => return Some(keeper.status()),
             _ => return None,
         }
@@ -157,9 +169,11 @@ impl Stage {
             Command::Rot(ids, slot) => {
                 ids.iter().for_each(|id| self.acceptors.machines[id.index()].rot(Slot(*slot)));
             }
-            Command::Forge(ids) => self.acceptors.forgers.extend(ids.iter()),
+            Command::Lie(ids, lies) => {
+                ids.iter().for_each(|id| self.acceptors.liars.tell(id, lies))
+            }
             Command::Wait(ms) => self.acceptors.now += Duration::from_millis(*ms),
-            Command::Probe(ids) => return Some(vec![self.probe(ids).into()]),
+            Command::Probe(ids) => return Some(self.probe(ids)),
             Command::Show => {
                 let machines = self.acceptors.machines.iter().map(notation::machine);
                 return Some(notation::grouped(self.quorums.acceptor_ids().zip(machines)));
@@ -169,20 +183,29 @@ impl Stage {
         Some(Vec::new())
     }
 
-    fn probe(&mut self, ids: &Ids) -> &'static str {
+    fn probe(&mut self, ids: &Ids) -> Vec<String> {
+        let mut forgers = AcceptorSet::default();
         let now = self.acceptors.now;
         let mut election = Election::new(self.quorums, model::signer(), ELECTION_TIMEOUT / 2);
         // A standby probes all the time, and takes the first word of a ballot for a new campaign.
         for id in ids.iter().chain(ids.iter()) {
-            let (_, reply) = self.acceptors.machines[id.index()].handle(Request::Probe, now);
+            let (_, reply) = self.acceptors.handle(id, &Request::Probe);
             let Some(Reply::Probed(probed)) = reply else { panic!("a probe is always answered") };
-            election.handle_probed(id, probed, now).expect("nothing is forged");
+            if election.handle_probed(id, probed, now).is_err() {
+                forgers.insert(id);
+            }
         }
-        if election.is_vacant(ELECTION_TIMEOUT, now) { "vacant" } else { "no vacancy" }
+        let verdict =
+            if election.is_vacant(ELECTION_TIMEOUT, now) { "vacant" } else { "no vacancy" };
+        notation::forgers(forgers).into_iter().chain([verdict.into()]).collect()
     }
 }
 
 impl Acceptors {
+    fn handle(&mut self, id: AcceptorId, request: &Request) -> (Vec<Write>, Option<Reply>) {
+        self.liars.handle(id, &mut self.machines[id.index()], request, self.now)
+    }
+
     fn restart(&mut self, ids: &Ids, disk: impl Fn(AcceptorId, &Disk) -> Disk) {
         for id in ids.iter() {
             let machine = &mut self.machines[id.index()];

@@ -17,7 +17,9 @@ use itertools::Itertools;
 use model::Machine;
 use paxos::acceptor::Write;
 use paxos::leader::{AcceptorView, Standing};
-use paxos::{AcceptorId, Ballot, DealingId, Leader, Opening, Reply, Request, Share, Slot};
+use paxos::{
+    AcceptorId, AcceptorSet, Ballot, DealingId, Leader, Opening, Reply, Request, Share, Slot,
+};
 
 /// Written as `1-3/6`, which is 1, 2, 3 and 6.
 pub struct Ids(pub Vec<AcceptorId>);
@@ -67,6 +69,11 @@ pub fn slots(slots: &Range<Slot>) -> String {
         1 => format!("slot {}", slots.start),
         _ => format!("slots {}-{}", slots.start, slots.end.0 - 1),
     }
+}
+
+pub fn forgers(forgers: AcceptorSet) -> Option<String> {
+    (!forgers.is_empty())
+        .then(|| format!("catches {} forging a signature", Ids(forgers.iter().collect())))
 }
 
 pub fn machine(machine: &Machine) -> String {
@@ -155,6 +162,9 @@ fn log(opening: &Opening, held: Range<Slot>, is_damaged: impl Fn(Slot) -> bool) 
         let dealt = letter(opening.dealing(slot).filter(|_| held.contains(&slot))?);
         Some(format!("{dealt}{}", if is_damaged(slot) { "!" } else { "" }))
     };
+    if held.end > Slot(20) {
+        return format!("{} slots@{}", held.end, term(opening.ballot));
+    }
     let entries = (0..held.end.0).map(|slot| entry(Slot(slot)).unwrap_or(".".into())).join(" ");
     match term(opening.ballot) {
         '-' => format!("[{entries}]"),

@@ -1,0 +1,76 @@
+# Membership through consensus
+
+## The problem
+
+Who held each share number was written in `cluster.toml`, which spread from node to node. Editions,
+epochs, seals and three fencing rules tried to keep two versions from being used at once: a second
+protocol beside Paxos. [Four checks in a row](moving-a-seat.md) each found a way through it. A fifth
+restored a keeper with its old file, and lost acknowledged writes, served stale reads, and handed a
+provider a third share. So we replaced it.
+
+## The design
+
+There are two kinds of state, because acceptors must hold one and must not see the other.
+
+| | holds | lives | changed by |
+|---|---|---|---|
+| **Configuration** | What the administrator wants: the text of `cluster.toml`, with nodes, tables, rights and revocations. Also which provider and machine has been given which share number | A row in every shard's log, secret-shared like any record | A request to shard 0's leader, which checks it |
+| **Membership** | Who votes in one shard now, who is joining, and its keepers | In the shard's signed `Opening`, on every acceptor, in the clear | That shard's leader, one step at a time, toward the configuration |
+
+### The configuration
+
+It has a `version`. The first leader of shard 0 commits its own file as version 0. Every later change
+names the version that it was made from, and is refused if that is not the current one, so two
+administrators cannot fork anything. Shard 0's state machine checks the change against the rules
+of a layout and against the history of share numbers, and refuses it with the reason. Each other
+shard's leader then copies the latest version into its own log, unasked. A command returns once every
+shard has it.
+
+The history is kept for the whole pool, since an acceptor has one share number in all its shards. A
+number counts against a provider, and against a machine or address, from the version that first lists
+it there. It stops counting once every shard's membership says that nothing dealt before it left is
+still in the log.
+
+A keeper checks a request against the latest version that it has heard of, and sends that number
+along. A shard whose log has a later one refuses the request, and the keeper checks it again. So
+rights change at one point in each log, for a keeper that was away too.
+
+### The membership
+
+A leader changes it by signing a new opening for its own ballot, with the next version. Openings are
+ordered by ballot and then by version, and acceptors keep the latest. This is the logless
+reconfiguration of Schultz, Zhou, Dardik and Tripakis (OPODIS 2021), with Raft's learner and joint steps:
+
+    stable ──▶ learner ──▶ joint ──▶ stable, with the newcomer
+       ▲──────────┴──────────┘ cancelled
+
+- A step begins only when the last is **established**: a quorum under it has taken its opening, in this
+  term, and every slot that was proposed before.
+- A learner is sent its shares and has no vote. In the joint step a quorum is five of the old seven
+  and five of the new seven. Any two neighbouring steps' quorums share three acceptors.
+- A vote counts only from an acceptor that has the current opening.
+- Phase 1 runs under the membership of the latest opening that the candidate has seen, and moves on
+  whenever a promise shows a later one. No share leaves before it is complete.
+- Recovery judges a slot by the old seven alone. Every quorum of the step before includes five of them.
+- A retired acceptor erases its shares, and keeps the opening that retired it. So it sends any stale
+  keeper onward.
+
+We did not put the steps in the log's slots, as Raft does. A slot that has not committed may be
+impossible to rebuild, and a new leader would then not know which quorum it needs.
+
+Keepers need no joint step, since any keeper may safely lead. A newcomer takes a spare place, and the
+one that it replaces leaves once it has caught up.
+
+### Starting, and starting again
+
+`cluster.toml` only says where to ask. A keeper leads under a membership that a keeper has signed,
+with one exception: the founders, which `init` signs into the file. So an edited file cannot
+make empty machines pass for the cluster.
+
+A node admits any keeper whose certificate the authority signed, unless it knows that key to be
+revoked or that generation to be replaced. A certificate of a later generation is thus the
+administrator's signed order, and new keepers can take over when both sites are lost.
+
+Each node keeps a **directory** in its data folder: the latest committed configuration and established
+memberships that it has heard of, or for an acceptor the public part. Keepers pass it on. It tells a
+node which shards to run and whom to dial. It is a cache, and no safety rule rests on it.

@@ -24,6 +24,7 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [direct-io](direct-io.md): direct against buffered writes, and preallocation.
 - [recycling-segments](recycling-segments.md): reusing trimmed files instead of freeing them.
 - [keeper-index](keeper-index.md): merge trees against a B-tree.
+- [uncommitted-suffix](uncommitted-suffix.md): syncing a batch before it commits, without writing it twice.
 - [record-rows](record-rows.md): how records and their history lie in the store.
 - [watch](watch.md): where watchers get their events, so that writes pay nothing.
 - [cleaning](cleaning.md): when to rewrite the log, and how fast.
@@ -46,6 +47,7 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [grpc-server](grpc-server.md): why gRPC is served straight on HTTP/2.
 - [cpu](cpu.md): which threads, and how often they wake.
 - [overload](overload.md): refusing early, and sparing the clients that ask for little.
+- [executor-memory](executor-memory.md): small commands that write, return or read a great deal.
 - [allocator](allocator.md): which memory allocator, measured on the whole cluster.
 - [failover](failover.md): where the time goes with 50,000 slots in flight.
 - [benchmark-threads](benchmark-threads.md): offering load without blurring its latency.

@@ -29,7 +29,7 @@ pub struct Tuning {
     /// Slots that may be proposed and not yet committed.
     #[serde(deserialize_with = "units::count")]
     pub window_slots: usize,
-    /// Bytes of batches that may be proposed and not yet committed.
+    /// Bytes of batches, and of their replies, that may be proposed and not yet committed.
     #[serde(deserialize_with = "units::size")]
     pub window_bytes: usize,
     /// Bytes of commands that may wait for a slot before more are refused.

@@ -13,7 +13,8 @@ use std::process::ExitCode;
 use clap::Parser;
 
 use crate::commands::{
-    apply, cert, dev, fetch, init, inspect, plan, rebalance, recover, replace, serve, status,
+    apply, cert, declare_lost, dev, fetch, init, inspect, plan, rebalance, recover, replace, serve,
+    status,
 };
 use crate::process::{allow_many_open_files, logging, run_on};
 
@@ -50,6 +51,8 @@ enum Command {
     Replace(replace::Args),
     /// Move shards onto new machines, or off old ones, while the cluster runs
     Rebalance(rebalance::Args),
+    /// Say that up to two acceptors' disks are gone for good, so that a waiting cluster can go on
+    DeclareLost(declare_lost::Args),
     /// Salvage a lost cluster's records into a new one, from three or more acceptors' folders
     Recover(recover::Args),
     /// Show all that an acceptor's disk reveals, byte for byte
@@ -74,6 +77,7 @@ fn main() -> ExitCode {
         Command::Init(args) => init::run(args),
         Command::Cert(command) => run_on(1, cert::run(command)),
         Command::Bench(args) => run_on(1, bench::run(*args)),
+        Command::DeclareLost(args) => run_on(1, declare_lost::run(args)),
         Command::Recover(args) => recover::run(args),
         Command::Apply(args) => run_on(1, apply::run(args)),
         Command::Fetch(args) => run_on(1, fetch::run(args)),

@@ -9,9 +9,9 @@ use anyhow::{Context, anyhow};
 use bytes::Bytes;
 use config::{Cluster, Role, Seat};
 use dealing::{Dealer, SigningKey};
-use net::Identity;
+use net::{Declaration, Identity};
 use parking_lot::RwLock;
-use paxos::ShardId;
+use paxos::{AcceptorSet, ShardId};
 use store::StateMachine;
 use tenancy::{Landlord, Tenancy};
 use tokio::sync::watch;
@@ -21,7 +21,7 @@ use crate::calls::{self, Answerer, Forwarder};
 use crate::shard::{self, Running};
 use crate::{Handle, WriteResult, balance};
 use crate::{signing_key, site_key};
-use keeper::State;
+use keeper::{Input, State};
 
 #[derive(Clone)]
 pub struct Host(Arc<Shared>);
@@ -64,6 +64,8 @@ pub async fn start<M: StateMachine>(
     let (asked, called) = (host.clone(), host.clone());
     let listener = Arc::new(net::listen(&identity, move || asked.status()).await?);
     let calls = listener.serve_calls(move |call, back| calls::answer(&called, call, back));
+    let told = host.clone();
+    listener.serve_declarations(move |declaration| told.declare_lost(declaration));
     let machine = Box::new(move || Arc::new(machine()) as Arc<dyn StateMachine>);
     let opener = Opener { host: host.clone(), listener, dealer, signing_key, machine };
     let tenancy = Tenancy::begin(&identity, opener).await?;
@@ -165,6 +167,23 @@ impl Host {
 
     pub(crate) fn forwarder(&self) -> &Forwarder {
         &self.0.forwarder
+    }
+
+    fn declare_lost(&self, Declaration { shard, acceptors }: Declaration) -> Result<(), String> {
+        let keeper = self.0.shards.read().get(&shard).cloned();
+        let keeper = keeper.ok_or_else(|| format!("this keeper has no seat in shard {shard}"))?;
+        let cluster = self.identity().cluster();
+        let share_of = |name: &String| match cluster.shard(shard).seat_of(name) {
+            Some(Seat::Acceptor(id)) => Ok(id),
+            _ => Err(format!("{name:?} is not an acceptor of shard {shard}")),
+        };
+        let lost: AcceptorSet = acceptors.iter().map(share_of).collect::<Result<_, _>>()?;
+        let budget = cluster.quorums().losses_tolerated();
+        if lost.len() > budget {
+            return Err(format!("at most {budget} acceptors can be declared lost"));
+        }
+        keeper.deliver(Input::DeclareLost(lost));
+        Ok(())
     }
 
     fn remote_ballot(&self, shard: ShardId) -> Option<u64> {

@@ -128,6 +128,7 @@ impl Keeper {
             }
             Input::AcceptorReplaced(id) => {
                 self.liars.forget(id);
+                self.lost_acceptors.forget(id);
                 self.term.iter_mut().for_each(|term| term.handle_replacement(id));
             }
             Input::DeclareLost(lost) => self.lost_acceptors.declare(lost, self.settings.quorums),

@@ -23,11 +23,20 @@ struct Stall {
 impl LostAcceptors {
     /// Adds to an earlier declaration if the budget has room for both, and else replaces it.
     pub fn declare(&mut self, lost: AcceptorSet, quorums: Quorums) {
+        // The command repeats itself, in case a keeper restarts.
+        if self.declared.includes(lost) {
+            return;
+        }
         tracing::warn!(acceptors = ?Vec::from_iter(lost.iter().map(|id| id.0)), "declared lost");
         self.declared.merge(lost);
         if self.declared.len() > quorums.losses_tolerated() {
             self.declared = lost;
         }
+    }
+
+    /// What was declared of a machine does not hold for its replacement.
+    pub fn forget(&mut self, acceptor: AcceptorId) {
+        self.declared = self.declared.iter().filter(|&id| id != acceptor).collect();
     }
 
     pub fn declared(&self) -> AcceptorSet {

@@ -18,7 +18,7 @@ use tracing::Instrument;
 use wire::Message;
 
 use crate::badge::Badge;
-use crate::hello::{self, Part, Purpose};
+use crate::hello::{self, Declaration, Part, Purpose};
 use crate::link::{self, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Stream};
 use crate::outbox::Outbox;
 use crate::tls::Credentials;
@@ -65,6 +65,16 @@ pub async fn ask_status(cluster: &Cluster, node: &Node) -> Result<Value> {
     let tls = Credentials::load(cluster, pki::CLIENT)?.for_dialing()?;
     let (_, status) = call(tls, cluster, node, Purpose::Status).await?;
     Ok(status)
+}
+
+/// Hands `declaration` to a keeper, with the cluster's client certificate.
+pub async fn declare_lost(
+    cluster: &Cluster,
+    keeper: &Node,
+    declaration: Declaration,
+) -> Result<()> {
+    let tls = Credentials::load(cluster, pki::CLIENT)?.for_dialing()?;
+    call(tls, cluster, keeper, Purpose::DeclareLost(declaration)).await.map(drop)
 }
 
 impl Identity {

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-pub type Result<T> = std::result::Result<T, Error>;
+pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -43,6 +43,8 @@ pub enum Error {
     Barred(#[from] config::Barred),
     #[error("{0}")]
     Layout(String),
+    #[error("{0}")]
+    Declaration(String),
     #[error("the peer does not answer")]
     Silent,
     #[error("the peer reads too slowly, and its queue is full")]

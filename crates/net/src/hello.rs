@@ -28,6 +28,16 @@ pub enum Purpose {
     Layout(String),
     /// Answered with the text of the node's `cluster.toml`.
     Fetch,
+    /// From an administrator to a keeper. Answered with null once the shard's keeper has it.
+    DeclareLost(Declaration),
+}
+
+/// An operator's word that the disks of these acceptors of `shard` are gone for good.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Declaration {
+    pub shard: ShardId,
+    /// By name, since the keeper may follow a later table than the operator's.
+    pub acceptors: Vec<String>,
 }
 
 /// One of the connections that make up a link.

@@ -4,8 +4,8 @@
 //! each checks the other's certificate against the configuration as it stands *now*, so:
 //!
 //! - a message goes only to the very node that it was meant for, whoever answers at its address;
-//! - only a keeper can make a node hear a message; an administrator can [`ask_status`] and
-//!   [`offer_layout`];
+//! - only a keeper can make a node hear a message; an administrator can [`ask_status`],
+//!   [`offer_layout`] and [`declare_lost`];
 //! - a shard's messages pass only between nodes that hold its seats, on connections of their own;
 //! - a node that `cluster.toml` says was replaced, or whose key it revokes, is cut off in a second.
 //!
@@ -29,8 +29,9 @@ mod spread;
 mod stripes;
 mod tls;
 
-pub use dial::{Event, Peer, ask_status, dial};
+pub use dial::{Event, Peer, ask_status, declare_lost, dial};
 pub use error::{Error, Result};
+pub use hello::Declaration;
 pub use identity::Identity;
 pub use keyring::Proof;
 pub use listen::{Listener, Service, listen};

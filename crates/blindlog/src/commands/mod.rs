@@ -2,6 +2,7 @@
 
 pub mod apply;
 pub mod cert;
+pub mod declare_lost;
 pub mod dev;
 pub mod fetch;
 pub mod init;

@@ -1,5 +1,6 @@
 //! `blindlog status`: the cluster at a glance, for people or for scripts.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -7,6 +8,7 @@ use bytesize::ByteSize;
 use config::Cluster;
 use serde_json::{Value, json};
 
+use crate::commands::declare_lost;
 use crate::health::census::Census;
 use crate::health::overview::Overview;
 use crate::health::report::{NodeReport, Report, ShardReport};
@@ -27,11 +29,10 @@ pub async fn run(args: Args) -> Result<()> {
     let cluster = Cluster::load(&args.config)?;
     let census = Census::take(&cluster).await;
     census.check_own_certificate()?;
-    let Some((edition, keeper)) = census.best_informed().filter(|it| it.0 > cluster.edition) else {
-        return show(&census, args.json);
-    };
-    eprintln!("Going by edition {edition}; `blindlog fetch` brings {:?} up to date.", args.config);
-    show(&Census::take(&net::fetch_layout(&cluster, keeper).await?).await, args.json)
+    let Some(later) = census.later_edition().await? else { return show(&census, args.json) };
+    let (edition, config) = (later.edition, args.config);
+    eprintln!("Going by edition {edition}; `blindlog fetch` brings {config:?} up to date.");
+    show(&Census::take(&later).await, args.json)
 }
 
 fn show(census: &Census, as_json: bool) -> Result<()> {
@@ -47,6 +48,15 @@ fn show(census: &Census, as_json: bool) -> Result<()> {
         say(format!("\n{}", table(["SHARD", "LEADER", "SLOTS", "RECORDS", "SPARE", ""], rows)));
     }
     say(format!("\n{}", report.verdict));
+    let awaited = report.shards.iter().map(|it| &it.declare_lost).filter(|it| !it.is_empty());
+    for names in BTreeSet::from_iter(awaited) {
+        say(format!(
+            "\nBring {} back if you can. Otherwise this ends the wait:\n\n  {}\n\n{}",
+            names.join(" or "),
+            declare_lost::command_line(census.cluster.path(), names),
+            declare_lost::RISK
+        ));
+    }
     Ok(())
 }
 
@@ -57,6 +67,12 @@ fn to_json(census: &Census, report: &Report) -> Value {
         match &answer.said {
             Ok(said) => node["details"] = details(said, report),
             Err(error) => node["error"] = json!(error.to_string()),
+        }
+    }
+    for (index, shard) in report.shards.iter().enumerate() {
+        if !shard.declare_lost.is_empty() {
+            let command = declare_lost::command_line(census.cluster.path(), &shard.declare_lost);
+            all["shards"][index]["command"] = command.into();
         }
     }
     all

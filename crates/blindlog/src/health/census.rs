@@ -73,6 +73,14 @@ impl<'a> Census<'a> {
         let editions = self.of_role(Role::Keeper).filter_map(|it| Some((it.edition()?, it.node)));
         editions.max_by_key(|(edition, _)| *edition)
     }
+
+    /// The keepers' file, if it is later than the one that this census went by.
+    pub async fn later_edition(&self) -> net::Result<Option<Cluster>> {
+        match self.best_informed().filter(|(edition, _)| *edition > self.cluster.edition) {
+            Some((_, keeper)) => net::fetch_layout(self.cluster, keeper).await.map(Some),
+            None => Ok(None),
+        }
+    }
 }
 
 impl Answer<'_> {

@@ -50,6 +50,8 @@ pub struct ShardReport {
     pub id: ShardId,
     pub serving: bool,
     pub waiting_for: Option<String>,
+    /// The acceptors for which `blindlog declare-lost` would end that wait, if any.
+    pub declare_lost: Vec<String>,
     pub failures_to_spare: Option<usize>,
     pub leader: Option<String>,
     pub moving: Option<Move>,
@@ -122,6 +124,7 @@ impl ShardReport {
             id: survey.shard.id,
             serving: survey.is_serving(),
             waiting_for: (!survey.is_serving()).then(|| survey.awaited()),
+            declare_lost: survey.to_declare_lost(),
             failures_to_spare: survey.spares().map(|(acceptors, keepers)| acceptors.min(keepers)),
             leader: survey.leader().map(|(node, _)| node.name.clone()),
             moving: survey.shard.moving.clone(),

@@ -130,6 +130,16 @@ impl<'a> Survey<'a> {
         }
     }
 
+    /// The acceptors that recovery waits for, if declaring them lost would let it end.
+    pub fn to_declare_lost(&self) -> Vec<String> {
+        let stalled = self.keepers().filter(|(_, said)| !said.declare_lost.is_empty());
+        // A keeper remembers its last campaign, so prefer one that is campaigning now.
+        let latest = stalled.max_by_key(|(_, said)| !said.acceptors.is_empty());
+        let ids = latest.filter(|_| self.serving_leader().is_none()).map(|it| &it.1.declare_lost);
+        let names = ids.into_iter().flatten().filter_map(|id| self.shard.acceptors.get(id.index()));
+        names.cloned().collect()
+    }
+
     /// What one keeper waits for, with the names that it does not know.
     pub fn awaited_by(&self, keeper: &keeper::Status) -> Option<String> {
         let mut reason = keeper.waiting_for.clone()?;

@@ -1,5 +1,6 @@
 //! The commands, run as a user would run them, on real processes. Needs `etcdctl`.
 
+mod declare_lost;
 mod dev;
 mod editions;
 mod formats;

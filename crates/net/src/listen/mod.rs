@@ -3,7 +3,7 @@
 mod server;
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use config::Seat;
@@ -16,13 +16,14 @@ use tokio::task::JoinSet;
 use wire::Message;
 
 use crate::outbox::Outbox;
-use crate::{Error, Identity, Result, Sender};
+use crate::{Declaration, Error, Identity, Result, Sender};
 use server::Server;
 
 /// Dropping it closes the port and every connection.
 #[must_use = "the port closes when this is dropped"]
 pub struct Listener {
     routes: Routes,
+    on_declaration: OnDeclaration,
     _task: JoinSet<()>,
 }
 
@@ -43,6 +44,9 @@ struct Route {
     alive: watch::Receiver<()>,
 }
 
+/// Says why, if it refuses.
+type OnDeclaration = Arc<OnceLock<Box<dyn Fn(Declaration) -> Result<(), String> + Send + Sync>>>;
+
 type Reader = Box<dyn FnMut(Bytes) -> Result<()> + Send>;
 
 /// Answers at the node's address. Administrators get `status`, a JSON object, which must not block.
@@ -55,10 +59,12 @@ pub async fn listen(
         .await
         .map_err(|problem| Error::Bind { address: address.to_owned(), problem })?;
     let routes = Routes::default();
-    let server = Server::new(identity.clone(), Box::new(status), routes.clone());
+    let on_declaration = OnDeclaration::default();
+    let server =
+        Server::new(identity.clone(), Box::new(status), routes.clone(), on_declaration.clone());
     let mut task = JoinSet::new();
     task.spawn(Arc::new(server).accept(port));
-    Ok(Listener { routes, _task: task })
+    Ok(Listener { routes, on_declaration, _task: task })
 }
 
 impl Listener {
@@ -81,6 +87,15 @@ impl Listener {
         on_message: impl Fn(In, &Sender<Out>) + Send + Sync + 'static,
     ) -> Service {
         self.route(None, move |_, message, replies| on_message(message, replies))
+    }
+
+    /// Gives administrators' declarations to `handler`, which must not block. Only the first call
+    /// counts, and until then they are refused.
+    pub fn serve_declarations(
+        &self,
+        handler: impl Fn(Declaration) -> Result<(), String> + Send + Sync + 'static,
+    ) {
+        _ = self.on_declaration.set(Box::new(handler));
     }
 
     fn route<In: Message + 'static, Out: Message + 'static>(

@@ -12,9 +12,9 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 
-use super::{Route, Routes};
+use super::{OnDeclaration, Route, Routes};
 use crate::badge::Badge;
-use crate::hello::{self, Part, Purpose};
+use crate::hello::{self, Declaration, Part, Purpose};
 use crate::link::{self, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Stream};
 use crate::outbox::Outbox;
 use crate::{Error, Identity, Result};
@@ -30,6 +30,7 @@ pub struct Server {
     identity: Identity,
     status: StatusSource,
     routes: Routes,
+    on_declaration: OnDeclaration,
     gatherings: Mutex<HashMap<(String, u64), Gathering>>,
     doors: Mutex<HashMap<ShardId, Door>>,
 }
@@ -49,8 +50,20 @@ struct Caller {
 }
 
 impl Server {
-    pub(super) fn new(identity: Identity, status: StatusSource, routes: Routes) -> Self {
-        Self { identity, status, routes, gatherings: Mutex::default(), doors: Mutex::default() }
+    pub(super) fn new(
+        identity: Identity,
+        status: StatusSource,
+        routes: Routes,
+        on_declaration: OnDeclaration,
+    ) -> Self {
+        Self {
+            identity,
+            status,
+            routes,
+            on_declaration,
+            gatherings: Mutex::default(),
+            doors: Mutex::default(),
+        }
     }
 
     pub async fn accept(self: Arc<Self>, port: TcpListener) {
@@ -127,6 +140,7 @@ impl Server {
                 badge.administrator(&cluster).map(|()| cluster.text_for(Role::Keeper).into()),
                 None,
             ),
+            Ok(Purpose::DeclareLost(it)) => (self.declare_lost(&cluster, &badge, it), None),
             Ok(Purpose::Link(part)) => match self.admit(&cluster, &badge, part) {
                 Ok((caller, terms)) => (Ok(serde_json::json!(terms)), Some(caller)),
                 Err(error) => (Err(error), None),
@@ -161,6 +175,13 @@ impl Server {
         let directory = self.identity.directory.clone();
         let adopted = tokio::task::spawn_blocking(move || directory.adopt(&text)).await;
         adopted.unwrap_or(Err(Error::Closed)).map(|()| Value::Null)
+    }
+
+    fn declare_lost(&self, cluster: &Cluster, badge: &Badge, it: Declaration) -> Result<Value> {
+        badge.administrator(cluster)?;
+        let forbidden = || Error::Forbidden { who: badge.to_string(), what: "declare losses here" };
+        let handler = self.on_declaration.get().ok_or_else(forbidden)?;
+        handler(it).map(|()| Value::Null).map_err(Error::Declaration)
     }
 
     fn admit(

@@ -1,0 +1,133 @@
+//! `blindlog declare-lost`: ends a recovery's wait for acceptors that will never return.
+//!
+//! A new leader that can neither rebuild a slot nor rule it out must wait, since two of the
+//! acceptors that deny having it may be lying. The operator can say that the budget of two is
+//! spent on the silent ones instead. Keepers hold that in memory only until a leader serves.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use config::{Cluster, Role};
+use futures_util::future::join_all;
+use net::Declaration;
+use paxos::{ShardId, Slot};
+
+use crate::commands::find_node;
+use crate::health::census::Census;
+use crate::health::survey::Survey;
+use crate::output::say;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(300);
+
+pub const RISK: &str = "\
+The keepers will take the other acceptors' word about the last writes. That loses nothing if those
+others are honest and intact. But if one of them lies, or was wiped or restored from a backup, writes
+that were acknowledged may be dropped without notice.";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cluster's cluster.toml, with an administrator's certificate in pki/ beside it
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The acceptors whose disks are gone for good, as `blindlog status` names them. At most two
+    #[arg(required = true, value_name = "NAME")]
+    names: Vec<String>,
+    /// How long to wait while recovery makes no progress
+    #[arg(long, value_name = "TIME", default_value = "30s")]
+    timeout: humantime::Duration,
+}
+
+/// The command that declares `names` lost, fit to be pasted into a shell.
+pub fn command_line(config: &Path, names: &[String]) -> String {
+    let path = config.to_string_lossy();
+    let path = shlex::try_quote(&path).expect("a path holds no zero byte");
+    format!("blindlog declare-lost --config {path} {}", names.join(" "))
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let ours = Cluster::load(&args.config)?;
+    let census = Census::take(&ours).await;
+    census.check_own_certificate()?;
+    let cluster = census.later_edition().await?.unwrap_or_else(|| ours.clone());
+    let names = Vec::from_iter(BTreeSet::from_iter(args.names));
+    let mut waiting = declarations(&cluster, &names)?;
+
+    let mut census = Census::take(&cluster).await;
+    waiting.retain(|it| !is_serving(&census, it.shard));
+    if waiting.is_empty() {
+        say("Nothing was declared, because no shard waits for them. If they are gone for good, \
+             use `blindlog replace`.");
+        return Ok(());
+    }
+    say(format!("Declaring {} lost.\n{RISK}\n", names.join(" and ")));
+
+    let (mut reached, mut progressed_at) = (BTreeMap::new(), Instant::now());
+    while !waiting.is_empty() {
+        let mut reasons = Vec::new();
+        for declaration in &waiting {
+            let survey = Survey::of(&census, cluster.shard(declaration.shard));
+            let refusals = tell_keepers(&survey, declaration).await;
+            reasons.push(format!(
+                "shard {} is still waiting for {}{refusals}",
+                declaration.shard,
+                survey.awaited()
+            ));
+            // A keeper that starts from nothing may take hours to rebuild the log.
+            let applied = survey.keepers().map(|(_, status)| status.applied).max();
+            let farthest: &mut Option<Slot> = reached.entry(declaration.shard).or_default();
+            if applied > *farthest {
+                (*farthest, progressed_at) = (applied, Instant::now());
+            }
+        }
+        ensure!(progressed_at.elapsed() < *args.timeout, "{}", reasons.join("\n"));
+        tokio::time::sleep(POLL_INTERVAL).await;
+        census = Census::take(&cluster).await;
+        for done in waiting.extract_if(.., |it| is_serving(&census, it.shard)) {
+            say(format!("Shard {} is serving.", done.shard));
+        }
+    }
+    say(format!("Now use `blindlog replace` on {}.", names.join(" and ")));
+    Ok(())
+}
+
+/// One for each shard in which any of `names` sits.
+fn declarations(cluster: &Cluster, names: &[String]) -> Result<Vec<Declaration>> {
+    for name in names {
+        ensure!(
+            find_node(cluster, name)?.role == Role::Acceptor,
+            "{name} is a keeper, and only acceptors can be declared lost. A keeper that lost its \
+             disk can start empty"
+        );
+    }
+    let budget = cluster.quorums().losses_tolerated();
+    ensure!(
+        names.len() <= budget,
+        "at most {budget} acceptors can be declared lost. With more disks gone, acknowledged \
+         writes may be too: bring one back, or salvage the rest with `blindlog recover`"
+    );
+    let declarations = cluster.shards().iter().filter_map(|shard| {
+        let seated = names.iter().filter(|name| shard.seat_of(name).is_some());
+        let acceptors = Vec::from_iter(seated.cloned());
+        (!acceptors.is_empty()).then_some(Declaration { shard: shard.id, acceptors })
+    });
+    Ok(declarations.collect())
+}
+
+fn is_serving(census: &Census, shard: ShardId) -> bool {
+    Survey::of(census, census.cluster.shard(shard)).serving_leader().is_some()
+}
+
+/// Any of them may be the next to campaign. Returns the words of those that refuse.
+async fn tell_keepers(survey: &Survey<'_>, declaration: &Declaration) -> String {
+    let told = survey.of_role(Role::Keeper).map(async |seen| {
+        let outcome = match &seen.answer.said {
+            Err(error) => Err(error.to_string()),
+            Ok(_) => (net::declare_lost(survey.cluster, seen.node, declaration.clone()).await)
+                .map_err(|error| error.to_string()),
+        };
+        Some(format!("\n  {} was not told: {}", seen.node.name, outcome.err()?))
+    });
+    join_all(told).await.into_iter().flatten().collect()
+}

@@ -1,0 +1,103 @@
+use std::fs;
+
+use rustix::process::{Signal, kill_process};
+
+use crate::harness::{Site, assert_refused, eventually};
+
+const KEEPERS: [&str; 3] = ["keeper-a1", "keeper-a2", "keeper-b1"];
+
+fn signal(site: &Site, acceptors: &[u8], signal: Signal) {
+    for number in acceptors {
+        kill_process(site.pid(&format!("acceptor-{number}")), signal).unwrap();
+    }
+}
+
+/// Leaves a write that was never acknowledged with acceptors 3 and 4 alone, of the providers'.
+fn leave_a_write_in_doubt(site: &Site) {
+    eventually("a write to reach only two providers' acceptors", || {
+        signal(site, &[5, 6, 7], Signal::CONT);
+        eventually("a write", || site.etcdctl("put warm up").is_ok());
+        signal(site, &[5, 6, 7], Signal::STOP);
+        site.etcdctl("put in doubt --command-timeout 1s").unwrap_err();
+        let status = site.status();
+        let figure = |node: usize, name: &str| status["nodes"][node]["details"][name].as_u64();
+        let committed = (0..3).map(|keeper| figure(keeper, "committed")).max().unwrap();
+        figure(5, "end") > committed && figure(6, "end") > committed
+    });
+    signal(site, &[5, 6, 7], Signal::KILL);
+}
+
+#[test]
+fn with_both_sites_lost_the_command_that_status_prints_ends_the_wait() {
+    let site = Site::new();
+    site.configure(|text| text + "\n[[client]]\nname = \"pharmacy\"\n");
+    let mut dev = site.dev("");
+    let put = |patient| site.etcdctl(&format!("put patient/{patient} saved-{patient}")).unwrap();
+    (0..10).for_each(|patient| drop(put(patient)));
+    let before = site.etcdctl("get --prefix patient/").unwrap();
+    let idle = site.run("declare-lost acceptor-1 acceptor-2").unwrap();
+    assert!(idle.starts_with("Nothing was declared"), "{idle}");
+
+    leave_a_write_in_doubt(&site);
+    dev.stop(Signal::TERM);
+    for name in KEEPERS.iter().chain(&["acceptor-1", "acceptor-2"]) {
+        fs::remove_dir_all(site.path(&format!("data/{name}"))).unwrap();
+    }
+    let _acceptors = Vec::from_iter((3..=7).map(|it| site.serve(&format!("acceptor-{it}"))));
+    let _keepers = KEEPERS.map(|name| site.serve(name));
+    let mut command = String::new();
+    eventually("status to print a command", || {
+        let status = site.run("status").unwrap();
+        let line = status.lines().find_map(|line| line.trim().strip_prefix("blindlog "));
+        line.map(|line| command = line.to_owned()).is_some()
+    });
+    assert_eq!(command, "declare-lost --config cluster.toml acceptor-1 acceptor-2");
+    assert_eq!(site.status()["shards"][0]["command"], format!("blindlog {command}"));
+
+    assert_refused(site.run("declare-lost acceptor-1 acceptor-2 acceptor-3"), "at most 2");
+    assert_refused(site.run("declare-lost keeper-a1"), "keeper-a1 is a keeper");
+    assert_refused(site.run("declare-lost acceptor-9"), "no node named acceptor-9");
+    // It has no effect on acceptors that answer.
+    assert_refused(site.run("declare-lost acceptor-3 acceptor-4 --timeout 2s"), "still waiting");
+    only_an_administrator_is_heard(&site);
+    site.etcdctl("get patient/0 --command-timeout 2s").unwrap_err();
+
+    let report = site.run(&command).unwrap();
+    assert!(report.contains("may be dropped") && report.contains("Shard 0 is serving"), "{report}");
+    eventually("a read", || site.etcdctl("get warm").is_ok());
+    assert_eq!(site.etcdctl("get --prefix patient/").unwrap(), before);
+    put(10);
+    assert!(!site.run("status").unwrap().contains("declare-lost"));
+}
+
+/// Goes past the command, which would stop at being refused the status.
+fn only_an_administrator_is_heard(site: &Site) {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let declare = |folder: &Site, acceptors: &[&str]| {
+        let cluster = config::Cluster::load(folder.path("cluster.toml")).unwrap();
+        let acceptors = acceptors.iter().map(|&name| name.to_owned()).collect();
+        let declaration = net::Declaration { shard: paxos::ShardId(0), acceptors };
+        let keeper = cluster.node("keeper-a1").unwrap();
+        let outcome = runtime.block_on(net::declare_lost(&cluster, keeper, declaration));
+        outcome.map(|()| String::new()).map_err(|error| error.to_string())
+    };
+    assert_refused(declare(site, &["acceptor-1", "acceptor-2", "acceptor-3"]), "at most 2");
+    assert_refused(declare(site, &["keeper-a2"]), "is not an acceptor");
+
+    let other = site.successor();
+    fs::create_dir(other.path("pki")).unwrap();
+    for file in ["cluster.toml", "pki/ca.pem"] {
+        fs::copy(site.path(file), other.path(file)).unwrap();
+    }
+    for (holder, refusal) in [
+        ("pharmacy", "may not administer"),
+        ("keeper-a2", "may not act as a client"),
+        ("acceptor-3", ""),
+    ] {
+        for end in [".pem", "-key.pem"] {
+            let to = other.path(&format!("pki/client{end}"));
+            fs::copy(site.path(&format!("pki/{holder}{end}")), to).unwrap();
+        }
+        assert_refused(declare(&other, &["acceptor-1", "acceptor-2"]), refusal);
+    }
+}

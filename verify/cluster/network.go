@@ -117,14 +117,23 @@ func (r *relay) carry(near net.Conn) {
 	}
 	defer far.Close()
 	var directions sync.WaitGroup
-	directions.Go(func() { r.pump(near, far, &r.forth, resets) })
-	r.pump(far, near, &r.back, resets)
+	directions.Go(func() { r.pump(r.dialer, near, far, &r.forth, resets) })
+	r.pump(r.target, far, near, &r.back, resets)
 	directions.Wait()
 }
 
 // pump copies one direction. The news that the source has closed waits at the gate like data.
-func (r *relay) pump(source, sink net.Conn, g *gate, resets int64) {
+func (r *relay) pump(sender *Node, source, sink net.Conn, g *gate, resets int64) {
+	// Each delayed write waits for the one before it, and so does all that follows.
+	var delayed chan struct{}
+	flush := func() {
+		if delayed != nil {
+			<-delayed
+			delayed = nil
+		}
+	}
 	defer sink.Close()
+	defer flush()
 	buffer := make([]byte, 64<<10)
 	for {
 		n, readErr := source.Read(buffer)
@@ -135,6 +144,21 @@ func (r *relay) pump(source, sink net.Conn, g *gate, resets int64) {
 		if r.resets.Load() != resets {
 			return
 		}
+		if arrival := sender.send(n); readErr == nil && time.Until(arrival) > 0 {
+			before, done, bytes := delayed, make(chan struct{}), slices.Clone(buffer[:n])
+			delayed = done
+			time.AfterFunc(time.Until(arrival), func() {
+				defer close(done)
+				if before != nil {
+					<-before
+				}
+				if _, err := sink.Write(bytes); err != nil {
+					source.Close()
+				}
+			})
+			continue
+		}
+		flush()
 		if _, err := sink.Write(buffer[:n]); err != nil || readErr != nil {
 			return
 		}

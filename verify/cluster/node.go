@@ -28,6 +28,7 @@ type Node struct {
 	command      []string // its arguments, if not those of `serve`
 
 	dir     string
+	uplink  uplink
 	process *os.Process
 	exited  chan struct{}
 	outcome error // how the process ended, once exited is closed

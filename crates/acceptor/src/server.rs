@@ -2,7 +2,7 @@
 //! wait for the disk; that is left to three threads, so that none holds up another:
 //!
 //! ```text
-//! request -> rules -+-> reply                          Probe, Confirm, refusals
+//! request -> rules -+-> reply                          Probe, Ping, Confirm, refusals
 //!                   +-> writer -+-> reply              Prepare, Accept, Repair
 //!                               +-> fetcher -> reply   Fetch, after the writes before it
 //!                       scrubber
@@ -182,7 +182,7 @@ impl Server {
         let queued_bytes = self.queued_bytes.load(Ordering::Relaxed);
         // Dropped before the rules see it, a request is merely lost, and the leader will notice.
         if queued_bytes > QUEUE_BYTES_MAX
-            && !matches!(request, Request::Probe | Request::Confirm(..))
+            && !matches!(request, Request::Probe | Request::Ping { .. } | Request::Confirm(..))
         {
             return;
         }

@@ -55,6 +55,11 @@ impl Api {
                 self.quota.writes[usize::from(shard.0)]
                     .pass(&quota.party, bytes, self.write(shard, request, quota))
                     .await
+                    .inspect_err(|error| {
+                        if errors::is_busy(error) {
+                            self.host.note_refusal(shard, keeper::Trouble::Overload);
+                        }
+                    })
             }
             Err(rejection) => Ok(Err(rejection)),
         }

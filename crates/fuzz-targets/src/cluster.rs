@@ -63,6 +63,9 @@ pub const KEEPER_MESSAGES: Target = Target {
         let (request_id, committed) = (RequestId(1), Slot(1));
         let script = [
             Message::Heartbeat(Heartbeat {
+                holds_on: true,
+                lacks_space: false,
+                vitals: Default::default(),
                 lead,
                 committed,
                 eligible: true,

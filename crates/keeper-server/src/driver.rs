@@ -1,7 +1,7 @@
 //! The keeper's thread: takes in mail, polls the keeper, and carries out its outputs.
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 use std::time::{Duration, Instant, SystemTime};
 
 use paxos::{AcceptorId, KeeperId, Request, Slot};
@@ -9,10 +9,11 @@ use store::{Folder, Reader, Store};
 use tokio::sync::{oneshot, watch};
 
 use crate::mailbox::{Mail, turn_away_during};
+use crate::published::Published;
 use crate::workers::Workers;
 use crate::{Applied, ReadResult, WriteResult};
 use keeper::messages::Message;
-use keeper::{Input, Keeper, Output, RequestId, Settings, Status};
+use keeper::{Input, Keeper, Output, RequestId, Settings};
 
 /// Mail to take in between two polls, so that a flood of it cannot delay heartbeats.
 const MAIL_PER_POLL: usize = 1024;
@@ -54,7 +55,7 @@ pub(crate) struct Driver {
     writers: HashMap<RequestId, oneshot::Sender<WriteResult>>,
     readers: HashMap<RequestId, oneshot::Sender<ReadResult>>,
     retirement: Option<Retirement>,
-    status: watch::Sender<Arc<Status>>,
+    status: watch::Sender<Published>,
     status_at: Duration,
     applied: watch::Sender<Applied>,
 }
@@ -73,7 +74,7 @@ impl Driver {
         store: Store,
         links: Links,
         workers: Workers,
-        status: watch::Sender<Arc<Status>>,
+        status: watch::Sender<Published>,
         applied: watch::Sender<Applied>,
     ) -> Self {
         Self {
@@ -116,8 +117,9 @@ impl Driver {
                 let gathers = mail_lately > BUSY_MAIL && status.state == keeper::State::Standby;
                 interval = if gathers { BUSY_STANDBY_INTERVAL } else { Duration::ZERO };
                 mail_lately = 0;
-                let before = self.status.send_replace(Arc::new(status));
-                let is_leader = |status: &Status| status.state == keeper::State::Leader;
+                let lifetime = self.settings.tuning.election_timeout * 3;
+                let before = self.status.send_replace(Published::new(status, lifetime));
+                let is_leader = |it: &Published| it.last().state == keeper::State::Leader;
                 elections_won
                     .inc_by((is_leader(&self.status.borrow()) && !is_leader(&before)).into());
             }
@@ -194,7 +196,7 @@ impl Driver {
 
     fn start_over(&mut self, slot: Slot, inbox: &mpsc::Receiver<Mail>) -> store::Result<()> {
         tracing::warn!(%slot, "starting over with an empty store");
-        self.status.send_replace(Arc::default());
+        self.status.send_replace(Published::default());
         self.applied.send_modify(|applied| applied.store += 1);
         self.readers.clear();
         // The old keeper's jobs must be out of the folder, and their results must not reach the

@@ -4,13 +4,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
 use anyhow::{Context, anyhow};
 use bytes::Bytes;
 use config::{Cluster, Role, Seat};
 use dealing::{Dealer, SigningKey};
 use net::{Declaration, Identity};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use paxos::{AcceptorSet, ShardId};
 use store::StateMachine;
 use tenancy::{Landlord, Tenancy};
@@ -21,7 +22,7 @@ use crate::calls::{self, Answerer, Forwarder};
 use crate::shard::{self, Running};
 use crate::{Handle, WriteResult, balance};
 use crate::{signing_key, site_key};
-use keeper::{Input, State};
+use keeper::{Input, State, Trouble};
 
 #[derive(Clone)]
 pub struct Host(Arc<Shared>);
@@ -30,6 +31,8 @@ struct Shared {
     identity: Identity,
     shards: RwLock<BTreeMap<ShardId, Handle>>,
     forwarder: Forwarder,
+    /// The last in each shard that no keeper here has seen, and when.
+    refusals: Mutex<BTreeMap<ShardId, (Trouble, Instant)>>,
     is_retired: AtomicBool,
     stop: watch::Sender<Option<String>>,
 }
@@ -57,6 +60,7 @@ pub async fn start<M: StateMachine>(
     let host = Host(Arc::new(Shared {
         shards: RwLock::default(),
         forwarder: Forwarder::default(),
+        refusals: Mutex::default(),
         is_retired: AtomicBool::new(false),
         stop: watch::Sender::new(None),
         identity: identity.clone(),
@@ -89,7 +93,10 @@ impl Host {
     pub async fn write(&self, shard: ShardId, command: Bytes) -> WriteResult {
         match self.seat(shard) {
             Some(keeper) => keeper.write(command).await,
-            None => self.0.forwarder.write(&self.identity().cluster(), shard, command).await,
+            None => (self.0.forwarder.write(&self.identity().cluster(), shard, command).await)
+                .inspect_err(|&refusal| {
+                    refusal.trouble().into_iter().for_each(|it| self.note_refusal(shard, it))
+                }),
         }
     }
 
@@ -128,10 +135,27 @@ impl Host {
         &self.0.identity
     }
 
+    /// Says that a write was refused before it reached a keeper here, so that `status` tells of it.
+    pub fn note_refusal(&self, shard: ShardId, trouble: Trouble) {
+        self.0.refusals.lock().insert(shard, (trouble, Instant::now()));
+    }
+
+    /// `refusing` also covers the shards in which it has no seat.
     pub fn status(&self) -> serde_json::Value {
-        let shards = self.shards().into_iter().map(|(id, keeper)| (id, (*keeper.status()).clone()));
+        let noted = self.0.refusals.lock().clone().into_iter();
+        let noted = noted.filter(|(_, (_, at))| at.elapsed() < keeper::REFUSAL_MEMORY);
+        let mut refusing = BTreeMap::from_iter(noted.map(|(id, (trouble, _))| (id, trouble)));
+        let mut shards = BTreeMap::new();
+        for (id, keeper) in self.shards() {
+            let mut status = (*keeper.status()).clone();
+            let noted = refusing.get(&id).map(|&trouble| status.bottleneck.unwrap_or(trouble));
+            status.refusing = status.refusing.or(noted);
+            refusing.extend(status.refusing.map(|trouble| (id, trouble)));
+            shards.insert(id, status);
+        }
         serde_json::json!({
-            "shards": BTreeMap::from_iter(shards),
+            "shards": shards,
+            "refusing": refusing,
             "stopping": self.0.is_retired.load(Ordering::Relaxed),
             "traffic": meters::Traffic::so_far(),
         })

@@ -9,6 +9,7 @@ mod driver;
 mod host;
 mod key_file;
 mod mailbox;
+mod published;
 mod shard;
 pub mod shard_key;
 pub mod signing_key;
@@ -27,6 +28,7 @@ pub use calls::Answerer;
 pub use host::{Host, start};
 use keeper::{Input, Refusal, Status};
 use mailbox::Mail;
+use published::Published;
 
 /// A leader transfer takes a few round trips. This leaves time for a failed one and an election as well.
 const RETIREMENT_MAX: Duration = Duration::from_secs(2);
@@ -35,7 +37,7 @@ const RETIREMENT_MAX: Duration = Duration::from_secs(2);
 #[derive(Clone)]
 pub struct Handle {
     mailbox: mpsc::Sender<Mail>,
-    status: watch::Receiver<Arc<Status>>,
+    status: watch::Receiver<Published>,
     applied: watch::Receiver<Applied>,
 }
 
@@ -85,7 +87,7 @@ impl Handle {
 
     /// At most a heartbeat old.
     pub fn status(&self) -> Arc<Status> {
-        self.status.borrow().clone()
+        self.status.borrow().read()
     }
 
     fn deliver(&self, input: Input) {

@@ -56,9 +56,11 @@ impl ReplyQuota {
         let is_large = match &reply {
             Reply::Promise(_) | Reply::Fetched(..) => true,
             Reply::Confirmed(_, confirmed) => confirmed.damaged.len() > DAMAGED_RANGES_MAX,
-            Reply::Probed(_) | Reply::Accepted { .. } | Reply::Outbid { .. } | Reply::Lost(_) => {
-                false
-            }
+            Reply::Probed(_)
+            | Reply::Pong(_)
+            | Reply::Accepted { .. }
+            | Reply::Outbid { .. }
+            | Reply::Lost(_) => false,
         };
         let size = if is_large { REPLIES_MAX / LARGE_REPLIES_MAX } else { 1 };
         let room = self.room.clone().try_acquire_many_owned(size).ok()?;

@@ -13,11 +13,12 @@ use tokio::task::JoinSet;
 
 use crate::driver::{Driver, KeeperLinks, Links};
 use crate::mailbox::{Mail, ReplyQuota};
+use crate::published::Published;
 use crate::workers::Workers;
 use crate::{Applied, Handle};
 use keeper::messages::Message;
 use keeper::restart_point;
-use keeper::{Input, Settings, Status};
+use keeper::{Input, Settings};
 
 pub(crate) struct Running {
     pub handle: Handle,
@@ -70,7 +71,7 @@ impl Running {
         .await??;
 
         let (mailbox, inbox) = mpsc::channel();
-        let (publish, status) = watch::channel(Arc::<Status>::default());
+        let (publish, status) = watch::channel(Published::default());
         let (apply, applied) = watch::channel(Applied::default());
         let handle = Handle { mailbox: mailbox.clone(), status, applied };
         let mut _retirement = JoinSet::new();

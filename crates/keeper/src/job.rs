@@ -3,6 +3,8 @@
 //! The results are plain data, and are all defined here so that the parts which start jobs need
 //! not import each other.
 
+use std::time::Duration;
+
 use dealing::{Entry, Rebuilt};
 use paxos::{AcceptorId, Ballot, Chain, KeeperId, Share, Slot};
 use store::{Applier, Executed, Executor, Flusher, Foresight, Maintainer, Sifted, Snapshot};
@@ -11,6 +13,7 @@ use store::{Applier, Executed, Executor, Flusher, Foresight, Maintainer, Sifted,
 /// one that needs something exclusively owns it, and hands it back in its result.
 pub struct Job {
     pub lane: Lane,
+    pub(crate) begun_at: Duration,
     work: Box<dyn FnOnce() -> Result<Finished, store::Error> + Send>,
 }
 
@@ -25,7 +28,11 @@ pub enum Lane {
 }
 
 /// A job's result, to be given back as [`Input::Done`](crate::Input::Done).
-pub struct Done(pub(crate) Result<Finished, store::Error>);
+pub struct Done {
+    pub(crate) lane: Lane,
+    pub(crate) begun_at: Duration,
+    pub(crate) result: Result<Finished, store::Error>,
+}
 
 pub(crate) enum Finished {
     Log(LogResult),
@@ -102,10 +109,10 @@ impl Job {
         lane: Lane,
         work: impl FnOnce() -> Result<Finished, store::Error> + Send + 'static,
     ) -> Self {
-        Self { lane, work: Box::new(work) }
+        Self { lane, begun_at: Duration::ZERO, work: Box::new(work) }
     }
 
     pub fn run(self) -> Done {
-        Done((self.work)())
+        Done { lane: self.lane, begun_at: self.begun_at, result: (self.work)() }
     }
 }

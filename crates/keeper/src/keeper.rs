@@ -14,6 +14,7 @@ use store::Store;
 
 use crate::copies::Copies;
 use crate::feed::{Followers, Subscription};
+use crate::health::{Monitor, Scene};
 use crate::job::{Done, Finished};
 use crate::liars::Liars;
 use crate::log::Log;
@@ -21,7 +22,7 @@ use crate::lost_acceptors::LostAcceptors;
 use crate::messages::{Heartbeat, Lead, Message, RequestId, Write};
 use crate::outbox::{Outbox, Output};
 use crate::peers::Peers;
-use crate::pending::{Reads, Writes};
+use crate::pending::{Reads, Refusals, Writes};
 use crate::progress::Progress;
 use crate::settings::Settings;
 use crate::status::Offence;
@@ -60,6 +61,7 @@ impl Keeper {
             log: Log::new(store, now),
             copies: Copies::default(),
             writes: Writes::default(),
+            refusals: Refusals::default(),
             reads: Reads::new(rng.next_u64()),
             peers: Peers::new(&settings),
             followers: Followers::default(),
@@ -72,6 +74,8 @@ impl Keeper {
             ),
             liars: Liars::default(),
             lost_acceptors: LostAcceptors::default(),
+            health: Monitor::new(&settings, now),
+            backoff: (Duration::ZERO, now),
             unserved_since: None,
             probe_at: now,
             abstain_until: now,
@@ -116,6 +120,9 @@ impl Keeper {
                     self.liars.accuse(from, Offence::ForgedSignature);
                 }
             }
+            Input::FromAcceptor(from, Reply::Pong(sent_at)) => {
+                self.health.handle_pong(from, sent_at, now);
+            }
             Input::FromAcceptor(from, reply) => {
                 if let Some(term) = &mut self.term {
                     term.handle_reply(from, reply, context!(self, now));
@@ -133,8 +140,13 @@ impl Keeper {
             }
             Input::DeclareLost(lost) => self.lost_acceptors.declare(lost, self.settings.quorums),
             Input::FromKeeper(from, message) => self.handle_message(from, message, now),
-            Input::Done(Done(Ok(finished))) => self.finish(finished, now),
-            Input::Done(Done(Err(error))) => self.job_failure = Some(error),
+            Input::Done(Done { lane, begun_at, result }) => {
+                self.health.end_job(lane, begun_at, now);
+                match result {
+                    Ok(finished) => self.finish(finished, now),
+                    Err(error) => self.job_failure = Some(error),
+                }
+            }
             Input::TransferLeadership(to) => self.transfer_leadership(to, now),
             Input::Retire => self.retired = true,
         }
@@ -146,12 +158,21 @@ impl Keeper {
         loop {
             self.advance(now, wall_clock);
             if self.out.loopback.is_empty() {
-                return self.out.take();
+                break;
             }
             for message in std::mem::take(&mut self.out.loopback) {
                 self.handle_message(self.settings.id, message, now);
             }
         }
+        let mut outputs = self.out.take();
+        for output in &mut outputs {
+            match output {
+                Output::Run(job) => self.health.begin_job(job),
+                Output::Wrote(_, result) => self.refusals.note(result, now),
+                _ => {}
+            }
+        }
+        outputs
     }
 
     pub fn wake_at(&self) -> Duration {
@@ -210,7 +231,8 @@ impl Keeper {
             {
                 tracing::info!("taking over");
                 self.election.saw(ballot);
-                self.campaign(now);
+                let giver = self.peers.alive(now).find(|&(id, _)| id == from);
+                self.campaign(giver.and_then(|(_, it)| it.vitals.impairment), now);
             }
             (Message::AskReadIndex { .. } | Message::Appended(_), None)
             | (Message::Feed(_), Some(_))
@@ -256,12 +278,18 @@ impl Keeper {
                 .out
                 .push(restart_point(fault).map_or_else(Output::Stop, Output::StartOver));
         }
+        let (settings, log, peers) = (&self.settings, &self.log, &self.peers);
+        let released = self.term.as_ref().and_then(Term::released);
+        let scene = Scene { settings, log, peers, is_leading: self.term.is_some(), released, now };
+        self.health.poll(&scene, &mut self.out);
+        self.give_way_if_due(now);
         self.resign_if_due(now);
         self.campaign_if_due(now);
+        let holds_on = self.holds_on(now);
         if let Some(term) = &mut self.term {
             term.hear_of_commit(self.peers.committed());
             term.declare_lost(self.lost_acceptors.declared());
-            term.poll(wall_clock, context!(self, now));
+            term.poll(holds_on, wall_clock, context!(self, now));
             self.lost_acceptors.observe(term.leader(), now);
         }
         self.transfer_leadership_if_due(now);
@@ -308,9 +336,12 @@ impl Keeper {
             eligible: self.is_eligible(now),
             current: self.progress.is_keeping_up() && leader.is_some(),
             lacks_votes: self.term.as_ref().is_some_and(|term| !term.leader().has_quorum()),
+            lacks_space: self.term.is_some() && self.is_low_on_space(),
             low_on_space: self.log.reader().usage().low_on_space,
             retired: self.retired,
             done_with: self.writes.done_with(),
+            holds_on: self.holds_on(now),
+            vitals: self.health.vitals(),
         };
         // Writes wait for every step of a leader transfer, so none is left for the next heartbeat.
         let is_closing = leader.is_some_and(|(_, lead)| lead.closing);

@@ -17,6 +17,7 @@
 
 mod copies;
 mod feed;
+mod health;
 mod job;
 mod keeper;
 mod liars;
@@ -37,5 +38,6 @@ pub use job::{Done, Job, Lane};
 pub use keeper::{Input, Keeper, restart_point};
 pub use messages::{Refusal, RequestId};
 pub use outbox::Output;
+pub use pending::REFUSAL_MEMORY;
 pub use settings::Settings;
-pub use status::{AcceptorState, AcceptorStatus, Lag, Liar, Offence, State, Status};
+pub use status::{AcceptorState, AcceptorStatus, Lag, Liar, Offence, State, Status, Trouble};

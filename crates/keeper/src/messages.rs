@@ -8,8 +8,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use dealing::Entry;
-use paxos::{Ballot, Chain, DealingId, Slot, Tag};
+use paxos::{AcceptorSet, Ballot, Chain, DealingId, Slot, Tag};
 use serde::{Deserialize, Serialize};
+
+use crate::status::Trouble;
 
 /// A message that carries bulk is closed once it holds this much.
 pub(crate) const MESSAGE_BYTES: usize = 4 << 20;
@@ -69,11 +71,49 @@ pub struct Heartbeat {
     pub current: bool,
     /// It leads, but too few acceptors vote for a write to commit. Only operators are told this.
     pub lacks_votes: bool,
+    /// It leads, and rejects writes because it or too many acceptors are low on space.
+    pub lacks_space: bool,
     pub low_on_space: bool,
     /// It is about to go away, and will neither campaign nor relay.
     pub retired: bool,
     /// It will submit nothing more to the term of this ballot, and awaits no outcome from it.
     pub done_with: Option<Ballot>,
+    /// It leads or campaigns, is in touch with a quorum, and waits for nothing that another keeper
+    /// would not have to wait for. However slow the acceptors are, nobody need run against it.
+    pub holds_on: bool,
+    pub vitals: Vitals,
+}
+
+/// How well a keeper's machine works. See `health/mod.rs`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vitals {
+    /// See [`Status::impairment`](crate::Status::impairment).
+    pub impairment: Option<Trouble>,
+    /// What is slow here, whether or not it is any better elsewhere. Only operators are told this.
+    pub bottleneck: Option<Trouble>,
+    pub disk_delay: Duration,
+    /// The round trip to a quorum of acceptors.
+    pub link_delay: Duration,
+    pub has_room: bool,
+    /// A leader calls on the standbys to test their links.
+    pub test: Option<LinkTest>,
+    pub test_result: Option<LinkTestResult>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkTest {
+    /// When it began, by the leader's clock.
+    pub id: Duration,
+    /// What the leader gets through to each acceptor.
+    pub bytes_per_second: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkTestResult {
+    pub id: Duration,
+    pub passed: bool,
+    /// The acceptors that answer, but not much sooner than the leader's quorum does.
+    pub slow: AcceptorSet,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -185,6 +225,17 @@ impl Outcome {
     /// About what it adds to a message.
     pub(crate) fn weight(&self) -> usize {
         16 + if let Self::Done(reply) = self { reply.len() } else { 0 }
+    }
+}
+
+impl Refusal {
+    /// None if the request itself was at fault.
+    pub fn trouble(self) -> Option<Trouble> {
+        match self {
+            Self::Busy => Some(Trouble::Overload),
+            Self::NoLeader | Self::TimedOut => Some(Trouble::NoAnswer),
+            Self::TooLarge => None,
+        }
     }
 }
 

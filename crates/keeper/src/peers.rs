@@ -33,6 +33,11 @@ impl Peers {
         leads.max_by_key(|(_, lead)| lead.ballot)
     }
 
+    pub fn leaders_heartbeat(&self, now: Duration) -> Option<Heartbeat> {
+        let (id, _) = self.leader(now)?;
+        self.heartbeats[usize::from(id.0)].map(|(heartbeat, _)| heartbeat)
+    }
+
     /// The standby just before this one. Chaining them, the leader sends its feed only once.
     pub fn relay(&self, now: Duration) -> Option<KeeperId> {
         self.standbys(now).map(|(id, _)| id).take_while(|&id| id < self.id).last()
@@ -48,14 +53,33 @@ impl Peers {
         (now - heard_at > self.max_age).then_some(heard_at)
     }
 
-    /// The other keepers that are fit to take over, the best informed first.
+    /// The other keepers that are fit to take over: the sound ones, the best informed first, and
+    /// then the impaired.
     pub fn successors(&self, now: Duration) -> Vec<KeeperId> {
         let mut fit: Vec<_> = self
             .standbys(now)
             .filter(|&(id, heartbeat)| id != self.id && heartbeat.eligible)
             .collect();
-        fit.sort_by_key(|(_, heartbeat)| Reverse(heartbeat.committed));
+        fit.sort_by_key(|(_, it)| (it.vitals.impairment.is_some(), Reverse(it.committed)));
         fit.into_iter().map(|(id, _)| id).collect()
+    }
+
+    /// The standbys that an impaired leader could give way to. Unlike successors they may lag a
+    /// little, since it may be the leader's link that starves them.
+    pub fn heirs(
+        &self,
+        committed: Slot,
+        lag_max: usize,
+        now: Duration,
+    ) -> Vec<(KeeperId, Heartbeat)> {
+        let is_near = |it: &Heartbeat| it.committed + lag_max as u64 >= committed;
+        let mut heirs = Vec::from_iter(
+            self.others(now).filter(|(_, it)| it.eligible && it.lead.is_none() && is_near(it)),
+        );
+        heirs.sort_by_key(|(_, it)| {
+            (it.vitals.impairment.is_some(), !it.current, Reverse(it.committed))
+        });
+        heirs
     }
 
     /// The standbys that are not keeping up, and the bytes that each has taken.
@@ -80,14 +104,19 @@ impl Peers {
     }
 
     /// How many standbys should get their chance to lead before one that is at `committed`.
-    pub fn better_candidates(&self, committed: Slot, now: Duration) -> usize {
-        let own = (committed, Reverse(self.id));
+    /// Sound keepers go before impaired ones, and then the best informed first.
+    pub fn better_candidates(&self, is_sound: bool, committed: Slot, now: Duration) -> usize {
+        let own = (is_sound, committed, Reverse(self.id));
         self.alive(now)
             .filter(|&(id, heartbeat)| {
                 id != self.id && heartbeat.eligible && heartbeat.lead.is_none()
             })
-            .filter(|&(id, heartbeat)| (heartbeat.committed, Reverse(id)) > own)
+            .filter(|&(id, it)| (it.vitals.impairment.is_none(), it.committed, Reverse(id)) > own)
             .count()
+    }
+
+    pub fn others(&self, now: Duration) -> impl Iterator<Item = (KeeperId, Heartbeat)> {
+        self.alive(now).filter(|&(id, _)| id != self.id)
     }
 
     pub fn alive(&self, now: Duration) -> impl Iterator<Item = (KeeperId, Heartbeat)> {

@@ -30,6 +30,12 @@ pub struct Status {
     pub slowing_writes: bool,
     /// Why a write sent here would not succeed just now.
     pub waiting_for: Option<String>,
+    /// Why writes sent here have lately been refused, or kept waiting for long.
+    pub refusing: Option<Trouble>,
+    /// What is slow on the way of a write sent here, whether or not any has been refused.
+    pub bottleneck: Option<Trouble>,
+    /// What is much worse here than at another keeper. It leads only if no sound keeper can.
+    pub impairment: Option<Trouble>,
     /// The acceptors that do not answer this keeper.
     pub unheard: Vec<AcceptorId>,
     /// The acceptors that this keeper has caught since it started. None of them is a spare.
@@ -47,6 +53,23 @@ pub enum State {
     Standby,
     #[default]
     CatchingUp,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "kebab-case")]
+pub enum Trouble {
+    #[error("slow disk")]
+    SlowDisk,
+    #[error("low on space")]
+    LowOnSpace,
+    #[error("slow link")]
+    SlowLink,
+    #[error("slow acceptors")]
+    SlowAcceptors,
+    #[error("overload")]
+    Overload,
+    #[error("no answer from the leader")]
+    NoAnswer,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -127,6 +127,7 @@ impl Acceptor {
                 let leaderless_for = now.saturating_sub(self.leader_heard_at);
                 Effect::Send(Reply::Probed(Probed { promised, leaderless_for }))
             }
+            Request::Ping { sent_at, .. } => Effect::Send(Reply::Pong(sent_at)),
             Request::Prepare(prepare) => self.handle_prepare(prepare, now),
             Request::Confirm(session, _)
             | Request::Accept(session, _)

@@ -34,6 +34,12 @@ pub enum Request {
     Fetch(Session, Range<Slot>),
     /// Replaces shares that the acceptor reported as damaged.
     Repair(Session, Vec<Share>),
+    /// Measures the link. The padding is zeros, and is dropped.
+    Ping {
+        sent_at: Duration,
+        #[serde(skip)]
+        padding: Bytes,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -53,6 +59,8 @@ pub enum Reply {
     },
     /// The acceptor restarted, or missed a message: the session must be opened anew.
     Lost(Session),
+    /// Repeats a ping's `sent_at`.
+    Pong(Duration),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -123,6 +131,8 @@ impl wire::Message for Request {
     fn visit_bulk(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
         if let Self::Accept(_, Accept { shares, .. }) | Self::Repair(_, shares) = self {
             shares.visit_bulk(visit);
+        } else if let Self::Ping { padding, .. } = self {
+            visit(padding);
         }
     }
 }

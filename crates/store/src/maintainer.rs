@@ -253,9 +253,14 @@ impl Maintainer {
         let options = &self.shared.options;
         // Merging the index takes room for a second copy of it.
         let reserve = options.reserve_bytes + self.shared.state().checkpoint.bytes_on_disk();
-        let low = self.disk.free_bytes()? < reserve
-            || options.quota_bytes.is_some_and(|quota| self.log.bytes_on_disk() > quota);
-        self.shared.low_on_space.store(low, Ordering::Relaxed);
+        let (free, used) = (self.disk.free_bytes()?, self.log.bytes_on_disk());
+        let quota = options.quota_bytes.unwrap_or(u64::MAX);
+        self.shared.low_on_space.store(free < reserve || used > quota, Ordering::Relaxed);
+        // Equal disks differ by what each has yet to trim, which is a few files.
+        let margin = |of: u64| (of / 4).max(options.segment_bytes * 4);
+        let has_room = free.saturating_sub(margin(reserve)) > reserve
+            && used < quota.saturating_sub(margin(quota));
+        self.shared.has_room.store(has_room, Ordering::Relaxed);
         Ok(())
     }
 }

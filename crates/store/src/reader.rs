@@ -26,6 +26,8 @@ pub struct Usage {
     /// How far the disk is behind. It is all in memory, so apply no more while it is large.
     pub unwritten_bytes: u64,
     pub low_on_space: bool,
+    /// It would take a good deal more to be low on space.
+    pub has_room: bool,
 }
 
 /// What the parts of one store have in common.
@@ -33,6 +35,7 @@ pub(crate) struct Shared {
     pub options: Options,
     pub entries: Entries,
     pub low_on_space: AtomicBool,
+    pub has_room: AtomicBool,
     /// Held while the maintainer works, so that closing the store can wait for it.
     pub maintenance: Mutex<()>,
     state: Mutex<Arc<State>>,
@@ -78,6 +81,7 @@ impl Reader {
             live_bytes: state.mark.totals.live_bytes,
             unwritten_bytes: self.shared.entries.unwritten_bytes() + overdue,
             low_on_space: self.shared.low_on_space.load(Ordering::Relaxed),
+            has_room: self.shared.has_room.load(Ordering::Relaxed),
         }
     }
 
@@ -98,6 +102,7 @@ impl Shared {
             options,
             entries,
             low_on_space: AtomicBool::new(false),
+            has_room: AtomicBool::new(false),
             pins: Mutex::new([Arc::downgrade(&state.pin)].into()),
             state: Mutex::new(Arc::new(state)),
             maintenance: Mutex::new(()),

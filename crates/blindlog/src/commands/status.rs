@@ -117,9 +117,10 @@ fn shard_row((survey, shard): (&Survey, &ShardReport)) -> [String; 6] {
         let names = Vec::from_iter(nodes.map(|it| it.name.as_str()));
         (!names.is_empty()).then(|| format!("{state}: {}", names.join(", ")))
     });
+    let refusing = shard.refusing.iter().map(|why| format!("refusing writes: {why}"));
     let remarks = match &shard.waiting_for {
         Some(what) => Vec::from_iter(moving.chain([format!("waiting for {what}")])),
-        None => Vec::from_iter(moving.chain(unsound)),
+        None => Vec::from_iter(moving.chain(refusing).chain(unsound)),
     };
     let of_leader = |say: fn(&keeper::Status) -> String| survey.leader().map(|(_, it)| say(it));
     [

@@ -35,8 +35,9 @@ impl<'a> Overview<'a> {
         }
     }
 
+    /// Whether every shard has all it needs, and has lately refused no write.
     pub fn is_serving(&self) -> bool {
-        self.shards.iter().all(Survey::is_serving)
+        self.shards.iter().all(|shard| shard.is_serving() && shard.refusal().is_none())
     }
 
     /// How many more machines, whichever they are, may fail. `None` if too many already have.
@@ -57,13 +58,27 @@ impl<'a> Overview<'a> {
                 ),
             };
         }
+        if let Some((id, why)) =
+            self.shards.iter().find_map(|it| Some((it.shard.id, it.refusal()?)))
+        {
+            return match self.shards.len() {
+                1 => format!("The cluster is refusing writes: {why}."),
+                _ => format!("Shard {id} is refusing writes: {why}."),
+            };
+        }
         let (acceptors, keepers) = self.spares().expect("every shard is serving");
         let margin = match acceptors.min(keepers) {
             0 => "one more failure could stop it".to_owned(),
             spare => format!("it can take {}", counted(spare, "more failure")),
         };
         let spares = [counted(acceptors, "acceptor"), counted(keepers, "keeper")].join(" and ");
-        format!("The cluster is serving, and {margin} ({spares} to spare).")
+        let cut_off = self.shards.iter().flat_map(|shard| &shard.refusing).next();
+        let but =
+            cut_off.map(|(node, why)| format!(" But {} is refusing writes: {why}.", node.name));
+        format!(
+            "The cluster is serving, and {margin} ({spares} to spare).{}",
+            but.unwrap_or_default()
+        )
     }
 
     fn spares(&self) -> Option<(usize, usize)> {

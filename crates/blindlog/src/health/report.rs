@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use config::{Move, Role};
-use keeper::{AcceptorState, Lag};
+use keeper::{AcceptorState, Lag, Trouble};
 use net::pki;
 use paxos::ShardId;
 use serde::{Deserialize, Serialize};
@@ -52,6 +52,8 @@ pub struct ShardReport {
     pub waiting_for: Option<String>,
     /// The acceptors for which `blindlog declare-lost` would end that wait, if any.
     pub declare_lost: Vec<String>,
+    /// Why writes have lately been refused, though the shard waits for nothing.
+    pub refusing: Option<String>,
     pub failures_to_spare: Option<usize>,
     pub leader: Option<String>,
     pub moving: Option<Move>,
@@ -120,11 +122,13 @@ impl NodeReport {
 impl ShardReport {
     fn of(survey: &Survey) -> Self {
         let seat = |seen: &Seen| SeatReport { name: seen.node.name.clone(), state: seen.state };
+        let refusing = survey.refusal().filter(|_| survey.is_serving());
         Self {
             id: survey.shard.id,
-            serving: survey.is_serving(),
+            serving: survey.is_serving() && refusing.is_none(),
             waiting_for: (!survey.is_serving()).then(|| survey.awaited()),
             declare_lost: survey.to_declare_lost(),
+            refusing,
             failures_to_spare: survey.spares().map(|(acceptors, keepers)| acceptors.min(keepers)),
             leader: survey.leader().map(|(node, _)| node.name.clone()),
             moving: survey.shard.moving.clone(),
@@ -199,6 +203,9 @@ fn troubles(answer: &Answer, seats: &[Seat]) -> Vec<String> {
         left_out.map(|what| format!("waiting for {what}")).next(),
         count(sum(seats.iter().map(|(_, seen)| seen.damaged_slots())), "damaged slot"),
         is_low.then(|| "low on space".to_owned()),
+        (keepers().find_map(|it| it.impairment).filter(|&it| it != Trouble::LowOnSpace))
+            .map(|trouble| format!("{trouble}, so it is the last to lead")),
+        keepers().find_map(|it| it.refusing).map(|trouble| format!("refusing writes: {trouble}")),
         is_slowing.then(|| "slowing writes for a node that catches up".to_owned()),
         certificate.map(|it| format!("its certificate expires on {}", it.expiry_date())),
     ];

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use config::{Cluster, Node, Role, Shard};
-use keeper::{AcceptorState, AcceptorStatus};
+use keeper::{AcceptorState, AcceptorStatus, Trouble};
 use serde::{Deserialize, Serialize};
 
 use crate::health::census::{Answer, Census};
@@ -12,6 +12,8 @@ pub struct Survey<'a> {
     pub cluster: &'a Cluster,
     pub shard: &'a Shard,
     pub nodes: Vec<Seen<'a>>,
+    /// The keepers, with or without a seat, whose clients' writes have lately been refused.
+    pub refusing: Vec<(&'a Node, Trouble)>,
 }
 
 pub struct Seen<'a> {
@@ -38,7 +40,12 @@ pub enum State {
 impl<'a> Survey<'a> {
     pub fn of(census: &'a Census, shard: &'a Shard) -> Self {
         let nodes = shard.members().map(|name| Seen::new(census.answer_of(name), shard)).collect();
-        let mut survey = Self { cluster: census.cluster, shard, nodes };
+        let refusing = census.of_role(Role::Keeper).filter_map(|answer| {
+            let said = &answer.said.as_ref().ok()?["refusing"][shard.id.to_string()];
+            Some((answer.node, Trouble::deserialize(said).ok()?))
+        });
+        let mut survey =
+            Self { cluster: census.cluster, shard, nodes, refusing: refusing.collect() };
         let states: Vec<_> = survey.nodes.iter().map(|seen| survey.judge(seen)).collect();
         survey.nodes.iter_mut().zip(states).for_each(|(seen, state)| seen.state = state);
         survey
@@ -76,6 +83,19 @@ impl<'a> Survey<'a> {
 
     pub fn is_serving(&self) -> bool {
         self.serving_leader().is_some() && self.spares().is_some()
+    }
+
+    /// Why writes are refused though the shard has all it needs, and where. A keeper that is cut off
+    /// from the rest says so in its own line.
+    pub fn refusal(&self) -> Option<String> {
+        let is_cut_off =
+            |node| self.keepers().any(|(it, said)| it == node && said.waiting_for.is_some());
+        let mut refusing =
+            Vec::from_iter(self.refusing.iter().filter(|(node, _)| !is_cut_off(*node)));
+        let leader = self.leader().map(|(node, _)| node);
+        refusing.sort_by_key(|(node, _)| Some(*node) != leader);
+        let names = Vec::from_iter(refusing.iter().map(|(node, _)| node.name.as_str()));
+        Some(format!("{} (at {})", refusing.first()?.1, names.join(", ")))
     }
 
     fn judge(&self, seen: &Seen) -> State {

@@ -17,7 +17,7 @@ const HELP: &[(&str, &str)] = &[
     ("node_info", "Always 1. The labels say which node this is."),
     ("certificate_expiry_seconds", "When this node's certificate expires, since 1970."),
     // Of the whole cluster, as one keeper sees it.
-    ("serving", "Whether the shard can commit a write."),
+    ("serving", "Whether the shard can commit a write, and has lately refused none."),
     ("failures_to_spare", "How many more machines the shard can lose. 0 if it is not serving."),
     // Of this node's own seats.
     ("caught_up", "Whether this node leads, stands by or votes, and is not catching up."),
@@ -28,6 +28,14 @@ const HELP: &[(&str, &str)] = &[
     ("low_on_space", "Whether this disk is nearly full or, at a leader, too many acceptors' are."),
     ("damaged_slots", "Shares on this acceptor that have rotted, and are not yet repaired."),
     ("leading", "Whether this keeper leads."),
+    (
+        "refusing_writes",
+        "1, with the cause, while this keeper has lately refused writes. Else absent.",
+    ),
+    (
+        "impaired",
+        "1, with the cause, while this keeper is much worse off than another. Else absent.",
+    ),
     ("slowing_writes", "Whether this leader has lowered its rate so that a node can catch up."),
     ("log_bytes", "The size of this keeper's log, from the trim point on."),
     ("live_bytes", "How much of this keeper's log is alive. Cleaning frees the rest."),
@@ -106,6 +114,14 @@ impl Gauges {
             ];
             self.set(&[shard], values);
             self.set(&[shard], status.lag.seconds_left.map(|it| ("catch_up_seconds", it)));
+
+            for (name, trouble) in
+                [("refusing_writes", status.refusing), ("impaired", status.impairment)]
+            {
+                if let Some(trouble) = trouble {
+                    self.set(&[shard, ("cause", &trouble.to_string())], [(name, 1)]);
+                }
+            }
 
             for view in &status.acceptors {
                 let Some(name) = cluster.shard(id).holder(Seat::Acceptor(view.id)) else {

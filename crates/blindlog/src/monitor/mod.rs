@@ -152,9 +152,13 @@ impl Monitor {
 /// A shard that has stopped counts only if all have. Otherwise a load balancer would take all its
 /// keepers away from the shards that still serve.
 fn keepers_unreadiness(shards: &BTreeMap<ShardId, keeper::Status>) -> Option<String> {
-    let mut serving = shards.iter().filter(|(_, it)| it.waiting_for.is_none()).peekable();
+    let trouble = |it: &keeper::Status| {
+        let waiting = it.waiting_for.as_ref().map(|what| format!("waiting for {what}"));
+        waiting.or(it.refusing.map(|why| format!("refusing writes: {why}")))
+    };
+    let mut serving = shards.iter().filter(|(_, it)| trouble(it).is_none()).peekable();
     if serving.peek().is_none() {
-        return Some(format!("waiting for {}", shards.values().next()?.waiting_for.as_ref()?));
+        return trouble(shards.values().next()?);
     }
     let (shard, _) = serving.find(|(_, it)| it.state == keeper::State::CatchingUp)?;
     Some(format!("shard {shard} is catching up"))
@@ -180,5 +184,13 @@ mod tests {
         assert!(is_ready(&[(Standby, None), stopped]));
         assert!(!is_ready(&[stopped, stopped]));
         assert!(!is_ready(&[(Standby, None), (CatchingUp, None)]));
+    }
+
+    #[test]
+    fn a_keeper_that_refuses_writes_is_not_ready_and_says_why() {
+        let refusing = Some(keeper::Trouble::SlowDisk);
+        let status = keeper::Status { state: Standby, refusing, ..Default::default() };
+        let reason = keepers_unreadiness(&[(ShardId(0), status)].into());
+        assert_eq!(reason.as_deref(), Some("refusing writes: slow disk"));
     }
 }

@@ -45,8 +45,12 @@ pub type Seats = BTreeMap<ShardId, Standing>;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Standing {
     CatchingUp,
+    /// A standby on a machine that is impaired, in this shard or another. It is given no lead.
+    Impaired,
     Standby,
-    Leader { ballot: u64 },
+    Leader {
+        ballot: u64,
+    },
 }
 
 impl wire::Message for Call {

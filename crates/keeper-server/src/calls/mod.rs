@@ -179,16 +179,18 @@ pub(crate) fn answer(host: &Host, call: Call, back: &net::Sender<Return>) {
 }
 
 pub(crate) fn seats_of(host: &Host) -> Seats {
+    let is_impaired = host.shards().values().any(|keeper| keeper.status().impairment.is_some());
     host.shards()
         .into_keys()
-        .filter_map(|id| Some((id, standing(&host.seat_for_other_keepers(id)?))))
+        .filter_map(|id| Some((id, standing(&host.seat_for_other_keepers(id)?, is_impaired))))
         .collect()
 }
 
-fn standing(keeper: &Handle) -> Standing {
+fn standing(keeper: &Handle, is_impaired: bool) -> Standing {
     let status = keeper.status();
     match status.state {
         State::Leader => Standing::Leader { ballot: status.ballot },
+        State::Standby if is_impaired => Standing::Impaired,
         State::Standby => Standing::Standby,
         State::CatchingUp => Standing::CatchingUp,
     }

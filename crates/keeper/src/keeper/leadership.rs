@@ -2,13 +2,18 @@
 
 use std::time::Duration;
 
+use paxos::leader::Shortfall;
 use paxos::{KeeperId, Request};
 use rand::Rng;
 
 use super::parts::{Keeper, context};
-use crate::messages::Message;
+use crate::messages::{Lead, Message};
 use crate::outbox::Output;
+use crate::status::Trouble;
 use crate::term::{Context, Term};
+
+/// A minute and a half, by default.
+const BACKOFF_TIMEOUTS_MAX: u32 = 128;
 
 impl Keeper {
     pub(super) fn campaign_if_due(&mut self, now: Duration) {
@@ -21,26 +26,52 @@ impl Keeper {
                 self.out.push(Output::ToAcceptor(id, Request::Probe));
             }
         }
-        // Keepers take turns, the best informed first, so that they rarely duel.
-        let turn = self.peers.better_candidates(self.log.committed().end(), now) as u32;
-        let patience = self.settings.tuning.election_timeout * (2 + turn) / 2;
+        // Keepers take turns, so that they rarely duel.
+        let is_sound = self.health.vitals().impairment.is_none();
+        let turn = self.peers.better_candidates(is_sound, self.log.committed().end(), now) as u32;
+        // A candidate that can be heard speaks for itself.
+        let hears_all = self.peers.alive(now).count() == self.settings.keepers;
+        let backoff = if hears_all { Duration::ZERO } else { self.backoff(now) };
+        let patience = self.settings.tuning.election_timeout * (2 + turn) / 2 + backoff;
+        let is_taken = self.peers.others(now).any(|(_, heartbeat)| heartbeat.holds_on);
         // A campaign that is given up at once would only make the better keeper's wait begin anew.
-        if self.is_eligible(now) && self.election.is_vacant(patience, now) && !self.is_outdone(now)
+        if self.is_eligible(now)
+            && self.election.is_vacant(patience, now)
+            && !is_taken
+            && !self.is_outdone(now)
         {
-            self.campaign(now);
+            self.campaign(None, now);
         }
     }
 
-    pub(super) fn campaign(&mut self, now: Duration) {
+    /// `inherited` is what made the last leader give way, if it did.
+    pub(super) fn campaign(&mut self, inherited: Option<Trouble>, now: Duration) {
         let ballot = self.election.next_ballot(self.rng.next_u64());
         tracing::info!(%ballot, committed = %self.log.committed().end(), "campaigning");
         self.term = Some(Term::new(ballot, &self.log, &self.settings, now));
+        self.health.begin_term(inherited);
+    }
+
+    pub(super) fn give_way_if_due(&mut self, now: Duration) {
+        let (Some((heir, trouble)), Some(term)) = (self.health.take_heir(), &mut self.term) else {
+            return;
+        };
+        let Lead { ballot, serving, closing } = term.lead();
+        if !closing {
+            tracing::warn!(%ballot, %trouble, to = heir.0, "giving way to a keeper that will do better");
+        }
+        if serving {
+            term.transfer_leadership(heir, true, context!(self, now));
+        } else {
+            self.end_term(now);
+            self.out.send(heir, Message::TakeOver(ballot));
+        }
     }
 
     pub(super) fn transfer_leadership(&mut self, to: Option<KeeperId>, now: Duration) {
         let fit = self.peers.successors(now).into_iter().find(|&id| to.is_none_or(|to| to == id));
         if let (Some(term), Some(to)) = (&mut self.term, fit) {
-            term.transfer_leadership(to, context!(self, now));
+            term.transfer_leadership(to, false, context!(self, now));
         }
     }
 
@@ -64,9 +95,9 @@ impl Keeper {
         let reason = if let Some(rival) = rival.filter(|&rival| rival > leader.ballot()) {
             self.election.saw(rival);
             "another keeper has a higher ballot"
-        } else if leader.is_cut_off(now) {
+        } else if leader.is_cut_off(now) && !self.is_in_touch(now) {
             "too few acceptors answer"
-        } else if term.stuck().is_some_and(|(_, since)| now - since > stall * 3) {
+        } else if self.stuck_for(now) > stall * 3 {
             "recovery is stuck"
         } else if term.is_recovering() && self.is_outdone(now) {
             "another keeper has far less to recover"
@@ -74,14 +105,69 @@ impl Keeper {
             return;
         };
         tracing::warn!(ballot = %leader.ballot(), reason, "stepping down");
-        self.abstain_until = now + self.settings.tuning.election_timeout;
-        self.term.take().expect("checked above").end(context!(self, now));
+        self.end_term(now);
     }
 
-    /// Whether a keeper that is fit to lead has far less to recover.
+    /// See [`Heartbeat::holds_on`](crate::messages::Heartbeat::holds_on).
+    pub(super) fn holds_on(&self, now: Duration) -> bool {
+        self.term.is_some()
+            && self.stuck_for(now).is_zero()
+            && self.log.jammed_for(now) < self.settings.timing().stall
+            && self.is_in_touch(now)
+    }
+
+    /// A campaign that ends while a slow acceptor's promise is on its way was given too little
+    /// time. This keeper gives the next one, its own or another's, twice as long.
+    fn end_term(&mut self, now: Duration) {
+        let timeout = self.settings.tuning.election_timeout;
+        let was_hurried = self.awaits_a_promise();
+        let term = self.term.take().expect("the caller has a term");
+        if was_hurried {
+            let most = ((self.backoff(now) + timeout) * 4).min(timeout * BACKOFF_TIMEOUTS_MAX);
+            let backoff = ((now - term.begun_at()) * 2).min(most);
+            self.backoff = (backoff, now + (backoff + timeout) * 8);
+        }
+        self.abstain_until = now + timeout;
+        term.end(context!(self, now));
+    }
+
+    fn backoff(&self, now: Duration) -> Duration {
+        let (backoff, until) = self.backoff;
+        let is_over = now >= until || self.unserved_since.is_none();
+        if is_over { Duration::ZERO } else { backoff }
+    }
+
+    /// Whether recovery is held up, and an acceptor that answers pings has yet to promise.
+    fn awaits_a_promise(&self) -> bool {
+        self.term.as_ref().filter(|term| term.stuck().is_some()).is_some_and(|term| {
+            let mut ids = self.settings.quorums.acceptor_ids();
+            ids.any(|id| self.health.is_answering(id) && term.leader().acceptor(id).is_none())
+        })
+    }
+
+    /// How long recovery has lacked something that another keeper might have. Promises are not
+    /// among those things: a rival would have to wait as long for them.
+    fn stuck_for(&self, now: Duration) -> Duration {
+        let Some((Shortfall::Shares(_), since)) = self.term.as_ref().and_then(Term::stuck) else {
+            return Duration::ZERO;
+        };
+        let grace = if self.awaits_a_promise() { self.backoff(now) } else { Duration::ZERO };
+        (now - since).saturating_sub(grace)
+    }
+
+    /// Whether a quorum of acceptors answers pings. Those queue behind shares, so a silence may be
+    /// only a slow link. A keeper that can be tested against another gets longer to find out.
+    fn is_in_touch(&self, now: Duration) -> bool {
+        let (timing, (silence, round_trip)) =
+            (self.settings.timing(), self.health.silence_and_round_trip());
+        let has_company = self.peers.others(now).next().is_some();
+        silence <= if has_company { timing.stall + round_trip * 2 } else { timing.silence }
+    }
+
+    /// Whether a sound keeper that is fit to lead has far less to recover.
     fn is_outdone(&self, now: Duration) -> bool {
         let far_ahead = self.log.committed().end() + self.settings.tuning.window_slots as u64;
-        self.peers.better_candidates(far_ahead, now) > 0
+        self.peers.better_candidates(true, far_ahead, now) > 0
     }
 
     pub(super) fn is_eligible(&self, now: Duration) -> bool {

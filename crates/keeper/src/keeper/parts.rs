@@ -7,12 +7,13 @@ use rand::rngs::StdRng;
 
 use crate::copies::Copies;
 use crate::feed::{Followers, Subscription};
+use crate::health::Monitor;
 use crate::liars::Liars;
 use crate::log::Log;
 use crate::lost_acceptors::LostAcceptors;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
-use crate::pending::{Reads, Writes};
+use crate::pending::{Reads, Refusals, Writes};
 use crate::progress::Progress;
 use crate::settings::Settings;
 use crate::term::Term;
@@ -24,6 +25,7 @@ pub struct Keeper {
     pub(super) log: Log,
     pub(super) copies: Copies,
     pub(super) writes: Writes,
+    pub(super) refusals: Refusals,
     pub(super) reads: Reads,
     pub(super) peers: Peers,
     pub(super) followers: Followers,
@@ -32,11 +34,14 @@ pub struct Keeper {
     pub(super) election: Election,
     pub(super) liars: Liars,
     pub(super) lost_acceptors: LostAcceptors,
+    pub(super) health: Monitor,
     /// Since when it has known of no leader that serves.
     pub(super) unserved_since: Option<Duration>,
     pub(super) probe_at: Duration,
     /// Set to let another keeper try first.
     pub(super) abstain_until: Duration,
+    /// How much longer than usual to wait for an election, and until when. See `Keeper::end_term`.
+    pub(super) backoff: (Duration, Duration),
     pub(super) retired: bool,
     pub(super) term: Option<Term>,
     pub(super) job_failure: Option<store::Error>,

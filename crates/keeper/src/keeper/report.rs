@@ -6,7 +6,7 @@ use paxos::AcceptorId;
 use paxos::leader::Shortfall;
 
 use super::parts::Keeper;
-use crate::status::{AcceptorState, State, Status};
+use crate::status::{AcceptorState, State, Status, Trouble};
 use crate::term::Term;
 
 impl Keeper {
@@ -31,15 +31,39 @@ impl Keeper {
             log_bytes: usage.log_bytes,
             live_bytes: usage.live_bytes,
             disk_bytes: self.log.reader().bytes_on_disk(),
-            low_on_space: usage.low_on_space
-                || self.term.as_ref().is_some_and(|term| term.leader().is_low_on_space()),
+            low_on_space: self.is_low_on_space(),
             slowing_writes: self.term.as_ref().is_some_and(Term::is_slowing_writes),
             waiting_for: self.waiting_for(now),
+            refusing: self.refusing(now),
+            bottleneck: self.bottleneck(now),
+            impairment: self.health.vitals().impairment,
             unheard: self.unheard(now),
             liars: self.liars.list(),
             declare_lost: self.lost_acceptors.awaited_for(self.settings.timing().silence, now),
             acceptors: self.term.as_ref().map(Term::acceptors).unwrap_or_default(),
         }
+    }
+
+    pub(super) fn is_low_on_space(&self) -> bool {
+        self.log.reader().usage().low_on_space
+            || self.term.as_ref().is_some_and(|term| term.leader().is_low_on_space())
+    }
+
+    /// What clients are told decides whether there is trouble. The vitals only name it.
+    fn refusing(&self, now: Duration) -> Option<Trouble> {
+        // The state machine rejects these writes itself, in replies that a keeper cannot read.
+        if self.peers.leaders_heartbeat(now).is_some_and(|it| it.lacks_space) {
+            return Some(Trouble::LowOnSpace);
+        }
+        let timeout = self.settings.tuning.request_timeout;
+        let is_kept_waiting = self.writes.first_deadline().is_some_and(|at| at < now + timeout / 2);
+        let told = self.refusals.lately(now).or(is_kept_waiting.then_some(Trouble::NoAnswer))?;
+        self.bottleneck(now).or(Some(told))
+    }
+
+    fn bottleneck(&self, now: Duration) -> Option<Trouble> {
+        let own_link = self.health.vitals().bottleneck.filter(|&it| it == Trouble::SlowLink);
+        self.peers.leaders_heartbeat(now).and_then(|it| it.vitals.bottleneck).or(own_link)
     }
 
     fn unheard(&self, now: Duration) -> Vec<AcceptorId> {
@@ -55,9 +79,9 @@ impl Keeper {
         let quorums = self.settings.quorums;
         let Some(term) = &self.term else {
             return match self.peers.leader(now) {
-                Some((leader, lead)) if lead.serving => {
-                    let mut heartbeats = self.peers.alive(now);
-                    let lacks_votes = heartbeats.any(|(id, it)| id == leader && it.lacks_votes);
+                Some((_, lead)) if lead.serving => {
+                    let lacks_votes =
+                        self.peers.leaders_heartbeat(now).is_some_and(|it| it.lacks_votes);
                     lacks_votes.then(|| format!("{} voting acceptors", quorums.accept()))
                 }
                 Some(_) => Some("the new leader to recover the log".into()),

@@ -88,6 +88,11 @@ impl Writes {
         }
     }
 
+    /// When the oldest write that waits will be given up on.
+    pub fn first_deadline(&self) -> Option<Duration> {
+        [&self.unsent, &self.sent].iter().filter_map(|it| Some(it.values().next()?.deadline)).min()
+    }
+
     pub fn refuse_unsent(&mut self, out: &mut Outbox) {
         for waiting in std::mem::take(&mut self.unsent).into_values() {
             self.answer(waiting, Err(Refusal::NoLeader), out);

@@ -16,13 +16,19 @@ use super::context::Context;
 
 pub(super) struct LeaderTransfer {
     to: KeeperId,
+    /// The leader is impaired: it may never drain, and has chosen `to` with care.
+    is_urgent: bool,
     begun_at: Duration,
     drained_at: Option<Duration>,
 }
 
 impl LeaderTransfer {
-    pub fn new(to: KeeperId, now: Duration) -> Self {
-        Self { to, begun_at: now, drained_at: None }
+    pub fn new(to: KeeperId, is_urgent: bool, now: Duration) -> Self {
+        Self { to, is_urgent, begun_at: now, drained_at: None }
+    }
+
+    pub fn hurry(&mut self, to: KeeperId) {
+        (self.to, self.is_urgent) = (to, true);
     }
 
     /// Who should campaign, once the term of `ballot` may end. `is_drained` says that all which
@@ -31,7 +37,10 @@ impl LeaderTransfer {
         // If the one first chosen has failed since, any other beats waiting for an election.
         let fit = cx.peers.successors(cx.now);
         let chosen = fit.iter().find(|&&id| id == self.to).or(fit.first());
-        let successor = chosen.copied().unwrap_or(self.to);
+        let successor = chosen.copied().filter(|_| !self.is_urgent).unwrap_or(self.to);
+        if self.is_urgent && cx.now - self.begun_at > cx.settings.tuning.election_timeout / 3 {
+            return Some(successor);
+        }
         if !is_drained {
             return (cx.now - self.begun_at > cx.settings.timing().stall).then_some(successor);
         }

@@ -40,6 +40,7 @@ use throttle::Node;
 pub(crate) struct Term {
     leader: Leader,
     stage: Stage,
+    begun_at: Duration,
     transfer: Option<LeaderTransfer>,
     replicator: Replicator,
     auditor: Auditor,
@@ -84,6 +85,7 @@ impl Term {
                 copy_fetcher: CopyFetcher::default(),
                 stuck: None,
             },
+            begun_at: now,
             transfer: None,
             replicator: Replicator::new(settings.quorums),
             auditor: Auditor::new(settings.quorums),
@@ -98,6 +100,10 @@ impl Term {
     pub fn lead(&self) -> Lead {
         let serving = matches!(self.stage, Stage::Serving { .. });
         Lead { ballot: self.leader.ballot(), serving, closing: self.transfer.is_some() }
+    }
+
+    pub fn begun_at(&self) -> Duration {
+        self.begun_at
     }
 
     pub fn is_recovering(&self) -> bool {
@@ -164,6 +170,11 @@ impl Term {
         }
     }
 
+    /// See [`Backups::released`].
+    pub fn released(&self) -> Option<Slot> {
+        self.backups.as_ref().map(Backups::released)
+    }
+
     /// See [`Backups::matched`].
     pub fn backed_up(&self) -> impl Iterator<Item = (KeeperId, Slot)> {
         self.backups.iter().flat_map(Backups::matched)
@@ -177,11 +188,13 @@ impl Term {
 
     /// Does nothing unless the term serves. There is no way back: keepers that are handed a
     /// write back will not offer it to this ballot again.
-    pub fn transfer_leadership(&mut self, to: KeeperId, cx: &mut Context) {
+    pub fn transfer_leadership(&mut self, to: KeeperId, is_urgent: bool, cx: &mut Context) {
         if let (Stage::Serving { proposer, .. }, None) = (&mut self.stage, &self.transfer) {
             tracing::info!(ballot = %self.leader.ballot(), to = to.0, "transferring leadership");
             proposer.close(self.leader.ballot(), cx.out);
-            self.transfer = Some(LeaderTransfer::new(to, cx.now));
+            self.transfer = Some(LeaderTransfer::new(to, is_urgent, cx.now));
+        } else if let Some(transfer) = self.transfer.as_mut().filter(|_| is_urgent) {
+            transfer.hurry(to);
         }
     }
 
@@ -192,7 +205,7 @@ impl Term {
         self.transfer.as_mut()?.poll(self.leader.ballot(), is_drained, cx)
     }
 
-    pub fn poll(&mut self, wall_clock: SystemTime, cx: &mut Context) {
+    pub fn poll(&mut self, holds_on: bool, wall_clock: SystemTime, cx: &mut Context) {
         self.recover(cx);
         cx.log.commit(self.leader.committed());
         if matches!(self.stage, Stage::Establishing) && self.leader.is_established() {
@@ -223,8 +236,7 @@ impl Term {
             read_index_queue.poll(&mut self.leader, cx);
         }
 
-        let fit = self.stuck().is_none() && cx.log.jammed_for(cx.now) < cx.settings.timing().stall;
-        self.leader.tick(fit, cx.now);
+        self.leader.tick(holds_on && self.stuck().is_none(), cx.now);
         for (id, request) in self.leader.take_requests() {
             cx.out.push(Output::ToAcceptor(id, request));
         }

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::inflow::Inflow;
+use super::patience::Wait;
 use crate::messages::Promise;
 use crate::{AcceptorId, Chain, Inflights, Opening, Round, Session, Slot, Watermarks};
 
@@ -96,8 +97,12 @@ impl Link {
         damage.map_or(self.matched, |slots| slots.start.min(self.matched))
     }
 
+    pub fn wait(&self, now: Duration) -> Wait {
+        Wait { silent: now - self.heard_at, stalled: self.stalled_for(now) }
+    }
+
     /// How long it has owed us an answer that involves its disk.
-    pub fn stalled_for(&self, now: Duration) -> Duration {
+    fn stalled_for(&self, now: Duration) -> Duration {
         match (&self.inflights, self.inflow.asked_at()) {
             (Some(inflights), _) => inflights.stalled_for(now),
             (None, Some(asked_at)) => now - asked_at,

@@ -8,6 +8,7 @@ mod admission;
 mod essence;
 mod inflow;
 mod link;
+mod patience;
 mod recovery;
 mod replication;
 
@@ -16,6 +17,7 @@ use std::time::Duration;
 
 use link::Link;
 pub use link::Standing;
+use patience::{Patience, Wait};
 pub use recovery::{Recovery, Shortfall};
 
 use crate::messages::{Confirm, Prepare, Promise};
@@ -77,6 +79,7 @@ struct Peer {
     /// When its last Prepare would have been due, had they all been spaced out.
     paced_to: Duration,
     link: Option<Link>,
+    patience: Patience,
 }
 
 /// One acceptor as its leader sees it.
@@ -186,6 +189,7 @@ impl Leader {
     }
 
     pub fn handle(&mut self, from: AcceptorId, reply: Reply, now: Duration) {
+        self.note_timing(from, &reply, now);
         match reply {
             Reply::Promise(promise) => self.handle_promise(from, &promise, now),
             Reply::Confirmed(session, confirmed) => {
@@ -212,7 +216,7 @@ impl Leader {
                 }
             }
             Reply::Outbid { promised } => self.handle_outbid(from, promised),
-            Reply::Probed(_) => {}
+            Reply::Probed(_) | Reply::Pong(_) => {}
         }
         self.admit();
         self.count_votes();
@@ -227,13 +231,9 @@ impl Leader {
     /// Call after handling replies, and at least once a heartbeat.
     pub fn tick(&mut self, fit: bool, now: Duration) {
         self.fit = fit;
-        let Timing { heartbeat, silence, stall } = self.timing;
+        self.end_overdue_sessions(now);
+        let heartbeat = self.timing.heartbeat;
         for id in self.quorums.acceptor_ids() {
-            let failing =
-                |link: &Link| now - link.heard_at > silence || link.stalled_for(now) > stall;
-            if self.peers[id.index()].link.as_ref().is_some_and(failing) {
-                self.end_session(id);
-            }
             let peer = &mut self.peers[id.index()];
             if peer.link.is_none()
                 && peer.prepared_at.is_none_or(|at| now - at >= heartbeat * 4)
@@ -319,6 +319,37 @@ impl Leader {
 
     fn is_replicating(&self) -> bool {
         matches!(self.phase, Phase::Replicating { .. })
+    }
+
+    /// An acceptor gets more than the usual time if the quorum cannot do without it, or if waiting
+    /// holds nothing up. One that lies must not delay recovery for as long as it has taught us to wait.
+    fn end_overdue_sessions(&mut self, now: Duration) {
+        let Timing { silence, stall, .. } = self.timing;
+        let is_overdue =
+            |link: &Link| link.wait(now).silent > silence || link.wait(now).stalled > stall;
+        let is_needed =
+            self.links().filter(|link| !is_overdue(link)).count() < self.quorums.accept();
+        let is_replicating = self.is_replicating();
+        let may_wait = |wait: Wait| is_needed || is_replicating && wait.silent <= silence;
+        for id in self.quorums.acceptor_ids() {
+            let Peer { link, patience, .. } = &mut self.peers[id.index()];
+            if let Some(wait) = link.as_ref().filter(|link| is_overdue(link)).map(|it| it.wait(now))
+                && (!may_wait(wait) || patience.is_spent(wait, silence, stall))
+            {
+                patience.give_up(wait, silence, now);
+                self.end_session(id);
+            }
+        }
+    }
+
+    fn note_timing(&mut self, from: AcceptorId, reply: &Reply, now: Duration) {
+        let Peer { link, patience, .. } = &mut self.peers[from.index()];
+        match (reply, link) {
+            (Reply::Confirmed(..), None) => patience.hear_late(false, now),
+            (Reply::Accepted { .. } | Reply::Fetched(..), None) => patience.hear_late(true, now),
+            (Reply::Confirmed(_, it), _) if it.round == self.round => patience.hear_promptly(),
+            _ => {}
+        }
     }
 
     /// The link that a reply belongs to, unless its session has ended.

@@ -117,6 +117,7 @@ pub fn exchange(sent: &Request, writes: &[Write], answer: Option<&Reply>) -> Str
 fn request(request: &Request) -> String {
     match request {
         Request::Probe => "Probe".into(),
+        Request::Ping { .. } => "Ping".into(),
         Request::Prepare(_) => "Prepare".into(),
         Request::Confirm(_, it) => if it.admitted { "Confirm, admitted" } else { "Confirm" }.into(),
         Request::Accept(_, it) => {
@@ -152,6 +153,7 @@ fn reply(reply: &Reply) -> String {
         Reply::Accepted { matched, .. } => format!("Accepted, matched {matched}"),
         Reply::Fetched(_, it) => format!("Fetched {}", shares(&it.shares)),
         Reply::Outbid { promised } => format!("Outbid by {}", term(*promised.unverified())),
+        Reply::Pong(_) => "Pong".into(),
         Reply::Lost(_) => "Lost".into(),
     }
 }

@@ -82,9 +82,10 @@ function nodeRow(node, { nodes, shards }) {
 
 function showShards(shards) {
   find("#shards").hidden = shards.length < 2;
-  const waiting = Map.groupBy(shards.filter((shard) => !shard.serving), (shard) => shard.waiting_for);
+  const waiting = Map.groupBy(shards.filter((shard) => !shard.serving), (shard) =>
+    shard.refusing ? `refusing writes: ${shard.refusing}` : `waiting for ${shard.waiting_for}`);
   find("#shards ul").replaceChildren(...[...waiting].map(([what, group]) =>
-    element("li", "", `${group.map((shard) => shard.id).join(", ")}: waiting for ${what}`)));
+    element("li", "", `${group.map((shard) => shard.id).join(", ")}: ${what}`)));
   find("#shards ol").replaceChildren(...shards.map((shard) => {
     const isWhole = shard.nodes.every(({ state }) => state !== "down" && state !== "catching-up");
     const seats = shard.nodes.map(({ name, state }) => titled(`${name}: ${state}`, element("i", state)));

@@ -1,0 +1,85 @@
+//! The [`DiskMonitor`] times the work that waits for this keeper's disk.
+
+use std::time::Duration;
+
+use super::gauges::{Backlog, Rate, Smoothed};
+use super::limits::Limits;
+use crate::job::Lane;
+use crate::log::Log;
+
+/// A disk that still writes this fast is overloaded, not impaired. Its backlog may be long, and a
+/// standby's short, only because the leader also reads for cleaning.
+const BUSY_BYTES_PER_SECOND: u64 = 32 << 20;
+
+#[derive(Default)]
+pub(super) struct DiskMonitor {
+    /// The jobs that are out, and when each began. Oldest first.
+    running: Vec<(Lane, Duration)>,
+    /// For common work and for any work: a long job that has just ended, and until when it counts.
+    /// The age of running jobs alone would start from zero with each.
+    ended: [(Duration, Duration); 2],
+    unsynced: Backlog,
+    written: Rate,
+    common_delay: Smoothed,
+    any_delay: Smoothed,
+    longest_wait: Duration,
+}
+
+impl DiskMonitor {
+    pub fn begin(&mut self, lane: Lane, now: Duration) {
+        self.running.push((lane, now));
+    }
+
+    pub fn end(&mut self, lane: Lane, begun_at: Duration, limits: &Limits, now: Duration) {
+        if let Some(at) = self.running.iter().position(|&job| job == (lane, begun_at)) {
+            self.running.remove(at);
+        }
+        let (took, (longest, until)) =
+            (now - begun_at, &mut self.ended[usize::from(!is_common(lane))]);
+        if took >= *longest || now >= *until {
+            (*longest, *until) = (took, now + took.min(limits.tolerable_disk));
+        }
+    }
+
+    pub fn sample(&mut self, log: &Log, jammed_for: Duration, limits: &Limits, now: Duration) {
+        let age = |counts: fn(Lane) -> bool| {
+            let oldest = self.running.iter().find(|&&(lane, _)| counts(lane));
+            oldest.map_or(Duration::ZERO, |&(_, at)| now - at)
+        };
+        let [common, other] = self.ended.map(|(took, until)| took * u32::from(now < until));
+        let unsynced_for = self.unsynced.age(log.synced(), log.end(), now);
+        let common = common.max(age(is_common)).max(unsynced_for).max(jammed_for);
+        self.longest_wait = age(|_| true).max(jammed_for);
+        self.common_delay.add(common);
+        self.any_delay.add(common.max(other).max(self.longest_wait));
+
+        let appended = log.committed_bytes() + (log.tail_bytes() - log.backlog_bytes()) as u64;
+        let written = appended.saturating_sub(log.reader().usage().unwritten_bytes);
+        self.written.add(written, limits.lasting, now);
+    }
+
+    /// The delay of the work that leaders and standbys do alike, so that two keepers can compare it.
+    pub fn common_delay(&self) -> Duration {
+        self.common_delay.0
+    }
+
+    pub fn is_slow(&self, limits: &Limits) -> bool {
+        self.any_delay.0 > limits.slow_disk
+    }
+
+    pub fn is_hung(&self, limits: &Limits) -> bool {
+        self.longest_wait > limits.hung
+    }
+
+    /// Whether it is slow, and a disk with `other_delay` does the same work far better.
+    pub fn is_much_worse_than(&self, other_delay: Duration, limits: &Limits) -> bool {
+        self.is_slow(limits)
+            && other_delay < limits.tolerable_disk
+            && self.common_delay() > other_delay * 4 + limits.tick
+            && self.written.bytes_per_second(0) < BUSY_BYTES_PER_SECOND
+    }
+}
+
+fn is_common(lane: Lane) -> bool {
+    !matches!(lane, Lane::Executor | Lane::Any)
+}

@@ -1,0 +1,19 @@
+//! A leader is judged by its progress, and gives way to a standby that would make more.
+//!
+//! Two things must both hold: the leader's work is slow, and a standby does *the same work* far
+//! better. The first alone is overload, or slow acceptors, and another leader would not help.
+//!
+//! | trouble | the leader | the standby |
+//! |---|---|---|
+//! | disk | a job has hung, or jobs are slow | writes, applies and scrubs four times as fast |
+//! | space | is low on it | has a good deal more than the reserve |
+//! | link | commits slowly, and its pings are slow | passes a test at twice the leader's load |
+
+mod disk;
+mod gauges;
+mod limits;
+mod link;
+mod link_test;
+mod monitor;
+
+pub(crate) use monitor::{Monitor, Scene};

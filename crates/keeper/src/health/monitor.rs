@@ -1,0 +1,321 @@
+//! The [`Monitor`] samples this keeper's disk and link once a heartbeat, tells the others in its
+//! [`Vitals`], and compares. Nothing here bears on safety.
+
+use std::time::Duration;
+
+use paxos::{AcceptorId, KeeperId, Slot};
+
+use super::disk::DiskMonitor;
+use super::gauges::{Backlog, Persistence, Rate};
+use super::limits::Limits;
+use super::link::LinkMonitor;
+use super::link_test::{Candidate, Examiner, retest_rate, standby_rate};
+use crate::job::{Job, Lane};
+use crate::log::Log;
+use crate::messages::{Heartbeat, Vitals};
+use crate::outbox::Outbox;
+use crate::peers::Peers;
+use crate::settings::Settings;
+use crate::status::Trouble;
+
+pub(crate) struct Monitor {
+    limits: Limits,
+    /// The time for which this keeper has been running. If its process stands still, that says
+    /// nothing about its disk or its link, and the acceptors will notice it.
+    clock: Duration,
+    clock_set_at: Duration,
+    sampled_at: Duration,
+    disk: DiskMonitor,
+    link: LinkMonitor,
+    worse_disk: Persistence,
+    less_space: Persistence,
+    worse_link: Persistence,
+    /// The last that was found wrong here, and until when it counts.
+    probation: Option<(Trouble, Duration)>,
+    /// Only while it leads.
+    examiner: Option<Examiner>,
+    candidate: Option<Candidate>,
+    retest: Option<Retest>,
+    committed: Rate,
+    unreleased: Backlog,
+    inherited: Option<Inherited>,
+    vitals: Vitals,
+    heir: Option<(KeeperId, Trouble)>,
+}
+
+/// This keeper gave way because of its link, and is impaired until it passes a test.
+struct Retest {
+    failed_at_bytes_per_second: u64,
+    at: Duration,
+    pause: Duration,
+}
+
+/// The last leader gave way for this reason. If this one has the same trouble from the start, it
+/// comes with leading and not with the machine, and the next leader would have it too.
+struct Inherited {
+    trouble: Trouble,
+    since: Duration,
+    seen_at: Duration,
+}
+
+/// What the monitor looks at.
+pub(crate) struct Scene<'a> {
+    pub settings: &'a Settings,
+    pub log: &'a Log,
+    pub peers: &'a Peers,
+    pub is_leading: bool,
+    /// Once it replicates: a standby has the slots below this, and their shares may leave.
+    pub released: Option<Slot>,
+    pub now: Duration,
+}
+
+impl Monitor {
+    pub fn new(settings: &Settings, now: Duration) -> Self {
+        Self {
+            limits: Limits::new(settings),
+            clock: Duration::ZERO,
+            clock_set_at: now,
+            sampled_at: Duration::ZERO,
+            disk: DiskMonitor::default(),
+            link: LinkMonitor::new(settings.quorums),
+            worse_disk: Persistence::default(),
+            less_space: Persistence::default(),
+            worse_link: Persistence::default(),
+            probation: None,
+            examiner: None,
+            candidate: None,
+            retest: None,
+            committed: Rate::default(),
+            unreleased: Backlog::default(),
+            inherited: None,
+            vitals: Vitals::default(),
+            heir: None,
+        }
+    }
+
+    pub fn vitals(&self) -> Vitals {
+        self.vitals
+    }
+
+    /// The standby that this leader should give way to, and why. Each verdict is given once.
+    pub fn take_heir(&mut self) -> Option<(KeeperId, Trouble)> {
+        self.heir.take()
+    }
+
+    pub fn begin_job(&mut self, job: &mut Job) {
+        job.begun_at = self.clock;
+        self.disk.begin(job.lane, self.clock);
+    }
+
+    pub fn end_job(&mut self, lane: Lane, begun_at: Duration, now: Duration) {
+        self.set_clock(now);
+        self.disk.end(lane, begun_at, &self.limits, self.clock);
+    }
+
+    pub fn handle_pong(&mut self, from: AcceptorId, sent_at: Duration, now: Duration) {
+        self.set_clock(now);
+        self.link.handle_pong(from, sent_at, &self.limits, self.clock);
+    }
+
+    /// A term begins. `trouble` is what made the last leader give way, if it did.
+    pub fn begin_term(&mut self, trouble: Option<Trouble>) {
+        let (since, seen_at) = (self.clock, self.clock);
+        self.inherited = trouble.map(|trouble| Inherited { trouble, since, seen_at });
+        (self.examiner, self.candidate, self.retest) = (None, None, None);
+        self.probation = None;
+    }
+
+    pub fn is_answering(&self, id: AcceptorId) -> bool {
+        self.link.is_answering(id, &self.limits, self.clock)
+    }
+
+    /// How long ago a quorum of acceptors answered a ping, and how long that had taken.
+    pub fn silence_and_round_trip(&self) -> (Duration, Duration) {
+        (self.link.silence(self.clock), self.link.round_trip())
+    }
+
+    pub fn poll(&mut self, scene: &Scene, out: &mut Outbox) {
+        self.set_clock(scene.now);
+        let (limits, now) = (self.limits, self.clock);
+        let elapsed = now - self.sampled_at;
+        if elapsed < limits.tick {
+            out.is_due(scene.now + (limits.tick - elapsed), scene.now);
+            return;
+        }
+        self.sampled_at = now;
+        self.disk.sample(scene.log, scene.log.jammed_for(scene.now).min(now), &limits, now);
+        self.committed.add(scene.log.committed_bytes(), limits.hung, now);
+        let padding = if scene.is_leading {
+            let examiner = self.examiner.get_or_insert_default();
+            examiner.sample((scene.log, &self.link), scene.settings, elapsed, now);
+            examiner.open().map_or(0, |test| test.bytes_per_second)
+        } else {
+            self.examiner = None;
+            self.sit_test(scene)
+        };
+        self.link.sample(padding, &limits, now, out);
+
+        let lag_max = scene.settings.tuning.window_slots;
+        let heirs = scene.peers.heirs(scene.log.committed().end(), lag_max, scene.now);
+        let found = self.diagnose(scene, elapsed);
+        self.heir = if scene.is_leading { self.choose_heir(found, &heirs, scene) } else { None };
+        if let Some(trouble) = self.heir.map(|(_, trouble)| trouble).or(found) {
+            self.probation = Some((trouble, now + limits.probation));
+        }
+        self.probation.take_if(|(_, until)| *until <= now);
+        self.vitals = self.measure(scene);
+    }
+
+    fn set_clock(&mut self, now: Duration) {
+        self.clock +=
+            (now - std::mem::replace(&mut self.clock_set_at, now)).min(self.limits.tick * 2);
+    }
+
+    /// Takes the leader's test, or else a retest that is due. Returns the rate to pad at.
+    fn sit_test(&mut self, scene: &Scene) -> u64 {
+        let (limits, now) = (&self.limits, self.clock);
+        let leader = scene.peers.others(scene.now).find(|(_, it)| it.vitals.test.is_some());
+        let called = leader.and_then(|(_, it)| Some((it.vitals.test?, it.vitals.link_delay)));
+        let (id, rate, rivals_delay) = match (called, &self.retest) {
+            (Some((test, delay)), _) => (test.id, standby_rate(test), delay),
+            (None, Some(retest)) if now >= retest.at => {
+                let ratio = scene.settings.dealer.batch_to_share_ratio();
+                let present = self.committed.bytes_per_second(0) / ratio;
+                (retest.at, retest_rate(retest.failed_at_bytes_per_second, present), limits.long)
+            }
+            _ => {
+                self.candidate = None;
+                return 0;
+            }
+        };
+        self.candidate.take_if(|candidate| candidate.id != id);
+        let candidate = self.candidate.get_or_insert_with(|| Candidate::new(id, now));
+        candidate.sample(&self.link, rivals_delay, limits, now);
+        match (candidate.result, &mut self.retest) {
+            (None, _) => return rate,
+            (Some(result), Some(retest)) if called.is_none() => {
+                retest.pause = (retest.pause * 2).min(limits.long / 4);
+                retest.at = now + retest.pause;
+                self.retest.take_if(|_| result.passed);
+            }
+            _ => {}
+        }
+        0
+    }
+
+    /// What has for some time been much worse here than at another keeper, or is hung.
+    fn diagnose(&mut self, scene: &Scene, elapsed: Duration) -> Option<Trouble> {
+        let limits = &self.limits;
+        let others = || scene.peers.others(scene.now).map(|(_, it)| it.vitals);
+        let worse_disk = others().any(|it| self.disk.is_much_worse_than(it.disk_delay, limits));
+        let less_space = scene.log.reader().usage().low_on_space && others().any(|it| it.has_room);
+        // A leader's link has a load on it, and a tested one too, so neither can be compared.
+        let is_idle = !scene.is_leading && self.candidate.is_none();
+        let worse_link = is_idle
+            && self.link.delay() > limits.slow_network
+            && others().any(|it| it.link_delay * 3 < self.link.delay());
+        let worse_disk = self.worse_disk.add(worse_disk, elapsed, limits.lasting);
+        let found = [
+            (worse_disk || self.disk.is_hung(limits), Trouble::SlowDisk),
+            (self.less_space.add(less_space, elapsed, limits.lasting), Trouble::LowOnSpace),
+            (self.worse_link.add(worse_link, elapsed, limits.lasting), Trouble::SlowLink),
+        ];
+        found.into_iter().find_map(|(is_found, trouble)| is_found.then_some(trouble))
+    }
+
+    /// `heirs` has the best first.
+    fn choose_heir(
+        &mut self,
+        found: Option<Trouble>,
+        heirs: &[(KeeperId, Heartbeat)],
+        scene: &Scene,
+    ) -> Option<(KeeperId, Trouble)> {
+        let (limits, now) = (self.limits, self.clock);
+        let distrusted = self.distrusted_verdict();
+        let first = |is_better: &dyn Fn(&Heartbeat) -> bool| {
+            heirs.iter().find(|(_, it)| is_better(it)).map(|&(id, _)| id)
+        };
+        let is_sound = |it: &Heartbeat| {
+            it.vitals.impairment.is_none() && it.vitals.disk_delay < limits.tolerable_disk
+        };
+        let heir = match found {
+            // Any keeper whose disk works is better than none at all.
+            Some(Trouble::SlowDisk) if self.disk.is_hung(&limits) => first(&|it| {
+                it.vitals.impairment != Some(Trouble::SlowDisk)
+                    && it.vitals.disk_delay < limits.tolerable_disk
+            }),
+            Some(Trouble::SlowDisk) if distrusted != found => first(&|it| {
+                is_sound(it)
+                    && it.low_on_space <= scene.log.reader().usage().low_on_space
+                    && self.disk.is_much_worse_than(it.vitals.disk_delay, &limits)
+            }),
+            Some(Trouble::LowOnSpace) => first(&|it| is_sound(it) && it.vitals.has_room),
+            _ => None,
+        };
+        if heir.is_some() {
+            return heir.zip(found);
+        }
+
+        let examiner = self.examiner.as_mut()?;
+        let test = examiner.open()?;
+        let result = |it: &Heartbeat| it.vitals.test_result.filter(|result| result.id == test.id);
+        let heir = first(&|it| {
+            result(it)
+                .is_some_and(|result| result.passed && self.link.is_slow(result.slow, &limits))
+                && it.vitals.link_delay * 3 < self.link.delay()
+                && it.vitals.impairment.is_none_or(|it| it == Trouble::SlowLink)
+                && it.low_on_space <= scene.log.reader().usage().low_on_space
+        });
+        let is_cut_off = self.link.silence(now) > limits.lasting;
+        if let Some(heir) = heir.filter(|_| distrusted != Some(Trouble::SlowLink) || is_cut_off) {
+            let (failed_at_bytes_per_second, pause) = (test.bytes_per_second, limits.hung);
+            self.retest = Some(Retest { failed_at_bytes_per_second, at: now + pause, pause });
+            return Some((heir, Trouble::SlowLink));
+        }
+        // Over a slow link, the call and the result may each take as long as the test.
+        let is_over =
+            heirs.iter().all(|(_, it)| result(it).is_some()) && now - test.id > limits.test * 3 / 2;
+        if is_over || now - test.id > limits.test * 4 {
+            examiner.close(&self.link, &limits, now);
+            self.inherited.take_if(|it| it.trouble == Trouble::SlowLink && heir.is_none());
+        }
+        None
+    }
+
+    /// The inherited trouble, until this leader has been free of it for a while.
+    fn distrusted_verdict(&mut self) -> Option<Trouble> {
+        let (limits, now) = (self.limits, self.clock);
+        let inherited = self.inherited.as_mut()?;
+        let is_free = match inherited.trouble {
+            Trouble::SlowLink => self.examiner.as_ref().is_some_and(Examiner::is_calm),
+            _ => !self.disk.is_slow(&limits),
+        };
+        if !is_free {
+            inherited.seen_at = now;
+        }
+        self.inherited.take_if(|it| now - it.seen_at > limits.hung || now - it.since > limits.long);
+        self.inherited.as_ref().map(|it| it.trouble)
+    }
+
+    fn measure(&mut self, scene: &Scene) -> Vitals {
+        let (limits, usage) = (&self.limits, scene.log.reader().usage());
+        let commit_delay = self.examiner.as_ref().map_or(Duration::ZERO, Examiner::commit_delay);
+        let end = scene.log.end();
+        let backup_delay = self.unreleased.age(scene.released.unwrap_or(end), end, self.clock);
+        let bottlenecks = [
+            (self.disk.is_slow(limits), Trouble::SlowDisk),
+            (self.link.delay().max(backup_delay) > limits.slow_network * 2, Trouble::SlowLink),
+            (commit_delay > limits.lasting, Trouble::SlowAcceptors),
+        ];
+        let impairment = self.probation.map(|(trouble, _)| trouble);
+        Vitals {
+            impairment: impairment.or(self.retest.as_ref().map(|_| Trouble::SlowLink)),
+            bottleneck: bottlenecks.into_iter().find_map(|(is_so, it)| is_so.then_some(it)),
+            disk_delay: self.disk.common_delay(),
+            link_delay: self.link.delay(),
+            has_room: usage.has_room,
+            test: self.examiner.as_ref().and_then(Examiner::open),
+            test_result: self.candidate.as_ref().and_then(|candidate| candidate.result),
+        }
+    }
+}

@@ -92,7 +92,7 @@ impl Liar {
         }
         match reply {
             // It has answered for itself.
-            Reply::Probed(_) | Reply::Fetched(..) => {}
+            Reply::Probed(_) | Reply::Pong(_) | Reply::Fetched(..) => {}
             _ if agrees(lies) => return Vec::new(),
             _ => {}
         }
@@ -102,7 +102,7 @@ impl Liar {
     fn remember(&mut self, request: &Request) {
         let memory = &mut self.memory;
         match request {
-            Request::Probe => {}
+            Request::Probe | Request::Ping { .. } => {}
             Request::Prepare(prepare) => self.session.ballot = *prepare.ballot.unverified(),
             Request::Confirm(session, _) | Request::Fetch(session, _) => self.session = *session,
             Request::Repair(session, _) => self.session = *session,
@@ -120,6 +120,9 @@ impl Liar {
     /// What it says besides its answer.
     fn volunteer(&mut self, request: &Request, lies: &[Lie], rng: &mut impl Rng) -> Vec<Outgoing> {
         let mut replies = Vec::new();
+        if matches!(request, Request::Ping { .. }) {
+            return replies;
+        }
         let is_probe = matches!(request, Request::Probe);
         for lie in lies {
             match lie {
@@ -183,7 +186,7 @@ impl Liar {
             Request::Accept(session, _) => {
                 Reply::Accepted { session: *session, matched: self.memory.end }
             }
-            Request::Probe | Request::Repair(..) => return None,
+            Request::Probe | Request::Ping { .. } | Request::Repair(..) => return None,
         })
     }
 
@@ -194,7 +197,9 @@ impl Liar {
         lies: &[Lie],
         rng: &mut impl Rng,
     ) -> Option<Outgoing> {
-        if !matches!(reply, Reply::Probed(_) | Reply::Confirmed(..)) || rng.random_ratio(1, 20) {
+        if !matches!(reply, Reply::Probed(_) | Reply::Pong(_) | Reply::Confirmed(..))
+            || rng.random_ratio(1, 20)
+        {
             self.loot.piles().replies.add(&reply);
         }
         let honest = matches!(reply, Reply::Promise(_)).then(|| reply.clone());
@@ -218,6 +223,7 @@ impl Liar {
     fn falsify(&mut self, reply: &mut Reply, lie: Lie, rng: &mut impl Rng) {
         match (lie, reply) {
             (Vacant, Reply::Probed(probed)) => probed.leaderless_for = Duration::MAX,
+            (Overclaim, Reply::Pong(sent_at)) => *sent_at = Duration::MAX,
             (Overclaim, Reply::Confirmed(_, confirmed)) => confirmed.round = Round(u64::MAX),
             (Overclaim, Reply::Accepted { matched, .. }) => *matched = far_beyond(*matched, rng),
             (Overclaim, Reply::Fetched(_, it)) => it.slots.end = far_beyond(it.slots.end, rng),

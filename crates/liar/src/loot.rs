@@ -40,7 +40,7 @@ impl Loot {
                 accept.opening.iter().for_each(|opening| piles.openings.add(opening));
                 accept.shares.iter().for_each(|share| piles.shares.add(share));
             }
-            Request::Probe | Request::Fetch(..) | Request::Repair(..) => {}
+            Request::Probe | Request::Ping { .. } | Request::Fetch(..) | Request::Repair(..) => {}
         }
     }
 }

@@ -1,16 +1,21 @@
 //! The [`Network`] loses, delays, reorders and cuts. It duplicates too, but not between keepers,
 //! whose protocol relies on the transport for that.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
+use bytes::Bytes;
 use keeper::messages::{Append, Feed, Message};
 use paxos::messages::{Accept, Confirm, Promise};
 use paxos::{AcceptorId, KeeperId, Opening, Reply, Request, Signed, Slot, Watermarks};
 use rand::RngExt;
+use wire::Message as _;
 
 use crate::context::{Context, Dice, Event, Node};
 use crate::scenario::{Scenario, Weather};
+
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 
 pub struct Network {
     keepers: usize,
@@ -22,6 +27,17 @@ pub struct Network {
     /// The connections that carry appends are down, so that standbys depend on the feed.
     pub drops_appends: bool,
     pub entries_appended: usize,
+    pub uplinks: BTreeMap<Node, Uplink>,
+}
+
+/// What happens to all that a node sends, for as long as a story says.
+#[derive(Clone, Copy, Default)]
+pub struct Uplink {
+    pub per_byte: Duration,
+    pub delay: Duration,
+    /// The chance that a message, and so all behind it, waits for TCP to send it again.
+    pub loss: f64,
+    pub busy_until: Duration,
 }
 
 #[derive(Clone, Default)]
@@ -59,6 +75,7 @@ impl Network {
             entries_fed: 0,
             drops_appends: false,
             entries_appended: 0,
+            uplinks: BTreeMap::new(),
         }
     }
 
@@ -124,6 +141,19 @@ impl Context {
             if self.is_stormy() { self.scenario.weather } else { Weather::default() };
         let (dice, long) = (&mut self.dice, self.scenario.timeout() * 4);
         let mut at = self.now + dice.up_to(self.scenario.latency);
+        if let Some(uplink) = self.network.uplinks.get_mut(&packet.ends().0) {
+            at += uplink.delay + RETRANSMISSION_TIMEOUT * dice.random_bool(uplink.loss).into();
+            if let bytes @ 1.. = packet.bulk_bytes() {
+                uplink.busy_until =
+                    uplink.busy_until.max(self.now) + uplink.per_byte * bytes as u32;
+                let wait = uplink.busy_until - self.now;
+                // Keepers have a connection of their own for bulk, so no heartbeat waits for it.
+                if matches!(packet, Packet::Message(..)) {
+                    return self.schedule(at + wait, Event::Arrival(packet));
+                }
+                at += wait;
+            }
+        }
         if dice.random_bool(straggling) {
             at += dice.skewed(long);
         } else if !dice.random_bool(overtaking) {
@@ -165,10 +195,22 @@ impl Packet {
     pub fn is_heartbeat(&self) -> bool {
         matches!(
             self,
-            Self::Request(_, _, Request::Probe | Request::Confirm(..))
-                | Self::Reply(_, _, Reply::Probed(_) | Reply::Confirmed(..))
+            Self::Request(_, _, Request::Probe | Request::Ping { .. } | Request::Confirm(..))
+                | Self::Reply(_, _, Reply::Probed(_) | Reply::Pong(_) | Reply::Confirmed(..))
                 | Self::Message(_, _, Message::Heartbeat(_) | Message::Follow(_))
         )
+    }
+
+    fn bulk_bytes(&self) -> usize {
+        let mut bytes = 0;
+        let mut count = |bulk: &mut Bytes| bytes += bulk.len();
+        match self.clone() {
+            Self::Request(_, _, mut request) => request.visit_bulk(&mut count),
+            Self::Reply(_, _, mut reply) => reply.visit_bulk(&mut count),
+            Self::Message(_, _, Message::Outcomes(_)) | Self::Reconnection(..) => {}
+            Self::Message(_, _, mut message) => message.visit_bulk(&mut count),
+        }
+        bytes
     }
 
     /// Senders close a message at a few megabytes, which no simulated log reaches. So this closes
@@ -221,6 +263,7 @@ impl fmt::Display for Packet {
 
 fn describe_request(request: &Request, f: &mut fmt::Formatter<'_>) -> fmt::Result {
     match request {
+        Request::Ping { padding, .. } => write!(f, "ping of {} bytes", padding.len()),
         Request::Probe => write!(f, "probe"),
         Request::Prepare(prepare) => {
             write!(f, "prepare {} #{}", prepare.ballot.unverified(), prepare.attempt)
@@ -259,6 +302,7 @@ fn describe_reply(reply: &Reply, f: &mut fmt::Formatter<'_>) -> fmt::Result {
             write!(f, "fetched {shares} of {}..{}", slots.start, slots.end)
         }
         Reply::Outbid { promised } => write!(f, "outbid by {}", promised.unverified()),
+        Reply::Pong(_) => write!(f, "pong"),
         Reply::Lost(session) => write!(f, "lost the session of {}", session.ballot),
     }
 }

@@ -368,7 +368,9 @@ impl AcceptorHost {
     }
 
     fn later(&self, task: AcceptorTask, cx: &mut Context) {
-        let at = self.machine.after_work(cx);
+        let has_writes = |(_, effect): &(_, Effect)| matches!(effect, Effect::SyncThenSend { writes, .. } if !writes.is_empty());
+        let syncs = self.process.as_ref().is_none_or(|it| it.queue.iter().any(has_writes));
+        let at = self.machine.after_work(cx) + self.machine.slow_disk.per_sync * syncs.into();
         cx.schedule(at, Event::Acceptor(self.id, self.machine.life, task));
     }
 

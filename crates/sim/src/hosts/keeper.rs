@@ -131,9 +131,11 @@ impl KeeperHost {
             KeeperTask::Poll if process.poll_at <= cx.now => self.poll(cx),
             KeeperTask::Poll => {}
             KeeperTask::Run(job) => {
+                let unwritten = process.reader.usage().unwritten_bytes;
                 let done = KeeperTask::Report(job.run());
+                let written = unwritten.saturating_sub(process.reader.usage().unwritten_bytes);
                 cx.oracle.votes.check_committed(&process.reader.chain());
-                let at = cx.after_work();
+                let at = cx.after_work() + self.machine.slow_disk.per_byte * written as u32;
                 cx.schedule(at, Event::Keeper(self.id, life, done));
             }
             KeeperTask::Report(done) => {
@@ -276,6 +278,7 @@ impl KeeperHost {
                     if job.lane == keeper::Lane::Flusher {
                         at = at.max(self.machine.syncs_stalled_until);
                     }
+                    at += self.machine.slow_disk.delay(job.lane);
                     cx.schedule(
                         at,
                         Event::Keeper(self.id, self.machine.life, KeeperTask::Run(job)),
@@ -339,7 +342,7 @@ impl KeeperHost {
                 }
                 Request::Fetch(..) => Some(Moment::Fetch),
                 Request::Repair(..) => Some(Moment::Repair),
-                Request::Probe | Request::Confirm(..) => None,
+                Request::Probe | Request::Ping { .. } | Request::Confirm(..) => None,
             };
             cx.moments.extend(moment.map(|moment| (moment, self.id, *to)));
         }

@@ -7,6 +7,7 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use ::keeper::Lane;
 use rand::RngExt;
 use segments::MemoryDisk;
 
@@ -24,9 +25,19 @@ pub struct Machine {
     pub disk_stalled_until: Duration,
     /// Unlike a stalled disk, this holds up only a keeper's flusher.
     pub syncs_stalled_until: Duration,
+    pub slow_disk: SlowDisk,
     pub clock: Clock,
     /// Counts the processes that have run here, and the times that they started over.
     pub life: u64,
+}
+
+/// What is added to a machine's work, for as long as a story says.
+#[derive(Clone, Copy, Default)]
+pub struct SlowDisk {
+    pub per_sync: Duration,
+    pub per_byte: Duration,
+    /// A keeper's jobs in this lane take so much longer, as they would if reads were slow.
+    pub lane: Option<(Lane, Duration)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -55,6 +66,7 @@ impl Machine {
             paused_until: Duration::ZERO,
             disk_stalled_until: Duration::ZERO,
             syncs_stalled_until: Duration::ZERO,
+            slow_disk: SlowDisk::default(),
             clock: Clock { started: Duration::ZERO, rate, jumped: Duration::ZERO, wall },
             life: 0,
         }
@@ -100,6 +112,13 @@ impl Machine {
 
     fn after_work(&self, cx: &mut Context) -> Duration {
         cx.after_work().max(self.disk_stalled_until)
+    }
+}
+
+impl SlowDisk {
+    fn delay(&self, lane: Lane) -> Duration {
+        let reading = self.lane.filter(|&(slow, _)| slow == lane).map(|(_, delay)| delay);
+        self.per_sync * u32::from(lane == Lane::Flusher) + reading.unwrap_or_default()
     }
 }
 

@@ -11,6 +11,8 @@ mod moves;
 mod operator;
 #[cfg(test)]
 mod scripts;
+#[cfg(test)]
+mod slow_machines;
 
 use std::time::Duration;
 

@@ -1,0 +1,379 @@
+//! Machines that are slow and not dead. See `journal/slow-leaders.md`.
+
+use std::time::Duration;
+
+use config::Tuning;
+use keeper::{Input, Lane, State, Status, Trouble};
+use liar::{Lie, Plot};
+use paxos::{AcceptorId, KeeperId};
+
+use super::Story;
+use super::scripts::{MS, calm};
+use crate::context::Node;
+use crate::hosts::SlowDisk;
+use crate::network::Uplink;
+
+const SECOND: Duration = Duration::from_secs(1);
+const NEVER: Duration = Duration::from_hours(1);
+const REPLACEMENT_MAX: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Sync(Duration),
+    /// To about two fifths of the load.
+    CappedDisk,
+    Jobs(Lane, Duration),
+    /// Just under the reserve, or just over it.
+    Free {
+        mib: u64,
+    },
+    /// To about a third of what a leader sends.
+    CappedLink,
+    Delay(Duration),
+    Loss,
+    Cured,
+}
+
+use Fault::*;
+
+#[test]
+fn a_leader_whose_disk_hangs_is_replaced() {
+    [Sync(NEVER), Jobs(Lane::Maintainer, NEVER), Jobs(Lane::Applier, NEVER)]
+        .into_iter()
+        .for_each(is_replaced);
+}
+
+#[test]
+fn a_leader_whose_reads_hang_is_replaced() {
+    // Only a leader has such jobs, so nothing shows that a standby has the same fault.
+    for lane in [Lane::Executor, Lane::Any] {
+        let mut story = busy();
+        let [leader, standbys @ ..] = story.keepers();
+        story.afflict([Node::Keeper(leader)], Jobs(lane, NEVER));
+        story.require_heir(&standbys, Jobs(lane, NEVER));
+    }
+}
+
+#[test]
+fn a_leader_whose_disk_crawls_is_replaced() {
+    [CappedDisk, Sync(600 * MS)].into_iter().for_each(is_replaced);
+}
+
+#[test]
+fn a_leader_that_is_low_on_space_is_replaced() {
+    is_replaced(Free { mib: 1000 });
+}
+
+#[test]
+fn a_leader_whose_link_is_much_worse_is_replaced() {
+    [CappedLink, Delay(120 * MS), Delay(400 * MS), Loss].into_iter().for_each(is_replaced);
+}
+
+#[test]
+fn a_leader_that_is_cut_off_from_the_acceptors_alone_is_replaced() {
+    let mut story = busy();
+    let [leader, standbys @ ..] = story.keepers();
+    let cut = crate::network::Cut { until: NEVER, holds: true };
+    acceptors(1..=7).for_each(|node| story.world.cx.cut(node, Node::Keeper(leader), cut));
+    story.require_heir(&standbys, Cured);
+}
+
+#[test]
+fn each_leader_in_turn_is_replaced_and_fit_again_once_cured() {
+    for fault in [CappedLink, CappedDisk, Free { mib: 1000 }] {
+        let mut story = busy();
+        for _ in 0..4 {
+            let [leader, standbys @ ..] = story.keepers();
+            story.afflict([Node::Keeper(leader)], fault);
+            story.require_heir(&standbys, fault);
+            story.afflict([Node::Keeper(leader)], Cured);
+            story.wait(6 * SECOND);
+        }
+    }
+}
+
+#[test]
+fn a_slow_keeper_is_the_last_to_be_elected_or_chosen() {
+    for (fault, is_crash) in [Sync(300 * MS), Delay(150 * MS), Free { mib: 1000 }]
+        .into_iter()
+        .flat_map(|fault| [(fault, true), (fault, false)])
+    {
+        let mut story = busy();
+        let [leader, slow, healthy] = story.keepers();
+        story.afflict([Node::Keeper(slow)], fault);
+        story.wait(3 * SECOND);
+        let ballot = story.highest_ballot();
+        if is_crash {
+            story.world.kill(Node::Keeper(leader));
+        } else {
+            story.world.keepers[usize::from(leader.0)].deliver(Input::Retire, &mut story.world.cx);
+        }
+        story.require_heir(&[healthy], fault);
+        assert_eq!(story.highest_ballot(), ballot + 1, "{fault:?}");
+    }
+}
+
+#[test]
+fn equal_keepers_keep_their_leader() {
+    let faults = [Sync(NEVER), Sync(600 * MS), CappedDisk, Free { mib: 1000 }, CappedLink];
+    for fault in faults.into_iter().chain([Delay(120 * MS), Loss, Jobs(Lane::Executor, SECOND)]) {
+        let mut story = busy();
+        story.afflict(story.keepers().map(Node::Keeper), fault);
+        story.require_no_election(20 * SECOND, fault);
+    }
+}
+
+#[test]
+fn a_standby_that_is_nearly_as_full_does_not_take_over() {
+    let mut story = busy();
+    let [leader, standbys @ ..] = story.keepers().map(Node::Keeper);
+    story.afflict([leader], Free { mib: 1000 });
+    story.afflict(standbys, Free { mib: 1050 });
+    story.require_no_election(5 * SECOND, Cured);
+}
+
+#[test]
+fn a_fault_that_follows_the_lead_moves_it_only_once() {
+    for fault in [Sync(600 * MS), Delay(150 * MS)] {
+        let mut story = busy();
+        let ballot = story.highest_ballot();
+        for _ in 0..300 {
+            let Some(leader) = story.world.leader() else {
+                story.wait(50 * MS);
+                continue;
+            };
+            story.afflict((0..3).map(|id| Node::Keeper(KeeperId(id))), Cured);
+            story.afflict([Node::Keeper(leader)], fault);
+            story.wait(100 * MS);
+        }
+        assert_eq!(story.highest_ballot(), ballot + 1, "{fault:?}");
+    }
+}
+
+#[test]
+fn slow_acceptors_unseat_nobody() {
+    for fault in [Sync(400 * MS), Sync(10 * SECOND), Delay(300 * MS), Loss] {
+        let mut story = busy();
+        story.afflict(acceptors(1..=7), fault);
+        story.require_no_election(20 * SECOND, fault);
+    }
+}
+
+/// Two acceptors answer the leader late and the standbys at once, as liars may. A third is far from
+/// everyone, so the leader really is slower than a standby would seem to be.
+#[test]
+fn two_acceptors_that_favour_the_standbys_unseat_nobody() {
+    let mut story = busy();
+    let (leader, ballot) = (Node::Keeper(story.leader()), story.highest_ballot());
+    story.afflict(acceptors(7..=7), Delay(300 * MS));
+    for _ in 0..10 {
+        let cut = crate::network::Cut { until: story.world.cx.now + 900 * MS, holds: true };
+        acceptors(3..=4).for_each(|liar| story.world.cx.cut(liar, leader, cut));
+        story.wait(901 * MS);
+    }
+    assert_eq!(story.highest_ballot(), ballot);
+}
+
+#[test]
+fn two_liars_neither_unseat_a_healthy_leader_nor_keep_a_slow_or_dead_one() {
+    use Lie::{Delay, LowOnSpace, Occupied, Silence, Vacant};
+    for lies in [&[Vacant, LowOnSpace, Delay][..], &[Occupied], &[Silence]] {
+        let mut story = busy();
+        for host in &mut story.world.acceptors[2..4] {
+            host.corrupt(Plot::always(lies), &mut story.world.cx);
+        }
+        story.require_no_election(5 * SECOND, Cured);
+        assert!(story.statuses().all(|it| it.refusing.or(it.impairment).is_none()), "{lies:?}");
+        let [leader, standbys @ ..] = story.keepers();
+        story.afflict([Node::Keeper(leader)], CappedLink);
+        story.require_heir(&standbys, CappedLink);
+        let [leader, standbys @ ..] = story.keepers();
+        story.world.kill(Node::Keeper(leader));
+        story.require_heir(&standbys, Cured);
+    }
+}
+
+#[test]
+fn two_liars_do_not_stop_an_election_that_needs_a_slow_acceptor() {
+    let mut story = busy();
+    for host in &mut story.world.acceptors[2..4] {
+        host.corrupt(Plot::always(&[Lie::Occupied, Lie::Lost]), &mut story.world.cx);
+    }
+    story.afflict(acceptors(5..=5), Sync(5 * SECOND));
+    story.elect_without([], 60 * SECOND, Sync(5 * SECOND));
+}
+
+#[test]
+fn an_election_finishes_however_slow_a_needed_acceptor_is() {
+    for time in [400 * MS, 2 * SECOND, 10 * SECOND] {
+        for (fault, slow) in [(Sync(time), 3..=3), (Sync(time), 3..=7), (Delay(time), 3..=3)] {
+            let mut story = busy();
+            story.afflict(acceptors(slow), fault);
+            story.wait(SECOND);
+            let campaigns = story.elect_without(acceptors(1..=2), 4 * SECOND + 12 * time, fault);
+            assert!(campaigns <= 2, "{campaigns} campaigns with {fault:?}");
+        }
+    }
+}
+
+#[test]
+fn keepers_that_cannot_hear_each_other_back_off_until_an_election_fits() {
+    let mut story = busy();
+    story.afflict(acceptors(3..=7), Sync(2 * SECOND));
+    let (keepers, cut) = (story.keepers(), crate::network::Cut { until: NEVER, holds: false });
+    for (from, to) in keepers.into_iter().flat_map(|from| keepers.map(|to| (from, to))) {
+        story.world.cx.cut(Node::Keeper(from), Node::Keeper(to), cut);
+    }
+    story.elect_without(acceptors(1..=2), 60 * SECOND, Sync(2 * SECOND));
+}
+
+#[test]
+fn status_names_the_cause_for_as_long_as_writes_are_refused() {
+    let keepers = || Vec::from_iter((0..3).map(|id| Node::Keeper(KeeperId(id))));
+    for (nodes, fault, cause) in [
+        (keepers(), Sync(20 * SECOND), Trouble::SlowDisk),
+        (keepers(), Free { mib: 1000 }, Trouble::LowOnSpace),
+        (keepers(), CappedLink, Trouble::SlowLink),
+        (acceptors(1..=7).collect(), Sync(4 * SECOND), Trouble::SlowAcceptors),
+    ] {
+        let mut story = busy();
+        story.afflict(nodes.clone(), fault);
+        story.wait(10 * SECOND);
+        for _ in 0..20 {
+            story.wait(100 * MS);
+            let causes = Vec::from_iter(story.statuses().map(|it| it.refusing));
+            assert_eq!(causes, [Some(cause); 3], "{fault:?}");
+        }
+        story.afflict(nodes, Cured);
+        story.require("all to be well", |world| {
+            world.keepers.iter().all(|host| host.status(&world.cx).unwrap().refusing.is_none())
+        });
+    }
+}
+
+#[test]
+fn status_tells_of_a_burst_that_was_refused() {
+    let mut story = calm(Tuning { queue_bytes: 2000, ..Tuning::default() }, |_| {});
+    story.require_service("the first start");
+    story.wait(5 * SECOND);
+    (0..20).for_each(|_| story.world.call(0, true));
+    story.wait(SECOND);
+    assert_eq!(story.statuses().next().unwrap().refusing, Some(Trouble::Overload));
+    story.wait(3 * SECOND);
+    assert!(story.statuses().all(|it| it.refusing.is_none()));
+}
+
+/// The first standby in line has the same fault, so only one keeper will do.
+fn is_replaced(fault: Fault) {
+    let mut story = busy();
+    let [leader, slow, healthy] = story.keepers();
+    story.afflict([leader, slow].map(Node::Keeper), fault);
+    story.require_heir(&[healthy], fault);
+    story.require_no_election(10 * SECOND, fault);
+}
+
+/// A cluster that has settled down, and is written about 50 KB a second.
+fn busy() -> Story {
+    let mut story = calm(Tuning::default(), |scenario| {
+        scenario.is_only_shard = true;
+        scenario.latency = 10 * MS;
+        scenario.workload.pause_max = 40 * MS;
+        scenario.workload.value_bytes_max = 3000;
+    });
+    for node in story.world.nodes() {
+        story.world.machine(node).0.clock.rate = 1000;
+    }
+    story.require_service("the first start");
+    story.wait(2 * SECOND);
+    story
+}
+
+fn acceptors(numbers: std::ops::RangeInclusive<u8>) -> impl Iterator<Item = Node> {
+    numbers.map(|number| Node::Acceptor(AcceptorId(number)))
+}
+
+impl Story {
+    /// The leader, and then the standbys in their order.
+    fn keepers(&self) -> [KeeperId; 3] {
+        let mut keepers = [0, 1, 2].map(KeeperId);
+        keepers.sort_by_key(|&id| id != self.leader());
+        keepers
+    }
+
+    fn afflict(&mut self, nodes: impl IntoIterator<Item = Node>, fault: Fault) {
+        let (mut disk, mut uplink, mut capacity) =
+            (SlowDisk::default(), Uplink::default(), 1 << 40);
+        match fault {
+            Sync(time) => disk.per_sync = time,
+            CappedDisk => disk.per_byte = Duration::from_micros(50),
+            Jobs(lane, time) => disk.lane = Some((lane, time)),
+            Free { mib } => capacity = mib << 20,
+            CappedLink => uplink.per_byte = Duration::from_micros(16),
+            Delay(time) => uplink.delay = time,
+            Loss => uplink.loss = 0.3,
+            Cured => {}
+        }
+        self.world.cx.oracle.history.may_lack_space |= matches!(fault, Free { .. });
+        for node in nodes {
+            let (machine, cx) = self.world.machine(node);
+            machine.slow_disk = disk;
+            machine.disk.set_capacity(capacity);
+            cx.network.uplinks.insert(node, uplink);
+        }
+    }
+
+    fn statuses(&self) -> impl Iterator<Item = Status> {
+        self.world.keepers.iter().filter_map(|host| host.status(&self.world.cx))
+    }
+
+    fn highest_ballot(&self) -> u64 {
+        let ballots = self.world.keepers.iter().filter_map(|host| host.ballot());
+        ballots.map(|it| it.number).chain(self.statuses().map(|it| it.ballot)).max().unwrap_or(0)
+    }
+
+    /// One of `heirs` must lead, and have saved a write that was sent to it after that.
+    fn require_heir(&mut self, heirs: &[KeeperId], fault: Fault) {
+        let (began, mut led_at) = (self.world.cx.now, None);
+        loop {
+            assert!(self.world.cx.now - began < REPLACEMENT_MAX, "no heir in time with {fault:?}");
+            self.wait(10 * MS);
+            let Some(heir) = self.world.leader().filter(|id| heirs.contains(id)) else { continue };
+            let index = usize::from(heir.0);
+            if self.world.keepers[index].served[0] >= *led_at.get_or_insert(self.world.cx.now) {
+                return println!("{fault:?}: replaced after {:?}", self.world.cx.now - began);
+            }
+            self.world.call(index, true);
+        }
+    }
+
+    fn require_no_election(&mut self, time: Duration, fault: Fault) {
+        let ballot = self.highest_ballot();
+        self.wait(time);
+        assert_eq!(self.highest_ballot(), ballot, "an election with {fault:?}");
+    }
+
+    /// Restarts the leader. Returns how many campaigns it took until a write committed.
+    fn elect_without(
+        &mut self,
+        dead: impl IntoIterator<Item = Node>,
+        patience: Duration,
+        fault: Fault,
+    ) -> u64 {
+        let (leader, ballot) = (Node::Keeper(self.leader()), self.highest_ballot());
+        dead.into_iter().chain([leader]).for_each(|node| self.world.kill(node));
+        self.world.start(leader);
+        let (began, mut led_to) = (self.world.cx.now, None);
+        loop {
+            let campaigns = self.highest_ballot().saturating_sub(ballot);
+            let committed =
+                self.statuses().find(|it| it.state == State::Leader).map(|it| it.committed);
+            if committed.is_some_and(|slot| slot > *led_to.get_or_insert(slot)) {
+                println!("{fault:?}: {campaigns} campaigns in {:?}", self.world.cx.now - began);
+                return campaigns;
+            }
+            let is_late = self.world.cx.now - began > patience;
+            assert!(!is_late, "no leader after {campaigns} campaigns with {fault:?}");
+            self.wait(50 * MS);
+        }
+    }
+}

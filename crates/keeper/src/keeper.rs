@@ -1,5 +1,6 @@
 //! The [`Keeper`] routes inputs to its parts, and has each of them act in turn.
 
+mod backoff;
 mod leadership;
 mod parts;
 mod report;
@@ -27,6 +28,7 @@ use crate::progress::Progress;
 use crate::settings::Settings;
 use crate::status::Offence;
 use crate::term::{self, Context, Term};
+use backoff::Backoff;
 pub use parts::Keeper;
 use parts::context;
 
@@ -75,7 +77,8 @@ impl Keeper {
             liars: Liars::default(),
             lost_acceptors: LostAcceptors::default(),
             health: Monitor::new(&settings, now),
-            backoff: (Duration::ZERO, now),
+            promise_backoff: Backoff::default(),
+            silence_backoff: Backoff::default(),
             unserved_since: None,
             probe_at: now,
             abstain_until: now,
@@ -303,8 +306,18 @@ impl Keeper {
         if serving.is_some() {
             self.lost_acceptors = LostAcceptors::default();
         }
+        if serving.is_some() {
+            (self.promise_backoff, self.silence_backoff) = Default::default();
+        }
         let Self { log, peers, settings, out, .. } = self;
         self.writes.poll(serving, now, out);
+        if self
+            .writes
+            .first_deadline()
+            .is_some_and(|at| at < now + settings.tuning.request_timeout / 2)
+        {
+            self.refusals.note_long_wait(now);
+        }
         self.reads.poll(serving, log, settings, now, out);
         // A leader that lacks the votes for a write cannot confirm a read either.
         let has_votes = |(id, _)| peers.alive(now).any(|(it, beat)| it == id && !beat.lacks_votes);

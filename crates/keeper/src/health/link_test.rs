@@ -15,8 +15,8 @@ use paxos::AcceptorSet;
 use super::gauges::{Backlog, Persistence, Rate};
 use super::limits::Limits;
 use super::link::LinkMonitor;
-use crate::log::Log;
-use crate::messages::{LinkTest, LinkTestResult};
+use crate::log::{Log, weight};
+use crate::messages::{LinkTest, LinkTestResult, MESSAGE_BYTES, fill};
 use crate::settings::Settings;
 
 /// In `ssms` a leader sends seven thirds of its log to acceptors, and up to twice the log to
@@ -34,6 +34,8 @@ const UNSEEN_BYTES_MAX: u64 = 1 << 20;
 pub(super) struct Examiner {
     uncommitted: Backlog,
     commit_delay: Duration,
+    /// The largest of the entries that are next to commit.
+    blocking_bytes: u64,
     slowness: Persistence,
     /// Since commits became slow.
     committed: Rate,
@@ -65,6 +67,10 @@ impl Examiner {
         self.commit_delay
     }
 
+    pub fn blocking_bytes(&self) -> u64 {
+        self.blocking_bytes
+    }
+
     pub fn is_calm(&self) -> bool {
         self.slowness.is_empty()
     }
@@ -86,8 +92,13 @@ impl Examiner {
         }
         self.committed.add(log.committed_bytes(), limits.lasting, now);
         let unseen = UNSEEN_BYTES_MAX.min((log.tail_bytes() - log.backlog_bytes()) as u64);
-        let bytes_per_second =
-            self.committed.bytes_per_second(unseen) / settings.dealer.batch_to_share_ratio();
+        // All of a large entry may be through but its last byte. A standby must do better than that.
+        let next = || log.uncommitted().map(weight);
+        self.blocking_bytes = next().take(fill(next(), MESSAGE_BYTES)).max().unwrap_or(0) as u64;
+        let crossing =
+            self.blocking_bytes as f64 / self.commit_delay.max(limits.test).as_secs_f64();
+        let bytes_per_second = self.committed.bytes_per_second(unseen).max(crossing as u64)
+            / settings.dealer.batch_to_share_ratio();
 
         let is_due = self.last.as_ref().is_none_or(|last| {
             let is_worse = bytes_per_second < last.test.bytes_per_second / 2

@@ -134,6 +134,11 @@ impl Monitor {
         (self.link.silence(self.clock), self.link.round_trip())
     }
 
+    /// The largest of the entries that are next to commit, if it leads.
+    pub fn blocking_bytes(&self) -> u64 {
+        self.examiner.as_ref().map_or(0, Examiner::blocking_bytes)
+    }
+
     pub fn poll(&mut self, scene: &Scene, out: &mut Outbox) {
         self.set_clock(scene.now);
         let (limits, now) = (self.limits, self.clock);
@@ -266,8 +271,7 @@ impl Monitor {
                 && it.vitals.impairment.is_none_or(|it| it == Trouble::SlowLink)
                 && it.low_on_space <= scene.log.reader().usage().low_on_space
         });
-        let is_cut_off = self.link.silence(now) > limits.lasting;
-        if let Some(heir) = heir.filter(|_| distrusted != Some(Trouble::SlowLink) || is_cut_off) {
+        if let Some(heir) = heir.filter(|_| distrusted != Some(Trouble::SlowLink)) {
             let (failed_at_bytes_per_second, pause) = (test.bytes_per_second, limits.hung);
             self.retest = Some(Retest { failed_at_bytes_per_second, at: now + pause, pause });
             return Some((heir, Trouble::SlowLink));

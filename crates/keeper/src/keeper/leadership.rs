@@ -12,8 +12,8 @@ use crate::outbox::Output;
 use crate::status::Trouble;
 use crate::term::{Context, Term};
 
-/// A minute and a half, by default.
-const BACKOFF_TIMEOUTS_MAX: u32 = 128;
+/// A leader is not taken for cut off while a share could still be crossing a link this slow.
+const LINK_BYTES_PER_SECOND_MIN: u64 = 256 << 10;
 
 impl Keeper {
     pub(super) fn campaign_if_due(&mut self, now: Duration) {
@@ -31,7 +31,7 @@ impl Keeper {
         let turn = self.peers.better_candidates(is_sound, self.log.committed().end(), now) as u32;
         // A candidate that can be heard speaks for itself.
         let hears_all = self.peers.alive(now).count() == self.settings.keepers;
-        let backoff = if hears_all { Duration::ZERO } else { self.backoff(now) };
+        let backoff = if hears_all { Duration::ZERO } else { self.promise_backoff.time(now) };
         let patience = self.settings.tuning.election_timeout * (2 + turn) / 2 + backoff;
         let is_taken = self.peers.others(now).any(|(_, heartbeat)| heartbeat.holds_on);
         // A campaign that is given up at once would only make the better keeper's wait begin anew.
@@ -117,24 +117,20 @@ impl Keeper {
     }
 
     /// A campaign that ends while a slow acceptor's promise is on its way was given too little
-    /// time. This keeper gives the next one, its own or another's, twice as long.
+    /// time, and so may one be that ends while a large share blocks its links. This keeper gives the
+    /// next one longer.
     fn end_term(&mut self, now: Duration) {
         let timeout = self.settings.tuning.election_timeout;
-        let was_hurried = self.awaits_a_promise();
+        let awaits_a_promise = self.awaits_a_promise();
         let term = self.term.take().expect("the caller has a term");
-        if was_hurried {
-            let most = ((self.backoff(now) + timeout) * 4).min(timeout * BACKOFF_TIMEOUTS_MAX);
-            let backoff = ((now - term.begun_at()) * 2).min(most);
-            self.backoff = (backoff, now + (backoff + timeout) * 8);
+        if awaits_a_promise {
+            self.promise_backoff.raise(now - term.begun_at(), timeout, now);
+        }
+        if self.health.silence_and_round_trip().0 > timeout {
+            self.silence_backoff.raise(now - term.begun_at(), timeout, now);
         }
         self.abstain_until = now + timeout;
         term.end(context!(self, now));
-    }
-
-    fn backoff(&self, now: Duration) -> Duration {
-        let (backoff, until) = self.backoff;
-        let is_over = now >= until || self.unserved_since.is_none();
-        if is_over { Duration::ZERO } else { backoff }
     }
 
     /// Whether recovery is held up, and an acceptor that answers pings has yet to promise.
@@ -151,7 +147,8 @@ impl Keeper {
         let Some((Shortfall::Shares(_), since)) = self.term.as_ref().and_then(Term::stuck) else {
             return Duration::ZERO;
         };
-        let grace = if self.awaits_a_promise() { self.backoff(now) } else { Duration::ZERO };
+        let grace =
+            if self.awaits_a_promise() { self.promise_backoff.time(now) } else { Duration::ZERO };
         (now - since).saturating_sub(grace)
     }
 
@@ -161,7 +158,11 @@ impl Keeper {
         let (timing, (silence, round_trip)) =
             (self.settings.timing(), self.health.silence_and_round_trip());
         let has_company = self.peers.others(now).next().is_some();
-        silence <= if has_company { timing.stall + round_trip * 2 } else { timing.silence }
+        let share_bytes =
+            self.health.blocking_bytes() / self.settings.dealer.batch_to_share_ratio();
+        let crossing = Duration::from_secs(share_bytes / LINK_BYTES_PER_SECOND_MIN);
+        let patience = timing.stall + round_trip * 2 + crossing + self.silence_backoff.time(now);
+        silence <= if has_company { patience } else { timing.silence }
     }
 
     /// Whether a sound keeper that is fit to lead has far less to recover.

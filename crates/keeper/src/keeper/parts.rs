@@ -5,6 +5,7 @@ use std::time::Duration;
 use paxos::Election;
 use rand::rngs::StdRng;
 
+use super::backoff::Backoff;
 use crate::copies::Copies;
 use crate::feed::{Followers, Subscription};
 use crate::health::Monitor;
@@ -40,8 +41,9 @@ pub struct Keeper {
     pub(super) probe_at: Duration,
     /// Set to let another keeper try first.
     pub(super) abstain_until: Duration,
-    /// How much longer than usual to wait for an election, and until when. See `Keeper::end_term`.
-    pub(super) backoff: (Duration, Duration),
+    /// See `Keeper::end_term`.
+    pub(super) promise_backoff: Backoff,
+    pub(super) silence_backoff: Backoff,
     pub(super) retired: bool,
     pub(super) term: Option<Term>,
     pub(super) job_failure: Option<store::Error>,

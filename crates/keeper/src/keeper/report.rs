@@ -55,9 +55,7 @@ impl Keeper {
         if self.peers.leaders_heartbeat(now).is_some_and(|it| it.lacks_space) {
             return Some(Trouble::LowOnSpace);
         }
-        let timeout = self.settings.tuning.request_timeout;
-        let is_kept_waiting = self.writes.first_deadline().is_some_and(|at| at < now + timeout / 2);
-        let told = self.refusals.lately(now).or(is_kept_waiting.then_some(Trouble::NoAnswer))?;
+        let told = self.refusals.lately(now)?;
         self.bottleneck(now).or(Some(told))
     }
 

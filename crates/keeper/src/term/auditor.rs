@@ -33,6 +33,8 @@ pub(super) struct Auditor {
 struct Audit {
     state: State,
     due_at: Duration,
+    /// The slots below this had been sent to it when it was last asked.
+    sent_before: Slot,
     suspicion: u32,
     /// Challenges sent since the last answer.
     unanswered: u32,
@@ -67,12 +69,15 @@ impl Auditor {
                     continue;
                 }
                 _ if audit.due_at > cx.now => continue,
+                // The answer comes after the writes before it, however slow its disk is.
+                State::Asked(..) if view.matched < audit.sent_before => continue,
                 State::Asked(_, slot) => slot,
                 State::Idle if !stored.is_empty() => {
                     Slot(cx.rng.random_range(stored.start.0..stored.end.0))
                 }
                 State::Idle | State::Comparing => continue,
             };
+            audit.sent_before = view.next.unwrap_or_default();
             audit.due_at = cx.now + cx.settings.timing().silence;
             if let Some(session) = leader.challenge(id, slot) {
                 if audit.unanswered > REPEATS_MAX {

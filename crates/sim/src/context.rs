@@ -64,6 +64,8 @@ pub enum KeeperTask {
 
 pub enum AcceptorTask {
     Write,
+    /// The same, once a slow disk has been waited for.
+    SlowWrite,
     Fetch(KeeperId, Session, std::ops::Range<Slot>),
     Scrub,
 }

@@ -202,7 +202,8 @@ impl Packet {
     }
 
     fn bulk_bytes(&self) -> usize {
-        let mut bytes = 0;
+        // An empty append shares its connection with the others, and must not overtake them.
+        let mut bytes = usize::from(matches!(self, Self::Message(_, _, Message::Append(_))));
         let mut count = |bulk: &mut Bytes| bytes += bulk.len();
         match self.clone() {
             Self::Request(_, _, mut request) => request.visit_bulk(&mut count),

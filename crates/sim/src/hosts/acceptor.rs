@@ -184,8 +184,16 @@ impl AcceptorHost {
 
     pub fn work(&mut self, life: u64, task: AcceptorTask, cx: &mut Context) {
         let Some(mut process) = self.process.take_if(|_| life == self.machine.life) else { return };
+        let per_sync = self.machine.slow_disk.per_sync;
         let result = match task {
-            AcceptorTask::Write => self.write(&mut process, cx),
+            AcceptorTask::Write if !per_sync.is_zero() && process.queue.iter().any(has_writes) => {
+                cx.schedule(
+                    cx.now + per_sync,
+                    Event::Acceptor(self.id, life, AcceptorTask::SlowWrite),
+                );
+                Ok(())
+            }
+            AcceptorTask::Write | AcceptorTask::SlowWrite => self.write(&mut process, cx),
             AcceptorTask::Fetch(to, session, slots) => self.fetch(&process, to, session, slots, cx),
             AcceptorTask::Scrub => self.scrub(&mut process, cx),
         };
@@ -368,9 +376,7 @@ impl AcceptorHost {
     }
 
     fn later(&self, task: AcceptorTask, cx: &mut Context) {
-        let has_writes = |(_, effect): &(_, Effect)| matches!(effect, Effect::SyncThenSend { writes, .. } if !writes.is_empty());
-        let syncs = self.process.as_ref().is_none_or(|it| it.queue.iter().any(has_writes));
-        let at = self.machine.after_work(cx) + self.machine.slow_disk.per_sync * syncs.into();
+        let at = self.machine.after_work(cx);
         cx.schedule(at, Event::Acceptor(self.id, self.machine.life, task));
     }
 
@@ -406,4 +412,8 @@ fn forge(fetched: &mut Fetched, cx: &mut Context) {
         }
         *share = Share::new(tag, number, body.into());
     }
+}
+
+fn has_writes((_, effect): &(KeeperId, Effect)) -> bool {
+    matches!(effect, Effect::SyncThenSend { writes, .. } if !writes.is_empty())
 }

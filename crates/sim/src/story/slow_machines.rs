@@ -4,14 +4,15 @@ use std::time::Duration;
 
 use config::Tuning;
 use keeper::{Input, Lane, State, Status, Trouble};
-use liar::{Lie, Plot};
+use liar::{Lie, Loot, Plot};
 use paxos::{AcceptorId, KeeperId};
 
 use super::Story;
 use super::scripts::{MS, calm};
 use crate::context::Node;
 use crate::hosts::SlowDisk;
-use crate::network::Uplink;
+use crate::network::{Cut, Uplink};
+use crate::oracle::Operation;
 
 const SECOND: Duration = Duration::from_secs(1);
 const NEVER: Duration = Duration::from_hours(1);
@@ -73,7 +74,7 @@ fn a_leader_whose_link_is_much_worse_is_replaced() {
 fn a_leader_that_is_cut_off_from_the_acceptors_alone_is_replaced() {
     let mut story = busy();
     let [leader, standbys @ ..] = story.keepers();
-    let cut = crate::network::Cut { until: NEVER, holds: true };
+    let cut = Cut { until: NEVER, holds: true };
     acceptors(1..=7).for_each(|node| story.world.cx.cut(node, Node::Keeper(leader), cut));
     story.require_heir(&standbys, Cured);
 }
@@ -123,6 +124,20 @@ fn equal_keepers_keep_their_leader() {
     }
 }
 
+/// Nothing reaches the acceptors while its shares are on their way, for about ten seconds.
+#[test]
+fn one_large_write_over_equal_slow_links_unseats_nobody() {
+    let mut story = calm(Tuning::default(), |scenario| scenario.is_only_shard = true);
+    story.require_service("the first start");
+    let ballot = story.highest_ballot();
+    let uplink = Uplink { per_byte: Duration::from_nanos(300), ..Uplink::default() };
+    story.world.cx.network.uplinks.extend(story.keepers().map(|id| (Node::Keeper(id), uplink)));
+    let large = Operation::Put { key: 0, bytes: 8 << 20 };
+    story.world.keepers[0].call(Some(large), &mut story.world.cx);
+    story.require_service("a large write");
+    assert_eq!(story.highest_ballot(), ballot);
+}
+
 #[test]
 fn a_standby_that_is_nearly_as_full_does_not_take_over() {
     let mut story = busy();
@@ -167,7 +182,7 @@ fn two_acceptors_that_favour_the_standbys_unseat_nobody() {
     let (leader, ballot) = (Node::Keeper(story.leader()), story.highest_ballot());
     story.afflict(acceptors(7..=7), Delay(300 * MS));
     for _ in 0..10 {
-        let cut = crate::network::Cut { until: story.world.cx.now + 900 * MS, holds: true };
+        let cut = Cut { until: story.world.cx.now + 900 * MS, holds: true };
         acceptors(3..=4).for_each(|liar| story.world.cx.cut(liar, leader, cut));
         story.wait(901 * MS);
     }
@@ -176,11 +191,12 @@ fn two_acceptors_that_favour_the_standbys_unseat_nobody() {
 
 #[test]
 fn two_liars_neither_unseat_a_healthy_leader_nor_keep_a_slow_or_dead_one() {
-    use Lie::{Delay, LowOnSpace, Occupied, Silence, Vacant};
-    for lies in [&[Vacant, LowOnSpace, Delay][..], &[Occupied], &[Silence]] {
+    use Lie::{Delay, LowOnSpace, Occupied, Overclaim, Silence, Vacant};
+    for lies in [&[Vacant, LowOnSpace, Delay][..], &[Occupied, Overclaim], &[Silence]] {
         let mut story = busy();
         for host in &mut story.world.acceptors[2..4] {
-            host.corrupt(Plot::always(lies), &mut story.world.cx);
+            host.corrupt(&Loot::default(), &mut story.world.cx);
+            host.follow(Plot::always(lies));
         }
         story.require_no_election(5 * SECOND, Cured);
         assert!(story.statuses().all(|it| it.refusing.or(it.impairment).is_none()), "{lies:?}");
@@ -197,7 +213,8 @@ fn two_liars_neither_unseat_a_healthy_leader_nor_keep_a_slow_or_dead_one() {
 fn two_liars_do_not_stop_an_election_that_needs_a_slow_acceptor() {
     let mut story = busy();
     for host in &mut story.world.acceptors[2..4] {
-        host.corrupt(Plot::always(&[Lie::Occupied, Lie::Lost]), &mut story.world.cx);
+        host.corrupt(&Loot::default(), &mut story.world.cx);
+        host.follow(Plot::always(&[Lie::Occupied, Lie::Lost]));
     }
     story.afflict(acceptors(5..=5), Sync(5 * SECOND));
     story.elect_without([], 60 * SECOND, Sync(5 * SECOND));
@@ -220,7 +237,7 @@ fn an_election_finishes_however_slow_a_needed_acceptor_is() {
 fn keepers_that_cannot_hear_each_other_back_off_until_an_election_fits() {
     let mut story = busy();
     story.afflict(acceptors(3..=7), Sync(2 * SECOND));
-    let (keepers, cut) = (story.keepers(), crate::network::Cut { until: NEVER, holds: false });
+    let (keepers, cut) = (story.keepers(), Cut { until: NEVER, holds: false });
     for (from, to) in keepers.into_iter().flat_map(|from| keepers.map(|to| (from, to))) {
         story.world.cx.cut(Node::Keeper(from), Node::Keeper(to), cut);
     }

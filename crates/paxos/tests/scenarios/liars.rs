@@ -158,7 +158,7 @@ fn yes(request: &Request, machine: &Machine) -> Option<Reply> {
         Request::Fetch(session, slots) => {
             Some(Reply::Fetched(*session, machine.fetch(slots.clone())))
         }
-        Request::Probe | Request::Repair(..) => None,
+        Request::Probe | Request::Ping { .. } | Request::Repair(..) => None,
     }
 }
 

@@ -9,7 +9,7 @@ use etcd_proto::*;
 use records::{Budget, Records, Request, Retention};
 use segments::MemoryDisk;
 use store::index::MemoryIndex;
-use store::{Draft, Executor, Folder, Index, Reader, StateMachine, View, Work};
+use store::{Executor, Folder, Index, Reader, StateMachine, Transaction, View, Work};
 
 use crate::fixture::{disk_with_log, entry, log_on, store_options};
 use crate::{Target, join, split};
@@ -120,13 +120,13 @@ impl Store {
         &mut self,
         executor: &mut Executor,
         commands: Vec<Bytes>,
-        slice: Option<store::Slice>,
+        chunk: Option<store::gc::Chunk>,
     ) -> store::Result<Vec<Bytes>> {
         let (now, committed) = (SystemTime::UNIX_EPOCH, self.reader.snapshot().into());
         let work = Work {
             commands,
             bytes_max: usize::MAX,
-            slice,
+            chunk,
             now,
             committed,
             low_on_space: false,
@@ -144,10 +144,10 @@ impl Store {
     /// Writes, cleans, saves, starts again and reads everything.
     fn exercise(mut self) -> store::Result<()> {
         let mut executor = Executor::new(self.reader.clone(), Arc::new(PutRows), store_options());
-        let mut sifter = store::Sifter::new(&executor);
+        let mut gc_scanner = store::gc::Scanner::new(&executor);
         for _ in 0..3 {
-            let slice = sifter.sift(&executor)?;
-            self.run(&mut executor, vec![join([b"c".into(), b"head".into()]).into()], slice)?;
+            let chunk = gc_scanner.scan(&executor)?;
+            self.run(&mut executor, vec![join([b"c".into(), b"head".into()]).into()], chunk)?;
             self.parts.maintainer.tick(Duration::from_secs(60));
             self.parts.settle()?;
         }
@@ -159,9 +159,9 @@ impl Store {
 struct PutRows;
 
 impl StateMachine for PutRows {
-    fn execute(&self, command: Bytes, draft: &mut Draft) -> store::Result<Bytes> {
+    fn execute(&self, command: Bytes, tx: &mut Transaction) -> store::Result<Bytes> {
         for [key, head] in split(&command).as_chunks().0 {
-            draft.put(key, head, "body".into());
+            tx.put(key, head, "body".into());
         }
         Ok(Bytes::new())
     }

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use dealing::{Entry, Rebuilt};
 use paxos::{AcceptorId, Ballot, Chain, KeeperId, Share, Slot};
-use store::{Applier, Executed, Executor, Flusher, Foresight, Maintainer, Sifted, Snapshot};
+use store::gc::Scanned;
+use store::{Applier, Executed, Executor, Flusher, Maintainer, Prefetched, Snapshot};
 
 /// Work that is too slow for the keeper's own thread. Jobs may run at once and end in any order:
 /// one that needs something exclusively owns it, and hands it back in its result.
@@ -67,8 +68,8 @@ pub(crate) struct Rescued {
 pub(crate) enum TermResult {
     Rebuilt(usize, Run),
     Executed { executor: Box<Executor>, batches: Vec<Executed> },
-    Scouted(Foresight),
-    Sifted(Sifted),
+    Prefetched(Prefetched),
+    Scanned(Scanned),
     Replicator(ReplicatorResult),
     Audited(AcceptorId, Finding),
 }

@@ -23,7 +23,8 @@ use rand::RngExt;
 use rand_distr::Zipf;
 use records::{Budget, Records, Request, Retention};
 use rustix::time::{ClockId, clock_gettime};
-use store::{Applier, Executor, Folder, Options, Reader, Result, Sifter, Store, Work};
+use store::gc::Scanner;
+use store::{Applier, Executor, Folder, Options, Reader, Result, Store, Work};
 
 const RECORDS_PER_PATIENT: u64 = 10;
 /// How many runs a round trip of 25 ms holds.
@@ -55,7 +56,7 @@ struct Args {
 struct Leader<'a> {
     args: &'a Args,
     executor: Executor,
-    sifter: Sifter,
+    gc_scanner: Scanner,
     applier: Applier,
     reader: Reader,
     in_flight: VecDeque<Vec<Entry>>,
@@ -73,7 +74,7 @@ impl Leader<'_> {
             while self.reader.usage().unwritten_bytes > 64 << 20 {
                 thread::sleep(Duration::from_millis(1));
             }
-            let slice = timed(&mut cleaning, || self.sifter.sift(&self.executor))?;
+            let chunk = timed(&mut cleaning, || self.gc_scanner.scan(&self.executor))?;
             let count =
                 if self.executor.clients_must_wait() { 0 } else { self.args.commands_per_run };
             let commands = (done..done + count).map(|put| {
@@ -88,7 +89,7 @@ impl Leader<'_> {
                 committed,
                 commands,
                 bytes_max: usize::MAX,
-                slice,
+                chunk,
                 now: SystemTime::now(),
                 low_on_space: false,
                 standby_low_on_space: false,
@@ -117,7 +118,7 @@ impl Leader<'_> {
         );
         report("execute", executing, done);
         report("apply", applying, done);
-        report("chore", cleaning, done);
+        report("gc", cleaning, done);
         let flusher = self.flusher_micros.swap(0, Relaxed) as f64;
         let index = (elsewhere() - before).as_micros() as f64 - flusher;
         let [flusher, index] = [flusher, index].map(|micros| micros / done as f64);
@@ -169,8 +170,9 @@ fn load(args: &Args, options: &Options, retention: Retention) -> Result<()> {
     let executor =
         Executor::new(reader.clone(), Arc::new(Records::new(retention)), options.clone());
     let (done, flusher_micros) = (AtomicBool::new(false), &AtomicU64::new(0));
-    let (sifter, in_flight) = (Sifter::new(&executor), VecDeque::new());
-    let mut leader = Leader { args, executor, sifter, applier, reader, in_flight, flusher_micros };
+    let (gc_scanner, in_flight) = (Scanner::new(&executor), VecDeque::new());
+    let mut leader =
+        Leader { args, executor, gc_scanner, applier, reader, in_flight, flusher_micros };
 
     let patients = Zipf::new((args.keys / RECORDS_PER_PATIENT) as f64, args.skew);
     let (patients, mut rng) = (patients.expect("at least one patient"), rand::rng());

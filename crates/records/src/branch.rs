@@ -6,7 +6,7 @@
 //! the range are in one log, so no race can come between them.
 
 use bytes::Bytes;
-use store::{Draft, View};
+use store::{Transaction, View};
 
 use crate::{Failure, Rejection, Request};
 
@@ -18,9 +18,9 @@ pub fn mark_branch(partition: &[u8]) -> Bytes {
     [&[BRANCH], partition].concat().into()
 }
 
-pub(crate) fn mark(command: &[u8], draft: &mut Draft) -> Result<(), store::Error> {
-    if draft.get(command)?.is_none() {
-        draft.put(command, &[], Bytes::new());
+pub(crate) fn mark(command: &[u8], tx: &mut Transaction) -> Result<(), store::Error> {
+    if tx.get(command)?.is_none() {
+        tx.put(command, &[], Bytes::new());
     }
     Ok(())
 }

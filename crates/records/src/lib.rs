@@ -22,7 +22,7 @@ mod write;
 use bytes::Bytes;
 use dealing::ShardKey;
 use prost::Message;
-use store::{Draft, StateMachine, View};
+use store::{StateMachine, Transaction, View};
 
 pub use branch::{check_range, mark_branch};
 pub use range::{Budget, merge_range, names_a_revision};
@@ -65,17 +65,17 @@ impl Records {
         Self { shard_key, ..self }
     }
 
-    fn try_execute(&self, command: Bytes, draft: &mut Draft) -> Result<Bytes, Failure> {
+    fn try_execute(&self, command: Bytes, tx: &mut Transaction) -> Result<Bytes, Failure> {
         if command.first() == Some(&branch::BRANCH) {
-            branch::mark(&command, draft)?;
+            branch::mark(&command, tx)?;
             return Ok(rejection::accept(&()));
         }
         let (command, response_bytes) = request::take_response_limit(command);
         let request = Request::decode(command)?;
         if self.has_branches {
-            request.check_branches(draft)?;
+            request.check_branches(tx)?;
         }
-        let mut writing = Writing::begin(draft, response_bytes)?;
+        let mut writing = Writing::begin(tx, response_bytes)?;
         let reply = match &request {
             Request::Range(range) => rejection::accept(&writing.range(range)?),
             Request::Put(put) => rejection::accept(&writing.put(put)?),
@@ -86,7 +86,7 @@ impl Records {
         let is_first = writing.makes_first_revision();
         self.pace.count(writing.finish());
         if let Some(key) = self.shard_key.as_ref().filter(|_| is_first) {
-            shard_key::save(key, draft);
+            shard_key::save(key, tx);
         }
         Ok(reply)
     }
@@ -94,18 +94,18 @@ impl Records {
 
 impl StateMachine for Records {
     /// `command` comes from [`Request::encode`], and the reply goes to [`decode_reply`].
-    fn execute(&self, command: Bytes, draft: &mut Draft) -> Result<Bytes, store::Error> {
-        match self.try_execute(command, draft) {
+    fn execute(&self, command: Bytes, tx: &mut Transaction) -> Result<Bytes, store::Error> {
+        match self.try_execute(command, tx) {
             Ok(reply) => Ok(reply),
             Err(Failure::Rejected(rejection)) => {
-                draft.discard();
+                tx.discard();
                 Ok(rejection::reject(rejection))
             }
             Err(Failure::Fault(fault)) => Err(fault),
         }
     }
 
-    fn prepare(&self, commands: &[Bytes], draft: &mut Draft) -> Result<(), store::Error> {
+    fn prepare(&self, commands: &[Bytes], tx: &mut Transaction) -> Result<(), store::Error> {
         let (mut keys, mut of_values) = (Vec::new(), Vec::new());
         let commands = commands.iter().map(|it| request::take_response_limit(it.clone()).0);
         for request in commands.flat_map(Request::decode) {
@@ -121,17 +121,17 @@ impl StateMachine for Records {
         }
         // A transaction tends to compare the very key that it then writes.
         keys.dedup();
-        Latest::prefetch(draft, keys.iter())?;
-        Record::prefetch(draft, &of_values)
+        Latest::prefetch(tx, keys.iter())?;
+        Record::prefetch(tx, &of_values)
     }
 
-    fn housekeep(&self, draft: &mut Draft) -> Result<(), store::Error> {
-        let piece = self.pace.next_piece(self.history_bytes(draft)?, self.retention);
-        piece.map_or(Ok(()), |piece| sweep::sweep(draft, self.retention, piece))
+    fn housekeep(&self, tx: &mut Transaction) -> Result<(), store::Error> {
+        let piece = self.pace.next_piece(self.history_bytes(tx)?, self.retention);
+        piece.map_or(Ok(()), |piece| sweep::sweep(tx, self.retention, piece))
     }
 
-    fn history_bytes(&self, draft: &Draft) -> Result<u64, store::Error> {
-        Ok(Counters::load(draft)?.history_bytes)
+    fn history_bytes(&self, tx: &Transaction) -> Result<u64, store::Error> {
+        Ok(Counters::load(tx)?.history_bytes)
     }
 }
 

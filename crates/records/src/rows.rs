@@ -16,7 +16,7 @@ use bytes::{Buf, Bytes};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use store::{Draft, Error, Footprint, Row, View};
+use store::{Error, Footprint, Row, Transaction, View};
 
 /// Keys live in the index, which cannot hold long ones.
 pub const KEY_BYTES_MAX: usize = 32 << 10;
@@ -111,12 +111,12 @@ impl Counters {
         Self::decode(view.get(COUNTERS)?)
     }
 
-    pub fn before_batch(draft: &Draft) -> Result<Self, Error> {
-        Self::decode(draft.under_open(COUNTERS)?)
+    pub fn before_batch(tx: &Transaction) -> Result<Self, Error> {
+        Self::decode(tx.under_open(COUNTERS)?)
     }
 
-    pub fn save(&self, draft: &mut Draft) {
-        draft.put(COUNTERS, &encode(self), Bytes::new());
+    pub fn save(&self, tx: &mut Transaction) {
+        tx.put(COUNTERS, &encode(self), Bytes::new());
     }
 
     fn decode(row: Option<Row>) -> Result<Self, Error> {
@@ -165,11 +165,11 @@ impl Latest {
     }
 
     pub fn prefetch<'a>(
-        draft: &mut Draft,
+        tx: &mut Transaction,
         keys: impl Iterator<Item = &'a Bytes>,
     ) -> Result<(), Error> {
         let row_keys: Vec<_> = keys.map(|key| latest_key(key)).collect();
-        draft.prefetch(&row_keys.iter().map(|row_key| &row_key[..]).collect::<Vec<_>>())
+        tx.prefetch(&row_keys.iter().map(|row_key| &row_key[..]).collect::<Vec<_>>())
     }
 
     /// In the order of their keys. `range_end` is as in etcd: empty for `key` alone, and a zero
@@ -204,12 +204,12 @@ impl Latest {
         Ok(first)
     }
 
-    pub fn save(&self, draft: &mut Draft, key: &[u8]) {
-        draft.replace(&latest_key(key), self.loaded, &encode(self), Bytes::new());
+    pub fn save(&self, tx: &mut Transaction, key: &[u8]) {
+        tx.replace(&latest_key(key), self.loaded, &encode(self), Bytes::new());
     }
 
-    pub fn delete(&self, draft: &mut Draft, key: &[u8]) {
-        draft.remove(&latest_key(key), self.loaded);
+    pub fn delete(&self, tx: &mut Transaction, key: &[u8]) {
+        tx.remove(&latest_key(key), self.loaded);
     }
 
     /// Makes `stamp` the newest version, and returns the links that it must keep.
@@ -276,12 +276,12 @@ impl Version {
     }
 
     /// `stamp` must be new.
-    pub fn save(&self, draft: &mut Draft, stamp: Stamp, value: Bytes) -> Footprint {
-        draft.replace(&stamp.row_key(), Footprint::default(), &encode(self), value)
+    pub fn save(&self, tx: &mut Transaction, stamp: Stamp, value: Bytes) -> Footprint {
+        tx.replace(&stamp.row_key(), Footprint::default(), &encode(self), value)
     }
 
-    pub fn delete(draft: &mut Draft, stamp: Stamp, footprint: Footprint) {
-        draft.remove(&stamp.row_key(), footprint);
+    pub fn delete(tx: &mut Transaction, stamp: Stamp, footprint: Footprint) {
+        tx.remove(&stamp.row_key(), footprint);
     }
 
     /// This version's part of [`Counters::history_bytes`].
@@ -316,19 +316,19 @@ impl Record {
     }
 
     /// Has the disk begin on the present values of `keys`, whose [`Latest`] is prefetched.
-    pub fn prefetch(draft: &mut Draft, keys: &[Bytes]) -> Result<(), Error> {
+    pub fn prefetch(tx: &mut Transaction, keys: &[Bytes]) -> Result<(), Error> {
         let (mut row_keys, mut value_bytes) = (Vec::new(), 0);
         for key in keys {
             if value_bytes >= PREFETCHED_VALUE_BYTES_MAX {
                 break;
             }
-            let record = Latest::load(draft, key)?.and_then(|latest| latest.record());
+            let record = Latest::load(tx, key)?.and_then(|latest| latest.record());
             value_bytes += record.map_or(0, |record| record.facts.value_bytes as usize);
             row_keys.extend(record.map(|record| record.stamp.row_key()));
         }
-        draft.prefetch(&Vec::from_iter(row_keys.iter().map(|row_key| &row_key[..])))?;
+        tx.prefetch(&Vec::from_iter(row_keys.iter().map(|row_key| &row_key[..])))?;
         for row_key in &row_keys {
-            draft.get(row_key)?.inspect(|row| draft.announce(row));
+            tx.get(row_key)?.inspect(|row| tx.announce(row));
         }
         Ok(())
     }

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use dealing::ShardKey;
-use store::{Draft, Error, View};
+use store::{Error, Transaction, View};
 
 const ROW: &[u8] = b"s";
 
@@ -14,6 +14,6 @@ pub fn shard_key(view: &impl View) -> Result<Option<ShardKey>, Error> {
     Ok(view.get(ROW)?.and_then(|row| ShardKey::from_bytes(row.head())))
 }
 
-pub(crate) fn save(key: &ShardKey, draft: &mut Draft) {
-    draft.put(ROW, key.expose(), Bytes::new());
+pub(crate) fn save(key: &ShardKey, tx: &mut Transaction) {
+    tx.put(ROW, key.expose(), Bytes::new());
 }

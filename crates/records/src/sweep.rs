@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use config::Tuning;
-use store::{Draft, Error, Footprint};
+use store::{Error, Footprint, Transaction};
 
 use crate::rows::{Counters, Latest, Stamp, Version};
 
@@ -68,16 +68,16 @@ impl Pace {
 }
 
 /// Passes at most `piece` versions, and writes nothing if nothing is due.
-pub fn sweep(draft: &mut Draft, retention: Retention, piece: usize) -> Result<(), Error> {
-    let mut counters = Counters::load(draft)?;
-    let bytes_max = if draft.low_on_space() { 0 } else { retention.bytes };
-    let expiry = draft.now().checked_sub(retention.age).map_or(0, seconds);
+pub fn sweep(tx: &mut Transaction, retention: Retention, piece: usize) -> Result<(), Error> {
+    let mut counters = Counters::load(tx)?;
+    let bytes_max = if tx.low_on_space() { 0 } else { retention.bytes };
+    let expiry = tx.now().checked_sub(retention.age).map_or(0, seconds);
     // Watchers read the log, so every version must get there before it is deleted.
-    let logged = Counters::before_batch(draft)?.revision;
+    let logged = Counters::before_batch(tx)?.revision;
 
     let mut passed = Vec::new();
     let mut key_bytes = 0;
-    for found in Version::scan(draft, counters.swept).take(piece) {
+    for found in Version::scan(tx, counters.swept).take(piece) {
         let (stamp, footprint, version) = found?;
         let is_due = stamp.revision <= counters.compacted
             || counters.history_bytes > bytes_max
@@ -95,11 +95,11 @@ pub fn sweep(draft: &mut Draft, retention: Retention, piece: usize) -> Result<()
         return Ok(());
     }
     let deletes = passed.iter().filter(|(.., version)| version.facts.is_none());
-    Latest::prefetch(draft, deletes.map(|(.., version)| &version.key))?;
+    Latest::prefetch(tx, deletes.map(|(.., version)| &version.key))?;
     for (stamp, footprint, version) in &passed {
-        delete_obsolete(draft, *stamp, *footprint, version)?;
+        delete_obsolete(tx, *stamp, *footprint, version)?;
     }
-    counters.save(draft);
+    counters.save(tx);
     Ok(())
 }
 
@@ -109,20 +109,20 @@ pub fn seconds(time: SystemTime) -> u64 {
 
 /// A version makes the one before it obsolete. A delete leaves no trace of itself either.
 fn delete_obsolete(
-    draft: &mut Draft,
+    tx: &mut Transaction,
     stamp: Stamp,
     footprint: Footprint,
     version: &Version,
 ) -> Result<(), Error> {
     let follows_delete = version.facts.is_some_and(|facts| facts.version == 1);
     if let Some(previous) = version.earlier.newest().filter(|_| !follows_delete) {
-        Version::delete(draft, previous, version.replaced);
+        Version::delete(tx, previous, version.replaced);
     }
     if version.facts.is_none() {
-        Version::delete(draft, stamp, footprint);
-        let latest = Latest::load(draft, &version.key)?;
+        Version::delete(tx, stamp, footprint);
+        let latest = Latest::load(tx, &version.key)?;
         if let Some(latest) = latest.filter(|latest| latest.trail.newest() == Some(stamp)) {
-            latest.delete(draft, &version.key);
+            latest.delete(tx, &version.key);
         }
     }
     Ok(())

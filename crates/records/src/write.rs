@@ -4,7 +4,7 @@ use bytes::Bytes;
 use etcd_proto::response_op::Response;
 use etcd_proto::{CompactionRequest, CompactionResponse, DeleteRangeRequest, DeleteRangeResponse};
 use etcd_proto::{PutRequest, PutResponse, RangeRequest, RangeResponse, TxnRequest, TxnResponse};
-use store::{Draft, Footprint};
+use store::{Footprint, Transaction};
 
 use crate::range::{Budget, Reading, header};
 use crate::rows::{Counters, Facts, KEY_BYTES_MAX, Latest, Stamp, VERSION_BYTES, Version};
@@ -17,7 +17,7 @@ const KEYS_MAX: usize = 1_000_000;
 const WRITTEN_BYTES_MAX: usize = 32 << 20;
 
 pub struct Writing<'a> {
-    draft: &'a mut Draft,
+    tx: &'a mut Transaction,
     before: Counters,
     counters: Counters,
     /// For the next change.
@@ -26,11 +26,11 @@ pub struct Writing<'a> {
 }
 
 impl<'a> Writing<'a> {
-    pub fn begin(draft: &'a mut Draft, response_bytes: usize) -> Result<Self, Failure> {
-        let counters = Counters::load(draft)?;
+    pub fn begin(tx: &'a mut Transaction, response_bytes: usize) -> Result<Self, Failure> {
+        let counters = Counters::load(tx)?;
         let stamp = Stamp { revision: counters.revision + 1, change: 0 };
         let budget = Budget { keys: KEYS_MAX, response_bytes };
-        Ok(Self { draft, before: counters, counters, stamp, budget })
+        Ok(Self { tx, before: counters, counters, stamp, budget })
     }
 
     /// Whether it has made the first change that this store ever had. An empty one is at 1.
@@ -41,7 +41,7 @@ impl<'a> Writing<'a> {
     /// Returns how many versions were written.
     pub fn finish(self) -> usize {
         if self.counters != self.before {
-            self.counters.save(self.draft);
+            self.counters.save(self.tx);
         }
         self.stamp.change as usize
     }
@@ -52,7 +52,7 @@ impl<'a> Writing<'a> {
 
     pub fn put(&mut self, put: &PutRequest) -> Result<PutResponse, Failure> {
         self.check_put(put)?;
-        let latest = Latest::load(self.draft, &put.key)?.unwrap_or_default();
+        let latest = Latest::load(self.tx, &put.key)?.unwrap_or_default();
         let previous = latest.record();
         let value = match previous {
             None if needs_record(put) => return Err(Rejection::KeyNotFound.into()),
@@ -75,7 +75,7 @@ impl<'a> Writing<'a> {
     ) -> Result<DeleteRangeResponse, Failure> {
         let mut doomed = Vec::new();
         let mut key_bytes = 0;
-        for found in Latest::scan(self.draft, &delete.key, &delete.range_end) {
+        for found in Latest::scan(self.tx, &delete.key, &delete.range_end) {
             let (key, latest) = found?;
             self.budget.visit(1)?;
             let Some(record) = latest.record() else { continue };
@@ -128,16 +128,16 @@ impl<'a> Writing<'a> {
         Ok(CompactionResponse { header: header(self.counters.revision) })
     }
 
-    fn reading(&mut self) -> Reading<'_, Draft> {
-        Reading { view: self.draft, counters: self.counters, budget: &mut self.budget }
+    fn reading(&mut self) -> Reading<'_, Transaction> {
+        Reading { view: self.tx, counters: self.counters, budget: &mut self.budget }
     }
 
     fn exists(&self, key: &[u8]) -> Result<bool, Failure> {
-        Ok(Latest::load(self.draft, key)?.is_some_and(|latest| latest.facts.is_some()))
+        Ok(Latest::load(self.tx, key)?.is_some_and(|latest| latest.facts.is_some()))
     }
 
     fn check_put(&self, put: &PutRequest) -> Result<(), Rejection> {
-        if self.draft.low_on_space() {
+        if self.tx.low_on_space() {
             Err(Rejection::NoSpace)
         } else if put.lease != 0 {
             Err(Rejection::LeaseNotFound)
@@ -157,14 +157,14 @@ impl<'a> Writing<'a> {
     ) -> Result<(), Failure> {
         let replaced = latest.facts.map_or(Footprint::default(), |_| latest.newest);
         let earlier = latest.advance(self.stamp, facts);
-        let written_at_seconds = seconds(self.draft.now());
+        let written_at_seconds = seconds(self.tx.now());
         let version = Version { key, facts, earlier, replaced, written_at_seconds };
-        latest.newest = version.save(self.draft, self.stamp, value);
-        latest.save(self.draft, &version.key);
+        latest.newest = version.save(self.tx, self.stamp, value);
+        latest.save(self.tx, &version.key);
         self.counters.revision = self.stamp.revision;
         self.counters.history_bytes += version.obsoleted_bytes();
         self.stamp = self.stamp.next();
-        if self.draft.written_bytes() > WRITTEN_BYTES_MAX {
+        if self.tx.written_bytes() > WRITTEN_BYTES_MAX {
             return Err(Rejection::TooManyKeys.into());
         }
         Ok(())

@@ -87,7 +87,7 @@ impl Scenario {
         let tuning = tuning(dice);
         let timeout = tuning.election_timeout;
         let store = store::Options {
-            chore_bytes: dice.pick(&[200, 1000, 4096]),
+            gc_job_bytes: dice.pick(&[200, 1000, 4096]),
             checkpoint_bytes: dice.pick(&[1, 20_000, 200_000]),
             recent_bytes: dice.pick(&[0, 1000, 100_000]),
             ..store::Options::new(CLUSTER, SHARD, &tuning)

@@ -134,7 +134,7 @@ fn main() {
         ("Zipf 0.99", trace(|rng| rng.sample(zipf) as usize - 1)),
         ("1% hot, the rest never written", trace(|rng| rng.random_range(0..PATIENTS / 100))),
     ];
-    // The bound itself, and about where the cleaner holds the log to keep slack under it.
+    // The bound itself, and about where the pacer holds the log to keep slack under it.
     for log_to_live in [2.0, 1.65] {
         for (name, trace) in &traces {
             println!("{name}, in a log of {log_to_live} times the live bytes:");

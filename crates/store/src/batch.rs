@@ -106,7 +106,7 @@ pub(crate) fn encode<'a>(
         batch = postcard::to_extend(&lengths(key, row), batch).expect("a Vec has room");
         batch.extend_from_slice(key);
         if let Some(Row { head, body }) = row {
-            let Body::Drafted(body) = body else { unreachable!("a draft holds its bodies") };
+            let Body::InMemory(body) = body else { unreachable!("a transaction holds its bodies") };
             batch.extend_from_slice(head);
             batch.extend_from_slice(body);
             if !body.is_empty() {
@@ -167,7 +167,7 @@ mod tests {
 
     #[test]
     fn a_batch_cut_inside_a_write_is_refused() {
-        let (key, row) = (&b"key"[..], Row::drafted(b"head", vec![7; 8192].into()));
+        let (key, row) = (&b"key"[..], Row::in_memory(b"head", vec![7; 8192].into()));
         let bytes = write_bytes(key, Some(&row));
         assert_eq!(bytes, 3 + 4 + 8192 + 9, "a row costs nine bytes beyond its own");
 

@@ -6,8 +6,8 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use dealing::Plaintext;
 
-use crate::cleaner::{Cleaner, Run};
-use crate::{Draft, Foresight, Options, Reader, Result, Slice, StateMachine};
+use crate::gc::{Chunk, Pacer, Run};
+use crate::{Options, Prefetched, Reader, Result, StateMachine, Transaction};
 
 /// The most that one command may write, and the most that its reply may hold. With what shares its
 /// batch and its message, that is well within the 128 MiB of a link's frame and an acceptor's queue.
@@ -25,19 +25,19 @@ pub struct Executor {
     pub(crate) reader: Reader,
     pub(crate) machine: Arc<dyn StateMachine>,
     pub(crate) options: Options,
-    draft: Draft,
-    pub(crate) cleaner: Cleaner,
+    tx: Transaction,
+    pub(crate) gc_pacer: Pacer,
 }
 
 pub struct Work {
     /// Taken while the term still lasted. A later one might show another leader's batches in the
     /// slots that the executor takes for its own.
-    pub committed: Foresight,
+    pub committed: Prefetched,
     pub commands: Vec<Bytes>,
     /// The run takes no further command once its batches and replies hold this much.
     pub bytes_max: usize,
-    /// From this executor's [`Sifter`](crate::Sifter).
-    pub slice: Option<Slice>,
+    /// From this executor's [`Scanner`](crate::gc::Scanner).
+    pub chunk: Option<Chunk>,
     pub now: SystemTime,
     /// Whether any disk that the log depends on is nearly full.
     pub low_on_space: bool,
@@ -62,9 +62,9 @@ pub struct TooLarge;
 
 impl Executor {
     pub fn new(reader: Reader, machine: Arc<dyn StateMachine>, options: Options) -> Self {
-        let draft = Draft::new(reader.snapshot());
-        let cleaner = Cleaner::new(options.clone(), draft.totals());
-        Self { reader, machine, options, draft, cleaner }
+        let tx = Transaction::new(reader.snapshot());
+        let gc_pacer = Pacer::new(options.clone(), tx.totals());
+        Self { reader, machine, options, tx, gc_pacer }
     }
 
     /// Runs the first command, and as many after it as fit: a small command may write, return or
@@ -78,30 +78,30 @@ impl Executor {
         self.reader.shared.watch(executed)
     }
 
-    /// Whether the log is at its limit, so that commands must wait for the next slice.
+    /// Whether the log is at its limit, so that commands must wait for the next chunk.
     pub fn clients_must_wait(&self) -> bool {
-        self.cleaner.clients_must_wait(self.draft.totals())
+        self.gc_pacer.clients_must_wait(self.tx.totals())
     }
 
     fn try_run(&mut self, work: Work) -> Result<Vec<Executed>> {
         let unforeseen = work.commands.get(work.committed.commands..).unwrap_or_default();
-        self.draft.refresh(work.committed, work.now, work.low_on_space);
-        self.machine.prepare(unforeseen, &mut self.draft)?;
-        let before = self.draft.totals();
+        self.tx.refresh(work.committed, work.now, work.low_on_space);
+        self.machine.prepare(unforeseen, &mut self.tx)?;
+        let before = self.tx.totals();
         let mut executed = self.execute(work.commands, work.bytes_max)?;
-        self.cleaner.count(Run {
+        self.gc_pacer.count(Run {
             now: work.now,
             before,
-            after: self.draft.totals(),
-            history_bytes: self.machine.history_bytes(&self.draft)?,
+            after: self.tx.totals(),
+            history_bytes: self.machine.history_bytes(&self.tx)?,
             pressure: work.pressure,
         });
-        // In slots after the commands', so that no reply waits for a slice's bytes.
-        if let Some(slice) = work.slice {
-            self.rewrite(slice, &mut executed)?;
+        // In slots after the commands', so that no reply waits for a chunk's bytes.
+        if let Some(chunk) = work.chunk {
+            self.rewrite(chunk, &mut executed)?;
         }
         let is_tight = work.low_on_space || work.standby_low_on_space;
-        self.cleaner.squeeze(is_tight, self.draft.totals(), self.draft.slot());
+        self.gc_pacer.squeeze(is_tight, self.tx.totals(), self.tx.slot());
         Ok(executed)
     }
 
@@ -112,70 +112,70 @@ impl Executor {
         let mut held_bytes = 0;
         for command in commands {
             if replies.len() >= self.options.batch_commands_max
-                || self.draft.open_bytes() >= self.options.batch_bytes_max
+                || self.tx.open_bytes() >= self.options.batch_bytes_max
             {
                 self.housekeep()?;
-                held_bytes += self.draft.open_bytes();
+                held_bytes += self.tx.open_bytes();
                 executed.push(self.seal(std::mem::take(&mut replies))?);
             }
-            let reply = self.machine.execute(command, &mut self.draft)?;
+            let reply = self.machine.execute(command, &mut self.tx)?;
             let reply = self.end_command(reply.len()).map(|()| reply);
             held_bytes += reply.as_ref().map_or(0, Bytes::len);
             let is_full = reply.is_err()
-                || held_bytes + self.draft.open_bytes() >= bytes_max
-                || self.draft.read_bytes() >= RUN_READ_BYTES_MAX;
+                || held_bytes + self.tx.open_bytes() >= bytes_max
+                || self.tx.read_bytes() >= RUN_READ_BYTES_MAX;
             replies.push(reply);
             if is_full {
                 break;
             }
         }
         self.housekeep()?;
-        if !replies.is_empty() || self.draft.open_bytes() > 0 {
+        if !replies.is_empty() || self.tx.open_bytes() > 0 {
             executed.push(self.seal(replies)?);
         }
         Ok(executed)
     }
 
     fn housekeep(&mut self) -> Result<()> {
-        self.machine.housekeep(&mut self.draft)?;
+        self.machine.housekeep(&mut self.tx)?;
         _ = self.end_command(0);
         Ok(())
     }
 
     fn end_command(&mut self, reply_bytes: usize) -> Result<(), TooLarge> {
-        if self.draft.written_bytes().max(reply_bytes) > COMMAND_BYTES_MAX {
-            self.draft.discard();
+        if self.tx.written_bytes().max(reply_bytes) > COMMAND_BYTES_MAX {
+            self.tx.discard();
             return Err(TooLarge);
         }
-        self.draft.end_command();
+        self.tx.end_command();
         Ok(())
     }
 
-    fn rewrite(&mut self, slice: Slice, executed: &mut Vec<Executed>) -> Result<()> {
-        let (trim, before) = (self.cleaner.advance(&slice), self.draft.totals());
+    fn rewrite(&mut self, chunk: Chunk, executed: &mut Vec<Executed>) -> Result<()> {
+        let (trim, before) = (self.gc_pacer.advance(&chunk), self.tx.totals());
         // In smaller batches the entries' own overhead would be garbage enough to clean for ever.
         let bytes_max =
             self.options.batch_bytes_max.max(4096 + 32 * self.options.block_bytes as usize);
-        for row in slice.rows {
-            if self.draft.open_bytes() >= bytes_max {
+        for row in chunk.rows {
+            if self.tx.open_bytes() >= bytes_max {
                 executed.push(self.seal(Vec::new())?);
             }
-            self.draft.rewrite(row)?;
+            self.tx.rewrite(row)?;
         }
         if let Some((to, bytes)) = trim {
-            self.draft.trim(to, bytes);
+            self.tx.trim(to, bytes);
         }
-        if trim.is_some() || self.draft.open_bytes() > 0 {
+        if trim.is_some() || self.tx.open_bytes() > 0 {
             executed.push(self.seal(Vec::new())?);
         }
-        let (after, trimmed) = (self.draft.totals(), trim.map_or(0, |(_, bytes)| bytes));
+        let (after, trimmed) = (self.tx.totals(), trim.map_or(0, |(_, bytes)| bytes));
         let rewritten = after.log_bytes + trimmed - before.log_bytes;
-        self.cleaner.count_rewritten(rewritten, after);
+        self.gc_pacer.count_rewritten(rewritten, after);
         meters::cleaned_bytes(self.options.shard.0).inc_by(rewritten);
         Ok(())
     }
 
     fn seal(&mut self, replies: Vec<Reply>) -> Result<Executed> {
-        Ok(Executed { batch: self.draft.seal(self.options.block_bytes)?, replies })
+        Ok(Executed { batch: self.tx.seal(self.options.block_bytes)?, replies })
     }
 }

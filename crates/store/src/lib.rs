@@ -23,28 +23,25 @@
 mod appender;
 mod applier;
 mod batch;
-mod changes;
-mod chore;
-mod cleaner;
 mod commit_file;
-mod draft;
 mod entries;
 mod error;
 mod executor;
 mod flusher;
 mod folder;
-mod forecast;
+pub mod gc;
 pub mod index;
 mod maintainer;
+mod memtable;
 mod merge;
 mod options;
+mod prefetcher;
 mod reader;
 mod record;
 mod replay;
 mod row;
-mod scout;
-mod sifter;
 mod snapshot;
+mod transaction;
 
 use bytes::Bytes;
 
@@ -52,8 +49,6 @@ pub use appender::Appender;
 pub use applier::Applier;
 pub use batch::KEY_BYTES_MAX;
 pub use batch::{Written, trim_point, writes};
-pub use chore::{Chore, Sifted, Slice};
-pub use draft::Draft;
 pub use error::{Error, Result};
 pub use executor::{COMMAND_BYTES_MAX, Executed, Executor, Reply, TooLarge, Work};
 pub use flusher::Flusher;
@@ -61,11 +56,11 @@ pub use folder::{Folder, Store};
 pub use index::Index;
 pub use maintainer::Maintainer;
 pub use options::Options;
+pub use prefetcher::{PrefetchJob, Prefetched, Prefetcher};
 pub use reader::{Reader, Usage};
 pub use row::{Footprint, Row};
-pub use scout::{Errand, Foresight, Scout};
-pub use sifter::Sifter;
 pub use snapshot::Snapshot;
+pub use transaction::Transaction;
 
 /// Code that reads and writes the map. It runs only on the leader, and only what it writes is
 /// replicated, so it is free to use clocks and randomness.
@@ -73,22 +68,22 @@ pub trait StateMachine: Send + Sync + 'static {
     /// Runs one command after all earlier ones, committed or not, and returns its reply.
     /// An error means a fault of this keeper; a command that is rejected gets a reply.
     /// One that writes or returns more than [`COMMAND_BYTES_MAX`] is undone, but only afterwards.
-    fn execute(&self, command: Bytes, draft: &mut Draft) -> Result<Bytes>;
+    fn execute(&self, command: Bytes, tx: &mut Transaction) -> Result<Bytes>;
 
-    /// Shown some commands just before they run, to [prefetch](Draft::prefetch) what they will
-    /// read. It may be called beside `execute`, with a draft that lacks the latest writes.
-    fn prepare(&self, _commands: &[Bytes], _draft: &mut Draft) -> Result<()> {
+    /// Shown some commands just before they run, to [prefetch](Transaction::prefetch) what they
+    /// will read. It may be called beside `execute`, with a transaction that lacks the latest writes.
+    fn prepare(&self, _commands: &[Bytes], _tx: &mut Transaction) -> Result<()> {
         Ok(())
     }
 
     /// A bounded piece of background work, offered with every batch and several times a second
     /// when idle.
-    fn housekeep(&self, _draft: &mut Draft) -> Result<()> {
+    fn housekeep(&self, _tx: &mut Transaction) -> Result<()> {
         Ok(())
     }
 
     /// How many of the live bytes are only history, which earns the log no room.
-    fn history_bytes(&self, _draft: &Draft) -> Result<u64> {
+    fn history_bytes(&self, _tx: &Transaction) -> Result<u64> {
         Ok(0)
     }
 }

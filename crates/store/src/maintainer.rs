@@ -15,7 +15,7 @@ use segments::{Disk, Found, Log, Reclaimer};
 
 use crate::commit_file::CommitFile;
 use crate::flusher::Lease;
-use crate::index::{Changes, Index, Mark};
+use crate::index::{Index, Mark, Memtable};
 use crate::reader::Shared;
 use crate::snapshot::State;
 use crate::{Error, Result, trim_point};
@@ -146,7 +146,7 @@ impl Maintainer {
         if !Arc::ptr_eq(&latest, &self.shared.state().checkpoint) {
             self.shared.update(|state| {
                 if latest.mark().chain.end() == self.saving_to {
-                    state.saving = Changes::default();
+                    state.saving = Memtable::default();
                 }
                 state.checkpoint = latest;
                 Ok(())

@@ -19,8 +19,8 @@ pub struct Options {
     pub block_bytes: u32,
     pub log_bytes_floor: u64,
     pub log_to_live_ratio: f64,
-    /// How much of the log one chore reads, at least.
-    pub chore_bytes: usize,
+    /// How much of the log one job of garbage collection reads, at least.
+    pub gc_job_bytes: usize,
     /// How fast cleaning goes on top of the pace that clients set.
     pub idle_cleaning_bytes_per_second: u64,
     /// How much log gathers before the index saves it. A restart replays up to three times this.
@@ -46,8 +46,8 @@ impl Options {
             block_bytes: (tuning.segment_bytes / 1024).clamp(1, 4096) as u32,
             log_bytes_floor: tuning.log_bytes_floor,
             log_to_live_ratio: tuning.log_to_live_ratio,
-            // Clients wait behind a slice, in the executor and on every disk.
-            chore_bytes: (tuning.segment_bytes / 16).clamp(4096, 3 * MIB / 4) as usize,
+            // Clients wait behind a chunk, in the executor and on every disk.
+            gc_job_bytes: (tuning.segment_bytes / 16).clamp(4096, 3 * MIB / 4) as usize,
             idle_cleaning_bytes_per_second: 64 * MIB,
             checkpoint_bytes: (8 * tuning.segment_bytes).min(512 * MIB),
             recent_bytes: (2 * tuning.segment_bytes).min(128 * MIB),

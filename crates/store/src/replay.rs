@@ -12,7 +12,7 @@ use segments::Log;
 
 use crate::applier::apply;
 use crate::commit_file::CommitFile;
-use crate::index::{Changes, Checkpoint, Mark};
+use crate::index::{Checkpoint, Mark, Memtable};
 use crate::record::{self, Record};
 use crate::snapshot::State;
 use crate::{Error, Result};
@@ -48,7 +48,7 @@ pub(crate) fn replay(
         committed = file.slot + 1;
     }
 
-    let (recent, saving) = (Changes::default(), Changes::default());
+    let (recent, saving) = (Memtable::default(), Memtable::default());
     let state = State { recent, saving, checkpoint, mark, replay_cost: 0, pin: Arc::default() };
     let mut replayed = Replayed { state, uncommitted: VecDeque::new() };
     match replayed.read_on(log, &mut committed) {

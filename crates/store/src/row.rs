@@ -22,7 +22,7 @@ pub struct Row {
 #[derive(Clone)]
 pub(crate) enum Body {
     /// Not yet in a batch.
-    Drafted(Bytes),
+    InMemory(Bytes),
     Logged(Place),
 }
 
@@ -58,7 +58,7 @@ impl Row {
 
     pub fn body_len(&self) -> usize {
         match &self.body {
-            Body::Drafted(bytes) => bytes.len(),
+            Body::InMemory(bytes) => bytes.len(),
             Body::Logged(place) => place.len as usize,
         }
     }
@@ -68,8 +68,8 @@ impl Row {
         Footprint(write_bytes(key, Some(self)))
     }
 
-    pub(crate) fn drafted(head: &[u8], body: Bytes) -> Self {
-        Self { head: head.into(), body: Body::Drafted(body) }
+    pub(crate) fn in_memory(head: &[u8], body: Bytes) -> Self {
+        Self { head: head.into(), body: Body::InMemory(body) }
     }
 
     /// Undoes [`Place::pack`]. No bytes at all stand for a row that was deleted.

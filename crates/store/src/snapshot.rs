@@ -6,8 +6,8 @@ use bytes::Bytes;
 use dealing::Entry;
 use paxos::Slot;
 
-use crate::changes::Changes;
 use crate::index::{Checkpoint, Mark};
+use crate::memtable::Memtable;
 use crate::merge::{KeyRange, Layer, merge};
 use crate::reader::Shared;
 use crate::row::Body;
@@ -23,9 +23,9 @@ pub struct Snapshot {
 /// Three layers, newest first. A published state never changes, so reading it takes no lock.
 #[derive(Clone)]
 pub(crate) struct State {
-    pub recent: Changes,
+    pub recent: Memtable,
     /// On their way into the index.
-    pub saving: Changes,
+    pub saving: Memtable,
     pub checkpoint: Arc<dyn Checkpoint>,
     pub mark: Mark,
     /// What it would take to replay `recent`, in bytes of log or their worth in rows.
@@ -73,7 +73,7 @@ impl Snapshot {
         // As a rule, all that was written since is still in memory, and the index can be spared.
         let State { recent, saving, checkpoint, .. } = &*self.state;
         if checkpoint.mark().chain.end() <= judged_at
-            && [recent, saving].iter().all(|changes| changes.get_since(key, judged_at).is_none())
+            && [recent, saving].iter().all(|memtable| memtable.get_since(key, judged_at).is_none())
         {
             return Ok(true);
         }
@@ -111,7 +111,7 @@ impl View for Snapshot {
 
     fn body(&self, row: &Row) -> Result<Bytes> {
         match &row.body {
-            Body::Drafted(bytes) => Ok(bytes.clone()),
+            Body::InMemory(bytes) => Ok(bytes.clone()),
             Body::Logged(place) => self.shared.watch(self.shared.entries.body(*place)),
         }
     }

@@ -4,7 +4,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::{Buf, Bytes};
-use store::{Draft, Result, StateMachine, View};
+use store::{Result, StateMachine, Transaction, View};
 
 const APPOINTMENT_SECONDS: u64 = 15 * 60;
 
@@ -18,23 +18,23 @@ const AFTER_BOOKINGS: &[u8] = b"booking0";
 pub struct Diary;
 
 impl StateMachine for Diary {
-    fn execute(&self, patient: Bytes, draft: &mut Draft) -> Result<Bytes> {
+    fn execute(&self, patient: Bytes, tx: &mut Transaction) -> Result<Bytes> {
         // Asking again books nothing more, so a client that got no answer can safely retry.
         let key = [BOOKING, &patient].concat();
-        if let Some(booking) = draft.get(&key)? {
-            return draft.body(&booking);
+        if let Some(booking) = tx.get(&key)? {
+            return tx.body(&booking);
         }
 
-        let now = draft.now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-        let start = draft.get(BOOKED_UNTIL)?.map_or(0, |until| until.head().get_u64()).max(now);
+        let now = tx.now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        let start = tx.get(BOOKED_UNTIL)?.map_or(0, |until| until.head().get_u64()).max(now);
         let booking = Bytes::from(format!(
             "{} {} {:016x}",
             String::from_utf8_lossy(&patient),
             humantime::format_rfc3339(UNIX_EPOCH + Duration::from_secs(start)),
             rand::random::<u64>(),
         ));
-        draft.put(BOOKED_UNTIL, &(start + APPOINTMENT_SECONDS).to_be_bytes(), Bytes::new());
-        draft.put(&key, &[], booking.clone());
+        tx.put(BOOKED_UNTIL, &(start + APPOINTMENT_SECONDS).to_be_bytes(), Bytes::new());
+        tx.put(&key, &[], booking.clone());
         Ok(booking)
     }
 }

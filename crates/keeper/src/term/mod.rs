@@ -259,11 +259,11 @@ impl Term {
                 let batches = proposer.finish_executing(executor, batches, cx.log.end());
                 self.propose(batches, cx);
             }
-            (TermResult::Scouted(found), Stage::Serving { proposer, .. }) => {
-                proposer.finish_scouting(found);
+            (TermResult::Prefetched(found), Stage::Serving { proposer, .. }) => {
+                proposer.finish_prefetching(found);
             }
-            (TermResult::Sifted(sifted), Stage::Serving { proposer, .. }) => {
-                proposer.finish_sifting(sifted);
+            (TermResult::Scanned(scanned), Stage::Serving { proposer, .. }) => {
+                proposer.finish_scanning(scanned);
             }
             (TermResult::Replicator(finished), _) => {
                 self.replicator.finish(finished, &mut self.leader, cx)

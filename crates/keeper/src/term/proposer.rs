@@ -7,7 +7,8 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use dealing::Plaintext;
 use paxos::{Ballot, KeeperId, Leader, Slot};
-use store::{Executed, Executor, Foresight, Reply, Scout, Sifted, Sifter, TooLarge, Work};
+use store::gc::{Scanned, Scanner};
+use store::{Executed, Executor, Prefetched, Prefetcher, Reply, TooLarge, Work};
 
 use super::backpressure::Backpressure;
 use super::context::Context;
@@ -46,8 +47,8 @@ pub(super) struct Proposer {
     last_batch_commands: u32,
     /// The last run made slots, so housekeeping may have more to do.
     was_productive: bool,
-    scout: Scout,
-    sifter: Sifter,
+    prefetcher: Prefetcher,
+    gc_scanner: Scanner,
     throttle: CatchUpThrottle,
     backpressure: Backpressure,
     /// Even a failed compare waits here, since it has read uncommitted state.
@@ -76,8 +77,8 @@ impl Proposer {
             queue_bytes: 0,
             closed: false,
             had_quorum_at: cx.now,
-            scout: Scout::new(&executor),
-            sifter: Sifter::new(&executor),
+            prefetcher: Prefetcher::new(&executor),
+            gc_scanner: Scanner::new(&executor),
             executor: Some(executor),
             executing: Vec::new(),
             run_commands_max: usize::MAX,
@@ -147,9 +148,9 @@ impl Proposer {
 
         // Without a quorum, executing would only turn a clean refusal into an unknown outcome.
         if leader.has_quorum() && !self.closed {
-            self.sift(leader.ballot(), cx);
+            self.scan_for_gc(leader.ballot(), cx);
             self.execute(leader, wall_clock, cx);
-            self.scout(leader.ballot(), cx);
+            self.prefetch(leader.ballot(), cx);
         }
     }
 
@@ -160,7 +161,7 @@ impl Proposer {
         batches: Vec<Executed>,
         first: Slot,
     ) -> Vec<Plaintext> {
-        self.sifter.consult(&executor);
+        self.gc_scanner.consult(&executor);
         self.executor = Some(executor);
         self.was_productive = !batches.is_empty();
         self.requeue_after(batches.iter().map(|executed| executed.replies.len()).sum());
@@ -182,12 +183,12 @@ impl Proposer {
         proposals
     }
 
-    pub fn finish_scouting(&mut self, found: Foresight) {
-        self.scout.finish(found);
+    pub fn finish_prefetching(&mut self, found: Prefetched) {
+        self.prefetcher.finish(found);
     }
 
-    pub fn finish_sifting(&mut self, sifted: Sifted) {
-        self.sifter.finish(sifted);
+    pub fn finish_scanning(&mut self, scanned: Scanned) {
+        self.gc_scanner.finish(scanned);
     }
 
     pub fn end(mut self, leader: &Leader, cx: &mut Context) {
@@ -228,21 +229,21 @@ impl Proposer {
         }
     }
 
-    fn scout(&mut self, ballot: Ballot, cx: &mut Context) {
+    fn prefetch(&mut self, ballot: Ballot, cx: &mut Context) {
         let mut bytes = 0;
         let writes = self.queue.iter().take(self.run_commands_max).map(|queued| &queued.write);
         let next_run = writes.take_while(|write| {
             bytes += write.weight();
             bytes <= MESSAGE_BYTES
         });
-        if let Some(errand) = self.scout.next_errand(next_run.map(|write| &write.command)) {
-            cx.run(Lane::Any, ballot, move || Ok(TermResult::Scouted(errand.run()?)));
+        if let Some(job) = self.prefetcher.next_job(next_run.map(|write| &write.command)) {
+            cx.run(Lane::Any, ballot, move || Ok(TermResult::Prefetched(job.run()?)));
         }
     }
 
-    fn sift(&mut self, ballot: Ballot, cx: &mut Context) {
-        while let Some(chore) = self.sifter.next_chore() {
-            cx.run(Lane::Any, ballot, move || Ok(TermResult::Sifted(chore.run()?)));
+    fn scan_for_gc(&mut self, ballot: Ballot, cx: &mut Context) {
+        while let Some(job) = self.gc_scanner.next_job() {
+            cx.run(Lane::Any, ballot, move || Ok(TermResult::Scanned(job.run()?)));
         }
     }
 
@@ -265,14 +266,14 @@ impl Proposer {
         // A lone write goes at once. Under load, a batch gathers for one interval, or until it is
         // half full: by then its bytes cost more than its slot, and every stage waits for them.
         let has_work = admissible > 0 && !self.queue.is_empty();
-        // A slice goes along with it: a run of its own would cost every acceptor another sync.
-        let pause = if admissible == 0 && self.sifter.has_slice()
+        // A chunk goes along with it: a run of its own would cost every acceptor another sync.
+        let pause = if admissible == 0 && self.gc_scanner.has_chunk()
             || has_work && self.queue_bytes >= tuning.batch_bytes_max / 2
         {
             Duration::ZERO
         } else if has_work {
             tuning.batch_interval.min(GATHERING_PER_COMMAND * self.last_batch_commands)
-        } else if self.sifter.has_slice() {
+        } else if self.gc_scanner.has_chunk() {
             tuning.batch_interval
         } else if self.was_productive {
             tuning.batch_interval * 3
@@ -290,14 +291,14 @@ impl Proposer {
         let commands = self.executing.iter().map(|queued| queued.write.command.clone()).collect();
         self.executed_at = cx.now;
         self.last_batch_commands = count.max(1) as u32;
-        let slice = self.sifter.take_slice();
+        let chunk = self.gc_scanner.take_chunk();
         let low_on_space = leader.is_low_on_space() || cx.log.reader().usage().low_on_space;
         let standby_low_on_space = cx.peers.any_is_low_on_space(cx.now);
         let work = Work {
-            committed: self.scout.take(),
+            committed: self.prefetcher.take(),
             commands,
             bytes_max,
-            slice,
+            chunk,
             now: wall_clock,
             low_on_space,
             standby_low_on_space,

@@ -24,7 +24,7 @@ use crate::status::{AcceptorState, AcceptorStatus};
 /// Shares kept for acceptors that lag: about 80 ms of the peak in `ssms`.
 const DEALT_BYTES_MAX: usize = 64 << 20;
 
-/// A millisecond's work. A batch and the slice behind it usually fit, so that their shares leave
+/// A millisecond's work. A batch and the chunk behind it usually fit, so that their shares leave
 /// in one message and cost each acceptor one sync.
 const DEALING_JOB_BYTES: usize = 1 << 20;
 

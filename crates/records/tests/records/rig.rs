@@ -12,7 +12,8 @@ use etcd_proto::*;
 use paxos::{ClusterId, DealingId, ShardId, Slot, Tag};
 use prost::Message;
 use records::{Budget, Failure, Records, Rejection, Request, Retention};
-use store::{Executor, Folder, Options, Reader, Sifter, Store, View, Work};
+use store::gc::Scanner;
+use store::{Executor, Folder, Options, Reader, Store, View, Work};
 use tempfile::TempDir;
 
 pub const FOREVER: Retention = Retention { age: Duration::MAX, bytes: u64::MAX };
@@ -27,7 +28,7 @@ pub struct Rig {
     /// The bytes of all batches so far.
     pub logged_bytes: usize,
     executor: Executor,
-    sifter: Sifter,
+    gc_scanner: Scanner,
     store: Store,
     in_flight: VecDeque<Entry>,
     next_slot: Slot,
@@ -49,7 +50,7 @@ impl Rig {
         Self {
             now: SystemTime::UNIX_EPOCH + Duration::from_secs(1_800_000_000),
             low_on_space: false,
-            sifter: Sifter::new(&executor),
+            gc_scanner: Scanner::new(&executor),
             executor,
             reader,
             logged_bytes: 0,
@@ -62,13 +63,13 @@ impl Rig {
 
     /// Executes, along with any housekeeping and cleaning that is due, but commits nothing.
     pub fn execute(&mut self, commands: Vec<Bytes>) -> Vec<Outcome> {
-        let slice = self.sifter.sift(&self.executor).unwrap();
+        let chunk = self.gc_scanner.scan(&self.executor).unwrap();
         let committed = self.reader.snapshot().into();
         let work = Work {
             committed,
             commands,
             bytes_max: usize::MAX,
-            slice,
+            chunk,
             now: self.now,
             low_on_space: self.low_on_space,
             standby_low_on_space: false,

@@ -11,7 +11,7 @@ use bytes::{Buf, Bytes};
 use keeper::Refusal;
 use parking_lot::Mutex;
 use records::{Records, Rejection, Retention};
-use store::{Draft, Snapshot, StateMachine, View};
+use store::{Snapshot, StateMachine, Transaction, View};
 
 use super::model::{Model, Operation};
 
@@ -152,23 +152,23 @@ impl History {
 }
 
 impl StateMachine for Signing {
-    fn execute(&self, mut command: Bytes, draft: &mut Draft) -> store::Result<Bytes> {
-        let (write, parent) = (command.get_u64() as usize, signature(draft)?);
-        let reply = self.records.execute(command, draft)?;
+    fn execute(&self, mut command: Bytes, tx: &mut Transaction) -> store::Result<Bytes> {
+        let (write, parent) = (command.get_u64() as usize, signature(tx)?);
+        let reply = self.records.execute(command, tx)?;
         let mut executions = self.executions.lock();
         let (number, depth) = (executions.len(), executions[parent].depth + 1);
-        draft.put(SIGNATURE_KEY, &numbered(number, &[]), Bytes::new());
+        tx.put(SIGNATURE_KEY, &numbered(number, &[]), Bytes::new());
         executions.push(Execution { write, parent, depth, reply: reply.clone() });
         Ok(numbered(number, &reply))
     }
 
-    fn prepare(&self, commands: &[Bytes], draft: &mut Draft) -> store::Result<()> {
+    fn prepare(&self, commands: &[Bytes], tx: &mut Transaction) -> store::Result<()> {
         let unnumbered = commands.iter().map(|command| command.slice(size_of::<u64>()..));
-        self.records.prepare(&Vec::from_iter(unnumbered), draft)
+        self.records.prepare(&Vec::from_iter(unnumbered), tx)
     }
 
-    fn housekeep(&self, draft: &mut Draft) -> store::Result<()> {
-        self.records.housekeep(draft)
+    fn housekeep(&self, tx: &mut Transaction) -> store::Result<()> {
+        self.records.housekeep(tx)
     }
 }
 

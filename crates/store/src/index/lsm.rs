@@ -19,14 +19,14 @@ use parking_lot::Mutex;
 
 use super::tables::{Label, Run, Tables, read_label};
 use super::tree::{self, Tree};
-use super::{Changes, Checkpoint, Index, Mark};
+use super::{Checkpoint, Index, Mark, Memtable};
 use crate::{Error, Result};
 
 /// Every lookup visits every run, so past this many, checkpoints wait for merges.
 const UNMERGED_RUNS_MAX: usize = 24;
 
 pub struct LsmIndex {
-    saver: Mutex<Option<Worker<(Changes, Mark)>>>,
+    saver: Mutex<Option<Worker<(Memtable, Mark)>>>,
     common: Arc<Common>,
 }
 
@@ -50,7 +50,7 @@ struct Saver {
     common: Arc<Common>,
     label: Label,
     /// Kept until the next save, so that it is this thread that spends time freeing them.
-    last_changes: Changes,
+    last_memtable: Memtable,
     young: Tended,
     old: Option<Tended>,
 }
@@ -98,14 +98,14 @@ impl LsmIndex {
 
         let mut saver = Saver {
             label: tables.label.clone(),
-            last_changes: Changes::default(),
+            last_memtable: Memtable::default(),
             young: Tended::new(&common, young, Merge::WhatIsDue)?,
             old: old.map(|old| Tended::new(&common, old, Merge::All)).transpose()?,
             common: common.clone(),
         };
         *common.freer.lock() = Some(Worker::spawn("index-free", common.clone(), |_, _| Ok(()))?);
-        let worker = Worker::spawn("index-save", common, move |(changes, mark), _| {
-            saver.save(changes, mark)
+        let worker = Worker::spawn("index-save", common, move |(memtable, mark), _| {
+            saver.save(memtable, mark)
         })?;
         *self.saver.lock() = Some(worker);
         Ok(tables)
@@ -156,8 +156,8 @@ impl Index for LsmIndex {
         self.start(self.common.plant(&label)?, None)
     }
 
-    fn save(&self, changes: Changes, mark: Mark) {
-        self.saver.lock().as_ref().expect("the index is open").send((changes, mark));
+    fn save(&self, memtable: Memtable, mark: Mark) {
+        self.saver.lock().as_ref().expect("the index is open").send((memtable, mark));
     }
 
     fn latest(&self) -> Result<Arc<dyn Checkpoint>> {
@@ -166,15 +166,15 @@ impl Index for LsmIndex {
 }
 
 impl Saver {
-    fn save(&mut self, changes: Changes, mark: Mark) -> Result<()> {
+    fn save(&mut self, memtable: Memtable, mark: Mark) -> Result<()> {
         while self.young.tree.unmerged_runs() >= UNMERGED_RUNS_MAX {
             self.common.latest.lock().clone()?;
             thread::sleep(Duration::from_millis(10));
         }
         self.label.mark = mark;
         let beneath = self.old.as_ref().map(|old| old.tree.runs()).unwrap_or_default();
-        self.young.tree.add(&changes, &self.label, &beneath)?;
-        self.last_changes = changes;
+        self.young.tree.add(&memtable, &self.label, &beneath)?;
+        self.last_memtable = memtable;
         if self.label.mark.chain.start() > self.label.young_since {
             return self.grow_old();
         }
@@ -237,7 +237,7 @@ impl Common {
     /// Makes a tree that holds nothing but its label.
     fn plant(&self, label: &Label) -> Result<Tree> {
         let tree = self.open(self.next_number.fetch_add(1, Ordering::Relaxed))?;
-        tree.add(&Changes::default(), label, &[])?;
+        tree.add(&Memtable::default(), label, &[])?;
         File::open(&self.path)?.sync_all()?;
         Ok(tree)
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use paxos::Slot;
 
-use super::{Changes, Checkpoint, Index, Mark};
+use super::{Checkpoint, Index, Mark, Memtable};
 use crate::merge::{KeyRange, Layer, bounds};
 use crate::row::Short;
 use crate::{Error, Result, Row};
@@ -43,14 +43,14 @@ impl Index for MemoryIndex {
     }
 
     fn create(&self, mark: Mark) -> Result<Arc<dyn Checkpoint>> {
-        self.save(Changes::default(), mark);
+        self.save(Memtable::default(), mark);
         self.latest()
     }
 
-    fn save(&self, changes: Changes, mark: Mark) {
+    fn save(&self, memtable: Memtable, mark: Mark) {
         let mut last = self.last.lock();
         let mut rows = last.as_ref().map(|saved| saved.rows.clone()).unwrap_or_default();
-        for change in changes.layer((&[], None)) {
+        for change in memtable.layer((&[], None)) {
             match change.expect("it is all in memory") {
                 (key, Some(row)) => rows.insert(key, row),
                 (key, None) => rows.remove(&key),

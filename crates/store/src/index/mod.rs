@@ -20,7 +20,7 @@ pub(crate) use lsm::LsmIndex;
 pub use memory::MemoryIndex;
 
 use crate::batch::Totals;
-pub use crate::changes::Changes;
+pub use crate::memtable::Memtable;
 use crate::merge::{KeyRange, Layer};
 use crate::{Result, Row};
 
@@ -34,8 +34,8 @@ pub trait Index: Send + Sync {
     /// Makes an empty first checkpoint, in an index that has none.
     fn create(&self, mark: Mark) -> Result<Arc<dyn Checkpoint>>;
 
-    /// Begins the next checkpoint, which is the last one plus `changes`. Does not wait for it.
-    fn save(&self, changes: Changes, mark: Mark);
+    /// Begins the next checkpoint, which is the last one plus `memtable`. Does not wait for it.
+    fn save(&self, memtable: Memtable, mark: Mark);
 
     /// The last durable checkpoint. It may be a tidier copy of one that was returned before.
     fn latest(&self) -> Result<Arc<dyn Checkpoint>>;

@@ -13,7 +13,7 @@ use lsm_tree::{AbstractTree, AnyTree, Cache, Config, SeqNo, SequenceNumberCounte
 use lsm_tree::{Table, TableId};
 use parking_lot::Mutex;
 
-use super::Changes;
+use super::Memtable;
 use super::tables::{CANARY_KEY, DELETED, LABEL_KEY, Label, Run, encode_key, find};
 use crate::{Error, Result};
 
@@ -83,9 +83,9 @@ impl Tree {
     }
 
     /// Adds one run, durably, and all or nothing. `beneath` is the old tree, if any.
-    pub fn add(&self, changes: &Changes, label: &Label, beneath: &[Run]) -> Result<()> {
+    pub fn add(&self, memtable: &Memtable, label: &Label, beneath: &[Run]) -> Result<()> {
         let mut run = self.tree.ingestion()?;
-        for (key, row) in changes.packed() {
+        for (key, row) in memtable.packed() {
             let key = encode_key(key);
             if row == DELETED && find(beneath, &key)?.is_none() {
                 run.write_tombstone(key)?;

@@ -58,16 +58,16 @@ fn the_disk_levels_off_within_the_bound_and_clients_never_wait() {
         let (mut rig, mut rng) = (Rig::new(folder, scaled()), StdRng::seed_from_u64(1));
         fill(&mut rig, rows);
         let bound = scaled().log_bytes_floor.max(2 * 8000 * rows as u64);
-        let (mut peak, mut most_chores) = (0, 0);
+        let (mut peak, mut most_jobs) = (0, 0);
         for _ in 0..4000 {
-            most_chores = most_chores.max(rig.write(vec![put(rng.random_range(0..hot), 8000)]));
+            most_jobs = most_jobs.max(rig.write(vec![put(rng.random_range(0..hot), 8000)]));
             assert!(!rig.executor.clients_must_wait());
             peak = peak.max(bytes_on(&*disk));
         }
         let logged: usize = rig.log[rows..].iter().map(|entry| entry.batch.len()).sum();
         let cost = logged as f64 / (4000.0 * 8000.0);
         println!("{hot} hot of {rows}: peak {peak} of {bound}, {cost:.2} bytes logged per byte");
-        assert!(peak <= bound && most_chores <= 16 && cost < 4.0);
+        assert!(peak <= bound && most_jobs <= 16 && cost < 4.0);
         rig.check();
     }
 }
@@ -118,19 +118,19 @@ fn cleaning_gives_way_to_a_crowd_but_only_while_there_is_room() {
         let (folder, disk, _) = in_memory(&scaled());
         let (mut rig, mut rng) = (Rig::new(folder, scaled()), StdRng::seed_from_u64(1));
         fill(&mut rig, 120);
-        let mut chores_during = |writes, pressure| {
+        let mut jobs_during = |writes, pressure| {
             rig.pressure = pressure;
             let write = |_| {
-                let chores = rig.write(vec![put(rng.random_range(0..hot), 8000)]);
+                let jobs = rig.write(vec![put(rng.random_range(0..hot), 8000)]);
                 assert!(!rig.executor.clients_must_wait());
                 assert!(bytes_on(&*disk) <= scaled().log_bytes_floor);
-                chores
+                jobs
             };
             (0..writes).map(write).sum::<usize>()
         };
-        let usual = chores_during(1000, 0.0);
-        let (at_first, later) = (chores_during(8, 1.0), chores_during(1000, 1.0));
-        println!("{hot} hot: {usual} chores as usual, {at_first} at first and {later} later");
+        let usual = jobs_during(1000, 0.0);
+        let (at_first, later) = (jobs_during(8, 1.0), jobs_during(1000, 1.0));
+        println!("{hot} hot: {usual} jobs as usual, {at_first} at first and {later} later");
         assert!(at_first <= 2 && later > usual / 2);
     }
 }
@@ -143,7 +143,7 @@ fn a_flusher_that_was_held_up_trims_as_it_catches_up() {
     (0..1000).for_each(|write| _ = rig.write(vec![put(write % 50, 8000)]));
     disk.set_capacity(scaled().log_bytes_floor);
     for write in 0..100 {
-        rig.do_chores();
+        rig.collect_garbage();
         rig.execute(vec![vec![put(write % 50, 8000)]], None);
         rig.commit(usize::MAX);
     }
@@ -170,7 +170,7 @@ fn deleting_much_of_a_full_log_holds_no_client_up() {
 
 #[test]
 fn tiny_writes_synced_one_by_one_stay_within_the_bound() {
-    let options = Options { block_bytes: 4096, chore_bytes: 64 << 10, ..options(2 * SEGMENT, 8) };
+    let options = Options { block_bytes: 4096, gc_job_bytes: 64 << 10, ..options(2 * SEGMENT, 8) };
     let path = tempfile::tempdir().unwrap();
     let disk = Arc::new(RealDisk::open(path.path()).unwrap());
     let folder = Folder::new(disk.clone(), Arc::new(MemoryIndex::new()), options.clone());
@@ -207,34 +207,34 @@ fn an_idle_store_cleans_up_after_deletes_and_then_rests() {
 fn a_delete_in_flight_is_not_undone_by_a_slice() {
     let mut rig = rig();
     rig.write(vec![put("doomed", 100)]);
-    let slice = loop {
+    let chunk = loop {
         rig.execute(vec![vec![put("hot", 8000)]], None);
         rig.commit(1);
-        if let Some(slice) = rig.sifter.sift(&rig.executor).unwrap() {
-            break slice;
+        if let Some(chunk) = rig.gc_scanner.scan(&rig.executor).unwrap() {
+            break chunk;
         }
     };
     rig.execute(vec![vec![delete("doomed")]], None);
-    rig.execute(Vec::new(), Some(slice));
+    rig.execute(Vec::new(), Some(chunk));
     rig.commit(usize::MAX);
     assert!(rig.reader.snapshot().get(b"doomed").unwrap().is_none());
 }
 
 #[test]
-fn a_chore_may_run_after_the_next_leader_has_trimmed_its_entries() {
+fn a_gc_job_may_run_after_the_next_leader_has_trimmed_its_entries() {
     let mut rig = rig();
-    let chore = loop {
+    let job = loop {
         rig.execute(vec![vec![put("hot", 8000)]], None);
         rig.commit(1);
-        if let Some(chore) = rig.sifter.next_chore() {
-            break chore;
+        if let Some(job) = rig.gc_scanner.next_job() {
+            break job;
         }
     };
     rig.change_leader();
     while rig.reader.chain().start().0 == 0 {
         rig.write(vec![put("hot", 8000)]);
     }
-    assert!(chore.run().is_ok());
+    assert!(job.run().is_ok());
 }
 
 #[test]

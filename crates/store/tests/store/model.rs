@@ -73,13 +73,13 @@ impl Run {
             0..350 => {
                 let commands = (0..self.rng.random_range(0..5)).map(|_| self.command()).collect();
                 self.rig.pass(Duration::from_millis(1));
-                let slice = self.rig.sifter.take_slice();
-                self.rig.execute(commands, slice);
+                let chunk = self.rig.gc_scanner.take_chunk();
+                self.rig.execute(commands, chunk);
             }
             350..550 => self.rig.commit(self.rng.random_range(0..8)),
             550..800 => {
-                if let Some(chore) = self.rig.sifter.next_chore() {
-                    self.rig.sifter.finish(chore.run().unwrap());
+                if let Some(job) = self.rig.gc_scanner.next_job() {
+                    self.rig.gc_scanner.finish(job.run().unwrap());
                 }
             }
             800..860 => self.rig.store.flusher.work().unwrap(),

@@ -9,8 +9,9 @@ use config::Tuning;
 use dealing::{Entry, Plaintext, Seed};
 use paxos::{ClusterId, DealingId, ShardId, Slot, Tag};
 use segments::MemoryDisk;
+use store::gc::{Chunk, Scanner};
 use store::index::MemoryIndex;
-use store::{Executor, Folder, Options, Reader, Reply, Sifter, Slice, Store, Work};
+use store::{Executor, Folder, Options, Reader, Reply, Store, Work};
 
 use crate::script::{Map, Script, Step, contents, encode, follow};
 
@@ -19,7 +20,7 @@ pub struct Rig {
     pub store: Store,
     pub reader: Reader,
     pub executor: Executor,
-    pub sifter: Sifter,
+    pub gc_scanner: Scanner,
     pub folder: Folder,
     /// Every committed entry, trimmed or not.
     pub log: Vec<Entry>,
@@ -60,7 +61,7 @@ impl Rig {
         let reader = store.reader.clone();
         let executor = Executor::new(reader.clone(), Arc::new(Script), options.clone());
         Self {
-            sifter: Sifter::new(&executor),
+            gc_scanner: Scanner::new(&executor),
             executor,
             options,
             store,
@@ -107,23 +108,23 @@ impl Rig {
         self.propose(Plaintext::default(), Vec::new());
         self.commit(1);
         self.executor = Executor::new(self.reader.clone(), Arc::new(Script), self.options.clone());
-        self.sifter = Sifter::new(&self.executor);
+        self.gc_scanner = Scanner::new(&self.executor);
     }
 
     /// Checks each reply, and leaves the batches in flight.
-    pub fn execute(&mut self, commands: Vec<Vec<Step>>, slice: Option<Slice>) {
+    pub fn execute(&mut self, commands: Vec<Vec<Step>>, chunk: Option<Chunk>) {
         let count = commands.len();
-        let replies = self.run(commands, slice);
+        let replies = self.run(commands, chunk);
         assert!(replies.len() == count && replies.iter().all(Result::is_ok));
     }
 
     /// The same, for commands that may not all fit.
-    pub fn run(&mut self, commands: Vec<Vec<Step>>, slice: Option<Slice>) -> Vec<Reply> {
+    pub fn run(&mut self, commands: Vec<Vec<Step>>, chunk: Option<Chunk>) -> Vec<Reply> {
         let work = Work {
             committed: self.reader.snapshot().into(),
             commands: commands.iter().map(encode).collect(),
             bytes_max: self.run_bytes_max,
-            slice,
+            chunk,
             now: self.now,
             low_on_space: self.low_on_space,
             standby_low_on_space: false,
@@ -142,7 +143,7 @@ impl Rig {
             self.propose(executed.batch, batched);
             replies.extend(executed.replies);
         }
-        self.sifter.consult(&self.executor);
+        self.gc_scanner.consult(&self.executor);
         replies
     }
 
@@ -152,14 +153,14 @@ impl Rig {
         self.store.applier.apply(self.log[first..].to_vec()).unwrap();
     }
 
-    /// Takes one command all the way to the disk, after the chores that are due. Returns how
+    /// Takes one command all the way to the disk, after the jobs that are due. Returns how
     /// many those were.
     pub fn write(&mut self, steps: Vec<Step>) -> usize {
-        let chores = self.do_chores();
+        let jobs = self.collect_garbage();
         self.execute(vec![steps], None);
         self.commit(usize::MAX);
         self.settle();
-        chores
+        jobs
     }
 
     /// Lets time pass until nothing more happens.
@@ -168,7 +169,7 @@ impl Rig {
             let slots = self.log.len();
             self.pass(Duration::from_millis(200));
             self.execute(Vec::new(), None);
-            if self.do_chores() == 0 && self.log.len() == slots {
+            if self.collect_garbage() == 0 && self.log.len() == slots {
                 return self.settle();
             }
         }
@@ -188,14 +189,14 @@ impl Rig {
         assert!(contents(&self.reader.snapshot()).unwrap() == self.committed, "the map is wrong");
     }
 
-    pub fn do_chores(&mut self) -> usize {
-        let mut chores = 0;
-        while let Some(slice) = self.sifter.sift(&self.executor).unwrap() {
-            self.execute(Vec::new(), Some(slice));
+    pub fn collect_garbage(&mut self) -> usize {
+        let mut jobs = 0;
+        while let Some(chunk) = self.gc_scanner.scan(&self.executor).unwrap() {
+            self.execute(Vec::new(), Some(chunk));
             self.commit(usize::MAX);
-            chores += 1;
+            jobs += 1;
         }
-        chores
+        jobs
     }
 
     fn propose(&mut self, batch: Plaintext, commands: Vec<Vec<Step>>) {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use store::{Draft, Result, Row, StateMachine, View};
+use store::{Result, Row, StateMachine, Transaction, View};
 
 /// Key to head and body.
 pub type Map = BTreeMap<Vec<u8>, (Vec<u8>, Vec<u8>)>;
@@ -27,35 +27,33 @@ pub enum Step {
 pub struct Script;
 
 impl StateMachine for Script {
-    fn execute(&self, command: Bytes, draft: &mut Draft) -> Result<Bytes> {
+    fn execute(&self, command: Bytes, tx: &mut Transaction) -> Result<Bytes> {
         let mut seen = Vec::<Map>::new();
         for step in postcard::from_bytes::<Vec<Step>>(&command).unwrap() {
             match step {
                 Step::Put { key, head, body_len } => {
-                    draft.put(&key, &head, body(&head, body_len).into());
+                    tx.put(&key, &head, body(&head, body_len).into());
                 }
-                Step::Delete(key) => draft.delete(&key),
+                Step::Delete(key) => tx.delete(&key),
                 Step::Get(key) => {
-                    let row = draft.get(&key)?.map(|row| Ok((key.into(), row)));
-                    seen.push(collect(draft, row.into_iter())?);
+                    let row = tx.get(&key)?.map(|row| Ok((key.into(), row)));
+                    seen.push(collect(tx, row.into_iter())?);
                 }
-                Step::Scan(from, to) => {
-                    seen.push(collect(draft, draft.scan(&from, to.as_deref()))?)
-                }
-                Step::Discard => draft.discard(),
+                Step::Scan(from, to) => seen.push(collect(tx, tx.scan(&from, to.as_deref()))?),
+                Step::Discard => tx.discard(),
             }
         }
         Ok(encode(&seen))
     }
 
-    fn prepare(&self, commands: &[Bytes], draft: &mut Draft) -> Result<()> {
+    fn prepare(&self, commands: &[Bytes], tx: &mut Transaction) -> Result<()> {
         let Some(last) = commands.last() else { return Ok(()) };
         let steps = postcard::from_bytes::<Vec<Step>>(last).unwrap();
         let keys = steps.iter().filter_map(|step| match step {
             Step::Get(key) | Step::Delete(key) | Step::Put { key, .. } => Some(&key[..]),
             Step::Scan(..) | Step::Discard => None,
         });
-        draft.prefetch(&keys.collect::<Vec<_>>())
+        tx.prefetch(&keys.collect::<Vec<_>>())
     }
 }
 

@@ -1,5 +1,5 @@
-//! A [`Chore`] is the slow part of cleaning, and runs apart from the executor, which has clients to
-//! serve. One kind reads the oldest entries, and the other drops those of their rows that are
+//! A [`ScanJob`] is the slow part of cleaning, and runs apart from the executor, which has clients
+//! to serve. One kind reads the oldest entries, and the other drops those of their rows that are
 //! already dead. Together they fill a core not far above the peak, so they run side by side.
 
 use std::ops::Range;
@@ -10,10 +10,10 @@ use crate::batch::{self, Put};
 use crate::row::Short;
 use crate::{Result, Row, Snapshot};
 
-/// The executor looks at each row of a slice once more; this keeps that to a few milliseconds.
-pub(crate) const SLICE_ROWS_MAX: usize = 2048;
+/// The executor looks at each row of a chunk once more; this keeps that to a few milliseconds.
+pub(crate) const CHUNK_ROWS_MAX: usize = 2048;
 
-pub struct Chore {
+pub struct ScanJob {
     /// Keeps the entries readable: the term may end, and the next trim them, before this runs.
     pub(crate) pin: Snapshot,
     pub(crate) task: Task,
@@ -21,17 +21,17 @@ pub struct Chore {
 
 pub(crate) enum Task {
     Read { from: Slot, bytes_max: usize },
-    Judge(Vec<Slice>),
+    Judge(Vec<Chunk>),
 }
 
-/// What a chore returns: a slice for each entry.
-pub enum Sifted {
-    Read(Vec<Slice>),
-    Judged(Vec<Slice>),
+/// What a job returns: a chunk for each entry.
+pub enum Scanned {
+    Read(Vec<Chunk>),
+    Judged(Vec<Chunk>),
 }
 
 /// The rows of some old slots that were alive a moment ago.
-pub struct Slice {
+pub struct Chunk {
     pub(crate) slots: Range<Slot>,
     /// The size of the entries in `slots`.
     pub(crate) bytes: u64,
@@ -46,17 +46,17 @@ pub(crate) struct OldRow {
     pub judged_at: Slot,
 }
 
-impl Chore {
-    pub fn run(self) -> Result<Sifted> {
+impl ScanJob {
+    pub fn run(self) -> Result<Scanned> {
         match self.task {
-            Task::Read { from, bytes_max } => read(&self.pin, from, bytes_max).map(Sifted::Read),
-            Task::Judge(slices) => judge(&self.pin, slices).map(Sifted::Judged),
+            Task::Read { from, bytes_max } => read(&self.pin, from, bytes_max).map(Scanned::Read),
+            Task::Judge(chunks) => judge(&self.pin, chunks).map(Scanned::Judged),
         }
     }
 }
 
-fn read(pin: &Snapshot, from: Slot, bytes_max: usize) -> Result<Vec<Slice>> {
-    let (mut slices, mut bytes, mut row_count) = (Vec::new(), 0, 0);
+fn read(pin: &Snapshot, from: Slot, bytes_max: usize) -> Result<Vec<Chunk>> {
+    let (mut chunks, mut bytes, mut row_count) = (Vec::new(), 0, 0);
     for entry in pin.entries(from, bytes_max)? {
         let (slot, contents) = (entry.tag.slot, entry.batch.expose());
         let batch = batch::decode(slot, contents)?;
@@ -65,32 +65,32 @@ fn read(pin: &Snapshot, from: Slot, bytes_max: usize) -> Result<Vec<Slice>> {
         let rows = Vec::from_iter(puts.map(|(key, Put { head, place })| OldRow {
             slot,
             key: key.into(),
-            row: Row::drafted(head, contents.slice(place.span())),
+            row: Row::in_memory(head, contents.slice(place.span())),
             judged_at: slot + 1,
         }));
         (bytes, row_count) = (bytes + batch.log_bytes, row_count + rows.len());
-        slices.push(Slice { slots: slot..slot + 1, bytes: batch.log_bytes, rows });
-        if row_count >= SLICE_ROWS_MAX || bytes >= bytes_max as u64 {
+        chunks.push(Chunk { slots: slot..slot + 1, bytes: batch.log_bytes, rows });
+        if row_count >= CHUNK_ROWS_MAX || bytes >= bytes_max as u64 {
             break;
         }
     }
-    Ok(slices)
+    Ok(chunks)
 }
 
 /// `committed` was taken after the entries were read, so it shows every one of them.
-fn judge(committed: &Snapshot, mut slices: Vec<Slice>) -> Result<Vec<Slice>> {
-    let keys = slices.iter().flat_map(|slice| &slice.rows).map(|old| &old.key[..]);
+fn judge(committed: &Snapshot, mut chunks: Vec<Chunk>) -> Result<Vec<Chunk>> {
+    let keys = chunks.iter().flat_map(|chunk| &chunk.rows).map(|old| &old.key[..]);
     let mut present = committed.get_all(&Vec::from_iter(keys))?.into_iter();
-    for slice in &mut slices {
-        slice.rows.retain_mut(|old| {
+    for chunk in &mut chunks {
+        chunk.rows.retain_mut(|old| {
             old.judged_at = committed.applied();
             present.next().flatten().is_some_and(|row| row.is_from(old.slot))
         });
     }
-    Ok(slices)
+    Ok(chunks)
 }
 
-impl Slice {
+impl Chunk {
     pub(crate) fn extend(&mut self, next: Self) {
         self.slots.end = next.slots.end;
         self.bytes += next.bytes;

@@ -1,4 +1,4 @@
-//! The [`Cleaner`] decides how much of the oldest entries is to be rewritten, and when.
+//! The [`Pacer`] decides how much of the oldest entries is to be rewritten, and when.
 //!
 //! ```text
 //! |------------ live ------------|------------- room -------------|- slack -|
@@ -16,9 +16,10 @@ use std::time::SystemTime;
 
 use paxos::Slot;
 
+use super::forecast::Forecast;
+use super::job::Chunk;
+use crate::Options;
 use crate::batch::Totals;
-use crate::forecast::Forecast;
-use crate::{Options, Slice};
 
 /// Bytes cleaned per client byte, at most. Even past the limit clients keep a share, which lets
 /// the log overshoot by 1/32 of the live bytes at worst.
@@ -33,13 +34,13 @@ const PACE_OVER_LIMIT: f64 = 4.0;
 /// one at about seven tenths, so that much is there for giving way.
 const STEEPNESS: i32 = 8;
 
-/// Cleaning that is owed piles up to this many chores, so that a burst after a lull is short.
-const OWED_CHORES_MAX: u64 = 16;
+/// Cleaning that is owed piles up to this many jobs, so that a burst after a lull is short.
+const OWED_JOBS_MAX: u64 = 16;
 
 /// The ceiling comes down by a byte for so many that are cleaned.
 const CLEANED_PER_LOWERING: u64 = 8;
 
-pub(crate) struct Cleaner {
+pub(crate) struct Pacer {
     options: Options,
     forecast: Forecast,
     /// Every row of the slots below this has died or been rewritten.
@@ -72,7 +73,7 @@ pub(crate) struct Run {
     pub pressure: f64,
 }
 
-impl Cleaner {
+impl Pacer {
     pub fn new(options: Options, totals: Totals) -> Self {
         let garbage_bytes = totals.log_bytes.saturating_sub(totals.live_bytes);
         Self {
@@ -154,20 +155,20 @@ impl Cleaner {
         self.log_bytes(totals) >= self.ceiling && self.owed_bytes > self.owed_max()
     }
 
-    /// Moves past a slice. Returns a new trim point, and the bytes that it drops, about once per
+    /// Moves past a chunk. Returns a new trim point, and the bytes that it drops, about once per
     /// segment: each costs every acceptor a write to its hard state.
-    pub fn advance(&mut self, slice: &Slice) -> Option<(Slot, u64)> {
-        assert_eq!(slice.slots.start, self.cursor, "a slice was skipped");
-        self.cursor = slice.slots.end;
-        self.cleaned_bytes += slice.bytes;
-        self.owed_bytes -= slice.bytes as i64;
-        self.ceiling = self.ceiling.saturating_sub(slice.bytes / CLEANED_PER_LOWERING);
-        self.forecast.drop_oldest(slice.bytes);
+    pub fn advance(&mut self, chunk: &Chunk) -> Option<(Slot, u64)> {
+        assert_eq!(chunk.slots.start, self.cursor, "a chunk was skipped");
+        self.cursor = chunk.slots.end;
+        self.cleaned_bytes += chunk.bytes;
+        self.owed_bytes -= chunk.bytes as i64;
+        self.ceiling = self.ceiling.saturating_sub(chunk.bytes / CLEANED_PER_LOWERING);
+        self.forecast.drop_oldest(chunk.bytes);
         (self.cleaned_bytes >= self.options.segment_bytes)
             .then(|| (self.cursor, std::mem::take(&mut self.cleaned_bytes)))
     }
 
-    /// Counts what the survivors of a slice added to the log.
+    /// Counts what the survivors of a chunk added to the log.
     pub fn count_rewritten(&mut self, bytes: u64, totals: Totals) {
         let limit = self.limit(totals);
         self.ceiling = self.ceiling.max(limit);
@@ -193,7 +194,7 @@ impl Cleaner {
     }
 
     fn owed_max(&self) -> i64 {
-        (OWED_CHORES_MAX * self.options.chore_bytes as u64) as i64
+        (OWED_JOBS_MAX * self.options.gc_job_bytes as u64) as i64
     }
 
     fn log_bytes(&self, totals: Totals) -> u64 {
@@ -229,10 +230,10 @@ mod tests {
         let before = Totals { trim: Slot(0), log_bytes: 2_000, live_bytes: 1_000 };
         let after = Totals { log_bytes: 100_000, ..before };
         let options = Options::new(Default::default(), Default::default(), &tuning);
-        let mut cleaner = Cleaner::new(options, before);
+        let mut gc_pacer = Pacer::new(options, before);
         let now = SystemTime::UNIX_EPOCH;
-        cleaner.count(Run { now, before, after, history_bytes: 0, pressure: 0.0 });
-        assert!(cleaner.clients_must_wait(after));
-        assert!(cleaner.owed_bytes() <= after.log_bytes);
+        gc_pacer.count(Run { now, before, after, history_bytes: 0, pressure: 0.0 });
+        assert!(gc_pacer.clients_must_wait(after));
+        assert!(gc_pacer.owed_bytes() <= after.log_bytes);
     }
 }

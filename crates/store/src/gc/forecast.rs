@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 /// About how many stretches a full log has.
 const STRETCHES: u64 = 64;
 
-/// The stretches from the cleaner's cursor to the log's end.
+/// The stretches from the pacer's cursor to the log's end.
 pub(crate) struct Forecast(VecDeque<Stretch>);
 
 #[derive(Clone, Copy, Default)]

@@ -1,4 +1,4 @@
-//! [`Changes`] holds the last write to each key over some slots, in memory.
+//! [`Memtable`] holds the last write to each key over some slots, in memory.
 //!
 //! It is a stack of sorted runs that never change, so a snapshot shares them all and adding a
 //! batch copies nothing. A batch arrives sorted and becomes a run of its own, and runs are merged
@@ -25,7 +25,7 @@ const MERGE_RATIO: usize = 3;
 const LARGE_RUN_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Default)]
-pub struct Changes {
+pub struct Memtable {
     /// Oldest first.
     runs: Vec<Arc<Run>>,
 }
@@ -55,7 +55,7 @@ struct Cell {
     end: u32,
 }
 
-impl Changes {
+impl Memtable {
     /// `writes` are in the order of their keys.
     pub(crate) fn add(&mut self, slot: Slot, writes: &[Write]) {
         if writes.is_empty() {
@@ -223,7 +223,7 @@ mod tests {
 
     #[test]
     fn merges_keep_the_last_write_and_the_stack_short() {
-        let (mut changes, mut model) = (Changes::default(), BTreeMap::new());
+        let (mut memtable, mut model) = (Memtable::default(), BTreeMap::new());
         let (mut rng, mut late, mut adopted) = (StdRng::seed_from_u64(0), None, 0);
         for slot in (0..2000).map(Slot) {
             let keys = (0..rng.random_range(0..200)).map(|_| rng.random::<u16>().to_be_bytes());
@@ -235,18 +235,18 @@ mod tests {
             };
             let writes: Vec<_> = keys.iter().map(|key| &key[..]).map(write).collect();
             model.extend(writes.iter().map(|w| (w.key.to_vec(), w.put.as_ref().map(|_| slot))));
-            changes.add(slot, &writes);
-            changes.merge_small();
+            memtable.add(slot, &writes);
+            memtable.merge_small();
             if slot.0 % 20 == 0 {
-                adopted += late.map(|merged| changes.adopt(merged)).into_iter().count();
-                late = changes.merge_large();
+                adopted += late.map(|merged| memtable.adopt(merged)).into_iter().count();
+                late = memtable.merge_large();
             }
-            assert!(changes.runs.len() < 30);
+            assert!(memtable.runs.len() < 30);
         }
         assert!(adopted > 10);
-        assert!(changes.packed().map(|(key, _)| key).eq(model.keys()));
+        assert!(memtable.packed().map(|(key, _)| key).eq(model.keys()));
         for (key, slot) in model {
-            let row = changes.get(&key).unwrap();
+            let row = memtable.get(&key).unwrap();
             assert!(slot.map_or(row.is_none(), |slot| row.is_some_and(|row| row.is_from(slot))));
         }
     }

@@ -1,5 +1,5 @@
-//! A [`Draft`] is the map as the leader sees it: the committed rows, under the batches that are
-//! still in flight, under the batch that is being written.
+//! A [`Transaction`] is the map as the leader sees it: the committed rows, under the batches that
+//! are still in flight, under the batch that is being written.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, HashMap, VecDeque, btree_map};
@@ -11,11 +11,11 @@ use dealing::Plaintext;
 use paxos::Slot;
 
 use crate::batch::{self, KEY_BYTES_MAX, Totals, entry_bytes, write_bytes};
-use crate::changes::Changes;
-use crate::chore::OldRow;
+use crate::gc::OldRow;
+use crate::memtable::Memtable;
 use crate::merge::bounds;
 use crate::row::{Body, Footprint, Short};
-use crate::{Foresight, Result, Row, Scan, Snapshot, View};
+use crate::{Prefetched, Result, Row, Scan, Snapshot, View};
 
 /// Batches in flight are soon forgotten, so merging their runs pays only if there are more.
 const UNMERGED_BATCHES_MAX: usize = 32;
@@ -26,7 +26,7 @@ const ROW_SCAN_COST: usize = 256;
 /// Room to undo this many writes is kept from one command to the next.
 const UNDO_KEPT_MAX: usize = 4096;
 
-pub struct Draft {
+pub struct Transaction {
     open: BTreeMap<Short, Pending>,
     open_bytes: usize,
     /// What `open` held for each key before the running command wrote to it, oldest first.
@@ -36,7 +36,7 @@ pub struct Draft {
     read_bytes: Cell<usize>,
     /// The batches in flight, which end at `slot`, and what they write.
     in_flight: VecDeque<Bytes>,
-    ahead: Changes,
+    ahead: Memtable,
     committed: Snapshot,
     /// Answers from `committed` that were asked for ahead of time.
     prefetched: HashMap<Short, Option<Row>>,
@@ -55,11 +55,11 @@ struct Pending {
     replaced: Option<Footprint>,
 }
 
-impl Draft {
+impl Transaction {
     /// `head` is kept in the index, so it should be a few dozen bytes; `body` may be large.
     /// The state machine must see to it that no key is longer than [`KEY_BYTES_MAX`].
     pub fn put(&mut self, key: &[u8], head: &[u8], body: Bytes) {
-        self.write(key, Some(Row::drafted(head, body)), None);
+        self.write(key, Some(Row::in_memory(head, body)), None);
     }
 
     pub fn delete(&mut self, key: &[u8]) {
@@ -69,13 +69,13 @@ impl Draft {
     /// Like `put`, for a caller that knows what the key holds now, which spares a lookup.
     /// A wrong footprint spoils no answer, only the count of live bytes that paces cleaning.
     pub fn replace(&mut self, key: &[u8], old: Footprint, head: &[u8], body: Bytes) -> Footprint {
-        let row = Row::drafted(head, body);
+        let row = Row::in_memory(head, body);
         let footprint = row.footprint(key);
         self.write(key, Some(row), Some(old));
         footprint
     }
 
-    /// Is to `delete` what `replace` is to `put`.
+    /// Deletes `key`; `old` saves a size lookup.
     pub fn remove(&mut self, key: &[u8], old: Footprint) {
         self.write(key, None, Some(old));
     }
@@ -128,7 +128,7 @@ impl Draft {
             command_bytes: 0,
             read_bytes: Cell::new(0),
             in_flight: VecDeque::new(),
-            ahead: Changes::default(),
+            ahead: Memtable::default(),
             prefetched: HashMap::new(),
             slot: committed.applied(),
             totals: committed.state.mark.totals,
@@ -139,8 +139,8 @@ impl Draft {
     }
 
     /// Moves onto a newer snapshot, and forgets the batches that it shows.
-    pub(crate) fn refresh(&mut self, foresight: Foresight, now: SystemTime, low_on_space: bool) {
-        let Foresight { snapshot: committed, rows, .. } = foresight;
+    pub(crate) fn refresh(&mut self, prefetched: Prefetched, now: SystemTime, low_on_space: bool) {
+        let Prefetched { snapshot: committed, rows, .. } = prefetched;
         let unapplied = (self.slot - committed.applied()) as usize;
         self.in_flight.drain(..self.in_flight.len() - unapplied);
         self.ahead.forget_below(committed.applied());
@@ -183,7 +183,7 @@ impl Draft {
         self.totals.log_bytes = self.totals.log_bytes.saturating_sub(bytes);
     }
 
-    /// Writes a row again that was alive when it was sifted, unless it has died since: a delete in
+    /// Writes a row again that was alive when it was scanned, unless it has died since: a delete in
     /// flight must not be undone.
     pub(crate) fn rewrite(&mut self, old: OldRow) -> Result<()> {
         let OldRow { slot, key, row, judged_at } = old;
@@ -247,7 +247,7 @@ impl Draft {
     }
 }
 
-impl View for Draft {
+impl View for Transaction {
     fn get(&self, key: &[u8]) -> Result<Option<Row>> {
         self.open.get(key).map_or_else(|| self.under_open(key), |pending| Ok(pending.row.clone()))
     }

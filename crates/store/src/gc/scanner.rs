@@ -1,0 +1,118 @@
+//! The [`Scanner`] stands between jobs and the executor, so that neither waits for the other.
+//!
+//! One job follows another for as long as cleaning is owed. What they find queues here, and is
+//! handed out in even chunks, which go along with clients' commands and need no turn of their own.
+
+use std::collections::VecDeque;
+
+use paxos::Slot;
+
+use super::job::{CHUNK_ROWS_MAX, Chunk, ScanJob, Scanned, Task};
+use crate::{Executor, Reader};
+
+/// A job that finds much owed reads up to this many times the least.
+const JOB_GROWTH: u64 = 4;
+
+/// No more is read while this many jobs' worth waits for the executor.
+const READY_JOBS_MAX: u64 = 12;
+
+/// Belongs to one executor, which must be given every chunk that is taken, in order.
+pub struct Scanner {
+    reader: Reader,
+    gc_job_bytes: u64,
+    /// Where the next reading begins. None while one is under way.
+    next: Option<Slot>,
+    /// As the executor last said, less the chunks taken since.
+    owed_bytes: u64,
+    /// All that was read and not yet taken.
+    read_bytes: u64,
+    unjudged: VecDeque<Vec<Chunk>>,
+    is_judging: bool,
+    ready: VecDeque<Chunk>,
+}
+
+impl Scanner {
+    pub fn new(executor: &Executor) -> Self {
+        Self {
+            reader: executor.reader.clone(),
+            gc_job_bytes: executor.options.gc_job_bytes as u64,
+            next: Some(executor.gc_pacer.cursor()),
+            owed_bytes: 0,
+            read_bytes: 0,
+            unjudged: VecDeque::new(),
+            is_judging: false,
+            ready: VecDeque::new(),
+        }
+    }
+
+    /// Learns how much cleaning is owed after a run.
+    pub fn consult(&mut self, executor: &Executor) {
+        self.owed_bytes = executor.gc_pacer.owed_bytes();
+    }
+
+    /// A job that is due. One of each kind may be out at a time.
+    pub fn next_job(&mut self) -> Option<ScanJob> {
+        let task = self.next_judging().or_else(|| self.next_reading())?;
+        Some(ScanJob { pin: self.reader.snapshot(), task })
+    }
+
+    /// Takes in what a job returned.
+    pub fn finish(&mut self, scanned: Scanned) {
+        match scanned {
+            Scanned::Read(chunks) => {
+                self.next = Some(chunks.last().expect("at least one entry is read").slots.end);
+                self.read_bytes += chunks.iter().map(|chunk| chunk.bytes).sum::<u64>();
+                self.unjudged.push_back(chunks);
+            }
+            Scanned::Judged(chunks) => {
+                self.is_judging = false;
+                self.ready.extend(chunks);
+            }
+        }
+    }
+
+    pub fn has_chunk(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
+    /// About half of what is ready, so that a late job is spread over the next few runs.
+    pub fn take_chunk(&mut self) -> Option<Chunk> {
+        let bytes_max = (self.read_bytes / 2).max(self.gc_job_bytes);
+        let mut chunk = self.ready.pop_front()?;
+        while chunk.bytes < bytes_max
+            && chunk.rows.len() < CHUNK_ROWS_MAX
+            && let Some(next) = self.ready.pop_front()
+        {
+            chunk.extend(next);
+        }
+        self.read_bytes -= chunk.bytes;
+        self.owed_bytes = self.owed_bytes.saturating_sub(chunk.bytes);
+        Some(chunk)
+    }
+
+    /// The next chunk, for a caller that has no other thread to run jobs on.
+    pub fn scan(&mut self, executor: &Executor) -> crate::Result<Option<Chunk>> {
+        self.consult(executor);
+        for _kind in 0..2 {
+            if let Some(job) = self.next_job() {
+                self.finish(job.run()?);
+            }
+        }
+        Ok(self.take_chunk())
+    }
+
+    fn next_judging(&mut self) -> Option<Task> {
+        let chunks = self.unjudged.pop_front_if(|_| !self.is_judging)?;
+        self.is_judging = true;
+        Some(Task::Judge(chunks))
+    }
+
+    fn next_reading(&mut self) -> Option<Task> {
+        let unread_bytes = self.owed_bytes.saturating_sub(self.read_bytes);
+        let is_due = unread_bytes >= self.gc_job_bytes
+            && self.read_bytes < READY_JOBS_MAX * self.gc_job_bytes;
+        let from = self.next.take_if(|next| is_due && *next < self.reader.applied())?;
+        let bytes_max = unread_bytes.min(JOB_GROWTH * self.gc_job_bytes) as usize;
+        Some(Task::Read { from, bytes_max })
+    }
+}

@@ -3,14 +3,18 @@
 //! The results are plain data, and are all defined here so that the parts which start jobs need
 //! not import each other.
 
+use std::time::Duration;
+
 use dealing::{Entry, Rebuilt};
 use paxos::{AcceptorId, Ballot, Chain, KeeperId, Share, Slot};
-use store::{Applier, Executed, Executor, Flusher, Foresight, Maintainer, Sifted, Snapshot};
+use store::gc::Scanned;
+use store::{Applier, Executed, Executor, Flusher, Maintainer, Prefetched, Snapshot};
 
 /// Work that is too slow for the keeper's own thread. Jobs may run at once and end in any order:
 /// one that needs something exclusively owns it, and hands it back in its result.
 pub struct Job {
     pub lane: Lane,
+    pub(crate) begun_at: Duration,
     work: Box<dyn FnOnce() -> Result<Finished, store::Error> + Send>,
 }
 
@@ -25,7 +29,11 @@ pub enum Lane {
 }
 
 /// A job's result, to be given back as [`Input::Done`](crate::Input::Done).
-pub struct Done(pub(crate) Result<Finished, store::Error>);
+pub struct Done {
+    pub(crate) lane: Lane,
+    pub(crate) begun_at: Duration,
+    pub(crate) result: Result<Finished, store::Error>,
+}
 
 pub(crate) enum Finished {
     Log(LogResult),
@@ -60,8 +68,8 @@ pub(crate) struct Rescued {
 pub(crate) enum TermResult {
     Rebuilt(usize, Run),
     Executed { executor: Box<Executor>, batches: Vec<Executed> },
-    Scouted(Foresight),
-    Sifted(Sifted),
+    Prefetched(Prefetched),
+    Scanned(Scanned),
     Replicator(ReplicatorResult),
     Audited(AcceptorId, Finding),
 }
@@ -102,10 +110,10 @@ impl Job {
         lane: Lane,
         work: impl FnOnce() -> Result<Finished, store::Error> + Send + 'static,
     ) -> Self {
-        Self { lane, work: Box::new(work) }
+        Self { lane, begun_at: Duration::ZERO, work: Box::new(work) }
     }
 
     pub fn run(self) -> Done {
-        Done((self.work)())
+        Done { lane: self.lane, begun_at: self.begun_at, result: (self.work)() }
     }
 }

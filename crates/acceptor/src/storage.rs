@@ -167,7 +167,7 @@ impl Storage {
     }
 }
 
-/// Within a session the matched prefix only grows, so the last word on it is enough.
+/// Within a session the opening and the matched prefix only move on, so the last word on it is enough.
 fn supersedes(reply: &Reply, earlier: &Reply) -> bool {
     matches!((reply, earlier), (Reply::Accepted { session: a, .. }, Reply::Accepted { session: b, .. }) if a == b)
 }

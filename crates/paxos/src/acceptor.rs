@@ -10,7 +10,7 @@ use crate::messages::{Accept, Confirm, Confirmed, Prepare, Probed, Promise};
 use crate::messages::{Reply, Request, Session};
 use crate::share::Share;
 use crate::signed::Signed;
-use crate::statements::{Opening, Watermarks};
+use crate::statements::{Opening, Rank, Watermarks};
 
 /// Whose shares an acceptor holds. It refuses all others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -123,7 +123,10 @@ impl Acceptor {
     pub fn handle(&mut self, request: Request, now: Duration) -> Effect {
         let promised = self.hard_state.promised;
         match request {
-            Request::Probe => {
+            Request::Probe(known) if known < self.rank() => {
+                Effect::Send(Reply::Opening(Box::new(self.hard_state.opening.clone())))
+            }
+            Request::Probe(_) => {
                 let leaderless_for = now.saturating_sub(self.leader_heard_at);
                 Effect::Send(Reply::Probed(Probed { promised, leaderless_for }))
             }
@@ -142,6 +145,7 @@ impl Acceptor {
             Request::Accept(_, accept) => self.handle_accept(accept),
             Request::Fetch(session, slots) => Effect::ReadThenSend { session, slots },
             Request::Repair(_, shares) => self.handle_repair(shares),
+            Request::Retire(opening) => self.handle_retire(*opening),
         }
     }
 
@@ -217,7 +221,8 @@ impl Acceptor {
             writes.push(Write::Append { shares, watermarks: self.watermarks });
         }
         self.hard_state = next;
-        let reply = Reply::Accepted { session: self.session(), matched: self.hard_state.end };
+        let (Rank(_, version), matched) = (self.rank(), self.hard_state.end);
+        let reply = Reply::Accepted { session: self.session(), version, matched };
         Effect::SyncThenSend { writes, reply }
     }
 
@@ -225,17 +230,16 @@ impl Acceptor {
     /// opening, or if it contradicts a slot that we know to be committed.
     fn hard_state_under(&self, accept: &Accept) -> Option<HardState> {
         let mut next = self.hard_state.clone();
-        if !self.has_opening() {
-            let opening = accept.opening.as_deref().filter(|signed| {
-                let Opening { ballot, recovered } = signed.unverified();
-                *ballot == next.promised() && recovered.is_well_formed()
-            })?;
+        let later = accept.opening.as_deref().filter(|it| self.may_take(it));
+        if let Some(opening) = later.filter(|it| it.unverified().ballot == next.promised()) {
             // Only a different dealing displaces anything. The rest are now votes at this ballot.
             let parting = opening.unverified().log(next.span()).parts_from(&next.chain());
             if parting < self.watermarks.unverified().committed.min(next.end) {
                 return None;
             }
             (next.opening, next.end) = (opening.clone(), parting);
+        } else if !self.has_opening() {
+            return None;
         }
         let (old, new) = (next.watermarks.unverified(), accept.watermarks.unverified());
         if new.trim > old.trim || new.cover(old) && new.veterans != old.veterans {
@@ -266,6 +270,29 @@ impl Acceptor {
                 && share.is_intact()
         });
         Effect::Repair(shares)
+    }
+
+    fn handle_retire(&mut self, opening: Signed<Opening>) -> Effect {
+        let mut writes = Vec::new();
+        if self.may_take(&opening) {
+            writes.push(Write::Truncate(self.hard_state.span().start));
+            (self.hard_state.opening, self.proven) = (opening, false);
+            self.hard_state.set_end(Slot(0));
+            writes.push(Write::HardState(Box::new(self.hard_state.clone())));
+        }
+        Effect::SyncThenSend { writes, reply: Reply::Lost(self.session()) }
+    }
+
+    fn rank(&self) -> Rank {
+        self.hard_state.opening.unverified().rank()
+    }
+
+    fn may_take(&self, signed: &Signed<Opening>) -> bool {
+        let Opening { recovered, .. } = signed.unverified();
+        signed.shard() == self.seat.shard
+            && signed.unverified().rank() > self.rank()
+            && recovered.is_well_formed()
+            && recovered.start() < Slot::LIMIT
     }
 
     /// Whether the opening is that of the promised ballot.

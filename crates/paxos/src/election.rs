@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::ids::{AcceptorId, Ballot};
 use crate::messages::Probed;
 use crate::quorums::Quorums;
-use crate::signed::{Signer, Unverified};
+use crate::signed::{Signed, Signer, Statement, Unverified};
 
 #[derive(Clone, Debug)]
 pub struct Election {
@@ -28,13 +28,13 @@ struct Answer {
     witnessed: Duration,
     /// The same, but zero once a new ballot has been seen.
     leaderless_for: Duration,
-    /// After a bad signature, its ballots are ignored until then: checking them costs time.
+    /// After a bad signature, what it relays is ignored until then: checking it costs time.
     ignored_until: Duration,
 }
 
 impl Election {
     pub fn new(quorums: Quorums, signer: Signer, max_age: Duration) -> Self {
-        let answers = vec![Answer::default(); quorums.acceptors()];
+        let answers = vec![Answer::default(); quorums.positions().count()];
         Self { quorums, signer, max_age, answers, highest: Ballot::default() }
     }
 
@@ -46,10 +46,9 @@ impl Election {
         probed: Probed,
         now: Duration,
     ) -> Result<(), Unverified> {
-        let answer = &mut self.answers[from.index()];
-        if *probed.promised.unverified() > self.highest && now >= answer.ignored_until {
-            let verified = self.signer.verify(&probed.promised);
-            let promised = *verified.inspect_err(|_| answer.ignored_until = now + self.max_age)?;
+        if *probed.promised.unverified() > self.highest
+            && let Some(&promised) = self.verify(from, &probed.promised, now)?
+        {
             self.saw(promised);
         }
         let answer = &mut self.answers[from.index()];
@@ -57,6 +56,23 @@ impl Election {
         answer.witnessed = answer.witnessed.saturating_add(step).min(probed.leaderless_for);
         (answer.at, answer.leaderless_for) = (Some(now), answer.witnessed);
         Ok(())
+    }
+
+    /// Verifies what an acceptor has relayed. None if that acceptor is being ignored for now.
+    pub fn verify<'a, T: Statement>(
+        &mut self,
+        from: AcceptorId,
+        signed: &'a Signed<T>,
+        now: Duration,
+    ) -> Result<Option<&'a T>, Unverified> {
+        let answer = &mut self.answers[from.index()];
+        let verified = (now >= answer.ignored_until).then(|| self.signer.verify(signed));
+        verified.transpose().inspect_err(|_| answer.ignored_until = now + self.max_age)
+    }
+
+    /// Another acceptor has this position now.
+    pub fn forget(&mut self, position: AcceptorId) {
+        self.answers[position.index()] = Answer::default();
     }
 
     /// A new ballot means that someone has begun to campaign since the answers were given.
@@ -96,7 +112,7 @@ impl Election {
 mod tests {
     use super::*;
     use crate::ids::ShardId;
-    use crate::signed::{Signed, TestKey};
+    use crate::signed::TestKey;
 
     const TIMEOUT: Duration = Duration::from_millis(700);
 

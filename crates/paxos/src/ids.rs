@@ -26,12 +26,16 @@ number! {
     Slot(u64), "{}"
 }
 number! {
-    /// An acceptor, and the one share number it may hold: 1 to n.
+    /// A share number, 1 to n, and so its holder's position. See [`Membership`](crate::Membership).
     AcceptorId(u8), "{}"
 }
 number! {
-    /// A keeper's place among the keepers of the configuration, from 0.
+    /// A keeper's place among the keepers of its shard, from 0.
     KeeperId(u8), "{}"
+}
+number! {
+    /// One generation of one node: a hash of what its certificate says.
+    MemberId(u64), "{:016x}"
 }
 number! {
     /// Drawn at random when a cluster is created.

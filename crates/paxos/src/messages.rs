@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::ids::{Ballot, Incarnation, Round, Slot};
 use crate::share::Share;
 use crate::signed::Signed;
-use crate::statements::{Opening, Watermarks};
+use crate::statements::{Opening, Rank, Watermarks};
 
 /// One ballot's conversation with one incarnation of an acceptor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -23,8 +23,9 @@ pub struct Session {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Request {
-    /// Asks whether there is a leader, and disturbs none.
-    Probe,
+    /// Asks whether there is a leader, and disturbs none. The keeper knows an opening of this
+    /// rank, and an acceptor that has a later one answers with that instead.
+    Probe(Rank),
     /// Opens a session. A leader also sends it to each acceptor that it had lost touch with.
     Prepare(Prepare),
     Confirm(Session, Confirm),
@@ -40,16 +41,22 @@ pub enum Request {
         #[serde(skip)]
         padding: Bytes,
     },
+    /// An established opening that does not list this acceptor. Unless it has a later one, it drops
+    /// its shares and keeps this, to send stale keepers onward.
+    Retire(Box<Signed<Opening>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Reply {
     Probed(Probed),
+    Opening(Box<Signed<Opening>>),
     Promise(Box<Promise>),
     Confirmed(Session, Confirmed),
     /// Every slot below `matched` is the leader's, accepted at its ballot, and on disk.
     Accepted {
         session: Session,
+        /// Of the membership in the opening that it has.
+        version: u64,
         matched: Slot,
     },
     Fetched(Session, Fetched),

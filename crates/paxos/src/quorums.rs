@@ -15,7 +15,7 @@ pub struct Quorums {
 pub enum QuorumError {
     #[error("a threshold of {0} lets a single acceptor read records; it must be at least 2")]
     ThresholdTooLow(usize),
-    #[error("{0} acceptors are too many; share numbers end at 255")]
+    #[error("{0} acceptors are too many; share numbers end at 254")]
     TooManyAcceptors(usize),
     #[error("a quorum of {quorum} can never be met by {acceptors} acceptors")]
     QuorumTooLarge { quorum: usize, acceptors: usize },
@@ -38,7 +38,7 @@ impl Quorums {
         let quorum = prepare.max(accept);
         if threshold < 2 {
             Err(QuorumError::ThresholdTooLow(threshold))
-        } else if acceptors > usize::from(u8::MAX) {
+        } else if acceptors >= usize::from(u8::MAX) {
             Err(QuorumError::TooManyAcceptors(acceptors))
         } else if quorum > acceptors {
             Err(QuorumError::QuorumTooLarge { quorum, acceptors })
@@ -55,6 +55,11 @@ impl Quorums {
 
     pub fn acceptor_ids(&self) -> impl Iterator<Item = AcceptorId> + use<> {
         (0..self.acceptors).map(AcceptorId::from_index)
+    }
+
+    /// Those, and the position of an acceptor that is joining, whether there is one or not.
+    pub fn positions(&self) -> impl Iterator<Item = AcceptorId> + use<> {
+        (0..=self.acceptors).map(AcceptorId::from_index)
     }
 
     /// Shares that rebuild a slot.

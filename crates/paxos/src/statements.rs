@@ -1,5 +1,5 @@
-//! What keepers sign: a [`Ballot`] when they campaign, an [`Opening`] when recovery ends, and
-//! [`Watermarks`] as the term goes on.
+//! What keepers sign: a [`Ballot`] when they campaign, an [`Opening`] when recovery ends or
+//! the membership changes, and [`Watermarks`] as the term goes on.
 
 use std::ops::Range;
 
@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::acceptor_set::AcceptorSet;
 use crate::chain::Chain;
 use crate::ids::{Ballot, DealingId, Slot};
+use crate::membership::Membership;
 use crate::signed::Statement;
 
 /// Everything that one term will ever propose, by tag: the recovered chain, and after it the
@@ -18,8 +19,17 @@ use crate::signed::Statement;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Opening {
     pub ballot: Ballot,
+    /// Whose votes count. To change that, the leader signs another opening for the same log.
+    pub membership: Membership,
+    /// The term's log as far as it went when this was signed.
     pub recovered: Chain,
 }
+
+/// Orders openings: by ballot, and then by the membership's version.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Rank(pub Ballot, pub u64);
 
 /// How far the log had come under `ballot`. These only rise, so old ones are still true.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -34,6 +44,10 @@ pub struct Watermarks {
 }
 
 impl Opening {
+    pub fn rank(&self) -> Rank {
+        Rank(self.ballot, self.membership.version)
+    }
+
     /// None below the trim point, and before the first term.
     pub fn dealing(&self, slot: Slot) -> Option<DealingId> {
         if slot < self.recovered.end() {
@@ -93,7 +107,7 @@ pub(crate) mod tests {
     /// The term named `letter`, which recovered `text`.
     pub fn opening(text: &str, letter: u8) -> Opening {
         let ballot = Ballot { number: letter.into(), nonce: letter.into() };
-        Opening { ballot, recovered: chain(text, 0) }
+        Opening { ballot, recovered: chain(text, 0), ..Opening::default() }
     }
 
     #[test]

@@ -12,7 +12,7 @@ impl Leader {
     /// No later leader existed when this round began, so a read that arrived before then may
     /// be answered from the commit point. That takes five of seven, since two may be lying.
     pub fn confirmed_round(&self) -> Round {
-        self.reached_by(self.quorums.confirm(), |link| link.answered).unwrap_or_default()
+        self.reached_by(self.quorums.confirm(), |link| Some(link.answered)).unwrap_or_default()
     }
 
     pub(super) fn admit(&mut self) {
@@ -22,7 +22,7 @@ impl Leader {
             if standing == Standing::Unconfirmed && self.has_stood_since(link.first_round) {
                 standing = Standing::CatchingUp;
             }
-            let caught_up = link.inflights.is_some() && link.matched >= link.admission_end;
+            let caught_up = link.has_opening && link.matched >= link.admission_end;
             if standing == Standing::CatchingUp && caught_up {
                 standing = Standing::Voting;
             }
@@ -58,7 +58,7 @@ impl Leader {
         rounds.any(|round| {
             let present = self.present_at(round);
             let doubted = self.quorums.losses_tolerated().max(self.wiped(present.clone()));
-            present.count() >= self.quorums.blocking() + doubted
+            self.votes_of(present) >= self.quorums.blocking() + doubted
         })
     }
 }

@@ -15,7 +15,10 @@ impl Leader {
     pub fn essence(&self) -> impl Hash {
         let Self {
             ballot,
+            membership,
             phase,
+            recovered_end,
+            superseded_by,
             chain,
             committed,
             outbid_by,
@@ -32,7 +35,7 @@ impl Leader {
             in_touch_at: _,
             outbox: _,
         } = self;
-        (ballot, phase, chain, committed, outbid_by)
+        (ballot, membership, phase, chain, recovered_end, committed, outbid_by, superseded_by)
     }
 
     /// What it knows of one acceptor. That is nowhere named, so that all are interchangeable.

@@ -30,7 +30,7 @@ pub(super) struct Link {
     pub inflow: Inflow,
     /// None during recovery, and for an acceptor whose log contradicts ours.
     pub inflights: Option<Inflights>,
-    /// Whether it has acknowledged this term's opening.
+    /// Whether it has acknowledged the current opening. Its votes count only then.
     pub has_opening: bool,
     pub matched: Slot,
     /// An earlier incarnation may have voted for any slot below this, and for none above.

@@ -1,7 +1,8 @@
 //! A [`Leader`] is one keeper's term under one ballot, from its first Prepare until it is deposed.
 //!
 //! This file keeps the sessions with the acceptors. `admission` decides who may vote,
-//! `recovery` finds what earlier leaders may have committed, and `replication` commits more.
+//! `recovery` finds what earlier leaders may have committed, `replication` commits more,
+//! and `reconfiguration` changes the membership.
 
 mod admission;
 #[cfg(feature = "model")]
@@ -9,6 +10,7 @@ mod essence;
 mod inflow;
 mod link;
 mod patience;
+mod reconfiguration;
 mod recovery;
 mod replication;
 
@@ -22,7 +24,7 @@ pub use recovery::{Recovery, Shortfall};
 
 use crate::messages::{Confirm, Prepare, Promise};
 use crate::{AcceptorId, AcceptorSet, Ballot, Chain, Opening, Quorums, Reply, Request, Round};
-use crate::{Session, Signed, Signer, Slot, Tag, Unverified, Watermarks};
+use crate::{Membership, Session, Signed, Signer, Slot, Tag, Unverified, Watermarks};
 
 /// How many sessions an acceptor may end in a row before its Prepares are spaced out. Each costs
 /// two signatures to check, so a liar could otherwise keep the keeper's thread busy.
@@ -44,10 +46,14 @@ pub struct Leader {
     timing: Timing,
     signer: Signer,
     ballot: Signed<Ballot>,
+    membership: Membership,
     phase: Phase,
     /// What the keeper had committed, then what this term recovered, then what it proposed.
     chain: Chain,
+    /// Where the chain ended when recovery did.
+    recovered_end: Slot,
     committed: Slot,
+    /// By position.
     peers: Vec<Peer>,
     /// See [`Watermarks::veterans`].
     veterans: AcceptorSet,
@@ -60,6 +66,7 @@ pub struct Leader {
     /// When enough acceptors were last in touch that no rival could be elected without one.
     in_touch_at: Duration,
     outbid_by: Option<Ballot>,
+    superseded_by: Option<Signed<Opening>>,
     /// Who has sent a forged signature since the keeper last asked.
     forgers: AcceptorSet,
     outbox: Vec<(AcceptorId, Request)>,
@@ -110,23 +117,28 @@ impl Timing {
 
 impl Leader {
     /// Begins phase 1. `committed` is the keeper's own log, which no acceptor can talk it out of.
+    /// `known` is the latest opening that it has verified, or one of the founders with no ballot.
     pub fn new(
         quorums: Quorums,
         timing: Timing,
         signer: Signer,
         ballot: Ballot,
+        known: &Opening,
         committed: Chain,
         now: Duration,
     ) -> Self {
+        assert!(ballot > known.ballot && known.membership.acceptors.len() == quorums.acceptors());
         Self {
             quorums,
             timing,
             ballot: signer.sign(ballot),
             signer,
-            phase: Phase::Recovering(recovery::Notes::new(committed.start())),
+            phase: Phase::Recovering(recovery::Notes::new(committed.start(), known)),
+            membership: known.membership.clone(),
+            recovered_end: Slot::default(),
             committed: committed.end(),
             chain: committed,
-            peers: vec![Peer::default(); quorums.acceptors()],
+            peers: vec![Peer::default(); quorums.positions().count()],
             veterans: AcceptorSet::default(),
             watermarks: Signed::default(),
             round: Round::default(),
@@ -134,6 +146,7 @@ impl Leader {
             fit: true,
             in_touch_at: now,
             outbid_by: None,
+            superseded_by: None,
             forgers: AcceptorSet::default(),
             outbox: Vec::new(),
         }
@@ -200,13 +213,15 @@ impl Leader {
                     link.low_on_space = confirmed.low_on_space;
                 }
             }
-            Reply::Accepted { session, matched } => {
+            Reply::Accepted { session, version, matched } => {
+                let is_current = version == self.membership.version;
                 let matched = matched.min(self.chain.end());
                 if let Some(link) = self.heard(from, session, now)
                     && let Some(inflights) = &mut link.inflights
                 {
                     inflights.acknowledge(matched, now);
-                    (link.has_opening, link.matched) = (true, link.matched.max(matched));
+                    link.has_opening |= is_current;
+                    link.matched = link.matched.max(matched);
                 }
             }
             Reply::Fetched(session, fetched) => self.handle_fetched(from, session, fetched, now),
@@ -216,7 +231,7 @@ impl Leader {
                 }
             }
             Reply::Outbid { promised } => self.handle_outbid(from, promised),
-            Reply::Probed(_) | Reply::Pong(_) => {}
+            Reply::Opening(_) | Reply::Probed(_) | Reply::Pong(_) => {}
         }
         self.admit();
         self.count_votes();
@@ -233,7 +248,7 @@ impl Leader {
         self.fit = fit;
         self.end_overdue_sessions(now);
         let heartbeat = self.timing.heartbeat;
-        for id in self.quorums.acceptor_ids() {
+        for id in self.quorums.positions().take(self.membership.positions().count()) {
             let peer = &mut self.peers[id.index()];
             if peer.link.is_none()
                 && peer.prepared_at.is_none_or(|at| now - at >= heartbeat * 4)
@@ -244,7 +259,7 @@ impl Leader {
                 self.outbox.push((id, Request::Prepare(prepare)));
             }
         }
-        if self.links().count() >= self.quorums.blocking() {
+        if self.votes_of(self.links()) >= self.quorums.blocking() {
             self.in_touch_at = now;
         }
         let newcomer = self.links().any(|link| link.first_round > self.round);
@@ -257,9 +272,9 @@ impl Leader {
     pub fn begin_round(&mut self, now: Duration) {
         self.round = self.next_round();
         self.round_begun_at = now;
-        let healthy = self.fit && self.links().count() >= self.quorums.accept();
+        let healthy = self.fit && self.votes_of(self.links()) >= self.quorums.accept();
         let watermarks = self.sign_watermarks();
-        for (id, peer) in self.quorums.acceptor_ids().zip(&self.peers) {
+        for (id, peer) in self.quorums.positions().zip(&self.peers) {
             if let Some(link) = &peer.link {
                 let (round, admitted) = (self.round, link.is_voting());
                 let confirm = Confirm { round, watermarks, healthy, admitted };
@@ -288,6 +303,11 @@ impl Leader {
         if latest > self.ballot() {
             self.outbid_by = self.outbid_by.max(Some(latest));
             return self.end_session(from);
+        }
+        if matches!(&self.phase, Phase::Recovering(notes) if notes.is_behind(opening))
+            && opening.membership != self.membership
+        {
+            return self.superseded_by = Some(promise.opening.clone());
         }
         let link = Link::new(from, promise, (opening, watermarks), self.next_round(), now);
         self.peers[from.index()].link = Some(link);
@@ -365,10 +385,23 @@ impl Leader {
         self.peers.iter().filter_map(|peer| peer.link.as_ref())
     }
 
-    /// The highest value that `count` of the voting acceptors have reached.
-    fn reached_by<T: Ord>(&self, count: usize, value: impl Fn(&Link) -> T) -> Option<T> {
-        let mut values: Vec<T> = self.links().filter(|link| link.is_voting()).map(value).collect();
+    fn is_incoming(&self, link: &Link) -> bool {
+        link.id == self.membership.incoming_position()
+    }
+
+    fn votes_of<'a>(&self, links: impl Iterator<Item = &'a Link>) -> usize {
+        self.membership.votes(links.map(|link| link.id))
+    }
+
+    /// The highest value that admitted acceptors with `votes` between them have reached.
+    fn reached_by<T: Ord>(&self, votes: usize, value: impl Fn(&Link) -> Option<T>) -> Option<T> {
+        let voters = self.links().filter(|link| link.is_voting());
+        let mut values = Vec::from_iter(voters.filter_map(|link| Some((value(link)?, link.id))));
         values.sort_unstable();
-        values.into_iter().rev().nth(count - 1)
+        let mut ahead = Vec::new();
+        values.into_iter().rev().find_map(|(value, id)| {
+            ahead.push(id);
+            (self.membership.votes(ahead.iter().copied()) >= votes).then_some(value)
+        })
     }
 }

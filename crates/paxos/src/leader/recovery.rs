@@ -169,10 +169,10 @@ impl Leader {
         self.committed.max(notes.committed).max(notes.committed_elsewhere)
     }
 
-    /// The notes, once there are witnesses.
+    /// The notes, once there are witnesses under the membership of the latest opening.
     fn evidence(&self) -> Option<&Notes> {
         let Phase::Recovering(notes) = &self.phase else { return None };
-        self.witnesses().next().map(|_| notes)
+        self.witnesses().next().filter(|_| self.superseded_by.is_none()).map(|_| notes)
     }
 
     /// Each quorum of acceptors whose promises were in force at once, the latest first. Any one of
@@ -184,7 +184,9 @@ impl Leader {
     fn witnesses(&self) -> impl Iterator<Item = Vec<&Link>> {
         let rounds: BTreeSet<Round> = self.links().map(|link| link.first_round).collect();
         let present = rounds.into_iter().rev().map(|round| self.present_at(round).collect());
-        present.filter(|witnesses: &Vec<&Link>| witnesses.len() >= self.quorums.prepare())
+        present.filter(|witnesses: &Vec<&Link>| {
+            self.votes_of(witnesses.iter().copied()) >= self.quorums.prepare()
+        })
     }
 
     fn judge(&self, slot: Slot, notes: &Notes) -> Verdict {
@@ -197,7 +199,11 @@ impl Leader {
         }
 
         // A share that passes the seal is good whoever sent it, witness or not.
-        let holders = || self.links().filter(|link| notes.is_held_by(link, slot));
+        let holders = || {
+            self.links()
+                .filter(|link| !self.is_incoming(link))
+                .filter(|link| notes.is_held_by(link, slot))
+        };
         let shares: Vec<Share> =
             holders().filter_map(|link| link.inflow.share(slot)).cloned().collect();
         let senders = shares.iter().map(|share| share.number).collect();
@@ -216,11 +222,14 @@ impl Leader {
             || counts.all(|votes| votes.most(self.quorums, declared_lost) >= self.quorums.accept())
     }
 
-    /// What `witnesses` say of the next slot.
+    /// What `witnesses` say of the next slot. An incoming acceptor is left out: every quorum, under
+    /// this membership or the one before, includes a quorum of the others.
     fn votes(&self, notes: &Notes, witnesses: &[&Link]) -> Votes {
         let slot = self.chain.end();
-        let (mut answered, others): (Vec<&Link>, Vec<&Link>) =
-            witnesses.iter().partition(|link| notes.is_held_by(link, slot));
+        let (mut answered, others): (Vec<&Link>, Vec<&Link>) = witnesses
+            .iter()
+            .filter(|link| !self.is_incoming(link))
+            .partition(|link| notes.is_held_by(link, slot));
         answered.retain(|link| link.inflow.has_answered_for(slot));
         let heard: AcceptorSet = answered.iter().chain(&others).map(|link| link.id).collect();
         let shares = answered.iter().filter_map(|link| link.inflow.share(slot));
@@ -236,7 +245,8 @@ impl Leader {
 
     /// Asks everyone, so that the fastest threshold sets the pace and a bad share has a spare.
     fn fetch(&mut self, now: Duration) {
-        for link in self.peers.iter_mut().filter_map(|peer| peer.link.as_mut()) {
+        let holders = &mut self.peers[..self.quorums.acceptors()];
+        for link in holders.iter_mut().filter_map(|peer| peer.link.as_mut()) {
             let wanted = self.chain.end().max(link.held.start())..link.held.end();
             if let Some(slots) = link.inflow.next_fetch(wanted, now) {
                 self.outbox.push((link.id, Request::Fetch(link.session, slots)));
@@ -262,10 +272,9 @@ impl Leader {
         // Trimmed slots are never dealt again, even if our old disk still has them: a provider
         // may since have been given another share number.
         self.chain.trim(trim);
-        let opening = Opening { ballot: self.ballot(), recovered: self.chain.clone() };
-        self.phase =
-            Phase::Replicating { opening: self.signer.sign(opening), is_established: false };
-        for id in self.quorums.acceptor_ids() {
+        self.recovered_end = self.chain.end();
+        self.open();
+        for id in self.quorums.positions() {
             if let Some(link) = &mut self.peers[id.index()].link {
                 link.inflow = Inflow::default();
             }
@@ -276,16 +285,22 @@ impl Leader {
 }
 
 impl Notes {
-    /// `trim` is where the keeper's own log begins.
-    pub fn new(trim: Slot) -> Self {
+    /// `trim` is where the keeper's own log begins, and `known` the latest opening that it knows.
+    pub fn new(trim: Slot, known: &Opening) -> Self {
         let mut notes = Self::default();
         notes.learn_trim(trim);
+        notes.learn(known, &Watermarks::default());
         notes
+    }
+
+    /// Whether `opening` is later than any seen so far.
+    pub fn is_behind(&self, opening: &Opening) -> bool {
+        opening.rank() > self.opening.rank()
     }
 
     /// Both are verified, and come from earlier leaders. What those committed is what we recover.
     pub fn learn(&mut self, opening: &Opening, watermarks: &Watermarks) {
-        if opening.ballot > self.opening.ballot {
+        if self.is_behind(opening) {
             self.opening = opening.clone();
         }
         self.committed = self.committed.max(watermarks.committed);

@@ -30,7 +30,7 @@ impl Leader {
 
     /// Sends `shares` in place of damaged ones.
     pub fn send_repair(&mut self, id: AcceptorId, shares: Vec<Share>) {
-        assert_own_shares(id, &shares);
+        self.assert_own_shares(id, &shares);
         if let Some(link) = &self.peers[id.index()].link {
             self.outbox.push((id, Request::Repair(link.session, shares)));
         }
@@ -50,14 +50,14 @@ impl Leader {
         if to > self.chain.start() {
             assert!(self.is_replicating() && to < self.committed);
             self.chain.trim(to);
-            for id in self.quorums.acceptor_ids() {
+            for id in self.quorums.positions() {
                 self.send_accept(id, Vec::new(), now);
             }
         }
     }
 
-    /// Whether a quorum has accepted the opening and every recovered slot. From then on, no later
-    /// leader will look for anything else that earlier ones proposed.
+    /// Whether a quorum has accepted the current opening and every slot that it lists. From then on,
+    /// every later leader will find it, or a later one.
     pub fn is_established(&self) -> bool {
         matches!(self.phase, Phase::Replicating { is_established: true, .. })
     }
@@ -79,9 +79,7 @@ impl Leader {
 
     /// Takes in the watermarks of a promise that came after recovery, so that ours cover them.
     pub(super) fn catch_up_with(&mut self, watermarks: &Watermarks, now: Duration) {
-        if let Phase::Replicating { opening, .. } = &self.phase
-            && watermarks.committed <= opening.unverified().recovered.end()
-        {
+        if watermarks.committed <= self.recovered_end {
             self.committed = self.committed.max(watermarks.committed);
             self.trim(watermarks.trim, now);
         }
@@ -112,28 +110,26 @@ impl Leader {
     }
 
     pub(super) fn count_votes(&mut self) {
-        if self.is_replicating() {
-            let voted = self.reached_by(self.quorums.accept(), |link| link.vote(self.committed));
-            self.committed = self.committed.max(voted.unwrap_or_default());
-            for link in self.peers.iter().filter_map(|peer| peer.link.as_ref()) {
-                if link.matched.min(self.committed) > Slot(0) {
-                    self.veterans.insert(link.id);
-                }
+        let vote = |link: &Link| link.has_opening.then(|| link.vote(self.committed));
+        let voted = self.reached_by(self.quorums.accept(), vote);
+        let Phase::Replicating { opening, is_established } = &mut self.phase else { return };
+        *is_established |= voted >= Some(opening.unverified().recovered.end());
+        self.committed = self.committed.max(voted.unwrap_or_default());
+        let holders = &self.peers[..self.quorums.acceptors()];
+        for link in holders.iter().filter_map(|peer| peer.link.as_ref()) {
+            if link.matched.min(self.committed) > Slot(0) {
+                self.veterans.insert(link.id);
             }
-        }
-        let is_opened = !self.is_established() && self.is_quorum(|link| link.has_opening);
-        if let Phase::Replicating { opening, is_established } = &mut self.phase {
-            *is_established |= is_opened && self.committed >= opening.unverified().recovered.end();
         }
     }
 
     fn is_quorum(&self, counts: impl Fn(&Link) -> bool) -> bool {
         let voters = self.links().filter(|link| link.is_voting() && link.inflights.is_some());
-        voters.filter(|link| counts(link)).count() >= self.quorums.accept()
+        self.votes_of(voters.filter(|link| counts(link))) >= self.quorums.accept()
     }
 
-    fn send_accept(&mut self, id: AcceptorId, shares: Vec<Share>, now: Duration) {
-        assert_own_shares(id, &shares);
+    pub(super) fn send_accept(&mut self, id: AcceptorId, shares: Vec<Share>, now: Duration) {
+        self.assert_own_shares(id, &shares);
         let watermarks = self.sign_watermarks();
         let (Phase::Replicating { opening, .. }, Some(link)) =
             (&self.phase, &mut self.peers[id.index()].link)
@@ -148,9 +144,13 @@ impl Leader {
         let accept = Accept { opening, watermarks, first, shares };
         self.outbox.push((id, Request::Accept(link.session, accept)));
     }
-}
 
-/// Every share leaves through this check: an acceptor that saw a second number could keep it.
-fn assert_own_shares(id: AcceptorId, shares: &[Share]) {
-    assert!(shares.iter().all(|share| share.number == id), "a foreign share for acceptor {id}");
+    /// Every share leaves through this check: an acceptor that saw a second number could keep it.
+    fn assert_own_shares(&self, id: AcceptorId, shares: &[Share]) {
+        let own = self.membership.share_number(id);
+        assert!(
+            shares.iter().all(|it| Some(it.number) == own),
+            "a foreign share for acceptor {id}"
+        );
+    }
 }

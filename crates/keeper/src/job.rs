@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use dealing::{Entry, Rebuilt};
-use paxos::{AcceptorId, Ballot, Chain, KeeperId, Share, Slot};
+use paxos::{Ballot, Chain, KeeperId, MemberId, Share, Slot};
 use store::gc::Scanned;
 use store::{Applier, Executed, Executor, Flusher, Maintainer, Prefetched, Snapshot};
 
@@ -71,7 +71,7 @@ pub(crate) enum TermResult {
     Prefetched(Prefetched),
     Scanned(Scanned),
     Replicator(ReplicatorResult),
-    Audited(AcceptorId, Finding),
+    Audited(MemberId, Finding),
 }
 
 /// How an acceptor's answer to a challenge compares with the share that it was dealt.
@@ -95,7 +95,7 @@ pub(crate) struct Run {
 
 pub(crate) enum ReplicatorResult {
     Dealt(Vec<Vec<Share>>),
-    Redealt { to: AcceptorId, purpose: Purpose, shares: Vec<Share>, bytes_read: usize },
+    Redealt { to: MemberId, purpose: Purpose, shares: Vec<Share>, bytes_read: usize },
 }
 
 /// Why shares were dealt again.

@@ -3,12 +3,14 @@
 mod backoff;
 mod leadership;
 mod parts;
+mod reconfiguration;
 mod report;
 
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use paxos::{AcceptorId, AcceptorSet, Election, KeeperId, Reply, Slot, Unverified};
+use membership::Desired;
+use paxos::{AcceptorId, Election, KeeperId, MemberId, Opening, Reply, Signed, Slot, Unverified};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use store::Store;
@@ -20,6 +22,7 @@ use crate::job::{Done, Finished};
 use crate::liars::Liars;
 use crate::log::Log;
 use crate::lost_acceptors::LostAcceptors;
+use crate::members::Members;
 use crate::messages::{Heartbeat, Lead, Message, RequestId, Write};
 use crate::outbox::{Outbox, Output};
 use crate::peers::Peers;
@@ -36,14 +39,17 @@ pub enum Input {
     /// Request ids must rise, from a random start.
     Write(RequestId, Bytes),
     Read(RequestId),
-    FromAcceptor(AcceptorId, Reply),
+    FromAcceptor(MemberId, Reply),
     /// The connection to an acceptor broke, or was made anew.
-    AcceptorReconnected(AcceptorId),
-    /// Another machine has this share number now, and is not to blame for the last one's lies.
-    AcceptorReplaced(AcceptorId),
+    AcceptorReconnected(MemberId),
+    /// What the configuration in this keeper's store wants, with the log applied up to the slot.
+    /// Repeat it several times a second: a new leader acts only on one that is as late as its log.
+    Desire(Desired, Slot),
+    /// An opening from a source that is trusted.
+    Learn(Box<Signed<Opening>>),
     /// An operator vouches that these acceptors' disks are gone, and that the others are sound.
     /// It holds until a leader serves. See [`Status::declare_lost`](crate::Status::declare_lost).
-    DeclareLost(AcceptorSet),
+    DeclareLost(Vec<MemberId>),
     FromKeeper(KeeperId, Message),
     Done(Done),
     /// Passes leadership to this keeper, or to the best. Does nothing unless we lead, and it is
@@ -59,7 +65,8 @@ impl Keeper {
     /// dealings, so outside tests it must be seeded by the operating system.
     pub fn new(settings: Settings, store: Store, mut rng: StdRng, now: Duration) -> Self {
         Self {
-            out: Outbox::new(settings.id),
+            out: Outbox::new(settings.id, settings.bootstrap.membership()),
+            members: Members::new(settings.bootstrap.clone()),
             log: Log::new(store, now),
             copies: Copies::default(),
             writes: Writes::default(),
@@ -93,7 +100,8 @@ impl Keeper {
     /// Follows [`Output::StartOver`]. Clients' writes never depended on the store, and go on
     /// waiting. Their reads did, and are forgotten with all else.
     pub fn start_over(&mut self, store: Store, now: Duration) {
-        let fresh = Self::new(self.settings.clone(), store, StdRng::from_rng(&mut self.rng), now);
+        let settings = Settings { bootstrap: self.members.latest.clone(), ..self.settings.clone() };
+        let fresh = Self::new(settings, store, StdRng::from_rng(&mut self.rng), now);
         let copies = std::mem::take(&mut self.copies).survive(&self.log);
         *self = Self {
             writes: std::mem::take(&mut self.writes),
@@ -118,30 +126,29 @@ impl Keeper {
             Input::Read(request_id) => {
                 self.reads.arrive(request_id, &self.settings, now, &mut self.out)
             }
-            Input::FromAcceptor(from, Reply::Probed(probed)) => {
-                if self.election.handle_probed(from, probed, now) == Err(Unverified::Forged) {
-                    self.liars.accuse(from, Offence::ForgedSignature);
-                }
-            }
-            Input::FromAcceptor(from, Reply::Pong(sent_at)) => {
-                self.health.handle_pong(from, sent_at, now);
-            }
             Input::FromAcceptor(from, reply) => {
-                if let Some(term) = &mut self.term {
-                    term.handle_reply(from, reply, context!(self, now));
+                if let Some(from) = self.members.membership().position_of(from) {
+                    self.handle_reply(from, reply, now);
                 }
             }
             Input::AcceptorReconnected(id) => {
-                if let Some(term) = &mut self.term {
-                    term.handle_reconnection(id);
+                let position = self.members.membership().position_of(id);
+                if let (Some(term), Some(position)) = (&mut self.term, position) {
+                    term.handle_reconnection(position);
                 }
             }
-            Input::AcceptorReplaced(id) => {
-                self.liars.forget(id);
-                self.lost_acceptors.forget(id);
-                self.term.iter_mut().for_each(|term| term.handle_replacement(id));
+            Input::Desire(desired, as_of) => {
+                if self.members.desired.as_ref().is_none_or(|(_, last)| *last <= as_of) {
+                    self.members.desired = Some((desired, as_of));
+                }
             }
-            Input::DeclareLost(lost) => self.lost_acceptors.declare(lost, self.settings.quorums),
+            Input::Learn(opening) => self.learn(*opening, now),
+            Input::DeclareLost(lost) => {
+                let holders =
+                    self.members.membership().positions().take(self.settings.quorums.acceptors());
+                let lost = holders.filter(|(_, it)| lost.contains(&it.id)).map(|(id, _)| id);
+                self.lost_acceptors.declare(lost.collect(), self.settings.quorums);
+            }
             Input::FromKeeper(from, message) => self.handle_message(from, message, now),
             Input::Done(Done { lane, begun_at, result }) => {
                 self.health.end_job(lane, begun_at, now);
@@ -191,7 +198,22 @@ impl Keeper {
             && (is_relieved || self.peers.alive(now).all(|(_, heartbeat)| heartbeat.retired))
     }
 
+    fn handle_reply(&mut self, from: AcceptorId, reply: Reply, now: Duration) {
+        match (reply, &mut self.term) {
+            (Reply::Probed(probed), _) => {
+                if self.election.handle_probed(from, probed, now) == Err(Unverified::Forged) {
+                    self.liars.accuse(from, Offence::ForgedSignature);
+                }
+            }
+            (Reply::Opening(opening), _) => self.handle_opening(from, *opening, now),
+            (Reply::Pong(sent_at), _) => self.health.handle_pong(from, sent_at, now),
+            (reply, Some(term)) => term.handle_reply(from, reply, context!(self, now)),
+            (_, None) => {}
+        }
+    }
+
     fn handle_message(&mut self, from: KeeperId, message: Message, now: Duration) {
+        let may_take_over = !self.retired && self.may_lead();
         match (message, &mut self.term) {
             (Message::Heartbeat(heartbeat), _) => self.handle_heartbeat(from, heartbeat, now),
             (Message::Submit { ballot, writes }, Some(term))
@@ -230,7 +252,7 @@ impl Keeper {
             }
             // One that was delayed must not unseat a later leader.
             (Message::TakeOver(ballot), None)
-                if !self.retired && ballot >= self.election.highest_ballot() =>
+                if may_take_over && ballot >= self.election.highest_ballot() =>
             {
                 tracing::info!("taking over");
                 self.election.saw(ballot);
@@ -288,6 +310,7 @@ impl Keeper {
         self.give_way_if_due(now);
         self.resign_if_due(now);
         self.campaign_if_due(now);
+        self.reconfigure(now);
         let holds_on = self.holds_on(now);
         if let Some(term) = &mut self.term {
             term.hear_of_commit(self.peers.committed());
@@ -351,7 +374,7 @@ impl Keeper {
             lacks_votes: self.term.as_ref().is_some_and(|term| !term.leader().has_quorum()),
             lacks_space: self.term.is_some() && self.is_low_on_space(),
             low_on_space: self.log.reader().usage().low_on_space,
-            retired: self.retired,
+            retired: self.is_retired(now),
             done_with: self.writes.done_with(),
             holds_on: self.holds_on(now),
             vitals: self.health.vitals(),

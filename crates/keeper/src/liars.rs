@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use paxos::AcceptorId;
+use paxos::{AcceptorId, Membership};
 
 use crate::status::{Liar, Offence};
 
@@ -28,9 +28,10 @@ impl Liars {
         self.0.retain(|&id, &mut offence| (id, offence) != (acceptor, Offence::IgnoredChallenges));
     }
 
-    /// Its share number has gone to another machine.
-    pub fn forget(&mut self, acceptor: AcceptorId) {
-        self.0.remove(&acceptor);
+    /// An accusation stays with the machine, and not with its position.
+    pub fn follow(&mut self, old: &Membership, new: &Membership) {
+        let moved = |id| new.position_of(old.acceptor(id)?.id);
+        self.0 = self.0.iter().filter_map(|(&id, &offence)| Some((moved(id)?, offence))).collect();
     }
 
     pub fn contains(&self, acceptor: AcceptorId) -> bool {

@@ -3,13 +3,18 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use paxos::{AcceptorId, KeeperId, Request, Slot};
+use paxos::{AcceptorId, KeeperId, MemberId, Membership, Opening, Request, Signed, Slot};
 
 use crate::job::{Finished, Job, Lane};
 use crate::messages::{Message, Refusal, RequestId};
 
 pub enum Output {
-    ToAcceptor(AcceptorId, Request),
+    /// Comes first, and again before any message to a new member: these are the nodes to talk to.
+    Membership(Membership),
+    /// Every later leader will find this opening. Only now may a node that it leaves out erase
+    /// anything.
+    Established(Box<Signed<Opening>>),
+    ToAcceptor(MemberId, Request),
     ToKeeper(KeeperId, Message),
     Run(Job),
     Wrote(RequestId, Result<Bytes, Refusal>),
@@ -24,6 +29,7 @@ pub enum Output {
 
 pub(crate) struct Outbox {
     id: KeeperId,
+    membership: Membership,
     outputs: Vec<Output>,
     /// Messages to this very keeper.
     pub loopback: Vec<Message>,
@@ -31,8 +37,21 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(id: KeeperId) -> Self {
-        Self { id, outputs: Vec::new(), loopback: Vec::new(), wake_at: Duration::ZERO }
+    pub fn new(id: KeeperId, membership: &Membership) -> Self {
+        let (membership, loopback) = (membership.clone(), Vec::new());
+        let outputs = vec![Output::Membership(membership.clone())];
+        Self { id, membership, outputs, loopback, wake_at: Duration::ZERO }
+    }
+
+    pub fn set_membership(&mut self, membership: &Membership) {
+        self.membership.clone_from(membership);
+        self.push(Output::Membership(membership.clone()));
+    }
+
+    pub fn request(&mut self, position: AcceptorId, request: Request) {
+        if let Some(member) = self.membership.acceptor(position) {
+            self.push(Output::ToAcceptor(member.id, request));
+        }
     }
 
     pub fn push(&mut self, output: Output) {
@@ -55,7 +74,7 @@ impl Outbox {
     pub fn send(&mut self, to: KeeperId, message: Message) {
         if to == self.id {
             self.loopback.push(message);
-        } else {
+        } else if self.membership.keeper(to).is_some() {
             self.push(Output::ToKeeper(to, message));
         }
     }

@@ -17,7 +17,7 @@ pub(crate) struct Peers {
 impl Peers {
     pub fn new(settings: &Settings) -> Self {
         let max_age = settings.tuning.election_timeout / 2;
-        Self { id: settings.id, max_age, heartbeats: vec![None; settings.keepers] }
+        Self { id: settings.id, max_age, heartbeats: vec![None; settings.keeper_ids().count()] }
     }
 
     pub fn hear(&mut self, from: KeeperId, heartbeat: Heartbeat, now: Duration) {

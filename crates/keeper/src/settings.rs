@@ -6,13 +6,17 @@ use std::time::Duration;
 use config::Tuning;
 use dealing::Dealer;
 use paxos::leader::Timing;
-use paxos::{ClusterId, KeeperId, Quorums, ShardId, Sign, Signer, Slot};
+use paxos::{
+    ClusterId, KeeperId, Membership, Opening, Quorums, ShardId, Sign, Signed, Signer, Slot,
+};
 use store::StateMachine;
 
 #[derive(Clone)]
 pub struct Settings {
+    pub name: String,
+    /// Its place in the membership. With another, it must be started anew.
     pub id: KeeperId,
-    pub keepers: usize,
+    pub bootstrap: Bootstrap,
     pub cluster: ClusterId,
     pub shard: ShardId,
     pub is_only_shard: bool,
@@ -23,6 +27,26 @@ pub struct Settings {
     pub machine: Arc<dyn StateMachine>,
     pub tuning: Tuning,
     pub store: store::Options,
+}
+
+/// Whom a keeper asks first. It follows the acceptors' openings from there, however old this is.
+#[derive(Clone, Debug)]
+pub enum Bootstrap {
+    /// Those with whom the log began. If they hold nothing yet, the keeper may begin it.
+    Founders(Membership),
+    /// Unverified, so the keeper does not lead until one of these has shown it an opening.
+    Hint(Membership),
+    /// From a source that is trusted.
+    Known(Signed<Opening>),
+}
+
+impl Bootstrap {
+    pub fn membership(&self) -> &Membership {
+        match self {
+            Self::Founders(membership) | Self::Hint(membership) => membership,
+            Self::Known(opening) => &opening.unverified().membership,
+        }
+    }
 }
 
 impl Settings {
@@ -41,7 +65,8 @@ impl Settings {
         if self.is_only_shard { Duration::MAX } else { self.tuning.election_timeout * 3 }
     }
 
+    /// Every place, the vacant ones too.
     pub fn keeper_ids(&self) -> impl Iterator<Item = KeeperId> + use<> {
-        (0..self.keepers).map(|index| KeeperId(index as u8))
+        (0..self.bootstrap.membership().keepers.len()).map(|index| KeeperId(index as u8))
     }
 }

@@ -2,12 +2,17 @@
 
 use std::fmt;
 
-use paxos::{AcceptorId, KeeperId, Slot};
+use paxos::{AcceptorId, KeeperId, Membership, Slot};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
     pub state: State,
+    /// The latest that it knows of. Every [`KeeperId`] here is a place in it, and every
+    /// [`AcceptorId`] a position.
+    pub membership: Membership,
+    /// What a change of membership waits for. Only a leader that has looked says.
+    pub moving: Option<String>,
     pub leader: Option<KeeperId>,
     /// The number of the leader's ballot, or 0.
     pub ballot: u64,

@@ -84,11 +84,15 @@ impl Membership {
         }
     }
 
+    /// Who has `position`, and the number of its shares.
+    pub fn holder(&self, position: AcceptorId) -> Option<(MemberId, AcceptorId)> {
+        self.acceptor(position).map(|member| member.id).zip(self.share_number(position))
+    }
+
     /// The positions in which `other` has another acceptor, or none.
     pub fn positions_changed(&self, other: &Self) -> AcceptorSet {
-        let holder = |it: &Self, at| it.acceptor(at).map(|member| (member.id, it.share_number(at)));
         let all = (0..=self.acceptors.len()).map(AcceptorId::from_index);
-        all.filter(|&at| holder(self, at) != holder(other, at)).collect()
+        all.filter(|&at| self.holder(at) != other.holder(at)).collect()
     }
 
     pub fn keeper(&self, place: KeeperId) -> Option<&Member> {

@@ -11,7 +11,7 @@ use paxos::{AcceptorId, AcceptorSet, Quorums, Request};
 
 use super::gauges::Smoothed;
 use super::limits::Limits;
-use crate::outbox::{Outbox, Output};
+use crate::outbox::Outbox;
 
 pub(super) struct LinkMonitor {
     quorums: Quorums,
@@ -43,7 +43,7 @@ impl LinkMonitor {
         limits: &Limits,
         now: Duration,
     ) {
-        let route = &mut self.routes[from.index()];
+        let Some(route) = self.routes.get_mut(from.index()) else { return };
         if route.answered < sent_at && sent_at <= self.pinged_at {
             (route.answered, route.heard_at, route.round_trip) =
                 (sent_at, Some(now), now - sent_at);
@@ -74,7 +74,7 @@ impl LinkMonitor {
             let has_room = route.delay(now) < limits.slow_network * 2;
             let padding = if has_room { padding.clone() } else { Bytes::new() };
             route.owes_since.get_or_insert(now);
-            out.push(Output::ToAcceptor(id, Request::Ping { sent_at: now, padding }));
+            out.request(id, Request::Ping { sent_at: now, padding });
         }
     }
 

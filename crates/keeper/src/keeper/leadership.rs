@@ -8,7 +8,6 @@ use rand::Rng;
 
 use super::parts::{Keeper, context};
 use crate::messages::{Lead, Message};
-use crate::outbox::Output;
 use crate::status::Trouble;
 use crate::term::{Context, Term};
 
@@ -22,15 +21,15 @@ impl Keeper {
         }
         if self.out.is_due(self.probe_at, now) {
             self.probe_at = now + self.settings.timing().heartbeat;
-            for id in self.settings.quorums.acceptor_ids() {
-                self.out.push(Output::ToAcceptor(id, Request::Probe));
+            for id in self.settings.quorums.positions() {
+                self.out.request(id, Request::Probe(self.members.rank()));
             }
         }
         // Keepers take turns, so that they rarely duel.
         let is_sound = self.health.vitals().impairment.is_none();
         let turn = self.peers.better_candidates(is_sound, self.log.committed().end(), now) as u32;
         // A candidate that can be heard speaks for itself.
-        let hears_all = self.peers.alive(now).count() == self.settings.keepers;
+        let hears_all = self.peers.alive(now).count() == self.members.membership().places().count();
         let backoff = if hears_all { Duration::ZERO } else { self.promise_backoff.time(now) };
         let patience = self.settings.tuning.election_timeout * (2 + turn) / 2 + backoff;
         let is_taken = self.peers.others(now).any(|(_, heartbeat)| heartbeat.holds_on);
@@ -46,9 +45,11 @@ impl Keeper {
 
     /// `inherited` is what made the last leader give way, if it did.
     pub(super) fn campaign(&mut self, inherited: Option<Trouble>, now: Duration) {
+        let known = self.members.opening().expect("only a keeper that may lead campaigns");
+        self.election.saw(known.ballot);
         let ballot = self.election.next_ballot(self.rng.next_u64());
         tracing::info!(%ballot, committed = %self.log.committed().end(), "campaigning");
-        self.term = Some(Term::new(ballot, &self.log, &self.settings, now));
+        self.term = Some(Term::new(ballot, &known, &self.log, &self.settings, now));
         self.health.begin_term(inherited);
     }
 
@@ -76,7 +77,7 @@ impl Keeper {
     }
 
     pub(super) fn transfer_leadership_if_due(&mut self, now: Duration) {
-        if self.retired {
+        if self.is_retired(now) {
             self.transfer_leadership(None, now);
         }
         let Some(term) = self.term.as_mut().filter(|term| term.lead().closing) else { return };
@@ -172,7 +173,8 @@ impl Keeper {
     }
 
     pub(super) fn is_eligible(&self, now: Duration) -> bool {
-        !self.retired
+        self.may_lead()
+            && !self.is_retired(now)
             && now >= self.abstain_until
             && self.log.jammed_for(now) < self.settings.timing().stall
             && self.election.is_vacant(Duration::ZERO, now)

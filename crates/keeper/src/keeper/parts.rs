@@ -12,6 +12,7 @@ use crate::health::Monitor;
 use crate::liars::Liars;
 use crate::log::Log;
 use crate::lost_acceptors::LostAcceptors;
+use crate::members::Members;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::pending::{Reads, Refusals, Writes};
@@ -28,6 +29,7 @@ pub struct Keeper {
     pub(super) writes: Writes,
     pub(super) refusals: Refusals,
     pub(super) reads: Reads,
+    pub(super) members: Members,
     pub(super) peers: Peers,
     pub(super) followers: Followers,
     pub(super) subscription: Subscription,

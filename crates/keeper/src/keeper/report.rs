@@ -20,6 +20,8 @@ impl Keeper {
         };
         Status {
             state,
+            membership: self.members.membership().clone(),
+            moving: self.members.moving.clone(),
             leader: leader.map(|(id, _)| id),
             ballot: leader.map_or(0, |(_, lead)| lead.ballot.number),
             successors: self.peers.successors(now),
@@ -83,6 +85,9 @@ impl Keeper {
                     lacks_votes.then(|| format!("{} voting acceptors", quorums.accept()))
                 }
                 Some(_) => Some("the new leader to recover the log".into()),
+                None if self.members.opening().is_none() => Some(
+                    "an acceptor that knows the shard's membership: cluster.toml does not list its founders".into(),
+                ),
                 None if self.election.is_vacant(Duration::ZERO, now) => Some("a leader".into()),
                 None => Some(format!("{} acceptors to elect a leader", quorums.prepare())),
             };

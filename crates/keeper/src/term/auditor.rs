@@ -51,11 +51,11 @@ enum State {
 
 impl Auditor {
     pub fn new(quorums: Quorums) -> Self {
-        Self { audits: quorums.acceptor_ids().map(|_| Audit::default()).collect() }
+        Self { audits: quorums.positions().map(|_| Audit::default()).collect() }
     }
 
     pub fn poll(&mut self, leader: &mut Leader, cx: &mut Context) {
-        for (id, audit) in cx.settings.quorums.acceptor_ids().zip(&mut self.audits) {
+        for (id, audit) in cx.settings.quorums.positions().zip(&mut self.audits) {
             let Some(view) = leader.acceptor(id) else { continue };
             let stored = leader.chain().start()..view.matched.min(leader.committed());
             let slot = match audit.state {
@@ -102,12 +102,13 @@ impl Auditor {
         if !is_awaited || slot < leader.chain().start() {
             return;
         }
+        let Some((member, number)) = leader.membership().holder(from) else { return };
         audit.state = State::Comparing;
         let (dealer, excerpt) = (cx.settings.dealer.clone(), cx.log.entry(slot));
         let share = fetched.shares.into_iter().next();
         cx.run(Lane::Any, session.ballot, move || {
-            let dealt = excerpt.load()?.first().map(|entry| dealer.deal_one(entry, from));
-            Ok(TermResult::Audited(from, compare(share, dealt)))
+            let dealt = excerpt.load()?.first().map(|entry| dealer.deal_one(entry, number));
+            Ok(TermResult::Audited(member, compare(share, dealt)))
         });
     }
 
@@ -115,7 +116,7 @@ impl Auditor {
         self.audits[id.index()].record(id, finding, cx);
     }
 
-    /// Its share number has gone to another machine.
+    /// Another acceptor has this position now.
     pub fn forget(&mut self, id: AcceptorId) {
         self.audits[id.index()] = Audit::default();
     }

@@ -17,7 +17,9 @@ use std::time::{Duration, SystemTime};
 
 use dealing::{Entry, Plaintext, Rebuilt, Seed};
 use paxos::leader::{Recovery, Shortfall};
-use paxos::{AcceptorId, AcceptorSet, Ballot, KeeperId, Leader, Reply, Slot, Tag};
+use paxos::{
+    AcceptorId, AcceptorSet, Ballot, KeeperId, Leader, Membership, Opening, Reply, Slot, Tag,
+};
 
 use crate::job::{Run, TermResult};
 use crate::log::Log;
@@ -66,13 +68,20 @@ enum Stage {
 }
 
 impl Term {
-    pub fn new(ballot: Ballot, log: &Log, settings: &Settings, now: Duration) -> Self {
+    pub fn new(
+        ballot: Ballot,
+        known: &Opening,
+        log: &Log,
+        settings: &Settings,
+        now: Duration,
+    ) -> Self {
         let committed = log.committed().clone();
         let mut leader = Leader::new(
             settings.quorums,
             settings.timing(),
             settings.signer(),
             ballot,
+            known,
             committed,
             now,
         );
@@ -123,7 +132,12 @@ impl Term {
     }
 
     pub fn acceptors(&self) -> Vec<AcceptorStatus> {
-        self.replicator.statuses(&self.leader)
+        let positions = self.leader.membership().positions();
+        positions.map(|(id, _)| self.acceptor(id)).collect()
+    }
+
+    pub fn acceptor(&self, id: AcceptorId) -> AcceptorStatus {
+        self.replicator.status(id, &self.leader)
     }
 
     pub fn handle_reply(&mut self, from: AcceptorId, reply: Reply, cx: &mut Context) {
@@ -143,8 +157,12 @@ impl Term {
         self.leader.end_session(id);
     }
 
-    pub fn handle_replacement(&mut self, id: AcceptorId) {
-        self.auditor.forget(id);
+    pub fn reconfigure(&mut self, next: Membership, now: Duration) {
+        for id in self.leader.membership().positions_changed(&next).iter() {
+            self.replicator.forget(id);
+            self.auditor.forget(id);
+        }
+        self.leader.reconfigure(next, now);
     }
 
     pub fn declare_lost(&mut self, lost: AcceptorSet) {
@@ -238,7 +256,7 @@ impl Term {
 
         self.leader.tick(holds_on && self.stuck().is_none(), cx.now);
         for (id, request) in self.leader.take_requests() {
-            cx.out.push(Output::ToAcceptor(id, request));
+            cx.out.request(id, request);
         }
     }
 
@@ -268,7 +286,11 @@ impl Term {
             (TermResult::Replicator(finished), _) => {
                 self.replicator.finish(finished, &mut self.leader, cx)
             }
-            (TermResult::Audited(id, finding), _) => self.auditor.finish(id, finding, cx),
+            (TermResult::Audited(member, finding), _) => {
+                if let Some(id) = self.leader.membership().position_of(member) {
+                    self.auditor.finish(id, finding, cx);
+                }
+            }
             _ => unreachable!("a stage outlasts its jobs"),
         }
     }
@@ -276,7 +298,7 @@ impl Term {
     pub fn end(self, cx: &mut Context) {
         cx.log.commit(self.leader.committed());
         // Only a leader can see that a challenge has been answered after all.
-        cx.settings.quorums.acceptor_ids().for_each(|id| cx.liars.excuse(id));
+        cx.settings.quorums.positions().for_each(|id| cx.liars.excuse(id));
         if let Stage::Serving { proposer, .. } = self.stage {
             proposer.end(&self.leader, cx);
         }

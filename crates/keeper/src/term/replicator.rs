@@ -49,8 +49,13 @@ struct Route {
 
 impl Replicator {
     pub fn new(quorums: Quorums) -> Self {
-        let routes = quorums.acceptor_ids().map(|_| Route::default()).collect();
+        let routes = quorums.positions().map(|_| Route::default()).collect();
         Self { dealt: BTreeMap::new(), dealt_bytes: 0, routes }
+    }
+
+    /// Another acceptor has this position now.
+    pub fn forget(&mut self, id: AcceptorId) {
+        self.routes[id.index()] = Route::default();
     }
 
     /// Large entries are dealt side by side.
@@ -70,7 +75,7 @@ impl Replicator {
     /// No share of a slot from `released` on leaves.
     pub fn poll(&mut self, leader: &mut Leader, released: Slot, cx: &mut Context) {
         let mut needed_from = leader.chain().end();
-        for id in cx.settings.quorums.acceptor_ids() {
+        for id in cx.settings.quorums.positions() {
             self.send_dealt(id, leader, released, cx.now);
             let route = &mut self.routes[id.index()];
             let Some(view) = leader.acceptor(id) else {
@@ -94,7 +99,7 @@ impl Replicator {
                     || !leader.has_current_quorum())
             {
                 route.redealing = true;
-                redeal(id, purpose, slots, leader.ballot(), cx);
+                redeal(id, purpose, slots, leader, cx);
             }
         }
 
@@ -115,6 +120,7 @@ impl Replicator {
                 }
             }
             ReplicatorResult::Redealt { to, purpose, shares, bytes_read } => {
+                let Some(to) = leader.membership().position_of(to) else { return };
                 let route = &mut self.routes[to.index()];
                 route.redealing = false;
                 route.pace.spend(bytes_read, allowance(cx.log, cx.settings, cx.now));
@@ -135,39 +141,36 @@ impl Replicator {
     /// The acceptors that are in touch but not keeping up, and the log's bytes that each has taken.
     pub fn laggards(&self, leader: &Leader, cx: &Context) -> impl Iterator<Item = (Node, u64)> {
         let ratio = cx.settings.dealer.batch_to_share_ratio();
-        let ids = cx.settings.quorums.acceptor_ids();
+        let ids = cx.settings.quorums.positions();
         ids.filter(|id| !self.routes[id.index()].progress.is_keeping_up()).filter_map(move |id| {
             Some((Node::Acceptor(id), leader.acceptor(id)?.acknowledged_bytes * ratio))
         })
     }
 
-    pub fn statuses(&self, leader: &Leader) -> Vec<AcceptorStatus> {
-        let status = |(index, route): (usize, &Route)| {
-            let id = AcceptorId::from_index(index);
-            let view = leader.acceptor(id);
-            let state = match &view {
-                None => AcceptorState::Down,
-                Some(view)
-                    if view.standing == Standing::Voting && route.progress.is_keeping_up() =>
-                {
-                    AcceptorState::Voting
-                }
-                Some(_) => AcceptorState::CatchingUp,
-            };
-            let damage = view.iter().flat_map(|view| view.damaged);
-            let damaged_slots =
-                damage.map(|slots| slots.end - slots.start).fold(0, u64::saturating_add);
-            AcceptorStatus { id, state, lag: route.progress.lag(), damaged_slots }
+    pub fn status(&self, id: AcceptorId, leader: &Leader) -> AcceptorStatus {
+        let (view, progress) = (leader.acceptor(id), &self.routes[id.index()].progress);
+        let state = match &view {
+            None => AcceptorState::Down,
+            Some(view) if view.standing == Standing::Voting && progress.is_keeping_up() => {
+                AcceptorState::Voting
+            }
+            Some(_) => AcceptorState::CatchingUp,
         };
-        self.routes.iter().enumerate().map(status).collect()
+        let damage = view.iter().flat_map(|view| view.damaged);
+        let damaged_slots =
+            damage.map(|slots| slots.end - slots.start).fold(0, u64::saturating_add);
+        AcceptorStatus { id, state, lag: progress.lag(), damaged_slots }
     }
 
     fn send_dealt(&self, id: AcceptorId, leader: &mut Leader, released: Slot, now: Duration) {
+        let Some(number) = leader.membership().share_number(id) else { return };
         while let Some(first) = leader.wanted_by(id).filter(|&first| first < released)
             && self.dealt.get(&first).is_some_and(|shares| !shares.is_empty())
         {
-            let ready =
-                self.dealt.range(first..released).map_while(|(_, shares)| shares.get(id.index()));
+            let ready = self
+                .dealt
+                .range(first..released)
+                .map_while(|(_, shares)| shares.get(number.index()));
             let count = fill(ready.clone().map(|share| share.body.len()), MESSAGE_BYTES);
             leader.send_shares(id, ready.take(count).cloned().collect(), now);
         }
@@ -192,13 +195,14 @@ impl Route {
     }
 }
 
-fn redeal(to: AcceptorId, purpose: Purpose, slots: Range<Slot>, ballot: Ballot, cx: &mut Context) {
+fn redeal(id: AcceptorId, purpose: Purpose, slots: Range<Slot>, leader: &Leader, cx: &mut Context) {
+    let (to, number) = leader.membership().holder(id).expect("it has a session");
     let (dealer, excerpt) = (cx.settings.dealer.clone(), cx.log.excerpt(slots.start, cx.log.end()));
-    cx.run(Lane::Any, ballot, move || {
+    cx.run(Lane::Any, leader.ballot(), move || {
         let entries = excerpt.load()?;
         let bytes_read = entries.iter().map(weight).sum();
         let wanted = entries.iter().take_while(|entry| entry.tag.slot < slots.end);
-        let shares = wanted.map(|entry| dealer.deal_one(entry, to)).collect();
+        let shares = wanted.map(|entry| dealer.deal_one(entry, number)).collect();
         Ok(TermResult::Replicator(ReplicatorResult::Redealt { to, purpose, shares, bytes_read }))
     });
 }

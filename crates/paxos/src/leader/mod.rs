@@ -348,10 +348,10 @@ impl Leader {
         let is_overdue =
             |link: &Link| link.wait(now).silent > silence || link.wait(now).stalled > stall;
         let is_needed =
-            self.links().filter(|link| !is_overdue(link)).count() < self.quorums.accept();
+            self.votes_of(self.links().filter(|link| !is_overdue(link))) < self.quorums.accept();
         let is_replicating = self.is_replicating();
         let may_wait = |wait: Wait| is_needed || is_replicating && wait.silent <= silence;
-        for id in self.quorums.acceptor_ids() {
+        for id in self.quorums.positions() {
             let Peer { link, patience, .. } = &mut self.peers[id.index()];
             if let Some(wait) = link.as_ref().filter(|link| is_overdue(link)).map(|it| it.wait(now))
                 && (!may_wait(wait) || patience.is_spent(wait, silence, stall))

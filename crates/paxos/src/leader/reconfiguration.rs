@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use super::{Leader, Peer, Phase};
-use crate::{Membership, Opening, Signed};
+use crate::{Membership, Opening, Signed, Slot};
 
 impl Leader {
     pub fn membership(&self) -> &Membership {
@@ -25,6 +25,11 @@ impl Leader {
     /// began with. Recovery cannot end: the keeper must campaign again, under that.
     pub fn superseded_by(&self) -> Option<&Signed<Opening>> {
         self.superseded_by.as_ref()
+    }
+
+    /// Where the chain ended when recovery did. All that earlier terms committed lies below.
+    pub fn recovered_end(&self) -> Slot {
+        self.recovered_end
     }
 
     /// Takes one step. The last must be [established](Leader::is_established).

@@ -1,0 +1,163 @@
+//! How a keeper follows its shard's membership and, while it leads, changes it.
+
+use std::time::Duration;
+
+use membership::{Health, Observed, Step};
+use paxos::{AcceptorId, KeeperId, Leader, Opening, Signed, Unverified};
+
+use super::parts::{Keeper, context};
+use crate::outbox::Output;
+use crate::settings::Bootstrap;
+use crate::status::{AcceptorState, Offence};
+use crate::term::Context;
+
+impl Keeper {
+    /// The latest opening that it knows of.
+    pub fn opening(&self) -> Option<&Signed<Opening>> {
+        self.members.signed()
+    }
+
+    pub(super) fn handle_opening(
+        &mut self,
+        from: AcceptorId,
+        opening: Signed<Opening>,
+        now: Duration,
+    ) {
+        if opening.unverified().rank() > self.members.rank() {
+            match self.election.verify(from, &opening, now) {
+                Ok(Some(_)) => self.learn(opening, now),
+                Err(Unverified::Forged) => self.liars.accuse(from, Offence::ForgedSignature),
+                Ok(None) | Err(Unverified::OtherShard) => {}
+            }
+        }
+    }
+
+    /// `opening` must be verified. A term under a lower ballot or another membership ends.
+    pub(super) fn learn(&mut self, opening: Signed<Opening>, now: Duration) {
+        let (Opening { ballot, membership: new, .. }, old) =
+            (opening.unverified(), self.members.membership());
+        if opening.unverified().rank() <= self.members.rank() {
+            return;
+        }
+        self.election.saw(*ballot);
+        let is_over = |leader: &Leader| leader.ballot() < *ballot || leader.membership() != new;
+        if let Some(term) = self.term.take_if(|term| is_over(term.leader())) {
+            tracing::info!(ballot = %term.leader().ballot(), "stepping down, to follow a later opening");
+            term.end(context!(self, now));
+        }
+        if new != old {
+            let incoming = new.incoming.as_ref().map(|it| (&it.member.name, it.is_joint));
+            tracing::info!(version = new.version, ?incoming, "the membership has changed");
+            for position in old.positions_changed(new).iter() {
+                self.election.forget(position);
+                self.lost_acceptors.forget(position);
+            }
+            self.liars.follow(old, new);
+            self.out.set_membership(new);
+        }
+        self.members.latest = Bootstrap::Known(opening);
+    }
+
+    /// Takes in what the term has signed or been shown. Call it before the term is polled, since
+    /// its requests are addressed by the membership that the keeper knows.
+    pub(super) fn reconfigure(&mut self, now: Duration) {
+        if now >= self.members.step_at {
+            self.members.step_at = now + self.settings.timing().heartbeat / 5;
+            self.take_step(now);
+        }
+        let Some(leader) = self.term.as_ref().map(|term| term.leader()) else { return };
+        if let Some(later) = leader.superseded_by().cloned() {
+            self.term.take().expect("it has a leader").end(context!(self, now));
+            self.learn(later, now);
+            // The acceptors have just promised this keeper, and will not look leaderless for a while.
+            if self.may_lead() {
+                self.campaign(None, now);
+            }
+        } else if let Some(opening) = leader.opening() {
+            let rank = opening.unverified().rank();
+            if leader.is_established()
+                && std::mem::replace(&mut self.members.established, rank) != rank
+            {
+                self.out.push(Output::Established(Box::new(opening.clone())));
+            }
+            if rank > self.members.rank() {
+                self.learn(opening.clone(), now);
+            }
+        }
+    }
+
+    /// Whether it has a place in a membership that a keeper has signed, or in the founders'.
+    pub(super) fn may_lead(&self) -> bool {
+        !matches!(self.members.latest, Bootstrap::Hint(_))
+            && self.members.membership().place_of(&self.settings.name) == Some(self.settings.id)
+    }
+
+    /// Whether it has been told to stop, or the shard can now do without it.
+    pub(super) fn is_retired(&self, now: Duration) -> bool {
+        let is_unwanted =
+            |keepers: &[paxos::Member]| keepers.iter().all(|it| it.name != self.settings.name);
+        self.retired
+            || self.members.desired.as_ref().is_some_and(|(desired, _)| {
+                let membership = self.members.membership();
+                is_unwanted(&desired.keepers)
+                    && membership::surplus_keeper(membership, desired, &self.keepers_health(now))
+                        == Some(self.settings.id)
+            })
+    }
+
+    fn take_step(&mut self, now: Duration) {
+        let keepers = self.keepers_health(now);
+        let members = &mut self.members;
+        let Some(term) = self.term.as_mut().filter(|it| it.lead().serving && !it.lead().closing)
+        else {
+            return (members.moving, members.incoming_heard_at) = (None, now);
+        };
+        let leader = term.leader();
+        // What was read from an older log may name an acceptor that must never be sent a share again.
+        let desired =
+            members.desired.as_ref().filter(|(_, as_of)| *as_of >= leader.recovered_end());
+        // A step is reported as established before the next is taken.
+        let rank = leader.opening().map(|opening| opening.unverified().rank());
+        let Some((desired, _)) = desired.filter(|_| rank == Some(members.established)) else {
+            return;
+        };
+
+        let current = leader.membership();
+        let state = term.acceptor(current.incoming_position()).state;
+        if state != AcceptorState::Down {
+            members.incoming_heard_at = now;
+        }
+        let incoming = match state {
+            AcceptorState::Voting => Health::Current,
+            _ if now - members.incoming_heard_at > self.settings.timing().stall => Health::Silent,
+            _ => Health::CatchingUp,
+        };
+        let log = leader.chain().start()..leader.chain().end();
+        match membership::next_step(
+            current,
+            desired,
+            &Observed { incoming, keepers: &keepers, log },
+        ) {
+            Step::Change(next) => {
+                if next.incoming != current.incoming {
+                    members.incoming_heard_at = now;
+                }
+                members.moving = Some("a quorum to take the next step".into());
+                term.reconfigure(next, now);
+            }
+            Step::Wait(what) => members.moving = Some(what),
+            Step::Done => members.moving = None,
+        }
+    }
+
+    fn keepers_health(&self, now: Duration) -> Vec<Health> {
+        let health = |place: KeeperId| match self.peers.alive(now).find(|&(id, _)| id == place) {
+            None if place == self.settings.id => Health::CatchingUp,
+            None => Health::Silent,
+            Some((_, it)) if it.retired && it.lead.is_none() => Health::Retired,
+            Some((_, it)) if it.current => Health::Current,
+            Some(_) => Health::CatchingUp,
+        };
+        self.settings.keeper_ids().map(health).collect()
+    }
+}

@@ -1,0 +1,53 @@
+//! [`Members`] is what a keeper knows of its shard's membership, and of the one that is wanted.
+
+use std::time::Duration;
+
+use membership::Desired;
+use paxos::{Membership, Opening, Rank, Signed, Slot};
+
+use crate::settings::Bootstrap;
+
+pub(crate) struct Members {
+    pub latest: Bootstrap,
+    /// With the end of the log that it was read from.
+    pub desired: Option<(Desired, Slot)>,
+    /// The last opening that was reported as established.
+    pub established: Rank,
+    /// When to look for the next step.
+    pub step_at: Duration,
+    /// When the incoming acceptor last had a session, or was first called.
+    pub incoming_heard_at: Duration,
+    /// See [`Status::moving`](crate::Status::moving).
+    pub moving: Option<String>,
+}
+
+impl Members {
+    pub fn new(latest: Bootstrap) -> Self {
+        let (established, step_at, incoming_heard_at) = Default::default();
+        Self { latest, desired: None, established, step_at, incoming_heard_at, moving: None }
+    }
+
+    pub fn membership(&self) -> &Membership {
+        self.latest.membership()
+    }
+
+    pub fn signed(&self) -> Option<&Signed<Opening>> {
+        let Bootstrap::Known(opening) = &self.latest else { return None };
+        Some(opening)
+    }
+
+    pub fn rank(&self) -> Rank {
+        self.signed().map(|it| it.unverified().rank()).unwrap_or_default()
+    }
+
+    /// What a campaign starts from. None if all that the keeper has is a hint.
+    pub fn opening(&self) -> Option<Opening> {
+        match &self.latest {
+            Bootstrap::Founders(it) => {
+                Some(Opening { membership: it.clone(), ..Opening::default() })
+            }
+            Bootstrap::Hint(_) => None,
+            Bootstrap::Known(opening) => Some(opening.unverified().clone()),
+        }
+    }
+}

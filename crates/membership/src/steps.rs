@@ -1,0 +1,256 @@
+//! [`next_step`] moves one shard's membership toward the configuration.
+//!
+//! It looks only at where things stand, so whoever leads carries on with a change, and a change is
+//! cancelled by wanting the old holder again.
+
+use std::ops::Range;
+
+use paxos::{AcceptorId, Incoming, KeeperId, Member, Membership, Slot};
+
+/// What the configuration wants of one shard.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Desired {
+    /// The latest version of the configuration in which any share number left a place.
+    pub version: u64,
+    /// By share number.
+    pub acceptors: Vec<Member>,
+    pub keepers: Vec<Member>,
+}
+
+/// What the leader sees.
+pub struct Observed<'a> {
+    pub incoming: Health,
+    /// By place.
+    pub keepers: &'a [Health],
+    /// From the trim point to the end of what has been proposed.
+    pub log: Range<Slot>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Health {
+    Silent,
+    CatchingUp,
+    Current,
+    /// A keeper that has stopped leading and relaying, and that no other would miss.
+    Retired,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Step {
+    Change(Membership),
+    /// Says what for.
+    Wait(String),
+    Done,
+}
+
+pub fn next_step(current: &Membership, desired: &Desired, observed: &Observed) -> Step {
+    let mut next = current.clone();
+    let waits = [
+        move_acceptors(&mut next, desired, observed.incoming),
+        move_keepers(&mut next, desired, observed.keepers),
+    ];
+    refresh_addresses(&mut next, desired);
+    settle(&mut next, desired, &observed.log);
+    if next != *current {
+        next.version += 1;
+        return Step::Change(next);
+    }
+    waits.into_iter().flatten().reduce(|a, b| format!("{a}; {b}")).map_or(Step::Done, Step::Wait)
+}
+
+/// The keeper that should retire now: one that is not wanted, once enough others are current.
+pub fn surplus_keeper(
+    current: &Membership,
+    desired: &Desired,
+    keepers: &[Health],
+) -> Option<KeeperId> {
+    let is_current = |place: KeeperId| keepers[usize::from(place.0)] == Health::Current;
+    unwanted_keepers(current, desired).find(|&leaver| {
+        let others = current.places().filter(|&(place, _)| place != leaver && is_current(place));
+        others.count() >= desired.keepers.len()
+    })
+}
+
+/// Returns what it waits for, if anything.
+fn move_acceptors(next: &mut Membership, desired: &Desired, health: Health) -> Option<String> {
+    let pairs = next.acceptors.iter().zip(&desired.acceptors).enumerate();
+    let misplaced = pairs.filter(|(_, (holder, wanted))| holder.id != wanted.id);
+    let misplaced = Vec::from_iter(misplaced.map(|(index, _)| AcceptorId::from_index(index)));
+    let learner = |number: &AcceptorId| {
+        let member = desired.acceptors[number.index()].clone();
+        Incoming { number: *number, member, is_joint: false }
+    };
+    let Some(incoming) = &mut next.incoming else {
+        next.incoming = misplaced.first().map(learner);
+        return None;
+    };
+    let Incoming { number, member, is_joint } = incoming.clone();
+    let wait = format!("{} to catch up, and take over share {number}", member.name);
+    match (is_joint, health) {
+        _ if member.id != desired.acceptors[number.index()].id => next.incoming = None,
+        (false, Health::Current) => incoming.is_joint = true,
+        (true, Health::Current) => (next.acceptors[number.index()], next.incoming) = (member, None),
+        // Its vote would only make the quorum harder to reach.
+        (true, Health::Silent) => incoming.is_joint = false,
+        // A machine that has not been started must not hold up the other moves.
+        (false, Health::Silent) => {
+            let turn = misplaced.iter().find(|&&it| it > number).or(misplaced.first());
+            next.incoming = turn.map(learner);
+            return Some(format!("{} (generation {}) to answer", member.name, member.generation));
+        }
+        (_, Health::CatchingUp | Health::Retired) => {}
+    }
+    Some(wait)
+}
+
+fn move_keepers(next: &mut Membership, desired: &Desired, health: &[Health]) -> Option<String> {
+    let health = |place: KeeperId| health[usize::from(place.0)];
+    let missing = desired.keepers.iter().find(|wanted| next.place_of(&wanted.name).is_none());
+    if let (Some(missing), Some(vacant)) =
+        (missing, next.keepers.iter_mut().find(|it| it.is_none()))
+    {
+        *vacant = Some(missing.clone());
+        return None;
+    }
+    let staying = |leaver, counts: fn(Health) -> bool| {
+        next.places().filter(|&(place, _)| place != leaver && counts(health(place))).count()
+    };
+    let leaver = unwanted_keepers(next, desired).find(|&leaver| match health(leaver) {
+        Health::Retired => staying(leaver, |it| it == Health::Current) >= desired.keepers.len(),
+        // It may only be restarting, so it stays until its successor runs or needs its place.
+        Health::Silent => {
+            missing.is_some() || staying(leaver, |it| it != Health::Silent) >= desired.keepers.len()
+        }
+        Health::CatchingUp | Health::Current => false,
+    });
+    if let Some(leaver) = leaver {
+        next.keepers[usize::from(leaver.0)] = None;
+        return None;
+    }
+    let leaver = next.keeper(unwanted_keepers(next, desired).next()?)?;
+    let behind =
+        next.places().filter(|&(place, it)| it != leaver && health(place) != Health::Current);
+    Some(match behind.map(|(_, it)| it.name.clone()).reduce(|a, b| format!("{a} and {b}")) {
+        Some(names) => format!("{names} to catch up, before {} leaves", leaver.name),
+        None => format!("{} to retire", leaver.name),
+    })
+}
+
+fn unwanted_keepers(current: &Membership, desired: &Desired) -> impl Iterator<Item = KeeperId> {
+    let is_wanted = |keeper: &Member| desired.keepers.iter().any(|it| it.name == keeper.name);
+    current.places().filter(move |(_, keeper)| !is_wanted(keeper)).map(|(place, _)| place)
+}
+
+fn refresh_addresses(next: &mut Membership, desired: &Desired) {
+    let incoming = next.incoming.iter_mut().map(|incoming| &mut incoming.member);
+    for member in next.acceptors.iter_mut().chain(incoming) {
+        if let Some(wanted) = desired.acceptors.iter().find(|it| it.id == member.id) {
+            member.clone_from(wanted);
+        }
+    }
+    for keeper in next.keepers.iter_mut().flatten() {
+        if let Some(wanted) = desired.keepers.iter().find(|it| it.name == keeper.name) {
+            keeper.clone_from(wanted);
+        }
+    }
+}
+
+/// Notes the slot from which former holders get nothing more, and when the log has been trimmed to
+/// there. The opening that says so also carries that trim point, so no later leader can miss it.
+fn settle(next: &mut Membership, desired: &Desired, log: &Range<Slot>) {
+    if let Some((version, _)) = next.settled.take_if(|&mut (_, slot)| slot <= log.start) {
+        next.clean_since = version;
+    }
+    let noted = next.settled.map_or(next.clean_since, |(version, _)| version);
+    if noted < desired.version && next.incoming.is_none() && next.acceptors == desired.acceptors {
+        next.settled = Some((desired.version, log.end));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Health::*;
+    use super::*;
+
+    fn members(names: &str) -> Vec<Member> {
+        names.chars().map(|name| Member::new(name, 0, "")).collect()
+    }
+
+    /// Takes steps until there is none. A learner is shown after `+`, and a joint one after `*`.
+    fn trace(
+        current: &mut Membership,
+        wanted: [&str; 2],
+        incoming: Health,
+        keepers: &[Health],
+    ) -> Vec<String> {
+        let [acceptors, wanted_keepers] = wanted.map(members);
+        let desired = Desired { version: 1, acceptors, keepers: wanted_keepers };
+        let (observed, mut steps) =
+            (Observed { incoming, keepers, log: Slot(0)..Slot(9) }, Vec::new());
+        while let Step::Change(next) = next_step(current, &desired, &observed)
+            && steps.len() < 6
+        {
+            assert!(current.is_next_to(&next));
+            *current = next;
+            let mut text = String::from_iter(current.acceptors.iter().map(|it| it.name.as_str()));
+            if let Some(Incoming { member, is_joint, .. }) = &current.incoming {
+                text += &format!("{}{}", if *is_joint { '*' } else { '+' }, member.name);
+            }
+            let keepers = current.keepers.iter().map(|it| it.as_ref().map_or("-", |it| &it.name));
+            steps.push(format!("{text} {}", String::from_iter(keepers)));
+        }
+        steps
+    }
+
+    fn founders() -> Membership {
+        Membership::founders(members("123"), members("abc"))
+    }
+
+    const WELL: &[Health] = &[Current, Current, Current, Silent];
+
+    #[test]
+    fn an_acceptor_moves_by_learner_and_joint_steps() {
+        let current = &mut founders();
+        assert_eq!(trace(current, ["1x3", "abc"], CatchingUp, WELL), ["123+x abc-"]);
+        assert_eq!(current.settled, None);
+        assert_eq!(trace(current, ["1x3", "abc"], Current, WELL), ["123*x abc-", "1x3 abc-"]);
+        assert_eq!((current.settled, current.clean_since), (Some((1, Slot(9))), 0));
+    }
+
+    #[test]
+    fn a_move_is_cancelled_by_wanting_the_old_holder() {
+        let current = &mut founders();
+        trace(current, ["1x3", "abc"], CatchingUp, WELL);
+        assert_eq!(trace(current, ["123", "abc"], Current, WELL), ["123 abc-"]);
+    }
+
+    #[test]
+    fn learners_that_do_not_answer_take_turns() {
+        let steps = trace(&mut founders(), ["xy3", "abc"], Silent, WELL);
+        assert_eq!(steps[..3], ["123+x abc-", "123+y abc-", "123+x abc-"]);
+    }
+
+    #[test]
+    fn a_keeper_leaves_only_once_its_successor_is_there() {
+        let (current, wanted) = (&mut founders(), ["123", "abd"]);
+        assert_eq!(trace(current, wanted, Silent, WELL), ["123 abcd"]);
+        assert!(trace(current, wanted, Silent, &[Current, Current, Silent, Silent]).is_empty());
+        assert!(
+            trace(current, wanted, Silent, &[Current, Current, Retired, CatchingUp]).is_empty()
+        );
+        assert_eq!(
+            trace(current, wanted, Silent, &[Current, Current, Retired, Current]),
+            ["123 ab-d"]
+        );
+    }
+
+    #[test]
+    fn former_holders_stop_counting_when_their_slots_are_trimmed() {
+        let mut current = Membership { settled: Some((4, Slot(9))), ..founders() };
+        let desired = Desired { version: 4, acceptors: members("123"), keepers: members("abc") };
+        for (trim, clean_since) in [(8, 0), (9, 4)] {
+            settle(&mut current, &desired, &(Slot(trim)..Slot(20)));
+            assert_eq!(current.clean_since, clean_since);
+        }
+    }
+}

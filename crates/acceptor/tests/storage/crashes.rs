@@ -38,7 +38,11 @@ fn run(seed: u64) {
         let replies = node.handle(requests);
         let after = node.rules.hard_state().clone();
         if let Ok(replies) = &replies {
-            let accepted = Reply::Accepted { session: leader.session(), matched: Slot(end as u64) };
+            let accepted = Reply::Accepted {
+                session: leader.session(),
+                version: 0,
+                matched: Slot(end as u64),
+            };
             assert_eq!(replies[1..], [accepted], "seed {seed}");
             if rng.random() {
                 continue;

@@ -96,7 +96,7 @@ impl Leader {
 
     pub fn accept(&self, slots: Range<usize>) -> Request {
         let (&Self { ballot, committed, trim, .. }, signer) = (self, TestKey(1).signer(SEAT.shard));
-        let opening = Opening { ballot, recovered: self.recovered.clone() };
+        let opening = Opening { ballot, recovered: self.recovered.clone(), ..Opening::default() };
         let accept = Accept {
             opening: Some(Box::new(signer.sign(opening))),
             watermarks: signer.sign(Watermarks {

@@ -52,5 +52,6 @@ pub fn exhibits(file: Bytes) -> Result<Vec<(usize, Exhibit)>> {
 /// Whether an acceptor gives files such names.
 pub fn is_own_file(path: &Path) -> bool {
     hard_state_file::NAMES.iter().any(|name| path.ends_with(name))
+        || path.ends_with(net::DIRECTORY_FILE)
         || path.extension().is_some_and(|it| it == "segment" || it == "spare")
 }

@@ -7,8 +7,12 @@
 //!                               +-> fetcher -> reply   Fetch, after the writes before it
 //!                       scrubber
 //! ```
+//!
+//! A shard is opened if it has a folder, the file lists it, or a keeper calls about it. It is never
+//! closed: once it has moved away, it keeps the opening that says so, to send stale keepers onward.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc;
@@ -16,14 +20,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
 use config::Cluster;
-use net::Identity;
+use net::{Identity, Topic};
 use parking_lot::Mutex;
 use paxos::acceptor::{Effect, Seat};
-use paxos::{Acceptor, Incarnation, Reply, Request, ShardId, Sharing};
+use paxos::{Acceptor, Incarnation, MemberId, Opening, Reply, Request, ShardId, Sharing, Signed};
 use segments::RealDisk;
 use serde_json::json;
-use tenancy::{Landlord, Tenancy};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tracing::Instrument;
 
 use crate::status::{State, Status};
 use crate::workers::{self, Job};
@@ -36,11 +40,14 @@ const QUEUE_BYTES_MAX: u64 = 128 << 20;
 const FETCHES_MAX: usize = 8;
 
 struct Server {
+    member: MemberId,
     rules: Mutex<Acceptor>,
     started: Instant,
     share_reader: ShareReader,
     writer: mpsc::Sender<Job>,
     queued_bytes: Arc<AtomicU64>,
+    /// The scrubber ends when this is dropped.
+    _scrubbing: mpsc::Sender<()>,
 }
 
 type Servers = Arc<Mutex<BTreeMap<ShardId, Arc<Server>>>>;
@@ -50,21 +57,15 @@ struct Host {
     identity: Identity,
     listener: net::Listener,
     servers: Servers,
+    services: Vec<net::Service>,
     faults: UnboundedSender<anyhow::Error>,
-}
-
-/// What keeps one shard's threads going, and the threads.
-struct Tenant {
-    service: net::Service,
-    scrubbing: mpsc::Sender<()>,
-    threads: Vec<std::thread::JoinHandle<()>>,
 }
 
 /// An acceptor whose shards are open. It runs while [`Running::stopped`] is awaited.
 pub struct Running {
-    identity: Identity,
-    servers: Servers,
-    tenancy: Tenancy<Host>,
+    host: Host,
+    /// The shards that keepers have called about in vain.
+    demands: tokio::sync::mpsc::Receiver<ShardId>,
     fault: UnboundedReceiver<anyhow::Error>,
 }
 
@@ -74,25 +75,37 @@ pub async fn start(cluster: Cluster, name: &str) -> anyhow::Result<Running> {
         .with_context(|| format!("{} has no acceptor called {name}", cluster.path().display()))?;
     let (identity, servers) = (Identity::load(&cluster, name)?, Servers::default());
     let listener = net::listen(&identity, status_of(servers.clone())).await?;
-    let (faults, fault) = unbounded_channel();
-    let host = Host { identity: identity.clone(), listener, servers: servers.clone(), faults };
-    Ok(Running { tenancy: Tenancy::begin(&identity, host).await?, identity, servers, fault })
+    let ((faults, fault), (demand, demands)) =
+        (unbounded_channel(), tokio::sync::mpsc::channel(cluster.shards().len()));
+    let mut host = Host { identity, listener, servers, services: Vec::new(), faults };
+    for shard in host.identity.cluster().shards() {
+        if shard.acceptors.iter().any(|it| it == name) || cluster.shard_dir(name, shard.id).exists()
+        {
+            host.ensure_open(shard.id).await?;
+        }
+    }
+    host.listener.on_demand(move |topic| match topic {
+        Topic::Shard(shard) if usize::from(shard.0) < cluster.shards().len() => {
+            _ = demand.try_send(shard);
+        }
+        _ => {}
+    });
+    Ok(Running { host, demands, fault })
 }
 
 impl Running {
     pub fn identity(&self) -> &Identity {
-        &self.identity
+        &self.host.identity
     }
 
     pub fn status_source(&self) -> impl Fn() -> serde_json::Value + use<> {
-        status_of(self.servers.clone())
+        status_of(self.host.servers.clone())
     }
 
     /// Returns only on a fault that it must not carry on after.
     pub async fn stopped(mut self) -> anyhow::Error {
         tokio::select! {
-            error = self.identity.revoked() => error.into(),
-            error = self.tenancy.follow() => error,
+            Err(error) = self.host.manage_shards(&mut self.demands) => error,
             Some(error) = self.fault.recv() => error,
         }
     }
@@ -105,18 +118,45 @@ fn status_of(servers: Servers) -> impl Fn() -> serde_json::Value {
     }
 }
 
-impl Landlord for Host {
-    type Tenant = Tenant;
+impl Host {
+    async fn manage_shards(
+        &mut self,
+        demands: &mut tokio::sync::mpsc::Receiver<ShardId>,
+    ) -> anyhow::Result<Infallible> {
+        let mut views = self.identity.views();
+        loop {
+            let view = views.borrow_and_update().clone();
+            for (&shard, server) in &*self.servers.lock() {
+                view.directory().opening(shard).inspect(|it| server.retire_if_unlisted(it));
+            }
+            tokio::select! {
+                Some(shard) = demands.recv() => self.ensure_open(shard).await?,
+                changed = views.changed() => changed?,
+            }
+        }
+    }
 
-    async fn open(
-        &self,
-        cluster: &Cluster,
-        shard: ShardId,
-        _: config::Seat,
-    ) -> anyhow::Result<Tenant> {
+    async fn ensure_open(&mut self, shard: ShardId) -> anyhow::Result<()> {
+        if self.servers.lock().contains_key(&shard) {
+            return Ok(());
+        }
+        let cluster = self.identity.cluster();
+        let span = match cluster.shards().len() {
+            1 => tracing::Span::none(),
+            _ => tracing::error_span!("log", shard = shard.0),
+        };
+        let server = Arc::new(self.open(&cluster, shard).instrument(span).await?);
+        self.servers.lock().insert(shard, server.clone());
+        let handle = move |_: &_, request, replies: &_| server.handle(request, replies);
+        self.services.push(self.listener.serve(Topic::Shard(shard), handle));
+        Ok(())
+    }
+
+    async fn open(&self, cluster: &Cluster, shard: ShardId) -> anyhow::Result<Server> {
         let node = self.identity.node();
         let seat = Seat { cluster: cluster.id, shard, number: node.share.expect("an acceptor") };
-        let (folder, tuning) = (cluster.shard_dir(&node.name, shard), cluster.tuning_of(node));
+        let folder = cluster.shard_dir(&node.name, shard);
+        let tuning = cluster.tuning_of(cluster.node(&node.name).unwrap_or(node));
         // A file then spans as many slots as a keeper's does, and is freed by as few trims.
         let segment_bytes = match cluster.sharing {
             Sharing::Ssms => tuning.segment_bytes.div_ceil(cluster.quorums().threshold() as u64),
@@ -149,30 +189,17 @@ impl Landlord for Host {
         };
         let (writer, jobs) = mpsc::channel();
         let (fetcher, fetches) = mpsc::sync_channel(FETCHES_MAX);
-        let (scrubbing, stopped) = mpsc::channel();
+        let (_scrubbing, stopped) = mpsc::channel();
         let (to_fetch, to_scrub) = (share_reader.clone(), share_reader.clone());
-        let threads = vec![
-            spawn("writer", Box::new(move || workers::write(storage, jobs, fetcher)))?,
-            spawn("fetcher", Box::new(move || workers::fetch(to_fetch, fetches)))?,
-            spawn("scrubber", Box::new(move || workers::scrub(to_scrub, &tuning, stopped)))?,
-        ];
+        spawn("writer", Box::new(move || workers::write(storage, jobs, fetcher)))?;
+        spawn("fetcher", Box::new(move || workers::fetch(to_fetch, fetches)))?;
+        spawn("scrubber", Box::new(move || workers::scrub(to_scrub, &tuning, stopped)))?;
 
         let incarnation = Incarnation(rand::random());
         let rules =
             Mutex::new(Acceptor::new(seat, incarnation, hard_state, watermarks, Duration::ZERO));
-        let started = Instant::now();
-        let server =
-            Arc::new(Server { rules, started, share_reader, writer, queued_bytes: Arc::default() });
-        self.servers.lock().insert(shard, server.clone());
-        let service =
-            self.listener.serve(shard, move |_, request, replies| server.handle(request, replies));
-        Ok(Tenant { service, scrubbing, threads })
-    }
-
-    async fn close(&self, shard: ShardId, Tenant { service, scrubbing, threads }: Tenant) {
-        drop((service, scrubbing, self.servers.lock().remove(&shard)));
-        let join = move || threads.into_iter().for_each(|thread| drop(thread.join()));
-        _ = tokio::task::spawn_blocking(join).await;
+        let (member, started, queued_bytes) = (node.member().id, Instant::now(), Arc::default());
+        Ok(Server { member, rules, started, share_reader, writer, queued_bytes, _scrubbing })
     }
 }
 
@@ -182,7 +209,7 @@ impl Server {
         let queued_bytes = self.queued_bytes.load(Ordering::Relaxed);
         // Dropped before the rules see it, a request is merely lost, and the leader will notice.
         if queued_bytes > QUEUE_BYTES_MAX
-            && !matches!(request, Request::Probe | Request::Ping { .. } | Request::Confirm(..))
+            && !matches!(request, Request::Probe(_) | Request::Ping { .. } | Request::Confirm(..))
         {
             return;
         }
@@ -200,10 +227,32 @@ impl Server {
         }
     }
 
+    fn retire_if_unlisted(&self, established: &Signed<Opening>) {
+        let mut rules = self.rules.lock();
+        let held = rules.hard_state().opening.unverified();
+        if self.is_listed_in(established.unverified())
+            || established.unverified().rank() <= held.rank()
+        {
+            return;
+        }
+        if self.is_listed_in(held) {
+            tracing::info!("dropping the shares of a shard that has moved away");
+        }
+        let request = Request::Retire(Box::new(established.clone()));
+        let effect = rules.handle(request, self.started.elapsed());
+        _ = self.writer.send(Job::new(effect, net::Sender::disconnected(), &self.queued_bytes));
+    }
+
+    fn is_listed_in(&self, opening: &Opening) -> bool {
+        opening.membership.position_of(self.member).is_some()
+    }
+
     fn status(&self) -> Status {
         let rules = self.rules.lock();
         let span = self.share_reader.span();
+        let opening = rules.hard_state().opening.unverified();
         Status {
+            retired: *opening != Opening::default() && !self.is_listed_in(opening),
             state: if rules.is_proven() { State::Voting } else { State::CatchingUp },
             start: span.start,
             end: span.end,

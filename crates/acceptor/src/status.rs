@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
     pub state: State,
+    /// The latest opening that it has does not list it, so it holds no shares.
+    pub retired: bool,
     pub start: Slot,
     pub end: Slot,
     /// The number of the highest ballot promised.

@@ -11,7 +11,7 @@ use paxos::{ClusterId, Quorums, ShardId, Sharing, Slot};
 use crate::layout::{FORMAT, Layout, Preamble, Wan};
 use crate::lines::{Finding, locate};
 use crate::{Client, KeyCheck, KeyId, Node, Partitioning, PublicKey, Role, Shard, Tuning, Zone};
-use crate::{clients, rules};
+use crate::{FoundersSignature, clients, rules};
 
 #[derive(Clone, Debug)]
 pub struct Cluster {
@@ -19,15 +19,13 @@ pub struct Cluster {
     pub sharing: Sharing,
     pub site_key_check: Option<KeyCheck>,
     pub shard_key_check: Option<KeyCheck>,
-    /// Raised by each change that is to spread from node to node.
-    pub edition: u64,
-    /// Drawn anew for each edition, to tell apart two that were given the same number. See
-    /// [`Cluster::new_edition_id`].
-    pub edition_id: u32,
+    /// Of the committed configuration that this file was made from.
+    pub version: u64,
     pub partitioning: Partitioning,
     pub tuning: Tuning,
     pub revoked_keys: BTreeSet<KeyId>,
     pub(crate) public_key: Option<PublicKey>,
+    pub(crate) founders: Option<FoundersSignature>,
     clients: BTreeMap<String, Client>,
     inherited_slots: Vec<Slot>,
     quorums: Quorums,
@@ -93,8 +91,8 @@ impl Cluster {
             site_key_check: layout.site_key_check,
             shard_key_check: layout.shard_key_check,
             public_key: layout.public_key,
-            edition: layout.edition,
-            edition_id: layout.edition_id,
+            founders: layout.founders,
+            version: layout.version,
             partitioning: Partitioning {
                 shards: layout.shards.len(),
                 depth: layout.partition_depth,
@@ -163,16 +161,11 @@ impl Cluster {
         &self.shards
     }
 
-    /// Of each shard's table.
-    pub fn epochs(&self) -> Vec<u64> {
-        self.shards.iter().map(|shard| shard.epoch).collect()
-    }
-
     pub fn shard(&self, id: ShardId) -> &Shard {
         &self.shards[usize::from(id.0)]
     }
 
-    /// The nodes that `shard` lists: its keepers by seat, then its acceptors by share number.
+    /// The nodes that `shard` lists: its keepers, then its acceptors by share number.
     pub fn members<'a>(&'a self, shard: &'a Shard) -> impl Iterator<Item = &'a Node> {
         shard.members().map(|name| self.node(name).expect("checked when read"))
     }
@@ -186,11 +179,11 @@ impl Cluster {
     }
 
     /// Among how many shards `node` divides its memory and its disk. It goes by the busiest node
-    /// of its role, so that a new machine leaves room for the seats that it is about to be given.
+    /// of its role, so that a new machine leaves room for the shards that it is about to be given.
     pub fn tenants_of(&self, node: &Node) -> usize {
-        let seats = self.shards.iter().flat_map(Shard::members).counts();
+        let counts = self.shards.iter().flat_map(Shard::members).counts();
         let peers = self.nodes.iter().filter(|other| other.role == node.role);
-        peers.filter_map(|other| seats.get(other.name.as_str()).copied()).max().unwrap_or(1)
+        peers.filter_map(|other| counts.get(other.name.as_str()).copied()).max().unwrap_or(1)
     }
 
     /// `[tuning]` for one of `node`'s shards, with what the node sets for itself.
@@ -202,6 +195,10 @@ impl Cluster {
     /// The slots that `blindlog recover` brought over from a lost cluster.
     pub fn inherited_slots(&self, shard: ShardId) -> Slot {
         self.inherited_slots.get(usize::from(shard.0)).copied().unwrap_or_default()
+    }
+
+    pub fn text(&self) -> &str {
+        &self.text
     }
 
     /// The file, or as much of it as a node of this role may know.
@@ -245,6 +242,17 @@ impl Cluster {
 /// Where one shard is, within a node's data folder or a copy of it.
 pub fn shard_folder(data_dir: &Path, shard: ShardId) -> PathBuf {
     data_dir.join(format!("shard-{shard}"))
+}
+
+/// The text of a valid `cluster.toml` with another `version`, and its comments kept.
+pub fn with_version(text: &str, version: u64) -> String {
+    let mut file: toml_edit::DocumentMut = text.parse().expect("it is a valid cluster.toml");
+    let mut value = toml_edit::Value::from(i64::try_from(version).unwrap_or(i64::MAX));
+    if let Some(old) = file.get("version").and_then(toml_edit::Item::as_value) {
+        *value.decor_mut() = old.decor().clone();
+    }
+    file["version"] = value.into();
+    file.to_string()
 }
 
 fn bullets(findings: &[Finding]) -> String {

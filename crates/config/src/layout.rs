@@ -5,20 +5,20 @@ use std::fmt;
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
-use paxos::{AcceptorId, ClusterId, Sharing, Slot};
+use paxos::{AcceptorId, ClusterId, Member, Sharing, Slot};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
-use crate::{Client, KeyId, Shard, Tuning, units};
+use crate::{Client, FoundersSignature, KeyId, Shard, Tuning, units};
 
 /// Raised whenever a file could be misread by an earlier release. A new key needs no such thing,
 /// since one that is unknown is refused.
-pub const FORMAT: u32 = 1;
+pub const FORMAT: u32 = 2;
 
 /// All that a file of any format has in common.
 #[derive(Deserialize)]
 pub struct Preamble {
-    /// The first, unless given.
+    /// This release's, unless given.
     pub format: Option<u32>,
 }
 
@@ -37,10 +37,9 @@ pub struct Layout {
     pub shard_key_check: Option<KeyCheck>,
     #[serde(default, deserialize_with = "units::public_key")]
     pub public_key: Option<PublicKey>,
+    pub founders: Option<FoundersSignature>,
     #[serde(default)]
-    pub edition: u64,
-    #[serde(default)]
-    pub edition_id: u32,
+    pub version: u64,
     pub partition_depth: Option<NonZeroUsize>,
     #[serde(default, deserialize_with = "units::slots")]
     pub inherited_slots: Vec<Slot>,
@@ -86,14 +85,6 @@ pub struct Zone {
     pub name: String,
     pub trusted: bool,
     provider: Option<String>,
-    /// Share numbers that have moved away. The provider is assumed to have kept copies, so they
-    /// count against it until every slot dealt before the move has been trimmed.
-    #[serde(default)]
-    pub former_shares: Vec<AcceptorId>,
-    /// The trim point of each shard at which `former_shares` stop counting, once that is known.
-    /// `blindlog replace` keeps it.
-    #[serde(default, deserialize_with = "units::slots")]
-    pub former_until: Vec<Slot>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -119,7 +110,7 @@ pub struct Node {
     client_listen: Option<String>,
     /// Every acceptor has one, for all its shards, and no keeper.
     pub share: Option<AcceptorId>,
-    /// Counts the node's replacements. Raising it revokes the certificates of those before.
+    /// Counts the node's replacements. Each generation has certificates of its own.
     #[serde(default)]
     pub generation: u32,
     /// Takes the place of the one in `[tuning]`.
@@ -159,6 +150,10 @@ impl Zone {
 }
 
 impl Node {
+    pub fn member(&self) -> Member {
+        Member::new(&self.name, self.generation, &self.address)
+    }
+
     pub fn host(&self) -> &str {
         units::host_of(&self.address).expect("checked when read")
     }

@@ -69,7 +69,7 @@ impl Tables {
             }
             MissingKey { node, .. } => named(node, &[]),
             StrayKey { node, key, .. } => named(node, std::slice::from_ref(key)),
-            NoSuchShare { user, .. } => named(user, &["share", "former_shares"]),
+            NoSuchShare { user, .. } => named(user, &["share"]),
             MixedTrust { provider } => at(run_by(provider), &["trusted"]),
             ProviderCanRead { provider, .. } => {
                 let zones = run_by(provider);
@@ -87,12 +87,9 @@ impl Tables {
                 nodes.iter().flat_map(|node| named(node, &["machine", "address"])).collect()
             }
             NoAdministrator => at(self.client.first(), &[]),
-            Seating { shard, .. } => at(self.shard.get(usize::from(shard.0)), &[]),
-            NotOnePerShard { key: "inherited_slots", .. } => {
+            BadTable { shard, .. } => at(self.shard.get(usize::from(shard.0)), &[]),
+            InheritedSlots { .. } => {
                 self.inherited_slots.iter().map(|it| it.span().start).collect()
-            }
-            NotOnePerShard { key, .. } => {
-                at(self.zone.iter().filter(|it| it.get_ref().contains_key(*key)), &[key])
             }
             TooManyKeepers(_) | TooManyShards(_) => Vec::new(),
         }

@@ -12,8 +12,8 @@ use crate::layout::Layout;
 use crate::{Cluster, Move, Node, Role, Shard};
 
 const PREAMBLE: &str = "
-# Keys are spread over these shards, each a log of its own. Their number is fixed for life, and
-# only `blindlog rebalance` may change their tables.";
+# Keys are spread over these shards, each a log of its own. Their number is fixed for life. To move
+# one, edit its table and run `blindlog apply`, or have `blindlog rebalance` choose.";
 
 /// Adds the tables of `count` shards to `text`, a `cluster.toml` that has none and has never run.
 pub fn with_shards(text: &str, count: usize) -> Result<String, toml::de::Error> {
@@ -51,19 +51,14 @@ fn place(pool: &[Node], keepers_per_shard: usize, count: usize) -> Vec<Shard> {
             id: ShardId(index as u16),
             keepers: keepers.iter().map(|keeper| keeper.name.clone()).collect(),
             acceptors: acceptors.map(|(_, all)| all[index % all.len()].name.clone()).collect(),
-            ..Shard::default()
         });
     }
     shards
 }
 
 /// The moves, in order, that empty the `drained` nodes as far as possible and even out the rest.
-/// They start from where the moves under way will end.
 pub fn rebalance(cluster: &Cluster, drained: &[String]) -> Vec<(ShardId, Move)> {
     let mut shards = cluster.shards().to_vec();
-    for shard in &mut shards {
-        shard.moving.take().inspect(|moving| shard.reseat(moving));
-    }
     let mut moves: Vec<(ShardId, Move)> = Vec::new();
     while let Some((id, moving)) = best_move(cluster, &shards, drained, &moves) {
         shards[usize::from(id.0)].reseat(&moving);

@@ -1,17 +1,9 @@
-//! A [`Shard`] is one log's seats, and the nodes that hold them.
-//!
-//! A seat changes hands in three edits of its table, each of which raises `epoch`:
-//!
-//! | `moving` | the seat lists | meaning |
-//! |---|---|---|
-//! | set | `from` | A keeper stops leading and serving. An acceptor carries on. |
-//! | set | `to` | The newcomer catches up. The old holder keeps its files. |
-//! | absent | `to` | The old holder erases them. |
+//! A [`Shard`] is the table of the nodes that one log should have. Its leader moves toward it.
 
 use std::fmt;
 
 use paxos::{AcceptorId, KeeperId, ShardId};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::{Node, Role};
 
@@ -21,17 +13,13 @@ pub struct Shard {
     /// Its place in the file.
     #[serde(skip)]
     pub id: ShardId,
-    /// By seat. Other things being equal, the first leads.
+    /// Other things being equal, the first leads.
     pub keepers: Vec<String>,
     /// By share number.
     pub acceptors: Vec<String>,
-    #[serde(default)]
-    pub epoch: u64,
-    pub moving: Option<Move>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Move {
     pub from: String,
     pub to: String,
@@ -72,18 +60,6 @@ impl Shard {
         let keepers = (0..self.keepers.len()).map(|index| Seat::Keeper(KeeperId(index as u8)));
         let acceptors = (0..self.acceptors.len()).map(AcceptorId::from_index).map(Seat::Acceptor);
         keepers.chain(acceptors).find(|&seat| self.holder(seat) == Some(name))
-    }
-
-    /// Whether a move from `name` has begun, and has not ended.
-    pub fn is_leaving(&self, name: &str) -> bool {
-        self.moving.as_ref().is_some_and(|moving| moving.from == name)
-    }
-
-    /// Whether what `name` runs under the `earlier` table must stop. A keeper that has begun to
-    /// leave never leads again, so it starts afresh if it skips to a table that wants it back.
-    pub fn ends_tenure(&self, earlier: &Self, name: &str) -> bool {
-        self.seat_of(name) != earlier.seat_of(name)
-            || earlier.is_leaving(name) && !self.is_leaving(name)
     }
 
     /// Puts `to` in the place of `from`.

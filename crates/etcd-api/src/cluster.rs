@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use config::{Cluster, Seat};
+use config::Cluster;
 use etcd_proto::alarm_request::AlarmAction;
 use etcd_proto::{AlarmMember, AlarmRequest, AlarmResponse, AlarmType};
 use etcd_proto::{Member, MemberListResponse, ResponseHeader, StatusResponse};
@@ -74,7 +74,7 @@ impl Api {
         let all = Vec::from_iter(keepers.values().map(keeper_server::Handle::status));
         let (status, cluster) =
             (all.first().cloned().unwrap_or_default(), self.host.identity().cluster());
-        let leader = status.leader.and_then(|id| cluster.shard(shard).holder(Seat::Keeper(id)));
+        let leader = status.leader.and_then(|id| status.membership.keeper(id));
         let response = StatusResponse {
             errors: Vec::from_iter(header.as_ref().err().map(|error| error.message().to_owned())),
             header: header.ok().flatten(),
@@ -82,7 +82,7 @@ impl Api {
             // `etcdctl` divides by it.
             db_size: all.iter().map(|it| it.log_bytes).sum::<u64>().max(1) as i64,
             db_size_in_use: all.iter().map(|it| it.live_bytes).sum::<u64>() as i64,
-            leader: leader.map_or(0, |name| member_id(&cluster, name)),
+            leader: leader.map_or(0, |it| member_id(&cluster, &it.name)),
             raft_term: status.ballot,
             raft_index: status.committed.0,
             raft_applied_index: status.applied.0,

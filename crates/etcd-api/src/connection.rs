@@ -58,7 +58,7 @@ pub async fn serve(
     tcp.set_nodelay(true)?;
     let tcp = TcpStream::from_std(tcp)?;
     let handshakes = async {
-        let tls = TlsAcceptor::from(api.gate.identity.client_port_tls()).accept(tcp).await;
+        let tls = TlsAcceptor::from(api.host.identity().client_port_tls()).accept(tcp).await;
         let tls = tls.inspect_err(|error| {
             // Other kinds are a broken connection, such as a load balancer's probe.
             if error.kind() == io::ErrorKind::InvalidData {
@@ -105,7 +105,7 @@ pub async fn serve(
     tokio::select! {
         closed = calls => closed,
         vanished = watch_for_silence(pings) => vanished,
-        error = connection.api.gate.identity.distrusts(&connection.caller.proof) => Err(error.into()),
+        error = connection.api.host.identity().distrusts(&connection.caller.proof) => Err(error.into()),
     }
 }
 
@@ -146,21 +146,28 @@ impl Connection {
         let Self { api, caller, quota } = self;
         let method = Method::at(call.uri().path())?;
         // Before a revoked client can take up memory.
-        api.gate.check(caller, Need::Admission)?;
+        api.gate.check(caller, Need::Admission).await?;
         let incoming = Incoming::begin(call.into_body()).await?;
         let _memory = quota.memory(&api.quota, incoming.length()).await?;
         let message = incoming.finish().await?;
         match method {
             Method::Kv(decode) => {
                 let request = decode(message)?;
-                api.gate.check(caller, Need::Request(&request))?;
-                api.kv(request, quota, meter).await
+                let mut permit = api.gate.check(caller, Need::Request(&request)).await?;
+                let read = request.is_read_only().then(|| request.clone());
+                let answer = api.kv(request, permit, quota, meter).await;
+                if let Some(read) = &read {
+                    api.gate.renew(&mut permit, Need::Request(read)).await?;
+                }
+                answer
             }
             Method::MemberList => Ok(Answer::of(&api.member_list())),
             Method::Alarm => api.alarm(decode(message)?, quota).await,
             Method::Status => {
-                api.gate.check(caller, Need::Administration)?;
-                Ok(api.status(quota).await)
+                let mut permit = api.gate.check(caller, Need::Administration).await?;
+                let status = api.status(quota).await;
+                api.gate.renew(&mut permit, Need::Administration).await?;
+                Ok(status)
             }
         }
     }

@@ -13,12 +13,14 @@ use tonic::Status;
 use crate::answer::{Answer, LONG_READ, Outcome, SHORT_READ, sorted_out};
 use crate::quota::{ConnectionQuota, Lane};
 use crate::readers::off_thread;
+use crate::rights::{Need, Permit};
 use crate::{Api, errors};
 
 impl Api {
     pub async fn kv(
         &self,
         request: Request,
+        permit: Permit<'_>,
         quota: &ConnectionQuota,
         meter: &mut meters::Request,
     ) -> Result<Answer, Status> {
@@ -26,12 +28,12 @@ impl Api {
         match request {
             Request::Range(range) if range.serializable => {
                 let atomic = Request::Range(RangeRequest { serializable: false, ..range.clone() });
-                match self.in_one_shard(atomic, quota, meter).await? {
+                match self.in_one_shard(atomic, permit, quota, meter).await? {
                     Err(Rejection::SpansShards) => return self.scatter(range, quota).await,
                     outcome => outcome,
                 }
             }
-            request => self.in_one_shard(request, quota, meter).await?,
+            request => self.in_one_shard(request, permit, quota, meter).await?,
         }
         .map_err(errors::rejected)
     }
@@ -39,6 +41,7 @@ impl Api {
     async fn in_one_shard(
         &self,
         request: Request,
+        permit: Permit<'_>,
         quota: &ConnectionQuota,
         meter: &mut meters::Request,
     ) -> Outcome<Answer> {
@@ -53,7 +56,7 @@ impl Api {
             Ok(shard) => {
                 meter.route(shard.0, meters::Kind::Write);
                 self.quota.writes[usize::from(shard.0)]
-                    .pass(&quota.party, bytes, self.write(shard, request, quota))
+                    .pass(&quota.party, bytes, self.write(shard, request, permit, quota))
                     .await
                     .inspect_err(|error| {
                         if errors::is_busy(error) {
@@ -69,26 +72,42 @@ impl Api {
         &self,
         shard: ShardId,
         request: Request,
+        mut permit: Permit<'_>,
         quota: &ConnectionQuota,
     ) -> Outcome<Answer> {
-        self.mark_branches(&request).await?;
+        self.mark_branches(&request, &mut permit).await?;
         let (command, response_bytes_max) = (request.encode_short(), request.response_bytes_max());
+        let whole = records::lift_response_limit(&command);
         drop(request);
         // As with reads, the few that return much start over, once there is room for the response.
-        let (mut outcome, mut lanes) = (self.execute(shard, command.clone()).await?, Vec::new());
+        let (mut outcome, mut lanes) =
+            (self.execute(shard, &command, &whole, &mut permit).await?, Vec::new());
         if outcome == Err(Rejection::ResponseTooLarge) {
             lanes.push(quota.response_bytes.enter_many(response_bytes_max).await?);
             lanes.push(self.quota.response_bytes.enter_many(response_bytes_max).await?);
-            outcome = self.execute(shard, records::lift_response_limit(&command)).await?;
+            outcome = self.execute(shard, &whole, &whole, &mut permit).await?;
             let spare = response_bytes_max.saturating_sub(outcome.as_ref().map_or(0, Bytes::len));
             lanes.iter_mut().for_each(|lane| drop(lane.split(spare)));
         }
         Ok(outcome.map(|response| Answer { shard, response, lanes }))
     }
 
-    async fn execute(&self, shard: ShardId, command: Bytes) -> Outcome<Bytes> {
-        let reply = self.host.write(shard, command).await.map_err(errors::refused)?;
-        records::decode_reply(reply).ok_or_else(errors::unknown_outcome)
+    /// `request` is the encoded one, which is seldom needed and so is not kept in memory twice.
+    async fn execute(
+        &self,
+        shard: ShardId,
+        command: &[u8],
+        request: &Bytes,
+        permit: &mut Permit<'_>,
+    ) -> Outcome<Bytes> {
+        loop {
+            let written = self.host.write(shard, permit.version, command).await;
+            if let Ok(reply) = written.map_err(errors::refused)? {
+                return records::decode_reply(reply).ok_or_else(errors::unknown_outcome);
+            }
+            let request = Box::new(Request::decode(request.clone()).map_err(errors::rejected)?);
+            self.gate.renew(permit, Need::Request(&request)).await?;
+        }
     }
 
     pub async fn read(

@@ -68,7 +68,7 @@ pub async fn serve(
     shard_map: ShardMap,
     stop: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
-    let gate = Gate::new(host.identity().clone());
+    let gate = Gate::new(host.clone());
     let (cluster, node) = (host.identity().cluster(), host.identity().node().clone());
     let address = node.client_listen_address().expect("every keeper has one");
     let port = TcpListener::bind(address)

@@ -1,4 +1,8 @@
-//! Checks each call against its client's rights, as the configuration has them at that moment.
+//! Checks each call against its client's rights, as the committed configuration has them.
+//!
+//! This keeper may have been away, so a check alone proves nothing. A write takes the version that
+//! it was checked under to its shard, which refuses it if it has a later one. A read, and each page
+//! of a watch, is checked again once this keeper has the version of the state that it came from.
 //!
 //! The rules are etcd's. Every key and range counts, in both branches of a transaction and at any
 //! depth. A comparison reads, and so does a write that asks for what it replaced.
@@ -11,7 +15,8 @@ use std::time::{Duration, Instant};
 use config::Client;
 use etcd_proto::request_op::Request as Operation;
 use etcd_proto::{DeleteRangeRequest, PutRequest, TxnRequest, WatchCreateRequest};
-use net::{Identity, Proof};
+use keeper_server::{Host, await_configuration};
+use net::Proof;
 use parking_lot::Mutex;
 use records::Request;
 use tonic::Status;
@@ -20,6 +25,8 @@ use crate::errors;
 
 /// A refused client may try again at once, and must not be able to fill the disk with log lines.
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(5);
+/// How long a refusal waits to hear whether the right has just been granted.
+const CONFIRM_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Who is at the other end of a connection.
 pub struct Caller {
@@ -37,9 +44,18 @@ pub enum Need<'a> {
 }
 
 pub struct Gate {
-    pub identity: Identity,
+    host: Host,
+    /// When the last confirmation began. One at a time, so that refused clients cannot crowd reads.
+    confirmed_at: tokio::sync::Mutex<Instant>,
     /// By client, so that one cannot hide another. Only an authority can add a name.
     refusals: Mutex<HashMap<Option<String>, Refusals>>,
+}
+
+/// A caller that has passed a check under this version of the configuration.
+#[derive(Clone, Copy)]
+pub struct Permit<'a> {
+    pub caller: &'a Caller,
+    pub version: u64,
 }
 
 struct Refusals {
@@ -51,19 +67,65 @@ struct Refusals {
 type Verdict = Result<(), &'static str>;
 
 impl Gate {
-    pub fn new(identity: Identity) -> Self {
-        Self { identity, refusals: Mutex::default() }
+    pub fn new(host: Host) -> Self {
+        Self { host, confirmed_at: Instant::now().into(), refusals: Mutex::default() }
     }
 
-    pub fn check(&self, caller: &Caller, need: Need) -> Result<(), Status> {
-        let badge = &caller.proof.badge;
-        let reason = match badge.client(&self.identity.cluster()).map(|client| need.check(client)) {
-            Ok(Ok(())) => return Ok(()),
-            Ok(Err(right)) => format!("it lacks the right to {right}"),
-            Err(error) => error.to_string(),
-        };
-        self.log_refusal(Some(badge.bearer.name()), caller.address, reason);
-        Err(errors::permission_denied())
+    pub async fn check<'a>(
+        &self,
+        caller: &'a Caller,
+        need: Need<'_>,
+    ) -> Result<Permit<'a>, Status> {
+        match self.judge(caller, need) {
+            Some(Ok(permit)) => Ok(permit),
+            // Boxed, so that every call's task need not have room for it.
+            _ => Box::pin(self.check_thoroughly(caller, need)).await,
+        }
+    }
+
+    /// Checks again, if the configuration has changed.
+    pub async fn renew(&self, permit: &mut Permit<'_>, need: Need<'_>) -> Result<(), Status> {
+        if self.host.identity().view().directory().version() != Some(permit.version) {
+            *permit = self.check(permit.caller, need).await?;
+        }
+        Ok(())
+    }
+
+    async fn check_thoroughly<'a>(
+        &self,
+        caller: &'a Caller,
+        need: Need<'_>,
+    ) -> Result<Permit<'a>, Status> {
+        let (identity, badge) = (self.host.identity(), &caller.proof.badge);
+        await_configuration(identity, Some(0)).await.map_err(errors::refused)?;
+        // A revocation is final.
+        if !identity.view().committed_or_file().revoked_keys.contains(&badge.key) {
+            _ = tokio::time::timeout(CONFIRM_PATIENCE, self.confirm(Instant::now())).await;
+        }
+        self.judge(caller, need).expect("there is a configuration").map_err(|reason| {
+            self.log_refusal(Some(badge.bearer.name()), caller.address, reason);
+            errors::permission_denied()
+        })
+    }
+
+    async fn confirm(&self, as_of: Instant) {
+        let mut confirmed_at = self.confirmed_at.lock().await;
+        if *confirmed_at < as_of {
+            let began = Instant::now();
+            _ = self.host.confirm_configuration().await;
+            *confirmed_at = began;
+        }
+    }
+
+    /// `None` until this keeper has heard of a committed configuration.
+    fn judge<'a>(&self, caller: &'a Caller, need: Need) -> Option<Result<Permit<'a>, String>> {
+        let view = self.host.identity().view();
+        let committed = view.committed()?;
+        Some(match caller.proof.badge.client(committed).map(|client| need.check(client)) {
+            Ok(Ok(())) => Ok(Permit { caller, version: committed.version }),
+            Ok(Err(right)) => Err(format!("it lacks the right to {right}")),
+            Err(error) => Err(error.to_string()),
+        })
     }
 
     pub fn log_refusal(&self, client: Option<&str>, from: SocketAddr, reason: impl Display) {

@@ -2,11 +2,13 @@
 
 use std::collections::HashSet;
 
+use keeper_server::Outdated;
 use parking_lot::RwLock;
 use paxos::ShardId;
 use records::{Rejection, Request};
 use tonic::Status;
 
+use crate::rights::{Need, Permit};
 use crate::{Api, errors};
 
 /// Past this, all are forgotten, and marked again as they are needed.
@@ -34,7 +36,11 @@ impl Api {
     }
 
     /// Must succeed before `request` is written. [`records::mark_branch`] says why.
-    pub async fn mark_branches(&self, request: &Request) -> Result<(), Status> {
+    pub async fn mark_branches(
+        &self,
+        request: &Request,
+        permit: &mut Permit<'_>,
+    ) -> Result<(), Status> {
         let partitioning = self.cluster.partitioning;
         if !partitioning.has_branches() {
             return Ok(());
@@ -44,9 +50,12 @@ impl Api {
             let branches = partitioning.branches_above(put.key);
             let known = branches.iter().rposition(|branch| self.branches.contains(branch));
             for branch in &branches[known.map_or(0, |at| at + 1)..] {
-                let marked =
-                    self.host.write(self.shard_map.shard_of(branch), records::mark_branch(branch));
-                marked.await.map_err(errors::refused)?;
+                let (shard, mark) = (self.shard_map.shard_of(branch), records::mark_branch(branch));
+                while let Err(Outdated(_)) =
+                    self.host.write(shard, permit.version, &mark).await.map_err(errors::refused)?
+                {
+                    self.gate.renew(permit, Need::Request(request)).await?;
+                }
                 self.branches.insert(branch);
             }
         }

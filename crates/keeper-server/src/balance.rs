@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use config::Seat;
 use paxos::ShardId;
 
 use crate::Host;
@@ -33,8 +32,8 @@ pub(crate) async fn keep_balanced(host: &Host) -> Infallible {
         }
         if changed_at.elapsed() > CALM
             && let Some((shard, heir)) = next_transfer(&keepers, own)
-            && let Some(Seat::Keeper(id)) = host.identity().cluster().shard(shard).seat_of(heir)
-            && let Some(keeper) = host.seat(shard)
+            && let Some(keeper) = host.seat_for_other_keepers(shard)
+            && let Some(id) = keeper.status().membership.place_of(heir)
         {
             tracing::info!(%shard, "transferring leadership to {heir}, to even out the leaders");
             keeper.transfer_leadership(Some(id));

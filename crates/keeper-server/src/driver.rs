@@ -1,18 +1,20 @@
 //! The keeper's thread: takes in mail, polls the keeper, and carries out its outputs.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::sync::mpsc;
 use std::time::{Duration, Instant, SystemTime};
 
-use paxos::{AcceptorId, KeeperId, Request, Slot};
+use membership::Desired;
+use net::Identity;
+use paxos::{Opening, Signed, Slot};
 use store::{Folder, Reader, Store};
 use tokio::sync::{oneshot, watch};
 
+use crate::links::Links;
 use crate::mailbox::{Mail, turn_away_during};
 use crate::published::Published;
 use crate::workers::Workers;
-use crate::{Applied, ReadResult, WriteResult};
-use keeper::messages::Message;
+use crate::{Applied, ReadResult, WriteResult, machine};
 use keeper::{Input, Keeper, Output, RequestId, Settings};
 
 /// Mail to take in between two polls, so that a flood of it cannot delay heartbeats.
@@ -25,21 +27,8 @@ const MAIL_PER_POLL: usize = 1024;
 const BUSY_MAIL: usize = 200;
 const BUSY_STANDBY_INTERVAL: Duration = Duration::from_millis(1);
 
-pub(crate) struct Links {
-    pub acceptors: BTreeMap<AcceptorId, net::Sender<Request>>,
-    pub keepers: BTreeMap<KeeperId, KeeperLinks>,
-    /// Signals that entries have come for which a leader awaits our answer.
-    pub appends: mpsc::Receiver<()>,
-    pub _service: net::Service,
-}
-
-/// Three connections, so that a heartbeat or a client's answer never queues behind megabytes, nor
-/// an entry whose shares are waiting behind a catch-up.
-pub(crate) struct KeeperLinks {
-    pub urgent: net::Sender<Message>,
-    pub backup: net::Sender<Message>,
-    pub bulk: net::Sender<Message>,
-}
+/// Where a driver tells what it has learned, how it is, and how far it has come.
+type Outlets = (Identity, watch::Sender<Published>, watch::Sender<Applied>);
 
 pub(crate) struct Driver {
     keeper: Keeper,
@@ -49,7 +38,10 @@ pub(crate) struct Driver {
     links: Links,
     workers: Workers,
     jobs_running: usize,
-    is_closed: bool,
+    identity: Identity,
+    /// What the configuration in the store wants, and that configuration's version.
+    desired: Option<(u64, Desired)>,
+    is_displaced: bool,
     started: Instant,
     last_request_id: RequestId,
     writers: HashMap<RequestId, oneshot::Sender<WriteResult>>,
@@ -74,8 +66,7 @@ impl Driver {
         store: Store,
         links: Links,
         workers: Workers,
-        status: watch::Sender<Published>,
-        applied: watch::Sender<Applied>,
+        (identity, status, applied): Outlets,
     ) -> Self {
         Self {
             reader: store.reader.clone(),
@@ -85,7 +76,9 @@ impl Driver {
             links,
             workers,
             jobs_running: 0,
-            is_closed: false,
+            identity,
+            desired: None,
+            is_displaced: false,
             started: Instant::now(),
             last_request_id: RequestId(rand::random::<u64>() >> 1),
             writers: HashMap::new(),
@@ -97,11 +90,11 @@ impl Driver {
         }
     }
 
-    /// Returns when it is closed, or the store has failed.
-    pub fn run(mut self, inbox: &mpsc::Receiver<Mail>) -> store::Result<()> {
+    /// Returns an opening that does not give the keeper its place, unless the store fails first.
+    pub fn run(mut self, inbox: &mpsc::Receiver<Mail>) -> store::Result<Signed<Opening>> {
         let (mut mail_lately, mut interval) = (0, Duration::ZERO);
         let elections_won = meters::elections_won(self.settings.shard.0);
-        while !self.is_closed {
+        while !self.is_displaced {
             let timeout = self.keeper.wake_at().saturating_sub(self.started.elapsed());
             let first = inbox.recv_timeout(timeout).ok();
             let now = self.started.elapsed();
@@ -111,7 +104,8 @@ impl Driver {
                 mail_lately += 1;
             }
             let outputs = self.keeper.poll(now, SystemTime::now());
-            if now >= self.status_at {
+            let is_status_due = now >= self.status_at;
+            if is_status_due {
                 self.status_at = now + self.settings.timing().heartbeat / 2;
                 let status = self.keeper.status(now);
                 let gathers = mail_lately > BUSY_MAIL && status.state == keeper::State::Standby;
@@ -125,15 +119,39 @@ impl Driver {
             }
             self.carry_out(outputs, inbox)?;
             self.say_farewell_if_due(now);
-            let end = self.reader.applied();
-            self.applied
-                .send_if_modified(|applied| std::mem::replace(&mut applied.end, end) != end);
+            self.follow_store(is_status_due, now);
             if let Some(rest) = (now + interval).checked_sub(self.started.elapsed()) {
                 _ = self.links.appends.recv_timeout(rest);
             }
         }
         turn_away_during(inbox, self.jobs_running, || ());
-        Ok(())
+        Ok(self.keeper.opening().expect("it began with a place, so it has learned one").clone())
+    }
+
+    /// Passes on how far the store has come, and the configuration in it.
+    fn follow_store(&mut self, is_desire_due: bool, now: Duration) {
+        let (is_whole, snapshot) = (self.reader.is_whole(), self.reader.snapshot());
+        let (end, configuration) = (snapshot.applied(), snapshot.configuration_version());
+        let is_read = |desired: &Option<(u64, _)>| desired.as_ref().map(|it| it.0) == configuration;
+        // The store remembers a fault, and the keeper acts on it.
+        if !is_read(&self.desired)
+            && is_whole
+            && let Ok(Some(row)) = snapshot.configuration()
+        {
+            let committed = machine::configuration(&row);
+            self.desired = Some((committed.version, committed.desired(self.settings.shard)));
+            self.identity.learn(&committed.into());
+        }
+        if is_desire_due
+            && is_read(&self.desired)
+            && let Some((_, desired)) = &self.desired
+        {
+            self.keeper.handle(Input::Desire(desired.clone(), end), now);
+        }
+        self.applied.send_if_modified(|applied| {
+            let now = Applied { end, configuration, ..*applied };
+            std::mem::replace(applied, now) != now
+        });
     }
 
     fn take_in(&mut self, mail: Mail, now: Duration) {
@@ -154,7 +172,10 @@ impl Driver {
             }
             Mail::Input(input) => input,
             Mail::Reply { from, reply, .. } => Input::FromAcceptor(from, reply),
-            Mail::Close => return self.is_closed = true,
+            Mail::FromKeeper(name, message) => match self.links.place_of(&name) {
+                Some(place) => Input::FromKeeper(place, message),
+                None => return,
+            },
         };
         self.jobs_running -= usize::from(matches!(input, Input::Done(_)));
         self.keeper.handle(input, now);
@@ -168,14 +189,16 @@ impl Driver {
     ) -> store::Result<()> {
         for output in outputs {
             match output {
-                Output::ToAcceptor(id, request) => self.links.acceptors[&id].send(request),
-                Output::ToKeeper(id, message) if message.is_bulk() => {
-                    self.links.keepers[&id].bulk.send(message);
+                Output::Membership(membership) => {
+                    if membership.place_of(&self.settings.name) != Some(self.settings.id) {
+                        self.is_displaced = true;
+                        break;
+                    }
+                    self.links.follow(&membership);
                 }
-                Output::ToKeeper(id, message @ (Message::Append(_) | Message::Fetched(_))) => {
-                    self.links.keepers[&id].backup.send(message);
-                }
-                Output::ToKeeper(id, message) => self.links.keepers[&id].urgent.send(message),
+                Output::Established(opening) => self.identity.learn(&(*opening).into()),
+                Output::ToAcceptor(id, request) => self.links.send_to_acceptor(id, request),
+                Output::ToKeeper(place, message) => self.links.send_to_keeper(place, message),
                 Output::Run(job) => {
                     self.jobs_running += 1;
                     self.workers.run(job);

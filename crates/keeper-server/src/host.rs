@@ -1,4 +1,4 @@
-//! A [`Host`] is a keeper's process: a keeper for each shard in which it has a seat, and a way to
+//! A [`Host`] is a keeper's process: a keeper for each shard that it is a member of, and a way to
 //! the leaders of the rest.
 
 use std::collections::BTreeMap;
@@ -8,21 +8,24 @@ use std::time::Instant;
 
 use anyhow::{Context, anyhow};
 use bytes::Bytes;
-use config::{Cluster, Role, Seat};
-use dealing::{Dealer, SigningKey};
-use net::{Declaration, Identity};
+use config::{Cluster, Role};
+use keeper::{Refusal, State, Trouble};
+use net::{Identity, Topic};
 use parking_lot::{Mutex, RwLock};
-use paxos::{AcceptorSet, ShardId};
+use paxos::ShardId;
 use store::StateMachine;
-use tenancy::{Landlord, Tenancy};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+use tracing::Instrument;
 
 use crate::calls::{self, Answerer, Forwarder};
-use crate::shard::{self, Running};
-use crate::{Handle, WriteResult, balance};
+use crate::machine::{self, Configured, Outdated};
+use crate::manager::{ShardFactory, ShardManager};
+use crate::{Handle, WriteResult, admin, announcer, await_configuration, balance};
 use crate::{signing_key, site_key};
-use keeper::{Input, State, Trouble};
+
+/// Its log decides the configuration. The others copy it.
+pub(crate) const CONFIGURATION_SHARD: ShardId = ShardId(0);
 
 #[derive(Clone)]
 pub struct Host(Arc<Shared>);
@@ -37,14 +40,6 @@ struct Shared {
     stop: watch::Sender<Option<String>>,
 }
 
-struct Opener {
-    host: Host,
-    listener: Arc<net::Listener>,
-    dealer: Arc<Dealer>,
-    signing_key: Arc<SigningKey>,
-    machine: Box<dyn Fn() -> Arc<dyn StateMachine> + Send + Sync>,
-}
-
 /// Starts the keeper called `name`, which then runs until [`Host::stopped`] returns. Each of its
 /// shards gets a state machine from `machine`.
 pub async fn start<M: StateMachine>(
@@ -57,32 +52,49 @@ pub async fn start<M: StateMachine>(
     let dealer = Arc::new(site_key::dealer(&cluster, &site_key::path(&cluster))?);
     let signing_key = Arc::new(signing_key::load(&cluster)?);
     let identity = Identity::load(&cluster, name)?;
+    identity.view().check_keeper(name, identity.node().generation)?;
     let host = Host(Arc::new(Shared {
         shards: RwLock::default(),
-        forwarder: Forwarder::default(),
+        forwarder: Forwarder::new(&identity),
         refusals: Mutex::default(),
         is_retired: AtomicBool::new(false),
         stop: watch::Sender::new(None),
         identity: identity.clone(),
     }));
-    let (asked, called) = (host.clone(), host.clone());
-    let listener = Arc::new(net::listen(&identity, move || asked.status()).await?);
-    let calls = listener.serve_calls(move |call, back| calls::answer(&called, call, back));
-    let told = host.clone();
-    listener.serve_declarations(move |declaration| told.declare_lost(declaration));
-    let machine = Box::new(move || Arc::new(machine()) as Arc<dyn StateMachine>);
-    let opener = Opener { host: host.clone(), listener, dealer, signing_key, machine };
-    let tenancy = Tenancy::begin(&identity, opener).await?;
+    let (asked, called, told) = (host.clone(), host.clone(), host.clone());
+    let listener = net::listen(&identity, move || asked.status()).await?;
+    let calls =
+        listener.serve(Topic::Calls, move |_, call, back| calls::answer(&called, call, back));
+    listener.serve_requests(move |caller, it| admin::handler::answer(told.clone(), caller, it));
+    let machine = Box::new(move || Arc::new(Configured(machine())) as Arc<dyn StateMachine>);
+    let factory =
+        Arc::new(ShardFactory { host: host.clone(), listener, dealer, signing_key, machine });
+    let mut managers = JoinSet::new();
+    for shard in cluster.shards() {
+        let span = match cluster.shards().len() {
+            1 => tracing::Span::none(),
+            _ => tracing::error_span!("log", shard = shard.id.0),
+        };
+        let manager =
+            ShardManager::start(factory.clone(), shard.id).instrument(span.clone()).await?;
+        managers.spawn(manager.run().instrument(span));
+    }
 
     let running = host.clone();
     tokio::spawn(async move {
         let _calls = calls;
+        let dismissed = async {
+            let error = identity.dismissed().await;
+            // It may have committed that change itself, and owe an answer or a successor.
+            running.retire().await;
+            error
+        };
         running.stop(tokio::select! {
-            error = identity.revoked() => error.to_string(),
-            error = tenancy.follow() => format!("{error:#}"),
-            never = identity.spread_layout() => match never {},
+            error = dismissed => error.to_string(),
+            Some(Ok(Err(error))) = managers.join_next() => format!("{error:#}"),
+            never = announcer::keep_nodes_informed(&identity) => match never {},
             never = balance::keep_balanced(&running) => match never {},
-            never = running.0.forwarder.keep_in_touch(&identity) => match never {},
+            never = running.0.forwarder.keep_in_touch() => match never {},
         });
     });
     Ok(host)
@@ -90,13 +102,23 @@ pub async fn start<M: StateMachine>(
 
 impl Host {
     /// Has the leader of `shard` execute `command`, and returns its reply once that is committed.
-    pub async fn write(&self, shard: ShardId, command: Bytes) -> WriteResult {
-        match self.seat(shard) {
-            Some(keeper) => keeper.write(command).await,
-            None => (self.0.forwarder.write(&self.identity().cluster(), shard, command).await)
-                .inspect_err(|&refusal| {
-                    refusal.trouble().into_iter().for_each(|it| self.note_refusal(shard, it))
-                }),
+    ///
+    /// The client's rights were checked under this version of the configuration. If the shard has a
+    /// later one, so does this keeper by the time it returns [`Outdated`].
+    pub async fn write(
+        &self,
+        shard: ShardId,
+        checked_under: u64,
+        command: &[u8],
+    ) -> Result<Result<Bytes, Outdated>, Refusal> {
+        self.submit(shard, machine::execute(checked_under, command)).await
+    }
+
+    /// Returns once this keeper has every configuration that was committed before the call.
+    pub async fn confirm_configuration(&self) -> Result<(), Refusal> {
+        match self.shard(CONFIGURATION_SHARD) {
+            Some(keeper) => keeper.read().await.map(drop),
+            None => self.0.forwarder.confirm(CONFIGURATION_SHARD).await,
         }
     }
 
@@ -115,9 +137,10 @@ impl Host {
         self.0.shards.read().clone()
     }
 
-    /// Puts `question`, which must change nothing, to the leader of `shard`.
+    /// Puts `question`, which must change nothing, to the leader of `shard`. Rights that are checked
+    /// afterwards are no older than the answer.
     pub async fn ask(&self, shard: ShardId, question: Bytes) -> WriteResult {
-        self.0.forwarder.ask(&self.identity().cluster(), shard, question).await
+        self.0.forwarder.ask(shard, question).await
     }
 
     /// Says how this keeper answers what others [ask](Host::ask). Only the first call counts.
@@ -140,7 +163,7 @@ impl Host {
         self.0.refusals.lock().insert(shard, (trouble, Instant::now()));
     }
 
-    /// `refusing` also covers the shards in which it has no seat.
+    /// `refusing` also covers the shards that it is no member of.
     pub fn status(&self) -> serde_json::Value {
         let noted = self.0.refusals.lock().clone().into_iter();
         let noted = noted.filter(|(_, (_, at))| at.elapsed() < keeper::REFUSAL_MEMORY);
@@ -151,6 +174,8 @@ impl Host {
             let noted = refusing.get(&id).map(|&trouble| status.bottleneck.unwrap_or(trouble));
             status.refusing = status.refusing.or(noted);
             refusing.extend(status.refusing.map(|trouble| (id, trouble)));
+            let mut status = serde_json::json!(status);
+            status["configuration_version"] = keeper.applied.borrow().configuration.into();
             shards.insert(id, status);
         }
         serde_json::json!({
@@ -177,71 +202,59 @@ impl Host {
         anyhow!(reason.unwrap_or_default())
     }
 
-    /// A keeper that is leaving takes no new requests, so that it has none when it goes.
+    /// A keeper that is leaving takes no new requests, so that it has none when it goes, unless
+    /// no other is fit to.
     pub fn seat(&self, shard: ShardId) -> Option<Handle> {
         let keeper = self.0.shards.read().get(&shard).cloned()?;
-        let is_leaving =
-            self.identity().cluster().shard(shard).is_leaving(&self.identity().node().name);
-        (!is_leaving).then_some(keeper)
+        let is_relieved = self.is_leaving(shard) && self.0.forwarder.has_fit_keeper(shard);
+        (!is_relieved).then_some(keeper)
+    }
+
+    /// `command` is as in [`machine`].
+    pub(crate) async fn submit(
+        &self,
+        shard: ShardId,
+        command: Bytes,
+    ) -> Result<Result<Bytes, Outdated>, Refusal> {
+        let reply = machine::open_reply(match self.seat(shard) {
+            Some(keeper) => keeper.submit(command).await?,
+            None => self.0.forwarder.write(shard, command).await.inspect_err(|&refusal| {
+                refusal.trouble().into_iter().for_each(|it| self.note_refusal(shard, it))
+            })?,
+        });
+        if let Err(Outdated(version)) = reply {
+            await_configuration(self.identity(), Some(version)).await?;
+        }
+        Ok(reply)
+    }
+
+    /// Whether the committed table of `shard` wants other keepers than this one.
+    pub(crate) fn is_leaving(&self, shard: ShardId) -> bool {
+        let name = &self.identity().node().name;
+        self.identity().view().committed().is_some_and(|it| !it.shard(shard).keepers.contains(name))
     }
 
     pub(crate) fn seat_for_other_keepers(&self, shard: ShardId) -> Option<Handle> {
-        self.seat(shard).filter(|_| !self.0.is_retired.load(Ordering::Relaxed))
+        let keeper = self.0.shards.read().get(&shard).cloned();
+        keeper.filter(|_| !self.0.is_retired.load(Ordering::Relaxed))
+    }
+
+    pub(crate) fn set_keeper(&self, shard: ShardId, keeper: Option<Handle>) {
+        match keeper {
+            Some(keeper) => self.0.shards.write().insert(shard, keeper),
+            None => self.0.shards.write().remove(&shard),
+        };
     }
 
     pub(crate) fn forwarder(&self) -> &Forwarder {
         &self.0.forwarder
     }
 
-    fn declare_lost(&self, Declaration { shard, acceptors }: Declaration) -> Result<(), String> {
-        let keeper = self.0.shards.read().get(&shard).cloned();
-        let keeper = keeper.ok_or_else(|| format!("this keeper has no seat in shard {shard}"))?;
-        let cluster = self.identity().cluster();
-        let share_of = |name: &String| match cluster.shard(shard).seat_of(name) {
-            Some(Seat::Acceptor(id)) => Ok(id),
-            _ => Err(format!("{name:?} is not an acceptor of shard {shard}")),
-        };
-        let lost: AcceptorSet = acceptors.iter().map(share_of).collect::<Result<_, _>>()?;
-        let budget = cluster.quorums().losses_tolerated();
-        if lost.len() > budget {
-            return Err(format!("at most {budget} acceptors can be declared lost"));
-        }
-        keeper.deliver(Input::DeclareLost(lost));
-        Ok(())
-    }
-
     fn remote_ballot(&self, shard: ShardId) -> Option<u64> {
-        self.0.forwarder.leading_ballot(&self.identity().cluster(), shard)
+        self.0.forwarder.leading_ballot(shard)
     }
 
     fn stop(&self, reason: String) {
         self.0.stop.send_modify(|first| _ = first.get_or_insert(reason));
-    }
-}
-
-impl Landlord for Opener {
-    type Tenant = Running;
-
-    async fn open(&self, cluster: &Cluster, shard: ShardId, seat: Seat) -> anyhow::Result<Running> {
-        let Seat::Keeper(id) = seat else { unreachable!("a node keeps its role") };
-        let (host, identity) = (self.host.clone(), self.host.identity());
-        let settings = shard::settings(
-            cluster,
-            identity.node(),
-            shard,
-            id,
-            self.dealer.clone(),
-            self.signing_key.clone(),
-            (self.machine)(),
-        );
-        let on_failure = move |reason| host.stop(reason);
-        let running = Running::start(settings, identity, &self.listener, on_failure).await?;
-        self.host.0.shards.write().insert(shard, running.handle.clone());
-        Ok(running)
-    }
-
-    async fn close(&self, shard: ShardId, running: Running) {
-        self.host.0.shards.write().remove(&shard);
-        running.close().await;
     }
 }

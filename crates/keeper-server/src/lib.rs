@@ -1,14 +1,20 @@
 //! Runs a [`Keeper`](keeper::Keeper) on a real machine: tokio carries the messages, one thread
 //! drives each shard's keeper, and a pool runs its jobs.
 //!
-//! It trusts what the keeper trusts. Its own part is to carry messages, jobs and the time.
+//! It trusts what the keeper trusts. Its own part is to carry messages, jobs and the time, to keep
+//! the configuration in each log, and to run the shards that this node is a member of.
 
+pub mod admin;
+mod announcer;
 mod balance;
 mod calls;
 mod driver;
 mod host;
 mod key_file;
+mod links;
+mod machine;
 mod mailbox;
+mod manager;
 mod published;
 mod shard;
 pub mod shard_key;
@@ -20,6 +26,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
+use net::Identity;
 use paxos::{KeeperId, Slot};
 use store::{Reader, Snapshot};
 use tokio::sync::{oneshot, watch};
@@ -27,6 +34,7 @@ use tokio::sync::{oneshot, watch};
 pub use calls::Answerer;
 pub use host::{Host, start};
 use keeper::{Input, Refusal, Status};
+pub use machine::Outdated;
 use mailbox::Mail;
 use published::Published;
 
@@ -36,6 +44,7 @@ const RETIREMENT_MAX: Duration = Duration::from_secs(2);
 /// One shard's running keeper, as its clients see it.
 #[derive(Clone)]
 pub struct Handle {
+    identity: Identity,
     mailbox: mpsc::Sender<Mail>,
     status: watch::Receiver<Published>,
     applied: watch::Receiver<Applied>,
@@ -47,6 +56,8 @@ pub struct Applied {
     /// Counts the times it has started over. A snapshot's store stands still after the next.
     pub store: u32,
     pub end: Slot,
+    /// The version of the configuration in it.
+    pub configuration: Option<u64>,
 }
 
 type WriteResult = Result<Bytes, Refusal>;
@@ -55,16 +66,18 @@ type ReadResult = Result<Reader, Refusal>;
 impl Handle {
     /// Has the leader execute `command`, and returns its reply once that is committed.
     pub async fn write(&self, command: Bytes) -> Result<Bytes, Refusal> {
-        let (answer, answered) = oneshot::channel();
-        self.mailbox.send(Mail::Write(command, answer)).map_err(|_| Refusal::NoLeader)?;
-        answered.await.unwrap_or(Err(Refusal::TimedOut))
+        let reply = self.submit(machine::execute(machine::ANY_VERSION, &command)).await?;
+        Ok(machine::open_reply(reply).expect("no version is later"))
     }
 
-    /// Returns committed state that includes every write acknowledged before the call.
+    /// Returns committed state that includes every write acknowledged before the call. Rights
+    /// that are checked afterwards are no older than that state's.
     pub async fn read(&self) -> Result<Snapshot, Refusal> {
         let (answer, answered) = oneshot::channel();
         self.mailbox.send(Mail::Read(answer)).map_err(|_| Refusal::NoLeader)?;
-        Ok(answered.await.unwrap_or(Err(Refusal::NoLeader))?.snapshot())
+        let snapshot = answered.await.unwrap_or(Err(Refusal::NoLeader))?.snapshot();
+        await_configuration(&self.identity, snapshot.configuration_version()).await?;
+        Ok(snapshot)
     }
 
     /// Begins to pass leadership on, unnoticed by clients. See [`Input::TransferLeadership`].
@@ -90,8 +103,28 @@ impl Handle {
         self.status.borrow().read()
     }
 
+    /// `command` and the reply are as in [`machine`].
+    async fn submit(&self, command: Bytes) -> WriteResult {
+        let (answer, answered) = oneshot::channel();
+        self.mailbox.send(Mail::Write(command, answer)).map_err(|_| Refusal::NoLeader)?;
+        answered.await.unwrap_or(Err(Refusal::TimedOut))
+    }
+
     fn deliver(&self, input: Input) {
-        // If the keeper has stopped, it was closed, or `Host::stopped` says why.
+        // If the keeper has stopped, it has lost its place, or `Host::stopped` says why.
         _ = self.mailbox.send(Mail::Input(input));
     }
+}
+
+/// Returns once this keeper has heard of `version` of the configuration, or a later one. Whoever
+/// has applied that version passes it on at once, so as a rule this takes no time.
+pub async fn await_configuration(identity: &Identity, version: Option<u64>) -> Result<(), Refusal> {
+    let view = identity.view();
+    if view.directory().version() >= version {
+        return Ok(());
+    }
+    let (mut views, patience) = (identity.views(), view.latest().tuning.request_timeout);
+    let heard = async move { _ = views.wait_for(|it| it.directory().version() >= version).await };
+    // Boxed, so that every request's task need not have room for it.
+    Box::pin(tokio::time::timeout(patience, heard)).await.map_err(|_| Refusal::NoLeader)
 }

@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
-use paxos::{AcceptorId, Reply};
+use paxos::{MemberId, Reply};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::{ReadResult, WriteResult};
@@ -32,29 +32,29 @@ pub(crate) enum Mail {
     Input(Input),
     /// Holds its place in a [`ReplyQuota`] until it is taken in.
     Reply {
-        from: AcceptorId,
+        from: MemberId,
         reply: Reply,
         _room: OwnedSemaphorePermit,
     },
-    /// The seat has gone to another node.
-    Close,
+    /// With the sender's name.
+    FromKeeper(Arc<str>, Message),
 }
 
 /// The room that one acceptor's replies may take in the mailbox.
 pub(crate) struct ReplyQuota {
-    owner: AcceptorId,
+    owner: MemberId,
     room: Arc<Semaphore>,
 }
 
 impl ReplyQuota {
-    pub fn new(owner: AcceptorId) -> Self {
+    pub fn new(owner: MemberId) -> Self {
         Self { owner, room: Arc::new(Semaphore::new(REPLIES_MAX as usize)) }
     }
 
     /// A reply that does not fit is lost, as any may be.
     pub fn admit(&self, reply: Reply) -> Option<Mail> {
         let is_large = match &reply {
-            Reply::Promise(_) | Reply::Fetched(..) => true,
+            Reply::Opening(_) | Reply::Promise(_) | Reply::Fetched(..) => true,
             Reply::Confirmed(_, confirmed) => confirmed.damaged.len() > DAMAGED_RANGES_MAX,
             Reply::Probed(_)
             | Reply::Pong(_)
@@ -101,9 +101,9 @@ fn turn_away(mail: Mail) -> Option<Mail> {
     match mail {
         Mail::Write(_, answer) => drop(answer.send(Err(Refusal::NoLeader))),
         Mail::Read(answer) => drop(answer.send(Err(Refusal::NoLeader))),
-        Mail::Input(Input::FromKeeper(_, Message::Outcomes(_))) => return Some(mail),
-        Mail::Input(Input::AcceptorReplaced(_) | Input::DeclareLost(_)) => return Some(mail),
-        Mail::Reply { .. } | Mail::Input(_) => {}
+        Mail::FromKeeper(_, Message::Outcomes(_)) => return Some(mail),
+        Mail::Input(Input::Learn(_) | Input::DeclareLost(_)) => return Some(mail),
+        Mail::Reply { .. } | Mail::FromKeeper(..) | Mail::Input(_) => {}
         order => return Some(order),
     }
     None
@@ -122,7 +122,7 @@ mod tests {
         let session = Session { ballot: Ballot::default(), incarnation: Incarnation(1) };
         let fetched = Fetched { slots: Slot(0)..Slot(0), shares: Vec::new() };
         for (reply, most) in [(Reply::Lost(session), 2048), (Reply::Fetched(session, fetched), 4)] {
-            let reply_quota = ReplyQuota::new(AcceptorId(7));
+            let reply_quota = ReplyQuota::new(MemberId(7));
             let mut unread: Vec<_> =
                 (0..10_000).filter_map(|_| reply_quota.admit(reply.clone())).collect();
             assert_eq!(unread.len(), most);
@@ -136,7 +136,7 @@ mod tests {
         let (mailbox, inbox) = mpsc::channel();
         let erase = || {
             let ((write, written), (read, may_read)) = (oneshot::channel(), oneshot::channel());
-            let reconnected = Mail::Input(Input::AcceptorReconnected(AcceptorId(1)));
+            let reconnected = Mail::Input(Input::AcceptorReconnected(MemberId(1)));
             let retire = Mail::Retire(oneshot::channel().0);
             for mail in [reconnected, retire, Mail::Write("put".into(), write), Mail::Read(read)] {
                 mailbox.send(mail).unwrap();

@@ -1,55 +1,31 @@
-//! Starts and stops the keeper of one shard: its store, its links and its thread.
+//! Starts the keeper of one shard: its store, its links and its thread.
 
-use std::sync::{Arc, mpsc};
+use std::convert::Infallible;
+use std::sync::mpsc;
+use std::time::Duration;
 
-use anyhow::Context;
-use config::{Cluster, Node, Seat};
-use dealing::{Dealer, SigningKey};
-use net::{Event, Identity, Peer};
-use paxos::{AcceptorId, KeeperId, ShardId};
-use store::{Folder, StateMachine, Store};
-use tokio::sync::watch;
-use tokio::task::JoinSet;
+use anyhow::{Context, Result};
+use keeper::{Input, Settings, State, restart_point};
+use membership::Configuration;
+use net::Identity;
+use paxos::{Opening, ShardId, Signed};
+use store::{Folder, Store};
+use tokio::sync::{oneshot, watch};
 
-use crate::driver::{Driver, KeeperLinks, Links};
-use crate::mailbox::{Mail, ReplyQuota};
+use crate::driver::Driver;
+use crate::host::CONFIGURATION_SHARD;
+use crate::links::Links;
 use crate::published::Published;
 use crate::workers::Workers;
-use crate::{Applied, Handle};
-use keeper::messages::Message;
-use keeper::restart_point;
-use keeper::{Input, Settings};
+use crate::{Applied, Handle, machine};
+
+/// How soon a new leader looks whether its log has the latest configuration.
+const COPY_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) struct Running {
     pub handle: Handle,
-    thread: std::thread::JoinHandle<()>,
-    _retirement: JoinSet<()>,
-}
-
-pub(crate) fn settings(
-    cluster: &Cluster,
-    node: &Node,
     shard: ShardId,
-    id: KeeperId,
-    dealer: Arc<Dealer>,
-    signing_key: Arc<SigningKey>,
-    machine: Arc<dyn StateMachine>,
-) -> Settings {
-    let tuning = cluster.tuning_of(node);
-    Settings {
-        id,
-        keepers: cluster.shard(shard).keepers.len(),
-        cluster: cluster.id,
-        shard,
-        is_only_shard: cluster.shards().len() == 1,
-        inherited_slots: cluster.inherited_slots(shard),
-        quorums: cluster.quorums(),
-        dealer,
-        signing_key,
-        machine,
-        store: store::Options::new(cluster.id, shard, &tuning).among(cluster.tenants_of(node)),
-        tuning,
-    }
+    ended: oneshot::Receiver<Result<Signed<Opening>>>,
 }
 
 impl Running {
@@ -57,9 +33,9 @@ impl Running {
         settings: Settings,
         identity: &Identity,
         listener: &net::Listener,
-        on_failure: impl FnOnce(String) + Send + 'static,
-    ) -> anyhow::Result<Self> {
-        let path = identity.layout().borrow().shard_dir(&identity.node().name, settings.shard);
+    ) -> Result<Self> {
+        let shard = settings.shard;
+        let path = identity.cluster().shard_dir(&settings.name, shard);
         let failure = format!("stopping, because {} failed", path.display());
         let options = settings.store.clone();
         let (folder, store) = tokio::task::spawn_blocking(move || {
@@ -73,32 +49,25 @@ impl Running {
         let (mailbox, inbox) = mpsc::channel();
         let (publish, status) = watch::channel(Published::default());
         let (apply, applied) = watch::channel(Applied::default());
-        let handle = Handle { mailbox: mailbox.clone(), status, applied };
-        let mut _retirement = JoinSet::new();
-        _retirement.spawn(retire_when_leaving(identity.clone(), settings.shard, handle.clone()));
-        let links = connect(identity, listener, &settings, &handle);
-        let driver =
-            Driver::new(settings, folder, store, links, Workers::start(mailbox)?, publish, apply);
-        let span = tracing::Span::current();
-        let thread = std::thread::Builder::new().name("keeper".into()).spawn(move || {
-            if let Err(error) = span.in_scope(|| driver.run(&inbox)) {
-                on_failure(format!("{failure}: {error}"));
-            }
+        let links = Links::listen(identity, listener, shard, mailbox.clone());
+        let workers = Workers::start(mailbox.clone())?;
+        let handle = Handle { identity: identity.clone(), mailbox, status, applied };
+        let outlets = (identity.clone(), publish, apply);
+        let driver = Driver::new(settings, folder, store, links, workers, outlets);
+        let ((end, ended), span) = (oneshot::channel(), tracing::Span::current());
+        std::thread::Builder::new().name("keeper".into()).spawn(move || {
+            _ = end.send(span.in_scope(|| driver.run(&inbox)).context(failure));
         })?;
-        Ok(Self { handle, thread, _retirement })
+        Ok(Self { handle, shard, ended })
     }
 
-    pub async fn close(self) {
-        _ = self.handle.mailbox.send(Mail::Close);
-        _ = tokio::task::spawn_blocking(move || self.thread.join()).await;
-    }
-}
-
-async fn retire_when_leaving(identity: Identity, shard: ShardId, handle: Handle) {
-    let is_leaving =
-        |cluster: &Arc<Cluster>| cluster.shard(shard).is_leaving(&identity.node().name);
-    if identity.layout().wait_for(is_leaving).await.is_ok() {
-        handle.retire().await;
+    /// Returns an opening that does not give this keeper its place, once the folder is closed.
+    pub async fn until_displaced(self) -> Result<Signed<Opening>> {
+        tokio::select! {
+            ended = self.ended => ended?,
+            never = pass_on_openings(&self.handle, self.shard) => match never {},
+            never = copy_configurations(&self.handle, self.shard) => match never {},
+        }
     }
 }
 
@@ -106,54 +75,35 @@ fn open(folder: &Folder) -> store::Result<Store> {
     folder.open().or_else(|fault| folder.start_over(restart_point(fault)?))
 }
 
-/// The name and generation of the acceptor that has share `id`.
-fn holder(cluster: &Cluster, shard: ShardId, id: AcceptorId) -> Option<(String, u32)> {
-    let node = cluster.node(cluster.shard(shard).holder(Seat::Acceptor(id))?)?;
-    Some((node.name.clone(), node.generation))
+async fn pass_on_openings(keeper: &Handle, shard: ShardId) -> Infallible {
+    let (mut views, mut last) = (keeper.identity.views(), Default::default());
+    loop {
+        if let Some(opening) = views.borrow_and_update().directory().opening(shard)
+            && std::mem::replace(&mut last, opening.unverified().rank()) != last
+        {
+            keeper.deliver(Input::Learn(Box::new(opening.clone())));
+        }
+        views.changed().await.expect("the identity has the sender");
+    }
 }
 
-fn connect(
-    identity: &Identity,
-    listener: &net::Listener,
-    settings: &Settings,
-    handle: &Handle,
-) -> Links {
-    let (shard, told) = (settings.shard, handle.clone());
-    let (signal, appends) = mpsc::sync_channel(1);
-    let service = listener.serve::<Message, Message>(shard, move |from, message, _| {
-        let is_awaited = matches!(&message, Message::Append(it) if !it.entries.is_empty());
-        told.deliver(Input::FromKeeper(from, message));
-        if is_awaited {
-            _ = signal.try_send(());
+/// While the keeper leads, it commits the latest configuration that it has heard of.
+async fn copy_configurations(keeper: &Handle, shard: ShardId) -> Infallible {
+    let mut views = keeper.identity.views();
+    loop {
+        _ = tokio::time::timeout(COPY_INTERVAL, views.changed()).await;
+        if keeper.status().state != State::Leader {
+            continue;
         }
-    });
-    let acceptors = settings.quorums.acceptor_ids().map(|id| {
-        let (handle, reply_quota) = (handle.clone(), ReplyQuota::new(id));
-        let layout = identity.layout();
-        let mut last_holder = holder(&layout.borrow(), shard, id);
-        let sender =
-            net::dial(identity, Peer::Seat(shard, Seat::Acceptor(id)), move |event| match event {
-                Event::Message(reply) => reply_quota
-                    .admit(reply)
-                    .into_iter()
-                    .for_each(|mail| _ = handle.mailbox.send(mail)),
-                Event::Connected | Event::Disconnected => {
-                    // Between links, so that no reply of the old holder is blamed on the new.
-                    let holder = holder(&layout.borrow(), shard, id);
-                    if holder != last_holder {
-                        last_holder = holder;
-                        handle.deliver(Input::AcceptorReplaced(id));
-                    }
-                    handle.deliver(Input::AcceptorReconnected(id))
-                }
-            });
-        (id, sender)
-    });
-    // Each keeper speaks on the connections that it dialled, so nothing comes back on these.
-    let dial =
-        |id| net::dial(identity, Peer::Seat(shard, Seat::Keeper(id)), |_: Event<Message>| {});
-    let others = settings.keeper_ids().filter(|&id| id != settings.id);
-    let keepers =
-        others.map(|id| (id, KeeperLinks { urgent: dial(id), backup: dial(id), bulk: dial(id) }));
-    Links { acceptors: acceptors.collect(), keepers: keepers.collect(), appends, _service: service }
+        let (view, own) = (views.borrow().clone(), keeper.applied.borrow().configuration);
+        let command = match view.directory().configuration() {
+            Some(latest) if Some(latest.version) > own => machine::copy(latest),
+            None if shard == CONFIGURATION_SHARD => {
+                machine::found(&Configuration::first(view.file()))
+            }
+            _ => continue,
+        };
+        // If this fails, the next turn tries again.
+        _ = keeper.submit(command).await;
+    }
 }

@@ -1,9 +1,9 @@
 //! The signing key's file, `pki/signing.key`, which keepers and the administrator hold.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
-use config::{Cluster, PublicKey};
+use config::{Cluster, FoundersSignature, PublicKey};
 use dealing::SigningKey;
 
 use crate::key_file;
@@ -12,11 +12,12 @@ pub fn path(cluster: &Cluster) -> PathBuf {
     cluster.pki_dir().join("signing.key")
 }
 
-/// Makes the key of a new cluster. Returns what its `cluster.toml` must give as `public_key`.
-pub fn create(path: &Path) -> Result<PublicKey> {
+/// Makes the key of a new cluster. Returns what its `cluster.toml` must give as `public_key` and
+/// as `founders`.
+pub fn create(cluster: &Cluster) -> Result<(PublicKey, FoundersSignature)> {
     let key = SigningKey::random(&mut rand::rng());
-    key_file::create(path, key.expose())?;
-    Ok(PublicKey(key.verifying_key().0))
+    key_file::create(&path(cluster), key.expose())?;
+    Ok((PublicKey(key.verifying_key().0), cluster.sign_founders(&key)))
 }
 
 /// Fails unless the file holds the key that `cluster` names. With any other, a keeper would take

@@ -10,11 +10,10 @@ use anyhow::Result;
 use clap::Parser;
 use config::Cluster;
 use liar::{Loot, Plot};
-use net::Identity;
-use paxos::ShardId;
+use net::{Identity, Topic};
+use paxos::KeeperId;
 use paxos::acceptor::Seat;
 use serde_json::json;
-use tenancy::{Landlord, Tenancy};
 
 /// Runs an acceptor that lies to the keepers.
 #[derive(Parser)]
@@ -28,14 +27,6 @@ struct Args {
     plot: Plot,
 }
 
-struct Host {
-    identity: Identity,
-    listener: net::Listener,
-    plot: Plot,
-    /// One for all shards, so that what was meant for one can be shown to another.
-    loot: Loot,
-}
-
 #[tokio::main(worker_threads = 2)]
 async fn main() -> Result<()> {
     let Args { config, node, plot } = Args::parse();
@@ -45,29 +36,23 @@ async fn main() -> Result<()> {
     let well = acceptor::Status { state: acceptor::State::Voting, ..Default::default() };
     let shards = BTreeMap::from_iter(cluster.shards().iter().map(|it| (it.id, well.clone())));
     let listener = net::listen(&identity, move || json!({ "shards": shards })).await?;
-    let host = Host { identity: identity.clone(), listener, plot, loot: Loot::default() };
-    Err(Tenancy::begin(&identity, host).await?.follow().await)
-}
-
-impl Landlord for Host {
-    type Tenant = (net::Service, std::thread::JoinHandle<()>);
-
-    async fn open(&self, cluster: &Cluster, id: ShardId, _: config::Seat) -> Result<Self::Tenant> {
-        let node = self.identity.node();
+    // One for all shards, so that what was meant for one can be shown to another.
+    let loot = Loot::default();
+    let (node, mut services) = (identity.node(), Vec::new());
+    // It serves every shard, and retires from none.
+    for id in cluster.shards().iter().map(|shard| shard.id) {
         let seat =
             Seat { cluster: cluster.id, shard: id, number: node.share.expect("an acceptor") };
         let (folder, tuning) = (cluster.shard_dir(&node.name, id), cluster.tuning_of(node));
-        let shard = shard::Shard::open(&folder, seat, &tuning, &self.plot, &self.loot)?;
+        let shard = shard::Shard::open(&folder, seat, &tuning, &plot, &loot)?;
         let (requests, inbox) = std::sync::mpsc::channel();
-        let service = self.listener.serve(id, move |from, request, replies| {
-            _ = requests.send((from, request, replies.clone()));
-        });
+        let places = cluster.membership(id);
+        services.push(listener.serve(Topic::Shard(id), move |from, request, replies| {
+            let spare = KeeperId(places.keepers.len() as u8 - 1);
+            _ = requests.send((places.place_of(from).unwrap_or(spare), request, replies.clone()));
+        }));
         let runtime = tokio::runtime::Handle::current();
-        Ok((service, std::thread::spawn(move || shard.serve(inbox, &runtime))))
+        std::thread::spawn(move || shard.serve(inbox, &runtime));
     }
-
-    async fn close(&self, _: ShardId, (service, thread): Self::Tenant) {
-        drop(service);
-        _ = tokio::task::spawn_blocking(move || thread.join()).await;
-    }
+    std::future::pending().await
 }

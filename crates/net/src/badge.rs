@@ -9,7 +9,8 @@ use std::fmt;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use config::{Client, Cluster, KeyId, Node, Role};
-use paxos::ClusterId;
+use membership::View;
+use paxos::{ClusterId, Member};
 use rustls::pki_types::CertificateDer;
 use x509_parser::extensions::GeneralName;
 
@@ -50,15 +51,28 @@ impl Badge {
         Ok(Self { bearer, key: key_id(parsed.public_key().raw), cluster })
     }
 
-    /// Finds the node in the configuration, unless it has been replaced or revoked.
-    pub fn holder<'a>(&self, cluster: &'a Cluster) -> Result<&'a Node> {
-        self.check_standing(cluster)?;
-        self.bearer.node(cluster)
+    /// Checks that this is a node's badge, and that `view` knows nothing against it.
+    pub(crate) fn check_node(&self, view: &View) -> Result<()> {
+        self.check_standing(view.file().id, view.is_revoked(self.key))?;
+        match &self.bearer {
+            Bearer::Client { .. } => Err(self.bearer.may_not("act as a node")),
+            Bearer::Node { role: Role::Acceptor, .. } => Ok(()),
+            Bearer::Node { name, generation, .. } => Ok(view.check_keeper(name, *generation)?),
+        }
+    }
+
+    /// Returns the name of a keeper that may do `what`.
+    pub(crate) fn keeper(&self, view: &View, what: &'static str) -> Result<&str> {
+        self.check_node(view)?;
+        match &self.bearer {
+            Bearer::Node { role: Role::Keeper, name, .. } => Ok(name),
+            _ => Err(self.bearer.may_not(what)),
+        }
     }
 
     /// Finds the client's rights in the configuration, unless it has been removed or revoked.
     pub fn client<'a>(&self, cluster: &'a Cluster) -> Result<&'a Client> {
-        self.check_standing(cluster)?;
+        self.check_standing(cluster.id, cluster.revoked_keys.contains(&self.key))?;
         match &self.bearer {
             Bearer::Client { name } => {
                 cluster.client(name).ok_or_else(|| Error::UnknownClient(name.clone()))
@@ -72,25 +86,29 @@ impl Badge {
         if self.client(cluster)?.admin { Ok(()) } else { Err(self.bearer.may_not("administer")) }
     }
 
-    /// Checks that this is a present badge of the node called `name`.
-    pub fn expect(&self, cluster: &Cluster, name: &str) -> Result<()> {
-        let expected = cluster.node(name).ok_or_else(|| Error::UnknownNode(name.to_owned()))?;
-        let is_it = self.holder(cluster)?.name == name;
-        if is_it { Ok(()) } else { Err(self.bearer.mistaken_for(expected)) }
+    /// Checks that this is a present badge of `member`, or for a keeper, of a later generation.
+    pub(crate) fn expect(&self, view: &View, role: Role, member: &Member) -> Result<()> {
+        let (name, generation) = (member.name.clone(), member.generation);
+        let generation = match self.bearer {
+            Bearer::Node { generation: found, .. } if role == Role::Keeper => found.max(generation),
+            _ => generation,
+        };
+        self.bearer.expect(&Bearer::Node { role, name, generation })?;
+        self.check_node(view)
     }
 
-    /// Checks that this is a present badge of some node or client.
+    /// Checks that this is a badge of some node or client, just as `cluster` lists it.
     pub fn check(&self, cluster: &Cluster) -> Result<()> {
-        match self.bearer {
-            Bearer::Client { .. } => self.client(cluster).map(drop),
-            Bearer::Node { .. } => self.holder(cluster).map(drop),
-        }
+        let Bearer::Node { name, .. } = &self.bearer else { return self.client(cluster).map(drop) };
+        self.check_standing(cluster.id, cluster.revoked_keys.contains(&self.key))?;
+        let node = cluster.node(name).ok_or_else(|| Error::UnknownNode(name.clone()))?;
+        self.bearer.expect(&Bearer::of(node))
     }
 
-    fn check_standing(&self, cluster: &Cluster) -> Result<()> {
-        if self.cluster != cluster.id {
+    pub(crate) fn check_standing(&self, cluster: ClusterId, is_revoked: bool) -> Result<()> {
+        if self.cluster != cluster {
             Err(Error::OtherCluster { who: self.to_string(), cluster: self.cluster })
-        } else if cluster.revoked_keys.contains(&self.key) {
+        } else if is_revoked {
             Err(Error::RevokedKey { who: self.to_string(), key: self.key })
         } else {
             Ok(())
@@ -108,18 +126,15 @@ impl Bearer {
         name
     }
 
-    /// Finds the node in the configuration, unless it has been replaced.
-    pub(crate) fn node<'a>(&self, cluster: &'a Cluster) -> Result<&'a Node> {
-        let Self::Node { role, name, generation } = self else {
-            return Err(self.may_not("act as a node"));
-        };
-        let node = cluster.node(name).ok_or_else(|| Error::UnknownNode(name.clone()))?;
-        if node.role != *role {
-            Err(self.mistaken_for(node))
-        } else if node.generation != *generation {
-            Err(Error::Revoked { name: name.clone(), found: *generation, current: node.generation })
-        } else {
-            Ok(node)
+    pub(crate) fn expect(&self, expected: &Self) -> Result<()> {
+        match (self, expected) {
+            _ if self == expected => Ok(()),
+            (&Self::Node { generation: found, .. }, &Self::Node { generation: current, .. })
+                if self.to_string() == expected.to_string() =>
+            {
+                Err(Error::Generation { name: self.name().to_owned(), found, current })
+            }
+            _ => Err(Error::Impostor { expected: expected.to_string(), found: self.to_string() }),
         }
     }
 
@@ -148,10 +163,6 @@ impl Bearer {
 
     fn may_not(&self, what: &'static str) -> Error {
         Error::Forbidden { who: self.to_string(), what }
-    }
-
-    pub(crate) fn mistaken_for(&self, expected: &Node) -> Error {
-        Error::Impostor { expected: Self::of(expected).to_string(), found: self.to_string() }
     }
 }
 

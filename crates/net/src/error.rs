@@ -22,10 +22,9 @@ pub enum Error {
     #[error("expected the certificate of {expected}, found that of {found}")]
     Impostor { expected: String, found: String },
     #[error(
-        "the certificate of {name} is of generation {found}, but the configuration admits only \
-         generation {current}"
+        "the certificate of {name} is of generation {found}, but generation {current} was expected"
     )]
-    Revoked { name: String, found: u32, current: u32 },
+    Generation { name: String, found: u32, current: u32 },
     #[error("the key {key} of {who} has been revoked")]
     RevokedKey { who: String, key: config::KeyId },
     #[error("the certificate of {who} is for another cluster, {cluster}")]
@@ -40,11 +39,9 @@ pub enum Error {
     #[error("the peer has moved to another address")]
     Moved,
     #[error(transparent)]
-    Barred(#[from] config::Barred),
-    #[error("{0}")]
-    Layout(String),
-    #[error("{0}")]
-    Declaration(String),
+    Dismissed(#[from] membership::Dismissal),
+    #[error("{name} is not serving shard {shard}")]
+    NotServing { name: String, shard: paxos::ShardId },
     #[error("the peer does not answer")]
     Silent,
     #[error("the peer reads too slowly, and its queue is full")]

@@ -1,7 +1,7 @@
 //! The first exchange on a connection. It is JSON, so that any two versions can say why they differ.
 
 use bytes::Bytes;
-use config::{Cluster, Roll};
+use config::Cluster;
 use paxos::{ClusterId, ShardId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,7 @@ use crate::frame::{self, Frame};
 use crate::{Error, Result};
 
 /// Raised whenever the encoding of any message between nodes changes.
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 const BYTES_MAX: usize = 1 << 20;
 /// A true one is a file's name, and so has no more. A false one ends up in the log.
 const CHARTER_CHARS_MAX: usize = 255;
@@ -22,22 +22,21 @@ const CHARTER_CHARS_MAX: usize = 255;
 pub enum Purpose {
     /// Answered with the node's status, and nothing more.
     Status,
-    /// Answered with a shard's [`config::Terms`] or else null, and followed by messages both ways.
+    /// Answered with null, and followed by messages both ways.
     Link(Part),
-    /// The text of a `cluster.toml`. Answered with null once it is stored.
-    Layout(String),
-    /// Answered with the text of the node's `cluster.toml`.
-    Fetch,
-    /// From an administrator to a keeper. Answered with null once the shard's keeper has it.
-    DeclareLost(Declaration),
+    /// From an administrator to a keeper. Answered once it has been carried out.
+    Request(Value),
 }
 
-/// An operator's word that the disks of these acceptors of `shard` are gone for good.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Declaration {
-    pub shard: ShardId,
-    /// By name, since the keeper may follow a later table than the operator's.
-    pub acceptors: Vec<String>,
+/// What a link is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Topic {
+    Shard(ShardId),
+    /// Keepers' calls to each other, about shards that they do not share.
+    Calls,
+    /// Carries a [`membership::Directory`] whenever the caller's has news.
+    Directory,
 }
 
 /// One of the connections that make up a link.
@@ -47,11 +46,7 @@ pub struct Part {
     pub link: u64,
     pub index: u8,
     pub count: u8,
-    /// The shard, and the epoch of the caller's table of it. `None` for keepers' calls to each other.
-    pub shard: Option<(ShardId, u64)>,
-    /// An earlier release leaves it out, and is then admitted only with the listener's epoch.
-    #[serde(default)]
-    pub roll: Roll,
+    pub topic: Topic,
 }
 
 #[derive(Serialize, Deserialize)]

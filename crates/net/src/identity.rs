@@ -2,48 +2,53 @@
 
 use std::sync::Arc;
 
-use config::{Cluster, Farewells, Node};
+use config::{Cluster, Node};
+use membership::{Directory, View};
 use rustls::ServerConfig;
 use tokio::sync::watch;
 
-use crate::badge::Bearer;
-use crate::directory::Directory;
 use crate::keyring::{Keyring, Proof};
-use crate::spread::Offered;
+use crate::view::SharedView;
 use crate::{Error, Result, pki};
 
-/// A node's certificate, and its view of the configuration. Both follow their files.
+/// A node's certificate, and its view of the cluster.
 #[derive(Clone)]
 pub struct Identity {
     pub(crate) node: Node,
-    pub(crate) directory: Directory,
+    pub(crate) view: SharedView,
     pub(crate) keyring: Keyring,
-    pub(crate) offered: Offered,
-    pub(crate) farewells: watch::Sender<Farewells>,
 }
 
 impl Identity {
-    /// Fails unless the node's certificate is one that the configuration admits.
-    pub fn load(cluster: &Cluster, name: &str) -> Result<Self> {
-        let node = cluster.node(name).ok_or_else(|| Error::UnknownNode(name.to_owned()))?;
-        let directory = Directory::follow(cluster);
-        let keyring = Keyring::follow(&directory, name)?;
-        let (offered, farewells) = Default::default();
-        Ok(Self { node: node.clone(), keyring, directory, offered, farewells })
+    /// Fails unless the node's certificate is the one that its file calls for.
+    pub fn load(file: &Cluster, name: &str) -> Result<Self> {
+        let node = file.node(name).ok_or_else(|| Error::UnknownNode(name.to_owned()))?;
+        let view = SharedView::follow(file, name);
+        Ok(Self { keyring: Keyring::follow(&view, node)?, node: node.clone(), view })
     }
 
+    /// As its own file described it at the start.
     pub fn node(&self) -> &Node {
         &self.node
     }
 
-    /// The configuration as it changes.
-    pub fn layout(&self) -> watch::Receiver<Arc<Cluster>> {
-        self.directory.subscribe()
+    pub fn view(&self) -> Arc<View> {
+        self.view.now()
     }
 
-    /// The configuration as it stands now.
+    /// The view as it changes.
+    pub fn views(&self) -> watch::Receiver<Arc<View>> {
+        self.view.subscribe()
+    }
+
+    /// See [`View::latest`].
     pub fn cluster(&self) -> Arc<Cluster> {
-        self.directory.now()
+        self.view().latest().clone()
+    }
+
+    /// Adds to the directory. All of `heard` must be committed, or established.
+    pub fn learn(&self, heard: &Directory) {
+        self.view.learn(heard);
     }
 
     /// The certificate that it shows now.
@@ -61,9 +66,9 @@ impl Identity {
         self.keyring.until_broken(|own| proof.check(own)).await
     }
 
-    /// Returns once the configuration says that this node has been replaced.
-    pub async fn revoked(&self) -> Error {
-        let bearer = Bearer::of(&self.node);
-        self.directory.until_broken(|cluster| bearer.node(cluster).map(drop)).await
+    /// For a keeper. Returns once it has been replaced or removed.
+    pub async fn dismissed(&self) -> Error {
+        let Node { name, generation, .. } = &self.node;
+        self.view.until_broken(|view| Ok(view.check_keeper(name, *generation)?)).await
     }
 }

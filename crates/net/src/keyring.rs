@@ -6,14 +6,15 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use config::Cluster;
+use config::{Cluster, Node};
+use membership::View;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::{ClientConfig, ServerConfig};
 use tokio::sync::watch;
 
-use crate::badge::Badge;
-use crate::directory::Directory;
+use crate::badge::{Badge, Bearer};
 use crate::tls::Credentials;
+use crate::view::SharedView;
 use crate::{Error, Result, pki};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -37,12 +38,12 @@ pub struct Proof {
 }
 
 impl Keyring {
-    /// Watches the files of the node called `name`, from a thread that ends with the last clone.
-    pub fn follow(directory: &Directory, name: &str) -> Result<Self> {
-        let files = read_files(&directory.now(), name);
-        let (publisher, receiver) = watch::channel(Arc::new(Keys::load(&directory.now(), name)?));
-        let (directory, name) = (directory.clone(), name.to_owned());
-        std::thread::spawn(move || poll(&publisher, &directory, &name, files));
+    /// Watches the files of `node`, from a thread that ends with the last clone.
+    pub fn follow(view: &SharedView, node: &Node) -> Result<Self> {
+        let files = read_files(view.now().file(), &node.name);
+        let (publisher, receiver) = watch::channel(Arc::new(Keys::load(&view.now(), node)?));
+        let (view, node) = (view.clone(), node.clone());
+        std::thread::spawn(move || poll(&publisher, &view, &node, files));
         Ok(Self(receiver))
     }
 
@@ -64,10 +65,13 @@ impl Keyring {
 }
 
 impl Keys {
-    fn load(cluster: &Cluster, name: &str) -> Result<Self> {
-        let credentials = Credentials::load(cluster, name)?;
-        let path = pki::certificate_path(cluster, name);
-        credentials.badge.expect(cluster, name).map_err(|error| Error::file(&path, error))?;
+    /// A replaced process that shares a folder with its successor must not become it.
+    fn load(view: &View, node: &Node) -> Result<Self> {
+        let credentials = Credentials::load(view.file(), &node.name)?;
+        let (badge, path) = (&credentials.badge, pki::certificate_path(view.file(), &node.name));
+        (badge.check_standing(view.file().id, view.is_revoked(badge.key)))
+            .and_then(|()| badge.bearer.expect(&Bearer::of(node)))
+            .map_err(|error| Error::file(&path, error))?;
         Ok(Self {
             dialing: credentials.for_dialing()?,
             peer_port: credentials.for_peer_port()?,
@@ -99,14 +103,13 @@ fn read_files(cluster: &Cluster, name: &str) -> Files {
     pki::files_of(cluster, name).map(|path| std::fs::read(path).ok())
 }
 
-fn poll(publisher: &watch::Sender<Arc<Keys>>, directory: &Directory, name: &str, mut seen: Files) {
-    let mut remind_at = Instant::now();
+fn poll(publisher: &watch::Sender<Arc<Keys>>, view: &SharedView, node: &Node, mut seen: Files) {
+    let (name, mut remind_at) = (&node.name, Instant::now());
     while !publisher.is_closed() {
-        let cluster = directory.now();
-        let files = read_files(&cluster, name);
+        let files = read_files(view.now().file(), name);
         if files != seen {
             seen = files;
-            reload(publisher, &cluster, name);
+            reload(publisher, &view.now(), node);
         }
         let summary = publisher.borrow().credentials.summary.clone();
         if summary.expires_soon() && Instant::now() >= remind_at {
@@ -118,16 +121,13 @@ fn poll(publisher: &watch::Sender<Arc<Keys>>, directory: &Directory, name: &str,
     }
 }
 
-fn reload(publisher: &watch::Sender<Arc<Keys>>, cluster: &Cluster, name: &str) {
-    let bearer = publisher.borrow().credentials.badge.bearer.clone();
-    match Keys::load(cluster, name) {
-        Ok(keys) if keys.credentials.badge.bearer == bearer => {
+fn reload(publisher: &watch::Sender<Arc<Keys>>, view: &View, node: &Node) {
+    match Keys::load(view, node) {
+        Ok(keys) => {
             let pki::Summary { key, trusts, .. } = &keys.credentials.summary;
             tracing::info!(%key, authorities = trusts.len(), "reloaded the certificates");
             publisher.send_replace(Arc::new(keys));
         }
-        // A replaced process that shares a folder with its successor must not become it.
-        Ok(_) => tracing::warn!("ignoring a certificate that is meant for this node's successor"),
         Err(error) => tracing::warn!("keeping the certificates as they were: {error}"),
     }
 }

@@ -1,20 +1,20 @@
 //! Authenticated, ordered links between the nodes of a cluster.
 //!
 //! Keepers [`dial`]; every node [`listen`]s. Both ends prove who they are with mutual TLS, and
-//! each checks the other's certificate against the configuration as it stands *now*, so:
+//! each checks the other's certificate against its [view](membership::View) as it stands *now*, so:
 //!
 //! - a message goes only to the very node that it was meant for, whoever answers at its address;
-//! - only a keeper can make a node hear a message; an administrator can [`ask_status`],
-//!   [`offer_layout`] and [`declare_lost`];
-//! - a shard's messages pass only between nodes that hold its seats, on connections of their own;
-//! - a node that `cluster.toml` says was replaced, or whose key it revokes, is cut off in a second.
+//! - only a keeper can make a node hear a message; an administrator can [`ask_status`], and make a
+//!   [`request`] of a keeper;
+//! - each [`Topic`] has connections of its own;
+//! - a keeper that was replaced or removed, and any key that was revoked, is cut off as soon as the
+//!   node hears of it.
 //!
 //! A link loses messages when its connection breaks, and never duplicates or reorders them.
 
 mod badge;
 mod delay;
 mod dial;
-mod directory;
 mod error;
 mod frame;
 mod hello;
@@ -23,20 +23,23 @@ mod keyring;
 mod link;
 mod listen;
 mod outbox;
+mod peer;
 pub mod pki;
 mod renewal;
-mod spread;
 mod stripes;
 mod tls;
+mod view;
 
-pub use dial::{Event, Peer, ask_status, declare_lost, dial};
+pub use badge::Badge;
+pub use dial::{Event, ask_status, dial, request};
 pub use error::{Error, Result};
-pub use hello::Declaration;
+pub use hello::Topic;
 pub use identity::Identity;
 pub use keyring::Proof;
 pub use listen::{Listener, Service, listen};
 pub use outbox::Sender;
-pub use spread::{fetch_layout, offer_layout};
+pub use peer::Peer;
+pub use view::{DIRECTORY_FILE, load_view};
 
 /// All that reads a peer's bytes before they are a message.
 #[cfg(feature = "fuzz")]

@@ -7,15 +7,14 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use config::{Cluster, Node, Seats};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
+use membership::View;
 use parking_lot::Mutex;
 use rustix::net::sockopt;
 use tokio::io::{AsyncRead, BufReader};
 use tokio::net::TcpStream;
 
-use crate::badge::Bearer;
 use crate::delay::FineTimer;
 use crate::frame::{self, Frame};
 use crate::keyring::Proof;
@@ -48,31 +47,21 @@ pub fn socket(tcp: TcpStream) -> Result<Socket> {
 
 pub struct Link<'a> {
     identity: &'a Identity,
-    peer: &'a Node,
-    own: Bearer,
     /// One for each stream: the peer may have renewed its certificate between two of them.
     proofs: Mutex<Vec<Proof>>,
-    seats: Option<Seats>,
     outbox: Opened<'a>,
     silent_intervals: AtomicU32,
 }
 
 impl<'a> Link<'a> {
     /// From here on, what is sent to `outbox` is kept for `peer`, whose badge has been checked.
-    pub fn open(
-        identity: &'a Identity,
-        peer: &'a Node,
-        seats: Option<Seats>,
-        outbox: &'a Outbox,
-    ) -> Self {
-        let delay = identity.directory.now().injected_delay(&identity.node, peer);
+    pub fn open(identity: &'a Identity, peer: &str, outbox: &'a Outbox) -> Self {
+        let cluster = identity.cluster();
+        let delay = cluster.node(peer).map(|peer| cluster.injected_delay(&identity.node, peer));
         Self {
             identity,
-            peer,
-            own: Bearer::of(&identity.node),
             proofs: Mutex::default(),
-            seats,
-            outbox: outbox.open(delay),
+            outbox: outbox.open(delay.unwrap_or_default()),
             silent_intervals: AtomicU32::new(0),
         }
     }
@@ -97,7 +86,7 @@ impl<'a> Link<'a> {
             tasks.failure().boxed(),
             self.ping().boxed(),
             self.outbox.failure().boxed(),
-            self.identity.directory.until_broken(|cluster| self.check(cluster)).boxed(),
+            self.identity.view.until_broken(|view| self.check(view)).boxed(),
             self.follow_keyring(&challenge).boxed(),
         ]);
         duties.next().await.expect("there are duties")
@@ -113,11 +102,11 @@ impl<'a> Link<'a> {
         loop {
             let on_progress = || self.silent_intervals.store(0, Relaxed);
             let frame = frame::read(&mut reader, Frame::BYTES_MAX, on_progress).await?;
-            // Once this node has reported a revocation, the peer's replacement may start. Nothing
-            // that arrives from then on may count, however late this task is told.
-            let cluster = self.identity.directory.now();
-            if checked.as_ref().is_none_or(|checked| !Arc::ptr_eq(checked, &cluster)) {
-                self.check(checked.insert(cluster))?;
+            // Nothing that arrives after this node has reported a revocation may count, however
+            // late this task is told.
+            let view = self.identity.view();
+            if checked.as_ref().is_none_or(|checked| !Arc::ptr_eq(checked, &view)) {
+                self.check(checked.insert(view))?;
             }
             if is_renewal(&frame) {
                 self.take_renewal(challenge, &frame);
@@ -162,21 +151,14 @@ impl<'a> Link<'a> {
     /// One that fails changes nothing: the link lasts as long as the earlier certificate does.
     fn take_renewal(&self, challenge: &Challenge, frame: &Bytes) {
         if let Ok(proof) = challenge.check(frame, &self.identity.keyring.now().credentials)
-            && proof.badge.bearer == Bearer::of(self.peer)
-            && proof.badge.check(&self.identity.cluster()).is_ok()
+            && self.proofs.lock().iter().all(|old| old.badge.bearer == proof.badge.bearer)
+            && proof.badge.check_node(&self.identity.view()).is_ok()
         {
             *self.proofs.lock() = vec![proof];
         }
     }
 
-    fn check(&self, cluster: &Cluster) -> Result<()> {
-        self.own.node(cluster)?;
-        if let Some(seats) = self.seats {
-            seats.check(cluster.shard(seats.shard), &self.identity.node.name, &self.peer.name)?;
-        }
-        self.proofs.lock().iter().try_for_each(|proof| {
-            let is_there = proof.badge.holder(cluster)?.address == self.peer.address;
-            if is_there { Ok(()) } else { Err(Error::Moved) }
-        })
+    fn check(&self, view: &View) -> Result<()> {
+        self.proofs.lock().iter().try_for_each(|proof| proof.badge.check_node(view))
     }
 }

@@ -33,6 +33,11 @@ impl<M: Message> Sender<M> {
         self.outbox.push(Frame::new(wire::encode(message)));
     }
 
+    /// Drops every message.
+    pub fn disconnected() -> Self {
+        Self::new(Arc::default(), JoinSet::new())
+    }
+
     pub(crate) fn new(outbox: Arc<Outbox>, dialer: JoinSet<()>) -> Self {
         Self { outbox, _dialer: Arc::new(dialer), message: PhantomData }
     }

@@ -10,19 +10,22 @@
 //! No bytes at all are a valid batch too, which changes nothing.
 
 use bytes::Bytes;
-use paxos::Slot;
+use paxos::{ClusterId, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::entries::ENTRY_OVERHEAD_BYTES;
 use crate::row::{Body, Place};
-use crate::{Error, Result, Row};
+use crate::{Error, Result, Row, View};
 
 /// Also raised when the state machine spells its rows in a new way. Batches outlive the folder of
 /// any one keeper, and a row that is misread would pass for damage, or for a record.
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 
 /// The index takes keys of up to 64 KiB, less its own prefix.
 pub const KEY_BYTES_MAX: usize = 60 << 10;
+
+/// The row that holds the cluster's configuration. Keys that begin with 0xff are not for state machines.
+pub(crate) const CONFIGURATION_KEY: &[u8] = b"\xffconfiguration";
 
 /// The leader's account of the log, as it stands after a batch. Stating the totals spares every
 /// applier a lookup per row, and keeps them exact on one that began at the trim point.
@@ -33,6 +36,9 @@ pub(crate) struct Totals {
     pub log_bytes: u64,
     /// The bytes that the rows of the map take up in their batches.
     pub live_bytes: u64,
+    /// Whose configuration is in [`CONFIGURATION_KEY`], and its version. Every request asks for
+    /// that, and here it costs no lookup.
+    pub configuration: Option<(ClusterId, u64)>,
 }
 
 pub(crate) struct Batch<'a> {
@@ -58,6 +64,11 @@ pub(crate) struct Put<'a> {
 type Lengths = (usize, Option<(usize, usize)>);
 
 impl Totals {
+    /// None too in a log that was salvaged from another cluster, until its own is set.
+    pub fn configuration_version(&self, cluster: ClusterId) -> Option<u64> {
+        self.configuration.filter(|&(owner, _)| owner == cluster).map(|(_, version)| version)
+    }
+
     /// False only for totals that were decoded from bad bytes. The trim point must not pass `slot`.
     pub fn are_plausible(&self, slot: Slot) -> bool {
         self.trim <= slot && self.log_bytes.max(self.live_bytes) < 1 << 60
@@ -78,6 +89,12 @@ pub fn writes(entry: &dealing::Entry) -> Result<impl Iterator<Item = Written<'_>
     let writes = decode(entry.tag.slot, batch)?.writes.into_iter();
     Ok(writes
         .map(|Write { key, put }| (key, put.map(|put| (put.head, batch.slice(put.place.span()))))))
+}
+
+/// The body of the row that the totals of `view` say exists.
+pub(crate) fn configuration(view: &impl View) -> Result<Bytes> {
+    let row = view.get(CONFIGURATION_KEY)?;
+    view.body(&row.ok_or_else(|| Error::Damaged("the configuration's row is missing".into()))?)
 }
 
 pub(crate) fn entry_bytes(batch_bytes: usize) -> u64 {

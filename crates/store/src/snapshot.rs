@@ -45,6 +45,18 @@ impl Snapshot {
         Self { state: self.shared.state(), shared: self.shared.clone() }
     }
 
+    /// Costs no lookup.
+    pub fn configuration_version(&self) -> Option<u64> {
+        self.state.mark.totals.configuration_version(self.shared.options.cluster)
+    }
+
+    /// What [`Transaction::set_configuration`](crate::Transaction::set_configuration) last wrote
+    /// in this cluster. The store must be [whole](crate::Reader::is_whole).
+    pub fn configuration(&self) -> Result<Option<Bytes>> {
+        let read = self.configuration_version().map(|_| crate::batch::configuration(self));
+        self.shared.watch(read.transpose())
+    }
+
     /// The trim point when it was taken.
     pub fn trim(&self) -> Slot {
         self.state.mark.chain.start()

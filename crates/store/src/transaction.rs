@@ -10,7 +10,7 @@ use bytes::Bytes;
 use dealing::Plaintext;
 use paxos::Slot;
 
-use crate::batch::{self, KEY_BYTES_MAX, Totals, entry_bytes, write_bytes};
+use crate::batch::{self, CONFIGURATION_KEY, KEY_BYTES_MAX, Totals, entry_bytes, write_bytes};
 use crate::gc::OldRow;
 use crate::memtable::Memtable;
 use crate::merge::bounds;
@@ -57,7 +57,8 @@ struct Pending {
 
 impl Transaction {
     /// `head` is kept in the index, so it should be a few dozen bytes; `body` may be large.
-    /// The state machine must see to it that no key is longer than [`KEY_BYTES_MAX`].
+    /// The state machine must see to it that no key is longer than [`KEY_BYTES_MAX`], or begins
+    /// with the byte 0xff.
     pub fn put(&mut self, key: &[u8], head: &[u8], body: Bytes) {
         self.write(key, Some(Row::in_memory(head, body)), None);
     }
@@ -118,6 +119,22 @@ impl Transaction {
     /// Whether to reject commands that would make the map larger.
     pub fn low_on_space(&self) -> bool {
         self.low_on_space
+    }
+
+    /// Costs no lookup.
+    pub fn configuration_version(&self) -> Option<u64> {
+        self.totals.configuration_version(self.committed.shared.options.cluster)
+    }
+
+    /// What [`Self::set_configuration`] last wrote in this cluster.
+    pub fn configuration(&self) -> Result<Option<Bytes>> {
+        self.configuration_version().map(|_| batch::configuration(self)).transpose()
+    }
+
+    /// For the keeper, and not for state machines. [`Self::discard`] must not follow it.
+    pub fn set_configuration(&mut self, version: u64, body: Bytes) {
+        self.totals.configuration = Some((self.committed.shared.options.cluster, version));
+        self.put(CONFIGURATION_KEY, &[], body);
     }
 
     pub(crate) fn new(committed: Snapshot) -> Self {

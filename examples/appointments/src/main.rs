@@ -23,7 +23,7 @@ async fn main() -> Result<()> {
         bail!("usage: appointments CLUSTER_TOML KEEPER_NAME");
     };
     let host = keeper_server::start(Cluster::load(config)?, name, || Diary).await?;
-    let (_, keeper) = host.shards().pop_first().context("this keeper has no seat in any shard")?;
+    let (_, keeper) = host.shards().pop_first().context("this keeper is no member of any shard")?;
     let mut requests = BufReader::new(stdin()).lines();
     loop {
         let request = tokio::select! {

@@ -9,7 +9,7 @@ use config::{Cluster, KeyId, Shard};
 use dealing::ShardKey;
 use keeper_server::{shard_key, signing_key, site_key};
 use paxos::Slot;
-use toml_edit::{Array, DocumentMut, InlineTable, Table, Value};
+use toml_edit::{Array, DocumentMut, Table, Value};
 
 pub struct ClusterFile {
     pub document: DocumentMut,
@@ -42,20 +42,6 @@ impl ClusterFile {
         let table = table.with_context(|| format!("shard {} has no [[shard]] table", shard.id))?;
         set(table, "keepers", Array::from_iter(&shard.keepers));
         set(table, "acceptors", Array::from_iter(&shard.acceptors));
-        set(table, "epoch", i64::try_from(shard.epoch)?);
-        match &shard.moving {
-            Some(it) => {
-                set(table, "moving", InlineTable::from_iter([("from", &it.from), ("to", &it.to)]))
-            }
-            None => drop(table.remove("moving")),
-        }
-        Ok(())
-    }
-
-    /// Vouches for the tables as they are now.
-    pub fn seal(&mut self) -> Result<()> {
-        let id = self.parse()?.new_edition_id(rand::random());
-        set(&mut self.document, "edition_id", i64::from(id));
         Ok(())
     }
 
@@ -70,8 +56,11 @@ impl ClusterFile {
     /// if there are records already.
     pub fn create_keys(&mut self, inherited: Option<ShardKey>) -> Result<()> {
         let cluster = self.parse()?;
-        let public = signing_key::create(&signing_key::path(&cluster))?;
+        let (public, founders) = signing_key::create(&cluster)?;
         self.name_key("public_key", public, "signing.key");
+        let mut founders = Value::from(founders.to_string());
+        founders.decor_mut().set_suffix("  # signs the nodes that the cluster first starts with");
+        self.document["founders"] = founders.into();
         if cluster.shards().len() > 1 {
             let key = inherited.unwrap_or_else(|| ShardKey::random(&mut rand::rng()));
             let check = shard_key::create(&shard_key::path(&cluster), &key)?;

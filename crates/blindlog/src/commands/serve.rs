@@ -88,7 +88,7 @@ async fn start_keeper(
     node: &Node,
     shard_map: &ShardMap,
 ) -> Result<keeper_server::Host> {
-    let retention = Retention::from(&cluster.tuning_of(node));
+    let retention = Retention::from(&net::load_view(&cluster, &node.name).latest().tuning_of(node));
     let has_branches = cluster.partitioning.has_branches();
     let shard_key = shard_map.key().cloned();
     let records = move || {

@@ -1,6 +1,6 @@
 //! The rules that a layout must keep.
 
-mod seating;
+mod tables;
 mod violation;
 
 use std::collections::BTreeMap;
@@ -35,7 +35,7 @@ pub fn check(layout: &Layout) -> Result<Quorums, Vec<Violation>> {
     keepers_are_trusted_and_enough(layout, quorums, &mut found);
     machines_are_apart(layout, &mut found);
     clients_are_distinct_and_one_administers(layout, &mut found);
-    seating::shards_are_seated(layout, quorums, &mut found);
+    tables::shards_are_complete(layout, quorums, &mut found);
     if found.is_empty() { Ok(quorums) } else { Err(found) }
 }
 
@@ -90,8 +90,7 @@ fn keys_fit_roles(layout: &Layout, found: &mut Vec<Violation>) {
 fn shares_are_one_to_n(layout: &Layout, found: &mut Vec<Violation>) {
     let acceptors = layout.quorums.acceptors;
     let held = layout.nodes.iter().filter_map(|node| Some((&node.name, node.share?)));
-    let former = layout.zones.iter().flat_map(|z| z.former_shares.iter().map(|&s| (&z.name, s)));
-    for (user, share) in held.chain(former) {
+    for (user, share) in held {
         if !(1..=acceptors).contains(&share.0) {
             found.push(Violation::NoSuchShare { user: user.clone(), share, acceptors });
         }
@@ -117,7 +116,7 @@ fn providers_are_blind(layout: &Layout, found: &mut Vec<Violation>) {
     }
 }
 
-/// For each untrusted provider, every share number that it holds or has held, and where.
+/// For each untrusted provider, every share number that it holds, and where.
 pub fn shares_seen_by_untrusted<'a>(
     zones: &'a [Zone],
     nodes: &[Node],
@@ -125,9 +124,6 @@ pub fn shares_seen_by_untrusted<'a>(
     let mut providers = BTreeMap::<_, BTreeMap<_, _>>::new();
     for zone in zones.iter().filter(|zone| !zone.trusted) {
         let seen = providers.entry(zone.provider()).or_default();
-        for &share in &zone.former_shares {
-            seen.entry(share).or_insert_with(|| format!("formerly in {}", zone.name));
-        }
         for node in nodes.iter().filter(|node| node.zone == zone.name) {
             seen.extend(node.share.map(|share| (share, format!("{} in {}", node.name, zone.name))));
         }

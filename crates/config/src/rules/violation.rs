@@ -29,7 +29,7 @@ pub enum Violation {
     MixedTrust { provider: String },
     #[error(
         "{provider} is untrusted and could read records: any {threshold} shares do, and it has {}; \
-         leave it {} at most, counting former ones",
+         leave it {} at most",
         shares.join(", "), threshold - 1
     )]
     ProviderCanRead { provider: String, shares: Vec<String>, threshold: u8 },
@@ -52,7 +52,7 @@ pub enum Violation {
     #[error("too many shards: {0}; use at most {SHARDS_MAX}")]
     TooManyShards(usize),
     #[error("shard {shard} {problem}")]
-    Seating { shard: ShardId, problem: String },
-    #[error("`{key}` has {found} slots; give one for each of the {shards} shards")]
-    NotOnePerShard { key: &'static str, found: usize, shards: usize },
+    BadTable { shard: ShardId, problem: String },
+    #[error("`inherited_slots` has {found} slots; give one for each of the {shards} shards")]
+    InheritedSlots { found: usize, shards: usize },
 }

@@ -26,7 +26,7 @@ use paxos::ShardId;
 use prost::Message;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{AbortHandle, JoinError, JoinSet};
-use tonic::Status;
+use tonic::{Code, Status};
 
 use crate::connection::Connection;
 use crate::grpc::{self, Outgoing, Requests, Responder};
@@ -81,11 +81,13 @@ struct Watches {
 
 pub async fn serve(connection: Arc<Connection>, request: http::Request<RecvStream>, to: Responder) {
     let Connection { api, caller, .. } = &*connection;
-    if let Err(status) = api.gate.check(caller, Need::Admission) {
-        return grpc::fail(to, status);
+    let requires_leader = request.headers().get("hasleader").is_some_and(|value| value == "true");
+    match api.gate.check(caller, Need::Admission).await {
+        Ok(_) => {}
+        Err(status) if status.code() == Code::PermissionDenied => return grpc::fail(to, status),
+        Err(_) => return grpc::fail(to, unavailable(requires_leader)),
     }
     let Some(mut outgoing) = Outgoing::begin(to) else { return };
-    let requires_leader = request.headers().get("hasleader").is_some_and(|value| value == "true");
     let (outbox, letters) = mpsc::channel(1);
     let call = Arc::new(Call {
         connection: connection.clone(),
@@ -176,7 +178,8 @@ impl Watches {
         }
         let refusal =
             |reason: &str| WatchResponse { watch_id: NO_WATCH, created: true, ..cancelled(reason) };
-        let (shard, room) = match self.admit(&watch) {
+        let (shard, room) = match call.check_rights(&watch).await.and_then(|()| self.admit(&watch))
+        {
             Ok(admitted) => admitted,
             Err(reason) => {
                 call.tell(ShardId(0), refusal(reason)).await;
@@ -185,6 +188,10 @@ impl Watches {
         };
         let source = Source { api: &call.connection.api, shard };
         let begun = source.begin(&watch).await.map_err(|_| call.unavailable())?;
+        if let Err(reason) = call.check_rights(&watch).await {
+            call.tell(shard, refusal(reason)).await;
+            return Ok(());
+        }
         if !begun.cancel_reason.is_empty() {
             call.tell(shard, refusal(&begun.cancel_reason)).await;
             return Ok(());
@@ -212,7 +219,6 @@ impl Watches {
     /// The texts are etcd's, where it has one.
     fn admit(&self, watch: &WatchCreateRequest) -> Result<(ShardId, Lane), &'static str> {
         let Connection { api, quota, .. } = &*self.call.connection;
-        self.call.check_rights(watch)?;
         if !matches!(watch.range_end[..], [] | [0]) && watch.key >= watch.range_end {
             return Err("mvcc: watcher range is empty");
         }
@@ -240,9 +246,11 @@ impl Watches {
 
 impl Call {
     /// Rights can be taken away, so they are checked again for each page.
-    fn check_rights(&self, watch: &WatchCreateRequest) -> Result<(), &'static str> {
+    async fn check_rights(&self, watch: &WatchCreateRequest) -> Result<(), &'static str> {
         let verdict = self.connection.api.gate.check(&self.connection.caller, Need::Watch(watch));
         verdict
+            .await
+            .map(drop)
             .map_err(|_| "rpc error: code = PermissionDenied desc = etcdserver: permission denied")
     }
 
@@ -263,14 +271,18 @@ impl Call {
         _ = self.outbox.send(Letter { shard, responses, _lanes: lanes, _long_page }).await;
     }
 
-    /// Stock clients pass `no leader` on to their caller. On any other text they resume their
-    /// watches by themselves, at the next keeper.
     fn unavailable(&self) -> Status {
-        if self.requires_leader {
-            errors::refused(Refusal::NoLeader)
-        } else {
-            Status::unavailable("blindlog: this keeper is not following the log; watch at another")
-        }
+        unavailable(self.requires_leader)
+    }
+}
+
+/// Stock clients pass `no leader` on to their caller. On any other text they resume their watches
+/// by themselves, at the next keeper.
+fn unavailable(requires_leader: bool) -> Status {
+    if requires_leader {
+        errors::refused(Refusal::NoLeader)
+    } else {
+        Status::unavailable("blindlog: this keeper is not following the log; watch at another")
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use etcd_proto::{WatchCreateRequest, WatchResponse};
 use keeper::Refusal;
-use keeper_server::Handle;
+use keeper_server::{Handle, await_configuration};
 use parking_lot::Mutex;
 use paxos::ShardId;
 use prost::Message;
@@ -199,6 +199,8 @@ impl Local<'_> {
         lanes: &Lanes,
     ) -> Outcome<WatchResponse> {
         let (snapshot, recent) = self.tail().await?.since(watch.start_revision)?;
+        let heard = await_configuration(self.api.host.identity(), snapshot.configuration_version());
+        heard.await.map_err(errors::refused)?;
         let watch = watch.clone();
         let page = move || records::watch::page(&snapshot, recent.as_ref(), &watch, budget);
         sorted_out(self.read(lanes, page).await)

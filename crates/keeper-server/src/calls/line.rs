@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use net::{Event, Identity, Peer};
+use net::{Event, Identity, Peer, Topic};
 use parking_lot::Mutex;
 use paxos::ShardId;
 use tokio::sync::oneshot;
@@ -35,11 +35,11 @@ struct Waiter {
 }
 
 impl Line {
-    pub fn dial(identity: &Identity, name: &str) -> Self {
+    pub fn dial(identity: &Identity, peer: &Peer) -> Self {
         let state = Arc::<Mutex<LineState>>::default();
-        let heard = state.clone();
+        let (heard, told) = (state.clone(), identity.clone());
         let sender =
-            net::dial(identity, Peer::Keeper(name.into()), move |it| heard.lock().hear(it));
+            net::dial(identity, peer, Topic::Calls, move |it| heard.lock().hear(it, &told));
         Self { sender, state }
     }
 
@@ -72,12 +72,13 @@ impl Line {
 }
 
 impl LineState {
-    fn hear(&mut self, event: Event<Return>) {
+    fn hear(&mut self, event: Event<Return>, identity: &Identity) {
         match event {
             Event::Connected => self.connected_at = Some(Instant::now()),
             // Ids go on rising: a call that raced with the break may yet be answered.
             Event::Disconnected => *self = Self { last_id: self.last_id, ..Self::default() },
             Event::Message(Return::Seats(seats)) => self.seats = seats,
+            Event::Message(Return::Directory(heard)) => identity.learn(&heard),
             Event::Message(Return::Outcome(id, outcome)) => {
                 if let Some(waiter) = self.waiting.remove(&id) {
                     self.waiting_bytes.entry(waiter.shard).and_modify(|all| *all -= waiter.bytes);

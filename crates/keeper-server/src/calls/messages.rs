@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use membership::Directory;
 use paxos::ShardId;
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +11,8 @@ use keeper::Refusal;
 
 #[derive(Serialize, Deserialize)]
 pub enum Call {
-    Poll,
+    /// With the version of the configuration that the caller has.
+    Poll(Option<u64>),
     Request {
         id: u64,
         kind: Kind,
@@ -24,17 +26,26 @@ pub enum Call {
 pub enum Kind {
     Write,
     Question,
+    /// A read of nothing, for the version that comes with its outcome.
+    Confirm,
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Return {
     Seats(Seats),
+    /// For a caller whose configuration is out of date, in case we cannot reach it ourselves.
+    Directory(Directory),
     Outcome(u64, Outcome),
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Outcome {
-    Done(#[serde(skip)] Bytes),
+    Done {
+        /// The version that the keeper had afterwards. It is no older than the reply.
+        configuration: Option<u64>,
+        #[serde(skip)]
+        reply: Bytes,
+    },
     Refused(Refusal),
     NotHere,
 }
@@ -45,6 +56,8 @@ pub type Seats = BTreeMap<ShardId, Standing>;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Standing {
     CatchingUp,
+    /// A standby that the configuration no longer wants.
+    Leaving,
     /// A standby on a machine that is impaired, in this shard or another. It is given no lead.
     Impaired,
     Standby,
@@ -63,7 +76,7 @@ impl wire::Message for Call {
 
 impl wire::Message for Return {
     fn visit_bulk(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
-        if let Self::Outcome(_, Outcome::Done(reply)) = self {
+        if let Self::Outcome(_, Outcome::Done { reply, .. }) = self {
             visit(reply);
         }
     }

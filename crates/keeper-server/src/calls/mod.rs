@@ -1,5 +1,5 @@
-//! The [`Forwarder`] forwards a request to the leader of a shard in which this keeper has no
-//! seat, or is catching up. Every keeper keeps asking every other what it leads, so that one hop
+//! The [`Forwarder`] forwards a request to the leader of a shard in which this keeper is no
+//! member, or is catching up. Every keeper keeps asking every other what it leads, so that one hop
 //! is enough.
 //!
 //! A call is made again only if it is known to have had no effect.
@@ -14,12 +14,13 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use config::Cluster;
-use net::Identity;
+use config::Role;
+use membership::View;
+use net::{Identity, Peer};
 use parking_lot::RwLock;
 use paxos::ShardId;
 
-use crate::{Handle, Host, WriteResult};
+use crate::{Handle, Host, WriteResult, await_configuration};
 use keeper::{Refusal, State};
 use line::Line;
 use messages::{Call, Kind, Outcome, Return};
@@ -37,8 +38,8 @@ const STEADY_AFTER: Duration = Duration::from_secs(2);
 pub type Answerer =
     Box<dyn Fn(Handle, Bytes) -> Pin<Box<dyn Future<Output = Bytes> + Send>> + Send + Sync>;
 
-#[derive(Default)]
 pub(crate) struct Forwarder {
+    identity: Identity,
     remotes: RwLock<HashMap<String, Arc<Remote>>>,
     out_of_reach_since: RwLock<HashMap<ShardId, Instant>>,
     pub answerer: OnceLock<Answerer>,
@@ -46,21 +47,36 @@ pub(crate) struct Forwarder {
 
 /// Two links, so that no flood of answers can break the one that has writes under way.
 struct Remote {
+    peer: Peer,
     writes: Line,
     questions: Line,
 }
 
 impl Forwarder {
-    pub async fn write(&self, cluster: &Cluster, shard: ShardId, command: Bytes) -> WriteResult {
-        self.call(cluster, shard, Kind::Write, command).await
+    pub fn new(identity: &Identity) -> Self {
+        let (remotes, out_of_reach_since, answerer) = Default::default();
+        Self { identity: identity.clone(), remotes, out_of_reach_since, answerer }
     }
 
-    pub async fn ask(&self, cluster: &Cluster, shard: ShardId, question: Bytes) -> WriteResult {
-        self.call(cluster, shard, Kind::Question, question).await
+    pub async fn write(&self, shard: ShardId, command: Bytes) -> WriteResult {
+        self.call(shard, Kind::Write, command).await
     }
 
-    pub fn leading_ballot(&self, cluster: &Cluster, shard: ShardId) -> Option<u64> {
-        match self.best(cluster, shard)? {
+    pub async fn ask(&self, shard: ShardId, question: Bytes) -> WriteResult {
+        self.call(shard, Kind::Question, question).await
+    }
+
+    pub async fn confirm(&self, shard: ShardId) -> Result<(), Refusal> {
+        self.call(shard, Kind::Confirm, Bytes::new()).await.map(drop)
+    }
+
+    /// Whether another keeper of `shard` leads it, or is current and staying.
+    pub fn has_fit_keeper(&self, shard: ShardId) -> bool {
+        self.best(shard).is_some_and(|(standing, _)| standing > Standing::Leaving)
+    }
+
+    pub fn leading_ballot(&self, shard: ShardId) -> Option<u64> {
+        match self.best(shard)? {
             (Standing::Leader { ballot }, _) => Some(ballot),
             _ => None,
         }
@@ -77,30 +93,41 @@ impl Forwarder {
     }
 
     /// Keeps links to all other keepers.
-    pub async fn keep_in_touch(&self, identity: &Identity) -> Infallible {
-        let layout = identity.layout();
+    pub async fn keep_in_touch(&self) -> Infallible {
+        let mut views = self.identity.views();
+        views.mark_changed();
         loop {
-            let cluster = layout.borrow().clone();
-            let others = cluster.keepers().filter(|it| it.name != identity.node().name);
-            for name in others.map(|keeper| &keeper.name) {
-                let known = self.remotes.read().get(name).cloned();
-                let remote = known.unwrap_or_else(|| {
-                    let [writes, questions] = [(); 2].map(|()| Line::dial(identity, name));
-                    let remote = Arc::new(Remote { writes, questions });
-                    self.remotes.write().insert(name.clone(), remote.clone());
-                    remote
-                });
-                remote.questions.sender.send(Call::Poll);
+            let is_new = views.has_changed().is_ok_and(|is_new| is_new);
+            let view = views.borrow_and_update().clone();
+            if is_new {
+                self.follow(&view);
             }
-            self.note_outages(&cluster);
+            for remote in self.remotes.read().values() {
+                remote.questions.sender.send(Call::Poll(view.directory().version()));
+            }
+            self.note_outages(&view);
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
 
-    fn note_outages(&self, cluster: &Cluster) {
+    fn follow(&self, view: &View) {
+        let keepers = view.keepers();
+        let mut remotes = self.remotes.write();
+        remotes.retain(|name, _| keepers.iter().any(|keeper| keeper.name == *name));
+        for keeper in keepers.iter().filter(|it| it.name != self.identity.node().name) {
+            let remote = remotes.entry(keeper.name.clone()).or_insert_with(|| {
+                let peer = Peer::new(Role::Keeper, keeper.clone());
+                let [writes, questions] = [(); 2].map(|()| Line::dial(&self.identity, &peer));
+                Arc::new(Remote { peer, writes, questions })
+            });
+            remote.peer.update(keeper);
+        }
+    }
+
+    fn note_outages(&self, view: &View) {
         let mut since = self.out_of_reach_since.write();
-        for shard in cluster.shards() {
-            match self.best(cluster, shard.id) {
+        for shard in view.file().shards() {
+            match self.best(shard.id) {
                 Some(_) => _ = since.remove(&shard.id),
                 None => _ = since.entry(shard.id).or_insert_with(Instant::now),
             }
@@ -119,25 +146,21 @@ impl Forwarder {
         }
     }
 
-    async fn call(
-        &self,
-        cluster: &Cluster,
-        shard: ShardId,
-        kind: Kind,
-        body: Bytes,
-    ) -> WriteResult {
+    async fn call(&self, shard: ShardId, kind: Kind, body: Bytes) -> WriteResult {
+        let bytes_max = self.identity.view().latest().tuning.queue_bytes;
         for _ in 0..ATTEMPTS_MAX {
-            if let Some((_, remote)) = self.best(cluster, shard) {
-                let line = match kind {
-                    Kind::Write => &remote.writes,
-                    Kind::Question => &remote.questions,
-                };
-                match (line.call(kind, shard, body.clone(), cluster.tuning.queue_bytes).await, kind)
-                {
-                    (Some(Outcome::Done(reply)), _) => return Ok(reply),
-                    (Some(Outcome::Refused(refusal)), _) => return Err(refusal),
-                    (None, Kind::Write) => return Err(Refusal::TimedOut),
-                    (None, Kind::Question) | (Some(Outcome::NotHere), _) => {}
+            if let Some((_, remote)) = self.best(shard) {
+                let is_write = matches!(kind, Kind::Write);
+                let line = if is_write { &remote.writes } else { &remote.questions };
+                match line.call(kind, shard, body.clone(), bytes_max).await {
+                    Some(Outcome::Done { reply, .. }) if is_write => return Ok(reply),
+                    Some(Outcome::Done { reply, configuration }) => {
+                        await_configuration(&self.identity, configuration).await?;
+                        return Ok(reply);
+                    }
+                    Some(Outcome::Refused(refusal)) => return Err(refusal),
+                    None if is_write => return Err(Refusal::TimedOut),
+                    None | Some(Outcome::NotHere) => {}
                 }
             } else if self.is_outage(shard) {
                 break;
@@ -148,9 +171,12 @@ impl Forwarder {
     }
 
     /// With no leader in sight, a standby holds the request until there is one.
-    fn best(&self, cluster: &Cluster, shard: ShardId) -> Option<(Standing, Arc<Remote>)> {
-        let remotes = self.remotes.read();
-        let keepers = cluster.shard(shard).keepers.iter().filter_map(|name| remotes.get(name));
+    fn best(&self, shard: ShardId) -> Option<(Standing, Arc<Remote>)> {
+        let (view, remotes) = (self.identity.view(), self.remotes.read());
+        let wanted = &view.latest().shard(shard).keepers;
+        let members = view.directory().membership(shard).into_iter().flat_map(|it| it.places());
+        let leaving = members.map(|(_, it)| &it.name).filter(|name| !wanted.contains(name));
+        let keepers = wanted.iter().chain(leaving).filter_map(|name| remotes.get(name));
         let seated = keepers
             .filter_map(|remote| Some((*remote.questions.state.lock().seats.get(&shard)?, remote)));
         seated.max_by_key(|(standing, _)| *standing).map(|(standing, it)| (standing, it.clone()))
@@ -159,39 +185,42 @@ impl Forwarder {
 
 /// The other end of a [`Line`].
 pub(crate) fn answer(host: &Host, call: Call, back: &net::Sender<Return>) {
-    let Call::Request { id, kind, shard, body } = call else {
-        return back.send(Return::Seats(seats_of(host)));
+    let (id, kind, shard, body) = match call {
+        Call::Request { id, kind, shard, body } => (id, kind, shard, body),
+        Call::Poll(version) => {
+            let view = host.identity().view();
+            if view.directory().version() > version {
+                back.send(Return::Directory(view.directory().clone()));
+            }
+            return back.send(Return::Seats(seats_of(host)));
+        }
     };
     let (host, back) = (host.clone(), back.clone());
     tokio::spawn(async move {
-        let outcome =
-            match (host.seat_for_other_keepers(shard), kind, host.forwarder().answerer.get()) {
-                (Some(keeper), Kind::Write, _) => {
-                    keeper.write(body).await.map_or_else(Outcome::Refused, Outcome::Done)
-                }
-                (Some(keeper), Kind::Question, Some(answer)) => {
-                    Outcome::Done(answer(keeper, body).await)
-                }
-                _ => Outcome::NotHere,
-            };
-        back.send(Return::Outcome(id, outcome));
+        let answerer = host.forwarder().answerer.get();
+        let result = match (host.seat_for_other_keepers(shard), kind, answerer) {
+            (Some(keeper), Kind::Write, _) => keeper.submit(body).await,
+            (Some(keeper), Kind::Confirm, _) => keeper.read().await.map(|_| Bytes::new()),
+            (Some(keeper), Kind::Question, Some(answer)) => Ok(answer(keeper, body).await),
+            _ => return back.send(Return::Outcome(id, Outcome::NotHere)),
+        };
+        let configuration = host.identity().view().directory().version();
+        let done = |reply| Outcome::Done { configuration, reply };
+        back.send(Return::Outcome(id, result.map_or_else(Outcome::Refused, done)));
     });
 }
 
 pub(crate) fn seats_of(host: &Host) -> Seats {
     let is_impaired = host.shards().values().any(|keeper| keeper.status().impairment.is_some());
-    host.shards()
-        .into_keys()
-        .filter_map(|id| Some((id, standing(&host.seat_for_other_keepers(id)?, is_impaired))))
-        .collect()
-}
-
-fn standing(keeper: &Handle, is_impaired: bool) -> Standing {
-    let status = keeper.status();
-    match status.state {
-        State::Leader => Standing::Leader { ballot: status.ballot },
-        State::Standby if is_impaired => Standing::Impaired,
-        State::Standby => Standing::Standby,
-        State::CatchingUp => Standing::CatchingUp,
-    }
+    let standing = |shard| {
+        let status = host.seat_for_other_keepers(shard)?.status();
+        Some(match status.state {
+            State::Leader => Standing::Leader { ballot: status.ballot },
+            State::Standby if host.is_leaving(shard) => Standing::Leaving,
+            State::Standby if is_impaired => Standing::Impaired,
+            State::Standby => Standing::Standby,
+            State::CatchingUp => Standing::CatchingUp,
+        })
+    };
+    host.shards().into_keys().filter_map(|shard| Some((shard, standing(shard)?))).collect()
 }

@@ -79,12 +79,9 @@ pub fn run(args: Args) -> Result<()> {
         verdicts.push(label + &verdict(&salvaged, remains, &lost));
         ends.push(salvaged.end);
         shard_key = shard_key.or(salvaged.shard_key);
-        if shard.moving.is_some() {
-            file.set_shard(&Shard { moving: None, ..shard.clone() })?;
-        }
     }
     file::set(&mut file.document, "inherited_slots", file::slots(&ends)?);
-    file.seal()?;
+    file::set(&mut file.document, "version", 0);
     net::pki::create(&cluster)?;
     file.create_keys(shard_key)?;
     if args.new_site_key {

@@ -1,0 +1,112 @@
+//! The calling end. It shows `pki/client.pem`, and asks the keepers that the file lists.
+
+use std::time::Duration;
+
+use config::{Cluster, Node};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use membership::{Configuration, Proposal, Refusal};
+use paxos::ShardId;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Error, Request};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// The committed configuration, no older than any change that was committed before the call. It
+/// keeps trying for `patience`.
+pub async fn fetch(file: &Cluster, patience: Duration) -> Result<Configuration, Error> {
+    let (_, configuration) = find_keeper(file, Instant::now() + patience).await?;
+    Ok(configuration)
+}
+
+/// Commits `text` as the version after the one that it names, and returns that. If `text` is what
+/// is in force already, it returns that version instead. `file` is what the command started from.
+pub async fn propose(
+    file: &Cluster,
+    text: &str,
+    patience: Duration,
+) -> Result<Configuration, Error> {
+    let proposal = Proposal { text: text.to_owned(), origin: origin(file), nonce: rand::random() };
+    let (deadline, mut may_have_committed) = (Instant::now() + patience, false);
+    let error = loop {
+        let keeper = match find_keeper(file, deadline).await {
+            Ok((keeper, _)) => keeper,
+            Err(error) => break error,
+        };
+        match ask(file, keeper, Request::Propose(proposal.clone())).await {
+            Err(Error::Unavailable(_)) if Instant::now() < deadline => may_have_committed = true,
+            Err(Error::Unavailable(cause)) => return Err(Error::Unknown(cause)),
+            Err(error) => break error,
+            committed => return committed,
+        }
+        sleep(RETRY_PAUSE).await;
+    };
+    Err(match error {
+        _ if !may_have_committed => error,
+        // Ours may be among the versions in between.
+        Error::Refused(conflict @ Refusal::Conflict { base, current }) if current > base + 1 => {
+            Error::Unknown(conflict.to_string())
+        }
+        Error::Rejected(cause) | Error::Unavailable(cause) => Error::Unknown(cause),
+        error => error,
+    })
+}
+
+/// Whether `latest` was proposed from this very `file`, by a command that then failed to save it.
+pub fn is_own_change(file: &Cluster, latest: &Configuration) -> bool {
+    latest.version == file.version + 1 && latest.origin == origin(file)
+}
+
+/// Gives one keeper the operator's word that these acceptors' disks are gone. It needs no quorum.
+pub async fn declare_lost(
+    file: &Cluster,
+    keeper: &Node,
+    shard: ShardId,
+    acceptors: Vec<String>,
+) -> Result<(), Error> {
+    ask(file, keeper, Request::DeclareLost { shard, acceptors }).await
+}
+
+/// The path counts too, since two administrators may start from the same text.
+fn origin(file: &Cluster) -> u64 {
+    let path = file.path().canonicalize().unwrap_or_else(|_| file.path().to_owned());
+    xxhash_rust::xxh3::xxh3_64(format!("{}\n{}", path.display(), file.text()).as_bytes())
+}
+
+/// The first keeper that can confirm the configuration, and that configuration.
+async fn find_keeper(file: &Cluster, deadline: Instant) -> Result<(&Node, Configuration), Error> {
+    // Each is asked again by itself, so that one which hangs holds up no other.
+    let keep_asking = async |keeper| loop {
+        match ask(file, keeper, Request::Fetch).await {
+            Err(Error::Unavailable(_)) if Instant::now() < deadline => sleep(RETRY_PAUSE).await,
+            answer => return (keeper, answer),
+        }
+    };
+    let mut answers = FuturesUnordered::from_iter(file.keepers().map(keep_asking));
+    let mut causes = Vec::new();
+    while let Some((keeper, answer)) = answers.next().await {
+        match answer {
+            Ok(configuration) => return Ok((keeper, configuration)),
+            Err(Error::Unavailable(cause)) => causes.push(format!("{}: {cause}", keeper.name)),
+            Err(error) => return Err(error),
+        }
+    }
+    Err(Error::Unavailable(causes.join("; ")))
+}
+
+async fn ask<T: DeserializeOwned>(
+    file: &Cluster,
+    keeper: &Node,
+    request: Request,
+) -> Result<T, Error> {
+    let asking = net::request(file, keeper, serde_json::json!(request));
+    let answer = timeout(file.tuning.request_timeout * 2, asking).await;
+    match answer.unwrap_or(Err(net::Error::Silent)) {
+        Ok(answer) => serde_json::from_value(answer)
+            .unwrap_or_else(|error| Err(Error::Unavailable(error.to_string()))),
+        Err(error @ net::Error::File { .. }) => Err(Error::Rejected(error.to_string())),
+        Err(error) => Err(Error::Unavailable(error.to_string())),
+    }
+}

@@ -1,0 +1,36 @@
+//! An administrator's requests: both ends. Any keeper takes them, on its node port, and passes them
+//! on to the leader of shard 0.
+
+mod client;
+pub(crate) mod handler;
+
+use membership::{Proposal, Refusal};
+use paxos::ShardId;
+use serde::{Deserialize, Serialize};
+
+pub use client::{declare_lost, fetch, is_own_change, propose};
+
+#[derive(Debug, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    #[error("the cluster refuses the change: {0}")]
+    Refused(Refusal),
+    /// Asking again will not help.
+    #[error("{0}")]
+    Rejected(String),
+    #[error("no keeper with a quorum could be reached, and nothing was changed: {0}")]
+    Unavailable(String),
+    #[error("the change may or may not have been committed; run the command again: {0}")]
+    Unknown(String),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+enum Request {
+    Fetch,
+    Propose(Proposal),
+    /// By name, since the keeper may know a later membership than the operator.
+    DeclareLost {
+        shard: ShardId,
+        acceptors: Vec<String>,
+    },
+}

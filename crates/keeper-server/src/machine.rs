@@ -1,0 +1,139 @@
+//! [`Configured`] keeps the configuration in a shard's log, around the embedder's state machine.
+//!
+//! ```text
+//! command:  kind | the version that it was checked under | body
+//! reply:    DONE | the reply          or          OUTDATED | the shard's version
+//! ```
+//!
+//! A command that was checked under an earlier version than the log's is not executed. So rights
+//! change at one point in each log, whichever keeper took the request and whatever that had heard.
+
+use bytes::{Buf, BufMut, Bytes};
+use membership::{Configuration, Memberships, Proposal, Refusal};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use store::{Result, StateMachine, Transaction};
+
+/// For a command that no change of rights can forbid.
+pub(crate) const ANY_VERSION: u64 = u64::MAX;
+
+const HEADER_BYTES: usize = 9;
+
+/// For the embedder's machine.
+const EXECUTE: u8 = 0;
+/// Sets the first configuration, unless there is one.
+const FOUND: u8 = 1;
+/// Copies a committed configuration, unless there is one as late.
+const COPY: u8 = 2;
+/// Only for the shard that decides the configuration.
+const CHANGE: u8 = 3;
+
+const DONE: u8 = 0;
+const OUTDATED: u8 = 1;
+
+pub(crate) struct Configured<M>(pub M);
+
+/// The command had no effect, because the shard has this later version of the configuration.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Outdated(pub u64);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Change(pub Proposal, pub Memberships);
+
+pub(crate) fn execute(checked_under: u64, command: &[u8]) -> Bytes {
+    encode(EXECUTE, checked_under, command)
+}
+
+pub(crate) fn found(first: &Configuration) -> Bytes {
+    encode(FOUND, ANY_VERSION, &to_bytes(first))
+}
+
+pub(crate) fn copy(committed: &Configuration) -> Bytes {
+    encode(COPY, ANY_VERSION, &to_bytes(committed))
+}
+
+/// Its reply goes to [`verdict`].
+pub(crate) fn change(checked_under: u64, change: &Change) -> Bytes {
+    encode(CHANGE, checked_under, &to_bytes(change))
+}
+
+pub(crate) fn open_reply(mut reply: Bytes) -> Result<Bytes, Outdated> {
+    match reply.get_u8() {
+        DONE => Ok(reply),
+        _ => Err(Outdated(reply.get_u64())),
+    }
+}
+
+pub(crate) fn verdict(reply: &[u8]) -> Result<Configuration, Refusal> {
+    from_keeper(reply)
+}
+
+/// Reads the body of the configuration's row.
+pub(crate) fn configuration(row: &[u8]) -> Configuration {
+    from_keeper(row)
+}
+
+impl<M: StateMachine> StateMachine for Configured<M> {
+    fn execute(&self, mut command: Bytes, transaction: &mut Transaction) -> Result<Bytes> {
+        let (kind, checked_under) = (command.get_u8(), command.get_u64());
+        let version = transaction.configuration_version();
+        if let Some(later) = version.filter(|&version| version > checked_under) {
+            return Ok(reply(OUTDATED, &later.to_be_bytes()));
+        }
+        match kind {
+            EXECUTE => Ok(reply(DONE, &self.0.execute(command, transaction)?)),
+            CHANGE => {
+                let Change(proposal, memberships) = from_keeper(&command);
+                let row = transaction.configuration()?.expect("the sender has read it here");
+                let verdict = configuration(&row).change(&proposal, &memberships);
+                verdict.iter().for_each(|next| advance_to(next, transaction));
+                Ok(reply(DONE, &to_bytes(&verdict)))
+            }
+            _ => {
+                if kind == COPY || version.is_none() {
+                    advance_to(&from_keeper(&command), transaction);
+                }
+                Ok(reply(DONE, &[]))
+            }
+        }
+    }
+
+    fn prepare(&self, commands: &[Bytes], transaction: &mut Transaction) -> Result<()> {
+        let theirs = commands.iter().filter(|command| command[0] == EXECUTE);
+        self.0.prepare(&Vec::from_iter(theirs.map(|it| it.slice(HEADER_BYTES..))), transaction)
+    }
+
+    fn housekeep(&self, transaction: &mut Transaction) -> Result<()> {
+        self.0.housekeep(transaction)
+    }
+
+    fn history_bytes(&self, transaction: &Transaction) -> Result<u64> {
+        self.0.history_bytes(transaction)
+    }
+}
+
+fn advance_to(configuration: &Configuration, transaction: &mut Transaction) {
+    if transaction.configuration_version() < Some(configuration.version) {
+        transaction.set_configuration(configuration.version, to_bytes(configuration).into());
+    }
+}
+
+fn encode(kind: u8, checked_under: u64, body: &[u8]) -> Bytes {
+    let mut command = Vec::with_capacity(HEADER_BYTES + body.len());
+    command.put_u8(kind);
+    command.put_u64(checked_under);
+    command.put_slice(body);
+    command.into()
+}
+
+fn reply(kind: u8, body: &[u8]) -> Bytes {
+    [&[kind], body].concat().into()
+}
+
+fn to_bytes(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("a Vec has room")
+}
+
+fn from_keeper<T: DeserializeOwned>(bytes: &[u8]) -> T {
+    postcard::from_bytes(bytes).expect("a keeper of this protocol version encoded it")
+}

@@ -1,0 +1,144 @@
+//! A [`ShardManager`] runs one shard's keeper while the latest membership that it knows of lists
+//! this node, and erases the folder once the shard has moved away.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::{fs, io};
+
+use anyhow::Result;
+use dealing::{Dealer, SigningKey};
+use keeper::{Bootstrap, Settings};
+use membership::View;
+use paxos::{KeeperId, Opening, ShardId, Signed};
+use store::StateMachine;
+
+use crate::Host;
+use crate::shard::Running;
+
+/// What all of a host's shards are made from.
+pub(crate) struct ShardFactory {
+    pub host: Host,
+    pub listener: net::Listener,
+    pub dealer: Arc<Dealer>,
+    pub signing_key: Arc<SigningKey>,
+    pub machine: Box<dyn Fn() -> Arc<dyn StateMachine> + Send + Sync>,
+}
+
+pub(crate) struct ShardManager {
+    factory: Arc<ShardFactory>,
+    shard: ShardId,
+    running: Option<Running>,
+    /// The opening that last displaced the keeper. It may never be established.
+    displaced_by: Option<Signed<Opening>>,
+    is_erased: bool,
+}
+
+impl ShardManager {
+    /// Returns once the shard is open, if this node is a member.
+    pub async fn start(factory: Arc<ShardFactory>, shard: ShardId) -> Result<Self> {
+        let mut manager =
+            Self { factory, shard, running: None, displaced_by: None, is_erased: false };
+        manager.settle().await?;
+        Ok(manager)
+    }
+
+    /// Returns only if the store fails.
+    pub async fn run(mut self) -> Result<std::convert::Infallible> {
+        let host = self.factory.host.clone();
+        let mut views = host.identity().views();
+        loop {
+            views.mark_unchanged();
+            self.settle().await?;
+            if let Some(running) = self.running.take() {
+                let ended = running.until_displaced().await;
+                host.set_keeper(self.shard, None);
+                self.displaced_by = Some(ended?);
+                tracing::info!("this keeper has given up its place");
+            } else {
+                views.changed().await?;
+            }
+        }
+    }
+
+    async fn settle(&mut self) -> Result<()> {
+        if self.running.is_some() {
+            return Ok(());
+        }
+        let (ShardFactory { host, listener, .. }, shard) = (&*self.factory, self.shard);
+        let (view, name) = (host.identity().view(), &host.identity().node().name);
+        let (folder, bootstrap) = (view.file().shard_dir(name, shard), self.bootstrap(&view));
+        if let Some(place) = bootstrap.membership().place_of(name) {
+            let settings = self.settings(&view, bootstrap, place);
+            let running = Running::start(settings, host.identity(), listener).await?;
+            host.set_keeper(shard, Some(running.handle.clone()));
+            (self.running, self.is_erased) = (Some(running), false);
+        } else if !self.is_erased
+            && view.directory().membership(shard).is_some_and(|it| it.place_of(name).is_none())
+            // Otherwise the directory may merely be from before this keeper joined.
+            && !view.latest().shard(shard).keepers.contains(name)
+        {
+            // A folder that is left behind costs only space, and the next start tries again.
+            if let Err(error) = tokio::task::spawn_blocking(move || erase(&folder)).await? {
+                tracing::warn!("cannot erase a shard that has moved away: {error}");
+            }
+            self.is_erased = true;
+        }
+        Ok(())
+    }
+
+    fn bootstrap(&self, view: &View) -> Bootstrap {
+        let known = view.directory().opening(self.shard).into_iter().chain(&self.displaced_by);
+        if let Some(opening) = known.max_by_key(|it| it.unverified().rank()) {
+            return Bootstrap::Known(opening.clone());
+        }
+        let (node, founders) =
+            (self.factory.host.identity().node(), view.file().membership(self.shard));
+        if founders.place_of(&node.name).is_some()
+            && view.file().lists_founders(&*self.factory.signing_key)
+        {
+            return Bootstrap::Founders(founders);
+        }
+        let mut hint = view.latest().membership(self.shard);
+        // It has been a member, and has lost its directory. The acceptors know whether it still is.
+        if hint.place_of(&node.name).is_none()
+            && view.file().shard_dir(&node.name, self.shard).exists()
+        {
+            *hint.keepers.last_mut().expect("the spare place") = Some(node.member());
+        }
+        Bootstrap::Hint(hint)
+    }
+
+    fn settings(&self, view: &View, bootstrap: Bootstrap, id: KeeperId) -> Settings {
+        let (cluster, shard, own) =
+            (view.latest(), self.shard, self.factory.host.identity().node());
+        let node = cluster.node(&own.name).unwrap_or(own);
+        let tuning = cluster.tuning_of(node);
+        Settings {
+            name: node.name.clone(),
+            id,
+            bootstrap,
+            cluster: cluster.id,
+            shard,
+            is_only_shard: cluster.shards().len() == 1,
+            inherited_slots: cluster.inherited_slots(shard),
+            quorums: cluster.quorums(),
+            dealer: self.factory.dealer.clone(),
+            signing_key: self.factory.signing_key.clone(),
+            machine: (self.factory.machine)(),
+            store: store::Options::new(cluster.id, shard, &tuning).among(cluster.tenants_of(node)),
+            tuning,
+        }
+    }
+}
+
+/// Renames first, so that a crash cannot leave half a folder to be opened if the shard comes back.
+fn erase(folder: &Path) -> io::Result<()> {
+    let unless_absent = |done: io::Result<()>| match done {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        done => done,
+    };
+    let doomed = folder.with_extension("erasing");
+    unless_absent(fs::remove_dir_all(&doomed))?;
+    unless_absent(fs::rename(folder, &doomed))?;
+    unless_absent(fs::remove_dir_all(&doomed))
+}

@@ -1,0 +1,177 @@
+//! A [`Configuration`] is a committed `cluster.toml`, with what must be remembered of the earlier
+//! ones to judge the next.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use config::{Cluster, Node, Role};
+use paxos::{AcceptorId, Member, Membership, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::history::History;
+use crate::refusal::Refusal;
+use crate::steps::Desired;
+
+/// Its text quotes prefixes of keys, so it lacks `Debug`.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Configuration {
+    pub version: u64,
+    /// Its `version` key says the same.
+    pub text: String,
+    /// See [`Proposal::origin`].
+    pub origin: u64,
+    nonce: u64,
+    /// Every node that any version has listed.
+    pub(crate) names: BTreeMap<String, Name>,
+    pub(crate) history: History,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Name {
+    pub role: Role,
+    share: Option<AcceptorId>,
+    pub highest_generation: u32,
+}
+
+/// An administrator's request for the next version.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Proposal {
+    /// Its `version` names the one that it was made from.
+    pub text: String,
+    /// A digest of the file that the command started from. A command that is killed before it has
+    /// saved the new file knows its own change by this.
+    pub origin: u64,
+    /// Random, so that a proposal whose outcome is unknown can be sent again, and yet only one of
+    /// two administrators who propose the same is told that it succeeded.
+    pub nonce: u64,
+}
+
+/// Established ones. They may be missing or out of date: a share then counts for longer.
+pub type Memberships = BTreeMap<ShardId, Membership>;
+
+impl Configuration {
+    pub fn first(file: &Cluster) -> Self {
+        let mut first = Self {
+            version: file.version,
+            text: config::with_version(file.text(), file.version),
+            origin: 0,
+            nonce: 0,
+            names: BTreeMap::new(),
+            history: History::default(),
+        };
+        first.record(file, 0);
+        first
+    }
+
+    /// Returns the next version, or this one if the proposal is already in force.
+    pub fn change(&self, proposal: &Proposal, memberships: &Memberships) -> Result<Self, Refusal> {
+        let new = Cluster::parse(&proposal.text, "cluster.toml")
+            .map_err(|error| Refusal::Layout(error.to_string()))?;
+        let text = |version| config::with_version(&proposal.text, version);
+        if text(self.version) == self.text
+            && (new.version == self.version || proposal.nonce == self.nonce)
+        {
+            return Ok(self.clone());
+        }
+        if new.version != self.version {
+            return Err(Refusal::Conflict { base: new.version, current: self.version });
+        }
+        let old = self.cluster(new.path());
+        check_fixed(&old, &new)?;
+        if let Some(key) = old.revoked_keys.difference(&new.revoked_keys).next() {
+            return Err(Refusal::Unrevoked(key.to_string()));
+        }
+        new.nodes().iter().try_for_each(|node| self.check_node(&old, node, memberships))?;
+        check_keepers_remain(&old, &new, memberships)?;
+
+        let (version, &Proposal { origin, nonce, .. }) = (self.version + 1, proposal);
+        let mut next = Self { version, text: text(version), origin, nonce, ..self.clone() };
+        let clean_since = |shard| memberships.get(shard).map_or(0, |it| it.clean_since);
+        next.record(&new, old.shards().iter().map(|it| clean_since(&it.id)).min().unwrap_or(0));
+        next.history.check(new.quorums().threshold())?;
+        Ok(next)
+    }
+
+    /// The text, read as if it were the file at `path`.
+    pub fn cluster(&self, path: &Path) -> Cluster {
+        Cluster::parse(&self.text, path).expect("it was checked before it was committed")
+    }
+
+    pub fn desired(&self, shard: ShardId) -> Desired {
+        let Membership { acceptors, keepers, .. } = self.cluster(Path::new("")).membership(shard);
+        let keepers = keepers.into_iter().flatten().collect();
+        Desired { version: self.history.last_departure, acceptors, keepers }
+    }
+
+    /// The least generation for which no certificate of this name can be in use.
+    pub fn next_generation(&self, name: &str) -> u32 {
+        self.names.get(name).map_or(0, |it| it.highest_generation.saturating_add(1))
+    }
+
+    /// What an acceptor may know: no rights, prefixes, comments or history.
+    pub(crate) fn public(&self) -> Self {
+        Self {
+            version: self.version,
+            text: self.cluster(Path::new("")).text_for(Role::Acceptor),
+            // It is a digest of the prefixes, and could confirm a guess at them.
+            origin: 0,
+            nonce: 0,
+            names: self.names.clone(),
+            history: History::default(),
+        }
+    }
+
+    fn record(&mut self, cluster: &Cluster, clean_since: u64) {
+        for &Node { ref name, role, share, generation, .. } in cluster.nodes() {
+            let first = Name { role, share, highest_generation: generation };
+            let known = self.names.entry(name.clone()).or_insert(first);
+            known.highest_generation = known.highest_generation.max(generation);
+        }
+        self.history.record(cluster, self.version, clean_since);
+    }
+
+    fn check_node(&self, old: &Cluster, node: &Node, now: &Memberships) -> Result<(), Refusal> {
+        let (name, generation) = (node.name.clone(), node.generation);
+        let Some(known) = self.names.get(&name) else { return Ok(()) };
+        if (known.role, known.share) != (node.role, node.share) {
+            return Err(Refusal::NameReused(name));
+        }
+        let is_unchanged = old.node(&name).is_some_and(|old| old.generation == generation);
+        let is_it = |voter: &Member| voter.name == name && voter.generation == generation;
+        let cancels_replacement = self.history.departed().any(is_it)
+            && now.values().flat_map(|it| &it.acceptors).any(is_it);
+        if is_unchanged || generation > known.highest_generation || cancels_replacement {
+            return Ok(());
+        }
+        Err(Refusal::Generation { next: self.next_generation(&name), name, generation })
+    }
+}
+
+impl wire::Message for Configuration {}
+
+fn check_fixed(old: &Cluster, new: &Cluster) -> Result<(), Refusal> {
+    let keepers = |it: &Cluster| Vec::from_iter(it.shards().iter().map(|it| it.keepers.len()));
+    let checks = [
+        ("the id", old.id == new.id),
+        ("the sharing", old.sharing == new.sharing),
+        ("the site key", old.site_key_check == new.site_key_check),
+        ("the shard key", old.shard_key_check == new.shard_key_check),
+        ("the public key", old.public_key().ok() == new.public_key().ok()),
+        ("[quorums]", old.quorums() == new.quorums()),
+        ("the number of shards, with `partition_depth`,", old.partitioning == new.partitioning),
+        ("the number of keepers in a shard", keepers(old) == keepers(new)),
+    ];
+    let broken = checks.into_iter().find(|(_, is_same)| !is_same);
+    broken.map_or(Ok(()), |(what, _)| Err(Refusal::Fixed(what.to_owned())))
+}
+
+/// A keeper is cut off as soon as it is removed, and only a member can bring in another.
+fn check_keepers_remain(old: &Cluster, new: &Cluster, now: &Memberships) -> Result<(), Refusal> {
+    for shard in old.shards().iter().map(|it| it.id) {
+        let membership = now.get(&shard).cloned().unwrap_or_else(|| old.membership(shard));
+        if membership.places().all(|(_, keeper)| new.node(&keeper.name).is_none()) {
+            return Err(Refusal::NoKeeperLeft(shard));
+        }
+    }
+    Ok(())
+}

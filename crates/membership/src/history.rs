@@ -1,0 +1,121 @@
+//! The [`History`] of where each share number has been, and the secrecy rule over it.
+//!
+//! A provider is assumed to keep whatever it was sent. So a number counts against a place from the
+//! version that first lists it there, until nothing that was dealt to it is left in any log.
+//!
+//! Editing a node's zone, machine or address moves no process, and we cannot tell when or whether
+//! someone else has. It may still be at the old place, and be sent shares there. So an acceptor
+//! counts at every place at which it was ever listed, for as long as that generation is.
+
+use std::collections::BTreeMap;
+
+use config::{Cluster, Zone};
+use itertools::Itertools;
+use paxos::{AcceptorId, Member};
+use serde::{Deserialize, Serialize};
+
+use crate::refusal::Refusal;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct History {
+    /// The oldest first.
+    placements: Vec<Placement>,
+    /// The latest version in which an acceptor left.
+    pub last_departure: u64,
+}
+
+/// One place at which one acceptor has been listed.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Placement {
+    acceptor: Member,
+    share: AcceptorId,
+    machine: String,
+    zone: String,
+    provider: String,
+    is_trusted: bool,
+    /// The first version that did not list this name and generation.
+    left_in: Option<u64>,
+}
+
+impl History {
+    /// Adds what `cluster` lists. `clean_since` is the least of all shards'.
+    pub fn record(&mut self, cluster: &Cluster, version: u64, clean_since: u64) {
+        let zone = |name: &str| cluster.zones().iter().find(|zone| zone.name == name);
+        for it in &mut self.placements {
+            let node = cluster.node(&it.acceptor.name);
+            if node.is_some_and(|node| node.generation == it.acceptor.generation) {
+                it.left_in = None;
+            } else if it.left_in.is_none() {
+                (it.left_in, self.last_departure) = (Some(version), version);
+            }
+        }
+        self.placements.retain(|it| it.left_in.is_none_or(|left_in| left_in > clean_since));
+
+        // Whoever runs a zone now has the disks that were there before.
+        let taken_over = self.placements.iter().filter_map(|it| Some(it.run_by(zone(&it.zone)?)));
+        let listed = cluster.nodes().iter().filter_map(|node| {
+            let zone = zone(&node.zone)?;
+            Some(Placement {
+                acceptor: node.member(),
+                share: node.share?,
+                machine: node.machine().to_owned(),
+                zone: zone.name.clone(),
+                provider: zone.provider().to_owned(),
+                is_trusted: zone.trusted,
+                left_in: None,
+            })
+        });
+        let all = self.placements.iter().cloned().chain(taken_over).chain(listed);
+        self.placements = all.unique().collect();
+    }
+
+    pub fn check(&self, threshold: usize) -> Result<(), Refusal> {
+        let untrusted = self.placements.iter().filter(|it| !it.is_trusted);
+        for provider in untrusted.map(|it| &it.provider).unique() {
+            let there = self.placements.iter().filter(|it| it.provider == *provider);
+            let shares = BTreeMap::from_iter(there.map(|it| (it.share, it.describe())));
+            if shares.len() >= threshold {
+                let shares = shares.iter().map(|(share, at)| format!("share {share} ({at})"));
+                let (provider, shares) = (provider.clone(), shares.collect());
+                return Err(Refusal::ProviderCanRead { provider, threshold, shares });
+            }
+        }
+        for (first, second) in self.placements.iter().tuple_combinations() {
+            if first.share != second.share
+                && !(first.is_trusted && second.is_trusted)
+                && let Some(machine) = first.machine_shared_with(second)
+            {
+                let [first, second] = [first, second].map(|it| (it.share, it.describe()));
+                return Err(Refusal::MachineHasTwo { machine: machine.to_owned(), first, second });
+            }
+        }
+        Ok(())
+    }
+
+    /// The acceptors that have left, and may still hold shares. The latest address comes first.
+    pub fn departed(&self) -> impl Iterator<Item = &Member> {
+        self.placements.iter().rev().filter(|it| it.left_in.is_some()).map(|it| &it.acceptor)
+    }
+}
+
+impl Placement {
+    fn run_by(&self, zone: &Zone) -> Self {
+        Self { provider: zone.provider().to_owned(), is_trusted: zone.trusted, ..self.clone() }
+    }
+
+    fn machine_shared_with(&self, other: &Self) -> Option<&str> {
+        if self.machine == other.machine {
+            Some(&self.machine)
+        } else {
+            (self.acceptor.address == other.acceptor.address).then_some(&self.acceptor.address)
+        }
+    }
+
+    fn describe(&self) -> String {
+        let Self { acceptor: Member { name, .. }, zone, .. } = self;
+        match self.left_in {
+            Some(version) => format!("{name} in {zone}, until version {version}"),
+            None => format!("{name} in {zone}"),
+        }
+    }
+}

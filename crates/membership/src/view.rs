@@ -1,0 +1,136 @@
+//! A [`View`] is all that one node knows of the cluster: its own `cluster.toml`, which may be of
+//! any age, and its [`Directory`].
+
+use std::sync::Arc;
+
+use config::{Cluster, KeyId, Node, Role};
+use itertools::Itertools;
+use paxos::Member;
+
+use crate::directory::Directory;
+
+#[derive(Clone)]
+pub struct View {
+    file: Arc<Cluster>,
+    directory: Directory,
+    /// The directory's configuration, read as if it were at the file's path.
+    committed: Option<Arc<Cluster>>,
+}
+
+/// Why a keeper's certificate no longer counts.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Dismissal {
+    #[error("generation {found} of {name} has been replaced by generation {current}")]
+    Replaced { name: String, found: u32, current: u32 },
+    #[error("the keeper {0} has been removed from the configuration")]
+    Removed(String),
+}
+
+impl View {
+    pub fn new(file: Cluster) -> Self {
+        Self { file: Arc::new(file), directory: Directory::default(), committed: None }
+    }
+
+    pub fn with_file(&self, file: Cluster) -> Self {
+        Self { file: Arc::new(file), ..self.clone() }
+    }
+
+    /// `None` if `heard` has nothing new.
+    pub fn merged(&self, heard: &Directory) -> Option<Self> {
+        let news = Some(heard.since(&self.directory)).filter(|news| !news.is_empty())?;
+        let mut view = self.clone();
+        view.directory.merge(&news);
+        if let Some(configuration) = news.configuration() {
+            view.committed = Some(Arc::new(configuration.cluster(self.file.path())));
+        }
+        Some(view)
+    }
+
+    pub fn file(&self) -> &Arc<Cluster> {
+        &self.file
+    }
+
+    pub fn directory(&self) -> &Directory {
+        &self.directory
+    }
+
+    /// The only source of clients' rights to records.
+    pub fn committed(&self) -> Option<&Arc<Cluster>> {
+        self.committed.as_ref()
+    }
+
+    /// Says who administers. Until anything is committed, `status` must work all the same.
+    pub fn committed_or_file(&self) -> &Arc<Cluster> {
+        self.committed().unwrap_or(&self.file)
+    }
+
+    /// For addresses and tuning. The file wins unless it is older, so that an operator can correct
+    /// an address by hand when there is no quorum to commit that.
+    pub fn latest(&self) -> &Arc<Cluster> {
+        self.committed().filter(|it| it.version > self.file.version).unwrap_or(&self.file)
+    }
+
+    /// The file counts too, so that a node can be shut out by hand when there is no quorum.
+    pub fn is_revoked(&self, key: KeyId) -> bool {
+        self.committed.iter().chain([&self.file]).any(|it| it.revoked_keys.contains(&key))
+    }
+
+    /// A name or generation that we have never heard of passes. The authority has signed it, and
+    /// that is how new keepers take over when no old one is left to commit the change.
+    pub fn check_keeper(&self, name: &str, generation: u32) -> Result<(), Dismissal> {
+        let is_file_ahead = Some(self.file.version) > self.directory.version();
+        let listings = self.committed.iter().chain(is_file_ahead.then_some(&self.file));
+        let current = listings.filter_map(|it| Some(it.node(name)?.generation)).max();
+        let known = self.directory.configuration().and_then(|it| it.names.get(name));
+        let (name, found) = (name.to_owned(), generation);
+        match (current, known) {
+            (_, Some(known)) if known.role != Role::Keeper => Err(Dismissal::Removed(name)),
+            (Some(current), _) if found < current => {
+                Err(Dismissal::Replaced { name, found, current })
+            }
+            (None, Some(known)) if found <= known.highest_generation => {
+                Err(Dismissal::Removed(name))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Where to dial `member`. A keeper is found by name, at its highest generation. An acceptor
+    /// that is being replaced still votes, so it is found by its own.
+    pub fn address_of<'a>(&'a self, role: Role, member: &'a Member) -> &'a str {
+        let listed = |cluster: &'a Arc<Cluster>| {
+            cluster.node(&member.name).map(|node| (node.generation, node.address.as_str()))
+        };
+        let own = Some((member.generation, member.address.as_str()));
+        let best_first =
+            [listed(self.latest()), self.committed().and_then(listed), own, listed(&self.file)];
+        let fits = |&(found, _): &(u32, _)| role == Role::Keeper || found == member.generation;
+        // Of equals, `max_by_key` takes the last.
+        let found = best_first.into_iter().flatten().filter(fits).rev().max_by_key(|it| it.0);
+        found.expect("the member's own fits").1
+    }
+
+    /// Every keeper that is listed anywhere, and not dismissed.
+    pub fn keepers(&self) -> Vec<Member> {
+        let memberships = self.directory.memberships().into_values();
+        let members = memberships.flat_map(|it| it.keepers).flatten();
+        let all = self.listed(Role::Keeper).chain(members);
+        let admitted = all.filter(|it| self.check_keeper(&it.name, it.generation).is_ok());
+        admitted.unique_by(|it| it.name.clone()).collect()
+    }
+
+    /// Every acceptor that may hold shares, former ones too unless another has their address.
+    pub fn acceptors(&self) -> Vec<Member> {
+        let memberships = self.directory.memberships().into_values();
+        let members = memberships.flat_map(|it| it.acceptors);
+        let configuration = self.directory.configuration().into_iter();
+        let departed = configuration.flat_map(|it| it.history.departed()).cloned();
+        let all = self.listed(Role::Acceptor).chain(members).chain(departed).unique_by(|it| it.id);
+        all.unique_by(|it| self.address_of(Role::Acceptor, it).to_owned()).collect()
+    }
+
+    fn listed(&self, role: Role) -> impl Iterator<Item = Member> {
+        let nodes = self.committed.iter().chain([self.latest()]).flat_map(|it| it.nodes());
+        nodes.filter(move |node| node.role == role).map(Node::member)
+    }
+}

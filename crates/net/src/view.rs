@@ -1,0 +1,123 @@
+//! A node's [`View`] as it stands now. It follows `cluster.toml`, which it never writes, and keeps
+//! the directory in the data folder.
+
+use std::fs::{self, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use config::Cluster;
+use membership::{Directory, View};
+use tokio::sync::watch;
+
+use crate::{Error, Result};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The name of the directory's file, in a node's data folder.
+pub const DIRECTORY_FILE: &str = "directory";
+
+#[derive(Clone)]
+pub(crate) struct SharedView {
+    sender: watch::Sender<Arc<View>>,
+    receiver: watch::Receiver<Arc<View>>,
+}
+
+/// What the node called `name` knew when it last ran. A damaged directory counts as none.
+pub fn load_view(file: &Cluster, name: &str) -> View {
+    let view = View::new(file.clone());
+    let stored = fs::read(directory_path(file, name)).ok().and_then(|bytes| {
+        let (sum, body) = bytes.split_first_chunk()?;
+        let body = (*sum == checksum(file, body)).then(|| Bytes::copy_from_slice(body))?;
+        view.merged(&wire::decode(body).ok()?)
+    });
+    stored.unwrap_or(view)
+}
+
+impl SharedView {
+    /// Watches from a thread that ends with the last clone and subscriber.
+    pub fn follow(file: &Cluster, name: &str) -> Self {
+        let (sender, receiver) = watch::channel(Arc::new(load_view(file, name)));
+        let (publisher, path) = (sender.clone(), directory_path(file, name));
+        std::thread::spawn(move || poll(&publisher, &path));
+        Self { sender, receiver }
+    }
+
+    pub fn now(&self) -> Arc<View> {
+        self.receiver.borrow().clone()
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<Arc<View>> {
+        self.sender.subscribe()
+    }
+
+    pub fn learn(&self, heard: &Directory) {
+        self.sender
+            .send_if_modified(|view| view.merged(heard).map(|new| *view = new.into()).is_some());
+    }
+
+    /// Returns once the view fails `check`.
+    pub async fn until_broken(&self, check: impl Fn(&View) -> Result<()>) -> Error {
+        let mut receiver = self.subscribe();
+        loop {
+            if let Err(error) = check(&receiver.borrow_and_update()) {
+                return error;
+            }
+            receiver.changed().await.expect("we hold a sender");
+        }
+    }
+}
+
+fn poll(publisher: &watch::Sender<Arc<View>>, directory_path: &Path) {
+    let first = publisher.borrow().clone();
+    let (mut seen, mut saved, mut has_complained) = (None, first.directory().clone(), false);
+    while !publisher.is_closed() {
+        let text = fs::read(first.file().path()).ok();
+        if text != seen {
+            seen = text;
+            reload(publisher, first.file());
+        }
+        let directory = publisher.borrow().directory().clone();
+        if !directory.since(&saved).is_empty() {
+            match save(directory_path, first.file(), directory.clone()) {
+                Ok(()) => (saved, has_complained) = (directory, false),
+                Err(_) if std::mem::replace(&mut has_complained, true) => {}
+                Err(error) => tracing::warn!("cannot write {}: {error}", directory_path.display()),
+            }
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+fn reload(publisher: &watch::Sender<Arc<View>>, first: &Cluster) {
+    match Cluster::load(first.path()) {
+        Ok(file) if (file.id, file.charter()) == (first.id, first.charter()) => {
+            publisher.send_modify(|view| *view = view.with_file(file).into());
+        }
+        Ok(_) => tracing::warn!("ignoring {}: it is of another cluster", first.path().display()),
+        Err(error) => tracing::warn!("keeping the file as it was: {error}"),
+    }
+}
+
+fn directory_path(cluster: &Cluster, name: &str) -> PathBuf {
+    cluster.data_dir(name).join(DIRECTORY_FILE)
+}
+
+/// Covers the cluster's id, so that another cluster's directory counts as damaged.
+fn checksum(cluster: &Cluster, body: &[u8]) -> [u8; 8] {
+    xxhash_rust::xxh3::xxh3_64_with_seed(body, cluster.id.0).to_le_bytes()
+}
+
+fn save(path: &Path, cluster: &Cluster, directory: Directory) -> io::Result<()> {
+    let (body, unfinished) = (wire::encode(directory).concat(), path.with_extension("new"));
+    fs::create_dir_all(path.parent().expect("it is in the data folder"))?;
+    // A keeper's holds the clients' prefixes.
+    let mut file =
+        OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&unfinished)?;
+    file.write_all(&[&checksum(cluster, &body), &body[..]].concat())?;
+    file.sync_all()?;
+    fs::rename(unfinished, path)
+}

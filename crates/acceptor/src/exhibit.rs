@@ -12,7 +12,7 @@ use crate::entry::Entry;
 use crate::{Result, hard_state_file};
 
 pub enum Exhibit {
-    HardState(Seat, HardState),
+    HardState(Seat, Box<HardState>),
     /// `synced` is how far the log had been flushed when this was written.
     Share {
         entry: Entry,
@@ -29,7 +29,7 @@ pub fn exhibits(file: Bytes) -> Result<Vec<(usize, Exhibit)>> {
     if let Some((length, seat, hard_state)) = hard_state_file::decode(file.clone())? {
         let rest = file.slice(length..);
         return Ok(vec![
-            (length, Exhibit::HardState(seat, hard_state)),
+            (length, Exhibit::HardState(seat, hard_state.into())),
             (rest.len(), Exhibit::Other(rest)),
         ]);
     }

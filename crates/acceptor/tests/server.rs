@@ -43,11 +43,8 @@ async fn lead(cluster: &Cluster) {
     let node = cluster.node(NAME).unwrap();
     let (events, mut inbox) = tokio::sync::mpsc::unbounded_channel();
     let identity = Identity::load(cluster, "keeper-a1").unwrap();
-    let link = net::dial(
-        &identity,
-        net::Peer::Seat(ShardId(0), cluster.shards()[0].seat_of(NAME).unwrap()),
-        move |event| drop(events.send(event)),
-    );
+    let (peer, topic) = (net::Peer::new(node.role, node.member()), net::Topic::Shard(ShardId(0)));
+    let link = net::dial(&identity, &peer, topic, move |event| drop(events.send(event)));
     assert!(matches!(inbox.recv().await, Some(Event::Connected)));
     let mut reply = async || match inbox.recv().await {
         Some(Event::Message(reply)) => reply,

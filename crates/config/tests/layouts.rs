@@ -152,18 +152,13 @@ fn broken_arithmetic_is_refused() {
 }
 
 #[test]
-fn no_untrusted_party_may_ever_have_three_shares() {
+fn no_untrusted_party_may_have_three_shares() {
     let moved = ("zone = \"provider-c\"", "zone = \"provider-a\"");
     assert_refused(&[moved], &["provider-a is untrusted", "share 7 (acceptor-7 in provider-a)"]);
 
     let (a, b, c) = ("name = \"provider-a\"", "name = \"provider-b\"", "name = \"provider-c\"");
     let owned = |zone| format!("{zone}\nprovider = 'nimbus'");
     assert_refused(&[(b, &owned(b)), (c, &owned(c))], &["nimbus is untrusted", "2 at most"]);
-
-    let had = |shares| format!("{a}\nformer_shares = {shares}");
-    assert_refused(&[(a, &had("[7]"))], &["share 7 (formerly in provider-a)"]);
-    // A number that left and came back is still one number.
-    parse(&edited(&[(a, &had("[3, 4]"))]));
 
     let site = "name = \"site-a\"";
     assert_refused(&[(site, &owned(site)), (c, &owned(c))], &["nimbus runs both"]);
@@ -204,7 +199,6 @@ fn duplicates_gaps_and_dangling_names_are_refused() {
         ("share = 2", "share = 1", "the share number 1 appears"),
         ("share = 2", "share = 1", "no acceptor holds share 2"),
         ("share = 2", "share = 0", "acceptor-2 names share 0; use a number from 1 to 7"),
-        ("trusted = false", "trusted = false\nformer_shares = [8]", "provider-a names share 8"),
         ("share = 2", "", "acceptor-2 lacks `share`"),
         ("share = 2", "share = 2\nclient = 'host:1'", "acceptor-2 has `client`"),
         ("client = \"127.0.0.1:4000\"", "", "keeper-a1 lacks `client`"),

@@ -1,8 +1,8 @@
-//! Seating shards on a pool of machines, and what may change while they run.
+//! Placing shards on a pool of machines, and the signature on their first tables.
 
-use config::{Break, Cluster, DevCluster, Move, Role, rebalance, with_shards};
+use config::{Cluster, DevCluster, Move, Role, rebalance, with_shards};
 use itertools::Itertools;
-use paxos::{ClusterId, ShardId, Sharing};
+use paxos::{ClusterId, ShardId, Sharing, TestKey};
 
 const DEV: DevCluster =
     DevCluster { id: ClusterId(1), base_port: 4000, sharing: Sharing::Ssms, wan: false };
@@ -84,11 +84,6 @@ fn a_bad_table_is_refused_with_its_shard() {
         ("keepers = [\"keeper-a1\", ", "keepers = [", "shard 0 must list at least 3"),
         ("keepers = [\"keeper-a1\"", "keepers = [\"keeper-a2\"", "lists keeper-a2 twice"),
         ("keepers = [\"keeper-a1\"", "keepers = [\"nobody\"", "lists nobody as a keeper"),
-        (
-            "# 1\n",
-            "\nmoving = { from = \"acceptor-3-1\", to = \"acceptor-4\" }\n",
-            "shard 1 cannot move",
-        ),
         // In no one shard would provider-a have three numbers, but one rule covers them all.
         (
             "\"acceptor-7-1\"\nrole = \"acceptor\"\nzone = \"provider-c",
@@ -103,41 +98,31 @@ fn a_bad_table_is_refused_with_its_shard() {
 }
 
 #[test]
-fn a_running_cluster_follows_only_safe_changes() {
-    let old = pool(2, 2);
-    let change = |new: String| parse(&old).may_become(&parse(&new));
-    assert_eq!(change(old.clone() + &more_nodes(2..3)), Ok(()));
-    let reseated = old.replace("[\"acceptor-1\", ", "[\"acceptor-1-1\", ");
-    assert_eq!(change(reseated), Err(Break::Reseated(ShardId(0))));
-    assert!(matches!(change(pool(2, 3)), Err(Break::Fixed(_))));
-    assert!(matches!(change(format!("partition_depth = 2\n{old}")), Err(Break::Fixed(_))));
-    let later = parse(&format!("edition = 2\n{old}"));
-    assert_eq!(later.may_become(&parse(&old)), Err(Break::Older { old: 2, new: 0 }));
+fn keepers_can_be_added_without_acceptors() {
+    let nodes = more_nodes(1..2);
+    let keepers = nodes.split_inclusive("\n\n").filter(|table| table.contains("client ="));
+    let cluster = parse(&(pool(1, 6) + &keepers.collect::<String>()));
+    assert_eq!((cluster.keepers().count(), cluster.nodes().len()), (6, 13));
+    let moves = rebalance(&cluster, &[]);
+    assert_even_and_at_both_sites(&cluster, &moves);
+    assert_eq!(moves.len(), 9);
 }
 
-/// Every old holder would erase its files at once.
 #[test]
-fn raising_the_epoch_by_hand_does_not_reseat_a_shard() {
-    let table = |acceptor: &str, more: &str| {
-        let text = pool(2, 1).replace("[\"acceptor-1\", ", &format!("[{acceptor:?}, "));
-        parse(&text.replace("# 0\n", &format!("\n{more}\n")))
-    };
-    let moving = "moving = { from = \"acceptor-1\", to = \"acceptor-1-1\" }";
-    let steps = [
-        table("acceptor-1", ""),
-        table("acceptor-1", &format!("epoch = 1\n{moving}")),
-        table("acceptor-1-1", &format!("epoch = 2\n{moving}")),
-        table("acceptor-1-1", "epoch = 3"),
-    ];
-    for (old, new) in steps.iter().tuple_combinations() {
-        let text = new.text_for(Role::Keeper);
-        let sealed = |id| parse(&format!("edition = 9\nedition_id = {id}\n{text}"));
-        let [by_hand, by_tool] = [old, new].map(|tables| sealed(tables.new_edition_id(5)));
-        for (file, is_taken) in [(new, false), (&by_hand, false), (&by_tool, true)] {
-            let verdicts = [old.may_become(file), old.may_be_edited_into(file), file.check_seal()];
-            assert_eq!(verdicts.map(|it| it.is_ok()), [is_taken; 3], "{:?}", file.shards());
-        }
+fn the_founders_signature_covers_the_tables_and_not_the_addresses() {
+    let (text, key) = (pool(2, 2), TestKey(1));
+    let signed = format!("founders = \"{}\"\n{text}", parse(&text).sign_founders(&key));
+    assert!(!parse(&text).lists_founders(&key));
+    assert!(!parse(&signed).lists_founders(&TestKey(2)));
+    for (old, new, still_holds) in [
+        ("127.0.0.1:4015", "10.0.0.1:2380", true),
+        ("provider-c", "provider-z", true),
+        ("[\"acceptor-1\", ", "[\"acceptor-1-1\", ", false),
+        ("share = 7", "share = 7\ngeneration = 1", false),
+        ("keeper-a2", "keeper-a3", false),
+        ("0000000000000001", "0000000000000002", false),
+    ] {
+        assert!(signed.contains(old));
+        assert_eq!(parse(&signed.replace(old, new)).lists_founders(&key), still_holds, "{new}");
     }
-    // With a higher epoch, an old table would take every seat back.
-    assert!(steps[0].may_be_edited_into(&table("acceptor-1", "epoch = 7")).is_err());
 }

@@ -30,7 +30,8 @@ pub const HELLO: Target = Target {
         let mut hello = Vec::new();
         _ = greet(&mut join(&[][..], &mut hello), &CLUSTER, Purpose::Status).now_or_never();
         let hello = String::from_utf8(hello.split_off(4)).unwrap();
-        let link = hello.replace(r#""status""#, r#"{"link":{"link":5,"index":0,"count":1}}"#);
+        let link = hello
+            .replace(r#""status""#, r#"{"link":{"link":5,"index":0,"count":1,"topic":"calls"}}"#);
         vec![hello.into(), link.into(), br#"{"Ok":{"end":1}}"#.into(), br#"{"Err":"no"}"#.into()]
     },
     feed: |input| {
@@ -54,9 +55,7 @@ static HOLDERS: LazyLock<[Credentials; 3]> = LazyLock::new(|| {
 pub const BADGE: Target = Target {
     name: "badge",
     seeds: || HOLDERS.iter().map(|holder| holder.certified.cert[0].to_vec()).collect(),
-    feed: |input| {
-        Badge::read(&input.into()).inspect(|badge| _ = badge.expect(&CLUSTER, "acceptor-3")).is_ok()
-    },
+    feed: |input| Badge::read(&input.into()).inspect(|badge| _ = badge.check(&CLUSTER)).is_ok(),
 };
 
 pub const RENEWAL: Target = Target {

@@ -19,7 +19,7 @@ fn the_core_links_no_runtime_and_no_sockets() {
     let tree = String::from_utf8(tree.stdout).unwrap();
     let crates: Vec<_> = tree.lines().filter_map(|line| line.split(' ').next()).collect();
     assert!(crates.contains(&"paxos"));
-    for runtime in ["tokio", "mio", "net", "rustls", "tenancy"] {
+    for runtime in ["tokio", "mio", "net", "rustls"] {
         assert!(!crates.contains(&runtime), "the keeper's core depends on {runtime}");
     }
 }

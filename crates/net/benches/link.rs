@@ -46,9 +46,9 @@ async fn latency(round_trip_ms: u64) {
 async fn throughput(length: usize, streams: u8, round_trip_ms: u64) {
     let fixture = cluster(streams, round_trip_ms);
     let acknowledge =
-        |_, got: Parcel, replies: &Sender<Parcel>| replies.send(parcel(got.number, 0));
+        |_: &_, got: Parcel, replies: &Sender<Parcel>| replies.send(parcel(got.number, 0));
     let listener = net::listen(&fixture.identity("acceptor-7"), Default::default).await.unwrap();
-    let _service = listener.serve(Default::default(), acknowledge);
+    let _service = listener.serve(fixture::TOPIC, acknowledge);
     let (sender, mut events) = fixture.connect("keeper-a1", "acceptor-7").await;
     let message = parcel(0, length);
     let (began, cpu_before, mut count) = (Instant::now(), cpu_seconds(), 0.0);

@@ -24,9 +24,10 @@ fn bookings_keep_their_ids_and_times_when_leaders_die() {
     let path = folder.path().join("cluster.toml");
     let (id, sharing) = (ClusterId(rand::random()), Sharing::Ssms);
     let config = DevCluster { id, base_port: BASE_PORT, sharing, wan: false }.to_toml();
-    let public =
-        keeper_server::signing_key::create(&folder.path().join("pki/signing.key")).unwrap();
-    std::fs::write(&path, format!("public_key = \"{public}\"\n{config}")).unwrap();
+    let (public, founders) =
+        keeper_server::signing_key::create(&Cluster::parse(&config, &path).unwrap()).unwrap();
+    let keys = format!("public_key = \"{public}\"\nfounders = \"{founders}\"\n");
+    std::fs::write(&path, keys + &config).unwrap();
     let cluster = Cluster::load(&path).unwrap();
     net::pki::create(&cluster).unwrap();
 

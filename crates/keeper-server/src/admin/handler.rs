@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use super::{Error, Request};
 use crate::host::{CONFIGURATION_SHARD, Host};
-use crate::machine::{self, Change, Outdated};
+use crate::machine::{self, Change};
 
 pub(crate) async fn answer(host: Host, caller: Badge, request: Value) -> Value {
     match serde_json::from_value(request) {
@@ -40,9 +40,8 @@ async fn propose(host: &Host, caller: &Badge, proposal: Proposal) -> Result<Conf
         let checked_under = fetch(host, caller).await?.version;
         let memberships = host.identity().view().directory().memberships();
         let command = machine::change(checked_under, &Change(proposal.clone(), memberships));
-        match host.submit(CONFIGURATION_SHARD, command).await.map_err(unavailable)? {
-            Ok(reply) => return machine::verdict(&reply).map_err(Error::Refused),
-            Err(Outdated(_)) => {}
+        if let Ok(reply) = host.submit(CONFIGURATION_SHARD, command).await.map_err(unavailable)? {
+            return machine::verdict(&reply).map_err(Error::Refused);
         }
     }
 }

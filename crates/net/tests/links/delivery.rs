@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use net::Event;
-use paxos::KeeperId;
 use tokio::net::TcpStream;
 
 use crate::fixture::{Fixture, parcel};
@@ -26,7 +25,7 @@ async fn exchange_many(fixture: Fixture) {
     let parcels: Vec<_> = lengths.zip(0..).map(|(length, number)| parcel(number, length)).collect();
     parcels.iter().for_each(|parcel| sender.send(parcel.clone()));
     for parcel in parcels {
-        assert_eq!(heard.recv().await, Some((KeeperId(2), parcel.number)));
+        assert_eq!(heard.recv().await, Some(("keeper-b1".to_owned(), parcel.number)));
         assert!(events.recv().await == Some(Event::Message(parcel)));
     }
 }
@@ -95,7 +94,7 @@ async fn stalled_and_garbled_callers_hold_up_nobody() {
     }
     let (sender, _events) = fixture.connect("keeper-a2", "acceptor-1").await;
     sender.send(parcel(5, 10));
-    assert_eq!(heard.recv().await, Some((KeeperId(1), 5)));
+    assert_eq!(heard.recv().await, Some(("keeper-a2".to_owned(), 5)));
 }
 
 #[tokio::test]

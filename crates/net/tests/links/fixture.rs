@@ -1,12 +1,13 @@
 //! A cluster's folder with real certificates, and nodes that only echo.
 
 use std::net::Ipv4Addr;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
 use config::{Cluster, DevCluster, Node};
-use net::{Event, Identity, Peer, Sender};
-use paxos::{ClusterId, KeeperId, ShardId, Sharing};
+use net::{Event, Identity, Peer, Sender, Topic};
+use paxos::{ClusterId, ShardId, Sharing};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
@@ -27,6 +28,8 @@ pub fn parcel(number: u64, length: usize) -> Parcel {
     let contents = (0..length).map(|at| ((at as u64 + number) % 251) as u8).collect();
     Parcel { number, contents }
 }
+
+pub const TOPIC: Topic = Topic::Shard(ShardId(0));
 
 pub type Events = UnboundedReceiver<Event<Parcel>>;
 
@@ -80,18 +83,21 @@ impl Fixture {
     }
 
     /// Sends every parcel back, and reports who sent which.
-    pub async fn echo(
-        &self,
-        name: &str,
-    ) -> (impl Sized + use<>, UnboundedReceiver<(KeeperId, u64)>) {
+    pub async fn echo(&self, name: &str) -> (impl Sized + use<>, UnboundedReceiver<(String, u64)>) {
+        Self::echo_as(&self.identity(name)).await
+    }
+
+    pub async fn echo_as(
+        identity: &Identity,
+    ) -> (impl Sized + use<>, UnboundedReceiver<(String, u64)>) {
         let (report, heard) = unbounded_channel();
-        let on_message = move |from, parcel: Parcel, replies: &Sender<Parcel>| {
-            let _ = report.send((from, parcel.number));
+        let on_message = move |from: &Arc<str>, parcel: Parcel, replies: &Sender<Parcel>| {
+            let _ = report.send((from.to_string(), parcel.number));
             replies.send(parcel);
         };
         let status = || serde_json::json!({ "state": "echoing" });
-        let listener = net::listen(&self.identity(name), status).await.unwrap();
-        ((listener.serve(ShardId(0), on_message), listener), heard)
+        let listener = net::listen(identity, status).await.unwrap();
+        ((listener.serve(TOPIC, on_message), listener), heard)
     }
 
     pub fn dial(&self, from: &str, to: &str) -> (Sender<Parcel>, Events) {
@@ -101,8 +107,8 @@ impl Fixture {
     pub fn dial_as(&self, identity: &Identity, to: &str) -> (Sender<Parcel>, Events) {
         let (report, events) = unbounded_channel();
         let on_event = move |event| drop(report.send(event));
-        let peer = Peer::Seat(ShardId(0), self.cluster.shards()[0].seat_of(to).unwrap());
-        (net::dial(identity, peer, on_event), events)
+        let peer = Peer::new(self.node(to).role, self.node(to).member());
+        (net::dial(identity, &peer, TOPIC, on_event), events)
     }
 
     pub async fn connect(&self, from: &str, to: &str) -> (Sender<Parcel>, Events) {

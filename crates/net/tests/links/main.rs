@@ -1,8 +1,8 @@
 //! Links on real sockets.
 
 mod delivery;
+mod directory;
 mod fixture;
-mod moves;
 mod raw;
 mod renewal;
 mod roles;

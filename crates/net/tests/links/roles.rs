@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::PermissionsExt;
 
-use net::{Error, Event, Identity, pki};
+use net::{Error, pki};
 use rustls::version::{TLS12, TLS13};
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
@@ -21,28 +21,6 @@ async fn a_client_is_told_the_status_by_the_node_it_asked_and_no_other() {
     misplaced.address = fixture.node("acceptor-3").address.clone();
     let answer = net::ask_status(&fixture.cluster, &misplaced).await;
     assert!(matches!(answer, Err(Error::Impostor { .. })), "{answer:?}");
-}
-
-#[tokio::test]
-async fn a_replaced_acceptor_is_dropped_and_its_successor_found() {
-    let mut fixture = Fixture::new();
-    let old_machine = fixture.copy(|text| text);
-    let _old = old_machine.echo("acceptor-7").await;
-    let (sender, mut events) = fixture.connect("keeper-a1", "acceptor-7").await;
-
-    fixture.rewrite(|text| text.replace("share = 7", "share = 7\ngeneration = 1"));
-    assert!(Identity::load(&fixture.cluster, "acceptor-7").is_err());
-    assert_eq!(events.recv().await, Some(Event::Disconnected));
-    let answer = net::ask_status(&fixture.cluster, fixture.node("acceptor-7")).await;
-    assert!(matches!(answer, Err(Error::Revoked { found: 0, current: 1, .. })), "{answer:?}");
-
-    fixture.rewrite(|text| text.replace(":22019", ":22020"));
-    let authority = pki::Authority::load(&fixture.cluster).unwrap();
-    authority.issue(&fixture.cluster, "acceptor-7", pki::LIFETIME).unwrap();
-    let (_new, mut heard) = fixture.echo("acceptor-7").await;
-    assert_eq!(events.recv().await, Some(Event::Connected));
-    sender.send(parcel(1, 10));
-    assert_eq!(heard.recv().await.unwrap().1, 1);
 }
 
 #[tokio::test]
@@ -107,7 +85,7 @@ async fn a_mismatch_is_explained() {
     let fixture = Fixture::new();
     let _echo = fixture.echo("acceptor-1").await;
     for (field, other, expected) in [
-        (r#""version":2"#, r#""version":99"#, "protocol version is 99, but the listener's is 2"),
+        (r#""version":4"#, r#""version":99"#, "protocol version is 99, but the listener's is 4"),
         ("no-site-key", "site-key-0123456789abcdef", "the caller's charter is ssms"),
         (r#""cluster":7"#, r#""cluster":8"#, "cluster id is 0000000000000008"),
     ] {
@@ -115,22 +93,6 @@ async fn a_mismatch_is_explained() {
             raw::call(&fixture, "keeper-a1", "acceptor-1", &LINK.replace(field, other)).await;
         assert!(answer.unwrap_err().contains(expected));
     }
-}
-
-#[tokio::test]
-async fn a_replaced_keeper_is_cut_off() {
-    let mut fixture = Fixture::new();
-    let old_machine = fixture.copy(|text| text);
-    let _echo = fixture.echo("acceptor-1").await;
-    let (_sender, mut events) = old_machine.connect("keeper-a2", "acceptor-1").await;
-
-    fixture.rewrite(|text| text.replace("\"keeper-a2\"", "\"keeper-a2\"\ngeneration = 1"));
-    assert!(Identity::load(&fixture.cluster, "keeper-a2").is_err());
-    assert_eq!(events.recv().await, Some(Event::Disconnected));
-    let answer = raw::call(&old_machine, "keeper-a2", "acceptor-1", LINK).await;
-    assert!(answer.unwrap_err().contains("admits only generation 1"));
-    let status = net::ask_status(&fixture.cluster, fixture.node("acceptor-1")).await.unwrap();
-    assert_eq!(status["generations"]["keeper-a2"], 1);
 }
 
 #[tokio::test]

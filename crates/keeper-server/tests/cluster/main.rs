@@ -1,0 +1,99 @@
+//! Changes of the configuration, from the request to the last erased folder.
+
+mod rig;
+
+use config::Cluster;
+use keeper_server::{Outdated, admin};
+use membership::Refusal;
+use paxos::ShardId;
+use rig::{PATIENCE, Rig, bytes_in, eventually};
+
+#[test]
+fn a_replaced_acceptor_hands_over_every_shard_and_drops_its_shares() {
+    let mut rig = Rig::start(2);
+    for (shard, key) in [(0, "a"), (0, "b"), (1, "c"), (1, "d")] {
+        rig.node("keeper-a1").add(shard, key);
+    }
+    let old = rig.node("acceptor-7").file.clone();
+    let held = |shard| bytes_in(&old.shard_dir("acceptor-7", ShardId(shard)));
+    eventually(|| held(0).min(held(1)) > 60_000);
+
+    rig.commit(&[("share = 7", "share = 7\ngeneration = 1"), (":20519", ":20540")]);
+    rig.boot(&rig.file.clone(), "acceptor-7");
+    rig.await_moves("keeper-a1");
+    eventually(|| held(0).max(held(1)) < 30_000);
+
+    // A keeper with the first file and an empty disk is sent onward, and needs the new holder.
+    rig.lose(&["keeper-a1", "keeper-a2", "keeper-b1", "acceptor-1", "acceptor-2"]);
+    rig.boot(&old, "keeper-b1");
+    assert_eq!([0, 1].map(|shard| rig.node("keeper-b1").add(shard, "e")), [3, 3]);
+}
+
+#[test]
+fn a_keeper_joins_without_new_acceptors_and_the_one_that_leaves_erases_the_shard() {
+    let mut rig = Rig::start(2);
+    assert_eq!(rig.node("keeper-a2").add(0, "a"), 1);
+    let text = rig.file.text().to_owned();
+    let node = text.split("[[node]]").find(|table| table.contains("\"keeper-a1\"")).unwrap();
+    let node = node.replace("a1", "a3").replace(":205", ":206");
+    let table = format!("# 0\nkeepers = {:?}", rig.file.shards()[0].keepers);
+    let added = format!("[[node]]{node}[[shard]]  {}", table.replace("a1", "a3"));
+    rig.commit(&[(&format!("[[shard]]  {table}"), &added)]);
+    rig.boot(&rig.file.clone(), "keeper-a3");
+    rig.await_moves("keeper-a2");
+
+    let leaver = rig.node("keeper-a1");
+    let has = |shard| leaver.file.shard_dir("keeper-a1", ShardId(shard)).exists();
+    eventually(|| !has(0));
+    assert!(has(1));
+    assert_eq!([leaver.add(0, "b"), rig.node("keeper-a3").add(1, "c")], [2, 1]);
+    rig.lose(&["keeper-a1", "keeper-a2", "keeper-b1"]);
+    assert_eq!(rig.node("keeper-a3").add(0, "d"), 3);
+}
+
+#[test]
+fn with_both_sites_lost_a_keeper_of_a_later_generation_takes_over() {
+    let mut rig = Rig::start(1);
+    rig.node("keeper-a1").add(0, "a");
+    rig.commit(&[("# A blindlog", "# Our")]);
+    rig.lose(&["keeper-a1", "keeper-a2", "keeper-b1", "acceptor-1", "acceptor-2"]);
+
+    let edits =
+        [("name = \"keeper-a2\"", "name = \"keeper-a2\"\ngeneration = 1"), (":20511", ":20541")];
+    rig.file = Cluster::parse(&rig.edited(&edits), rig.file.path()).unwrap();
+    rig.boot(&rig.file.clone(), "keeper-a2");
+    assert_eq!(rig.node("keeper-a2").add(0, "b"), 2);
+    assert_eq!(rig.propose(rig.file.text()).unwrap().version, 2);
+}
+
+#[test]
+fn a_shard_refuses_a_write_that_was_checked_under_an_earlier_version() {
+    let mut rig = Rig::start(2);
+    rig.commit(&[("# A blindlog", "# Our")]);
+    for (name, shard) in [("keeper-a1", 0), ("keeper-b1", 1)] {
+        let (host, shard) = (rig.node(name).host(), ShardId(shard));
+        eventually(|| host.status()["shards"][shard.to_string()]["configuration_version"] == 1);
+        let outcome = |version, key| loop {
+            if let Ok(outcome) = rig.runtime.block_on(host.write(shard, version, key)) {
+                return outcome;
+            }
+        };
+        assert_eq!([outcome(0, b"a"), outcome(1, b"b")], [Err(Outdated(1)), Ok("1".into())]);
+    }
+}
+
+#[test]
+fn only_a_committed_administrator_changes_the_configuration_and_only_from_the_latest_version() {
+    let rig = Rig::start(1);
+    let (first, second) = (rig.edited(&[("# A blindlog", "# Our")]), rig.file.text());
+    let latest = rig.propose(&first).unwrap();
+    assert!(admin::is_own_change(&rig.file, &latest));
+    assert!(!admin::is_own_change(&Cluster::parse(second, "elsewhere").unwrap(), &latest));
+    let conflict = Refusal::Conflict { base: 0, current: 1 };
+    assert!(matches!(rig.propose(second), Err(admin::Error::Refused(it)) if it == conflict));
+
+    // Every node's own file goes on saying that "client" administers.
+    rig.propose(&latest.text.replace("name = \"client\"", "name = \"other\"")).unwrap();
+    let fetched = rig.runtime.block_on(admin::fetch(&rig.file, PATIENCE));
+    assert!(matches!(fetched, Err(admin::Error::Rejected(_))));
+}

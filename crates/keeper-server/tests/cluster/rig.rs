@@ -1,0 +1,169 @@
+//! A cluster in this process, on real sockets and disks. Each node has a runtime and a folder of
+//! its own, and keeps the file that it was started with.
+
+use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
+use std::path::Path;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use bytes::Bytes;
+use config::{Cluster, DevCluster};
+use keeper_server::{Host, admin, signing_key};
+use membership::Configuration;
+use net::pki;
+use paxos::{ClusterId, ShardId, Sharing};
+use store::{StateMachine, Transaction, View};
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+/// Only so that a hang fails.
+pub const PATIENCE: Duration = Duration::from_secs(120);
+
+pub struct Rig {
+    /// The administrator's.
+    pub file: Cluster,
+    /// By name and generation.
+    nodes: BTreeMap<(String, u32), Node>,
+    pub runtime: Runtime,
+    folder: TempDir,
+}
+
+pub struct Node {
+    pub file: Cluster,
+    host: Option<Host>,
+    runtime: Runtime,
+}
+
+/// Stores each command as a key, and replies with how many it has.
+struct Set;
+
+impl StateMachine for Set {
+    fn execute(&self, key: Bytes, transaction: &mut Transaction) -> store::Result<Bytes> {
+        transaction.put(&key, &[], vec![7; 100_000].into());
+        Ok(transaction.scan(b"a", Some(b"{")).count().to_string().into())
+    }
+}
+
+impl Rig {
+    pub fn start(shards: usize) -> Self {
+        // A loopback address of its own keeps each test clear of all others, in any process.
+        static MADE: AtomicU32 = AtomicU32::new(0);
+        let unique = (std::process::id() << 4 | MADE.fetch_add(1, Ordering::Relaxed)) % 0x3f_0000;
+        let host = Ipv4Addr::from(0x7f80_0000 + unique).to_string();
+        let (id, sharing) = (ClusterId(rand::random()), Sharing::Ssms);
+        let text = DevCluster { id, base_port: 20500, sharing, wan: false }.to_toml();
+        let text = config::with_shards(&text.replace("127.0.0.1", &host), shards).unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("cluster.toml");
+        let (public, founders) =
+            signing_key::create(&Cluster::parse(&text, &path).unwrap()).unwrap();
+        let text = format!("public_key = \"{public}\"\nfounders = \"{founders}\"\n{text}");
+        let file = Cluster::parse(&text, path).unwrap();
+        pki::create(&file).unwrap();
+        let mut rig =
+            Self { file: file.clone(), nodes: BTreeMap::new(), runtime: runtime(), folder };
+        file.nodes().iter().for_each(|node| rig.boot(&file, &node.name));
+        rig
+    }
+
+    /// On an empty disk, with a new certificate.
+    pub fn boot(&mut self, file: &Cluster, name: &str) {
+        let folder = tempfile::tempdir_in(&self.folder).unwrap().keep();
+        fs::write(folder.join("cluster.toml"), file.text_for(file.node(name).unwrap().role))
+            .unwrap();
+        let file = Cluster::load(folder.join("cluster.toml")).unwrap();
+        fs::create_dir(file.pki_dir()).unwrap();
+        for name in ["ca.pem", "signing.key"] {
+            fs::copy(self.file.pki_dir().join(name), file.pki_dir().join(name)).unwrap();
+        }
+        pki::Authority::load(&self.file).unwrap().issue(&file, name, pki::LIFETIME).unwrap();
+
+        let (node, runtime) = (file.node(name).unwrap(), runtime());
+        let host = if node.share.is_some() {
+            let running = runtime.block_on(acceptor::start(file.clone(), name)).unwrap();
+            runtime.spawn(async { panic!("{:#}", running.stopped().await) });
+            None
+        } else {
+            Some(runtime.block_on(keeper_server::start(file.clone(), name, || Set)).unwrap())
+        };
+        self.nodes.insert((name.into(), node.generation), Node { file, host, runtime });
+    }
+
+    /// Its latest generation.
+    pub fn node(&self, name: &str) -> &Node {
+        self.nodes.iter().rfind(|((it, _), _)| it == name).unwrap().1
+    }
+
+    /// Cuts every generation off for good.
+    pub fn lose(&mut self, names: &[&str]) {
+        self.nodes.retain(|(name, _), _| !names.contains(&name.as_str()));
+    }
+
+    pub fn propose(&self, text: &str) -> Result<Configuration, admin::Error> {
+        self.runtime.block_on(admin::propose(&self.file, text, PATIENCE))
+    }
+
+    /// Commits the administrator's file with these substitutions.
+    pub fn commit(&mut self, edits: &[(&str, &str)]) {
+        self.file = self.propose(&self.edited(edits)).unwrap().cluster(self.file.path());
+    }
+
+    pub fn edited(&self, edits: &[(&str, &str)]) -> String {
+        edits.iter().fold(self.file.text().to_owned(), |text, (old, new)| {
+            assert!(text.contains(old), "{old}");
+            text.replace(old, new)
+        })
+    }
+
+    /// Until `keeper` has heard that every shard has the members that the file wants.
+    pub fn await_moves(&self, keeper: &str) {
+        let ids = |it: &paxos::Membership| {
+            let acceptors = it.positions().map(|(_, member)| member.id);
+            let keepers = it.places().map(|(_, member)| member.id);
+            (Vec::from_iter(acceptors), std::collections::BTreeSet::from_iter(keepers))
+        };
+        eventually(|| {
+            let view = self.node(keeper).host().identity().view();
+            let has_moved = |id| {
+                view.directory().membership(id).map(ids) == Some(ids(&self.file.membership(id)))
+            };
+            self.file.shards().iter().all(|shard| has_moved(shard.id))
+        });
+    }
+}
+
+impl Node {
+    pub fn host(&self) -> &Host {
+        self.host.as_ref().unwrap()
+    }
+
+    /// Returns how many keys the shard has.
+    pub fn add(&self, shard: u16, key: &str) -> usize {
+        let mut count = None;
+        eventually(|| {
+            let write = self.host().write(ShardId(shard), u64::MAX, key.as_bytes());
+            count = self.runtime.block_on(write).ok();
+            count.is_some()
+        });
+        str::from_utf8(&count.unwrap().unwrap()).unwrap().parse().unwrap()
+    }
+}
+
+pub fn eventually(mut holds: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < PATIENCE, "it never came to hold");
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+pub fn bytes_in(folder: &Path) -> u64 {
+    let files = fs::read_dir(folder).unwrap().flatten();
+    files.filter_map(|file| file.metadata().ok()).map(|it| it.len()).sum()
+}
+
+fn runtime() -> Runtime {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap()
+}

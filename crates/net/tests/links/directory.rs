@@ -1,0 +1,129 @@
+//! Whom a node admits and where it dials, as its directory changes.
+
+use std::time::Duration;
+
+use config::Role;
+use membership::{Configuration, Directory, Memberships, Proposal};
+use net::{Event, Identity, Peer, Topic, pki};
+
+use crate::fixture::{Fixture, parcel};
+use crate::raw::{self, LINK};
+
+/// What `edit` makes of the fixture's file, committed as version 1.
+fn committed(fixture: &Fixture, edit: impl FnOnce(&str) -> String) -> Directory {
+    let proposal = Proposal { text: edit(fixture.cluster.text()), origin: 0, nonce: 1 };
+    Configuration::first(&fixture.cluster).change(&proposal, &Memberships::new()).unwrap().into()
+}
+
+/// A machine with a certificate for what `edit` makes of `name`.
+fn successor(fixture: &Fixture, name: &str, edit: impl FnOnce(&str) -> String) -> Fixture {
+    let copy = fixture.copy(|text| edit(&text));
+    pki::Authority::load(&copy.cluster).unwrap().issue(&copy.cluster, name, pki::LIFETIME).unwrap();
+    copy
+}
+
+fn replace_keeper(text: &str) -> String {
+    text.replace("\"keeper-a2\"", "\"keeper-a2\"\ngeneration = 1")
+}
+
+fn replace_acceptor(text: &str) -> String {
+    text.replace("share = 7", "share = 7\ngeneration = 1").replace(":22019", ":22040")
+}
+
+#[tokio::test]
+async fn both_generations_of_an_acceptor_are_dialled_and_never_mistaken_for_each_other() {
+    let fixture = Fixture::new();
+    let (keeper, new_machine) =
+        (fixture.identity("keeper-a1"), successor(&fixture, "acceptor-7", replace_acceptor));
+    let (_old, mut old_heard) = fixture.echo("acceptor-7").await;
+    let (_new, mut new_heard) = new_machine.echo("acceptor-7").await;
+    let (to_old, mut old_events) = fixture.dial_as(&keeper, "acceptor-7");
+    assert_eq!(old_events.recv().await, Some(Event::Connected));
+
+    keeper.learn(&committed(&fixture, replace_acceptor));
+    let (to_new, mut new_events) = new_machine.dial_as(&keeper, "acceptor-7");
+    assert_eq!(new_events.recv().await, Some(Event::Connected));
+    to_old.send(parcel(0, 10));
+    to_new.send(parcel(1, 10));
+    assert_eq!([old_heard.recv().await.unwrap().1, new_heard.recv().await.unwrap().1], [0, 1]);
+    assert_eq!(old_events.recv().await, Some(Event::Message(parcel(0, 10))));
+
+    for (asked, found) in [(&fixture, &new_machine), (&new_machine, &fixture)] {
+        let mut node = asked.node("acceptor-7").clone();
+        node.address = found.node("acceptor-7").address.clone();
+        let answer = net::ask_status(&fixture.cluster, &node).await;
+        assert!(matches!(answer, Err(net::Error::Generation { .. })), "{answer:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_keeper_is_cut_off_once_it_is_known_to_be_replaced_or_removed() {
+    let remove = |text: &str| text.replace("keeper-a2", "keeper-a3");
+    for (edit, complaint) in [(replace_keeper as fn(&str) -> _, "replaced"), (remove, "removed")] {
+        let fixture = Fixture::new();
+        let acceptor = fixture.identity("acceptor-1");
+        let _echo = Fixture::echo_as(&acceptor).await;
+        let (_sender, mut events) = fixture.connect("keeper-a2", "acceptor-1").await;
+
+        acceptor.learn(&committed(&fixture, edit).public());
+        assert_eq!(events.recv().await, Some(Event::Disconnected));
+        let answer = raw::call(&fixture, "keeper-a2", "acceptor-1", LINK).await;
+        assert!(answer.unwrap_err().contains(complaint));
+    }
+}
+
+#[tokio::test]
+async fn a_keeper_of_a_later_generation_or_a_new_name_needs_no_committed_change() {
+    let fixture = Fixture::new();
+    let acceptor = fixture.identity("acceptor-1");
+    acceptor.learn(&Directory::from(Configuration::first(&fixture.cluster)).public());
+    let _echo = Fixture::echo_as(&acceptor).await;
+    let later = successor(&fixture, "keeper-a2", replace_keeper);
+    later.connect("keeper-a2", "acceptor-1").await;
+    let renamed = successor(&fixture, "keeper-a3", |text| text.replace("keeper-a2", "keeper-a3"));
+    renamed.connect("keeper-a3", "acceptor-1").await;
+
+    let _later = later.echo("keeper-a2").await;
+    fixture.connect("keeper-a1", "keeper-a2").await;
+}
+
+#[tokio::test]
+async fn a_link_follows_the_committed_address_unless_the_file_is_as_recent() {
+    let mut fixture = Fixture::new();
+    let moved = |port: &'static str| move |text: &str| text.replace(":22019", port);
+    let [first, second] = [":22040", ":22041"].map(|port| fixture.copy(|text| moved(port)(&text)));
+    let _echoes = (first.echo("acceptor-7").await, second.echo("acceptor-7").await);
+    let keeper = fixture.identity("keeper-a1");
+    let (sender, mut events) = fixture.dial_as(&keeper, "acceptor-7");
+    keeper.learn(&committed(&fixture, moved(":22040")));
+    assert_eq!(events.recv().await, Some(Event::Connected));
+
+    fixture.rewrite(|text| config::with_version(&moved(":22041")(&text), 1));
+    assert_eq!(events.recv().await, Some(Event::Disconnected));
+    assert_eq!(events.recv().await, Some(Event::Connected));
+    sender.send(parcel(5, 10));
+    let (_, (_echo, mut heard)) = _echoes;
+    assert_eq!(heard.recv().await.unwrap().1, 5);
+}
+
+#[tokio::test]
+async fn a_directory_that_a_keeper_sent_outlives_a_restart_unless_it_is_damaged() {
+    let fixture = Fixture::new();
+    let (node, text) = (fixture.node("acceptor-1"), fixture.cluster.text());
+    let _echo = fixture.echo("acceptor-1").await;
+    let (keeper, peer) = (fixture.identity("keeper-a1"), Peer::new(Role::Acceptor, node.member()));
+    let link = net::dial(&keeper, &peer, Topic::Directory, |_: Event<Directory>| {});
+    let stored =
+        || Identity::load(&fixture.cluster, &node.name).unwrap().view().directory().version();
+    while stored() != Some(1) {
+        link.send(committed(&fixture, replace_keeper).public());
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    assert_eq!(std::fs::read_to_string(fixture.cluster.path()).unwrap(), text);
+
+    let path = fixture.cluster.data_dir(&node.name).join(net::DIRECTORY_FILE);
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[100] ^= 1;
+    std::fs::write(path, bytes).unwrap();
+    assert_eq!(stored(), None);
+}

@@ -6,7 +6,7 @@ use config::Cluster;
 use keeper_server::{Outdated, admin};
 use membership::Refusal;
 use paxos::ShardId;
-use rig::{PATIENCE, Rig, bytes_in, eventually};
+use rig::{PATIENCE, Rig, eventually, share_bytes};
 
 #[test]
 fn a_replaced_acceptor_hands_over_every_shard_and_drops_its_shares() {
@@ -15,13 +15,13 @@ fn a_replaced_acceptor_hands_over_every_shard_and_drops_its_shares() {
         rig.node("keeper-a1").add(shard, key);
     }
     let old = rig.node("acceptor-7").file.clone();
-    let held = |shard| bytes_in(&old.shard_dir("acceptor-7", ShardId(shard)));
+    let held = |shard| share_bytes(&old.shard_dir("acceptor-7", ShardId(shard)));
     eventually(|| held(0).min(held(1)) > 60_000);
 
     rig.commit(&[("share = 7", "share = 7\ngeneration = 1"), (":20519", ":20540")]);
     rig.boot(&rig.file.clone(), "acceptor-7");
     rig.await_moves("keeper-a1");
-    eventually(|| held(0).max(held(1)) < 30_000);
+    eventually(|| held(0).max(held(1)) == 0);
 
     // A keeper with the first file and an empty disk is sent onward, and needs the new holder.
     rig.lose(&["keeper-a1", "keeper-a2", "keeper-b1", "acceptor-1", "acceptor-2"]);

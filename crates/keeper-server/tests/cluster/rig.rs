@@ -134,6 +134,14 @@ impl Rig {
     }
 }
 
+impl Drop for Rig {
+    /// A thread that still writes would keep the folder from being removed.
+    fn drop(&mut self) {
+        self.nodes.clear();
+        thread::sleep(Duration::from_millis(500));
+    }
+}
+
 impl Node {
     pub fn host(&self) -> &Host {
         self.host.as_ref().unwrap()
@@ -159,9 +167,10 @@ pub fn eventually(mut holds: impl FnMut() -> bool) {
     }
 }
 
-pub fn bytes_in(folder: &Path) -> u64 {
-    let files = fs::read_dir(folder).unwrap().flatten();
-    files.filter_map(|file| file.metadata().ok()).map(|it| it.len()).sum()
+pub fn share_bytes(folder: &Path) -> u64 {
+    let paths = fs::read_dir(folder).unwrap().flatten().map(|file| file.path());
+    let segments = paths.filter(|path| path.extension().is_some_and(|it| it == "segment"));
+    segments.filter_map(|path| path.metadata().ok()).map(|it| it.len()).sum()
 }
 
 fn runtime() -> Runtime {

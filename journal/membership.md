@@ -31,9 +31,22 @@ number counts against a provider, and against a machine or address, from the ver
 it there. It stops counting once every shard's membership says that nothing dealt before it left is
 still in the log.
 
+Editing a node's zone or address moves no process, and nothing tells us whether anyone has. So an
+acceptor counts at every place at which it was listed, until that generation is replaced or removed.
+Letting the old place expire after a trim would reopen the swap of two zones: the process could still
+be there, and still be sent shares. When a zone changes hands, its former shares count against both
+providers.
+
 A keeper checks a request against the latest version that it has heard of, and sends that number
-along. A shard whose log has a later one refuses the request, and the keeper checks it again. So
-rights change at one point in each log, for a keeper that was away too.
+along with a write. A shard whose log has a later one refuses it, and the keeper checks it again. A
+read needs no second trip: its answer reaches only a keeper, which waits until it has that snapshot's
+version, and checks again before it replies. So rights change at one point in each log, for a keeper
+that was away too.
+
+Every request asks for the log's version. As a row's head, that would be a lookup in the index for each
+read, and one on the keeper's own thread for each batch, where a slow disk could hold up heartbeats.
+So each batch states it, beside the trim point, for 11 bytes. It is stated with the cluster's id, and so
+a log that `recover` has salvaged counts as having no configuration.
 
 ### The membership
 

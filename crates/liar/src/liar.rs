@@ -30,6 +30,8 @@ pub struct Liar {
     claimed: Opening,
     /// The last that it was addressed in.
     session: Session,
+    /// The first round that it confirmed in its latest session.
+    first_round: Option<Round>,
     ballots_invented: u64,
 }
 
@@ -58,6 +60,7 @@ impl Liar {
             memory: Promise { session, attempt, proven, opening, watermarks, end, damaged },
             claimed: Opening::default(),
             session,
+            first_round: None,
             ballots_invented: 0,
         }
     }
@@ -205,6 +208,7 @@ impl Liar {
         let honest = matches!(reply, Reply::Promise(_)).then(|| reply.clone());
         lies.iter().for_each(|&lie| self.falsify(&mut reply, lie, rng));
         if let Reply::Promise(promise) = &reply {
+            self.first_round = None;
             self.claimed = promise.opening.unverified().clone();
             if honest.as_ref() != Some(&reply) {
                 self.stage.fooled.insert(to);
@@ -227,6 +231,10 @@ impl Liar {
             (Overclaim, Reply::Confirmed(_, confirmed)) => confirmed.round = Round(u64::MAX),
             (Overclaim, Reply::Accepted { matched, .. }) => *matched = far_beyond(*matched, rng),
             (Overclaim, Reply::Fetched(_, it)) => it.slots.end = far_beyond(it.slots.end, rng),
+            (StaleRound, Reply::Confirmed(_, confirmed)) => {
+                confirmed.round = *self.first_round.get_or_insert(confirmed.round);
+            }
+            (Lag, Reply::Accepted { matched, .. }) => *matched = Slot(*matched - Slot(50)),
             (LowOnSpace, Reply::Confirmed(_, confirmed)) => confirmed.low_on_space = true,
             (Damaged, Reply::Confirmed(_, confirmed)) => {
                 let mut any = || Slot(rng.random_range(0..=self.memory.end.0));

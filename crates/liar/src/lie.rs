@@ -29,6 +29,10 @@ pub enum Lie {
     AgreeWithoutStoring,
     /// Confirms rounds and acknowledges slots that it has not been asked about yet.
     Overclaim,
+    /// Keeps its session alive with the first round that it confirmed in it.
+    StaleRound,
+    /// Acknowledges only slots that are long past, as if it were for ever catching up.
+    Lag,
     /// Reports shares as damaged, so that they are dealt again.
     Damaged,
     LowOnSpace,
@@ -69,7 +73,7 @@ pub enum Lie {
 }
 
 impl Lie {
-    pub const ALL: [Self; 29] = {
+    pub const ALL: [Self; 31] = {
         use Lie::*;
         [
             Silence,
@@ -83,6 +87,8 @@ impl Lie {
             Agree,
             AgreeWithoutStoring,
             Overclaim,
+            StaleRound,
+            Lag,
             Damaged,
             LowOnSpace,
             Proven,

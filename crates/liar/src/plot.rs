@@ -48,7 +48,7 @@ pub enum Cue {
 }
 
 /// Lies that do their harm only together.
-const SCHEMES: [&[Lie]; 9] = [
+const SCHEMES: [&[Lie]; 10] = [
     // Keeps a deposed leader going, and hides its writes from the next.
     &[Agree, Proven, ShortLog],
     &[Agree, Proven, Wiped],
@@ -58,6 +58,7 @@ const SCHEMES: [&[Lie]; 9] = [
     // Makes a slot look as if it might have been committed, and keeps it undecided.
     &[Agree, EndlessLog, IgnoreFetches],
     &[Agree, EndlessLog, StolenShares],
+    &[Agree, EndlessLog, StolenShares, StaleRound],
     &[Agree, Proven, ForgedShares],
     &[Agree, Proven, Withhold],
 ];

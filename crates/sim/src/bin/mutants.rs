@@ -65,7 +65,8 @@ struct Scratch {
 }
 
 fn main() -> Result<()> {
-    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let own = std::env::var("CARGO_MANIFEST_DIR").context("run this with `cargo run`")?;
+    let source = Path::new(&own).join("../..");
     let catalogue = fs::read_to_string(source.join("crates/sim/mutants.toml"))?;
     let mut mutants = toml::from_str::<Catalogue>(&catalogue)?.mutant;
     let scratch = Scratch { copy: source.join("target/mutants"), source, args: Args::parse() };

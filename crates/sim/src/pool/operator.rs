@@ -45,6 +45,7 @@ impl World {
                 self.acceptors[id.index()].take_over(&mut self.cx);
             } else {
                 tracing::info!(%to, "a keeper's seat changed hands");
+                self.cx.oracle.votes.keeper_forgot();
             }
             table.reseat(&moving);
             self.publish(table);

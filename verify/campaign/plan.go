@@ -46,7 +46,7 @@ func plan(soakFaults, shards int) (rounds []round) {
 	if shards > 1 {
 		rounds = append(rounds, shardedRounds(shards, soakFaults)...)
 	}
-	return rounds
+	return append(rounds, lyingRounds(shards, soakFaults)...)
 }
 
 // Each of the 45 pairs is killed, and then suffers one of the other harms.

@@ -18,6 +18,7 @@ type Node struct {
 	Name, Role, Zone string
 	Address          string // where peers reach it
 	Client           string // where clients reach a keeper
+	Monitor          string // where it serves its metrics
 	Share            int    // an acceptor's
 
 	Env  []string // added to the environment from its next start on

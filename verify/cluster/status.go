@@ -23,8 +23,10 @@ type survey struct {
 	Nodes []struct {
 		Name, State string
 		Details     Details
+		Offences    []string
 	}
 	Shards []Shard
+	Spare  int `json:"failures_to_spare"`
 }
 
 func (s survey) status() Status {
@@ -49,6 +51,17 @@ func (c *Cluster) Details() (map[string]Details, error) {
 		details[node.Name] = node.Details
 	}
 	return details, err
+}
+
+// Offences runs the same command, for what each acceptor has been caught doing, and for how many
+// more machines may fail.
+func (c *Cluster) Offences() (byName map[string][]string, spare int, err error) {
+	report, err := c.survey()
+	byName = map[string][]string{}
+	for _, node := range report.Nodes {
+		byName[node.Name] = node.Offences
+	}
+	return byName, report.Spare, err
 }
 
 func (c *Cluster) survey() (report survey, err error) {

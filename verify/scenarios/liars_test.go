@@ -90,3 +90,41 @@ func TestOutbiddingDoesNotStopTheLog(t *testing.T) {
 		t.ReplaceLeader()
 	})
 }
+
+func TestLiarsAreNamedAndAreNoSpares(t *testing.T) {
+	attack(t, func(t *trial.Trial) {
+		liars := t.Pick(2, t.Untrusted())
+		t.Corrupt("discard", liars[:1])
+		t.ExpectNamed(liars[:1])
+		t.Corrupt("outbid", liars[1:])
+		t.ExpectNamed(liars)
+		t.ExpectService(t.Keepers())
+		t.ExpectNoneNamedBut(liars)
+	})
+}
+
+// The deposed leader hears the two liars and two honest acceptors, and so must confirm no read.
+func TestTwoLiarsServeTwoLeaders(t *testing.T) {
+	attack(t, func(t *trial.Trial) {
+		liars, leader := t.Zones("provider-a"), t.Leader()
+		t.Corrupt("serve-two-leaders", liars)
+		t.Work(t.Keepers())
+		others, loyal := t.Keepers().Except(leader), t.Pick(2, t.Acceptors().Except(liars...))
+		t.Sever(cluster.Nodes{leader}, t.Nodes.Except(liars.And(loyal...).And(leader)...))
+		t.Sever(others, loyal)
+		t.ExpectService(others)
+		time.Sleep(trial.SeveralElections)
+	})
+}
+
+func TestTwoLiarsFollowRandomPlotsAcrossElections(t *testing.T) {
+	attack(t, func(t *trial.Trial) {
+		liars := t.Pick(2, t.Untrusted())
+		t.Corrupt("1", liars)
+		t.ExpectService(t.Keepers())
+		t.ReplaceLeader()
+		t.DeposeLeader(liars)
+		t.ReplaceLeader()
+		t.ExpectNoneNamedBut(liars)
+	})
+}

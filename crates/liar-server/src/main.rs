@@ -1,6 +1,7 @@
 //! `blindlog-liar` takes the place of `blindlog serve` for one acceptor, with that acceptor's
 //! certificate and folder. It is for tests: the product links none of it.
 
+mod plots;
 mod shard;
 
 use std::collections::BTreeMap;
@@ -9,12 +10,14 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Parser;
 use config::Cluster;
-use liar::{Loot, Plot};
+use liar::Loot;
 use net::Identity;
 use paxos::ShardId;
 use paxos::acceptor::Seat;
 use serde_json::json;
 use tenancy::{Landlord, Tenancy};
+
+use crate::plots::Plots;
 
 /// Runs an acceptor that lies to the keepers.
 #[derive(Parser)]
@@ -23,15 +26,15 @@ struct Args {
     config: PathBuf,
     #[arg(long, value_name = "NAME")]
     node: String,
-    /// One of the plots that crates/liar/src/plot.rs names.
-    #[arg(long, value_parser = |name: &str| Plot::named(name).ok_or("there is no such plot"))]
-    plot: Plot,
+    /// One of the plots that crates/liar/src/plot.rs names, or a number: the seed of random plots.
+    #[arg(long)]
+    plot: Plots,
 }
 
 struct Host {
     identity: Identity,
     listener: net::Listener,
-    plot: Plot,
+    plot: Plots,
     /// One for all shards, so that what was meant for one can be shown to another.
     loot: Loot,
 }

@@ -8,14 +8,17 @@ use std::time::{Duration, Instant};
 use acceptor::{Options, Storage};
 use anyhow::Result;
 use config::Tuning;
-use liar::{Liar, Loot, Outgoing, Plot};
+use liar::{Liar, Loot, Outgoing};
 use net::Sender;
 use paxos::acceptor::Seat;
 use paxos::{Acceptor, Incarnation, KeeperId, Reply, Request};
 use segments::RealDisk;
 use tokio::runtime::Handle;
 
+use crate::plots::Plots;
+
 pub struct Shard {
+    plots: Plots,
     liar: Liar,
     honest: Acceptor,
     storage: Storage,
@@ -26,7 +29,7 @@ impl Shard {
         folder: &Path,
         seat: Seat,
         tuning: &Tuning,
-        plot: &Plot,
+        plots: &Plots,
         loot: &Loot,
     ) -> Result<Self> {
         let options =
@@ -35,13 +38,16 @@ impl Shard {
             Storage::open(Arc::new(RealDisk::open(folder)?), seat, options)?;
         let incarnation = Incarnation(rand::random());
         let honest = Acceptor::new(seat, incarnation, hard_state, watermarks, Duration::ZERO);
-        let liar = Liar::new(seat, plot.clone(), loot.clone(), tuning.election_timeout);
-        Ok(Self { liar, honest, storage })
+        let liar = Liar::new(seat, plots.first(), loot.clone(), tuning.election_timeout);
+        Ok(Self { plots: plots.clone(), liar, honest, storage })
     }
 
     pub fn serve(mut self, inbox: Receiver<(KeeperId, Request, Sender<Reply>)>, runtime: &Handle) {
         let (started, rng) = (Instant::now(), &mut rand::rng());
         while let Ok(first) = inbox.recv() {
+            if let Some(plot) = self.plots.poll() {
+                self.liar.change_plot(plot);
+            }
             let mut effects = Vec::new();
             for (from, request, link) in [first].into_iter().chain(inbox.try_iter().take(1000)) {
                 let heard = self.liar.hear(from, request, rng);

@@ -83,6 +83,9 @@ impl Plot {
             "store-nothing" => Self::always(&[AgreeWithoutStoring, Proven]),
             "forge-shares" => Self::always(&[ForgedShares]),
             "ignore-fetches" => Self::always(&[IgnoreFetches]),
+            "feign-damage" => Self::always(&[Damaged, LowOnSpace]),
+            "lag" => Self::always(&[Lag]),
+            "break-sessions" => Self::always(&[Lost]),
             "serve-two-leaders" => Self::always(&[Agree, Proven, ShortLog]),
             _ => return None,
         })

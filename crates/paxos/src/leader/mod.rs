@@ -313,6 +313,9 @@ impl Leader {
     fn reject(&mut self, from: AcceptorId, error: Unverified) {
         if error == Unverified::Forged {
             self.forgers.insert(from);
+            if let Phase::Recovering(notes) = &mut self.phase {
+                notes.forgers.insert(from);
+            }
         }
         self.end_session(from);
     }

@@ -44,7 +44,7 @@ pub enum Shortfall {
     Shares(Slot),
 }
 
-/// What recovery has learned. All but `failed` is a keeper's word, and stays true whatever
+/// What recovery has learned. All but `forgers` and `failed` is a keeper's word, and stays true whatever
 /// becomes of the acceptor that relayed it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Notes {
@@ -56,6 +56,8 @@ pub(super) struct Notes {
     /// How far other keepers know it to be.
     committed_elsewhere: Slot,
     declared_lost: AcceptorSet,
+    /// Those that have forged a signature during this recovery.
+    pub forgers: AcceptorSet,
     /// Groups of acceptors whose shares of the next slot did not combine.
     pub failed: Vec<AcceptorSet>,
 }
@@ -211,9 +213,14 @@ impl Leader {
 
     /// Whether the next slot, which cannot be rebuilt, may have been committed.
     fn is_needed(&self, notes: &Notes, declared_lost: AcceptorSet) -> bool {
+        // A forger has shown that it takes a place in the budget, as the operator's word would.
+        let mut lost = declared_lost;
+        lost.merge(notes.forgers);
+        let lost = Some(lost).filter(|it| it.len() <= self.quorums.losses_tolerated());
+        let lost = lost.unwrap_or_default();
         let mut counts = self.witnesses().map(|witnesses| self.votes(notes, &witnesses));
         self.chain.end() < self.known_committed()
-            || counts.all(|votes| votes.most(self.quorums, declared_lost) >= self.quorums.accept())
+            || counts.all(|votes| votes.most(self.quorums, lost) >= self.quorums.accept())
     }
 
     /// What `witnesses` say of the next slot.

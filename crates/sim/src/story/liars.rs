@@ -58,6 +58,24 @@ fn a_false_predecessor_at_the_top_ballot_drops_no_write() {
     story.require_service("losing the only keeper that had the write");
 }
 
+/// No keeper in reach has a copy, and the operator stays away.
+#[test]
+fn an_acceptor_that_forges_its_promise_is_not_waited_for() {
+    let mut story = calm(Tuning::default(), |_| {});
+    story.require_service("the first start");
+    story.corrupt(3, "drop-a-write");
+    let leader = story.leader();
+    let standbys = (0..3).map(KeeperId).filter(|&id| id != leader).map(Node::Keeper);
+    standbys.clone().for_each(|node| story.world.kill(node));
+    story.wait(2000 * MS);
+    story.leave_a_slot_on_two_acceptors();
+    story.world.kill(Node::Keeper(leader));
+    standbys.for_each(|node| story.world.start(node));
+    story.wait(3000 * MS);
+    let status = story.world.keepers[usize::from(story.leader().0)].status(&story.world.cx);
+    assert_eq!(status.unwrap().state, keeper::State::Leader);
+}
+
 #[test]
 fn empty_shares_do_not_fill_a_keepers_memory() {
     let mut story = busy(Tuning::default());

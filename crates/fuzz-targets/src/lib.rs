@@ -6,6 +6,7 @@
 
 mod acceptors;
 mod cluster;
+mod conversations;
 mod files;
 mod fixture;
 #[cfg(test)]
@@ -21,6 +22,8 @@ pub const SEPARATOR: &[u8; 4] = b"\xfe||\xfe";
 
 /// The most that a target's own fixture takes, and the 2 MiB that a frame may reserve on trust.
 const BASE_BYTES: u64 = 3 << 20;
+/// The same for a simulated cluster, with its ten disks.
+const CLUSTER_BYTES: u64 = 32 << 20;
 /// Two bytes of protobuf make an empty operation, of about 100 bytes in a list that doubles.
 const BYTES_PER_INPUT_BYTE: u64 = 256;
 
@@ -32,7 +35,7 @@ pub struct Target {
     pub feed: fn(&[u8]) -> bool,
 }
 
-pub const TARGETS: [Target; 15] = [
+pub const TARGETS: [Target; 16] = [
     links::FRAMES,
     links::HELLO,
     links::BADGE,
@@ -40,6 +43,7 @@ pub const TARGETS: [Target; 15] = [
     acceptors::REQUESTS,
     cluster::REPLIES,
     cluster::KEEPER_MESSAGES,
+    conversations::CONVERSATION,
     shares::REBUILD,
     files::SEGMENTS,
     acceptors::FOLDER,
@@ -55,11 +59,17 @@ impl Target {
         TARGETS.iter().find(|target| target.name == name).expect("there is no such target")
     }
 
+    /// If so, an input takes a hundred times as long.
+    pub fn runs_a_cluster(&self) -> bool {
+        self.name == conversations::CONVERSATION.name
+    }
+
     /// Feeds `input`, and panics if that took too much memory.
     pub fn check(&self, input: &[u8]) -> bool {
         let mut well_formed = false;
         let peak_bytes = allocation_counter::measure(|| well_formed = (self.feed)(input)).bytes_max;
-        let bound = BASE_BYTES + BYTES_PER_INPUT_BYTE * input.len() as u64;
+        let base_bytes = if self.runs_a_cluster() { CLUSTER_BYTES } else { BASE_BYTES };
+        let bound = base_bytes + BYTES_PER_INPUT_BYTE * input.len() as u64;
         assert!(peak_bytes <= bound, "{} bytes of input took {peak_bytes} bytes", input.len());
         well_formed
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use paxos::acceptor::Seat;
 use paxos::messages::Fetched;
 use paxos::{AcceptorId, Ballot, Chain, DealingId, Opening, ShardId, Share, Signed, Slot};
-use paxos::{Statement, Tag};
+use paxos::{Reply, Statement, Tag};
 use rand::{Rng, RngExt};
 use serde::de::DeserializeOwned;
 
@@ -47,6 +47,20 @@ pub fn share(genuine: &Share, rng: &mut impl Rng) -> Share {
         (_, Some(byte)) => *byte ^= rng.random_range(1..=255),
     }
     Share::new(tag, number, body.into())
+}
+
+/// None if the result does not decode, which on a real link would only end the connection.
+pub fn garble(reply: Reply, rng: &mut impl Rng) -> Option<Reply> {
+    let pieces = wire::encode(reply);
+    let (mut bytes, head) = (pieces.concat(), pieces[0].len());
+    let at = rng.random_range(0..head);
+    let number = [0, 1, rng.random_range(0..128), 1 << 40, u64::MAX][rng.random_range(0..5)];
+    bytes.splice(at..=at, postcard::to_stdvec(&number).expect("a Vec has room"));
+    let mut reply = wire::decode(bytes.into()).ok()?;
+    if let Reply::Fetched(_, Fetched { shares, .. }) = &mut reply {
+        shares.iter_mut().for_each(|it| *it = Share::new(it.tag, it.number, it.body.clone()));
+    }
+    Some(reply)
 }
 
 /// Shares of the slots `asked`, with the tags of `claimed` and any `body`.

@@ -214,6 +214,9 @@ impl Liar {
                 self.stage.fooled.insert(to);
             }
         }
+        if lies.contains(&Garble) {
+            reply = forgery::garble(reply, rng)?;
+        }
         // In hundredths of the election timeout. A keeper gives up on silence after 150.
         let delay = match reply {
             _ if lies.contains(&Delay) => [10, 45, 140, 480][rng.random_range(0..4)],

@@ -9,6 +9,8 @@ pub enum Lie {
     Delay,
     /// Also repeats old replies, its accomplice's too, as if they belonged to this session.
     Replay,
+    /// Puts some other number anywhere in what it sends.
+    Garble,
     /// Says that it has lost the session.
     Lost,
 
@@ -73,12 +75,13 @@ pub enum Lie {
 }
 
 impl Lie {
-    pub const ALL: [Self; 31] = {
+    pub const ALL: [Self; 32] = {
         use Lie::*;
         [
             Silence,
             Delay,
             Replay,
+            Garble,
             Lost,
             Outbid,
             StolenBallot,

@@ -29,6 +29,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 pub use recorder::{Coverage, Detail};
 pub use scenario::{Mode, Seating};
+pub use story::converse;
 
 /// A run takes a few MiB, and a recovery may hold 16 more from each acceptor.
 const MEMORY_BYTES_MAX: u64 = 256 << 20;

@@ -149,6 +149,11 @@ impl Nemesis {
         tracing::debug!("{nemesis:?}");
         nemesis
     }
+
+    /// Leaves the choice of faults to the caller of [`World::inflict`].
+    pub fn stand_down(&mut self) {
+        self.faults.clear();
+    }
 }
 
 impl World {
@@ -189,8 +194,15 @@ impl World {
     }
 
     fn strike(&mut self, victim: Node) {
-        let fault = self.cx.dice.pick(&self.nemesis.faults);
-        let until = self.end_of_outage();
+        if !self.nemesis.faults.is_empty() {
+            let fault = self.cx.dice.pick(&self.nemesis.faults);
+            let until = self.end_of_outage();
+            self.inflict(fault, victim, until);
+        }
+    }
+
+    /// Does nothing if the budget has no room for it.
+    pub fn inflict(&mut self, fault: Fault, victim: Node, until: Duration) {
         if !self.may_suffer(victim, fault) {
             return;
         }

@@ -2,6 +2,7 @@
 
 #[cfg(test)]
 mod backups;
+mod conversation;
 #[cfg(test)]
 mod leader_transfers;
 #[cfg(test)]
@@ -26,6 +27,7 @@ use crate::nemesis::choose_liars;
 use crate::recorder;
 use crate::scenario::{Mode, Scenario, Seating};
 use crate::world::World;
+pub use conversation::converse;
 
 /// In election timeouts. The slowest recovery that the design allows is a stuck term, which is
 /// given up after 15, and then a stalled session, after 5; this is three times their sum.

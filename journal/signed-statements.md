@@ -67,6 +67,10 @@ it, and so one liar could hold recovery up for ever. Shares that fail to combine
 sound ones, and the rest as certain losses. The groups that failed are remembered by acceptor and not by
 content, or a liar could send a new forgery for each attempt.
 
+Our first version counted by the largest group of acceptors that held the promise at one moment. An
+independent review showed that two liars could choose that group, by answering one round and not the
+next, so that it always lacked an honest acceptor. Now any such quorum may rule a slot out.
+
 The design that we were given doubts only acceptors that are untrusted, unproven or damaged. We doubt
 all. With two trusted acceptors it makes no difference: ruling a slot out takes three sure denials, and
 `T + max(0, U − 2)` reaches three exactly when `T + U − 2` does, for `T` ≤ 2. The same sum gives five

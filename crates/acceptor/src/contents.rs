@@ -22,8 +22,7 @@ pub struct Contents {
 impl Contents {
     /// Reads a folder as its acceptor would on starting, and changes nothing.
     pub fn read(disk: Arc<dyn Disk>) -> Result<Self> {
-        let (seat, hard_state) =
-            Copies::read(&*disk)?.newest().cloned().ok_or(Error::NoHardState)?;
+        let (seat, hard_state) = read_hard_state(&*disk)?;
         Self::reconcile(seat, hard_state, Reader::open(disk)?)
     }
 
@@ -47,6 +46,11 @@ impl Contents {
         let share_reader = ShareReader::new(seat, hard_state.chain(), log);
         Ok(Self { seat, hard_state, watermarks, share_reader })
     }
+}
+
+/// As it was last written, and so not yet made to agree with the log.
+pub fn read_hard_state(disk: &dyn Disk) -> Result<(Seat, HardState)> {
+    Copies::read(disk)?.newest().cloned().ok_or(Error::NoHardState)
 }
 
 /// The last intact entry at or above `start`.

@@ -30,7 +30,9 @@ pub fn carve(file: &[u8]) -> Vec<Piece> {
         pieces.push(Piece { place: start..end, kind });
     };
     let (mut at, mut next_number) = (0, 0);
-    while let Some((start, header)) = Header::next_intact(file, at) {
+    // A file full of headers that each claim the rest of it would otherwise take quadratic time.
+    let mut patience_bytes = 8 * file.len();
+    while let Some((start, header)) = Header::next_intact(file, at, &mut patience_bytes) {
         (at, next_number) = (start + header.frame_bytes(), header.number.wrapping_add(1));
         add(start, PieceKind::Other);
         add(start + HEADER_BYTES, PieceKind::Header);

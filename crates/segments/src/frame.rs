@@ -43,11 +43,22 @@ impl Header {
             .filter(|_| stored.get_u32_le() == header_checksum(covered, spot))
     }
 
-    /// The next header whose payload is intact, whichever file it was written for.
-    pub fn next_intact(file: &[u8], from: usize) -> Option<(usize, Self)> {
+    /// The next header whose payload is intact, whichever file it was written for. Payloads that
+    /// are not use up `patience_bytes`, and it passes over those that no longer fit.
+    pub fn next_intact(
+        file: &[u8],
+        from: usize,
+        patience_bytes: &mut usize,
+    ) -> Option<(usize, Self)> {
         memchr::memmem::find_iter(&file[from..], &MAGIC).map(|at| from + at).find_map(|at| {
             let header = Self::parse_unchecked(file.get(at..at + HEADER_BYTES)?)?;
-            header.payload(&file[at..]).map(|_| (at, header))
+            let frame = file[at..].get(..header.frame_bytes())?;
+            let patience_left = patience_bytes.checked_sub(frame.len())?;
+            if header.payload(frame).is_none() {
+                *patience_bytes = patience_left;
+                return None;
+            }
+            Some((at, header))
         })
     }
 

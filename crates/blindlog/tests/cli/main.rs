@@ -6,6 +6,7 @@ mod editions;
 mod formats;
 mod harness;
 mod inspect;
+mod lying_folders;
 mod monitor;
 mod production;
 mod recover;

@@ -9,7 +9,7 @@ fn recover(site: &Site, into: &Site, acceptors: &[u8]) -> Result<String, String>
     site.run(&format!("recover --into {} {}", into.path("").display(), folders.join(" ")))
 }
 
-fn await_trim_and_calm(site: &Site) {
+pub fn await_trim_and_calm(site: &Site) {
     eventually("a trimmed log that every acceptor holds in full", || {
         let status = site.status();
         let nodes = status["nodes"].as_array().unwrap();

@@ -1,10 +1,11 @@
 //! `blindlog inspect`: shows an auditor what an acceptor's disk reveals.
 //!
-//! It needs no configuration and no key, since a provider would not either. It takes no lock and
-//! writes nothing.
+//! It needs no configuration and no key, since a provider would not either. Given the public key,
+//! it also checks the keepers' signatures. It takes no lock and writes nothing.
 
 mod noise;
 mod report;
+mod signatures;
 mod tally;
 
 use std::io::ErrorKind;
@@ -13,13 +14,14 @@ use std::{fs, io};
 
 use acceptor::Exhibit;
 use anyhow::{Context, Result, ensure};
+use config::Cluster;
+use dealing::VerifyingKey;
 use indicatif::ProgressIterator;
 
+use self::signatures::Signatures;
 use self::tally::Tally;
+use crate::commands::recover::untrusted_disk::FILE_BYTES_MAX;
 use crate::output::{counted, say};
-
-/// Files are read whole, and none that an acceptor writes is larger.
-const FILE_BYTES_MAX: u64 = 2 << 30;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,11 +30,16 @@ pub struct Args {
     /// Instead of the summary, list every share's label and size as CSV
     #[arg(long)]
     csv: bool,
+    /// Check the signatures in the folder with the public key in this cluster.toml
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let cannot_read = |path: &Path| format!("cannot read {}", path.display());
+    let cannot_read = |path: &Path| format!("cannot read {path:?}");
     let paths = files_under(&args.folder).with_context(|| cannot_read(&args.folder))?;
+    let key = args.config.map(|path| Cluster::load(path)?.public_key()).transpose()?;
+    let mut signatures = key.map(|key| Signatures::new(VerifyingKey(key.0)));
     if args.csv {
         say("file,offset,cluster,shard,slot,dealing,previous,share,committed,synced,bytes");
     }
@@ -59,6 +66,9 @@ pub fn run(args: Args) -> Result<()> {
                 if args.csv {
                     list(name, &exhibits);
                 }
+                tally
+                    .alarms
+                    .extend(signatures.as_mut().and_then(|it| it.check_file(name, &exhibits)));
                 tally.add_file(name, metadata.modified()?, exhibits);
             }
         }
@@ -71,7 +81,7 @@ pub fn run(args: Args) -> Result<()> {
     );
     tally.conclude();
     if !args.csv {
-        say(report::write(&tally));
+        say(report::write(&tally, key.is_some()));
     }
     let alarms = &tally.alarms;
     ensure!(

@@ -1,6 +1,8 @@
 //! Puts a [`Tally`] into words. Samples are printed field by field from the stored types, so that
 //! a field added to those cannot be left out here.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use bytesize::ByteSize;
 use humantime::format_rfc3339_seconds;
 use serde_json::json;
@@ -9,9 +11,17 @@ use super::tally::Tally;
 use crate::output::{counted, table};
 
 const BAR_WIDTH: u64 = 40;
+/// The end of the year 9999. A later time cannot be formatted.
+const LATEST_TIME: Duration = Duration::from_secs(253_402_300_799);
 
-pub fn write(tally: &Tally) -> String {
-    let mut sections = vec![holdings(tally), accounts(tally), fields(tally)];
+pub fn write(tally: &Tally, has_checked_signatures: bool) -> String {
+    let credit = match (has_checked_signatures, tally.alarms.is_empty()) {
+        (false, _) => "The slots are only the folder's word; --config checks its signatures.",
+        (true, true) => "Every signature in it is a keeper's, though it may be an old one.",
+        (true, false) => "Something is wrong with it, so the slots are only the folder's word.",
+    };
+    let mut sections =
+        vec![format!("{}\n  {credit}", holdings(tally)), accounts(tally), fields(tally)];
     if tally.shares.bytes() > 0 {
         sections.extend([sizes_and_times(tally), statistics(tally)]);
     }
@@ -78,8 +88,8 @@ fn fields(tally: &Tally) -> String {
         let start: String = body.iter().take(24).map(|byte| format!("{byte:02x}")).collect();
         text += &format!(
             "\n\n  A share's label gives its slot in the log, random ids of the leaders that dealt \
-             that slot and\n  the one before, its number, a checksum of itself, and how many slots \
-             were committed. One of them:\n\n    {}\n    and then {} bytes: {start}...",
+             that slot and\n  the one before, its number, a checksum of itself, and a keeper's signed\n  \
+             word on how many slots were committed and trimmed. One of them:\n\n    {}\n    and then {} bytes: {start}...",
             json!(entry),
             body.len()
         );
@@ -87,8 +97,8 @@ fn fields(tally: &Tally) -> String {
     if let Some(hard_state) = tally.seats.values().find_map(|held| held.hard_state.as_ref()) {
         text += &format!(
             "\n\n  A hard state gives the cluster, shard and share number, the last ballot promised, \
-             the slots from\n  which each leader dealt and was accepted, and a bit for each \
-             acceptor that has ever voted:\n\n    {}",
+             the slots from\n  which each leader dealt, and a bit for each acceptor that has ever \
+             voted, with keepers' signatures:\n\n    {}",
             json!(hard_state)
         );
     }
@@ -110,7 +120,9 @@ fn sizes_and_times(tally: &Tally) -> String {
     });
     let [oldest, newest] =
         [tally.file_times.iter().min(), tally.file_times.iter().max()].map(|time| {
-            format_rfc3339_seconds((*time.expect("there are files")).max(std::time::UNIX_EPOCH))
+            format_rfc3339_seconds(
+                (*time.expect("there are files")).clamp(UNIX_EPOCH, UNIX_EPOCH + LATEST_TIME),
+            )
         });
     format!(
         "What leaks: sizes and times\n\n{}\n\n  A share's size gives that of its batch of writes, to \

@@ -4,13 +4,16 @@
 //! the old shares are useless with the new. That keeper then catches up the empty acceptors like
 //! any others.
 
+mod complaints;
 mod remains;
+mod source;
+pub mod untrusted_disk;
 
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use config::{Cluster, Shard};
 use dealing::{Entry, Seed, ShardKey};
 use indicatif::ProgressBar;
@@ -18,6 +21,7 @@ use keeper_server::site_key;
 use paxos::{ClusterId, DealingId, Slot, Tag};
 use store::Folder;
 
+use self::complaints::Complaints;
 use self::remains::Remains;
 use crate::admin::bundle;
 use crate::admin::file::{self, ClusterFile};
@@ -49,20 +53,25 @@ pub struct Args {
 struct Salvaged {
     end: Slot,
     revision: i64,
-    /// The last revision that the folders themselves say was committed.
+    /// The last revision that keepers' signatures show to be committed.
     committed_revision: i64,
+    /// The first slot that they do not.
+    committed_end: Slot,
     shard_key: Option<ShardKey>,
 }
 
 pub fn run(args: Args) -> Result<()> {
+    let mut complaints = Complaints::default();
+    recover(args, &mut complaints).map_err(|error| anyhow!("{error:#}{complaints}"))
+}
+
+fn recover(args: Args, complaints: &mut Complaints) -> Result<()> {
     let lost = Cluster::load(&args.config)?;
     lost.public_key()?;
     let lost_key = args.site_key.unwrap_or_else(|| site_key::path(&lost));
     let dealer = site_key::dealer(&lost, &lost_key)?;
-    for folder in &args.folders {
-        stamp::check(folder, &lost)?;
-    }
-    let open = |shard: &Shard| Remains::open(&lost, shard.id, dealer.clone(), &args.folders);
+    let folders = with_our_stamp(&args.folders, &lost, complaints)?;
+    let open = |it: &Shard| Remains::open(&lost, it.id, dealer.clone(), &folders, complaints);
     let shards = lost.shards().iter().map(open).collect::<Result<Vec<_>>>()?;
     let is_new = args.into.read_dir().map_or(true, |mut files| files.next().is_none());
     ensure!(is_new, "{} is not empty; choose a new folder for --into", args.into.display());
@@ -74,8 +83,8 @@ pub fn run(args: Args) -> Result<()> {
     let (mut ends, mut verdicts, mut shard_key) = (Vec::new(), Vec::new(), None);
     for (shard, remains) in cluster.shards().iter().zip(&shards) {
         let label = if shards.len() > 1 { format!("Shard {}: ", shard.id) } else { String::new() };
-        let salvaged =
-            salvage(remains, &cluster, shard).with_context(|| format!("shard {}", shard.id))?;
+        let salvaged = salvage(remains, &cluster, shard, complaints)
+            .with_context(|| format!("shard {}", shard.id))?;
         verdicts.push(label + &verdict(&salvaged, remains, &lost));
         ends.push(salvaged.end);
         shard_key = shard_key.or(salvaged.shard_key);
@@ -99,9 +108,33 @@ pub fn run(args: Args) -> Result<()> {
     }
     fs::write(cluster.path(), file.document.to_string())?;
 
-    say(verdicts.join("\n\n"));
+    say(format!("{}{complaints}", verdicts.join("\n\n")));
     explain_start(&file.parse()?, &args.into, keepers);
     Ok(())
+}
+
+/// The folders that agree with `cluster.toml` about the charter, the public key included. They
+/// must be the majority, since that file may be a provider's copy, and as false as its folder.
+fn with_our_stamp<'a>(
+    folders: &'a [PathBuf],
+    lost: &Cluster,
+    complaints: &mut Complaints,
+) -> Result<Vec<&'a PathBuf>> {
+    let mut agreeing = Vec::new();
+    for folder in folders {
+        ensure!(folder.is_dir(), "{} is not a folder", folder.display());
+        match stamp::check(folder, lost) {
+            Ok(_) => agreeing.push(folder),
+            Err(error) => complaints.add(folder, error),
+        }
+    }
+    let (given, disagreeing) = (folders.len(), folders.len() - agreeing.len());
+    ensure!(
+        disagreeing < agreeing.len(),
+        "{disagreeing} of the {given} folders disagree with {}",
+        lost.path().display()
+    );
+    Ok(agreeing)
 }
 
 fn explain_start(cluster: &Cluster, into: &Path, keepers: BTreeSet<&str>) {
@@ -124,18 +157,23 @@ fn explain_start(cluster: &Cluster, into: &Path, keepers: BTreeSet<&str>) {
     }
 }
 
-fn salvage(remains: &Remains, cluster: &Cluster, shard: &Shard) -> Result<Salvaged> {
+fn salvage(
+    remains: &Remains,
+    cluster: &Cluster,
+    shard: &Shard,
+    complaints: &mut Complaints,
+) -> Result<Salvaged> {
     let path = cluster.shard_dir(&shard.keepers[0], shard.id);
     let folder = Folder::lock(&path, store::Options::new(cluster.id, shard.id, &cluster.tuning))
         .with_context(|| format!("cannot create {}", path.display()))?;
     for start in remains.trim_points() {
-        if let Some(salvaged) = replay(remains, start, cluster.id, &folder)? {
+        if let Some(salvaged) = replay(remains, start, cluster.id, &folder, complaints)? {
             return Ok(salvaged);
         }
     }
     bail!(
         "these folders do not hold the whole state as of any moment: too many of them are damaged, \
-         empty, or of different ages. Nothing was salvaged; add another acceptor's folder"
+         empty, forged, or of different ages. Nothing was salvaged; add another acceptor's folder"
     )
 }
 
@@ -145,17 +183,19 @@ fn replay(
     start: Slot,
     cluster: ClusterId,
     folder: &Folder,
+    complaints: &mut Complaints,
 ) -> Result<Option<Salvaged>> {
     let mut store = folder.start_over(start)?;
     let reader = store.reader.clone();
-    let progress = ProgressBar::new(remains.end() - start);
+    let progress = ProgressBar::new(remains.committed().max(start) - start);
     let dealing = DealingId(rand::random());
-    let (mut replay, mut committed_revision) = (remains.replay(start), 0);
-    while let Some(Entry { tag, batch, .. }) = replay.next_entry()? {
+    let (mut replay, mut committed_revision, mut committed_end) = (remains.replay(start), 0, start);
+    while let Some(Entry { tag, batch, .. }) = replay.next_entry() {
         let tag = Tag { cluster, dealing, previous: dealing, ..tag };
         let entry = Entry { tag, seed: Seed::random(&mut rand::rng()), batch };
         store.applier.apply(vec![entry])?;
-        if tag.slot < remains.committed() {
+        if remains.is_committed(tag.slot) {
+            committed_end = tag.slot + 1;
             committed_revision = records::revision(&reader.snapshot())?;
         }
         while reader.usage().unwritten_bytes > UNWRITTEN_BYTES_MAX {
@@ -165,6 +205,7 @@ fn replay(
     }
     store.settle()?;
     progress.finish_and_clear();
+    replay.complain(complaints);
     let revision = records::revision(&reader.snapshot())?;
     let (end, shard_key) = (reader.applied(), records::shard_key(&reader.snapshot())?);
     // An empty log is whole too, but is nothing salvaged.
@@ -172,13 +213,14 @@ fn replay(
         end,
         revision,
         committed_revision,
+        committed_end,
         shard_key,
     }))
 }
 
 fn verdict(salvaged: &Salvaged, remains: &Remains, lost: &Cluster) -> String {
     let given = remains.count();
-    let Salvaged { end, revision, committed_revision, .. } = *salvaged;
+    let Salvaged { end, revision, committed_revision, committed_end, .. } = *salvaged;
     let mut lines = vec![format!("Salvaged every write up to revision {revision}.")];
     if committed_revision < revision {
         lines.push(format!(
@@ -194,17 +236,18 @@ fn verdict(salvaged: &Salvaged, remains: &Remains, lost: &Cluster) -> String {
              few shares of the first. Another acceptor's folder may recover them.",
             batches(remains.committed() - end)
         ));
-    } else if remains.end() > end {
+    } else if remains.committed() > committed_end {
         lines.push(format!(
-            "{} had reached some of these acceptors, too few to rebuild.",
-            batches(remains.end() - end)
+            "ACKNOWLEDGED WRITES MAY BE MISSING: a later leader committed {}, and these folders \
+             do not show whether those are the ones salvaged. Another acceptor's folder may.",
+            batches(remains.committed() - committed_end)
         ));
     }
     let quorums = lost.quorums();
     let condition = if given < quorums.prepare() {
         format!("With {given} of {} folders, one may have been acknowledged", quorums.acceptors())
     } else {
-        "If a folder is damaged or an old copy, one may have been acknowledged".to_owned()
+        "If a folder is damaged, is an old copy or lies, one may have been acknowledged".to_owned()
     };
     lines.push(format!(
         "Cannot vouch for any write after revision {revision}. {condition} and yet be missing. \

@@ -2,20 +2,28 @@
 //!
 //! This is recovery without a quorum. It finds all that these folders can rebuild, but unlike a
 //! leader it cannot know that nothing came after.
+//!
+//! Like a leader, it believes only what a keeper signed and what opens under the seal. A folder
+//! that lies can then leave things out, or show statements that are true and old or true and newer
+//! than the others'. Neither hides an acknowledged write that the honest folders hold, because
+//! every opening includes all that was committed before it.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
-use acceptor::Contents;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use config::Cluster;
-use dealing::{Dealer, Entry};
-use paxos::{DealingId, ShardId, Share, Slot};
-use segments::RealDisk;
+use dealing::{Dealer, Entry, Rebuilt};
+use paxos::{DealingId, Opening, ShardId, Share, Slot, Watermarks};
+
+use super::complaints::Complaints;
+use super::source::{Shares, Source};
+use crate::output::counted;
 
 pub struct Remains {
-    folders: Vec<Contents>,
+    /// The latest opening first.
+    sources: Vec<Source>,
     dealer: Dealer,
 }
 
@@ -24,110 +32,149 @@ pub struct Replay<'a> {
     remains: &'a Remains,
     next: Slot,
     previous: Option<DealingId>,
-    /// For each folder, shares that were read ahead, and the slot where that reading ended.
-    read_ahead: Vec<(VecDeque<Share>, Slot)>,
+    readers: Vec<SourceReader<'a>>,
+}
+
+struct SourceReader<'a> {
+    source: &'a Source,
+    /// After an error it yields no more.
+    shares: Result<Shares>,
+    forged: usize,
+    /// Of slots that are known to be committed.
+    lacking: usize,
 }
 
 impl Remains {
+    /// Leaves out the folders that cannot be used, so that two liars cannot stop it.
     pub fn open(
         cluster: &Cluster,
         shard: ShardId,
         dealer: Dealer,
-        paths: &[PathBuf],
+        folders: &[&PathBuf],
+        complaints: &mut Complaints,
     ) -> Result<Self> {
-        let mut folders: Vec<Contents> = Vec::new();
-        for path in paths {
-            let path = &config::shard_folder(path, shard);
+        let mut sources: Vec<Source> = Vec::new();
+        for path in folders.iter().map(|folder| config::shard_folder(folder, shard)) {
             // A machine holds only some of the shards, unless there is but one.
-            if cluster.shards().len() > 1
-                && !path.exists()
-                && path.parent().is_some_and(Path::is_dir)
-            {
+            if cluster.shards().len() > 1 && !path.exists() {
                 continue;
             }
-            let folder = read(path).with_context(|| format!("cannot read {}", path.display()))?;
-            let (seat, path) = (folder.seat, path.display());
-            let id = cluster.id;
-            ensure!(seat.cluster == id, "{path} belongs to cluster {}, not {id}", seat.cluster);
-            let repeated = folders.iter().any(|other| other.seat == seat);
-            ensure!(
-                !repeated,
-                "{path} is a second copy of share {}; give one of each, the more complete",
-                seat.number
-            );
-            folders.push(folder);
+            match Source::open(&path, cluster, shard) {
+                Ok(source) => sources.push(source),
+                Err(error) => complaints.add(&path, error),
+            }
         }
-        let (given, needed) = (folders.len(), cluster.quorums().threshold());
+        sources.sort_by_key(|source| Reverse(source.opening.ballot));
+        let remains = Self { sources, dealer };
+        let (given, needed) = (remains.count(), cluster.quorums().threshold());
+        // Otherwise both copies are used without comment, since either may be the impostor.
+        for (index, source) in remains.sources.iter().enumerate().filter(|_| given < needed) {
+            if remains.sources[..index].iter().any(|it| it.seat == source.seat) {
+                let number = source.seat.number;
+                complaints.add(&source.path, format!("it is a second copy of share {number}"));
+            }
+        }
         ensure!(
             given >= needed,
             "it takes {needed} acceptors' folders to read anything of shard {shard}, not {given}; \
              give each one's data/NAME/, which has {} in it",
             config::shard_folder(Path::new(""), shard).display()
         );
-        Ok(Self { folders, dealer })
+        Ok(remains)
     }
 
+    /// How many different share numbers there are.
     pub fn count(&self) -> usize {
-        self.folders.len()
+        BTreeSet::from_iter(self.sources.iter().map(|source| source.seat.number)).len()
     }
 
     /// The slots from which a replay could yield the whole state, the latest first.
     pub fn trim_points(&self) -> Vec<Slot> {
-        let mut points: Vec<Slot> =
-            self.folders.iter().map(|it| it.hard_state.chain().start()).collect();
-        points.sort_unstable_by(|a, b| b.cmp(a));
-        points.dedup();
-        points
+        let points = self.sources.iter().flat_map(|source| {
+            source.watermarks.iter().map(|it| it.trim.max(source.opening.recovered.start()))
+        });
+        BTreeSet::from_iter(points).into_iter().rev().collect()
     }
 
     /// Every slot below this was committed.
     pub fn committed(&self) -> Slot {
-        self.folders
-            .iter()
-            .map(|folder| folder.watermarks.unverified().committed.min(folder.hard_state.end))
-            .max()
-            .unwrap_or_default()
+        self.watermarks().map(|it| it.committed).max().unwrap_or_default()
     }
 
-    /// No folder has heard of this slot, or any after it.
-    pub fn end(&self) -> Slot {
-        self.folders.iter().map(|folder| folder.hard_state.chain().end()).max().unwrap_or_default()
+    /// Whether the dealing that a replay takes for `slot` is known to be the committed one. The
+    /// commit point of a term whose opening is not here may be about another.
+    pub fn is_committed(&self, slot: Slot) -> bool {
+        self.opening_for(slot).is_some_and(|opening| {
+            self.watermarks().any(|it| it.ballot <= opening.ballot && slot < it.committed)
+        })
     }
 
     pub fn replay(&self, start: Slot) -> Replay<'_> {
-        let read_ahead = vec![(VecDeque::new(), start); self.folders.len()];
-        Replay { remains: self, next: start, previous: None, read_ahead }
+        let readers = self.sources.iter().map(|source| SourceReader {
+            source,
+            shares: source.shares(),
+            forged: 0,
+            lacking: 0,
+        });
+        Replay { remains: self, next: start, previous: None, readers: readers.collect() }
+    }
+
+    fn watermarks(&self) -> impl Iterator<Item = &Watermarks> {
+        self.sources.iter().flat_map(|source| &source.watermarks)
+    }
+
+    /// The latest that reaches back to `slot`.
+    fn opening_for(&self, slot: Slot) -> Option<&Opening> {
+        self.sources.iter().map(|source| &source.opening).find(|it| it.dealing(slot).is_some())
     }
 }
 
 impl Replay<'_> {
     /// None at the first slot that does not rebuild, or does not follow the one before.
-    pub fn next_entry(&mut self) -> Result<Option<Entry>> {
-        let (slot, folders) = (self.next, &self.remains.folders);
-        let openings = folders.iter().map(|folder| folder.hard_state.opening.unverified());
-        let dealing = openings.max_by_key(|it| it.ballot).and_then(|it| it.dealing(slot));
+    pub fn next_entry(&mut self) -> Option<Entry> {
+        let (slot, dealer) = (self.next, &self.remains.dealer);
+        let dealing = self.remains.opening_for(slot)?.dealing(slot)?;
+        let held: Vec<Option<Share>> = (self.readers.iter_mut())
+            .map(|reader| reader.take(slot).filter(|share| share.tag.dealing == dealing))
+            .collect();
+        let follows = |share: &&Share| self.previous.is_none_or(|it| it == share.tag.previous);
+        let usable = Vec::from_iter(held.iter().flatten().filter(follows).cloned());
+        let Rebuilt { entry, forged } = dealer.rebuild(&usable).ok()?;
 
-        let mut shares = Vec::new();
-        for (folder, (ahead, read_to)) in folders.iter().zip(&mut self.read_ahead) {
-            if *read_to <= slot {
-                let fetched = folder.share_reader.fetch(slot..self.remains.end().max(slot))?;
-                (*ahead, *read_to) = (fetched.shares.into(), fetched.slots.end);
+        let is_committed = self.remains.is_committed(slot);
+        // Two folders may claim one number, so the number alone does not name the forger.
+        let is_forged = |share: &Share| {
+            share.tag != entry.tag
+                || forged.contains(&share.number) && *share != dealer.deal_one(&entry, share.number)
+        };
+        for (reader, share) in self.readers.iter_mut().zip(&held) {
+            reader.forged += usize::from(share.as_ref().is_some_and(is_forged));
+            reader.lacking += usize::from(share.is_none() && is_committed);
+        }
+        (self.next, self.previous) = (slot + 1, Some(dealing));
+        Some(entry)
+    }
+
+    pub fn complain(self, complaints: &mut Complaints) {
+        for SourceReader { source, shares, forged, lacking } in self.readers {
+            if forged > 0 {
+                let shares = counted(forged, "forged share");
+                complaints.add(&source.path, format!("it lies: it holds {shares}"));
             }
-            shares.extend(ahead.pop_front_if(|share| share.tag.slot == slot));
+            if let Err(error) = shares {
+                complaints.add(&source.path, error.context("it cannot be read"));
+            } else if lacking > 0 {
+                let slots = counted(lacking, "committed slot");
+                let causes = "It was behind, is damaged or an old copy, or has discarded them";
+                complaints.add(&source.path, format!("it lacks the shares of {slots}. {causes}"));
+            }
         }
-        shares.retain(|Share { tag, .. }| {
-            Some(tag.dealing) == dealing && self.previous.is_none_or(|it| it == tag.previous)
-        });
-        let Ok(rebuilt) = self.remains.dealer.rebuild(&shares) else { return Ok(None) };
-        for acceptor in rebuilt.forged {
-            tracing::error!(%acceptor, %slot, "a folder holds a forged share");
-        }
-        (self.next, self.previous) = (slot + 1, dealing);
-        Ok(Some(rebuilt.entry))
     }
 }
 
-fn read(path: &Path) -> Result<Contents> {
-    let disk = RealDisk::open_read_only(path)?;
-    Ok(Contents::read(Arc::new(disk))?)
+impl SourceReader<'_> {
+    fn take(&mut self, slot: Slot) -> Option<Share> {
+        let taken = self.shares.as_mut().ok()?.take(slot);
+        taken.map_err(|error| self.shares = Err(error)).ok()?
+    }
 }

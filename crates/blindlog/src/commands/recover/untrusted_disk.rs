@@ -1,0 +1,82 @@
+//! An [`UntrustedDisk`] is a folder that a provider may have prepared to hang its reader, or to
+//! exhaust its memory. Reading it costs at most a small multiple of the bytes that it really holds.
+
+use std::collections::HashMap;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use parking_lot::Mutex;
+use segments::{Disk, File, RealDisk};
+
+/// Files may be read whole, and none that an acceptor writes is larger.
+pub const FILE_BYTES_MAX: u64 = 2 << 30;
+/// An honest folder's holes are the unwritten ends of a few segments.
+const HOLE_BYTES_MAX: u64 = 4 << 30;
+/// One pass over an honest log opens a file once or twice. Overlapping segments with large tables
+/// could make it load them again for every slot.
+const OPENINGS_MAX: u32 = 16;
+
+/// Good for one pass over the log.
+pub struct UntrustedDisk {
+    disk: RealDisk,
+    openings: Mutex<HashMap<String, u32>>,
+}
+
+impl UntrustedDisk {
+    pub fn open(path: &Path) -> Result<Self> {
+        let mut hole_bytes = 0;
+        for entry in path.read_dir()? {
+            let entry = entry?;
+            let (name, metadata) = (entry.file_name(), entry.path().metadata()?);
+            // Opening a named pipe would block for ever.
+            ensure!(metadata.is_file() || metadata.is_dir(), "{name:?} is not a plain file");
+            ensure!(metadata.len() <= FILE_BYTES_MAX, "{name:?} is too large");
+            hole_bytes += metadata.len().saturating_sub(metadata.blocks() * 512);
+        }
+        ensure!(hole_bytes <= HOLE_BYTES_MAX, "its files are mostly holes");
+        Ok(Self { disk: RealDisk::open_read_only(path)?, openings: Mutex::default() })
+    }
+}
+
+impl Disk for UntrustedDisk {
+    fn block_bytes(&self) -> usize {
+        self.disk.block_bytes()
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        Ok(0)
+    }
+
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        self.disk.list()
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let mut openings = self.openings.lock();
+        let count = openings.entry(name.to_owned()).or_default();
+        *count += 1;
+        if *count > OPENINGS_MAX {
+            return Err(io::Error::other("its segments overlap as no acceptor's do"));
+        }
+        self.disk.open(name)
+    }
+
+    fn open_to_write(&self, _: &str) -> io::Result<Arc<dyn File>> {
+        Err(ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn rename(&self, _: &str, _: &str) -> io::Result<()> {
+        Err(ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn remove(&self, _: &str) -> io::Result<()> {
+        Err(ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        Err(ErrorKind::ReadOnlyFilesystem.into())
+    }
+}

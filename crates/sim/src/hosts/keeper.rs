@@ -161,6 +161,14 @@ impl KeeperHost {
         }
     }
 
+    /// As if it had been told to start over at `slot`, whether or not the log was trimmed there.
+    #[cfg(test)]
+    pub fn empty_at(&mut self, slot: Slot, cx: &Context) {
+        let options = cx.scenario.store.clone();
+        let folder = Folder::new(self.machine.disk.clone(), self.index.clone(), options);
+        folder.start_over(slot).expect("the disk works");
+    }
+
     pub fn lose_index(&mut self) {
         (self.index, self.harmed) = (Arc::default(), true);
     }

@@ -172,7 +172,7 @@ fn serving() -> Story {
 
 impl Story {
     /// The backup first.
-    fn standbys(&self) -> [Node; 2] {
+    pub(super) fn standbys(&self) -> [Node; 2] {
         let mut others = (0..3).map(KeeperId).filter(|&id| id != self.leader());
         [(); 2].map(|()| Node::Keeper(others.next().unwrap()))
     }

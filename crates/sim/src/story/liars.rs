@@ -4,11 +4,13 @@
 use std::time::Duration;
 
 use config::Tuning;
+use liar::{Act, Audience, Cue, Lie, Loot, Plot};
 use paxos::KeeperId;
 
 use super::Story;
-use super::scripts::{MS, calm};
+use super::scripts::{MS, acceptor, calm};
 use crate::context::Node;
+use crate::network::Cut;
 
 #[test]
 fn a_false_trim_point_empties_no_store() {
@@ -77,6 +79,27 @@ fn an_acceptor_that_forges_its_promise_is_not_waited_for() {
 }
 
 #[test]
+fn shares_that_liars_claim_and_never_send_do_not_delay_a_failover() {
+    let mut story = calm(Tuning::default(), |_| {});
+    story.require_service("the first start");
+    story.wait(5000 * MS);
+    for number in [3, 4] {
+        story.enlist(number, Plot::always(&[Lie::EndlessLog, Lie::IgnoreFetches]));
+    }
+    // Only the backup has a copy of the slot, and it cannot lead.
+    let [backup, other] = story.standbys();
+    story.leave_a_slot_on_two_acceptors();
+    story.crash_for_good(&[Node::Keeper(story.leader())]);
+    let cut = Cut { until: Duration::MAX, holds: true };
+    (1..=7).for_each(|id| story.world.cx.cut(backup, acceptor(id), cut));
+
+    let since = story.world.cx.now;
+    story.require_service("losing the leader");
+    assert_eq!(Node::Keeper(story.leader()), other);
+    assert!(story.world.cx.now - since < 3000 * MS);
+}
+
+#[test]
 fn empty_shares_do_not_fill_a_keepers_memory() {
     let mut story = busy(Tuning::default());
     story.corrupt(3, "flood");
@@ -105,6 +128,64 @@ fn false_news_of_campaigns_does_not_put_off_an_election() {
     story.replace_leaders(2);
 }
 
+/// No lie can bring this about any more, so the story empties the store itself.
+#[test]
+fn a_store_that_is_not_whole_answers_nothing() {
+    let mut story = calm(Tuning::default(), |_| {});
+    story.require_service("the first start");
+    story.wait(1000 * MS);
+    let standby = KeeperId((story.leader().0 + 1) % 3);
+    let (index, end) = (usize::from(standby.0), story.world.cx.oracle.votes.end());
+    story.world.kill(Node::Keeper(standby));
+    story.world.keepers[index].empty_at(end, &story.world.cx);
+    story.world.start(Node::Keeper(standby));
+
+    let since = story.world.cx.now;
+    for _ in 0..10 {
+        story.world.call(index, false);
+        story.wait(200 * MS);
+    }
+    assert!(story.world.keepers[index].served[1] < since);
+}
+
+/// More than that the log keeps running: clients do not notice the liars at all.
+#[test]
+fn two_liars_cause_no_election_and_delay_no_request() {
+    let mut story = busy(Tuning::default());
+    story.corrupt(3, "outbid");
+    story.corrupt(4, "outbid");
+    story.world.cx.scenario.workload.pause_max = 80 * MS;
+    story.wait(2000 * MS);
+    let ballots = |story: &Story| Vec::from_iter(story.world.keepers.iter().map(|it| it.ballot()));
+    let before = ballots(&story);
+    story.world.keepers.iter_mut().for_each(|host| host.longest_wait = Duration::ZERO);
+
+    let to_the_leader = |lie| Act { lies: vec![(lie, Audience::Latest)], until: Cue::Never };
+    let single = Lie::ALL.map(|lie| [Plot::always(&[lie]), Plot::of(vec![to_the_leader(lie)])]);
+    let drawn = Vec::from_iter((0..20).map(|_| Plot::draw(&mut *story.world.cx.dice)));
+    for plot in single.into_iter().flatten().chain(drawn) {
+        let plot = Plot { flood: 4, ..plot };
+        story.world.acceptors[2..4].iter_mut().for_each(|host| host.follow(plot.clone()));
+        story.wait(2500 * MS);
+        assert_eq!(ballots(&story), before, "{plot:?}");
+        let longest = story.world.keepers.iter().map(|host| host.longest_wait).max();
+        assert!(longest < Some(50 * MS), "a client waited {longest:?} under {plot:?}");
+    }
+}
+
+#[test]
+fn an_acceptor_that_discards_or_forges_is_named() {
+    use Lie::*;
+    for lie in
+        [Withhold, AgreeWithoutStoring, ForgedShares, StolenShares, IgnoreFetches, Outbid, Occupied]
+    {
+        let mut story = busy(Tuning::default());
+        story.world.cx.scenario.workload.pause_max = 200 * MS;
+        story.enlist(3, Plot::always(&[lie]));
+        story.require_liars_named();
+    }
+}
+
 fn busy(tuning: Tuning) -> Story {
     let mut story = calm(tuning, |scenario| {
         scenario.workload.keys = 16;
@@ -118,9 +199,12 @@ fn busy(tuning: Tuning) -> Story {
 
 impl Story {
     fn corrupt(&mut self, number: usize, plot: &str) {
-        let plot = liar::Plot::named(plot).expect("there is such a plot");
+        self.enlist(number, Plot::named(plot).expect("there is such a plot"));
+    }
+
+    fn enlist(&mut self, number: usize, plot: Plot) {
         let host = &mut self.world.acceptors[number - 1];
-        host.corrupt(&liar::Loot::default(), &mut self.world.cx);
+        host.corrupt(&Loot::default(), &mut self.world.cx);
         host.follow(plot);
     }
 

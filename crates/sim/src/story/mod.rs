@@ -155,8 +155,9 @@ impl Story {
 
     /// Whoever goes on discarding or forging must be named by a keeper.
     fn unmask_the_liars(&mut self) {
-        use Lie::{AgreeWithoutStoring, ForgedShares, IgnoreFetches, Outbid, Withhold};
-        let lies = [Withhold, AgreeWithoutStoring, ForgedShares, Outbid, IgnoreFetches];
+        use Lie::*;
+        let lies =
+            [Withhold, AgreeWithoutStoring, ForgedShares, StolenShares, Outbid, IgnoreFetches];
         let lie = self.world.cx.dice.pick(&lies);
         // A promise that makes no sense leaves it out of replication, with nothing to answer for.
         let acts = vec![Act::new(&[], Cue::Proposals(2)), Act::new(&[lie], Cue::Never)];

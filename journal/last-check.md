@@ -38,7 +38,7 @@ a trial of the fix in d4c339f.
   runs of 25,000. In each, a Prepare strayed to an acceptor's other shard, and that shard's promise
   strayed back. Neither names its shard, so the keeper believed a foreign commit point or trim point.
   A real link is bound to one shard by its hello, so it takes an acceptor that lies about its votes,
-  which [the threat model](../docs/threat-model.md#what-one-provider-can-do-by-lying-about-its-votes) leaves out.
+  which the threat model then left out.
   Keeping promises from straying passed 500,000 seeds, but made the simulator kinder, and was dropped.
   Instead a promise names its shard, since bee8bde.
 - **`stuck-shard` under `-heavy`, at c853203.** With all three keepers of two shards dead, a healthy

@@ -44,6 +44,13 @@ Reads had already solved it: try with a small budget, and start over in a lane i
 A write now does the same. It is rejected, with no effect, if it would return over 256 KiB. The keeper
 then waits for room, out of 192 MiB, and submits it again. Such a write takes two commits.
 
+## Decoding
+
+The quota for requests counted their bytes on the wire, and a nested transaction is some thirty times
+that once decoded. It needs no right to write. So its operations are now counted before it is decoded,
+and one with more than 512 waits for room. 128 of them took a keeper to between 1,060 and 1,483 MiB
+before, limited by how fast the test could send them, and to about 500 after.
+
 ## What is left
 
 With the floods kept up for 8 s, the leader peaked at 846 MiB, or 1,708 with `shamir`, whose shares
@@ -52,5 +59,4 @@ are three times the size. Transactions of 145,000 nested operations took it to 4
 - The queue is first come, first served. During those floods an honest writer had up to half of its
   writes refused as busy.
 - Six connections that leave a 32 MiB reply unread hold up other large replies, for 20 s at a time.
-- A read-only transaction is held decoded while it waits, at many times its size on the wire, and
-  the keeper's quota counts only the latter.
+- A keeper bounds each connection, but not how many there are. Each can hold 64 MiB of short replies.

@@ -21,7 +21,7 @@ use crate::grpc::{self, Incoming, Responder, decode};
 use crate::metering;
 use crate::quota::ConnectionQuota;
 use crate::rights::{Caller, Need};
-use crate::{Api, errors, watch};
+use crate::{Api, errors, operations, watch};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client that leaves a ping unanswered this long has vanished without closing its connection.
@@ -145,11 +145,14 @@ impl Connection {
     ) -> Result<Answer, Status> {
         let Self { api, caller, quota } = self;
         let method = Method::at(call.uri().path())?;
+        let is_txn = call.uri().path().ends_with("/Txn");
         // Before a revoked client can take up memory.
         api.gate.check(caller, Need::Admission)?;
         let incoming = Incoming::begin(call.into_body()).await?;
         let _memory = quota.memory(&api.quota, incoming.length()).await?;
         let message = incoming.finish().await?;
+        let count = if is_txn { operations::count(&message) } else { 0 };
+        let _operations = api.quota.operations(count).await?;
         match method {
             Method::Kv(decode) => {
                 let request = decode(message)?;

@@ -13,6 +13,7 @@ mod errors;
 mod grpc;
 mod kv;
 mod metering;
+mod operations;
 mod quota;
 mod readers;
 mod remote;

@@ -21,6 +21,11 @@ const CONNECTION_REQUEST_BYTES: usize = 8 << 20;
 /// About what a call takes besides its message.
 const CALL_BYTES: usize = 2 << 10;
 
+/// Only nested transactions can have more operations than the first of these. Together they get
+/// room for the second, which is some 200 MB once decoded.
+const FEW_OPERATIONS: usize = 512;
+const KEEPER_OPERATIONS: usize = 512 << 10;
+
 /// For the long responses of writes, from before they are executed until they are sent. A keeper's
 /// must fit in the 256 MiB queue of its link from the leader.
 const KEEPER_RESPONSE_BYTES: usize = 6 * records::WRITE_RESPONSE_BYTES_MAX;
@@ -48,6 +53,7 @@ pub type Lane = OwnedSemaphorePermit;
 pub struct KeeperQuota {
     request_bytes: Semaphore,
     pub response_bytes: Lanes,
+    operations: Lanes,
     /// By shard, so that one that is stuck does not close the door on the others.
     pub writes: Vec<Throttle>,
     pub reads: Vec<Throttle>,
@@ -79,12 +85,21 @@ impl KeeperQuota {
         Self {
             request_bytes: Semaphore::new(KEEPER_REQUEST_BYTES),
             response_bytes: Lanes::new(KEEPER_RESPONSE_BYTES),
+            operations: Lanes::new(KEEPER_OPERATIONS),
             writes: throttles(),
             reads: throttles(),
             short_reads: Lanes::new(KEEPER_SHORT_READS),
             long_reads: Lanes::new(KEEPER_LONG_READS),
             scatters: Lanes::new(KEEPER_LONG_READS),
         }
+    }
+
+    /// Room to decode a transaction of `count` operations, until the result is dropped.
+    pub async fn operations(&self, count: usize) -> Result<Option<Lane>, Status> {
+        if count <= FEW_OPERATIONS {
+            return Ok(None);
+        }
+        self.operations.enter_many(count.min(KEEPER_OPERATIONS)).await.map(Some)
     }
 
     pub fn is_busy(&self) -> bool {
@@ -143,7 +158,7 @@ impl Lanes {
     }
 
     pub async fn enter_many(&self, count: usize) -> Result<Lane, Status> {
-        let count = u32::try_from(count).expect("responses are bounded");
+        let count = u32::try_from(count).expect("the callers bound it");
         patiently(self.0.clone().acquire_many_owned(count)).await
     }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -42,7 +43,7 @@ func TestFloodsOfCostlyTransactionsLeaveTheLeaderSmall(t *testing.T) {
 	for name, ops := range floods {
 		t.Run(name, func(t *testing.T) {
 			c, leader, client := withLargeRecords(t)
-			done, unknown := flood(t, c, leader, append(ops, clientv3.OpPut("count", "")))
+			done, unknown := flood(t, c, leader, 8, append(ops, clientv3.OpPut("count", "")))
 			got, err := client.Get(patiently(t), "count")
 			if err != nil || len(got.Kvs) == 0 {
 				t.Fatalf("after the flood, a read gave %v, %v", got, err)
@@ -50,9 +51,29 @@ func TestFloodsOfCostlyTransactionsLeaveTheLeaderSmall(t *testing.T) {
 			if took := got.Kvs[0].Version; done == 0 || took < done || took > done+unknown {
 				t.Errorf("%d took effect, of %d acknowledged and %d unknown", took, done, unknown)
 			}
-			checkLeaderIsSmall(t, leader)
+			checkLeaderIsSmall(t, leader, leaderBytesMax)
 		})
 	}
+}
+
+// An operation takes a few bytes to send, and a few hundred once it is decoded.
+func TestAFloodOfNestedReadsLeavesAKeeperSmall(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	leader, err := c.Leader()
+	if err != nil {
+		t.Fatal(err)
+	}
+	ops := []clientv3.Op{clientv3.OpGet("k")}
+	for range 2 {
+		ops = slices.Repeat(ops, 42)
+		ops = []clientv3.Op{clientv3.OpTxn(nil, ops, ops)}
+	}
+	if done, _ := flood(t, c, leader, 128, slices.Repeat(ops, 20)); done == 0 {
+		t.Error("none was answered")
+	}
+	// Nothing is written, so this is the messages and the few that are decoded at once.
+	checkLeaderIsSmall(t, leader, 800<<20)
 }
 
 func TestOneWriteOfTooMuchIsRefusedWhole(t *testing.T) {
@@ -84,7 +105,7 @@ func TestOneWriteOfTooMuchIsRefusedWhole(t *testing.T) {
 	if after, err := client.Put(ctx, "small", ""); err != nil || after.Header.Revision != before.Header.Revision+1 {
 		t.Errorf("the next write gave %v, %v", after, err)
 	}
-	checkLeaderIsSmall(t, leader)
+	checkLeaderIsSmall(t, leader, leaderBytesMax)
 }
 
 func largeKey(i int) string { return fmt.Sprint("large/", i) }
@@ -120,16 +141,16 @@ func connect(t *testing.T, c *cluster.Cluster, keeper *cluster.Node) *clientv3.C
 }
 
 // Sends 128 transactions at once, over enough connections that none waits for its quota.
-func flood(t *testing.T, c *cluster.Cluster, keeper *cluster.Node, ops []clientv3.Op) (done, unknown int64) {
+func flood(t *testing.T, c *cluster.Cluster, keeper *cluster.Node, connections int, ops []clientv3.Op) (done, unknown int64) {
 	var acknowledged, unanswered atomic.Int64
 	var all sync.WaitGroup
 	ctx, start := patiently(t), make(chan struct{})
-	for range 8 {
+	for range connections {
 		client := connect(t, c, keeper)
 		if _, err := client.Get(ctx, "count"); err != nil {
 			t.Fatal(err)
 		}
-		for range 16 {
+		for range 128 / connections {
 			all.Go(func() {
 				<-start
 				if _, err := client.Txn(ctx).Then(ops...).Commit(); err == nil {
@@ -147,10 +168,10 @@ func flood(t *testing.T, c *cluster.Cluster, keeper *cluster.Node, ops []clientv
 	return acknowledged.Load(), unanswered.Load()
 }
 
-func checkLeaderIsSmall(t *testing.T, leader *cluster.Node) {
+func checkLeaderIsSmall(t *testing.T, leader *cluster.Node, bytesMax int64) {
 	usage, err := leader.Usage()
 	t.Logf("the leader's peak: %d MiB", usage.PeakBytes>>20)
-	if err != nil || usage.PeakBytes > leaderBytesMax {
+	if err != nil || usage.PeakBytes > bytesMax {
 		t.Errorf("the leader took too much memory, or is gone: %v", err)
 	}
 }

@@ -16,6 +16,8 @@ type Status map[string]string
 type Details struct {
 	Ballot, Committed int // a keeper's
 	InFlight          int `json:"in_flight"`
+	Trim              int // a keeper's
+	Start             int // an acceptor's
 	Promised, End     int // an acceptor's
 }
 

@@ -32,17 +32,36 @@ func TestAFalseTrimPointEmptiesNoStore(t *testing.T) {
 	})
 }
 
-// In the end only the shares are left, so whatever honest acceptors erased too early is missed.
+// No honest acceptor may get ahead of the keepers' trim point, and in the end only shares are left.
 func TestATrimPointInFlightIsNotPassedOn(t *testing.T) {
 	attack(t, func(t *trial.Trial) {
 		t.Must(t.Load.Fill(1000, cluster.Patience))
-		t.Corrupt("trim-too-early", t.Pick(1, t.Zones("provider-a")))
+		liar := t.Pick(1, t.Zones("provider-a"))
+		t.Corrupt("trim-too-early", liar)
 		for range 4 {
-			t.Churn(t.Keepers()[0], 8<<20)
+			for range 8 {
+				t.Churn(t.Keepers()[0], 1<<20)
+				expectNoEarlyTrim(t, t.Acceptors().Except(liar...))
+			}
 			t.ReplaceLeader()
 		}
 		t.Inflict(trial.Wipe, t.Keepers())
 	})
+}
+
+func expectNoEarlyTrim(t *trial.Trial, acceptors cluster.Nodes) {
+	before, err := t.Details()
+	t.Must(err)
+	after, err := t.Details()
+	t.Must(err)
+	committed := 0
+	for _, keeper := range t.Keepers() {
+		committed = max(committed, after[keeper.Name].Trim)
+	}
+	for _, acceptor := range acceptors {
+		erased := before[acceptor.Name].Start
+		t.Require(erased <= committed, "%v has erased ..%d, and the log allows only ..%d", acceptor, erased, committed)
+	}
 }
 
 func TestAFalsePredecessorDropsNoWrite(t *testing.T) {

@@ -37,7 +37,7 @@ pub enum Audience {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Cue {
-    /// A Prepare with a new ballot.
+    /// A Prepare with a higher ballot than any before it in this plot.
     Campaign,
     Fetch,
     /// So many Accepts with shares in them.

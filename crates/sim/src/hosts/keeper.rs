@@ -294,10 +294,11 @@ impl KeeperHost {
                 }
                 Output::Wrote(request_id, result) => {
                     let waiting = process.waiting.remove(&request_id).expect("one answer each");
-                    if result.as_ref().is_ok_and(|answer| !was_refused_for_space(answer)) {
+                    let is_served = result.as_ref().is_ok_and(|it| !was_refused_for_space(it));
+                    if is_served {
                         self.served[0] = self.served[0].max(waiting.called_at);
                     }
-                    self.note_answer(result.is_ok(), cx.now - waiting.called_at);
+                    self.note_answer(is_served, cx.now - waiting.called_at);
                     cx.oracle.history.end_write(waiting.call, result);
                 }
                 Output::MayRead(request_id, result) => {

@@ -39,6 +39,8 @@ struct Voter {
     seat: usize,
     /// Its votes count, and it is held to none of them.
     lies: bool,
+    /// A liar's votes for ballots that had proposed nothing yet. They may arrive late, and count.
+    early_votes: BTreeMap<Ballot, Slot>,
     /// The highest promise that has left it.
     promised: Ballot,
     /// The last vote that has left it.
@@ -215,9 +217,11 @@ impl Votes {
         let voter = &mut self.voters[id.index()];
         match reply {
             &Reply::Accepted { session, matched } if voter.lies => {
-                if let Some(term) = self.terms.get_mut(&session.ballot) {
-                    term.matched[id.index()] = term.matched[id.index()].max(matched);
-                }
+                let vote = match self.terms.get_mut(&session.ballot) {
+                    Some(term) => &mut term.matched[id.index()],
+                    None => voter.early_votes.entry(session.ballot).or_default(),
+                };
+                *vote = matched.max(*vote);
             }
             Reply::Promise(promise) => voter.promised = voter.promised.max(promise.session.ballot),
             &Reply::Accepted { session, matched } => {
@@ -246,7 +250,12 @@ impl Votes {
             assert!(is_known, "P4: {ballot} recovered a slot {slot} that nobody proposed there");
             proposed.push(dealing);
         }
-        Term { opening: opening.clone(), proposed, matched: vec![Slot(0); self.voters.len()] }
+        let early = |voter: &Voter| voter.early_votes.get(&ballot).copied().unwrap_or_default();
+        Term {
+            opening: opening.clone(),
+            proposed,
+            matched: self.voters.iter().map(early).collect(),
+        }
     }
 
     fn check_hard_state(&self, id: AcceptorId, hard_state: &HardState) {

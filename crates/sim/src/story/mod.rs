@@ -160,7 +160,8 @@ impl Story {
             [Withhold, AgreeWithoutStoring, ForgedShares, StolenShares, Outbid, IgnoreFetches];
         let lie = self.world.cx.dice.pick(&lies);
         // A promise that makes no sense leaves it out of replication, with nothing to answer for.
-        let acts = vec![Act::new(&[], Cue::Proposals(2)), Act::new(&[lie], Cue::Never)];
+        let honest = [Cue::Campaign, Cue::Proposals(2)].map(|cue| Act::new(&[], cue));
+        let acts = Vec::from_iter(honest.into_iter().chain([Act::new(&[lie], Cue::Never)]));
         for id in self.world.liars() {
             self.world.acceptors[id.index()].follow(Plot::of(acts.clone()));
             let hosts = self.world.keepers.iter_mut();

@@ -48,7 +48,7 @@ then waits for room, out of 192 MiB, and submits it again. Such a write takes tw
 
 The quota for requests counted their bytes on the wire, and a nested transaction is some thirty times
 that once decoded. It needs no right to write. So its operations are now counted before it is decoded,
-and one with more than 512 waits for room. 128 of them took a keeper to between 1,060 and 1,483 MiB
+and one with more than 512 waits for room. 128 of them took a keeper to between 981 and 1,483 MiB
 before, limited by how fast the test could send them, and to about 500 after.
 
 ## What is left

@@ -25,7 +25,7 @@ impl World {
             if self.condemned.contains(&node) || host.is_liar() {
                 lost.push(self.cx.scenario.number_of(host.id));
             } else {
-                lossy += usize::from(host.is_lossy());
+                lossy += usize::from(host.is_lossy() && !host.is_whole());
             }
         }
         let room = self.cx.scenario.quorums.losses_tolerated().saturating_sub(lossy);

@@ -12,6 +12,7 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [handover](handover.md): changing the leader, and restarting every node, unnoticed by clients.
 - [catching-up-at-saturation](catching-up-at-saturation.md): slowing clients for a node that cannot gain, and no further.
 - [site-key](site-key.md): secrecy from all providers at once, and why the key is for life.
+- [keepers-keys](keepers-keys.md): one signing key for a cluster, and a shard key that outlives every keeper.
 - [share-format](share-format.md): what a share is made of, settled before the first write.
 - [replacing-a-node](replacing-a-node.md): revoking a certificate, and when a provider's old share stops counting.
 - [client-rights](client-rights.md): keeping rights in a file that also goes to the providers.
@@ -62,6 +63,7 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 ## Running it
 
 - [seeing-it](seeing-it.md): what metrics cost, what the status page showed, and how `inspect` reads a disk.
+- [lying-to-the-tools](lying-to-the-tools.md): what `recover`, `status` and `cert` took on an acceptor's word, and `declare-lost`.
 - [rehearsal](rehearsal.md): following the runbook as a newcomer, and where it misled.
 
 ## Finding bugs

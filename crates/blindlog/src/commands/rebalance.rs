@@ -127,7 +127,7 @@ fn step(census: &Census, survey: &Survey, next: &Move) -> Step {
     if shard.moving.is_none() {
         wait_for(
             "to be well",
-            others().filter(|it| !it.state.is_sound() || it.damaged_slots() > 0),
+            others().filter(|it| !it.state.is_sound() || survey.is_unreliable(it)),
         )?;
         shard.moving = Some(next.clone());
     } else if shard.members().any(|name| name == from) {
@@ -149,6 +149,12 @@ fn step(census: &Census, survey: &Survey, next: &Move) -> Step {
             let progress = Progress::of([(survey, newcomer)]);
             return Err(progress.map_or("catching up".into(), |it| it.describe()));
         }
+        // Until the leader has this table, its view of the seat is of the old holder.
+        let leader = survey.leader().map(|(node, _)| node);
+        wait_for("to answer", others().filter(|it| Some(it.node) == leader && is_unaware(it)))?;
+        if let Some(offence) = survey.offences(newcomer.node).next() {
+            return Err(format!("{to} {offence}; interrupt this, and replace it"));
+        }
         shard.moving = None;
     }
     Ok(shard)
@@ -157,4 +163,44 @@ fn step(census: &Census, survey: &Survey, next: &Move) -> Step {
 fn wait_for<'a>(what: &str, nodes: impl Iterator<Item = &'a Seen<'a>>) -> Result<(), String> {
     let names = Vec::from_iter(nodes.map(|seen| seen.node.name.as_str()));
     if names.is_empty() { Ok(()) } else { Err(format!("waiting for {} {what}", names.join(", "))) }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+    use crate::health::tests::{census, cluster};
+
+    /// The step of a move from acceptor-6 to acceptor-7, or with `has_handed_over` from elsewhere.
+    /// The census is of ten nodes, so acceptor-7 has a seat already; only its answer matters.
+    fn next_step(has_handed_over: bool, change: impl FnOnce(&mut [Value])) -> Step {
+        let cluster = cluster(1);
+        let from = if has_handed_over { "acceptor-7x" } else { "acceptor-6" };
+        let next = Move { from: from.into(), to: "acceptor-7".into() };
+        let moving = has_handed_over.then(|| next.clone());
+        let shard = Shard { moving, ..cluster.shards()[0].clone() };
+        let census = census(&cluster, change);
+        step(&census, &Survey::of(&census, &shard), &next)
+    }
+
+    fn caught(acceptor: u8) -> impl FnOnce(&mut [Value]) {
+        move |answers| {
+            answers[1]["liars"] = json!([{ "acceptor": acceptor, "offence": "forged-share" }])
+        }
+    }
+
+    #[test]
+    fn no_move_begins_beside_a_liar_unless_it_is_the_one_to_go() {
+        assert!(next_step(false, |_| {}).is_ok());
+        assert!(next_step(false, caught(6)).is_ok());
+        assert_eq!(next_step(false, caught(3)).unwrap_err(), "waiting for acceptor-3 to be well");
+    }
+
+    #[test]
+    fn no_move_ends_on_the_newcomers_word() {
+        assert!(next_step(true, |_| {}).is_ok_and(|shard| shard.moving.is_none()));
+        next_step(true, |answers| answers[0]["acceptors"][6]["state"] = json!("down")).unwrap_err();
+        next_step(true, caught(7)).unwrap_err();
+    }
 }

@@ -1,13 +1,18 @@
 //! A [`Census`] is what every node says about itself.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use config::{Cluster, Node, Role};
 use futures_util::future::join_all;
+use net::pki;
 use paxos::ShardId;
-use serde_json::Value;
+use serde::Deserialize;
+use serde_json::{Value, json};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// More than any `ca.pem` should hold, even a company's.
+const AUTHORITIES_MAX: usize = 256;
 
 pub struct Census<'a> {
     pub cluster: &'a Cluster,
@@ -43,12 +48,14 @@ impl<'a> Census<'a> {
     }
 
     pub fn of(cluster: &'a Cluster, answers: Vec<net::Result<Value>>) -> Self {
-        let check = |said: Value| match said["shards"].is_object() {
-            true => Ok(said),
-            false => Err(wire::Malformed.into()),
+        let check = |node: &Node, said: Value| match node.role {
+            _ if !said["shards"].is_object() => Err(wire::Malformed.into()),
+            Role::Keeper => Ok(said),
+            Role::Acceptor => Ok(known_figures(cluster, &said)),
         };
         let answers = cluster.nodes().iter().zip(answers);
-        let answers = answers.map(|(node, said)| Answer { node, said: said.and_then(check) });
+        let answers =
+            answers.map(|(node, said)| Answer { node, said: said.and_then(|it| check(node, it)) });
         Self { cluster, answers: answers.collect() }
     }
 
@@ -108,4 +115,25 @@ impl Answer<'_> {
     pub fn generation_of(&self, node: &Node) -> Option<u64> {
         self.said.as_ref().ok()?["generations"][&node.name].as_u64()
     }
+}
+
+/// An acceptor's answer without any text or bulk of its own choosing, since `status --json` prints
+/// it. What is malformed becomes null.
+fn known_figures(cluster: &Cluster, said: &Value) -> Value {
+    let shards = cluster.shards().iter().filter_map(|shard| {
+        let status = said["shards"].get(shard.id.to_string())?;
+        Some((shard.id, acceptor::Status::deserialize(status).ok()))
+    });
+    let names = cluster.nodes().iter().map(|node| &node.name);
+    let generations = names.map(|name| (name, said["generations"][name].as_u64()));
+    let epochs = (0..cluster.shards().len()).map(|index| said["epochs"][index].as_u64());
+    let certificate = pki::Summary::deserialize(&said["certificate"]).ok();
+    json!({
+        "shards": BTreeMap::from_iter(shards),
+        "generations": BTreeMap::from_iter(generations),
+        "epochs": Vec::from_iter(epochs),
+        "certificate": certificate.filter(|it| it.trusts.len() <= AUTHORITIES_MAX),
+        "edition": said["edition"].as_u64(),
+        "edition_id": said["edition_id"].as_u64(),
+    })
 }

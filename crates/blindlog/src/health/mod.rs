@@ -10,4 +10,4 @@ pub mod overview;
 pub mod report;
 pub mod survey;
 #[cfg(test)]
-mod tests;
+pub mod tests;

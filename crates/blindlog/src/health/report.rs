@@ -201,7 +201,7 @@ fn troubles(answer: &Answer, seats: &[Seat]) -> Vec<String> {
         (seats.first().filter(|(survey, _)| answer.has_forked_from(survey.cluster)))
             .map(|(survey, _)| format!("it follows another edition {}", survey.cluster.edition)),
         left_out.map(|what| format!("waiting for {what}")).next(),
-        count(sum(seats.iter().map(|(_, seen)| seen.damaged_slots())), "damaged slot"),
+        count(sum(seats.iter().map(|(survey, seen)| survey.damaged_slots(seen))), "damaged slot"),
         is_low.then(|| "low on space".to_owned()),
         (keepers().find_map(|it| it.impairment).filter(|&it| it != Trouble::LowOnSpace))
             .map(|trouble| format!("{trouble}, so it is the last to lead")),

@@ -81,6 +81,17 @@ impl<'a> Survey<'a> {
         liars.filter(|liar| Some(liar.acceptor) == acceptor.share).map(|liar| liar.offence)
     }
 
+    /// The more of what an acceptor tells us and what it has told the leader.
+    pub fn damaged_slots(&self, seen: &Seen) -> u64 {
+        let own = seen.acceptor.as_ref().map_or(0, |status| status.damaged_slots);
+        own.max(self.leaders_view(seen.node).map_or(0, |view| view.damaged_slots))
+    }
+
+    /// An acceptor that is damaged or lies still votes, but may be no help in recovering a slot.
+    pub fn is_unreliable(&self, seen: &Seen) -> bool {
+        self.damaged_slots(seen) > 0 || self.offences(seen.node).next().is_some()
+    }
+
     pub fn is_serving(&self) -> bool {
         self.serving_leader().is_some() && self.spares().is_some()
     }
@@ -112,10 +123,7 @@ impl<'a> Survey<'a> {
     /// How many acceptors may fail, and how many keepers.
     pub fn spares(&self) -> Option<(usize, usize)> {
         let voters = || self.nodes.iter().filter(|seen| seen.state == State::Voting);
-        // One that is damaged or lies still votes, but may be no help in recovering a slot.
-        let is_unreliable =
-            |seen: &&Seen| seen.damaged_slots() > 0 || self.offences(seen.node).next().is_some();
-        let unreliable = voters().filter(is_unreliable).count();
+        let unreliable = voters().filter(|seen| self.is_unreliable(seen)).count();
         let acceptors =
             voters().count().checked_sub(self.votes_needed())?.saturating_sub(unreliable);
         Some((acceptors, self.keepers().count().checked_sub(1)?))
@@ -178,10 +186,6 @@ impl<'a> Survey<'a> {
 }
 
 impl<'a> Seen<'a> {
-    pub fn damaged_slots(&self) -> u64 {
-        self.acceptor.as_ref().map_or(0, |status| status.damaged_slots)
-    }
-
     fn new(answer: &'a Answer, shard: &Shard) -> Self {
         let node = answer.node;
         let said = |role| answer.about(shard.id).filter(|_| node.role == role);

@@ -11,9 +11,16 @@ use super::survey::State;
 
 /// Surveys a healthy cluster after `change` has edited its answers, where null means silence.
 fn report(shards: usize, change: impl FnOnce(&mut [Value])) -> Report {
+    Report::of(&census(&cluster(shards), change))
+}
+
+pub fn cluster(shards: usize) -> Cluster {
     let dev = DevCluster { id: ClusterId(1), base_port: 1, sharing: Sharing::Ssms, wan: false };
     let text = config::with_shards(&dev.to_toml(), shards).unwrap();
-    let cluster = Cluster::parse(&text, "cluster.toml").unwrap();
+    Cluster::parse(&text, "cluster.toml").unwrap()
+}
+
+pub fn census(cluster: &Cluster, change: impl FnOnce(&mut [Value])) -> Census<'_> {
     let voter = acceptor::Status { state: acceptor::State::Voting, ..Default::default() };
     let standby = keeper::Status { state: keeper::State::Standby, ..Default::default() };
     let views = (1..=7).map(|id| AcceptorStatus {
@@ -29,10 +36,11 @@ fn report(shards: usize, change: impl FnOnce(&mut [Value])) -> Report {
     change(&mut answers);
     let heard = |answer: Value| match answer {
         Value::Null => Err(net::Error::Silent),
-        answer => Ok(json!({ "shards": { "0": answer, "1": answer } })),
+        answer => {
+            Ok(json!({ "shards": { "0": answer, "1": answer }, "edition": 0, "edition_id": 0 }))
+        }
     };
-    let census = Census::of(&cluster, answers.into_iter().map(heard).collect());
-    Report::of(&census)
+    Census::of(cluster, answers.into_iter().map(heard).collect())
 }
 
 fn survey(change: impl FnOnce(&mut [Value])) -> (Vec<State>, String) {
@@ -122,4 +130,36 @@ fn a_liar_that_any_keeper_has_caught_is_named_and_is_no_spare() {
     });
     assert_eq!((two.serving, two.failures_to_spare), (true, Some(0)));
     assert!(two.nodes[9].warnings.contains(&"it returned a forged share".to_owned()));
+}
+
+/// `status --json` prints the census.
+#[test]
+fn of_an_acceptors_answer_only_known_figures_are_kept() {
+    let cluster = cluster(1);
+    let text = "\u{9b}2J all is well";
+    let nested = (0..100).fold(json!(vec![0; 9999]), |inner, _| json!([inner]));
+    let mut shard = json!(acceptor::Status { end: paxos::Slot(9), ..Default::default() });
+    shard[text] = nested.clone();
+    let key = "0123456789abcdef";
+    let said = json!({
+        "shards": { "0": shard, text: 1, "7": shard },
+        "generations": { "keeper-a1": 2, "keeper-a2": text, text: 1 },
+        "certificate": { "key": key, "expires": 1, "authority": key, "trusts": vec![key; 9999] },
+        "edition": text,
+        "epochs": nested,
+        text: text,
+    });
+    let census = Census::of(&cluster, (0..10).map(|_| Ok(said.clone())).collect());
+    let answer = census.answer_of("acceptor-3");
+    let printed = format!("{:#}", answer.said.as_ref().unwrap());
+    assert!(printed.len() < 2000 && !printed.contains("all is well"), "{printed:.3000}");
+    assert_eq!(answer.about(paxos::ShardId(0)).unwrap()["end"], 9);
+    assert_eq!(answer.generation_of(&cluster.nodes()[0]), Some(2));
+}
+
+#[test]
+fn an_acceptor_cannot_deny_the_damage_that_it_reported_to_the_leader() {
+    let report = report(1, |answers| answers[0]["acceptors"][4]["damaged_slots"] = json!(3));
+    assert_eq!(report.failures_to_spare, Some(1));
+    assert_eq!(report.nodes[7].warnings, ["3 damaged slots"]);
 }

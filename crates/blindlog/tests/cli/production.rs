@@ -165,6 +165,40 @@ fn every_certificate_and_the_authority_are_changed_under_load() {
     assert!(nodes.iter_mut().all(Running::is_alive));
 }
 
+/// A liar can go on showing its old certificate, whatever it is handed.
+#[test]
+fn two_acceptors_cannot_keep_an_earlier_authority_or_others_keys_in_force() {
+    let site = Site::new();
+    describe(&site);
+    site.run("init hospital.toml --dir admin").unwrap();
+    let _nodes = start_from_bundles(&site);
+    admin(&site, "cert new-authority").unwrap();
+    hand_out(&site);
+    admin(&site, "cert issue --all").unwrap();
+    let hand_out_to = |names: &str, lacking: usize| {
+        shell(
+            &site,
+            &format!("for it in {names}; do cp admin/bundles/$it/pki/* machines/$it/pki; done"),
+        );
+        eventually("the nodes to reload", || {
+            let list = admin(&site, "cert list").unwrap();
+            list.matches("lacks its latest").count() == lacking && !list.contains("does not answer")
+        });
+    };
+    hand_out_to("keeper-1 keeper-2 keeper-3 acceptor-1 acceptor-2 acceptor-3 acceptor-4", 3);
+    assert_refused(admin(&site, "cert retire-authorities"), "acceptor-5, acceptor-6, acceptor-7");
+
+    hand_out_to("acceptor-7", 2);
+    assert_refused(admin(&site, "cert revoke --earlier --all"), "acceptor-5, acceptor-6 may still");
+    let revoked = Cluster::load(site.path("admin/cluster.toml")).unwrap().revoked_keys;
+    assert_eq!(revoked.len(), 10, "of eight nodes and two clients");
+    let report = admin(&site, "cert retire-authorities").unwrap();
+    assert!(report.contains("acceptor-5, acceptor-6 may still use"), "{report}");
+    assert_eq!(shell(&site, "grep -c BEGIN admin/bundles/keeper-1/pki/ca.pem").trim(), "1");
+    hand_out_to("keeper-1 keeper-2 keeper-3 acceptor-5 acceptor-6", 0);
+    await_health(&site);
+}
+
 const OPENSSL_CA: &str = "
     openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=root -keyout root.key -out root.pem
     openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=issuing -keyout issuing.key \

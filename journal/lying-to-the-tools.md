@@ -15,7 +15,7 @@ the old code, with just the changes needed to read the new hard state.
 | Reported 10^12 acknowledged slots as missing | 1: a forged trim point |
 | Salvaged everything, and named no folder | 8 |
 
-Now all 18 salvage every record, and name both folders.
+Now all 18 salvage every record, and name both folders. So does one added since: a true later opening, and no shares.
 
 The rule is the leader's: take each slot's dealing from the latest opening that verifies, since every
 opening includes what was committed before it. Trim points and commit points count only if signed.

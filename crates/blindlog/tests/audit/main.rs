@@ -37,6 +37,20 @@ fn providers_learn_nothing_even_all_together_under_a_site_key() {
     leaks::each_of_a_site_key_is_caught(&evidence);
 }
 
+#[test]
+fn a_forger_is_named_and_is_no_spare_until_it_is_replaced() {
+    let mut stage = Stage::start(Sharing::Ssms, false);
+    stage.tap("acceptor-7").forge_shares();
+    stage.put(&new_key(), &text(2000));
+    let says = |stage: &Stage, words| stage.run("status").unwrap().contains(words);
+    eventually("a challenge to catch it", || says(&stage, "it returned a forged share"));
+    eventually("one to spare", || says(&stage, "1 acceptor and 2 keepers to spare). acceptor-7"));
+
+    stage.replace("acceptor-7", "provider-c").unwrap();
+    eventually("two to spare", || says(&stage, "it can take 2 more failures"));
+    assert!(!says(&stage, "forged"));
+}
+
 fn audit(mut stage: Stage) -> Evidence {
     let charter = stage.cluster().charter();
     let twin = text(3000);

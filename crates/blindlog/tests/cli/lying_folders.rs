@@ -25,6 +25,8 @@ struct Forgery {
     hard_state: HardState,
     watermarks: Signed<Watermarks>,
     shares: Vec<Share>,
+    /// For statements that keepers really made, and that only these two folders were sent.
+    keepers: Signer,
 }
 
 enum Lie {
@@ -44,6 +46,7 @@ const LIES: &[(Lie, &str)] = &[
     (Lie::Contents(spoil_shares), "forged share"),
     (Lie::Contents(deal_other_batches), "forged share"),
     (Lie::Contents(take_an_honest_number), "forged share"),
+    (Lie::Contents(show_a_true_later_term_and_no_share), "lacks"),
     (Lie::Contents(|it| it.shares.truncate(1)), "lacks"),
     (Lie::Contents(|it| it.seat.cluster = ClusterId(99)), "belongs to"),
     (Lie::Contents(|it| it.seat.shard = ShardId(1)), "belongs to"),
@@ -69,6 +72,19 @@ fn claim_a_later_term(it: &mut Forgery) {
     it.hard_state.end = recovered.end();
     let ballot = Ballot { number: u64::MAX / 4, nonce: 1 };
     it.hard_state.opening = forger().sign(Opening { ballot, recovered });
+}
+
+fn show_a_true_later_term_and_no_share(it: &mut Forgery) {
+    let ballot = Ballot { number: 999, nonce: 1 };
+    it.hard_state.opening = it.keepers.sign(Opening { ballot, recovered: it.hard_state.chain() });
+    it.shares.clear();
+}
+
+/// A term that the honest folders missed may have committed something else in their last slot.
+fn show_a_later_commit_without_its_opening(it: &mut Forgery) {
+    let (ballot, committed) = (Ballot { number: 999, nonce: 1 }, it.hard_state.end);
+    it.watermarks =
+        it.keepers.sign(Watermarks { ballot, committed, ..*it.watermarks.unverified() });
 }
 
 fn claim_watermarks(it: &mut Forgery, trim: Slot) {
@@ -108,7 +124,7 @@ fn take_an_honest_number(it: &mut Forgery) {
     }
 }
 
-fn forge(folder: &Path, edit: fn(&mut Forgery)) {
+fn forge(site: &Site, folder: &Path, edit: fn(&mut Forgery)) {
     let disk = Arc::new(RealDisk::open_read_only(folder).unwrap());
     let Contents { seat, hard_state, watermarks, share_reader } = Contents::read(disk).unwrap();
     let (mut shares, mut slots) = (Vec::new(), hard_state.span());
@@ -117,10 +133,13 @@ fn forge(folder: &Path, edit: fn(&mut Forgery)) {
         shares.extend(fetched.shares);
         slots.start = fetched.slots.end;
     }
-    let mut forgery = Forgery { seat, hard_state, watermarks, shares };
+    let cluster = config::Cluster::load(site.path("cluster.toml")).unwrap();
+    let keepers =
+        Signer::new(seat.shard, Arc::new(keeper_server::signing_key::load(&cluster).unwrap()));
+    let mut forgery = Forgery { seat, hard_state, watermarks, shares, keepers };
     edit(&mut forgery);
 
-    let Forgery { seat, hard_state, watermarks, shares } = forgery;
+    let Forgery { seat, hard_state, watermarks, shares, .. } = forgery;
     fs::remove_dir_all(folder).unwrap();
     let disk = Arc::new(RealDisk::open(folder).unwrap());
     let options = acceptor::Options { segment_bytes: 1 << 20, reserve_bytes: 0, quota_bytes: None };
@@ -142,7 +161,7 @@ fn plant(site: &Site, lie: &Lie) {
     for name in ["acceptor-6", "acceptor-7"] {
         let folder = site.path(&format!("lying/{name}/shard-0"));
         match lie {
-            Lie::Contents(edit) => forge(&folder, *edit),
+            Lie::Contents(edit) => forge(site, &folder, *edit),
             Lie::Files(script) => shell(folder, script),
         }
     }
@@ -211,6 +230,10 @@ fn two_lying_folders_are_named_and_change_nothing_that_is_salvaged() {
         let _dev = new.dev("");
         assert_eq!(everything(&new), records, "{index}");
     }
+
+    plant(&site, &Lie::Contents(show_a_later_commit_without_its_opening));
+    let report = recover(&site, &site.successor(), &[3, 4, 5]).unwrap();
+    assert!(report.contains("ACKNOWLEDGED WRITES MAY BE MISSING"), "{report}");
 
     // With too few honest folders there is no record at all, and not a wrong one.
     for edit in [deal_other_batches, spoil_shares, take_an_honest_number] {

@@ -43,6 +43,11 @@ command sends none to a shard that is serving. It repeats itself to every keeper
 serves, which covers a keeper that restarts without storing anything. Keepers check the certificate,
 the names and the budget themselves, and drop a name when its machine is replaced.
 
+We believed that naming an acceptor which answers had no effect, and our test said so. It passed twice and
+then failed: the cluster resumed when the wrong two were named. In each campaign there is a moment at which
+an acceptor has promised and its share is still on the way, and it then counts as silent. That rule stays, since
+it is how a liar that withholds its share is declared. The command now refuses a running acceptor that no keeper waits for.
+
 ## Certificates
 
 `retire-authorities` waited until no running node used an old certificate. Reading the certificate

@@ -61,6 +61,7 @@ pub async fn run(args: Args) -> Result<()> {
              use `blindlog replace`.");
         return Ok(());
     }
+    check_absence(&census, &names)?;
     say(format!("Declaring {} lost.\n{RISK}\n", names.join(" and ")));
 
     let (mut reached, mut progressed_at) = (BTreeMap::new(), Instant::now());
@@ -113,6 +114,21 @@ fn declarations(cluster: &Cluster, names: &[String]) -> Result<Vec<Declaration>>
         (!acceptors.is_empty()).then_some(Declaration { shard: shard.id, acceptors })
     });
     Ok(declarations.collect())
+}
+
+/// A declaration also counts against an acceptor whose share is merely on its way, so a mistyped
+/// name would take effect. One that runs may be declared only if it withholds what recovery needs.
+fn check_absence(census: &Census, names: &[String]) -> Result<()> {
+    let shards = census.cluster.shards().iter();
+    let awaited = Vec::from_iter(shards.flat_map(|it| Survey::of(census, it).to_declare_lost()));
+    for name in names {
+        ensure!(
+            census.answer_of(name).said.is_err() || awaited.contains(name),
+            "{name} is running, and no keeper waits for it. Nothing was declared; `blindlog \
+             status` says which acceptors to name"
+        );
+    }
+    Ok(())
 }
 
 fn is_serving(census: &Census, shard: ShardId) -> bool {

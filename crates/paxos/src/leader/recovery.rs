@@ -146,7 +146,7 @@ impl Leader {
     }
 
     /// An operator vouches that the budget of losses is spent on these, so that the other
-    /// acceptors' denials can be believed. It has no effect on one that answers.
+    /// acceptors' denials can be believed. It has no effect on one that has answered for the slot.
     pub fn declare_lost(&mut self, lost: AcceptorSet) {
         if let Phase::Recovering(notes) = &mut self.phase
             && lost.len() <= self.quorums.losses_tolerated()

@@ -57,8 +57,8 @@ fn with_both_sites_lost_the_command_that_status_prints_ends_the_wait() {
     assert_refused(site.run("declare-lost acceptor-1 acceptor-2 acceptor-3"), "at most 2");
     assert_refused(site.run("declare-lost keeper-a1"), "keeper-a1 is a keeper");
     assert_refused(site.run("declare-lost acceptor-9"), "no node named acceptor-9");
-    // It has no effect on acceptors that answer.
-    assert_refused(site.run("declare-lost acceptor-3 acceptor-4 --timeout 2s"), "still waiting");
+    assert_refused(site.run("declare-lost acceptor-3 acceptor-4"), "acceptor-3 is running");
+    assert_refused(site.run("declare-lost acceptor-1 --timeout 2s"), "still waiting");
     only_an_administrator_is_heard(&site);
     site.etcdctl("get patient/0 --command-timeout 2s").unwrap_err();
 

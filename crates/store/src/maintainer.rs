@@ -257,7 +257,7 @@ impl Maintainer {
         let quota = options.quota_bytes.unwrap_or(u64::MAX);
         self.shared.low_on_space.store(free < reserve || used > quota, Ordering::Relaxed);
         // Equal disks differ by what each has yet to trim, which is a few files.
-        let margin = |of: u64| (of / 4).max(options.segment_bytes * 4);
+        let margin = |of: u64| (options.segment_bytes * 4).clamp(of / 4, of / 2);
         let has_room = free.saturating_sub(margin(reserve)) > reserve
             && used < quota.saturating_sub(margin(quota));
         self.shared.has_room.store(has_room, Ordering::Relaxed);

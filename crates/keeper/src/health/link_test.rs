@@ -1,16 +1,16 @@
 //! A link that is idle looks fast, so a standby's must be tested before it can be compared with the
-//! leader's. A leader whose commits are slow calls for a test, with its own rate:
+//! leader's. A leader whose link seems slow calls for a test, with its own rate:
 //!
 //! ```text
 //!   standby   pads its pings to 4 x that rate   answered promptly?  passed
 //!   leader    pads its pings by 1 x that rate   answered slowly?    gives way to one that passed
 //! ```
 //!
-//! With equal links the standby fails. If the acceptors' disks are slow, the leader passes too.
+//! With equal links the standby fails. If it is the standbys that are slow, the leader passes too.
 
 use std::time::Duration;
 
-use paxos::AcceptorSet;
+use paxos::{AcceptorSet, Slot};
 
 use super::gauges::{Backlog, Persistence, Rate};
 use super::limits::Limits;
@@ -34,10 +34,13 @@ const UNSEEN_BYTES_MAX: u64 = 1 << 20;
 pub(super) struct Examiner {
     uncommitted: Backlog,
     commit_delay: Duration,
+    unreleased: Backlog,
+    /// How long the oldest entry has waited for a standby to have it.
+    backup_delay: Duration,
     /// The largest of the entries that are next to commit.
     blocking_bytes: u64,
     slowness: Persistence,
-    /// Since commits became slow.
+    /// Since the link began to seem slow.
     committed: Rate,
     open: Option<LinkTest>,
     last: Option<Ended>,
@@ -67,6 +70,10 @@ impl Examiner {
         self.commit_delay
     }
 
+    pub fn backup_delay(&self) -> Duration {
+        self.backup_delay
+    }
+
     pub fn blocking_bytes(&self) -> u64 {
         self.blocking_bytes
     }
@@ -77,14 +84,17 @@ impl Examiner {
 
     pub fn sample(
         &mut self,
-        (log, link): (&Log, &LinkMonitor),
+        (log, released): (&Log, Option<Slot>),
+        link: &LinkMonitor,
         settings: &Settings,
         elapsed: Duration,
         now: Duration,
     ) {
         let limits = Limits::new(settings);
         self.commit_delay = self.uncommitted.age(log.committed().end(), log.end(), now);
-        let is_slow = self.commit_delay.max(link.present_delay(now)) > limits.slow_network;
+        self.backup_delay = self.unreleased.age(released.unwrap_or(log.end()), log.end(), now);
+        // A slow link has its queue on the way to the acceptors, or on the way to the standby.
+        let is_slow = self.backup_delay.max(link.present_delay(now)) > limits.slow_network;
         let is_lasting = self.slowness.add(is_slow, elapsed, limits.tick * 6);
         if self.is_calm() {
             (self.committed, self.open) = (Rate::default(), None);

@@ -7,7 +7,7 @@
 //! |---|---|---|
 //! | disk | a job has hung, or jobs are slow | writes, applies and scrubs four times as fast |
 //! | space | is low on it | has a good deal more than the reserve |
-//! | link | commits slowly, and its pings are slow | passes a test at twice the leader's load |
+//! | link | its pings are slow | passes a test at twice the leader's load |
 
 mod disk;
 mod gauges;

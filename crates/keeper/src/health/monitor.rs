@@ -6,7 +6,7 @@ use std::time::Duration;
 use paxos::{AcceptorId, KeeperId, Slot};
 
 use super::disk::DiskMonitor;
-use super::gauges::{Backlog, Persistence, Rate};
+use super::gauges::{Persistence, Rate};
 use super::limits::Limits;
 use super::link::LinkMonitor;
 use super::link_test::{Candidate, Examiner, retest_rate, standby_rate};
@@ -37,7 +37,6 @@ pub(crate) struct Monitor {
     candidate: Option<Candidate>,
     retest: Option<Retest>,
     committed: Rate,
-    unreleased: Backlog,
     inherited: Option<Inherited>,
     vitals: Vitals,
     heir: Option<(KeeperId, Trouble)>,
@@ -86,7 +85,6 @@ impl Monitor {
             candidate: None,
             retest: None,
             committed: Rate::default(),
-            unreleased: Backlog::default(),
             inherited: None,
             vitals: Vitals::default(),
             heir: None,
@@ -152,7 +150,7 @@ impl Monitor {
         self.committed.add(scene.log.committed_bytes(), limits.hung, now);
         let padding = if scene.is_leading {
             let examiner = self.examiner.get_or_insert_default();
-            examiner.sample((scene.log, &self.link), scene.settings, elapsed, now);
+            examiner.sample((scene.log, scene.released), &self.link, scene.settings, elapsed, now);
             examiner.open().map_or(0, |test| test.bytes_per_second)
         } else {
             self.examiner = None;
@@ -301,11 +299,10 @@ impl Monitor {
         self.inherited.as_ref().map(|it| it.trouble)
     }
 
-    fn measure(&mut self, scene: &Scene) -> Vitals {
+    fn measure(&self, scene: &Scene) -> Vitals {
         let (limits, usage) = (&self.limits, scene.log.reader().usage());
         let commit_delay = self.examiner.as_ref().map_or(Duration::ZERO, Examiner::commit_delay);
-        let end = scene.log.end();
-        let backup_delay = self.unreleased.age(scene.released.unwrap_or(end), end, self.clock);
+        let backup_delay = self.examiner.as_ref().map_or(Duration::ZERO, Examiner::backup_delay);
         let bottlenecks = [
             (self.disk.is_slow(limits), Trouble::SlowDisk),
             (self.link.delay().max(backup_delay) > limits.slow_network * 2, Trouble::SlowLink),

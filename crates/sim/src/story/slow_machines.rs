@@ -13,6 +13,7 @@ use crate::context::Node;
 use crate::hosts::SlowDisk;
 use crate::network::{Cut, Uplink};
 use crate::oracle::Operation;
+use crate::world::World;
 
 const SECOND: Duration = Duration::from_secs(1);
 const NEVER: Duration = Duration::from_hours(1);
@@ -90,6 +91,25 @@ fn each_leader_in_turn_is_replaced_and_fit_again_once_cured() {
             story.afflict([Node::Keeper(leader)], Cured);
             story.wait(6 * SECOND);
         }
+    }
+}
+
+#[test]
+fn a_keeper_that_gave_way_is_impaired_until_it_is_cured() {
+    for (fault, trouble) in [(CappedLink, Trouble::SlowLink), (CappedDisk, Trouble::SlowDisk)] {
+        let mut story = busy();
+        let [leader, standbys @ ..] = story.keepers();
+        let impairment = |world: &World| {
+            world.keepers[usize::from(leader.0)].status(&world.cx).unwrap().impairment
+        };
+        story.afflict([Node::Keeper(leader)], fault);
+        story.require_heir(&standbys, fault);
+        for _ in 0..100 {
+            story.wait(200 * MS);
+            assert_eq!(impairment(&story.world), Some(trouble));
+        }
+        story.afflict([Node::Keeper(leader)], Cured);
+        story.require("it to be sound", |world| impairment(world).is_none());
     }
 }
 

@@ -9,7 +9,7 @@ groups:
         for: 15s
         labels: {severity: page}
         annotations:
-          summary: Writes are refused. `blindlog status` says what the cluster is waiting for.
+          summary: Writes are refused. `blindlog status` says why.
 
       - alert: BlindlogNothingToSpare
         expr: max by (shard) (blindlog_failures_to_spare) == 0 and max by (shard) (blindlog_serving) == 1
@@ -39,6 +39,13 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} is low on space, or leads acceptors that are."
+
+      - alert: BlindlogKeeperImpaired
+        expr: max by (instance, cause) (blindlog_impaired) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is unfit to lead: {{ $labels.cause }}."
 
       - alert: BlindlogNodeDown
         expr: up{job="blindlog"} == 0

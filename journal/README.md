@@ -9,6 +9,9 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [signed-statements](signed-statements.md): letting any two acceptors lie, with one signature a term for the votes.
 - [admission-and-cold-start](admission-and-cold-start.md): trusting acceptors again when all have restarted.
 - [elections](elections.md): why acceptors, and not keepers, notice a dead leader.
+- [slow-leaders](slow-leaders.md): replacing a leader that is slow and not dead, without passing the lead round under overload.
+- [slow-elections](slow-elections.md): electing a leader when a needed acceptor takes seconds to sync.
+- [honest-status](honest-status.md): going by what clients are told.
 - [handover](handover.md): changing the leader, and restarting every node, unnoticed by clients.
 - [catching-up-at-saturation](catching-up-at-saturation.md): slowing clients for a node that cannot gain, and no further.
 - [site-key](site-key.md): secrecy from all providers at once, and why the key is for life.

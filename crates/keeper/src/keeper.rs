@@ -282,8 +282,9 @@ impl Keeper {
                 .push(restart_point(fault).map_or_else(Output::Stop, Output::StartOver));
         }
         let (settings, log, peers) = (&self.settings, &self.log, &self.peers);
-        let released = self.term.as_ref().and_then(Term::released);
-        let scene = Scene { settings, log, peers, is_leading: self.term.is_some(), released, now };
+        let held = self.term.as_ref().and_then(Term::held);
+        let scene =
+            Scene { settings, log, peers, leader: self.term.as_ref().map(Term::leader), held, now };
         self.health.poll(&scene, &mut self.out);
         self.give_way_if_due(now);
         self.resign_if_due(now);

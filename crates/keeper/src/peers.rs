@@ -25,7 +25,7 @@ impl Peers {
     }
 
     pub fn own_heartbeat(&self) -> Option<(Heartbeat, Duration)> {
-        self.heartbeats[usize::from(self.id.0)]
+        self.last_heartbeat(self.id)
     }
 
     pub fn leader(&self, now: Duration) -> Option<(KeeperId, Lead)> {
@@ -35,7 +35,7 @@ impl Peers {
 
     pub fn leaders_heartbeat(&self, now: Duration) -> Option<Heartbeat> {
         let (id, _) = self.leader(now)?;
-        self.heartbeats[usize::from(id.0)].map(|(heartbeat, _)| heartbeat)
+        self.last_heartbeat(id).map(|(heartbeat, _)| heartbeat)
     }
 
     /// The standby just before this one. Chaining them, the leader sends its feed only once.
@@ -113,6 +113,21 @@ impl Peers {
             })
             .filter(|&(id, it)| (it.vitals.impairment.is_none(), it.committed, Reverse(id)) > own)
             .count()
+    }
+
+    pub fn last_heartbeat(&self, id: KeeperId) -> Option<(Heartbeat, Duration)> {
+        self.heartbeats[usize::from(id.0)]
+    }
+
+    /// The other keepers' last heartbeats, with their ages, as far as those are below `age_max`.
+    pub fn heard_within(
+        &self,
+        age_max: Duration,
+        now: Duration,
+    ) -> impl Iterator<Item = (Heartbeat, Duration)> {
+        let others = (0..).map(KeeperId).zip(&self.heartbeats).filter(|&(id, _)| id != self.id);
+        let aged = others.filter_map(move |(_, heard)| heard.map(|(it, at)| (it, now - at)));
+        aged.filter(move |&(_, age)| age <= age_max)
     }
 
     pub fn others(&self, now: Duration) -> impl Iterator<Item = (KeeperId, Heartbeat)> {

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use paxos::Slot;
+
 use super::gauges::{Backlog, Rate, Smoothed};
 use super::limits::Limits;
 use crate::job::Lane;
@@ -18,6 +20,10 @@ pub(super) struct DiskMonitor {
     /// For common work and for any work: a long job that has just ended, and until when it counts.
     /// The age of running jobs alone would start from zero with each.
     ended: [(Duration, Duration); 2],
+    /// The longest common job of late, and until when the others are told of it.
+    worst: (Duration, Duration),
+    /// How far the log is synced, and since when.
+    synced: (Slot, Duration),
     unsynced: Backlog,
     written: Rate,
     common_delay: Smoothed,
@@ -39,6 +45,9 @@ impl DiskMonitor {
         if took >= *longest || now >= *until {
             (*longest, *until) = (took, now + took.min(limits.tolerable_disk));
         }
+        if is_common(lane) && (took >= self.worst.0 || now >= self.worst.1) {
+            self.worst = (took, now + (took * 2).min(limits.probation));
+        }
     }
 
     pub fn sample(&mut self, log: &Log, jammed_for: Duration, limits: &Limits, now: Duration) {
@@ -49,7 +58,12 @@ impl DiskMonitor {
         let [common, other] = self.ended.map(|(took, until)| took * u32::from(now < until));
         let unsynced_for = self.unsynced.age(log.synced(), log.end(), now);
         let common = common.max(age(is_common)).max(unsynced_for).max(jammed_for);
-        self.longest_wait = age(|_| true).max(jammed_for);
+        if self.synced.0 != log.synced() {
+            self.synced = (log.synced(), now);
+        }
+        // The flusher may take a long backlog in one job, and is not hung while it gets on with it.
+        let flushing = age(|lane| lane == Lane::Flusher).min(now - self.synced.1);
+        self.longest_wait = age(|lane| lane != Lane::Flusher).max(flushing).max(jammed_for);
         self.common_delay.add(common);
         self.any_delay.add(common.max(other).max(self.longest_wait));
 
@@ -61,6 +75,16 @@ impl DiskMonitor {
     /// The delay of the work that leaders and standbys do alike, so that two keepers can compare it.
     pub fn common_delay(&self) -> Duration {
         self.common_delay.0
+    }
+
+    /// The same, as told to the others. A slow disk is no better for having nothing to do just now.
+    pub fn reputation(&self, now: Duration) -> Duration {
+        self.common_delay().max(self.worst.0 * u32::from(now < self.worst.1))
+    }
+
+    /// How long some job has gone without progress.
+    pub fn longest_wait(&self) -> Duration {
+        self.longest_wait
     }
 
     pub fn is_slow(&self, limits: &Limits) -> bool {

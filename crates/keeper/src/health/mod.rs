@@ -10,10 +10,12 @@
 //! | link | its pings are slow | passes a test at twice the leader's load |
 
 mod disk;
+mod examinee;
+mod examiner;
 mod gauges;
 mod limits;
 mod link;
-mod link_test;
 mod monitor;
+mod throughput;
 
 pub(crate) use monitor::{Monitor, Scene};

@@ -3,13 +3,14 @@
 
 use std::time::Duration;
 
-use paxos::{AcceptorId, KeeperId, Slot};
+use paxos::{AcceptorId, KeeperId, Leader, Slot};
 
 use super::disk::DiskMonitor;
-use super::gauges::{Persistence, Rate};
+use super::examinee::Examinee;
+use super::examiner::Examiner;
+use super::gauges::Persistence;
 use super::limits::Limits;
 use super::link::LinkMonitor;
-use super::link_test::{Candidate, Examiner, retest_rate, standby_rate};
 use crate::job::{Job, Lane};
 use crate::log::Log;
 use crate::messages::{Heartbeat, Vitals};
@@ -34,19 +35,10 @@ pub(crate) struct Monitor {
     probation: Option<(Trouble, Duration)>,
     /// Only while it leads.
     examiner: Option<Examiner>,
-    candidate: Option<Candidate>,
-    retest: Option<Retest>,
-    committed: Rate,
+    examinee: Examinee,
     inherited: Option<Inherited>,
     vitals: Vitals,
     heir: Option<(KeeperId, Trouble)>,
-}
-
-/// This keeper gave way because of its link, and is impaired until it passes a test.
-struct Retest {
-    failed_at_bytes_per_second: u64,
-    at: Duration,
-    pause: Duration,
 }
 
 /// The last leader gave way for this reason. If this one has the same trouble from the start, it
@@ -62,9 +54,10 @@ pub(crate) struct Scene<'a> {
     pub settings: &'a Settings,
     pub log: &'a Log,
     pub peers: &'a Peers,
-    pub is_leading: bool,
-    /// Once it replicates: a standby has the slots below this, and their shares may leave.
-    pub released: Option<Slot>,
+    /// While it leads or campaigns.
+    pub leader: Option<&'a Leader>,
+    /// Once it replicates: a standby has the slots below this.
+    pub held: Option<Slot>,
     pub now: Duration,
 }
 
@@ -82,9 +75,7 @@ impl Monitor {
             worse_link: Persistence::default(),
             probation: None,
             examiner: None,
-            candidate: None,
-            retest: None,
-            committed: Rate::default(),
+            examinee: Examinee::default(),
             inherited: None,
             vitals: Vitals::default(),
             heir: None,
@@ -119,8 +110,12 @@ impl Monitor {
     pub fn begin_term(&mut self, trouble: Option<Trouble>) {
         let (since, seen_at) = (self.clock, self.clock);
         self.inherited = trouble.map(|trouble| Inherited { trouble, since, seen_at });
-        (self.examiner, self.candidate, self.retest) = (None, None, None);
-        self.probation = None;
+        (self.examiner, self.examinee, self.probation) = Default::default();
+    }
+
+    /// Whether its link has just been shown to be good for more than the leader's load.
+    pub fn has_passed_a_test(&self) -> bool {
+        self.examinee.result().is_some_and(|result| result.passed)
     }
 
     pub fn is_answering(&self, id: AcceptorId) -> bool {
@@ -132,9 +127,9 @@ impl Monitor {
         (self.link.silence(self.clock), self.link.round_trip())
     }
 
-    /// The largest of the entries that are next to commit, if it leads.
-    pub fn blocking_bytes(&self) -> u64 {
-        self.examiner.as_ref().map_or(0, Examiner::blocking_bytes)
+    /// The largest entry that may be holding up its link, if it leads.
+    pub fn largest_entry_bytes(&self) -> u64 {
+        self.examiner.as_ref().map_or(0, Examiner::largest_entry_bytes)
     }
 
     pub fn poll(&mut self, scene: &Scene, out: &mut Outbox) {
@@ -147,21 +142,25 @@ impl Monitor {
         }
         self.sampled_at = now;
         self.disk.sample(scene.log, scene.log.jammed_for(scene.now).min(now), &limits, now);
-        self.committed.add(scene.log.committed_bytes(), limits.hung, now);
-        let padding = if scene.is_leading {
+        let Scene { settings, log, peers, .. } = *scene;
+        let padding = if let Some(leader) = scene.leader {
             let examiner = self.examiner.get_or_insert_default();
-            examiner.sample((scene.log, scene.released), &self.link, scene.settings, elapsed, now);
+            examiner.sample((leader, log, peers), scene.held, &self.link, settings, elapsed, now);
             examiner.open().map_or(0, |test| test.bytes_per_second)
         } else {
             self.examiner = None;
-            self.sit_test(scene)
+            // The heartbeats of a leader whose link is slow come with gaps.
+            let leaders = peers.heard_within(limits.hung, scene.now).map(|(it, _)| it.vitals);
+            let leader = leaders.filter(|it| it.test.is_some()).last();
+            let share_bytes = log.committed_bytes() / settings.dealer.batch_to_share_ratio();
+            self.examinee.sample(leader, share_bytes, &self.link, &limits, now)
         };
         self.link.sample(padding, &limits, now, out);
 
         let lag_max = scene.settings.tuning.window_slots;
         let heirs = scene.peers.heirs(scene.log.committed().end(), lag_max, scene.now);
         let found = self.diagnose(scene, elapsed);
-        self.heir = if scene.is_leading { self.choose_heir(found, &heirs, scene) } else { None };
+        self.heir = scene.leader.and_then(|_| self.choose_heir(found, &heirs, scene));
         if let Some(trouble) = self.heir.map(|(_, trouble)| trouble).or(found) {
             self.probation = Some((trouble, now + limits.probation));
         }
@@ -174,38 +173,6 @@ impl Monitor {
             (now - std::mem::replace(&mut self.clock_set_at, now)).min(self.limits.tick * 2);
     }
 
-    /// Takes the leader's test, or else a retest that is due. Returns the rate to pad at.
-    fn sit_test(&mut self, scene: &Scene) -> u64 {
-        let (limits, now) = (&self.limits, self.clock);
-        let leader = scene.peers.others(scene.now).find(|(_, it)| it.vitals.test.is_some());
-        let called = leader.and_then(|(_, it)| Some((it.vitals.test?, it.vitals.link_delay)));
-        let (id, rate, rivals_delay) = match (called, &self.retest) {
-            (Some((test, delay)), _) => (test.id, standby_rate(test), delay),
-            (None, Some(retest)) if now >= retest.at => {
-                let ratio = scene.settings.dealer.batch_to_share_ratio();
-                let present = self.committed.bytes_per_second(0) / ratio;
-                (retest.at, retest_rate(retest.failed_at_bytes_per_second, present), limits.long)
-            }
-            _ => {
-                self.candidate = None;
-                return 0;
-            }
-        };
-        self.candidate.take_if(|candidate| candidate.id != id);
-        let candidate = self.candidate.get_or_insert_with(|| Candidate::new(id, now));
-        candidate.sample(&self.link, rivals_delay, limits, now);
-        match (candidate.result, &mut self.retest) {
-            (None, _) => return rate,
-            (Some(result), Some(retest)) if called.is_none() => {
-                retest.pause = (retest.pause * 2).min(limits.long / 4);
-                retest.at = now + retest.pause;
-                self.retest.take_if(|_| result.passed);
-            }
-            _ => {}
-        }
-        0
-    }
-
     /// What has for some time been much worse here than at another keeper, or is hung.
     fn diagnose(&mut self, scene: &Scene, elapsed: Duration) -> Option<Trouble> {
         let limits = &self.limits;
@@ -213,7 +180,7 @@ impl Monitor {
         let worse_disk = others().any(|it| self.disk.is_much_worse_than(it.disk_delay, limits));
         let less_space = scene.log.reader().usage().low_on_space && others().any(|it| it.has_room);
         // A leader's link has a load on it, and a tested one too, so neither can be compared.
-        let is_idle = !scene.is_leading && self.candidate.is_none();
+        let is_idle = scene.leader.is_none() && self.examinee.is_idle();
         let worse_link = is_idle
             && self.link.delay() > limits.slow_network
             && others().any(|it| it.link_delay * 3 < self.link.delay());
@@ -245,7 +212,7 @@ impl Monitor {
             // Any keeper whose disk works is better than none at all.
             Some(Trouble::SlowDisk) if self.disk.is_hung(&limits) => first(&|it| {
                 it.vitals.impairment != Some(Trouble::SlowDisk)
-                    && it.vitals.disk_delay < limits.tolerable_disk
+                    && it.vitals.disk_delay < self.disk.longest_wait() / 4
             }),
             Some(Trouble::SlowDisk) if distrusted != found => first(&|it| {
                 is_sound(it)
@@ -270,8 +237,7 @@ impl Monitor {
                 && it.low_on_space <= scene.log.reader().usage().low_on_space
         });
         if let Some(heir) = heir.filter(|_| distrusted != Some(Trouble::SlowLink)) {
-            let (failed_at_bytes_per_second, pause) = (test.bytes_per_second, limits.hung);
-            self.retest = Some(Retest { failed_at_bytes_per_second, at: now + pause, pause });
+            self.examinee = Examinee::after_giving_way(test.bytes_per_second, &limits, now);
             return Some((heir, Trouble::SlowLink));
         }
         // Over a slow link, the call and the result may each take as long as the test.
@@ -310,13 +276,13 @@ impl Monitor {
         ];
         let impairment = self.probation.map(|(trouble, _)| trouble);
         Vitals {
-            impairment: impairment.or(self.retest.as_ref().map(|_| Trouble::SlowLink)),
+            impairment: impairment.or(self.examinee.is_suspect().then_some(Trouble::SlowLink)),
             bottleneck: bottlenecks.into_iter().find_map(|(is_so, it)| is_so.then_some(it)),
-            disk_delay: self.disk.common_delay(),
+            disk_delay: self.disk.reputation(self.clock),
             link_delay: self.link.delay(),
             has_room: usage.has_room,
             test: self.examiner.as_ref().and_then(Examiner::open),
-            test_result: self.candidate.as_ref().and_then(|candidate| candidate.result),
+            test_result: self.examinee.result(),
         }
     }
 }

@@ -12,6 +12,9 @@ use crate::outbox::Output;
 use crate::status::Trouble;
 use crate::term::{Context, Term};
 
+/// On a congested link, a lost packet holds up its connection for up to about this long.
+const GAP_ROUND_TRIPS: u32 = 4;
+
 /// A leader is not taken for cut off while a share could still be crossing a link this slow.
 const LINK_BYTES_PER_SECOND_MIN: u64 = 256 << 10;
 
@@ -33,11 +36,10 @@ impl Keeper {
         let hears_all = self.peers.alive(now).count() == self.settings.keepers;
         let backoff = if hears_all { Duration::ZERO } else { self.promise_backoff.time(now) };
         let patience = self.settings.tuning.election_timeout * (2 + turn) / 2 + backoff;
-        let is_taken = self.peers.others(now).any(|(_, heartbeat)| heartbeat.holds_on);
         // A campaign that is given up at once would only make the better keeper's wait begin anew.
         if self.is_eligible(now)
             && self.election.is_vacant(patience, now)
-            && !is_taken
+            && !self.is_taken(now)
             && !self.is_outdone(now)
         {
             self.campaign(None, now);
@@ -116,6 +118,15 @@ impl Keeper {
             && self.is_in_touch(now)
     }
 
+    /// Whether another keeper holds on. If its link was congested when it last said so, a gap in its
+    /// heartbeats is to be expected, unless this keeper's link has proved better.
+    fn is_taken(&self, now: Duration) -> bool {
+        let usual = self.settings.tuning.election_timeout / 2;
+        let round_trips = if self.health.has_passed_a_test() { 0 } else { GAP_ROUND_TRIPS };
+        let mut heartbeats = self.peers.heard_within(Duration::MAX, now);
+        heartbeats.any(|(it, age)| it.holds_on && age <= usual + it.vitals.link_delay * round_trips)
+    }
+
     /// A campaign that ends while a slow acceptor's promise is on its way was given too little
     /// time, and so may one be that ends while a large share blocks its links. This keeper gives the
     /// next one longer.
@@ -159,10 +170,12 @@ impl Keeper {
             (self.settings.timing(), self.health.silence_and_round_trip());
         let has_company = self.peers.others(now).next().is_some();
         let share_bytes =
-            self.health.blocking_bytes() / self.settings.dealer.batch_to_share_ratio();
+            self.health.largest_entry_bytes() / self.settings.dealer.batch_to_share_ratio();
         let crossing = Duration::from_secs(share_bytes / LINK_BYTES_PER_SECOND_MIN);
-        let patience = timing.stall + round_trip * 2 + crossing + self.silence_backoff.time(now);
-        silence <= if has_company { patience } else { timing.silence }
+        let patience =
+            timing.stall + round_trip * GAP_ROUND_TRIPS + crossing + self.silence_backoff.time(now);
+        silence
+            <= if has_company { patience } else { timing.silence + round_trip * GAP_ROUND_TRIPS }
     }
 
     /// Whether a sound keeper that is fit to lead has far less to recover.

@@ -61,7 +61,7 @@ impl Keeper {
 
     fn bottleneck(&self, now: Duration) -> Option<Trouble> {
         let own_link = self.health.vitals().bottleneck.filter(|&it| it == Trouble::SlowLink);
-        self.peers.leaders_heartbeat(now).and_then(|it| it.vitals.bottleneck).or(own_link)
+        own_link.or_else(|| self.peers.leaders_heartbeat(now)?.vitals.bottleneck)
     }
 
     fn unheard(&self, now: Duration) -> Vec<AcceptorId> {

@@ -19,7 +19,10 @@ use crate::messages::{Append, Appended, Message, Position};
 
 pub(super) struct Backups {
     standbys: Vec<Standby>,
+    held: Slot,
     released: Slot,
+    /// When shares last left, or waited for no disk.
+    unblocked_at: Duration,
 }
 
 #[derive(Default)]
@@ -53,7 +56,17 @@ impl Backups {
             owes_since: cx.peers.silent_since(id, cx.now),
             ..Standby::default()
         };
-        Self { standbys: others.map(standby).collect(), released: Slot::default() }
+        Self {
+            standbys: others.map(standby).collect(),
+            held: Slot::default(),
+            released: Slot::default(),
+            unblocked_at: cx.now,
+        }
+    }
+
+    /// A standby has the slots below this, or none is present.
+    pub fn held(&self) -> Slot {
+        self.held
     }
 
     /// The shares of the slots below this may leave.
@@ -104,10 +117,12 @@ impl Backups {
         // If even the best is slow, whichever answers first will do.
         let backup =
             self.standbys.iter().min_by_key(rank).filter(|it| !is_slow(it)).map(|it| it.id);
+        // Another disk may be quicker. If it is not, it must not seem so for having nothing to do.
+        let are_disks_slow = now - self.unblocked_at > cx.settings.timing().heartbeat * 2;
         for standby in &mut self.standbys {
             if !is_present(standby) {
                 standby.matched = Slot::default();
-            } else if backup.is_none_or(|id| id == standby.id) {
+            } else if are_disks_slow || backup.is_none_or(|id| id == standby.id) {
                 standby.send_entries(leader.ballot(), end, cx);
             }
             standby.send_commit(leader.ballot(), cx);
@@ -119,6 +134,10 @@ impl Backups {
         // Our own disk is usually first, since a standby lets its writes gather.
         cx.log.sync_soon(end);
         let synced = self.standbys.iter().map(|it| it.synced).fold(cx.log.synced(), Slot::max);
+        if synced > self.released || synced >= held.min(end) {
+            self.unblocked_at = now;
+        }
+        self.held = held.max(leader.committed());
         self.released = self.released.max(leader.committed()).max(held.min(synced).min(end));
     }
 }

@@ -170,9 +170,9 @@ impl Term {
         }
     }
 
-    /// See [`Backups::released`].
-    pub fn released(&self) -> Option<Slot> {
-        self.backups.as_ref().map(Backups::released)
+    /// See [`Backups::held`].
+    pub fn held(&self) -> Option<Slot> {
+        self.backups.as_ref().map(Backups::held)
     }
 
     /// See [`Backups::matched`].

@@ -1,0 +1,119 @@
+//! The [`Examinee`] is a standby's side of a link test. See `examiner.rs`.
+
+use std::time::Duration;
+
+use paxos::AcceptorSet;
+
+use super::examiner::BYTES_PER_SECOND_MAX;
+use super::gauges::Rate;
+use super::limits::Limits;
+use super::link::LinkMonitor;
+use crate::messages::{LinkTestResult, Vitals};
+
+/// In `ssms` a leader sends seven thirds of its log to acceptors, and up to twice the log to
+/// standbys. So four times its shares is a little over twice all that it sends.
+const STANDBY_FACTOR: u64 = 4;
+
+#[derive(Default)]
+pub(super) struct Examinee {
+    attempt: Option<Attempt>,
+    retest: Option<Retest>,
+    /// One acceptor's part of what is being committed.
+    load: Rate,
+}
+
+struct Attempt {
+    id: Duration,
+    begun_at: Duration,
+    result: Option<LinkTestResult>,
+    /// The rate at which it ended.
+    bytes_per_second: u64,
+}
+
+/// This keeper gave way because of its link, and is impaired until it passes a test of its own.
+struct Retest {
+    failed_at_bytes_per_second: u64,
+    at: Duration,
+    pause: Duration,
+}
+
+impl Examinee {
+    pub fn after_giving_way(
+        failed_at_bytes_per_second: u64,
+        limits: &Limits,
+        now: Duration,
+    ) -> Self {
+        let retest =
+            Retest { failed_at_bytes_per_second, at: now + limits.hung, pause: limits.hung };
+        Self { retest: Some(retest), ..Self::default() }
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        self.retest.is_some()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.attempt.is_none()
+    }
+
+    pub fn result(&self) -> Option<LinkTestResult> {
+        self.attempt.as_ref()?.result
+    }
+
+    /// Takes the test that `leader` calls for, or else a retest that is due. Returns the rate to pad at.
+    pub fn sample(
+        &mut self,
+        leader: Option<Vitals>,
+        share_bytes: u64,
+        link: &LinkMonitor,
+        limits: &Limits,
+        now: Duration,
+    ) -> u64 {
+        self.load.add(share_bytes, limits.hung, now);
+        let called = leader.and_then(|it| Some((it.test?, it.link_delay)));
+        let (id, rate, rivals_delay) = match (called, &self.retest) {
+            (Some((test, delay)), _) => (test.id, test.bytes_per_second, delay),
+            // Its rate then may have been one shard's part of its link, so the present load counts too.
+            (None, Some(retest)) if now >= retest.at => {
+                let rate = retest.failed_at_bytes_per_second.max(self.load.bytes_per_second(0) / 2);
+                (retest.at, rate, limits.long)
+            }
+            _ => {
+                self.attempt = None;
+                return 0;
+            }
+        };
+        let rate = rate.min(BYTES_PER_SECOND_MAX) * STANDBY_FACTOR;
+        let delay = link.present_delay(now);
+        // The leader's first estimate may be far too high.
+        let deserves_another = |it: &Attempt| {
+            it.result.is_some_and(|result| !result.passed)
+                && rate < it.bytes_per_second / 2
+                && delay < limits.slow_network
+        };
+        self.attempt.take_if(|attempt| attempt.id != id || deserves_another(attempt));
+        let attempt = self.attempt.get_or_insert(Attempt {
+            id,
+            begun_at: now,
+            result: None,
+            bytes_per_second: rate,
+        });
+
+        // The first round trips are slow in any case, while TCP opens its window.
+        let has_failed = delay > limits.slow_network * 3;
+        if attempt.result.is_none() && (has_failed || now - attempt.begun_at >= limits.test) {
+            let passed = delay < limits.slow_network * 3 / 2;
+            attempt.result = Some(LinkTestResult { id, passed, slow: AcceptorSet::default() });
+            attempt.bytes_per_second = rate;
+            tracing::debug!(passed, bytes_per_second = rate, ?delay, "tested the link");
+        }
+        let Some(result) = &mut attempt.result else { return rate };
+        result.slow = link.slow_acceptors(rivals_delay / 3, limits, now);
+        if let (None, Some(retest)) = (called, &mut self.retest) {
+            retest.pause = (retest.pause * 2).min(limits.long / 4);
+            retest.at = now + retest.pause;
+            self.retest.take_if(|_| result.passed);
+        }
+        0
+    }
+}

@@ -1,0 +1,116 @@
+//! The [`Examiner`] is the leader's side of a link test.
+//!
+//! A link that is idle looks fast, so a standby's must be tested before it can be compared with the
+//! leader's. A leader whose link seems slow calls for a test, with its own rate:
+//!
+//! ```text
+//!   standby   pads its pings to 4 x that rate   answered promptly?  passed
+//!   leader    pads its pings by 1 x that rate   answered slowly?    gives way to one that passed
+//! ```
+//!
+//! With equal links the standby fails. If it is the standbys that are slow, the leader passes too.
+
+use std::time::Duration;
+
+use paxos::{Leader, Slot};
+
+use super::gauges::{Backlog, Persistence};
+use super::limits::Limits;
+use super::link::LinkMonitor;
+use super::throughput::Throughput;
+use crate::log::Log;
+use crate::messages::LinkTest;
+use crate::peers::Peers;
+use crate::settings::Settings;
+
+/// To each acceptor. A leader that sends more has a working link, and a test would cost too much.
+pub(super) const BYTES_PER_SECOND_MAX: u64 = 8 << 20;
+
+#[derive(Default)]
+pub(super) struct Examiner {
+    uncommitted: Backlog,
+    commit_delay: Duration,
+    unheld: Backlog,
+    /// How long the oldest entry has waited for a standby to have it.
+    backup_delay: Duration,
+    slowness: Persistence,
+    /// Since the link began to seem slow.
+    throughput: Throughput,
+    open: Option<LinkTest>,
+    last: Option<Ended>,
+}
+
+/// A test that found no better link.
+struct Ended {
+    test: LinkTest,
+    delay: Duration,
+    at: Duration,
+    pause: Duration,
+}
+
+impl Examiner {
+    pub fn open(&self) -> Option<LinkTest> {
+        self.open
+    }
+
+    pub fn commit_delay(&self) -> Duration {
+        self.commit_delay
+    }
+
+    pub fn backup_delay(&self) -> Duration {
+        self.backup_delay
+    }
+
+    pub fn largest_entry_bytes(&self) -> u64 {
+        self.throughput.largest_entry_bytes()
+    }
+
+    pub fn is_calm(&self) -> bool {
+        self.slowness.is_empty()
+    }
+
+    pub fn sample(
+        &mut self,
+        (leader, log, peers): (&Leader, &Log, &Peers),
+        held: Option<Slot>,
+        link: &LinkMonitor,
+        settings: &Settings,
+        elapsed: Duration,
+        now: Duration,
+    ) {
+        let limits = Limits::new(settings);
+        self.commit_delay = self.uncommitted.age(log.committed().end(), log.end(), now);
+        self.backup_delay = self.unheld.age(held.unwrap_or(log.end()), log.end(), now);
+        // A slow link has its queue on the way to the acceptors, or on the way to the standby.
+        let is_slow = self.backup_delay.max(link.present_delay(now)) > limits.slow_network;
+        let is_lasting = self.slowness.add(is_slow, elapsed, limits.tick * 4);
+        if self.is_calm() {
+            (self.throughput, self.open) = Default::default();
+            self.last.take_if(|last| now - last.at > limits.probation);
+        }
+        self.throughput.sample((leader, log, peers), settings, self.commit_delay, now);
+        let bytes_per_second = self.throughput.bytes_per_second();
+
+        let is_due = self.last.as_ref().is_none_or(|last| {
+            let is_worse = bytes_per_second < last.test.bytes_per_second / 2
+                || link.delay() > last.delay * 2 + limits.slow_network;
+            now - last.at > if is_worse { limits.test } else { last.pause }
+        });
+        if bytes_per_second > BYTES_PER_SECOND_MAX {
+            self.open = None;
+        } else if let Some(test) = &mut self.open {
+            test.bytes_per_second = bytes_per_second;
+        } else if is_lasting && is_due {
+            self.open = Some(LinkTest { id: now, bytes_per_second });
+        }
+    }
+
+    /// No standby has done better. The pause before the next test doubles.
+    pub fn close(&mut self, link: &LinkMonitor, limits: &Limits, now: Duration) {
+        if let Some(test) = self.open.take() {
+            tracing::debug!(test.bytes_per_second, "no standby has a much better link");
+            let pause = self.last.as_ref().map_or(limits.hung, |it| it.pause * 2).min(limits.long);
+            self.last = Some(Ended { test, delay: link.delay(), at: now, pause });
+        }
+    }
+}

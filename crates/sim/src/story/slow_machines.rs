@@ -144,16 +144,46 @@ fn equal_keepers_keep_their_leader() {
     }
 }
 
+/// One standby is normally sent only what has committed, so its disk would seem idle, and well.
+#[test]
+fn a_first_write_to_equally_slow_disks_unseats_nobody() {
+    let mut story = calm(Tuning::default(), |scenario| scenario.is_only_shard = true);
+    story.require_service("the first start");
+    story.wait(2 * SECOND);
+    story.afflict(story.keepers().map(Node::Keeper), Sync(3 * SECOND));
+    story.world.call(0, true);
+    story.require_no_election(10 * SECOND, Sync(3 * SECOND));
+}
+
+/// Behind a deep queue, one lost packet silences a connection for longer than an election timeout.
+#[test]
+fn gaps_in_equally_congested_links_unseat_nobody() {
+    let mut story = busy();
+    let (leader, ballot) = (Node::Keeper(story.leader()), story.highest_ballot());
+    for step in 1..=10 {
+        story.afflict(story.keepers().map(Node::Keeper), Delay(step * 100 * MS));
+        story.wait(200 * MS);
+    }
+    for _ in 0..3 {
+        story.wait(3 * SECOND);
+        let cut = Cut { until: story.world.cx.now + 2 * SECOND, holds: true };
+        story.world.nodes().into_iter().for_each(|to| story.world.cx.cut(leader, to, cut));
+        story.wait(2 * SECOND);
+    }
+    assert_eq!(story.highest_ballot(), ballot);
+}
+
 /// Nothing reaches the acceptors while its shares are on their way, for about ten seconds.
 #[test]
 fn one_large_write_over_equal_slow_links_unseats_nobody() {
     let mut story = calm(Tuning::default(), |scenario| scenario.is_only_shard = true);
     story.require_service("the first start");
     let ballot = story.highest_ballot();
-    let uplink = Uplink { per_byte: Duration::from_nanos(300), ..Uplink::default() };
+    let uplink = Uplink { per_byte: Duration::from_nanos(100), ..Uplink::default() };
     story.world.cx.network.uplinks.extend(story.keepers().map(|id| (Node::Keeper(id), uplink)));
-    let large = Operation::Put { key: 0, bytes: 8 << 20 };
-    story.world.keepers[0].call(Some(large), &mut story.world.cx);
+    let large = Operation::Put { key: 0, bytes: 24 << 20 };
+    let leader = usize::from(story.leader().0);
+    story.world.keepers[leader].call(Some(large), &mut story.world.cx);
     story.require_service("a large write");
     assert_eq!(story.highest_ballot(), ballot);
 }

@@ -32,17 +32,36 @@ func TestAFalseTrimPointEmptiesNoStore(t *testing.T) {
 	})
 }
 
-// In the end only the shares are left, so whatever honest acceptors erased too early is missed.
+// No honest acceptor may get ahead of the keepers' trim point, and in the end only shares are left.
 func TestATrimPointInFlightIsNotPassedOn(t *testing.T) {
 	attack(t, func(t *trial.Trial) {
 		t.Must(t.Load.Fill(1000, cluster.Patience))
-		t.Corrupt("trim-too-early", t.Pick(1, t.Zones("provider-a")))
+		liar := t.Pick(1, t.Zones("provider-a"))
+		t.Corrupt("trim-too-early", liar)
 		for range 4 {
-			t.Churn(t.Keepers()[0], 8<<20)
+			for range 8 {
+				t.Churn(t.Keepers()[0], 1<<20)
+				expectNoEarlyTrim(t, t.Acceptors().Except(liar...))
+			}
 			t.ReplaceLeader()
 		}
 		t.Inflict(trial.Wipe, t.Keepers())
 	})
+}
+
+func expectNoEarlyTrim(t *trial.Trial, acceptors cluster.Nodes) {
+	before, err := t.Details()
+	t.Must(err)
+	after, err := t.Details()
+	t.Must(err)
+	committed := 0
+	for _, keeper := range t.Keepers() {
+		committed = max(committed, after[keeper.Name].Trim)
+	}
+	for _, acceptor := range acceptors {
+		erased := before[acceptor.Name].Start
+		t.Require(erased <= committed, "%v has erased ..%d, and the log allows only ..%d", acceptor, erased, committed)
+	}
 }
 
 func TestAFalsePredecessorDropsNoWrite(t *testing.T) {
@@ -88,5 +107,43 @@ func TestOutbiddingDoesNotStopTheLog(t *testing.T) {
 		time.Sleep(time.Second)
 		t.ExpectService(t.Keepers())
 		t.ReplaceLeader()
+	})
+}
+
+func TestLiarsAreNamedAndAreNoSpares(t *testing.T) {
+	attack(t, func(t *trial.Trial) {
+		liars := t.Pick(2, t.Untrusted())
+		t.Corrupt("discard", liars[:1])
+		t.ExpectNamed(liars[:1])
+		t.Corrupt("outbid", liars[1:])
+		t.ExpectNamed(liars)
+		t.ExpectService(t.Keepers())
+		t.ExpectNoneNamedBut(liars)
+	})
+}
+
+// The deposed leader hears the two liars and two honest acceptors, and so must confirm no read.
+func TestTwoLiarsServeTwoLeaders(t *testing.T) {
+	attack(t, func(t *trial.Trial) {
+		liars, leader := t.Zones("provider-a"), t.Leader()
+		t.Corrupt("serve-two-leaders", liars)
+		t.Work(t.Keepers())
+		others, loyal := t.Keepers().Except(leader), t.Pick(2, t.Acceptors().Except(liars...))
+		t.Sever(cluster.Nodes{leader}, t.Nodes.Except(liars.And(loyal...).And(leader)...))
+		t.Sever(others, loyal)
+		t.ExpectService(others)
+		time.Sleep(trial.SeveralElections)
+	})
+}
+
+func TestTwoLiarsFollowRandomPlotsAcrossElections(t *testing.T) {
+	attack(t, func(t *trial.Trial) {
+		liars := t.Pick(2, t.Untrusted())
+		t.Corrupt("1", liars)
+		t.ExpectService(t.Keepers())
+		t.ReplaceLeader()
+		t.DeposeLeader(liars)
+		t.ReplaceLeader()
+		t.ExpectNoneNamedBut(liars)
 	})
 }

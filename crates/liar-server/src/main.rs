@@ -1,6 +1,7 @@
 //! `blindlog-liar` takes the place of `blindlog serve` for one acceptor, with that acceptor's
 //! certificate and folder. It is for tests: the product links none of it.
 
+mod plots;
 mod shard;
 
 use std::collections::BTreeMap;
@@ -9,11 +10,13 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Parser;
 use config::Cluster;
-use liar::{Loot, Plot};
+use liar::Loot;
 use net::{Identity, Topic};
 use paxos::KeeperId;
 use paxos::acceptor::Seat;
 use serde_json::json;
+
+use crate::plots::Plots;
 
 /// Runs an acceptor that lies to the keepers.
 #[derive(Parser)]
@@ -22,9 +25,9 @@ struct Args {
     config: PathBuf,
     #[arg(long, value_name = "NAME")]
     node: String,
-    /// One of the plots that crates/liar/src/plot.rs names.
-    #[arg(long, value_parser = |name: &str| Plot::named(name).ok_or("there is no such plot"))]
-    plot: Plot,
+    /// One of the plots that crates/liar/src/plot.rs names, or a number: the seed of random plots.
+    #[arg(long)]
+    plot: Plots,
 }
 
 #[tokio::main(worker_threads = 2)]

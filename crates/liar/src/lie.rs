@@ -9,6 +9,8 @@ pub enum Lie {
     Delay,
     /// Also repeats old replies, its accomplice's too, as if they belonged to this session.
     Replay,
+    /// Puts some other number anywhere in what it sends.
+    Garble,
     /// Says that it has lost the session.
     Lost,
 
@@ -29,6 +31,10 @@ pub enum Lie {
     AgreeWithoutStoring,
     /// Confirms rounds and acknowledges slots that it has not been asked about yet.
     Overclaim,
+    /// Keeps its session alive with the first round that it confirmed in it.
+    StaleRound,
+    /// Acknowledges only slots that are long past, as if it were for ever catching up.
+    Lag,
     /// Reports shares as damaged, so that they are dealt again.
     Damaged,
     LowOnSpace,
@@ -69,12 +75,13 @@ pub enum Lie {
 }
 
 impl Lie {
-    pub const ALL: [Self; 29] = {
+    pub const ALL: [Self; 32] = {
         use Lie::*;
         [
             Silence,
             Delay,
             Replay,
+            Garble,
             Lost,
             Outbid,
             StolenBallot,
@@ -83,6 +90,8 @@ impl Lie {
             Agree,
             AgreeWithoutStoring,
             Overclaim,
+            StaleRound,
+            Lag,
             Damaged,
             LowOnSpace,
             Proven,

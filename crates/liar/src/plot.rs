@@ -37,7 +37,7 @@ pub enum Audience {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Cue {
-    /// A Prepare with a new ballot.
+    /// A Prepare with a higher ballot than any before it in this plot.
     Campaign,
     Fetch,
     /// So many Accepts with shares in them.
@@ -48,7 +48,7 @@ pub enum Cue {
 }
 
 /// Lies that do their harm only together.
-const SCHEMES: [&[Lie]; 9] = [
+const SCHEMES: [&[Lie]; 10] = [
     // Keeps a deposed leader going, and hides its writes from the next.
     &[Agree, Proven, ShortLog],
     &[Agree, Proven, Wiped],
@@ -58,6 +58,7 @@ const SCHEMES: [&[Lie]; 9] = [
     // Makes a slot look as if it might have been committed, and keeps it undecided.
     &[Agree, EndlessLog, IgnoreFetches],
     &[Agree, EndlessLog, StolenShares],
+    &[Agree, EndlessLog, StolenShares, StaleRound],
     &[Agree, Proven, ForgedShares],
     &[Agree, Proven, Withhold],
 ];
@@ -82,6 +83,9 @@ impl Plot {
             "store-nothing" => Self::always(&[AgreeWithoutStoring, Proven]),
             "forge-shares" => Self::always(&[ForgedShares]),
             "ignore-fetches" => Self::always(&[IgnoreFetches]),
+            "feign-damage" => Self::always(&[Damaged, LowOnSpace]),
+            "lag" => Self::always(&[Lag]),
+            "break-sessions" => Self::always(&[Lost]),
             "serve-two-leaders" => Self::always(&[Agree, Proven, ShortLog]),
             _ => return None,
         })

@@ -161,6 +161,14 @@ impl KeeperHost {
         }
     }
 
+    /// As if it had been told to start over at `slot`, whether or not the log was trimmed there.
+    #[cfg(test)]
+    pub fn empty_at(&mut self, slot: Slot, cx: &Context) {
+        let options = cx.scenario.store.clone();
+        let folder = Folder::new(self.machine.disk.clone(), self.index.clone(), options);
+        folder.start_over(slot).expect("the disk works");
+    }
+
     pub fn lose_index(&mut self) {
         (self.index, self.harmed) = (Arc::default(), true);
     }
@@ -286,10 +294,11 @@ impl KeeperHost {
                 }
                 Output::Wrote(request_id, result) => {
                     let waiting = process.waiting.remove(&request_id).expect("one answer each");
-                    if result.as_ref().is_ok_and(|answer| !was_refused_for_space(answer)) {
+                    let is_served = result.as_ref().is_ok_and(|it| !was_refused_for_space(it));
+                    if is_served {
                         self.served[0] = self.served[0].max(waiting.called_at);
                     }
-                    self.note_answer(result.is_ok(), cx.now - waiting.called_at);
+                    self.note_answer(is_served, cx.now - waiting.called_at);
                     cx.oracle.history.end_write(waiting.call, result);
                 }
                 Output::MayRead(request_id, result) => {

@@ -2,6 +2,7 @@
 
 #[cfg(test)]
 mod backups;
+mod conversation;
 #[cfg(test)]
 mod leader_transfers;
 #[cfg(test)]
@@ -26,6 +27,7 @@ use crate::nemesis::choose_liars;
 use crate::recorder;
 use crate::scenario::{Mode, Scenario, Seating};
 use crate::world::World;
+pub use conversation::converse;
 
 /// In election timeouts. The slowest recovery that the design allows is a stuck term, which is
 /// given up after 15, and then a stalled session, after 5; this is three times their sum.
@@ -153,11 +155,13 @@ impl Story {
 
     /// Whoever goes on discarding or forging must be named by a keeper.
     fn unmask_the_liars(&mut self) {
-        use Lie::{AgreeWithoutStoring, ForgedShares, IgnoreFetches, Outbid, Withhold};
-        let lies = [Withhold, AgreeWithoutStoring, ForgedShares, Outbid, IgnoreFetches];
+        use Lie::*;
+        let lies =
+            [Withhold, AgreeWithoutStoring, ForgedShares, StolenShares, Outbid, IgnoreFetches];
         let lie = self.world.cx.dice.pick(&lies);
         // A promise that makes no sense leaves it out of replication, with nothing to answer for.
-        let acts = vec![Act::new(&[], Cue::Proposals(2)), Act::new(&[lie], Cue::Never)];
+        let honest = [Cue::Campaign, Cue::Proposals(2)].map(|cue| Act::new(&[], cue));
+        let acts = Vec::from_iter(honest.into_iter().chain([Act::new(&[lie], Cue::Never)]));
         for id in self.world.liars() {
             self.world.acceptors[id.index()].follow(Plot::of(acts.clone()));
             let hosts = self.world.keepers.iter_mut();

@@ -21,6 +21,8 @@ pub struct World {
     pub nemesis: Nemesis,
     /// These stay down, whoever tries to start them.
     pub condemned: Vec<Node>,
+    /// While it is, no stall is excused.
+    pub is_operator_away: bool,
     /// What another shard has yet to feel, while there is one.
     pub spills: Option<Vec<Spill>>,
 }
@@ -36,6 +38,7 @@ impl World {
             acceptors: acceptors.map(|id| AcceptorHost::new(id, &mut cx)).collect(),
             nemesis: Nemesis::new(&mut cx),
             condemned: Vec::new(),
+            is_operator_away: false,
             spills: None,
             cx,
         };

@@ -95,6 +95,10 @@ impl KeeperHost {
         self.process = None;
     }
 
+    pub fn has_sound_disk(&self) -> bool {
+        !self.harmed && self.machine.doom.is_none()
+    }
+
     pub fn is_running(&self) -> bool {
         self.process.is_some()
     }

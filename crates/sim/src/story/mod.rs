@@ -1,8 +1,9 @@
-//! The course of every run: a storm, and then four demands that only a live cluster can meet.
+//! The course of every run: a storm, and then demands that only a live cluster can meet.
 
 #[cfg(test)]
 mod backups;
 mod conversation;
+mod crashes;
 #[cfg(test)]
 mod leader_transfers;
 #[cfg(test)]
@@ -90,6 +91,9 @@ fn end(mut story: Story) -> u64 {
     story.converge();
     if !story.world.liars().is_empty() && story.world.cx.dice.random_bool(0.2) {
         story.unmask_the_liars();
+    }
+    if story.world.cx.dice.random() {
+        story.crash_with_slots_in_flight();
     }
     if story.world.cx.dice.random() {
         story.lose_the_leader_and_acceptors();
@@ -210,23 +214,6 @@ impl Story {
         let fresh = world.condemned.pop().expect("there are keepers");
         world.start(fresh);
         self.require_service("losing every keeper");
-    }
-
-    #[cfg(test)]
-    fn crash_for_good(&mut self, nodes: &[Node]) {
-        nodes.iter().for_each(|&node| self.world.kill(node));
-        self.world.condemned.extend(nodes);
-    }
-
-    /// Every machine loses what it had not synced, and all but `staying_down` start again.
-    #[cfg(test)]
-    fn cut_all_power(&mut self, staying_down: Vec<Node>) {
-        let world = &mut self.world;
-        world.condemned = staying_down;
-        for node in world.nodes() {
-            let back_at = world.cx.now + world.cx.dice.skewed(world.cx.scenario.timeout());
-            world.cut_power(node, back_at);
-        }
     }
 
     /// A write and a read, both begun from now on, must succeed at every keeper that may run.

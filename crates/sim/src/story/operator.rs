@@ -12,7 +12,10 @@ impl World {
         let is_down_for_good = self.condemned.iter().any(|it| matches!(it, Node::Keeper(_)));
         let may_lack_a_copy = is_down_for_good || self.cx.oracle.votes.may_lack_a_copy();
         let mut statuses = self.keepers.iter().filter_map(|host| host.status(&self.cx));
-        if !may_lack_a_copy || statuses.all(|status| status.declare_lost.is_empty()) {
+        if self.is_operator_away
+            || !may_lack_a_copy
+            || statuses.all(|status| status.declare_lost.is_empty())
+        {
             return;
         }
         // The operator is never wrong: no acceptor outside the declaration exceeds the budget.

@@ -55,6 +55,8 @@ impl Spares {
         if !has_room(&file)? {
             return fs::remove_file(path);
         }
+        // Dropping a segment's cached pages takes 20 ms, which its next writer would else wait for.
+        _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
         let spare = path.with_file_name(format!("{}.{EXTENSION}", file.metadata()?.ino()));
         fs::rename(path, &spare)?;
         self.0.lock().push_back((spare, Instant::now() + SHARE_READER_LIFE));

@@ -345,6 +345,7 @@ impl Keeper {
         let leader = self.peers.leader(now);
         let heartbeat = Heartbeat {
             lead: self.term.as_ref().map(Term::lead),
+            backup: self.term.as_ref().and_then(Term::backup),
             committed: self.log.committed().end(),
             committed_bytes: self.log.committed_bytes(),
             eligible: self.is_eligible(now),
@@ -360,7 +361,8 @@ impl Keeper {
         // Writes wait for every step of a leader transfer, so none is left for the next heartbeat.
         let is_closing = leader.is_some_and(|(_, lead)| lead.closing);
         if self.peers.own_heartbeat().is_none_or(|(last, at)| {
-            (last.lead, last.retired) != (heartbeat.lead, heartbeat.retired)
+            (last.lead, last.backup, last.retired)
+                != (heartbeat.lead, heartbeat.backup, heartbeat.retired)
                 || is_closing && last != heartbeat
                 || now - at >= self.settings.timing().heartbeat
         }) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use dealing::Entry;
-use paxos::{AcceptorSet, Ballot, Chain, DealingId, Slot, Tag};
+use paxos::{AcceptorSet, Ballot, Chain, DealingId, KeeperId, Slot, Tag};
 use serde::{Deserialize, Serialize};
 
 use crate::status::Trouble;
@@ -62,6 +62,8 @@ pub enum Refusal {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub lead: Option<Lead>,
+    /// The standby to which it sends its entries first, if it leads.
+    pub backup: Option<KeeperId>,
     pub committed: Slot,
     /// All that it has committed since it started.
     pub committed_bytes: u64,

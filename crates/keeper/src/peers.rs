@@ -38,9 +38,13 @@ impl Peers {
         self.last_heartbeat(id).map(|(heartbeat, _)| heartbeat)
     }
 
-    /// The standby just before this one. Chaining them, the leader sends its feed only once.
+    /// The standby just before this one in a chain that begins at the backup. So the leader sends
+    /// each entry only once.
     pub fn relay(&self, now: Duration) -> Option<KeeperId> {
-        self.standbys(now).map(|(id, _)| id).take_while(|&id| id < self.id).last()
+        let backup = self.leaders_heartbeat(now).and_then(|heartbeat| heartbeat.backup);
+        let place = |id: KeeperId| (Some(id) != backup, id);
+        let standbys = self.standbys(now).map(|(id, _)| id);
+        standbys.filter(|&id| place(id) < place(self.id)).max_by_key(|&id| place(id))
     }
 
     pub fn can_relay(&self, id: KeeperId, now: Duration) -> bool {

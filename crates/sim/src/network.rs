@@ -27,6 +27,8 @@ pub struct Network {
     /// The connections that carry appends are down, so that standbys depend on the feed.
     pub drops_appends: bool,
     pub entries_appended: usize,
+    /// Added to all that is sent to this keeper by another.
+    pub distant_keeper: Option<(KeeperId, Duration)>,
     pub uplinks: BTreeMap<Node, Uplink>,
 }
 
@@ -75,6 +77,7 @@ impl Network {
             entries_fed: 0,
             drops_appends: false,
             entries_appended: 0,
+            distant_keeper: None,
             uplinks: BTreeMap::new(),
         }
     }
@@ -164,6 +167,12 @@ impl Context {
         if let Packet::Message(_, _, Message::Feed(feed)) = &packet {
             at += self.network.feed_lag;
             self.network.entries_fed += feed.entries.len();
+        }
+        if let (Packet::Message(_, to, _), Some((distant, delay))) =
+            (&packet, self.network.distant_keeper)
+            && *to == distant
+        {
+            at += delay;
         }
         if let Packet::Message(_, _, Message::Append(append)) = &packet {
             if self.network.drops_appends {

@@ -6,7 +6,7 @@
 //!                          └── once committed, the feed ──▶ the other standby
 //! ```
 //!
-//! One standby is the backup, normally the head of the feed's chain. It commits what it holds by
+//! One standby is the backup, and heads the feed's chain. It commits what it holds by
 //! reference, so the leader still sends each entry once. See [`crate::copies`] for its side.
 
 use std::time::Duration;
@@ -19,6 +19,7 @@ use crate::messages::{Append, Appended, Message, Position};
 
 pub(super) struct Backups {
     standbys: Vec<Standby>,
+    chosen: Option<KeeperId>,
     held: Slot,
     released: Slot,
     /// When shares last left, or waited for no disk.
@@ -41,6 +42,8 @@ struct Standby {
     answered: Duration,
     /// No message that it has yet to answer is older than this.
     owes_since: Option<Duration>,
+    /// Smoothed over its last few answers.
+    round_trip: Duration,
     /// Messages sent before this may still report the gap that was then mended.
     rewound_at: Duration,
     /// It was slow, and the other is preferred until then.
@@ -58,10 +61,15 @@ impl Backups {
         };
         Self {
             standbys: others.map(standby).collect(),
+            chosen: None,
             held: Slot::default(),
             released: Slot::default(),
             unblocked_at: cx.now,
         }
+    }
+
+    pub fn chosen(&self) -> Option<KeeperId> {
+        self.chosen
     }
 
     /// A standby has the slots below this, or none is present.
@@ -92,6 +100,7 @@ impl Backups {
         };
         standby.answered = reply.sent_at;
         standby.owes_since = (Some(reply.sent_at) < standby.sent_at).then_some(reply.sent_at);
+        standby.round_trip = (standby.round_trip * 7 + now.saturating_sub(reply.sent_at)) / 8;
         standby.held = reply.held;
         let Position { end, last } = reply.position;
         let is_ours = last.is_some() && chain.previous(end) == last;
@@ -103,26 +112,19 @@ impl Backups {
     }
 
     pub fn poll(&mut self, leader: &Leader, cx: &mut Context) {
-        let (timing, end, now) = (cx.settings.timing(), leader.chain().end(), cx.now);
+        let (end, now) = (leader.chain().end(), cx.now);
         let patience = cx.settings.tuning.election_timeout / 2;
-        let is_slow = |standby: &Standby| standby.owes_for(now) > timing.heartbeat;
         let is_present = |standby: &Standby| standby.owes_for(now) <= patience;
 
-        for standby in self.standbys.iter_mut().filter(|standby| is_slow(standby)) {
-            standby.avoided_until = now + timing.stall;
-        }
-        let rank = |it: &&Standby| {
-            (is_slow(it), now < it.avoided_until, !cx.peers.can_relay(it.id, now), it.id)
-        };
-        // If even the best is slow, whichever answers first will do.
-        let backup =
-            self.standbys.iter().min_by_key(rank).filter(|it| !is_slow(it)).map(|it| it.id);
+        self.choose(cx);
+        // If even the best is late, whichever answers first will do.
+        let is_hedging = self.standbys.iter().all(|standby| standby.is_late(cx));
         // Another disk may be quicker. If it is not, it must not seem so for having nothing to do.
         let are_disks_slow = now - self.unblocked_at > cx.settings.timing().heartbeat * 2;
         for standby in &mut self.standbys {
             if !is_present(standby) {
                 standby.matched = Slot::default();
-            } else if are_disks_slow || backup.is_none_or(|id| id == standby.id) {
+            } else if is_hedging || are_disks_slow || self.chosen == Some(standby.id) {
                 standby.send_entries(leader.ballot(), end, cx);
             }
             standby.send_commit(leader.ballot(), cx);
@@ -140,11 +142,33 @@ impl Backups {
         self.held = held.max(leader.committed());
         self.released = self.released.max(leader.committed()).max(held.min(synced).min(end));
     }
+
+    /// Every write waits for the backup. So one that is late, or much slower than another, is
+    /// passed over, and for long enough that the choice does not swing with the load that it brings.
+    fn choose(&mut self, cx: &Context) {
+        let timing = cx.settings.timing();
+        let prompt = self.standbys.iter().filter(|standby| !standby.is_late(cx));
+        let quickest = prompt.map(|standby| standby.round_trip).min().unwrap_or_default();
+        // 10 ms by default: several times what carrying a batch adds to a round trip.
+        let is_slow = |standby: &Standby| standby.round_trip > quickest + timing.heartbeat / 5;
+        for standby in self.standbys.iter_mut().filter(|it| it.is_late(cx) || is_slow(it)) {
+            standby.avoided_until = cx.now + timing.stall;
+        }
+        let rank = |it: &&Standby| {
+            let is_behind = !cx.peers.can_relay(it.id, cx.now);
+            (it.is_late(cx), is_slow(it), cx.now < it.avoided_until, is_behind, it.id)
+        };
+        self.chosen = self.standbys.iter().min_by_key(rank).map(|standby| standby.id);
+    }
 }
 
 impl Standby {
     fn owes_for(&self, now: Duration) -> Duration {
-        self.owes_since.map_or(Duration::ZERO, |since| now - since)
+        self.owes_since.map_or(Duration::ZERO, |since| now.saturating_sub(since))
+    }
+
+    fn is_late(&self, cx: &Context) -> bool {
+        self.owes_for(cx.now) > cx.settings.timing().heartbeat
     }
 
     fn send_entries(&mut self, ballot: Ballot, end: Slot, cx: &mut Context) {

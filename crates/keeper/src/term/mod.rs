@@ -175,6 +175,10 @@ impl Term {
         self.backups.as_ref().map(Backups::held)
     }
 
+    pub fn backup(&self) -> Option<KeeperId> {
+        self.backups.as_ref()?.chosen()
+    }
+
     /// See [`Backups::matched`].
     pub fn backed_up(&self) -> impl Iterator<Item = (KeeperId, Slot)> {
         self.backups.iter().flat_map(Backups::matched)

@@ -115,20 +115,20 @@ fn a_backup_that_has_restarted_is_sent_its_copies_again() {
 
 #[test]
 fn each_standby_is_sent_each_entry_once() {
-    let mut story = calm(Tuning::default(), |scenario| scenario.workload.pause_max = 4 * MS);
-    story.require_service("the first start");
-    story.wait(5000 * MS);
-    let leader = usize::from(story.leader().0);
-    let counts = |story: &Story| {
-        let (cx, host) = (&story.world.cx, &story.world.keepers[leader]);
-        let slots = host.status(cx).unwrap().committed.0 as usize;
-        [slots, cx.network.entries_appended, cx.network.entries_fed]
-    };
-    let before = counts(&story);
-    story.wait(1000 * MS);
-    let after = counts(&story);
-    let [slots, appended, fed] = [0, 1, 2].map(|index| after[index] - before[index]);
-    assert!(slots > 100 && appended.abs_diff(slots) < 10 && fed.abs_diff(slots) < 10);
+    let mut story = serving();
+    story.require_one_copy_for_each_standby();
+}
+
+#[test]
+fn a_distant_backup_is_passed_over_and_the_chain_follows() {
+    let mut story = serving();
+    let [Node::Keeper(backup), _] = story.standbys() else { unreachable!() };
+    story.world.cx.network.distant_keeper = Some((backup, 40 * MS));
+    // A keeper goes on feeding a follower that has left until it has been silent for a second.
+    story.wait(2000 * MS);
+    story.require_one_copy_for_each_standby();
+    let longest = story.world.keepers[usize::from(story.leader().0)].longest_wait;
+    assert!(longest < 30 * MS, "a write took {longest:?}");
 }
 
 #[test]
@@ -175,6 +175,25 @@ impl Story {
     pub(super) fn standbys(&self) -> [Node; 2] {
         let mut others = (0..3).map(KeeperId).filter(|&id| id != self.leader());
         [(); 2].map(|()| Node::Keeper(others.next().unwrap()))
+    }
+
+    fn require_one_copy_for_each_standby(&mut self) {
+        let leader = usize::from(self.leader().0);
+        let counts = |story: &Story| {
+            let (cx, host) = (&story.world.cx, &story.world.keepers[leader]);
+            let slots = host.status(cx).unwrap().committed.0 as usize;
+            [slots, cx.network.entries_appended, cx.network.entries_fed]
+        };
+        let before = counts(self);
+        self.world.keepers[leader].longest_wait = Duration::ZERO;
+        for _ in 0..500 {
+            self.world.call(leader, true);
+            self.wait(10 * MS);
+        }
+        let after = counts(self);
+        let [slots, appended, fed] = [0, 1, 2].map(|index| after[index] - before[index]);
+        let is_once = appended.abs_diff(slots) < 10 && fed.abs_diff(slots) < 10;
+        assert!(slots > 400 && is_once, "{appended} appended and {fed} fed for {slots} slots");
     }
 
     fn cut_the_leader_from(&mut self, nodes: &[Node], time: Duration) {

@@ -81,6 +81,12 @@ impl Votes {
     }
 
     /// The end of what any keeper has committed.
+    /// The highest ballot that has sent an Accept.
+    #[cfg(test)]
+    pub fn latest_term(&self) -> Option<Ballot> {
+        self.terms.keys().next_back().copied()
+    }
+
     pub fn end(&self) -> Slot {
         Slot(self.log.len() as u64)
     }

@@ -81,6 +81,33 @@ fn a_leader_that_is_deposed_keeps_the_only_copy() {
 }
 
 #[test]
+fn a_leader_keeps_the_only_copy_until_its_own_chain_is_accepted() {
+    let mut story = serving();
+    let leader = story.leader();
+    story.crash_for_good(&story.standbys());
+    story.wait(1000 * MS);
+    story.leave_a_slot_on_two_acceptors();
+    let restart = |story: &mut Story, down: [u8; 2]| {
+        down.into_iter().for_each(|id| story.world.kill(acceptor(id)));
+        story.world.kill(Node::Keeper(leader));
+        story.world.start(Node::Keeper(leader));
+    };
+
+    // Without the two holders the slot is free, but no acceptor ever hears of that.
+    restart(&mut story, [1, 2]);
+    let latest = story.world.cx.oracle.votes.latest_term();
+    while story.world.cx.oracle.votes.latest_term() == latest {
+        story.wait(Duration::from_nanos(1));
+    }
+    story.cut_the_leader_from(&[3, 4, 5, 6, 7].map(acceptor), 100 * MS);
+    story.wait(90 * MS);
+
+    restart(&mut story, [6, 7]);
+    [1, 2].into_iter().for_each(|id| story.world.start(acceptor(id)));
+    story.require_service("a second restart, with the holders back");
+}
+
+#[test]
 fn a_standby_that_is_catching_up_keeps_its_copy_while_it_starts_over() {
     let small = Tuning { segment_bytes: 600, log_bytes_floor: 0, ..Tuning::default() };
     let mut story = calm(Tuning { history_bytes: 0, ..small }, |scenario| {

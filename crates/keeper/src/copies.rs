@@ -72,7 +72,7 @@ impl Copies {
         }
         self.evict(committed, window_bytes, log);
         let (held, position, synced) = (self.latest.held, log.position(), log.synced());
-        Some(Appended { ballot, sent_at, held, has_gap, position, synced })
+        Some(Appended { ballot, sent_at: sent_at?, held, has_gap, position, synced })
     }
 
     /// Answers a recovering leader with a parcel of entries from `slot` on, if we have that one.

@@ -179,8 +179,8 @@ pub struct Position {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Append {
     pub ballot: Ballot,
-    /// By the leader's clock, for the answer to repeat.
-    pub sent_at: Duration,
+    /// By the leader's clock, for the answer to repeat. None if it wants no answer.
+    pub sent_at: Option<Duration>,
     pub committed: Position,
     /// Where `entries` begin. Every uncommitted slot below it has been sent before.
     pub first: Slot,

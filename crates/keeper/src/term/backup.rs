@@ -20,6 +20,8 @@ use crate::messages::{Append, Appended, Message, Position};
 pub(super) struct Backups {
     standbys: Vec<Standby>,
     chosen: Option<KeeperId>,
+    /// Someone waits for the standbys to hear that the slots below this have committed.
+    awaited: Slot,
     held: Slot,
     released: Slot,
     /// When shares last left, or waited for no disk.
@@ -37,6 +39,9 @@ struct Standby {
     matched: Slot,
     synced: Slot,
     told_committed: Slot,
+    /// Since when it has held entries that it does not know to be committed.
+    untold_since: Option<Duration>,
+    /// When it was last sent a message that it is to answer.
     sent_at: Option<Duration>,
     /// The `sent_at` of the latest message that it answered.
     answered: Duration,
@@ -62,6 +67,7 @@ impl Backups {
         Self {
             standbys: others.map(standby).collect(),
             chosen: None,
+            awaited: Slot::default(),
             held: Slot::default(),
             released: Slot::default(),
             unblocked_at: cx.now,
@@ -85,6 +91,11 @@ impl Backups {
     /// How far each standby's log is ours. It needs no feed below there.
     pub fn matched(&self) -> impl Iterator<Item = (KeeperId, Slot)> {
         self.standbys.iter().map(|standby| (standby.id, standby.matched))
+    }
+
+    /// A read or a leader transfer waits for the standbys to reach `committed`.
+    pub fn announce_soon(&mut self, committed: Slot) {
+        self.awaited = committed;
     }
 
     pub fn handle_appended(
@@ -127,7 +138,7 @@ impl Backups {
             } else if is_hedging || are_disks_slow || self.chosen == Some(standby.id) {
                 standby.send_entries(leader.ballot(), end, cx);
             }
-            standby.send_commit(leader.ballot(), cx);
+            standby.send_commit(leader.ballot(), self.awaited, cx);
         }
 
         // With no standby present, the leader goes on alone.
@@ -182,25 +193,30 @@ impl Standby {
         }
     }
 
-    /// At once if it holds entries that have committed, and otherwise at each heartbeat: that shows
-    /// whether it is there, and whether it has lost anything.
-    fn send_commit(&mut self, ballot: Ballot, cx: &mut Context) {
-        if self.told_committed < cx.log.committed().end().min(self.next)
-            || self.sent_at.is_none_or(|at| cx.now - at >= cx.settings.timing().heartbeat)
-        {
+    /// The commit point usually travels with the next entries, which saves a message for each batch.
+    /// It also goes at each heartbeat, and the answer shows whether the standby has lost anything.
+    fn send_commit(&mut self, ballot: Ballot, awaited: Slot, cx: &mut Context) {
+        let heartbeat = cx.settings.timing().heartbeat;
+        if self.sent_at.is_none_or(|at| cx.now - at >= heartbeat) {
             self.send(self.empty_append(ballot, cx), cx);
+        } else if self.told_committed < cx.log.committed().end().min(self.next) {
+            let due_at = *self.untold_since.get_or_insert(cx.now) + heartbeat / 5;
+            if self.told_committed < awaited || cx.out.is_due(due_at, cx.now) {
+                self.send(Append { sent_at: None, ..self.empty_append(ballot, cx) }, cx);
+            }
         }
     }
 
     fn empty_append(&self, ballot: Ballot, cx: &Context) -> Append {
         let committed = Position::end_of(cx.log.committed());
         let first = self.next.max(committed.end);
-        Append { ballot, sent_at: cx.now, committed, first, entries: Vec::new() }
+        Append { ballot, sent_at: Some(cx.now), committed, first, entries: Vec::new() }
     }
 
     fn send(&mut self, append: Append, cx: &mut Context) {
-        (self.told_committed, self.sent_at) = (append.committed.end, Some(cx.now));
-        self.owes_since.get_or_insert(cx.now);
+        (self.told_committed, self.untold_since) = (append.committed.end, None);
+        self.sent_at = self.sent_at.max(append.sent_at);
+        self.owes_since = self.owes_since.or(append.sent_at);
         cx.out.send(self.id, Message::Append(append));
     }
 }

@@ -187,6 +187,7 @@ impl Term {
     pub fn handle_ask(&mut self, from: KeeperId, ask: u64) {
         if let Stage::Serving { read_index_queue, .. } = &mut self.stage {
             read_index_queue.ask(from, ask, &self.leader);
+            self.backups.iter_mut().for_each(|it| it.announce_soon(self.leader.committed()));
         }
     }
 
@@ -221,6 +222,9 @@ impl Term {
         if let Some(backups) = &mut self.backups {
             self.leader.trim(cx.log.committed().start(), cx.now);
             self.auditor.poll(&mut self.leader, cx);
+            if self.transfer.is_some() {
+                backups.announce_soon(self.leader.committed());
+            }
             backups.poll(&self.leader, cx);
             self.replicator.poll(&mut self.leader, backups.released(), cx);
         }

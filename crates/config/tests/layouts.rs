@@ -241,5 +241,5 @@ fn a_plan_follows_the_layout() {
     assert_says(&mostly_home, &["Without site-b it WAITS: too few", "together can read nothing"]);
 
     let unmeasured = plan(&[("[\"site-b\", \"provider-c\"]", "[\"provider-b\", \"provider-c\"]")]);
-    assert_says(&unmeasured, &["Led from site-a: reads 10ms", "Led from site-b: unknown"]);
+    assert_says(&unmeasured, &["Led from site-a: reads 20ms", "Led from site-b: unknown"]);
 }

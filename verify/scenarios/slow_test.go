@@ -91,26 +91,30 @@ func TestSlowKeeperIsGivenNoShardBack(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			underBulkLoad(t, trial.Options{Shards: 3}, func(t *trial.Trial) {
 				victim := t.Leader()
-				leads := func() bool {
+				isLedBy := func(names ...string) bool {
 					shards, err := t.Shards()
 					t.Must(err)
-					return slices.ContainsFunc(shards, func(shard cluster.Shard) bool { return shard.Leader == victim.Name })
+					return slices.ContainsFunc(shards, func(shard cluster.Shard) bool { return slices.Contains(names, shard.Leader) })
 				}
-				await := func(wanted bool) {
-					t.Eventually(func() error {
-						if leads() != wanted {
-							return fmt.Errorf("that %s leads a shard is still %v", victim, !wanted)
-						}
-						return nil
-					})
-				}
+				leads := func() bool { return isLedBy(victim.Name) }
 				cure := slowness[name](t, cluster.Nodes{victim})
-				await(false)
+				// A shard shows no leader also when its leader is merely slow to answer `status`.
+				t.Eventually(func() error {
+					if isLedBy(victim.Name, "") {
+						return fmt.Errorf("not every shard has a leader other than %s", victim)
+					}
+					return nil
+				})
 				for began := time.Now(); time.Since(began) < watchTime; time.Sleep(100 * time.Millisecond) {
 					t.Require(!leads(), "%s leads again while it is slow", victim)
 				}
 				cure()
-				await(true)
+				t.Eventually(func() error {
+					if !leads() {
+						return fmt.Errorf("%s is cured, and still leads nothing", victim)
+					}
+					return nil
+				})
 			})
 		})
 	}

@@ -47,8 +47,8 @@ With the kernel's own shaping (`tc`, HTB at 50 Mbit/s, a queue of 1.4 s) it took
 
 ## What we got wrong
 
-The first version passed every story in the simulator. Real processes then found four faults, and each
-has a story now.
+The first version passed every story in the simulator. Real processes then found these faults. The first three
+have stories now.
 
 - **One large write.** A share of 10 MB takes 5 s over a link of 2 MB/s, and nothing is acknowledged
   meanwhile. The leader put its own rate at nearly nothing, an equal standby passed the test, and each
@@ -61,6 +61,8 @@ has a story now.
   trips, unless the standby has passed a test. The price: if it really dies then, failover takes up to 6 s.
 - **Tests when no link was at fault.** Any slow commit used to call one, and their padding added to an overload
   of the disks. Now only slow pings do, or an entry that is slow to reach a standby.
+- **Dips.** With all links capped and the whole cluster starved on two cores, the leader's rate dipped, and a
+  test 11 s in was passed. Every test after the first now lasts twice as long.
 
 ## What is left
 

@@ -106,6 +106,7 @@ pub struct Vitals {
 pub struct LinkTest {
     /// When it began, by the leader's clock.
     pub id: Duration,
+    pub duration: Duration,
     /// What the leader gets through to each acceptor.
     pub bytes_per_second: u64,
 }

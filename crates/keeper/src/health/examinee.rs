@@ -71,12 +71,12 @@ impl Examinee {
     ) -> u64 {
         self.load.add(share_bytes, limits.hung, now);
         let called = leader.and_then(|it| Some((it.test?, it.link_delay)));
-        let (id, rate, rivals_delay) = match (called, &self.retest) {
-            (Some((test, delay)), _) => (test.id, test.bytes_per_second, delay),
+        let (id, duration, rate, rivals_delay) = match (called, &self.retest) {
+            (Some((test, delay)), _) => (test.id, test.duration, test.bytes_per_second, delay),
             // Its rate then may have been one shard's part of its link, so the present load counts too.
             (None, Some(retest)) if now >= retest.at => {
                 let rate = retest.failed_at_bytes_per_second.max(self.load.bytes_per_second(0) / 2);
-                (retest.at, rate, limits.long)
+                (retest.at, limits.test, rate, limits.long)
             }
             _ => {
                 self.attempt = None;
@@ -101,7 +101,7 @@ impl Examinee {
 
         // The first round trips are slow in any case, while TCP opens its window.
         let has_failed = delay > limits.slow_network * 3;
-        if attempt.result.is_none() && (has_failed || now - attempt.begun_at >= limits.test) {
+        if attempt.result.is_none() && (has_failed || now - attempt.begun_at >= duration) {
             let passed = delay < limits.slow_network * 3 / 2;
             attempt.result = Some(LinkTestResult { id, passed, slow: AcceptorSet::default() });
             attempt.bytes_per_second = rate;

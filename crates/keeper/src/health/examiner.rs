@@ -101,7 +101,9 @@ impl Examiner {
         } else if let Some(test) = &mut self.open {
             test.bytes_per_second = bytes_per_second;
         } else if is_lasting && is_due {
-            self.open = Some(LinkTest { id: now, bytes_per_second });
+            // Under lasting overload the leader's rate has dips, which one of many tests would meet.
+            let duration = limits.test * if self.last.is_some() { 2 } else { 1 };
+            self.open = Some(LinkTest { id: now, duration, bytes_per_second });
         }
     }
 

@@ -241,9 +241,9 @@ impl Monitor {
             return Some((heir, Trouble::SlowLink));
         }
         // Over a slow link, the call and the result may each take as long as the test.
-        let is_over =
-            heirs.iter().all(|(_, it)| result(it).is_some()) && now - test.id > limits.test * 3 / 2;
-        if is_over || now - test.id > limits.test * 4 {
+        let is_over = heirs.iter().all(|(_, it)| result(it).is_some())
+            && now - test.id > test.duration + limits.test / 2;
+        if is_over || now - test.id > test.duration + limits.test * 3 {
             examiner.close(&self.link, &limits, now);
             self.inherited.take_if(|it| it.trouble == Trouble::SlowLink && heir.is_none());
         }

@@ -49,7 +49,7 @@ struct Standby {
     owes_since: Option<Duration>,
     /// Smoothed over its last few answers.
     round_trip: Duration,
-    /// Messages sent before this may still report the gap that was then mended.
+    /// Messages sent before this may still report the gap that was then filled.
     rewound_at: Duration,
     /// It was slow, and the other is preferred until then.
     avoided_until: Duration,

@@ -15,7 +15,7 @@ use paxos::{AcceptorId, KeeperId, Slot};
 
 /// The throttle is applied for at most this many spans on end, and then rests for half as long.
 const SPANS_ON_MAX: u32 = 8;
-/// The rest doubles each time that braking did not help, up to about two minutes.
+/// The rest doubles each time that throttling did not help, up to about two minutes.
 const SPANS_OFF_MAX: u32 = 32;
 /// The pause after one run of the executor is never longer, however large its writes.
 const PAUSE_MAX: Duration = Duration::from_millis(500);

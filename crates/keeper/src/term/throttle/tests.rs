@@ -30,7 +30,7 @@ struct Outcome {
     caught_up_after: Option<Duration>,
     /// What was committed, as a part of what the quorum can store.
     throughput: f64,
-    braked: Duration,
+    throttled: Duration,
     refused: usize,
 }
 
@@ -46,28 +46,28 @@ fn a_node_no_faster_than_the_quorum_catches_up_with_a_saturated_cluster() {
     for clients in [Clients::Waiting(800), Clients::Arriving(20)] {
         let outcome = Model { clients, ..SATURATED }.run(|_| CAPACITY);
         assert!(outcome.caught_up_after.is_some_and(|it| it < 35_000 * MS), "{outcome:?}");
-        assert!(outcome.braked < 30_000 * MS, "{outcome:?}");
+        assert!(outcome.throttled < 30_000 * MS, "{outcome:?}");
     }
 }
 
 #[test]
 fn a_node_that_gains_by_itself_or_is_past_helping_slows_nobody() {
     for pace in [0, 4, 15] {
-        assert_eq!(SATURATED.run(|_| pace).braked, Duration::ZERO);
+        assert_eq!(SATURATED.run(|_| pace).throttled, Duration::ZERO);
     }
 }
 
 #[test]
 fn a_cluster_with_headroom_is_never_slowed() {
     for clients in [Clients::Waiting(180), Clients::Arriving(9)] {
-        assert_eq!(Model { clients, ..SATURATED }.run(|_| 9).braked, Duration::ZERO);
+        assert_eq!(Model { clients, ..SATURATED }.run(|_| 9).throttled, Duration::ZERO);
     }
 }
 
 #[test]
 fn a_node_that_wastes_the_help_soon_costs_next_to_nothing() {
     let outcome = Model { seconds: 900, ..SATURATED }.run(|on| if on { 4 } else { CAPACITY });
-    assert!(outcome.braked > Duration::ZERO && outcome.throughput > 0.97, "{outcome:?}");
+    assert!(outcome.throttled > Duration::ZERO && outcome.throughput > 0.97, "{outcome:?}");
 }
 
 #[test]
@@ -82,7 +82,7 @@ fn clients_that_do_not_slow_down_are_not_refused_for_a_laggards_sake() {
     let model =
         Model { clients: Clients::Arriving(9), round_trip: 50 * MS, seconds: 900, ..SATURATED };
     let outcome = model.run(|_| 9);
-    assert!(outcome.braked > Duration::ZERO && outcome.braked < 45_000 * MS, "{outcome:?}");
+    assert!(outcome.throttled > Duration::ZERO && outcome.throttled < 45_000 * MS, "{outcome:?}");
     assert_eq!(outcome.refused, 0);
 }
 
@@ -119,7 +119,7 @@ impl Model {
                 || behind.into_iter().collect(),
                 now,
             );
-            outcome.braked += MS * u32::from(throttle.is_on());
+            outcome.throttled += MS * u32::from(throttle.is_on());
             let turn = throttle.next_turn(queued);
             let writes = queued.min(WINDOW - in_flight.len()).min(turn.writes_max);
             if writes > 0 && turn.at <= now {

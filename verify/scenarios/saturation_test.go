@@ -24,7 +24,7 @@ func TestWipedNodeCatchesUpWithASaturatedCluster(t *testing.T) {
 			options := trial.Options{Sharing: "shamir", Tuning: map[string]any{"log_bytes_floor": "4GiB"}, Load: load.Heavy}
 			report, err := trial.Run(options, func(t *trial.Trial) {
 				t.Throttle(t.Keepers(), t.Nodes, linkBytesPerSecond)
-				for t.Acceptors()[0].DiskBytes() < 24<<20 {
+				for t.Acceptors()[0].DiskBytes() < 40<<20 {
 					t.Work(t.Keepers())
 				}
 				t.Survive(trial.Wipe, pick(t))

@@ -161,7 +161,7 @@ func (c *Cluster) Operate(arguments ...string) error {
 	if err := c.BeginOperating(arguments...); err != nil {
 		return err
 	}
-	return c.AwaitOperator()
+	return c.AwaitOperator(Patience)
 }
 
 // BeginOperating starts a command as the process of c.Operator, which can then suffer like a
@@ -171,16 +171,18 @@ func (c *Cluster) BeginOperating(arguments ...string) error {
 	return Nodes{c.Operator}.Start()
 }
 
-// AwaitOperator requires the command under way to end with success. Patience is for each move,
-// and there may be no more moves than seats.
-func (c *Cluster) AwaitOperator() error {
+// AwaitOperator requires the command under way to end with success within `patience`. It must also
+// finish a move every Patience, and make no more moves than there are seats.
+func (c *Cluster) AwaitOperator(patience time.Duration) error {
 	movesSoFar := func() int {
 		log, _ := os.ReadFile(c.Operator.Log())
 		return bytes.Count(log, []byte("has moved"))
 	}
-	before := movesSoFar()
+	before, began := movesSoFar(), time.Now()
 	for moves, deadline := -1, time.Now(); c.Operator.Running(); time.Sleep(50 * time.Millisecond) {
-		if done := movesSoFar() - before; done > c.seats {
+		if done := movesSoFar() - before; time.Since(began) > patience {
+			return fmt.Errorf("%v still runs after %v and %d moves; see %s", c.Operator.command, patience, done, c.Operator.Log())
+		} else if done > c.seats {
 			return fmt.Errorf("%v has made %d moves among %d seats; see %s", c.Operator.command, done, c.seats, c.Operator.Log())
 		} else if done > moves {
 			moves, deadline = done, time.Now().Add(Patience)

@@ -43,7 +43,7 @@ func Rebalance(t *trial.Trial, drained cluster.Nodes, troubles ...Trouble) {
 		t.Must(cluster.Nodes{t.Operator}.Start())
 	}
 	t.Note("leaving the moves in peace")
-	t.Must(t.AwaitOperator())
+	t.Must(t.AwaitOperator(2 * cluster.Patience))
 	t.Restore()
 	for _, shard := range shards(t) {
 		t.Require(shard.Moving == nil && len(drained.Where(shard.Seats)) == 0, "%v ended, but left %v", command, shard)
@@ -65,7 +65,7 @@ func awaitMove(t *trial.Trial) (moving cluster.Shard, isMoving bool) {
 	t.Eventually(func() error {
 		all := slices.DeleteFunc(shards(t), func(shard cluster.Shard) bool { return shard.Moving == nil })
 		if !t.Operator.Running() {
-			t.Must(t.AwaitOperator())
+			t.Must(t.AwaitOperator(cluster.Patience))
 		} else if isMoving = len(all) > 0; isMoving {
 			moving = trial.OneOf(t, all)
 		} else {

@@ -24,7 +24,7 @@ func shardedRounds(shards, soakFaults int) (rounds []round) {
 	}
 	pool := trial.Options{Spares: true}
 	for number, depth := range []int{0, 0, 2} {
-		ranges := func(t *trial.Trial) { sharded.RandomRanges(t, depth, 200) }
+		ranges := func(t *trial.Trial) { sharded.RandomRanges(t, depth, 300) }
 		add("ranges", number, trial.Options{Spares: true, PartitionDepth: depth}, growThrough(), ranges)
 	}
 	add("leaders", 0, trial.Options{}, slices.Repeat([]episode{sharded.LeadersSpread}, episodesPerRound)...)

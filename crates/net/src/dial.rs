@@ -11,7 +11,6 @@ use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
 use serde::Deserialize;
 use serde_json::Value;
-use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio_rustls::TlsConnector;
 use tracing::Instrument;
@@ -22,9 +21,11 @@ use crate::hello::{self, Declaration, Part, Purpose};
 use crate::link::{self, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Stream};
 use crate::outbox::Outbox;
 use crate::tls::Credentials;
-use crate::{Error, Identity, Result, Sender, pki};
+use crate::{Error, Identity, Result, Sender, hedge, pki};
 
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
+/// Three round trips, with room to spare. A slower attempt goes on, but another begins beside it.
+const HANDSHAKE_PATIENCE: Duration = Duration::from_millis(750);
 /// Different reasons logged for one outage. Behind a proxy, two may alternate with every attempt.
 const COMPLAINTS_MAX: usize = 8;
 
@@ -99,7 +100,9 @@ async fn redial<In: Message>(
             continue;
         };
         let name = &peer.name;
-        match connect(&identity, &cluster, peer, seats).await {
+        match hedge::first_of(HANDSHAKE_PATIENCE, || connect(&identity, &cluster, peer, seats))
+            .await
+        {
             Ok((streams, terms)) => {
                 let seats = seats.map(|seats| seats.on(terms));
                 tracing::info!("connected to {name}");
@@ -206,7 +209,7 @@ pub(crate) async fn call(
     purpose: Purpose,
 ) -> Result<(Stream, Value)> {
     let handshake = async {
-        let socket = link::socket(TcpStream::connect(peer.address.as_str()).await?)?;
+        let socket = link::socket(hedge::connect(peer.address.as_str()).await?)?;
         let host = ServerName::try_from(pki::ANY_NODE).expect("a valid host name");
         let mut stream = TlsConnector::from(tls).connect(host, socket).await?;
         let (_, session) = stream.get_mut();

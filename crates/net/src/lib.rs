@@ -17,6 +17,7 @@ mod dial;
 mod directory;
 mod error;
 mod frame;
+mod hedge;
 mod hello;
 mod identity;
 mod keyring;

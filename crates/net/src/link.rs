@@ -32,8 +32,10 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// rustls would otherwise make a system call for each record read, and each 64 KiB written.
 pub const SOCKET_CALL_BYTES: usize = 256 << 10;
 
-const PING_INTERVAL: Duration = Duration::from_millis(500);
+const PING_INTERVAL: Duration = Duration::from_millis(250);
 /// Counted rather than timed, so that a process that was itself frozen does not blame its peers.
+/// TCP sends a lost packet again after about 0.2, 0.6, 1.4 and 3 s, or later on a link that was
+/// congested. Giving up after 1.5 s leaves time to reconnect within 2 s of the network's recovery.
 const SILENT_INTERVALS_MAX: u32 = 6;
 /// Pings take only the stream whose turn it is. A firewall must not forget the others.
 const KEEPALIVE_AFTER: Duration = Duration::from_secs(20);

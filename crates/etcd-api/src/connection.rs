@@ -18,14 +18,13 @@ use tonic::Status;
 use crate::answer::Answer;
 use crate::cork::Cork;
 use crate::grpc::{self, Incoming, Responder, decode};
+use crate::keepalive::Keepalive;
 use crate::metering;
 use crate::quota::ConnectionQuota;
 use crate::rights::{Caller, Need};
 use crate::{Api, errors, operations, watch};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A client that leaves a ping unanswered this long has vanished without closing its connection.
-const PING_INTERVAL: Duration = Duration::from_secs(120);
 
 /// Closing a socket that the client still writes to resets it, and loses answers not yet delivered.
 const LINGER: Duration = Duration::from_millis(100);
@@ -81,8 +80,15 @@ pub async fn serve(
         timeout(HANDSHAKE_TIMEOUT, handshakes).await.context("no handshake")??;
     let pings = http.ping_pong().expect("taken once");
     let connection = Arc::new(Connection { api, caller, quota: ConnectionQuota::new() });
+    let keepalive = Keepalive::default();
+    let closing = async {
+        tokio::select! {
+            () = connection.api.until_closing() => {}
+            () = keepalive.until_stalled() => {}
+        }
+    };
     let calls = async {
-        let (mut closing, mut is_open) = (std::pin::pin!(connection.api.until_closing()), true);
+        let (mut closing, mut is_open) = (std::pin::pin!(closing), true);
         loop {
             let call = tokio::select! {
                 call = http.accept() => call,
@@ -99,20 +105,14 @@ pub async fn serve(
                 }
                 return Ok(());
             };
+            keepalive.note_call();
             tokio::spawn(connection.clone().serve_call(request, responder));
         }
     };
     tokio::select! {
         closed = calls => closed,
-        vanished = watch_for_silence(pings) => vanished,
+        vanished = keepalive.watch(pings) => vanished,
         error = connection.api.gate.identity.distrusts(&connection.caller.proof) => Err(error.into()),
-    }
-}
-
-async fn watch_for_silence(mut pings: h2::PingPong) -> anyhow::Result<()> {
-    loop {
-        tokio::time::sleep(PING_INTERVAL).await;
-        timeout(PING_INTERVAL, pings.ping(h2::Ping::opaque())).await.context("no pong")??;
     }
 }
 

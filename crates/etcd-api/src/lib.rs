@@ -11,6 +11,7 @@ mod connection;
 mod cork;
 mod errors;
 mod grpc;
+mod keepalive;
 mod kv;
 mod metering;
 mod operations;

@@ -97,17 +97,17 @@ impl Api {
         request: Request,
         quota: &ConnectionQuota,
     ) -> Outcome<Answer> {
-        let keeper = match self.host.shard(shard) {
-            Some(keeper) => keeper,
+        let snapshot = match self.host.read(shard).await {
+            Some(snapshot) => snapshot,
             None => {
                 match (self.read_remotely(shard, &request, quota).await?, self.host.seat(shard)) {
                     // Our own seat may send more than a link carries, once it has caught up.
-                    (Err(Rejection::ResponseTooLarge), Some(keeper)) => keeper,
+                    (Err(Rejection::ResponseTooLarge), Some(keeper)) => keeper.read().await,
                     (outcome, _) => return Ok(outcome),
                 }
             }
         };
-        let snapshot = keeper.read().await.map_err(errors::refused)?;
+        let snapshot = snapshot.map_err(errors::refused)?;
         let read = Arc::new(Read { shard, snapshot, request });
 
         let (ours, thread) =

@@ -8,7 +8,7 @@ use records::{Rejection, Request};
 use serde::{Deserialize, Serialize};
 use tonic::Status;
 
-use crate::answer::{Answer, LONG_REMOTE_READ, Outcome, SHORT_READ, sorted_out};
+use crate::answer::{Answer, LONG_REMOTE_READ, Outcome, SHORT_READ, SMALL_REMOTE_READ, sorted_out};
 use crate::quota::ConnectionQuota;
 use crate::watch::{Ask, Source};
 use crate::{Api, errors};
@@ -16,7 +16,7 @@ use crate::{Api, errors};
 #[derive(Serialize, Deserialize)]
 pub enum Question {
     Read {
-        is_long: bool,
+        size: Size,
         #[serde(skip)]
         request: Bytes,
     },
@@ -26,6 +26,14 @@ pub enum Question {
         #[serde(skip)]
         watch: Bytes,
     },
+}
+
+/// How large an answer may be. A read is tried with each in turn.
+#[derive(Serialize, Deserialize)]
+pub enum Size {
+    Small,
+    Short,
+    Long,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,17 +51,19 @@ impl Api {
         quota: &ConnectionQuota,
     ) -> Outcome<Answer> {
         let request = request.encode();
-        let read = async |is_long, lane| {
+        let read = async |size, lanes| {
             let response =
-                self.ask(shard, Question::Read { is_long, request: request.clone() }).await?;
-            Ok(response.map(|response| Answer { shard, response, lanes: vec![lane] }))
+                self.ask(shard, Question::Read { size, request: request.clone() }).await?;
+            Ok(response.map(|response| Answer { shard, response, lanes }))
         };
-        match read(false, quota.remote_reads(shard).enter().await?).await {
-            Ok(Err(Rejection::TooManyKeys | Rejection::ResponseTooLarge)) => {
-                read(true, quota.long_reads.enter().await?).await
-            }
-            outcome => outcome,
+        let mut outcome = read(Size::Small, Vec::new()).await;
+        if matches!(outcome, Ok(Err(Rejection::ResponseTooLarge))) {
+            outcome = read(Size::Short, vec![quota.remote_reads(shard).enter().await?]).await;
         }
+        if matches!(outcome, Ok(Err(Rejection::TooManyKeys | Rejection::ResponseTooLarge))) {
+            outcome = read(Size::Long, vec![quota.long_reads.enter().await?]).await;
+        }
+        outcome
     }
 
     pub fn answer_other_keepers(self: Arc<Self>) {
@@ -87,17 +97,18 @@ impl Api {
         question: Bytes,
     ) -> Outcome<Bytes> {
         let malformed = || errors::rejected(Rejection::Malformed);
-        let (is_long, request) = match wire::decode(question).map_err(|_| malformed())? {
-            Question::Read { is_long, request } => (is_long, request),
+        let (size, request) = match wire::decode(question).map_err(|_| malformed())? {
+            Question::Read { size, request } => (size, request),
             Question::Watch { shard, ask, watch } => {
                 return Source { api: self, shard }.answer(keeper, ask, watch).await;
             }
         };
         let request = Request::decode(request).map_err(errors::rejected)?;
         let snapshot = keeper.read().await.map_err(errors::refused)?;
-        let (lanes, budget) = match is_long {
-            true => (&self.quota.long_reads, LONG_REMOTE_READ),
-            false => (&self.quota.short_reads, SHORT_READ),
+        let (lanes, budget) = match size {
+            Size::Small => (&self.quota.short_reads, SMALL_REMOTE_READ),
+            Size::Short => (&self.quota.short_reads, SHORT_READ),
+            Size::Long => (&self.quota.long_reads, LONG_REMOTE_READ),
         };
         let thread = lanes.enter().await?;
         let read = self.readers.run(move || {

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
 use bytes::Bytes;
@@ -13,7 +13,7 @@ use dealing::{Dealer, SigningKey};
 use net::{Declaration, Identity};
 use parking_lot::{Mutex, RwLock};
 use paxos::{AcceptorSet, ShardId};
-use store::StateMachine;
+use store::{Snapshot, StateMachine};
 use tenancy::{Landlord, Tenancy};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -22,7 +22,10 @@ use crate::calls::{self, Answerer, Forwarder};
 use crate::shard::{self, Running};
 use crate::{Handle, WriteResult, balance};
 use crate::{signing_key, site_key};
-use keeper::{Input, State, Trouble};
+use keeper::{Input, Refusal, State, Status, Trouble};
+
+/// How often a read that waits here looks again at whether the leader would answer it sooner.
+const READ_REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone)]
 pub struct Host(Arc<Shared>);
@@ -104,10 +107,24 @@ impl Host {
     pub fn shard(&self, shard: ShardId) -> Option<Handle> {
         self.seat(shard).filter(|keeper| {
             let status = keeper.status();
-            // A leader that is frozen, or cut off, still seems to hold its old ballot.
-            status.state != State::CatchingUp
-                || self.remote_ballot(shard).is_none_or(|ballot| ballot < status.ballot)
+            status.state != State::CatchingUp || !self.is_led_elsewhere(shard, &status)
         })
+    }
+
+    /// A snapshot for a linearizable read, or `None` if it is better to [`Host::ask`] the leader.
+    /// That can come about while the read waits, as when a partition heals and shows how far behind
+    /// this keeper is.
+    pub async fn read(&self, shard: ShardId) -> Option<Result<Snapshot, Refusal>> {
+        let keeper = self.seat(shard).filter(|keeper| !self.is_outpaced(shard, keeper))?;
+        let mut read = std::pin::pin!(keeper.read());
+        loop {
+            let outcome = tokio::time::timeout(READ_REVIEW_INTERVAL, &mut read).await.ok();
+            if !matches!(outcome, Some(Ok(_))) && self.is_outpaced(shard, &keeper) {
+                return None;
+            } else if outcome.is_some() {
+                return outcome;
+            }
+        }
     }
 
     /// Every keeper that runs here.
@@ -208,6 +225,17 @@ impl Host {
         }
         keeper.deliver(Input::DeclareLost(lost));
         Ok(())
+    }
+
+    fn is_outpaced(&self, shard: ShardId, keeper: &Handle) -> bool {
+        let status = keeper.status();
+        (status.delayed || status.state == State::CatchingUp)
+            && self.is_led_elsewhere(shard, &status)
+    }
+
+    /// A leader that is frozen, or cut off, still seems to hold its old ballot.
+    fn is_led_elsewhere(&self, shard: ShardId, own: &Status) -> bool {
+        self.remote_ballot(shard).is_some_and(|ballot| ballot >= own.ballot)
     }
 
     fn remote_ballot(&self, shard: ShardId) -> Option<u64> {

@@ -70,7 +70,7 @@ impl ReplyQuota {
 
 /// Waits for the results of `jobs`, drops them, and then does `work` on another thread. Meanwhile
 /// new requests are refused, and peers' messages are lost, as they may always be. Also returns
-/// the mail that must wait: orders, and the outcomes of writes that were sent on before.
+/// the mail that must wait: orders, news of links, and the outcomes of writes that were sent on before.
 pub(crate) fn turn_away_during<T: Send>(
     inbox: &mpsc::Receiver<Mail>,
     mut jobs: usize,
@@ -103,6 +103,7 @@ fn turn_away(mail: Mail) -> Option<Mail> {
         Mail::Read(answer) => drop(answer.send(Err(Refusal::NoLeader))),
         Mail::Input(Input::FromKeeper(_, Message::Outcomes(_))) => return Some(mail),
         Mail::Input(Input::AcceptorReplaced(_) | Input::DeclareLost(_)) => return Some(mail),
+        Mail::Input(Input::KeeperLink { .. }) => return Some(mail),
         Mail::Reply { .. } | Mail::Input(_) => {}
         order => return Some(order),
     }
@@ -112,7 +113,7 @@ fn turn_away(mail: Mail) -> Option<Mail> {
 #[cfg(test)]
 mod tests {
     use paxos::messages::Fetched;
-    use paxos::{Ballot, Incarnation, Session, Slot};
+    use paxos::{Ballot, Incarnation, KeeperId, Session, Slot};
     use tokio::sync::oneshot;
 
     use super::*;
@@ -138,13 +139,19 @@ mod tests {
             let ((write, written), (read, may_read)) = (oneshot::channel(), oneshot::channel());
             let reconnected = Mail::Input(Input::AcceptorReconnected(AcceptorId(1)));
             let retire = Mail::Retire(oneshot::channel().0);
-            for mail in [reconnected, retire, Mail::Write("put".into(), write), Mail::Read(read)] {
+            let linked = Mail::Input(Input::KeeperLink { to: KeeperId(1), is_up: true });
+            for mail in
+                [reconnected, retire, linked, Mail::Write("put".into(), write), Mail::Read(read)]
+            {
                 mailbox.send(mail).unwrap();
             }
             [written.blocking_recv().unwrap().err(), may_read.blocking_recv().unwrap().err()]
         };
         let (refusals, kept) = turn_away_during(&inbox, 0, erase);
         assert_eq!(refusals, [Some(Refusal::NoLeader); 2]);
-        assert!(matches!(kept[..], [Mail::Retire(_)]) && inbox.try_recv().is_err());
+        assert!(
+            matches!(kept[..], [Mail::Retire(_), Mail::Input(Input::KeeperLink { .. })])
+                && inbox.try_recv().is_err()
+        );
     }
 }

@@ -152,8 +152,17 @@ fn connect(
     // Each keeper speaks on the connections that it dialled, so nothing comes back on these.
     let dial =
         |id| net::dial(identity, Peer::Seat(shard, Seat::Keeper(id)), |_: Event<Message>| {});
+    let dial_bulk = |to| {
+        let handle = handle.clone();
+        handle.deliver(Input::KeeperLink { to, is_up: false });
+        net::dial(identity, Peer::Seat(shard, Seat::Keeper(to)), move |event| match event {
+            Event::Connected => handle.deliver(Input::KeeperLink { to, is_up: true }),
+            Event::Disconnected => handle.deliver(Input::KeeperLink { to, is_up: false }),
+            Event::<Message>::Message(_) => {}
+        })
+    };
     let others = settings.keeper_ids().filter(|&id| id != settings.id);
-    let keepers =
-        others.map(|id| (id, KeeperLinks { urgent: dial(id), backup: dial(id), bulk: dial(id) }));
+    let keepers = others
+        .map(|id| (id, KeeperLinks { urgent: dial(id), backup: dial(id), bulk: dial_bulk(id) }));
     Links { acceptors: acceptors.collect(), keepers: keepers.collect(), appends, _service: service }
 }

@@ -16,7 +16,7 @@ use crate::job::{Finished, Lane, Loaded, Rescued};
 use crate::log::{Excerpt, Log, weight};
 use crate::messages::{Feed, Follow, Message};
 use crate::outbox::{Outbox, Output};
-use crate::pace::{Pace, allowance};
+use crate::pace::{Allowance, Pace};
 use crate::peers::Peers;
 use crate::retained_log::RetainedLog;
 use crate::settings::Settings;
@@ -84,14 +84,20 @@ impl Followers {
         self.each.entry(id).and_modify(|follower| follower.inflights.skip_to(end));
     }
 
-    pub fn poll(&mut self, log: &Log, settings: &Settings, now: Duration, out: &mut Outbox) {
+    pub fn poll(
+        &mut self,
+        log: &Log,
+        allowance: Allowance,
+        settings: &Settings,
+        now: Duration,
+        out: &mut Outbox,
+    ) {
         self.retained_log.take_if(|retained_log| retained_log.is_over(log, settings, now));
         if let Some(retained_log) = &mut self.retained_log {
             retained_log.poll(log, settings, out);
         }
         let (trim, committed) = (self.trim(log), log.committed().end());
         let silence = settings.timing().silence;
-        let allowance = allowance(log, settings, now);
         // One that is dropped here starts again from wherever its next `Follow` says it is.
         self.each.retain(|&id, follower| {
             let subscription = follower.subscription;
@@ -138,7 +144,7 @@ impl Followers {
         &mut self,
         loaded: Loaded,
         log: &Log,
-        settings: &Settings,
+        allowance: Allowance,
         now: Duration,
         out: &mut Outbox,
     ) {
@@ -149,7 +155,7 @@ impl Followers {
             return;
         };
         follower.loading = false;
-        follower.pace.spend(entries.iter().map(weight).sum(), allowance(log, settings, now));
+        follower.pace.spend(entries.iter().map(weight).sum(), allowance);
         if entries.first().is_some_and(|entry| entry.tag.slot == follower.inflights.next()) {
             follower.send(id, entries, trim, now, out);
         }

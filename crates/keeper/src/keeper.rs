@@ -22,6 +22,7 @@ use crate::log::Log;
 use crate::lost_acceptors::LostAcceptors;
 use crate::messages::{Heartbeat, Lead, Message, RequestId, Write};
 use crate::outbox::{Outbox, Output};
+use crate::pace::CatchUpRate;
 use crate::peers::Peers;
 use crate::pending::{Reads, Refusals, Writes};
 use crate::progress::Progress;
@@ -45,6 +46,11 @@ pub enum Input {
     /// It holds until a leader serves. See [`Status::declare_lost`](crate::Status::declare_lost).
     DeclareLost(AcceptorSet),
     FromKeeper(KeeperId, Message),
+    /// The link that carries writes to this keeper broke, or was made. It is taken to be up at first.
+    KeeperLink {
+        to: KeeperId,
+        is_up: bool,
+    },
     Done(Done),
     /// Passes leadership to this keeper, or to the best. Does nothing unless we lead, and it is
     /// among [`Status::successors`](crate::Status::successors).
@@ -67,6 +73,7 @@ impl Keeper {
             reads: Reads::new(rng.next_u64()),
             peers: Peers::new(&settings),
             followers: Followers::default(),
+            catch_up_rate: CatchUpRate::new(settings.tuning.catch_up_bytes_per_second, now),
             subscription: Subscription::new(rng.next_u64(), now),
             progress: Progress::default(),
             election: Election::new(
@@ -142,6 +149,9 @@ impl Keeper {
                 self.term.iter_mut().for_each(|term| term.handle_replacement(id));
             }
             Input::DeclareLost(lost) => self.lost_acceptors.declare(lost, self.settings.quorums),
+            Input::KeeperLink { to, is_up } => {
+                self.writes.handle_link(to, is_up, now + self.settings.tuning.election_timeout);
+            }
             Input::FromKeeper(from, message) => self.handle_message(from, message, now),
             Input::Done(Done { lane, begun_at, result }) => {
                 self.health.end_job(lane, begun_at, now);
@@ -204,7 +214,7 @@ impl Keeper {
             }
             (Message::Outcomes(outcomes), _) => {
                 for (request_id, outcome) in outcomes {
-                    self.writes.handle_outcome(request_id, outcome, &mut self.out);
+                    self.writes.handle_outcome(request_id, outcome, now, &mut self.out);
                 }
             }
             (Message::AskReadIndex { ask }, Some(term)) => term.handle_ask(from, ask),
@@ -262,7 +272,8 @@ impl Keeper {
         match (finished, &mut self.term) {
             (Finished::Log(finished), _) => self.log.finish(finished, now),
             (Finished::Feed(loaded), _) => {
-                self.followers.finish(loaded, &self.log, &self.settings, now, &mut self.out);
+                let allowance = self.catch_up_rate.allowance();
+                self.followers.finish(loaded, &self.log, allowance, now, &mut self.out);
             }
             (Finished::Rescued(rescued), _) => self.followers.keep(rescued),
             (Finished::Copies(to, entries), _) => {
@@ -287,6 +298,8 @@ impl Keeper {
             Scene { settings, log, peers, leader: self.term.as_ref().map(Term::leader), held, now };
         self.health.poll(&scene, &mut self.out);
         self.give_way_if_due(now);
+        let is_congested = self.peers.alive(now).any(|(_, heartbeat)| heartbeat.congested);
+        self.catch_up_rate.observe(self.log.committed_bytes(), is_congested, now);
         self.resign_if_due(now);
         self.campaign_if_due(now);
         let holds_on = self.holds_on(now);
@@ -335,7 +348,7 @@ impl Keeper {
             self.followers.skip_to(id, matched.min(log.committed().end()));
         }
         self.copies.release(log);
-        self.followers.poll(log, settings, now, out);
+        self.followers.poll(log, self.catch_up_rate.allowance(), settings, now, out);
         self.subscription.poll(log, peers, settings, now, out);
         log.poll(now, out);
         self.announce(now);
@@ -353,6 +366,7 @@ impl Keeper {
             lacks_votes: self.term.as_ref().is_some_and(|term| !term.leader().has_quorum()),
             lacks_space: self.term.is_some() && self.is_low_on_space(),
             low_on_space: self.log.reader().usage().low_on_space,
+            congested: self.writes.are_congested(now),
             retired: self.retired,
             done_with: self.writes.done_with(),
             holds_on: self.holds_on(now),

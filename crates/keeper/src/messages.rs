@@ -76,6 +76,8 @@ pub struct Heartbeat {
     /// It leads, and rejects writes because it or too many acceptors are low on space.
     pub lacks_space: bool,
     pub low_on_space: bool,
+    /// Its clients' writes are meeting a queue, so nodes that are catching up should be sent less.
+    pub congested: bool,
     /// It is about to go away, and will neither campaign nor relay.
     pub retired: bool,
     /// It will submit nothing more to the term of this ballot, and awaits no outcome from it.

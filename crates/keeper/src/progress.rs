@@ -9,10 +9,16 @@ use crate::status::Lag;
 /// A node is keeping up if it has what was committed this long ago.
 const PERIOD: Duration = Duration::from_millis(500);
 
+/// A node that takes longer than this to reach a commit point would hold up its readers.
+const DELAY_MAX: Duration = Duration::from_millis(100);
+
 #[derive(Default)]
 pub(crate) struct Progress {
     sample: Option<Sample>,
     keeping_up: bool,
+    /// A commit point that the node has yet to reach, and when that was set.
+    goal: (Slot, Duration),
+    is_delayed: bool,
     slots_behind: u64,
     /// How fast the gap shrinks, smoothed over a few periods.
     slots_gained_per_second: f64,
@@ -31,6 +37,12 @@ struct Sample {
 impl Progress {
     pub fn observe(&mut self, position: Slot, committed: Slot, now: Duration) {
         self.slots_behind = committed - position;
+        let is_late = now - self.goal.1 > DELAY_MAX;
+        self.is_delayed =
+            position < committed && (is_late || self.is_delayed && position < self.goal.0);
+        if position >= self.goal.0 {
+            self.goal = (committed, now);
+        }
         let latest = Sample { at: now, position, committed, slots_behind: self.slots_behind };
         let sample = *self.sample.get_or_insert(latest);
         self.keeping_up |= position >= sample.committed;
@@ -46,6 +58,11 @@ impl Progress {
 
     pub fn is_keeping_up(&self) -> bool {
         self.keeping_up
+    }
+
+    /// A finer and quicker test than [`Progress::is_keeping_up`], which can be a second out of date.
+    pub fn is_delayed(&self) -> bool {
+        self.is_delayed
     }
 
     /// Whether the node is too far behind to get to the present commit point within `time`.

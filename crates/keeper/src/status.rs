@@ -20,6 +20,9 @@ pub struct Status {
     pub in_flight: u64,
     pub lag: Lag,
     /// These two describe the whole log up to `applied`, however much of it is here yet.
+    /// Its store is far enough behind that the leader would answer a read sooner.
+    #[serde(default)]
+    pub delayed: bool,
     pub log_bytes: u64,
     pub live_bytes: u64,
     /// The log's files on this keeper.

@@ -13,6 +13,7 @@ use crate::liars::Liars;
 use crate::log::Log;
 use crate::lost_acceptors::LostAcceptors;
 use crate::outbox::Outbox;
+use crate::pace::CatchUpRate;
 use crate::peers::Peers;
 use crate::pending::{Reads, Refusals, Writes};
 use crate::progress::Progress;
@@ -30,6 +31,7 @@ pub struct Keeper {
     pub(super) reads: Reads,
     pub(super) peers: Peers,
     pub(super) followers: Followers,
+    pub(super) catch_up_rate: CatchUpRate,
     pub(super) subscription: Subscription,
     pub(super) progress: Progress,
     pub(super) election: Election,
@@ -58,6 +60,7 @@ macro_rules! context {
             copies: &$keeper.copies,
             peers: &$keeper.peers,
             liars: &mut $keeper.liars,
+            catch_up_rate: &$keeper.catch_up_rate,
             rng: &mut $keeper.rng,
             out: &mut $keeper.out,
             now: $now,

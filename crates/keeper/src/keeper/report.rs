@@ -28,6 +28,7 @@ impl Keeper {
             applied: self.log.applied(),
             in_flight: self.log.end() - self.log.committed().end(),
             lag: self.progress.lag(),
+            delayed: self.term.is_none() && leader.is_some() && self.progress.is_delayed(),
             log_bytes: usage.log_bytes,
             live_bytes: usage.live_bytes,
             disk_bytes: self.log.reader().bytes_on_disk(),

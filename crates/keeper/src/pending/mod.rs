@@ -1,5 +1,6 @@
 //! Pending requests: this keeper's own clients wait here while the leader does the work.
 
+mod congestion;
 mod reads;
 mod refusals;
 mod writes;

@@ -3,12 +3,13 @@
 //! A write goes to a second leader only if the first has handed it back unexecuted. Silence is
 //! never a reason to send it again: it might then be applied twice.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use paxos::{Ballot, KeeperId};
 
+use super::congestion::Congestion;
 use crate::messages::{MESSAGE_BYTES, Message, Outcome, Refusal, RequestId, Write, fill};
 use crate::outbox::{Outbox, Output};
 use crate::settings::Settings;
@@ -20,6 +21,11 @@ pub(crate) struct Writes {
     sent: BTreeMap<RequestId, Waiting>,
     /// The term that `sent` went to.
     sent_to: Ballot,
+    sent_to_keeper: KeeperId,
+    /// A write sent to one of these would be dropped, and its client left to time out. Heartbeats
+    /// cannot show that, since they come over a link that the other keeper opens.
+    unlinked: BTreeSet<KeeperId>,
+    congestion: Congestion,
     /// The highest ballot whose term is known to take no more.
     ended: Ballot,
     bytes: usize,
@@ -27,6 +33,7 @@ pub(crate) struct Writes {
 
 struct Waiting {
     write: Write,
+    arrived_at: Duration,
     deadline: Duration,
 }
 
@@ -38,20 +45,43 @@ impl Writes {
             return out.push(Output::Wrote(write.request_id, Err(Refusal::Busy)));
         }
         self.bytes += write.weight();
-        self.unsent
-            .insert(write.request_id, Waiting { write, deadline: now + tuning.request_timeout });
+        let deadline = now + tuning.request_timeout;
+        self.unsent.insert(write.request_id, Waiting { write, arrived_at: now, deadline });
     }
 
-    pub fn handle_outcome(&mut self, request_id: RequestId, outcome: Outcome, out: &mut Outbox) {
+    pub fn handle_outcome(
+        &mut self,
+        request_id: RequestId,
+        outcome: Outcome,
+        now: Duration,
+        out: &mut Outbox,
+    ) {
         let Some(waiting) = self.sent.remove(&request_id) else { return };
         match outcome {
-            Outcome::Done(reply) => self.answer(waiting, Ok(reply), out),
+            Outcome::Done(reply) => {
+                self.congestion.observe(now - waiting.arrived_at, now);
+                self.answer(waiting, Ok(reply), out);
+            }
             Outcome::Refused(refusal) => self.answer(waiting, Err(refusal), out),
             Outcome::Returned(ballot) => {
                 self.close(ballot);
                 self.unsent.insert(request_id, waiting);
             }
         }
+    }
+
+    /// Writes that were on a link when it broke may be lost, and until they are answered they hold
+    /// places that later ones need. Those that did arrive have until `deadline` for their outcome.
+    pub fn handle_link(&mut self, to: KeeperId, is_up: bool, deadline: Duration) {
+        if is_up {
+            self.unlinked.remove(&to);
+        } else if self.unlinked.insert(to) && to == self.sent_to_keeper {
+            self.sent.values_mut().for_each(|it| it.deadline = it.deadline.min(deadline));
+        }
+    }
+
+    pub fn are_congested(&self, now: Duration) -> bool {
+        self.congestion.is_present(now)
     }
 
     /// Keeps writes for a later leader than that of `ballot`.
@@ -75,7 +105,8 @@ impl Writes {
                     self.answer(waiting, Err(Refusal::TimedOut), out);
                 }
             }
-            while !self.unsent.is_empty() {
+            self.sent_to_keeper = leader;
+            while !self.unsent.is_empty() && !self.unlinked.contains(&leader) {
                 let writes = self.next_to_send();
                 out.send(leader, Message::Submit { ballot, writes });
             }

@@ -10,6 +10,7 @@ use crate::job::{Finished, Lane, TermResult};
 use crate::liars::Liars;
 use crate::log::Log;
 use crate::outbox::Outbox;
+use crate::pace::CatchUpRate;
 use crate::peers::Peers;
 use crate::settings::Settings;
 
@@ -20,6 +21,7 @@ pub(crate) struct Context<'a> {
     pub copies: &'a Copies,
     pub peers: &'a Peers,
     pub liars: &'a mut Liars,
+    pub catch_up_rate: &'a CatchUpRate,
     pub rng: &'a mut StdRng,
     pub out: &'a mut Outbox,
     pub now: Duration,

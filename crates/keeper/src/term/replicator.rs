@@ -17,7 +17,7 @@ use super::throttle::Node;
 use crate::job::{Lane, Purpose, ReplicatorResult, TermResult};
 use crate::log::weight;
 use crate::messages::{MESSAGE_BYTES, fill};
-use crate::pace::{Pace, allowance};
+use crate::pace::Pace;
 use crate::progress::Progress;
 use crate::status::{AcceptorState, AcceptorStatus};
 
@@ -89,7 +89,7 @@ impl Replicator {
             // Pacing protects clients, so it is off when they are waiting for this very work.
             if let Some((purpose, slots)) = errand
                 && !route.redealing
-                && (route.pace.permits(allowance(cx.log, cx.settings, cx.now))
+                && (route.pace.permits(cx.catch_up_rate.allowance())
                     || slots.start >= leader.committed()
                     || !leader.has_current_quorum())
             {
@@ -117,7 +117,7 @@ impl Replicator {
             ReplicatorResult::Redealt { to, purpose, shares, bytes_read } => {
                 let route = &mut self.routes[to.index()];
                 route.redealing = false;
-                route.pace.spend(bytes_read, allowance(cx.log, cx.settings, cx.now));
+                route.pace.spend(bytes_read, cx.catch_up_rate.allowance());
                 match (purpose, shares.last()) {
                     (_, None) => {}
                     (Purpose::CatchUp, _) => leader.send_shares(to, shares, cx.now),

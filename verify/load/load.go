@@ -35,7 +35,12 @@ const (
 type Options struct {
 	Teams int
 	Pause time.Duration // between one client's requests
-	Seed  uint64
+	// With an Interval, each client sends that often whether or not it has been answered. A slow
+	// cluster then gets no relief, and its slowness shows in the latencies.
+	Interval time.Duration
+	// Room for this many requests is made at the start. Growing a long record stalls the clients.
+	Expected int
+	Seed     uint64
 }
 
 // Light is about a thousand requests a second. Heavy is whatever 300 clients can get.
@@ -68,13 +73,19 @@ type team struct {
 func Start(servers []clientv3.KV, options Options) *Load {
 	ctx, stop := context.WithCancel(context.Background())
 	l := &Load{servers: servers, began: time.Now(), stop: stop, lastError: make([]error, len(servers))}
+	l.operations = make([]history.Operation, 0, options.Expected)
 	for number := range options.Teams {
 		t := &team{folder: l.newFolder()}
 		for server := range servers {
 			random := rand.New(rand.NewPCG(options.Seed, uint64(number*len(servers)+server)))
 			l.running.Go(func() {
+				if options.Interval > 0 {
+					l.sendSteadily(ctx, t, server, random, options.Interval)
+				}
 				for ; ctx.Err() == nil; time.Sleep(options.Pause) {
-					l.takeTurn(ctx, t, server, random)
+					if !l.takeTurn(ctx, t, server, random, senderPatience) {
+						time.Sleep(pauseAfterFailure)
+					}
 				}
 			})
 		}
@@ -90,6 +101,9 @@ func (l *Load) Stop() {
 
 // Now reads the clock that the history uses.
 func (l *Load) Now() time.Duration { return time.Since(l.began) }
+
+// At is what that clock read, or will read, at a time of day.
+func (l *Load) At(moment time.Time) time.Duration { return moment.Sub(l.began) }
 
 // History is all that has returned so far, in that order. It is complete only after Stop.
 func (l *Load) History() []history.Operation {
@@ -123,7 +137,7 @@ func (l *Load) AwaitSaves(servers []int, count int, patience time.Duration) erro
 
 // Fill writes cold records, of about 10 KB each, that nothing will overwrite.
 func (l *Load) Fill(records int, patience time.Duration) error {
-	return inParallel(records/history.FolderKeys, func(i int) error {
+	return inParallel(records/history.FolderKeys, 16, func(i int) error {
 		return l.insist(i%len(l.servers), patience, func() history.Request {
 			r := history.Request{Folder: l.newFolder(), Looks: wholeFolder, Guard: &history.Guard{}}
 			for key := range r.Puts {
@@ -136,14 +150,23 @@ func (l *Load) Fill(records int, patience time.Duration) error {
 
 // ReadBack reads every folder ever used from each of the servers, into the history.
 func (l *Load) ReadBack(servers []int, patience time.Duration) error {
-	return inParallel(int(l.folders.Load())*len(servers), func(i int) error {
+	return inParallel(int(l.folders.Load())*len(servers), 256, func(i int) error {
 		return l.insist(servers[i%len(servers)], patience, func() history.Request {
 			return history.Request{Folder: i / len(servers), Looks: wholeFolder}
 		})
 	})
 }
 
-func (l *Load) takeTurn(ctx context.Context, t *team, server int, random *rand.Rand) {
+func (l *Load) sendSteadily(ctx context.Context, t *team, server int, random *rand.Rand, interval time.Duration) {
+	due := time.Now().Add(time.Duration(random.Int64N(int64(interval))))
+	for time.Sleep(time.Until(due)); ctx.Err() == nil; time.Sleep(time.Until(due)) {
+		due = due.Add(interval)
+		l.takeTurn(ctx, t, server, random, time.Until(due))
+	}
+}
+
+// takeTurn sends one request, and says whether it was answered within `patience`.
+func (l *Load) takeTurn(ctx context.Context, t *team, server int, random *rand.Rand, patience time.Duration) bool {
 	t.mutex.Lock()
 	if t.requests >= requestsPerFolder || t.doubts >= doubtsPerFolder {
 		t.folder, t.requests, t.doubts = l.newFolder(), 0, 0
@@ -161,12 +184,10 @@ func (l *Load) takeTurn(ctx context.Context, t *team, server int, random *rand.R
 	answer := history.Answer{Outcome: history.Unknown}
 	select {
 	case answer = <-done:
-	case <-time.After(senderPatience):
+	case <-time.After(patience):
 	}
 	t.learn(request, answer)
-	if answer.Outcome != history.Answered {
-		time.Sleep(pauseAfterFailure)
-	}
+	return answer.Outcome == history.Answered
 }
 
 func (t *team) learn(request history.Request, answer history.Answer) {
@@ -223,10 +244,10 @@ func (l *Load) newValue() history.Value { return history.Value(l.values.Add(1)) 
 
 func (l *Load) newFolder() int { return int(l.folders.Add(1) - 1) }
 
-// inParallel runs the jobs, a few at a time, and stops at the first error.
-func inParallel(jobs int, job func(int) error) error {
+// inParallel runs the jobs, so many at a time, and stops at the first error.
+func inParallel(jobs, atOnce int, job func(int) error) error {
 	group, failed := errgroup.WithContext(context.Background())
-	group.SetLimit(16)
+	group.SetLimit(atOnce)
 	for i := 0; i < jobs && failed.Err() == nil; i++ {
 		group.Go(func() error { return job(i) })
 	}

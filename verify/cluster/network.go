@@ -25,10 +25,30 @@ func (c *Cluster) Throttle(from, to Nodes, bytesPerSecond int64) {
 	}
 }
 
+// ThrottleCalls is Throttle for only the connections that `from` opens.
+func (c *Cluster) ThrottleCalls(from Nodes, to *Node, bytesPerSecond int64) {
+	for _, r := range c.relays {
+		if slices.Contains(from, r.dialer) && r.target == to {
+			r.forth.bytesPerSecond.Store(bytesPerSecond)
+		}
+	}
+}
+
 // Cut separates two groups in both directions. Clients still reach every keeper.
 func (c *Cluster) Cut(these, those Nodes) {
 	c.CutOneWay(these, those)
 	c.CutOneWay(those, these)
+}
+
+// CutCalls cuts only the connections that `from` opens to `to`. Links come back one by one after a
+// partition, so for a moment a node can hear a peer that it cannot call.
+func (c *Cluster) CutCalls(from, to *Node) {
+	for _, r := range c.relays {
+		if r.dialer == from && r.target == to {
+			r.forth.set(true)
+			r.back.set(true)
+		}
+	}
 }
 
 // Isolate cuts a group off from all other nodes.

@@ -1,0 +1,133 @@
+// What clients meet once the network has recovered. These count failures, one cause at a time.
+// `machines/` measures the latency as well, on separate machines.
+
+package scenarios
+
+import (
+	"context"
+	"io"
+	"net"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"blindlog/verify/cluster"
+	"blindlog/verify/history"
+	"blindlog/verify/load"
+	"blindlog/verify/trial"
+)
+
+// Just after a heal, a standby hears the leader, has yet to learn that it cannot keep up, and takes
+// reads that its store will not reach for a long time.
+func TestReadsAtALaggingKeeperGoToTheLeader(t *testing.T) {
+	underSteadyLoad(t, func(t *trial.Trial) {
+		standby := t.Keepers().Except(t.Leader())[1]
+		others := t.Keepers().Except(standby)
+		// The stock client would hide a refusal by asking again.
+		kv := etcdserverpb.NewKVClient(t.ClientOf(standby).ActiveConnection())
+		t.ThrottleCalls(others, standby, 64<<10)
+		t.Churn(others[0], 4<<20)
+		for began := time.Now(); time.Since(began) < 3*time.Second; {
+			_, err := kv.Range(context.Background(), &etcdserverpb.RangeRequest{Key: []byte("absent")})
+			t.Require(err == nil, "a read at %s failed: %v", standby, err)
+		}
+		status, err := t.Status()
+		t.Must(err)
+		t.Require(status[standby.Name] == "catching-up", "%s did not fall behind: %v", standby, status)
+		t.Rejoin(others, cluster.Nodes{standby})
+	})
+}
+
+// The standby hears the leader's heartbeats, but cannot yet send it anything.
+func TestWritesWaitForTheLinkToTheLeader(t *testing.T) {
+	underSteadyLoad(t, func(t *trial.Trial) {
+		leader := t.Leader()
+		standby := t.Keepers().Except(leader)[0]
+		gaveUp := func() int {
+			log, _ := os.ReadFile(standby.Log())
+			return strings.Count(string(log), "cannot reach "+leader.Name)
+		}
+		before := gaveUp()
+		t.CutCalls(standby, leader)
+		for began := time.Now(); gaveUp() == before; time.Sleep(50 * time.Millisecond) {
+			t.Require(time.Since(began) < cluster.Patience, "%s never noticed the cut", standby)
+		}
+		since := t.Load.Now()
+		time.Sleep(time.Second)
+		t.HealAndReset()
+		until := t.Load.Now()
+		time.Sleep(6 * time.Second) // by then the keeper has timed out any that it dropped
+		for _, o := range t.Load.History() {
+			t.Require(o.Sent < since || o.Sent > until || o.Outcome != history.Unknown || !o.Writes(), "a write was dropped: %v", o)
+		}
+	})
+}
+
+// After heavy loss, a client's TCP can stay silent for many seconds on a link that has recovered.
+func TestClientIsMovedOffAStalledConnection(t *testing.T) {
+	underSteadyLoad(t, func(t *trial.Trial) {
+		address, stall := stallingProxy(t, t.Leader().Client)
+		identity, err := t.TLS("client")
+		t.Must(err)
+		client, err := cluster.Connect(identity, "https://"+address)
+		t.Must(err)
+		defer client.Close()
+		put := func() error {
+			ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+			defer cancel()
+			_, err := client.Put(ctx, "stalled", "")
+			return err
+		}
+		t.Eventually(put)
+		stall()
+		// Long enough for a loaded machine, and far too short for the keeper to give the client up.
+		for began := time.Now(); put() != nil; {
+			t.Require(time.Since(began) < 15*time.Second, "the client is still on its stalled connection")
+		}
+	})
+}
+
+func underSteadyLoad(t *testing.T, script func(*trial.Trial)) {
+	t.Parallel()
+	report, err := trial.Run(trial.Options{Tuning: map[string]any{"log_bytes_floor": "4GiB"}, Load: load.Options{Teams: 10, Interval: 100 * time.Millisecond}}, script)
+	t.Logf("%+v", report)
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// stallingProxy leads to `target`. After `stall`, the connections made so far carry nothing toward it.
+func stallingProxy(t *trial.Trial, target string) (address string, stall func()) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	t.Must(err)
+	var stalls atomic.Int64
+	carry := func(near net.Conn, before int64) {
+		defer near.Close()
+		far, err := net.Dial("tcp", target)
+		if err != nil {
+			return
+		}
+		defer far.Close()
+		go func() { _, _ = io.Copy(near, far) }()
+		for buffer := make([]byte, 64<<10); err == nil; {
+			var n int
+			if n, err = near.Read(buffer); err == nil && stalls.Load() == before {
+				_, err = far.Write(buffer[:n])
+			}
+		}
+	}
+	go func() {
+		for {
+			near, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go carry(near, stalls.Load())
+		}
+	}()
+	return listener.Addr().String(), func() { stalls.Add(1) }
+}

@@ -65,6 +65,17 @@ func Start(options Options) (*Cluster, error) {
 	return c, nil
 }
 
+// Attach describes a cluster that runs elsewhere, given its administrator's folder. It can be
+// asked for its status and for clients, but not harmed.
+func Attach(dir string) (*Cluster, error) {
+	c := &Cluster{Dir: dir}
+	var layout struct{ Node Nodes }
+	text, err := os.ReadFile(c.Config())
+	err = errors.Join(err, toml.Unmarshal(text, &layout))
+	c.Nodes = layout.Node
+	return c, err
+}
+
 // ForTest starts a cluster that ends with the test. A failed test leaves the folder behind.
 func ForTest(t testing.TB, options Options) *Cluster {
 	t.Helper()

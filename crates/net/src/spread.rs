@@ -2,16 +2,16 @@
 //!
 //! An administrator offers it to all who are in reach, and keepers go on offering it to the rest.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use config::{Cluster, Node, Shard};
-use futures_util::future::join_all;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::Value;
+use tokio::task::JoinSet;
 
 use crate::dial::call;
 use crate::hello::Purpose;
@@ -62,14 +62,25 @@ pub async fn fetch_layout(cluster: &Cluster, node: &Node) -> Result<Cluster> {
 impl Identity {
     /// For a keeper, for as long as it runs.
     pub async fn spread_layout(&self) -> Infallible {
+        // Each offer is a task of its own, so that a silent node does not delay the next edition.
+        let (mut offers, mut awaited) = (JoinSet::new(), HashSet::new());
         loop {
             tokio::time::sleep(OFFER_INTERVAL).await;
+            while let Some(Ok(name)) = offers.try_join_next() {
+                awaited.remove(&name);
+            }
             let cluster = self.directory.now();
             let offered = |node: &Node| self.offered.0.lock().get(&node.name).map(|it| it.answered);
             let behind = cluster.nodes().iter().filter(|node| {
                 node.name != self.node.name && offered(node).unwrap_or(0) < cluster.edition
             });
-            join_all(behind.map(|node| self.offer(&cluster, node))).await;
+            for node in behind.filter(|node| awaited.insert(node.name.clone())) {
+                let (identity, cluster, node) = (self.clone(), cluster.clone(), node.clone());
+                offers.spawn(async move {
+                    _ = identity.offer(&cluster, &node).await;
+                    node.name
+                });
+            }
         }
     }
 

@@ -109,14 +109,16 @@ impl Publisher {
 
     /// Saves `file` as the next edition, and offers it around. Returns who does not have it.
     pub async fn publish(&mut self, file: ClusterFile) -> Result<(Cluster, Vec<String>)> {
-        self.publish_with(file, &[]).await
+        self.publish_with(file, &[], &[]).await
     }
 
     /// The same, with the next steps of moves. No table can change in any other way.
+    /// `silent` nodes would hold up every step until the call timed out. Keepers bring them the file.
     pub async fn publish_with(
         &mut self,
         mut file: ClusterFile,
         steps: &[Shard],
+        silent: &[String],
     ) -> Result<(Cluster, Vec<String>)> {
         let edited = file.parse().context("nothing was changed")?;
         if let Some(in_force) = &self.in_force {
@@ -136,7 +138,8 @@ impl Publisher {
         file.seal()?;
         let cluster = self.in_force.insert(file.save()?).clone();
         // Keepers first: where nodes share a file, an acceptor's copy must not take its place.
-        let nodes = |role| cluster.nodes().iter().filter(move |node| node.role == role);
+        let awake = || cluster.nodes().iter().filter(|node| !silent.contains(&node.name));
+        let nodes = |role| awake().filter(move |node| node.role == role);
         let offer = async |node| (node, net::offer_layout(&cluster, node).await);
         let mut outcomes = join_all(nodes(Role::Keeper).map(offer)).await;
         // A handover that only acceptors knew of would leave the seat empty until an operator acts.

@@ -56,6 +56,7 @@ pub async fn run(args: Args) -> Result<()> {
     let total: usize = errands.values().map(VecDeque::len).sum();
     let (began, mut reported, mut done) = (Instant::now(), Instant::now(), 0);
     while done < total {
+        let pause = tokio::time::sleep(POLL_INTERVAL);
         let census = Census::take(&cluster).await;
         let mut moving = cluster.shards().iter().filter(|shard| shard.moving.is_some()).count();
         let (mut steps, mut waits) = (Vec::new(), Vec::new());
@@ -82,13 +83,17 @@ pub async fn run(args: Args) -> Result<()> {
         // An edition that reached no keeper would never spread.
         if !steps.is_empty() || !census.of_role(Role::Keeper).any(|keeper| keeper.follows(&cluster))
         {
-            (cluster, _) = publisher.publish_with(ClusterFile::read(&args.config)?, &steps).await?;
+            let silent =
+                census.answers.iter().filter(|it| matches!(it.said, Err(net::Error::Silent)));
+            let silent = Vec::from_iter(silent.map(|it| it.node.name.clone()));
+            (cluster, _) =
+                publisher.publish_with(ClusterFile::read(&args.config)?, &steps, &silent).await?;
         }
         if reported.elapsed() > REPORT_INTERVAL && !waits.is_empty() {
             say(waits.join("\n"));
             reported = Instant::now();
         }
-        tokio::time::sleep(POLL_INTERVAL).await;
+        pause.await;
     }
     let took = humantime::format_duration(Duration::from_secs(began.elapsed().as_secs()));
     say(format!("The shards are spread evenly, after {} in {took}.", counted(total, "move")));

@@ -18,13 +18,15 @@ use tonic::Status;
 use crate::answer::Answer;
 use crate::cork::Cork;
 use crate::grpc::{self, Incoming, Responder, decode};
-use crate::keepalive::Keepalive;
+use crate::keepalive::{self, Keepalive};
 use crate::metering;
 use crate::quota::ConnectionQuota;
 use crate::rights::{Caller, Need};
 use crate::{Api, errors, operations, watch};
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A handshake can stall as a connection can (see [`keepalive`]), and its client waits for it 20 s.
+const HELLO_TIMEOUT: Duration = Duration::from_millis(1250);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Closing a socket that the client still writes to resets it, and loses answers not yet delivered.
 const LINGER: Duration = Duration::from_millis(100);
@@ -56,7 +58,9 @@ pub async fn serve(
 ) -> anyhow::Result<()> {
     tcp.set_nodelay(true)?;
     let tcp = TcpStream::from_std(tcp)?;
+    net::limit_backoff(&tcp, keepalive::VANISHED)?;
     let handshakes = async {
+        timeout(HELLO_TIMEOUT, tcp.readable()).await.context("no hello")??;
         let tls = TlsAcceptor::from(api.gate.identity.client_port_tls()).accept(tcp).await;
         let tls = tls.inspect_err(|error| {
             // Other kinds are a broken connection, such as a load balancer's probe.

@@ -20,7 +20,7 @@ const STALL: Duration = Duration::from_millis(750);
 /// With no call for this long, nobody is likely to be waiting, and pings become rare.
 const IDLE: Duration = Duration::from_secs(30);
 /// How rare. A client that leaves one unanswered this long has vanished.
-const VANISHED: Duration = Duration::from_secs(120);
+pub const VANISHED: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
 pub struct Keepalive {

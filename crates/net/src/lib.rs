@@ -11,6 +11,7 @@
 //!
 //! A link loses messages when its connection breaks, and never duplicates or reorders them.
 
+mod backoff;
 mod badge;
 mod delay;
 mod dial;
@@ -30,6 +31,7 @@ mod spread;
 mod stripes;
 mod tls;
 
+pub use backoff::limit_backoff;
 pub use dial::{Event, Peer, ask_status, declare_lost, dial};
 pub use error::{Error, Result};
 pub use hello::Declaration;

@@ -22,7 +22,7 @@ use crate::keyring::Proof;
 use crate::outbox::{Opened, Outbox};
 use crate::renewal::{Challenge, is_renewal};
 use crate::tls::Credentials;
-use crate::{Error, Identity, Result, stripes};
+use crate::{Error, Identity, Result, limit_backoff, stripes};
 
 pub type Socket = BufReader<TcpStream>;
 pub type Stream = tokio_rustls::TlsStream<Socket>;
@@ -42,6 +42,7 @@ const KEEPALIVE_AFTER: Duration = Duration::from_secs(20);
 
 pub fn socket(tcp: TcpStream) -> Result<Socket> {
     tcp.set_nodelay(true)?;
+    limit_backoff(&tcp, 3 * KEEPALIVE_AFTER)?;
     sockopt::set_socket_keepalive(&tcp, true).map_err(io::Error::from)?;
     sockopt::set_tcp_keepidle(&tcp, KEEPALIVE_AFTER).map_err(io::Error::from)?;
     sockopt::set_tcp_keepintvl(&tcp, KEEPALIVE_AFTER).map_err(io::Error::from)?;

@@ -1,0 +1,27 @@
+//! Keeps TCP from pausing for long before it sends a lost packet again.
+
+use std::io;
+use std::time::Duration;
+
+use nix::sys::socket::setsockopt;
+use nix::{libc, setsockopt_impl, sockopt_impl};
+use rustix::net::sockopt;
+use tokio::net::TcpStream;
+
+/// From `linux/tcp.h`, since Linux 6.15.
+const TCP_RTO_MAX_MS: libc::c_int = 44;
+/// The least that the kernel allows. Its own limit is two minutes.
+const PAUSE_MAX: Duration = Duration::from_secs(1);
+
+sockopt_impl!(RtoMaxMs, SetOnly, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, usize);
+
+/// Has the kernel try every second until `patience` runs out, so that what we send arrives within
+/// a second of the network's recovery. An older kernel goes on doubling its pauses.
+pub fn limit_backoff(tcp: &TcpStream, patience: Duration) -> io::Result<()> {
+    match setsockopt(tcp, RtoMaxMs, &(PAUSE_MAX.as_millis() as usize)) {
+        Err(nix::Error::ENOPROTOOPT) => Ok(()),
+        Err(error) => Err(error.into()),
+        // Otherwise it would give up after 15 tries, as ever, which now take only 15 s.
+        Ok(()) => Ok(sockopt::set_tcp_user_timeout(tcp, patience.as_millis() as u32)?),
+    }
+}

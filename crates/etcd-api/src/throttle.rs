@@ -92,8 +92,10 @@ impl Throttle {
     fn enter<'a>(&'a self, party: &'a Party, bytes: usize) -> Option<Visit<'a>> {
         let claim = ELBOW_ROOM * (party.0.load(Relaxed) + 1);
         let mut crowd = self.crowd.lock();
+        // The room stays small while an outage's last calls are answered, though it is nearly empty.
+        let has_bytes_to_spare = ELBOW_ROOM * (crowd.bytes + bytes) <= crowd.bytes_room;
         if crowd.calls + claim > crowd.room as usize
-            || crowd.bytes + claim * bytes > crowd.bytes_room
+            || !has_bytes_to_spare && crowd.bytes + claim * bytes > crowd.bytes_room
         {
             return None;
         }
@@ -194,6 +196,15 @@ mod tests {
         held.truncate(58);
         assert!(greedy.iter().all(|party| throttle.enter(party, 1 << 20).is_none()));
         assert!(throttle.enter(&modest, 8 << 10).is_some());
+    }
+
+    #[tokio::test]
+    async fn a_large_call_is_not_refused_once_the_queue_has_drained() {
+        let (throttle, party) = (Throttle::new(TIMEOUT), Party::default());
+        let refused = throttle.pass(&party, 100, async { Err::<(), _>(errors::busy()) });
+        assert!(refused.await.is_err());
+        let _held: Vec<_> = (0..20).map(|_| throttle.enter(&party, 8 << 10).unwrap()).collect();
+        assert!(throttle.enter(&party, 1 << 20).is_some());
     }
 
     #[test]

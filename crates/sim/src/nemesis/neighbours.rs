@@ -14,14 +14,14 @@ const STRAYING: f64 = 0.02;
 
 pub enum Spill {
     Fault(Node, Fault, Duration),
-    Stray(Packet),
+    Stray(Box<Packet>),
 }
 
 impl World {
     pub fn let_stray(&mut self, packet: &Packet) {
         let is_an_acceptors = matches!(packet, Packet::Request(..) | Packet::Reply(..));
         if self.spills.is_some() && is_an_acceptors && self.cx.dice.random_bool(STRAYING) {
-            self.spill(|| Spill::Stray(packet.clone()));
+            self.spill(|| Spill::Stray(packet.clone().into()));
         }
     }
 
@@ -41,7 +41,7 @@ impl World {
             Spill::Fault(..) => {}
             Spill::Stray(packet) => {
                 tracing::info!("a message went to the wrong shard");
-                self.cx.schedule(self.cx.now, Event::Arrival(packet));
+                self.cx.schedule(self.cx.now, Event::Arrival(*packet));
             }
         }
     }

@@ -70,7 +70,7 @@ impl Links {
             if member.name != self.identity.node().name {
                 let kept = earlier.remove(&place).filter(|links| links.name == member.name);
                 let kept = kept.inspect(|links| links.peer.update(member));
-                let links = kept.unwrap_or_else(|| self.dial_keeper(member));
+                let links = kept.unwrap_or_else(|| self.dial_keeper(place, member));
                 self.keepers.insert(place, links);
             }
         }
@@ -109,16 +109,18 @@ impl Links {
         (peer, sender)
     }
 
-    fn dial_keeper(&self, member: &Member) -> KeeperLinks {
+    fn dial_keeper(&self, to: KeeperId, member: &Member) -> KeeperLinks {
         let peer = Peer::new(Role::Keeper, member.clone());
         // Each keeper speaks on the connections that it dialled, so nothing comes back on these.
         let dial = || net::dial(&self.identity, &peer, self.topic, |_: Event<Message>| {});
-        KeeperLinks {
-            name: member.name.clone(),
-            urgent: dial(),
-            backup: dial(),
-            bulk: dial(),
-            peer,
-        }
+        let mailbox = self.mailbox.clone();
+        let report = move |is_up| _ = mailbox.send(Mail::Input(Input::KeeperLink { to, is_up }));
+        report(false);
+        let bulk = net::dial(&self.identity, &peer, self.topic, move |event| match event {
+            Event::Connected => report(true),
+            Event::Disconnected => report(false),
+            Event::<Message>::Message(_) => {}
+        });
+        KeeperLinks { name: member.name.clone(), urgent: dial(), backup: dial(), bulk, peer }
     }
 }

@@ -25,6 +25,7 @@ use crate::lost_acceptors::LostAcceptors;
 use crate::members::Members;
 use crate::messages::{Heartbeat, Lead, Message, RequestId, Write};
 use crate::outbox::{Outbox, Output};
+use crate::pace::CatchUpRate;
 use crate::peers::Peers;
 use crate::pending::{Reads, Refusals, Writes};
 use crate::progress::Progress;
@@ -51,6 +52,11 @@ pub enum Input {
     /// It holds until a leader serves. See [`Status::declare_lost`](crate::Status::declare_lost).
     DeclareLost(Vec<MemberId>),
     FromKeeper(KeeperId, Message),
+    /// The link that carries writes to this keeper broke, or was made. It is taken to be up at first.
+    KeeperLink {
+        to: KeeperId,
+        is_up: bool,
+    },
     Done(Done),
     /// Passes leadership to this keeper, or to the best. Does nothing unless we lead, and it is
     /// among [`Status::successors`](crate::Status::successors).
@@ -74,6 +80,7 @@ impl Keeper {
             reads: Reads::new(rng.next_u64()),
             peers: Peers::new(&settings),
             followers: Followers::default(),
+            catch_up_rate: CatchUpRate::new(settings.tuning.catch_up_bytes_per_second, now),
             subscription: Subscription::new(rng.next_u64(), now),
             progress: Progress::default(),
             election: Election::new(
@@ -148,6 +155,9 @@ impl Keeper {
                     self.members.membership().positions().take(self.settings.quorums.acceptors());
                 let lost = holders.filter(|(_, it)| lost.contains(&it.id)).map(|(id, _)| id);
                 self.lost_acceptors.declare(lost.collect(), self.settings.quorums);
+            }
+            Input::KeeperLink { to, is_up } => {
+                self.writes.handle_link(to, is_up, now + self.settings.tuning.election_timeout);
             }
             Input::FromKeeper(from, message) => self.handle_message(from, message, now),
             Input::Done(Done { lane, begun_at, result }) => {
@@ -226,7 +236,7 @@ impl Keeper {
             }
             (Message::Outcomes(outcomes), _) => {
                 for (request_id, outcome) in outcomes {
-                    self.writes.handle_outcome(request_id, outcome, &mut self.out);
+                    self.writes.handle_outcome(request_id, outcome, now, &mut self.out);
                 }
             }
             (Message::AskReadIndex { ask }, Some(term)) => term.handle_ask(from, ask),
@@ -284,7 +294,8 @@ impl Keeper {
         match (finished, &mut self.term) {
             (Finished::Log(finished), _) => self.log.finish(finished, now),
             (Finished::Feed(loaded), _) => {
-                self.followers.finish(loaded, &self.log, &self.settings, now, &mut self.out);
+                let allowance = self.catch_up_rate.allowance();
+                self.followers.finish(loaded, &self.log, allowance, now, &mut self.out);
             }
             (Finished::Rescued(rescued), _) => self.followers.keep(rescued),
             (Finished::Copies(to, entries), _) => {
@@ -309,6 +320,8 @@ impl Keeper {
             Scene { settings, log, peers, leader: self.term.as_ref().map(Term::leader), held, now };
         self.health.poll(&scene, &mut self.out);
         self.give_way_if_due(now);
+        let is_congested = self.peers.alive(now).any(|(_, heartbeat)| heartbeat.congested);
+        self.catch_up_rate.observe(self.log.committed_bytes(), is_congested, now);
         self.resign_if_due(now);
         self.campaign_if_due(now);
         self.reconfigure(now);
@@ -358,7 +371,7 @@ impl Keeper {
             self.followers.skip_to(id, matched.min(log.committed().end()));
         }
         self.copies.release(log);
-        self.followers.poll(log, settings, now, out);
+        self.followers.poll(log, self.catch_up_rate.allowance(), settings, now, out);
         self.subscription.poll(log, peers, settings, now, out);
         log.poll(now, out);
         self.announce(now);
@@ -368,6 +381,7 @@ impl Keeper {
         let leader = self.peers.leader(now);
         let heartbeat = Heartbeat {
             lead: self.term.as_ref().map(Term::lead),
+            backup: self.term.as_ref().and_then(Term::backup),
             committed: self.log.committed().end(),
             committed_bytes: self.log.committed_bytes(),
             eligible: self.is_eligible(now),
@@ -375,6 +389,7 @@ impl Keeper {
             lacks_votes: self.term.as_ref().is_some_and(|term| !term.leader().has_quorum()),
             lacks_space: self.term.is_some() && self.is_low_on_space(),
             low_on_space: self.log.reader().usage().low_on_space,
+            congested: self.writes.are_congested(now),
             retired: self.is_retired(now),
             done_with: self.writes.done_with(),
             holds_on: self.holds_on(now),
@@ -383,7 +398,8 @@ impl Keeper {
         // Writes wait for every step of a leader transfer, so none is left for the next heartbeat.
         let is_closing = leader.is_some_and(|(_, lead)| lead.closing);
         if self.peers.own_heartbeat().is_none_or(|(last, at)| {
-            (last.lead, last.retired) != (heartbeat.lead, heartbeat.retired)
+            (last.lead, last.backup, last.retired)
+                != (heartbeat.lead, heartbeat.backup, heartbeat.retired)
                 || is_closing && last != heartbeat
                 || now - at >= self.settings.timing().heartbeat
         }) {

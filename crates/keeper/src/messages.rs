@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use dealing::Entry;
-use paxos::{AcceptorSet, Ballot, Chain, DealingId, Slot, Tag};
+use paxos::{AcceptorSet, Ballot, Chain, DealingId, KeeperId, Slot, Tag};
 use serde::{Deserialize, Serialize};
 
 use crate::status::Trouble;
@@ -62,6 +62,8 @@ pub enum Refusal {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub lead: Option<Lead>,
+    /// The standby to which it sends its entries first, if it leads.
+    pub backup: Option<KeeperId>,
     pub committed: Slot,
     /// All that it has committed since it started.
     pub committed_bytes: u64,
@@ -74,6 +76,8 @@ pub struct Heartbeat {
     /// It leads, and rejects writes because it or too many acceptors are low on space.
     pub lacks_space: bool,
     pub low_on_space: bool,
+    /// Its clients' writes are meeting a queue, so nodes that are catching up should be sent less.
+    pub congested: bool,
     /// It is about to go away, and will neither campaign nor relay.
     pub retired: bool,
     /// It will submit nothing more to the term of this ballot, and awaits no outcome from it.
@@ -104,6 +108,7 @@ pub struct Vitals {
 pub struct LinkTest {
     /// When it began, by the leader's clock.
     pub id: Duration,
+    pub duration: Duration,
     /// What the leader gets through to each acceptor.
     pub bytes_per_second: u64,
 }
@@ -177,8 +182,8 @@ pub struct Position {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Append {
     pub ballot: Ballot,
-    /// By the leader's clock, for the answer to repeat.
-    pub sent_at: Duration,
+    /// By the leader's clock, for the answer to repeat. None if it wants no answer.
+    pub sent_at: Option<Duration>,
     pub committed: Position,
     /// Where `entries` begin. Every uncommitted slot below it has been sent before.
     pub first: Slot,

@@ -11,7 +11,6 @@ use paxos::{Member, Sharing};
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
 use serde_json::Value;
-use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 use tokio_rustls::TlsConnector;
@@ -23,11 +22,13 @@ use crate::hello::{self, Part, Purpose, Topic};
 use crate::link::{self, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Stream};
 use crate::outbox::Outbox;
 use crate::tls::Credentials;
-use crate::{Error, Identity, Peer, Result, Sender, pki};
+use crate::{Error, Identity, Peer, Result, Sender, hedge, pki};
 
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 /// The directory also goes to former members, most of which are gone for good.
 const DIRECTORY_REDIAL_PAUSE: Duration = Duration::from_millis(400);
+/// Three round trips, with room to spare. A slower attempt goes on, but another begins beside it.
+const HANDSHAKE_PATIENCE: Duration = Duration::from_millis(750);
 /// Different reasons logged for one outage. Behind a proxy, two may alternate with every attempt.
 const COMPLAINTS_MAX: usize = 8;
 
@@ -90,7 +91,11 @@ async fn redial<In: Message>(
         let view = identity.view();
         let member = peer.locate(&view);
         let Member { name, address, .. } = &member;
-        match connect(&identity, &view, peer.role, &member, topic).await {
+        match hedge::first_of(HANDSHAKE_PATIENCE, || {
+            connect(&identity, &view, peer.role, &member, topic)
+        })
+        .await
+        {
             Ok(streams) => {
                 if !is_quiet {
                     tracing::info!("connected to {name}");
@@ -171,7 +176,7 @@ async fn call(
     purpose: Purpose,
 ) -> Result<(Stream, Value)> {
     let handshake = async {
-        let socket = link::socket(TcpStream::connect(peer.address.as_str()).await?)?;
+        let socket = link::socket(hedge::connect(peer.address.as_str()).await?)?;
         let host = ServerName::try_from(pki::ANY_NODE).expect("a valid host name");
         let mut stream = TlsConnector::from(tls).connect(host, socket).await?;
         let (_, session) = stream.get_mut();

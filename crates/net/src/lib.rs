@@ -12,11 +12,13 @@
 //!
 //! A link loses messages when its connection breaks, and never duplicates or reorders them.
 
+mod backoff;
 mod badge;
 mod delay;
 mod dial;
 mod error;
 mod frame;
+mod hedge;
 mod hello;
 mod identity;
 mod keyring;
@@ -30,6 +32,7 @@ mod stripes;
 mod tls;
 mod view;
 
+pub use backoff::limit_backoff;
 pub use badge::Badge;
 pub use dial::{Event, ask_status, dial, request};
 pub use error::{Error, Result};

@@ -14,6 +14,7 @@ use crate::log::Log;
 use crate::lost_acceptors::LostAcceptors;
 use crate::members::Members;
 use crate::outbox::Outbox;
+use crate::pace::CatchUpRate;
 use crate::peers::Peers;
 use crate::pending::{Reads, Refusals, Writes};
 use crate::progress::Progress;
@@ -32,6 +33,7 @@ pub struct Keeper {
     pub(super) members: Members,
     pub(super) peers: Peers,
     pub(super) followers: Followers,
+    pub(super) catch_up_rate: CatchUpRate,
     pub(super) subscription: Subscription,
     pub(super) progress: Progress,
     pub(super) election: Election,
@@ -60,6 +62,7 @@ macro_rules! context {
             copies: &$keeper.copies,
             peers: &$keeper.peers,
             liars: &mut $keeper.liars,
+            catch_up_rate: &$keeper.catch_up_rate,
             rng: &mut $keeper.rng,
             out: &mut $keeper.out,
             now: $now,

@@ -6,7 +6,7 @@
 //!                          └── once committed, the feed ──▶ the other standby
 //! ```
 //!
-//! One standby is the backup, normally the head of the feed's chain. It commits what it holds by
+//! One standby is the backup, and heads the feed's chain. It commits what it holds by
 //! reference, so the leader still sends each entry once. See [`crate::copies`] for its side.
 
 use std::time::Duration;
@@ -19,6 +19,9 @@ use crate::messages::{Append, Appended, Message, Position};
 
 pub(super) struct Backups {
     standbys: Vec<Standby>,
+    chosen: Option<KeeperId>,
+    /// Someone waits for the standbys to hear that the slots below this have committed.
+    awaited: Slot,
     held: Slot,
     released: Slot,
     /// When shares last left, or waited for no disk.
@@ -36,12 +39,17 @@ struct Standby {
     matched: Slot,
     synced: Slot,
     told_committed: Slot,
+    /// Since when it has held entries that it does not know to be committed.
+    untold_since: Option<Duration>,
+    /// When it was last sent a message that it is to answer.
     sent_at: Option<Duration>,
     /// The `sent_at` of the latest message that it answered.
     answered: Duration,
     /// No message that it has yet to answer is older than this.
     owes_since: Option<Duration>,
-    /// Messages sent before this may still report the gap that was then mended.
+    /// Smoothed over its last few answers.
+    round_trip: Duration,
+    /// Messages sent before this may still report the gap that was then filled.
     rewound_at: Duration,
     /// It was slow, and the other is preferred until then.
     avoided_until: Duration,
@@ -58,10 +66,16 @@ impl Backups {
         };
         Self {
             standbys: others.map(standby).collect(),
+            chosen: None,
+            awaited: Slot::default(),
             held: Slot::default(),
             released: Slot::default(),
             unblocked_at: cx.now,
         }
+    }
+
+    pub fn chosen(&self) -> Option<KeeperId> {
+        self.chosen
     }
 
     /// A standby has the slots below this, or none is present.
@@ -79,6 +93,11 @@ impl Backups {
         self.standbys.iter().map(|standby| (standby.id, standby.matched))
     }
 
+    /// A read or a leader transfer waits for the standbys to reach `committed`.
+    pub fn announce_soon(&mut self, committed: Slot) {
+        self.awaited = committed;
+    }
+
     pub fn handle_appended(
         &mut self,
         from: KeeperId,
@@ -92,6 +111,7 @@ impl Backups {
         };
         standby.answered = reply.sent_at;
         standby.owes_since = (Some(reply.sent_at) < standby.sent_at).then_some(reply.sent_at);
+        standby.round_trip = (standby.round_trip * 7 + now.saturating_sub(reply.sent_at)) / 8;
         standby.held = reply.held;
         let Position { end, last } = reply.position;
         let is_ours = last.is_some() && chain.previous(end) == last;
@@ -103,29 +123,22 @@ impl Backups {
     }
 
     pub fn poll(&mut self, leader: &Leader, cx: &mut Context) {
-        let (timing, end, now) = (cx.settings.timing(), leader.chain().end(), cx.now);
+        let (end, now) = (leader.chain().end(), cx.now);
         let patience = cx.settings.tuning.election_timeout / 2;
-        let is_slow = |standby: &Standby| standby.owes_for(now) > timing.heartbeat;
         let is_present = |standby: &Standby| standby.owes_for(now) <= patience;
 
-        for standby in self.standbys.iter_mut().filter(|standby| is_slow(standby)) {
-            standby.avoided_until = now + timing.stall;
-        }
-        let rank = |it: &&Standby| {
-            (is_slow(it), now < it.avoided_until, !cx.peers.can_relay(it.id, now), it.id)
-        };
-        // If even the best is slow, whichever answers first will do.
-        let backup =
-            self.standbys.iter().min_by_key(rank).filter(|it| !is_slow(it)).map(|it| it.id);
+        self.choose(cx);
+        // If even the best is late, whichever answers first will do.
+        let is_hedging = self.standbys.iter().all(|standby| standby.is_late(cx));
         // Another disk may be quicker. If it is not, it must not seem so for having nothing to do.
         let are_disks_slow = now - self.unblocked_at > cx.settings.timing().heartbeat * 2;
         for standby in &mut self.standbys {
             if !is_present(standby) {
                 standby.matched = Slot::default();
-            } else if are_disks_slow || backup.is_none_or(|id| id == standby.id) {
+            } else if is_hedging || are_disks_slow || self.chosen == Some(standby.id) {
                 standby.send_entries(leader.ballot(), end, cx);
             }
-            standby.send_commit(leader.ballot(), cx);
+            standby.send_commit(leader.ballot(), self.awaited, cx);
         }
 
         // With no standby present, the leader goes on alone.
@@ -140,11 +153,33 @@ impl Backups {
         self.held = held.max(leader.committed());
         self.released = self.released.max(leader.committed()).max(held.min(synced).min(end));
     }
+
+    /// Every write waits for the backup. So one that is late, or much slower than another, is
+    /// passed over, and for long enough that the choice does not swing with the load that it brings.
+    fn choose(&mut self, cx: &Context) {
+        let timing = cx.settings.timing();
+        let prompt = self.standbys.iter().filter(|standby| !standby.is_late(cx));
+        let quickest = prompt.map(|standby| standby.round_trip).min().unwrap_or_default();
+        // 10 ms by default: several times what carrying a batch adds to a round trip.
+        let is_slow = |standby: &Standby| standby.round_trip > quickest + timing.heartbeat / 5;
+        for standby in self.standbys.iter_mut().filter(|it| it.is_late(cx) || is_slow(it)) {
+            standby.avoided_until = cx.now + timing.stall;
+        }
+        let rank = |it: &&Standby| {
+            let is_behind = !cx.peers.can_relay(it.id, cx.now);
+            (it.is_late(cx), is_slow(it), cx.now < it.avoided_until, is_behind, it.id)
+        };
+        self.chosen = self.standbys.iter().min_by_key(rank).map(|standby| standby.id);
+    }
 }
 
 impl Standby {
     fn owes_for(&self, now: Duration) -> Duration {
-        self.owes_since.map_or(Duration::ZERO, |since| now - since)
+        self.owes_since.map_or(Duration::ZERO, |since| now.saturating_sub(since))
+    }
+
+    fn is_late(&self, cx: &Context) -> bool {
+        self.owes_for(cx.now) > cx.settings.timing().heartbeat
     }
 
     fn send_entries(&mut self, ballot: Ballot, end: Slot, cx: &mut Context) {
@@ -158,25 +193,30 @@ impl Standby {
         }
     }
 
-    /// At once if it holds entries that have committed, and otherwise at each heartbeat: that shows
-    /// whether it is there, and whether it has lost anything.
-    fn send_commit(&mut self, ballot: Ballot, cx: &mut Context) {
-        if self.told_committed < cx.log.committed().end().min(self.next)
-            || self.sent_at.is_none_or(|at| cx.now - at >= cx.settings.timing().heartbeat)
-        {
+    /// The commit point usually travels with the next entries, which saves a message for each batch.
+    /// It also goes at each heartbeat, and the answer shows whether the standby has lost anything.
+    fn send_commit(&mut self, ballot: Ballot, awaited: Slot, cx: &mut Context) {
+        let heartbeat = cx.settings.timing().heartbeat;
+        if self.sent_at.is_none_or(|at| cx.now - at >= heartbeat) {
             self.send(self.empty_append(ballot, cx), cx);
+        } else if self.told_committed < cx.log.committed().end().min(self.next) {
+            let due_at = *self.untold_since.get_or_insert(cx.now) + heartbeat / 5;
+            if self.told_committed < awaited || cx.out.is_due(due_at, cx.now) {
+                self.send(Append { sent_at: None, ..self.empty_append(ballot, cx) }, cx);
+            }
         }
     }
 
     fn empty_append(&self, ballot: Ballot, cx: &Context) -> Append {
         let committed = Position::end_of(cx.log.committed());
         let first = self.next.max(committed.end);
-        Append { ballot, sent_at: cx.now, committed, first, entries: Vec::new() }
+        Append { ballot, sent_at: Some(cx.now), committed, first, entries: Vec::new() }
     }
 
     fn send(&mut self, append: Append, cx: &mut Context) {
-        (self.told_committed, self.sent_at) = (append.committed.end, Some(cx.now));
-        self.owes_since.get_or_insert(cx.now);
+        (self.told_committed, self.untold_since) = (append.committed.end, None);
+        self.sent_at = self.sent_at.max(append.sent_at);
+        self.owes_since = self.owes_since.or(append.sent_at);
         cx.out.send(self.id, Message::Append(append));
     }
 }

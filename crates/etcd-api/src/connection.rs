@@ -156,20 +156,20 @@ impl Connection {
         match method {
             Method::Kv(decode) => {
                 let request = decode(message)?;
-                let mut permit = api.gate.check(caller, Need::Request(&request)).await?;
+                let permit = api.gate.check(caller, Need::Request(&request)).await?;
                 let read = request.is_read_only().then(|| request.clone());
                 let answer = api.kv(request, permit, quota, meter).await;
                 if let Some(read) = &read {
-                    api.gate.renew(&mut permit, Need::Request(read)).await?;
+                    api.gate.check_again(caller, Need::Request(read))?;
                 }
                 answer
             }
             Method::MemberList => Ok(Answer::of(&api.member_list())),
             Method::Alarm => api.alarm(decode(message)?, quota).await,
             Method::Status => {
-                let mut permit = api.gate.check(caller, Need::Administration).await?;
+                api.gate.check(caller, Need::Administration).await?;
                 let status = api.status(quota).await;
-                api.gate.renew(&mut permit, Need::Administration).await?;
+                api.gate.check_again(caller, Need::Administration)?;
                 Ok(status)
             }
         }

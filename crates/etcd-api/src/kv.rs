@@ -105,8 +105,8 @@ impl Api {
             if let Ok(reply) = written.map_err(errors::refused)? {
                 return records::decode_reply(reply).ok_or_else(errors::unknown_outcome);
             }
-            let request = Box::new(Request::decode(request.clone()).map_err(errors::rejected)?);
-            self.gate.renew(permit, Need::Request(&request)).await?;
+            let request = Request::decode(request.clone()).map_err(errors::rejected)?;
+            *permit = self.gate.check_again(permit.caller, Need::Request(&request))?;
         }
     }
 

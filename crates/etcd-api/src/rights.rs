@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use config::Client;
 use etcd_proto::request_op::Request as Operation;
 use etcd_proto::{DeleteRangeRequest, PutRequest, TxnRequest, WatchCreateRequest};
+use keeper::Refusal;
 use keeper_server::{Host, await_configuration};
 use net::Proof;
 use parking_lot::Mutex;
@@ -25,9 +26,6 @@ use crate::errors;
 
 /// A refused client may try again at once, and must not be able to fill the disk with log lines.
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(5);
-/// How long a refusal waits to hear whether the right has just been granted.
-const CONFIRM_PATIENCE: Duration = Duration::from_secs(1);
-
 /// Who is at the other end of a connection.
 pub struct Caller {
     pub proof: Proof,
@@ -45,8 +43,9 @@ pub enum Need<'a> {
 
 pub struct Gate {
     host: Host,
-    /// When the last confirmation began. One at a time, so that refused clients cannot crowd reads.
-    confirmed_at: tokio::sync::Mutex<Instant>,
+    /// When the last one began, and how it ended. One at a time, so that refused clients cannot
+    /// crowd out reads.
+    confirmation: tokio::sync::Mutex<(Instant, Result<(), Refusal>)>,
     /// By client, so that one cannot hide another. Only an authority can add a name.
     refusals: Mutex<HashMap<Option<String>, Refusals>>,
 }
@@ -68,53 +67,44 @@ type Verdict = Result<(), &'static str>;
 
 impl Gate {
     pub fn new(host: Host) -> Self {
-        Self { host, confirmed_at: Instant::now().into(), refusals: Mutex::default() }
+        Self { host, confirmation: (Instant::now(), Ok(())).into(), refusals: Mutex::default() }
     }
 
+    /// A denial is final to a client. So it is given only under a version that is confirmed to be
+    /// the latest, and without a leader the answer is that there is none.
     pub async fn check<'a>(
         &self,
         caller: &'a Caller,
         need: Need<'_>,
     ) -> Result<Permit<'a>, Status> {
-        match self.judge(caller, need) {
-            Some(Ok(permit)) => Ok(permit),
-            // Boxed, so that every call's task need not have room for it.
-            _ => Box::pin(self.check_thoroughly(caller, need)).await,
+        if let Some(Ok(permit)) = self.judge(caller, need) {
+            return Ok(permit);
         }
+        // Boxed, so that every call's task need not have room for it.
+        Box::pin(self.catch_up(caller)).await.map_err(errors::refused)?;
+        self.check_again(caller, need)
     }
 
-    /// Checks again, if the configuration has changed.
-    pub async fn renew(&self, permit: &mut Permit<'_>, need: Need<'_>) -> Result<(), Status> {
-        if self.host.identity().view().directory().version() != Some(permit.version) {
-            *permit = self.check(permit.caller, need).await?;
-        }
-        Ok(())
-    }
-
-    async fn check_thoroughly<'a>(
-        &self,
-        caller: &'a Caller,
-        need: Need<'_>,
-    ) -> Result<Permit<'a>, Status> {
-        let (identity, badge) = (self.host.identity(), &caller.proof.badge);
-        await_configuration(identity, Some(0)).await.map_err(errors::refused)?;
-        // A revocation is final.
-        if !identity.view().committed_or_file().revoked_keys.contains(&badge.key) {
-            _ = tokio::time::timeout(CONFIRM_PATIENCE, self.confirm(Instant::now())).await;
-        }
-        self.judge(caller, need).expect("there is a configuration").map_err(|reason| {
-            self.log_refusal(Some(badge.bearer.name()), caller.address, reason);
+    /// For a call that has passed [`Self::check`], and has since heard from its shard.
+    pub fn check_again<'a>(&self, caller: &'a Caller, need: Need) -> Result<Permit<'a>, Status> {
+        self.judge(caller, need).expect("the first check waited for one").map_err(|reason| {
+            self.log_refusal(Some(caller.proof.badge.bearer.name()), caller.address, reason);
             errors::permission_denied()
         })
     }
 
-    async fn confirm(&self, as_of: Instant) {
-        let mut confirmed_at = self.confirmed_at.lock().await;
-        if *confirmed_at < as_of {
-            let began = Instant::now();
-            _ = self.host.confirm_configuration().await;
-            *confirmed_at = began;
+    async fn catch_up(&self, caller: &Caller) -> Result<(), Refusal> {
+        let (identity, arrived) = (self.host.identity(), Instant::now());
+        await_configuration(identity, Some(0)).await?;
+        // No later version can undo a revocation.
+        if identity.view().committed_or_file().revoked_keys.contains(&caller.proof.badge.key) {
+            return Ok(());
         }
+        let mut last = self.confirmation.lock().await;
+        if last.0 < arrived {
+            *last = (Instant::now(), self.host.confirm_configuration().await);
+        }
+        last.1
     }
 
     /// `None` until this keeper has heard of a committed configuration.

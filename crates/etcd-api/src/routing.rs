@@ -54,7 +54,7 @@ impl Api {
                 while let Err(Outdated(_)) =
                     self.host.write(shard, permit.version, &mark).await.map_err(errors::refused)?
                 {
-                    self.gate.renew(permit, Need::Request(request)).await?;
+                    *permit = self.gate.check_again(permit.caller, Need::Request(request))?;
                 }
                 self.branches.insert(branch);
             }

@@ -40,6 +40,8 @@ use watcher::Watcher;
 const NO_WATCH: i64 = -1;
 const SPANS_SHARDS: &str = "blindlog: the watch spans shards, whose changes are in no common order; \
                             watch each partition by itself";
+const PERMISSION_DENIED: &str =
+    "rpc error: code = PermissionDenied desc = etcdserver: permission denied";
 /// Pages that one call may have in hand. A stalled call leaves room for its connection's others.
 const CALL_PAGES: usize = 4;
 
@@ -178,17 +180,22 @@ impl Watches {
         }
         let refusal =
             |reason: &str| WatchResponse { watch_id: NO_WATCH, created: true, ..cancelled(reason) };
-        let (shard, room) = match call.check_rights(&watch).await.and_then(|()| self.admit(&watch))
-        {
+        let Connection { api, caller, .. } = &*call.connection;
+        let admitted = match api.gate.check(caller, Need::Watch(&watch)).await {
+            Ok(_) => self.admit(&watch),
+            Err(status) if status.code() == Code::PermissionDenied => Err(PERMISSION_DENIED),
+            Err(_) => return Err(call.unavailable()),
+        };
+        let (shard, room) = match admitted {
             Ok(admitted) => admitted,
             Err(reason) => {
                 call.tell(ShardId(0), refusal(reason)).await;
                 return Ok(());
             }
         };
-        let source = Source { api: &call.connection.api, shard };
+        let source = Source { api, shard };
         let begun = source.begin(&watch).await.map_err(|_| call.unavailable())?;
-        if let Err(reason) = call.check_rights(&watch).await {
+        if let Err(reason) = call.check_rights(&watch) {
             call.tell(shard, refusal(reason)).await;
             return Ok(());
         }
@@ -246,12 +253,9 @@ impl Watches {
 
 impl Call {
     /// Rights can be taken away, so they are checked again for each page.
-    async fn check_rights(&self, watch: &WatchCreateRequest) -> Result<(), &'static str> {
-        let verdict = self.connection.api.gate.check(&self.connection.caller, Need::Watch(watch));
-        verdict
-            .await
-            .map(drop)
-            .map_err(|_| "rpc error: code = PermissionDenied desc = etcdserver: permission denied")
+    fn check_rights(&self, watch: &WatchCreateRequest) -> Result<(), &'static str> {
+        let Connection { api, caller, .. } = &*self.connection;
+        api.gate.check_again(caller, Need::Watch(watch)).map(drop).map_err(|_| PERMISSION_DENIED)
     }
 
     async fn tell(&self, shard: ShardId, response: WatchResponse) {

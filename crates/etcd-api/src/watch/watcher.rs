@@ -96,7 +96,7 @@ impl Watcher {
         if lull.has_news {
             let turn = self.call.pages.wait().await;
             let mut page = source.page(&self.watch, &self.call.connection.quota).await?;
-            if let Err(reason) = self.call.check_rights(&self.watch).await {
+            if let Err(reason) = self.call.check_rights(&self.watch) {
                 page.response = cancelled(reason);
             }
             page.response.watch_id = self.watch.watch_id;

@@ -2,15 +2,54 @@
 
 mod rig;
 
+use std::path::Path;
+
+use bytes::Bytes;
 use config::Cluster;
 use keeper_server::{Outdated, admin};
 use membership::Refusal;
 use paxos::ShardId;
-use rig::{PATIENCE, Rig, eventually, share_bytes};
+use rig::{Node, PATIENCE, Rig, eventually};
+use store::{StateMachine, Transaction, View};
+
+/// Stores each command as a key, and replies with how many it has.
+struct Set;
+
+impl StateMachine for Set {
+    fn execute(&self, key: Bytes, transaction: &mut Transaction) -> store::Result<Bytes> {
+        transaction.put(&key, &[], vec![7; 100_000].into());
+        Ok(transaction.scan(b"a", Some(b"{")).count().to_string().into())
+    }
+}
+
+fn start(shards: usize) -> Rig {
+    Rig::start(shards, |runtime, file, name| {
+        runtime.block_on(keeper_server::start(file, name, || Set)).unwrap()
+    })
+}
+
+impl Node {
+    /// Returns how many keys the shard has.
+    fn add(&self, shard: u16, key: &str) -> usize {
+        let mut count = None;
+        eventually(|| {
+            let write = self.host().write(ShardId(shard), u64::MAX, key.as_bytes());
+            count = self.runtime.block_on(write).ok();
+            count.is_some()
+        });
+        str::from_utf8(&count.unwrap().unwrap()).unwrap().parse().unwrap()
+    }
+}
+
+fn share_bytes(folder: &Path) -> u64 {
+    let paths = std::fs::read_dir(folder).unwrap().flatten().map(|file| file.path());
+    let segments = paths.filter(|path| path.extension().is_some_and(|it| it == "segment"));
+    segments.filter_map(|path| path.metadata().ok()).map(|it| it.len()).sum()
+}
 
 #[test]
 fn a_replaced_acceptor_hands_over_every_shard_and_drops_its_shares() {
-    let mut rig = Rig::start(2);
+    let mut rig = start(2);
     for (shard, key) in [(0, "a"), (0, "b"), (1, "c"), (1, "d")] {
         rig.node("keeper-a1").add(shard, key);
     }
@@ -31,15 +70,10 @@ fn a_replaced_acceptor_hands_over_every_shard_and_drops_its_shares() {
 
 #[test]
 fn a_keeper_joins_without_new_acceptors_and_the_one_that_leaves_erases_the_shard() {
-    let mut rig = Rig::start(2);
+    let mut rig = start(2);
     assert_eq!(rig.node("keeper-a2").add(0, "a"), 1);
-    let text = rig.file.text().to_owned();
-    let node = text.split("[[node]]").find(|table| table.contains("\"keeper-a1\"")).unwrap();
-    let node = node.replace("a1", "a3").replace(":205", ":206");
     let table = format!("# 0\nkeepers = {:?}", rig.file.shards()[0].keepers);
-    let added = format!("[[node]]{node}[[shard]]  {}", table.replace("a1", "a3"));
-    rig.commit(&[(&format!("[[shard]]  {table}"), &added)]);
-    rig.boot(&rig.file.clone(), "keeper-a3");
+    rig.add_keeper_a3(&[(&table, &table.replace("a1", "a3"))]);
     rig.await_moves("keeper-a2");
 
     let leaver = rig.node("keeper-a1");
@@ -53,7 +87,7 @@ fn a_keeper_joins_without_new_acceptors_and_the_one_that_leaves_erases_the_shard
 
 #[test]
 fn with_both_sites_lost_a_keeper_of_a_later_generation_takes_over() {
-    let mut rig = Rig::start(1);
+    let mut rig = start(1);
     rig.node("keeper-a1").add(0, "a");
     rig.commit(&[("# A blindlog", "# Our")]);
     rig.lose(&["keeper-a1", "keeper-a2", "keeper-b1", "acceptor-1", "acceptor-2"]);
@@ -68,7 +102,7 @@ fn with_both_sites_lost_a_keeper_of_a_later_generation_takes_over() {
 
 #[test]
 fn a_shard_refuses_a_write_that_was_checked_under_an_earlier_version() {
-    let mut rig = Rig::start(2);
+    let mut rig = start(2);
     rig.commit(&[("# A blindlog", "# Our")]);
     for (name, shard) in [("keeper-a1", 0), ("keeper-b1", 1)] {
         let (host, shard) = (rig.node(name).host(), ShardId(shard));
@@ -84,7 +118,7 @@ fn a_shard_refuses_a_write_that_was_checked_under_an_earlier_version() {
 
 #[test]
 fn only_a_committed_administrator_changes_the_configuration_and_only_from_the_latest_version() {
-    let rig = Rig::start(1);
+    let rig = start(1);
     let (first, second) = (rig.edited(&[("# A blindlog", "# Our")]), rig.file.text());
     let latest = rig.propose(&first).unwrap();
     assert!(admin::is_own_change(&rig.file, &latest));

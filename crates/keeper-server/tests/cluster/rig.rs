@@ -8,18 +8,18 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use bytes::Bytes;
 use config::{Cluster, DevCluster};
 use keeper_server::{Host, admin, signing_key};
 use membership::Configuration;
 use net::pki;
-use paxos::{ClusterId, ShardId, Sharing};
-use store::{StateMachine, Transaction, View};
+use paxos::{ClusterId, Sharing};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
 /// Only so that a hang fails.
 pub const PATIENCE: Duration = Duration::from_secs(120);
+
+pub type StartKeeper = fn(&Runtime, Cluster, &str) -> Host;
 
 pub struct Rig {
     /// The administrator's.
@@ -27,27 +27,18 @@ pub struct Rig {
     /// By name and generation.
     nodes: BTreeMap<(String, u32), Node>,
     pub runtime: Runtime,
+    start_keeper: StartKeeper,
     folder: TempDir,
 }
 
 pub struct Node {
     pub file: Cluster,
     host: Option<Host>,
-    runtime: Runtime,
-}
-
-/// Stores each command as a key, and replies with how many it has.
-struct Set;
-
-impl StateMachine for Set {
-    fn execute(&self, key: Bytes, transaction: &mut Transaction) -> store::Result<Bytes> {
-        transaction.put(&key, &[], vec![7; 100_000].into());
-        Ok(transaction.scan(b"a", Some(b"{")).count().to_string().into())
-    }
+    pub runtime: Runtime,
 }
 
 impl Rig {
-    pub fn start(shards: usize) -> Self {
+    pub fn start(shards: usize, start_keeper: StartKeeper) -> Self {
         // A loopback address of its own keeps each test clear of all others, in any process.
         static MADE: AtomicU32 = AtomicU32::new(0);
         let unique = (std::process::id() << 4 | MADE.fetch_add(1, Ordering::Relaxed)) % 0x3f_0000;
@@ -62,14 +53,24 @@ impl Rig {
         let text = format!("public_key = \"{public}\"\nfounders = \"{founders}\"\n{text}");
         let file = Cluster::parse(&text, path).unwrap();
         pki::create(&file).unwrap();
-        let mut rig =
-            Self { file: file.clone(), nodes: BTreeMap::new(), runtime: runtime(), folder };
+        let mut rig = Self {
+            file: file.clone(),
+            nodes: BTreeMap::new(),
+            runtime: runtime(),
+            start_keeper,
+            folder,
+        };
         file.nodes().iter().for_each(|node| rig.boot(&file, &node.name));
         rig
     }
 
     /// On an empty disk, with a new certificate.
     pub fn boot(&mut self, file: &Cluster, name: &str) {
+        self.boot_with(file, name, |_| {});
+    }
+
+    /// `restore` may first put something into the data folder.
+    pub fn boot_with(&mut self, file: &Cluster, name: &str, restore: impl FnOnce(&Path)) {
         let folder = tempfile::tempdir_in(&self.folder).unwrap().keep();
         fs::write(folder.join("cluster.toml"), file.text_for(file.node(name).unwrap().role))
             .unwrap();
@@ -79,6 +80,8 @@ impl Rig {
             fs::copy(self.file.pki_dir().join(name), file.pki_dir().join(name)).unwrap();
         }
         pki::Authority::load(&self.file).unwrap().issue(&file, name, pki::LIFETIME).unwrap();
+        fs::create_dir_all(file.data_dir(name)).unwrap();
+        restore(&file.data_dir(name));
 
         let (node, runtime) = (file.node(name).unwrap(), runtime());
         let host = if node.share.is_some() {
@@ -86,7 +89,7 @@ impl Rig {
             runtime.spawn(async { panic!("{:#}", running.stopped().await) });
             None
         } else {
-            Some(runtime.block_on(keeper_server::start(file.clone(), name, || Set)).unwrap())
+            Some((self.start_keeper)(&runtime, file.clone(), name))
         };
         self.nodes.insert((name.into(), node.generation), Node { file, host, runtime });
     }
@@ -115,6 +118,16 @@ impl Rig {
             assert!(text.contains(old), "{old}");
             text.replace(old, new)
         })
+    }
+
+    /// Adds a keeper like keeper-a1, and commits the file with these further substitutions.
+    pub fn add_keeper_a3(&mut self, edits: &[(&str, &str)]) {
+        let text = self.file.text();
+        let node = text.split("[[node]]").find(|table| table.contains("\"keeper-a1\"")).unwrap();
+        let added =
+            format!("[[node]]{}[[shard]]  # 0", node.replace("a1", "a3").replace(":205", ":206"));
+        self.commit(&[&[("[[shard]]  # 0", &*added)], edits].concat());
+        self.boot(&self.file.clone(), "keeper-a3");
     }
 
     /// Until `keeper` has heard that every shard has the members that the file wants.
@@ -146,17 +159,6 @@ impl Node {
     pub fn host(&self) -> &Host {
         self.host.as_ref().unwrap()
     }
-
-    /// Returns how many keys the shard has.
-    pub fn add(&self, shard: u16, key: &str) -> usize {
-        let mut count = None;
-        eventually(|| {
-            let write = self.host().write(ShardId(shard), u64::MAX, key.as_bytes());
-            count = self.runtime.block_on(write).ok();
-            count.is_some()
-        });
-        str::from_utf8(&count.unwrap().unwrap()).unwrap().parse().unwrap()
-    }
 }
 
 pub fn eventually(mut holds: impl FnMut() -> bool) {
@@ -165,12 +167,6 @@ pub fn eventually(mut holds: impl FnMut() -> bool) {
         assert!(began.elapsed() < PATIENCE, "it never came to hold");
         thread::sleep(Duration::from_millis(20));
     }
-}
-
-pub fn share_bytes(folder: &Path) -> u64 {
-    let paths = fs::read_dir(folder).unwrap().flatten().map(|file| file.path());
-    let segments = paths.filter(|path| path.extension().is_some_and(|it| it == "segment"));
-    segments.filter_map(|path| path.metadata().ok()).map(|it| it.len()).sum()
 }
 
 fn runtime() -> Runtime {

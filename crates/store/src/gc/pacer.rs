@@ -227,7 +227,8 @@ mod tests {
     fn clients_never_wait_for_more_than_one_pass_over_the_log() {
         let tuning =
             config::Tuning { segment_bytes: 600, log_bytes_floor: 0, ..Default::default() };
-        let before = Totals { trim: Slot(0), log_bytes: 2_000, live_bytes: 1_000 };
+        let before =
+            Totals { trim: Slot(0), log_bytes: 2_000, live_bytes: 1_000, configuration: None };
         let after = Totals { log_bytes: 100_000, ..before };
         let options = Options::new(Default::default(), Default::default(), &tuning);
         let mut gc_pacer = Pacer::new(options, before);

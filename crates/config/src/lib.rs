@@ -30,5 +30,5 @@ pub use partition::Partitioning;
 pub use placement::{rebalance, with_shards};
 pub use plan::{Load, Plan};
 pub use rules::{SHARDS_MAX, Violation};
-pub use shard::{Move, Seat, Shard};
+pub use shard::{Move, Shard};
 pub use tuning::Tuning;

@@ -61,7 +61,7 @@ pub fn rebalance(cluster: &Cluster, drained: &[String]) -> Vec<(ShardId, Move)> 
     let mut shards = cluster.shards().to_vec();
     let mut moves: Vec<(ShardId, Move)> = Vec::new();
     while let Some((id, moving)) = best_move(cluster, &shards, drained, &moves) {
-        shards[usize::from(id.0)].reseat(&moving);
+        shards[usize::from(id.0)].apply(&moving);
         moves.push((id, moving));
     }
     moves

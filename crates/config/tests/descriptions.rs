@@ -49,7 +49,7 @@ fn with_shards_a_provider_may_have_many_hosts_and_still_two_numbers() {
     }
     for node in cluster.nodes() {
         assert!(
-            cluster.shards().iter().any(|shard| shard.seat_of(&node.name).is_some()),
+            cluster.shards().iter().any(|shard| shard.lists(&node.name)),
             "{node:?}"
         );
     }

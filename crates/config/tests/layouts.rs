@@ -3,8 +3,8 @@
 use std::path::Path;
 use std::time::Duration;
 
-use config::{Cluster, DevCluster, Load, Plan, Seat, Tuning};
-use paxos::{AcceptorId, ClusterId, KeeperId, Quorums, Sharing};
+use config::{Cluster, DevCluster, Load, Plan, Tuning};
+use paxos::{AcceptorId, ClusterId, Quorums, Sharing};
 
 const DEV: DevCluster =
     DevCluster { id: ClusterId(u64::MAX - 1), base_port: 4000, sharing: Sharing::Ssms, wan: true };
@@ -52,8 +52,8 @@ fn the_dev_cluster_is_larkspur() {
     let clients: Vec<_> = cluster.keepers().filter_map(|k| k.client.as_deref()).collect();
     assert_eq!(clients, ["127.0.0.1:4000", "127.0.0.1:4001", "127.0.0.1:4002"]);
     let [shard] = cluster.shards() else { panic!("not one shard") };
-    assert_eq!(shard.seat_of("keeper-b1"), Some(Seat::Keeper(KeeperId(2))));
-    assert_eq!(shard.seat_of("acceptor-7"), Some(Seat::Acceptor(AcceptorId(7))));
+    assert_eq!(shard.keepers[2], "keeper-b1");
+    assert_eq!(shard.acceptors[6], "acceptor-7");
     assert_eq!(cluster.data_dir("keeper-a1"), Path::new("here/data/keeper-a1"));
     assert_eq!(cluster.pki_dir(), Path::new("here/pki"));
 
@@ -115,7 +115,7 @@ fn tuning_takes_human_units() {
 #[test]
 fn a_share_number_is_what_the_file_says_not_a_position() {
     let cluster = parse(&edited(&[("share = 2", "share = 1"), ("share = 1", "share = 2")]));
-    assert_eq!(cluster.shards()[0].holder(Seat::Acceptor(AcceptorId(1))), Some("acceptor-2"));
+    assert_eq!(cluster.shards()[0].acceptors[0], "acceptor-2");
 }
 
 #[test]

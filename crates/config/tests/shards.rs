@@ -28,7 +28,7 @@ fn parse(text: &str) -> Cluster {
 
 fn assert_even_and_at_both_sites(cluster: &Cluster, moves: &[(ShardId, Move)]) {
     let mut shards = cluster.shards().to_vec();
-    moves.iter().for_each(|(id, moving)| shards[usize::from(id.0)].reseat(moving));
+    moves.iter().for_each(|(id, moving)| shards[usize::from(id.0)].apply(moving));
     let seats = shards.iter().flat_map(|shard| shard.members()).counts();
     for role in [Role::Keeper, Role::Acceptor] {
         let nodes = cluster.nodes().iter().filter(|node| node.role == role);

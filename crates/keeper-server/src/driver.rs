@@ -190,12 +190,11 @@ impl Driver {
         for output in outputs {
             match output {
                 Output::Membership(membership) => {
-                    if membership.place_of(&self.settings.name) != Some(self.settings.id) {
-                        self.is_displaced = true;
-                        break;
-                    }
+                    self.is_displaced |=
+                        membership.place_of(&self.settings.name) != Some(self.settings.id);
                     self.links.follow(&membership);
                 }
+                Output::ToAcceptor(..) | Output::ToKeeper(..) if self.is_displaced => {}
                 Output::Established(opening) => self.identity.learn(&(*opening).into()),
                 Output::ToAcceptor(id, request) => self.links.send_to_acceptor(id, request),
                 Output::ToKeeper(place, message) => self.links.send_to_keeper(place, message),

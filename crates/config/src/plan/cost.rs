@@ -41,7 +41,7 @@ pub fn write(cluster: &Cluster, load: Load, f: &mut Formatter) -> fmt::Result {
     };
     let dealt = rate * share * quorums.acceptors() as f64;
 
-    let seats = |node: &Node| shards.iter().filter(|it| it.seat_of(&node.name).is_some()).count();
+    let seats = |node: &Node| shards.iter().filter(|it| it.lists(&node.name)).count();
     let most = |role| cluster.nodes().iter().filter(|it| it.role == role).map(seats).max();
     let [keeper_seats, acceptor_seats] =
         [Role::Keeper, Role::Acceptor].map(|it| most(it).unwrap_or(0));

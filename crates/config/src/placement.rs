@@ -1,4 +1,4 @@
-//! Chooses which nodes hold which shard's seats: at first, and when the pool changes.
+//! Chooses which nodes hold which shard: at first, and when the pool changes.
 //!
 //! An acceptor has one share number for all its shards, so no choice made here can show a provider
 //! more than the rules have already allowed it.
@@ -26,9 +26,9 @@ pub fn with_shards(text: &str, count: usize) -> Result<String, toml::de::Error> 
     Ok(format!("{text}{PREAMBLE}{}", tables.format("")))
 }
 
-/// Seats `count` shards evenly on the nodes of `pool`, with their first keepers spread evenly too.
+/// Places `count` shards evenly on the nodes of `pool`, with their first keepers spread evenly too.
 ///
-/// Machines are used in fixed groups where their number allows. Were every shard seated at random,
+/// Machines are used in fixed groups where their number allows. Were every shard placed at random,
 /// almost any three failures would stop some shard.
 fn place(pool: &[Node], keepers_per_shard: usize, count: usize) -> Vec<Shard> {
     let ring = interleave_zones(pool.iter().filter(|node| node.role == Role::Keeper));
@@ -39,7 +39,7 @@ fn place(pool: &[Node], keepers_per_shard: usize, count: usize) -> Vec<Shard> {
         let mut keepers = next.take(keepers_per_shard.min(ring.len())).copied().collect_vec();
         let elsewhere = ring.iter().filter(|other| keepers.iter().all(|it| it.zone != other.zone));
         if keepers.iter().map(|keeper| &keeper.zone).all_equal()
-            && let Some(other) = elsewhere.min_by_key(|other| seats(&shards, other))
+            && let Some(other) = elsewhere.min_by_key(|other| shards_held(&shards, other))
         {
             keepers.pop();
             keepers.push(other);
@@ -67,14 +67,14 @@ pub fn rebalance(cluster: &Cluster, drained: &[String]) -> Vec<(ShardId, Move)> 
     moves
 }
 
-/// Each move either drains a node or narrows a gap of two seats or more, so they come to an end.
+/// Each move either drains a node or narrows a gap of two shards or more, so they come to an end.
 fn best_move(
     cluster: &Cluster,
     shards: &[Shard],
     drained: &[String],
     earlier: &[(ShardId, Move)],
 ) -> Option<(ShardId, Move)> {
-    let loads = cluster.nodes().iter().map(|node| (node, seats(shards, node))).collect_vec();
+    let loads = cluster.nodes().iter().map(|node| (node, shards_held(shards, node))).collect_vec();
     let pairs = itertools::iproduct!(&loads, &loads).filter(|((from, busy), (to, idle))| {
         (from.role, from.share) == (to.role, to.share)
             && !drained.contains(&to.name)
@@ -101,7 +101,7 @@ fn may_move(cluster: &Cluster, shard: &Shard, from: &Node, to: &Node) -> bool {
         && (from.role == Role::Acceptor || from.zone == to.zone || zones.any(|it| *it != to.zone))
 }
 
-fn seats(shards: &[Shard], node: &Node) -> usize {
+fn shards_held(shards: &[Shard], node: &Node) -> usize {
     shards.iter().filter(|shard| shard.members().contains(node.name.as_str())).count()
 }
 

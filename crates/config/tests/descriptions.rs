@@ -48,10 +48,7 @@ fn with_shards_a_provider_may_have_many_hosts_and_still_two_numbers() {
         assert!(plan.contains(line), "{line}:\n{plan}");
     }
     for node in cluster.nodes() {
-        assert!(
-            cluster.shards().iter().any(|shard| shard.lists(&node.name)),
-            "{node:?}"
-        );
+        assert!(cluster.shards().iter().any(|shard| shard.lists(&node.name)), "{node:?}");
     }
 }
 

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use config::{Cluster, DevCluster, Load, Plan, Tuning};
-use paxos::{AcceptorId, ClusterId, Quorums, Sharing};
+use paxos::{ClusterId, Quorums, Sharing};
 
 const DEV: DevCluster =
     DevCluster { id: ClusterId(u64::MAX - 1), base_port: 4000, sharing: Sharing::Ssms, wan: true };
@@ -156,7 +156,7 @@ fn no_untrusted_party_may_have_three_shares() {
     let moved = ("zone = \"provider-c\"", "zone = \"provider-a\"");
     assert_refused(&[moved], &["provider-a is untrusted", "share 7 (acceptor-7 in provider-a)"]);
 
-    let (a, b, c) = ("name = \"provider-a\"", "name = \"provider-b\"", "name = \"provider-c\"");
+    let (b, c) = ("name = \"provider-b\"", "name = \"provider-c\"");
     let owned = |zone| format!("{zone}\nprovider = 'nimbus'");
     assert_refused(&[(b, &owned(b)), (c, &owned(c))], &["nimbus is untrusted", "2 at most"]);
 

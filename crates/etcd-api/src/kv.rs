@@ -119,8 +119,8 @@ impl Api {
         let keeper = match self.host.shard(shard) {
             Some(keeper) => keeper,
             None => {
-                match (self.read_remotely(shard, &request, quota).await?, self.host.seat(shard)) {
-                    // Our own seat may send more than a link carries, once it has caught up.
+                match (self.read_remotely(shard, &request, quota).await?, self.host.keeper(shard)) {
+                    // Our own keeper may send more than a link carries, once it has caught up.
                     (Err(Rejection::ResponseTooLarge), Some(keeper)) => keeper,
                     (outcome, _) => return Ok(outcome),
                 }

@@ -88,7 +88,7 @@ impl Gate {
     /// For a call that has passed [`Self::check`], and has since heard from its shard.
     pub fn check_again<'a>(&self, caller: &'a Caller, need: Need) -> Result<Permit<'a>, Status> {
         self.judge(caller, need).expect("the first check waited for one").map_err(|reason| {
-            self.log_refusal(Some(caller.proof.badge.bearer.name()), caller.address, reason);
+            self.log_refusal(Some(caller.proof.cert.bearer.name()), caller.address, reason);
             errors::permission_denied()
         })
     }
@@ -97,7 +97,7 @@ impl Gate {
         let (identity, arrived) = (self.host.identity(), Instant::now());
         await_configuration(identity, Some(0)).await?;
         // No later version can undo a revocation.
-        if identity.view().committed_or_file().revoked_keys.contains(&caller.proof.badge.key) {
+        if identity.view().committed_or_file().revoked_keys.contains(&caller.proof.cert.key) {
             return Ok(());
         }
         let mut last = self.confirmation.lock().await;
@@ -111,7 +111,7 @@ impl Gate {
     fn judge<'a>(&self, caller: &'a Caller, need: Need) -> Option<Result<Permit<'a>, String>> {
         let view = self.host.identity().view();
         let committed = view.committed()?;
-        Some(match caller.proof.badge.client(committed).map(|client| need.check(client)) {
+        Some(match caller.proof.cert.client(committed).map(|client| need.check(client)) {
             Ok(Ok(())) => Ok(Permit { caller, version: committed.version }),
             Ok(Err(right)) => Err(format!("it lacks the right to {right}")),
             Err(error) => Err(error.to_string()),

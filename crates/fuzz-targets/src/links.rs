@@ -3,7 +3,9 @@
 use std::sync::LazyLock;
 
 use futures_util::FutureExt;
-use net::decoders::{Badge, Challenge, Credentials, Frame, Purpose, greet, hear, read_frame};
+use net::decoders::{
+    CertIdentity, Challenge, Credentials, Frame, Purpose, greet, hear, read_frame,
+};
 use net::pki;
 use tokio::io::{join, sink};
 
@@ -55,7 +57,9 @@ static HOLDERS: LazyLock<[Credentials; 3]> = LazyLock::new(|| {
 pub const BADGE: Target = Target {
     name: "badge",
     seeds: || HOLDERS.iter().map(|holder| holder.certified.cert[0].to_vec()).collect(),
-    feed: |input| Badge::read(&input.into()).inspect(|badge| _ = badge.check(&CLUSTER)).is_ok(),
+    feed: |input| {
+        CertIdentity::read(&input.into()).inspect(|cert| _ = cert.check(&CLUSTER)).is_ok()
+    },
 };
 
 pub const RENEWAL: Target = Target {

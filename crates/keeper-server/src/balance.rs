@@ -10,29 +10,30 @@ use std::time::{Duration, Instant};
 use paxos::ShardId;
 
 use crate::Host;
-use crate::calls::{Seats, Standing, seats_of};
+use crate::calls::{Standing, Standings, standings_of};
 
 /// Longer than a leader transfer takes to be seen, and uneven, so that keepers seldom act at once.
 const PAUSE_MILLISECONDS: std::ops::Range<u64> = 300..900;
 
-/// For this long no keeper must have come, gone or given up a seat. A leader transfer holds writes until
+/// For this long no keeper must have come, gone or given up a shard. A leader transfer holds writes until
 /// all who seem alive have spoken, and one that is on its way out never will.
 const CALM: Duration = Duration::from_secs(2);
 
 pub(crate) async fn keep_balanced(host: &Host) -> Infallible {
     let own = &host.identity().node().name;
-    let (mut seated, mut changed_at) = (Vec::new(), Instant::now());
+    let (mut present, mut changed_at) = (Vec::new(), Instant::now());
     loop {
         tokio::time::sleep(Duration::from_millis(rand::random_range(PAUSE_MILLISECONDS))).await;
         let mut keepers = host.forwarder().steady_keepers();
-        keepers.insert(own.clone(), seats_of(host));
-        let now = Vec::from_iter(keepers.iter().map(|(name, seats)| (name.clone(), seats.len())));
-        if now != seated {
-            (seated, changed_at) = (now, Instant::now());
+        keepers.insert(own.clone(), standings_of(host));
+        let now =
+            Vec::from_iter(keepers.iter().map(|(name, standings)| (name.clone(), standings.len())));
+        if now != present {
+            (present, changed_at) = (now, Instant::now());
         }
         if changed_at.elapsed() > CALM
             && let Some((shard, heir)) = next_transfer(&keepers, own)
-            && let Some(keeper) = host.seat_for_other_keepers(shard)
+            && let Some(keeper) = host.keeper_for_others(shard)
             && let Some(id) = keeper.status().membership.place_of(heir)
         {
             tracing::info!(%shard, "transferring leadership to {heir}, to even out the leaders");
@@ -44,7 +45,7 @@ pub(crate) async fn keep_balanced(host: &Host) -> Infallible {
 /// The first step of a shortest chain of leader transfers that ends at a keeper with two fewer. Those in
 /// between find the rest of it for themselves.
 fn next_transfer<'a>(
-    keepers: &'a BTreeMap<String, Seats>,
+    keepers: &'a BTreeMap<String, Standings>,
     own: &'a str,
 ) -> Option<(ShardId, &'a str)> {
     let led = |name: &str| {
@@ -57,8 +58,8 @@ fn next_transfer<'a>(
             return first_step;
         }
         for shard in led(name) {
-            for (heir, seats) in keepers {
-                if seats.get(&shard) == Some(&Standing::Standby) && reached.insert(heir) {
+            for (heir, standings) in keepers {
+                if standings.get(&shard) == Some(&Standing::Standby) && reached.insert(heir) {
                     queue.push_back((heir, first_step.or(Some((shard, heir)))));
                 }
             }
@@ -73,11 +74,11 @@ mod tests {
 
     /// Each shard is its keepers' initials, the leader first. Returns how many each leads in the end.
     fn settle(shards: &[&str]) -> Vec<usize> {
-        let mut keepers = BTreeMap::<String, Seats>::new();
+        let mut keepers = BTreeMap::<String, Standings>::new();
         for (shard, names) in (0..).map(ShardId).zip(shards) {
-            for (seat, name) in names.chars().enumerate() {
+            for (place, name) in names.chars().enumerate() {
                 let standing =
-                    if seat == 0 { Standing::Leader { ballot: 1 } } else { Standing::Standby };
+                    if place == 0 { Standing::Leader { ballot: 1 } } else { Standing::Standby };
                 keepers.entry(name.into()).or_default().insert(shard, standing);
             }
         }

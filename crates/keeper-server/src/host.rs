@@ -124,7 +124,7 @@ impl Host {
 
     /// The keeper here that can answer reads of `shard`. If there is none, [`Host::ask`] another.
     pub fn shard(&self, shard: ShardId) -> Option<Handle> {
-        self.seat(shard).filter(|keeper| {
+        self.keeper(shard).filter(|keeper| {
             let status = keeper.status();
             // A leader that is frozen, or cut off, still seems to hold its old ballot.
             status.state != State::CatchingUp
@@ -204,7 +204,7 @@ impl Host {
 
     /// A keeper that is leaving takes no new requests, so that it has none when it goes, unless
     /// no other is fit to.
-    pub fn seat(&self, shard: ShardId) -> Option<Handle> {
+    pub fn keeper(&self, shard: ShardId) -> Option<Handle> {
         let keeper = self.0.shards.read().get(&shard).cloned()?;
         let is_relieved = self.is_leaving(shard) && self.0.forwarder.has_fit_keeper(shard);
         (!is_relieved).then_some(keeper)
@@ -216,7 +216,7 @@ impl Host {
         shard: ShardId,
         command: Bytes,
     ) -> Result<Result<Bytes, Outdated>, Refusal> {
-        let reply = machine::open_reply(match self.seat(shard) {
+        let reply = machine::open_reply(match self.keeper(shard) {
             Some(keeper) => keeper.submit(command).await?,
             None => self.0.forwarder.write(shard, command).await.inspect_err(|&refusal| {
                 refusal.trouble().into_iter().for_each(|it| self.note_refusal(shard, it))
@@ -234,7 +234,7 @@ impl Host {
         self.identity().view().committed().is_some_and(|it| !it.shard(shard).keepers.contains(name))
     }
 
-    pub(crate) fn seat_for_other_keepers(&self, shard: ShardId) -> Option<Handle> {
+    pub(crate) fn keeper_for_others(&self, shard: ShardId) -> Option<Handle> {
         let keeper = self.0.shards.read().get(&shard).cloned();
         keeper.filter(|_| !self.0.is_retired.load(Ordering::Relaxed))
     }

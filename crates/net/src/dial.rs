@@ -18,7 +18,7 @@ use tokio_rustls::TlsConnector;
 use tracing::Instrument;
 use wire::Message;
 
-use crate::badge::Badge;
+use crate::cert_identity::CertIdentity;
 use crate::hello::{self, Part, Purpose, Topic};
 use crate::link::{self, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Stream};
 use crate::outbox::Outbox;
@@ -176,7 +176,7 @@ async fn call(
         let mut stream = TlsConnector::from(tls).connect(host, socket).await?;
         let (_, session) = stream.get_mut();
         session.set_buffer_limit(Some(SOCKET_CALL_BYTES));
-        Badge::of_peer(session)?.expect(view, role, peer)?;
+        CertIdentity::of_peer(session)?.expect(view, role, peer)?;
         Result::<_>::Ok(Stream::from(stream))
     };
     let deadline = Instant::now() + HANDSHAKE_TIMEOUT;

@@ -18,7 +18,7 @@ pub enum Error {
     #[error("cannot listen on {address}: {problem}{}", nat_advice(problem))]
     Bind { address: String, problem: io::Error },
     #[error("the certificate was not issued by blindlog")]
-    NoBadge,
+    NoIdentity,
     #[error("expected the certificate of {expected}, found that of {found}")]
     Impostor { expected: String, found: String },
     #[error(

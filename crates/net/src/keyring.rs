@@ -12,7 +12,7 @@ use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::{ClientConfig, ServerConfig};
 use tokio::sync::watch;
 
-use crate::badge::{Badge, Bearer};
+use crate::cert_identity::{Bearer, CertIdentity};
 use crate::tls::Credentials;
 use crate::view::SharedView;
 use crate::{Error, Result, pki};
@@ -32,7 +32,7 @@ pub struct Keys {
 
 /// What the other end of a connection has shown that it holds the key of.
 pub struct Proof {
-    pub badge: Badge,
+    pub cert: CertIdentity,
     chain: Vec<CertificateDer<'static>>,
     shown_at: UnixTime,
 }
@@ -68,9 +68,9 @@ impl Keys {
     /// A replaced process that shares a folder with its successor must not become it.
     fn load(view: &View, node: &Node) -> Result<Self> {
         let credentials = Credentials::load(view.file(), &node.name)?;
-        let (badge, path) = (&credentials.badge, pki::certificate_path(view.file(), &node.name));
-        (badge.check_standing(view.file().id, view.is_revoked(badge.key)))
-            .and_then(|()| badge.bearer.expect(&Bearer::of(node)))
+        let (cert, path) = (&credentials.cert, pki::certificate_path(view.file(), &node.name));
+        (cert.check_standing(view.file().id, view.is_revoked(cert.key)))
+            .and_then(|()| cert.bearer.expect(&Bearer::of(node)))
             .map_err(|error| Error::file(&path, error))?;
         Ok(Self {
             dialing: credentials.for_dialing()?,
@@ -87,8 +87,8 @@ impl Proof {
     }
 
     pub(crate) fn of(chain: &[CertificateDer<'static>]) -> Result<Self> {
-        let badge = Badge::read(chain.first().ok_or(Error::NoBadge)?)?;
-        Ok(Self { badge, chain: chain.to_vec(), shown_at: UnixTime::now() })
+        let cert = CertIdentity::read(chain.first().ok_or(Error::NoIdentity)?)?;
+        Ok(Self { cert, chain: chain.to_vec(), shown_at: UnixTime::now() })
     }
 
     /// Checks that an authority which `own` trusts vouches for it. It may have expired since.

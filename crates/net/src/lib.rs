@@ -12,7 +12,7 @@
 //!
 //! A link loses messages when its connection breaks, and never duplicates or reorders them.
 
-mod badge;
+mod cert_identity;
 mod delay;
 mod dial;
 mod error;
@@ -30,7 +30,7 @@ mod stripes;
 mod tls;
 mod view;
 
-pub use badge::Badge;
+pub use cert_identity::CertIdentity;
 pub use dial::{Event, ask_status, dial, request};
 pub use error::{Error, Result};
 pub use hello::Topic;
@@ -44,7 +44,7 @@ pub use view::{DIRECTORY_FILE, load_view};
 /// All that reads a peer's bytes before they are a message.
 #[cfg(feature = "fuzz")]
 pub mod decoders {
-    pub use crate::badge::Badge;
+    pub use crate::cert_identity::CertIdentity;
     pub use crate::frame::{Frame, read as read_frame};
     pub use crate::hello::{Purpose, greet, hear};
     pub use crate::renewal::Challenge;

@@ -54,7 +54,7 @@ pub struct Link<'a> {
 }
 
 impl<'a> Link<'a> {
-    /// From here on, what is sent to `outbox` is kept for `peer`, whose badge has been checked.
+    /// From here on, what is sent to `outbox` is kept for `peer`, whose identity has been checked.
     pub fn open(identity: &'a Identity, peer: &str, outbox: &'a Outbox) -> Self {
         let cluster = identity.cluster();
         let delay = cluster.node(peer).map(|peer| cluster.injected_delay(&identity.node, peer));
@@ -138,7 +138,7 @@ impl<'a> Link<'a> {
     async fn follow_keyring(&self, challenge: &Challenge) -> Error {
         let mut shown = self.identity.certificate().key;
         let on_change = |own: &Credentials| {
-            if std::mem::replace(&mut shown, own.badge.key) != own.badge.key
+            if std::mem::replace(&mut shown, own.cert.key) != own.cert.key
                 && let Some(Ok(renewal)) = challenge.answer(own).map(Frame::new)
             {
                 self.outbox.push(renewal);
@@ -151,14 +151,14 @@ impl<'a> Link<'a> {
     /// One that fails changes nothing: the link lasts as long as the earlier certificate does.
     fn take_renewal(&self, challenge: &Challenge, frame: &Bytes) {
         if let Ok(proof) = challenge.check(frame, &self.identity.keyring.now().credentials)
-            && self.proofs.lock().iter().all(|old| old.badge.bearer == proof.badge.bearer)
-            && proof.badge.check_node(&self.identity.view()).is_ok()
+            && self.proofs.lock().iter().all(|old| old.cert.bearer == proof.cert.bearer)
+            && proof.cert.check_node(&self.identity.view()).is_ok()
         {
             *self.proofs.lock() = vec![proof];
         }
     }
 
     fn check(&self, view: &View) -> Result<()> {
-        self.proofs.lock().iter().try_for_each(|proof| proof.badge.check_node(view))
+        self.proofs.lock().iter().try_for_each(|proof| proof.cert.check_node(view))
     }
 }

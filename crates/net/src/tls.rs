@@ -16,13 +16,13 @@ use rustls::version::{TLS12, TLS13};
 use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName};
 use rustls::{RootCertStore, ServerConfig, SignatureScheme, SupportedProtocolVersion};
 
-use crate::badge::{Badge, Bearer};
+use crate::cert_identity::{Bearer, CertIdentity};
 use crate::pki::Summary;
 use crate::{Error, Result, pki};
 
 /// One holder's certificate and key, and the authorities that it trusts.
 pub struct Credentials {
-    pub badge: Badge,
+    pub cert: CertIdentity,
     pub summary: Summary,
     pub certified: Arc<CertifiedKey>,
     trust: Trust,
@@ -45,7 +45,8 @@ impl Credentials {
         let authorities = pki::read_certificates(trusted)?;
         let trust = Trust::in_these(&authorities).map_err(|error| Error::file(trusted, error))?;
         let chain = pki::read_certificates(certificate)?;
-        let badge = Badge::read(&chain[0]).map_err(|error| Error::file(certificate, error))?;
+        let cert =
+            CertIdentity::read(&chain[0]).map_err(|error| Error::file(certificate, error))?;
         let now = UnixTime::now();
         trust.verify(&chain, now).map_err(|error| {
             let problem = format!("it is not valid under {}: {error}", trusted.display());
@@ -59,7 +60,7 @@ impl Credentials {
         let secret = PrivateKeyDer::from_pem_file(key).map_err(|error| Error::file(key, error))?;
         let certified = CertifiedKey::from_der(chain, secret, &trust.provider)
             .map_err(|error| Error::file(key, error))?;
-        Ok(Self { badge, summary, certified: Arc::new(certified), trust })
+        Ok(Self { cert, summary, certified: Arc::new(certified), trust })
     }
 
     /// Checks that a trusted authority vouched for the first certificate at that time.
@@ -119,7 +120,7 @@ impl Trust {
     /// An acceptor only ever answers, a client only calls, and a keeper does both.
     fn verify(&self, chain: &[CertificateDer], time: UnixTime) -> Verdict<()> {
         let (own, rest) = chain.split_first().ok_or(rustls::Error::NoCertificatesPresented)?;
-        let role = Badge::read(own).ok().and_then(|badge| match badge.bearer {
+        let role = CertIdentity::read(own).ok().and_then(|cert| match cert.bearer {
             Bearer::Node { role, .. } => Some(role),
             Bearer::Client { .. } => None,
         });
@@ -150,7 +151,7 @@ fn provider() -> CryptoProvider {
     CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() }
 }
 
-/// Narrows a verifier to certificates with a client's badge.
+/// Narrows a verifier to certificates with a client's identity.
 #[derive(Debug)]
 struct ClientsOnly(Arc<dyn ClientCertVerifier>);
 
@@ -164,8 +165,8 @@ impl ClientCertVerifier for ClientsOnly {
         now: UnixTime,
     ) -> Verdict<ClientCertVerified> {
         let verified = self.0.verify_client_cert(certificate, intermediates, now)?;
-        match Badge::read(certificate) {
-            Ok(Badge { bearer: Bearer::Client { .. }, .. }) => Ok(verified),
+        match CertIdentity::read(certificate) {
+            Ok(CertIdentity { bearer: Bearer::Client { .. }, .. }) => Ok(verified),
             _ => Err(CertificateError::ApplicationVerificationFailure.into()),
         }
     }

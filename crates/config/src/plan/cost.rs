@@ -41,11 +41,11 @@ pub fn write(cluster: &Cluster, load: Load, f: &mut Formatter) -> fmt::Result {
     };
     let dealt = rate * share * quorums.acceptors() as f64;
 
-    let seats = |node: &Node| shards.iter().filter(|it| it.lists(&node.name)).count();
-    let most = |role| cluster.nodes().iter().filter(|it| it.role == role).map(seats).max();
-    let [keeper_seats, acceptor_seats] =
+    let shards_of = |node: &Node| shards.iter().filter(|it| it.lists(&node.name)).count();
+    let most = |role| cluster.nodes().iter().filter(|it| it.role == role).map(shards_of).max();
+    let [keeper_shards, acceptor_shards] =
         [Role::Keeper, Role::Acceptor].map(|it| most(it).unwrap_or(0));
-    let (held, stored) = (keeper_seats as f64, acceptor_seats as f64 * share);
+    let (held, stored) = (keeper_shards as f64, acceptor_shards as f64 * share);
     if shards.len() == 1 {
         let (dealt, in_all) = (flow(dealt), flow(dealt + rate));
         writeln!(f, "  The leader sends the acceptors {dealt}.")?;
@@ -59,7 +59,7 @@ pub fn write(cluster: &Cluster, load: Load, f: &mut Formatter) -> fmt::Result {
         let sent = |leads: usize| flow(leads as f64 * dealt + held * rate + forwarded);
         writeln!(
             f,
-            "  If keys and clients are spread evenly, the busiest keeper has {keeper_seats} shards:"
+            "  If keys and clients are spread evenly, the busiest keeper has {keeper_shards} shards:"
         )?;
         writeln!(
             f,
@@ -68,18 +68,18 @@ pub fn write(cluster: &Cluster, load: Load, f: &mut Formatter) -> fmt::Result {
             size(held * log)
         )?;
         writeln!(f, "    leading {leads} of them, it sends up to {};", sent(leads))?;
-        writeln!(f, "    leading all, as failures can make it, up to {}.", sent(keeper_seats))?;
+        writeln!(f, "    leading all, as failures can make it, up to {}.", sent(keeper_shards))?;
     }
     let acceptor = match shards.len() {
         1 => "An acceptor".to_owned(),
-        _ => format!("The busiest acceptor, with {acceptor_seats} shards,"),
+        _ => format!("The busiest acceptor, with {acceptor_shards} shards,"),
     };
     let (received, disk) = (flow(stored * rate), size(stored * log));
     writeln!(f, "  {acceptor} receives {received}, and needs {disk} of disk.")?;
     for zone in cluster.zones().iter().filter(|zone| !zone.trusted) {
-        let seats: usize =
-            cluster.nodes().iter().filter(|it| it.zone == zone.name).map(seats).sum();
-        writeln!(f, "  The link to {} carries {}.", zone.name, flow(seats as f64 * share * rate))?;
+        let count: usize =
+            cluster.nodes().iter().filter(|it| it.zone == zone.name).map(shards_of).sum();
+        writeln!(f, "  The link to {} carries {}.", zone.name, flow(count as f64 * share * rate))?;
     }
     writeln!(f, "  Cleaning can double the traffic. Keys, history and the index come on top.")
 }

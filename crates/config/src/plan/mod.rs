@@ -188,7 +188,7 @@ impl<'a> Plan<'a> {
                     (trips[accept - 1], trips[confirm - 1], trips[accept - 1 + crashes])
                 }))
             });
-            // The slowest shard's. A zone whose keepers have no seat leads nothing.
+            // The slowest shard's. A zone whose keepers are in no shard leads nothing.
             let Some(slowest) = floors.max_by_key(|floor| (floor.is_none(), *floor)) else {
                 continue;
             };

@@ -104,9 +104,9 @@ impl<'a> Source<'a> {
         let read = async |is_long, budget| match self.local() {
             Some(local) => local.page(watch, budget, &self.api.quota.short_reads).await,
             None => match self.ask_for_response(Ask::Page { is_long }, watch).await? {
-                // The watch asks again, until our own seat has caught up and may send more.
+                // The watch asks again, until our own keeper has caught up and may send more.
                 Err(Rejection::ResponseTooLarge)
-                    if is_long && self.api.host.seat(self.shard).is_some() =>
+                    if is_long && self.api.host.keeper(self.shard).is_some() =>
                 {
                     Err(errors::refused(Refusal::NoLeader))
                 }

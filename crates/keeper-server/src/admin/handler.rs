@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use keeper::Input;
 use membership::{Configuration, Proposal};
-use net::Badge;
+use net::CertIdentity;
 use paxos::ShardId;
 use serde_json::{Value, json};
 
@@ -12,7 +12,7 @@ use super::{Error, Request};
 use crate::host::{CONFIGURATION_SHARD, Host};
 use crate::machine::{self, Change};
 
-pub(crate) async fn answer(host: Host, caller: Badge, request: Value) -> Value {
+pub(crate) async fn answer(host: Host, caller: CertIdentity, request: Value) -> Value {
     match serde_json::from_value(request) {
         Ok(Request::Fetch) => json!(fetch(&host, &caller).await),
         Ok(Request::Propose(proposal)) => json!(propose(&host, &caller, proposal).await),
@@ -23,7 +23,7 @@ pub(crate) async fn answer(host: Host, caller: Badge, request: Value) -> Value {
     }
 }
 
-async fn fetch(host: &Host, caller: &Badge) -> Result<Arc<Configuration>, Error> {
+async fn fetch(host: &Host, caller: &CertIdentity) -> Result<Arc<Configuration>, Error> {
     host.confirm_configuration().await.map_err(unavailable)?;
     let view = host.identity().view();
     let (Some(committed), Some(configuration)) =
@@ -35,7 +35,11 @@ async fn fetch(host: &Host, caller: &Badge) -> Result<Arc<Configuration>, Error>
     Ok(configuration.clone())
 }
 
-async fn propose(host: &Host, caller: &Badge, proposal: Proposal) -> Result<Configuration, Error> {
+async fn propose(
+    host: &Host,
+    caller: &CertIdentity,
+    proposal: Proposal,
+) -> Result<Configuration, Error> {
     loop {
         let checked_under = fetch(host, caller).await?.version;
         let memberships = host.identity().view().directory().memberships();
@@ -49,7 +53,7 @@ async fn propose(host: &Host, caller: &Badge, proposal: Proposal) -> Result<Conf
 /// It is for a shard without a leader, so the caller's rights cannot be confirmed first.
 fn declare_lost(
     host: &Host,
-    caller: &Badge,
+    caller: &CertIdentity,
     shard: ShardId,
     names: &[String],
 ) -> Result<(), String> {

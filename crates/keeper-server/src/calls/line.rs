@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use paxos::ShardId;
 use tokio::sync::oneshot;
 
-use super::messages::{Call, Kind, Outcome, Return, Seats};
+use super::messages::{Call, Kind, Outcome, Return, Standings};
 use keeper::Refusal;
 
 pub struct Line {
@@ -21,7 +21,7 @@ pub struct Line {
 #[derive(Default)]
 pub struct LineState {
     pub connected_at: Option<Instant>,
-    pub seats: Seats,
+    pub standings: Standings,
     last_id: u64,
     waiting: HashMap<u64, Waiter>,
     /// By shard, so that one that is stuck does not use up the others' room.
@@ -77,7 +77,7 @@ impl LineState {
             Event::Connected => self.connected_at = Some(Instant::now()),
             // Ids go on rising: a call that raced with the break may yet be answered.
             Event::Disconnected => *self = Self { last_id: self.last_id, ..Self::default() },
-            Event::Message(Return::Seats(seats)) => self.seats = seats,
+            Event::Message(Return::Standings(standings)) => self.standings = standings,
             Event::Message(Return::Directory(heard)) => identity.learn(&heard),
             Event::Message(Return::Outcome(id, outcome)) => {
                 if let Some(waiter) = self.waiting.remove(&id) {

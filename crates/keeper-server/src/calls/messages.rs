@@ -32,7 +32,7 @@ pub enum Kind {
 
 #[derive(Serialize, Deserialize)]
 pub enum Return {
-    Seats(Seats),
+    Standings(Standings),
     /// For a caller whose configuration is out of date, in case we cannot reach it ourselves.
     Directory(Directory),
     Outcome(u64, Outcome),
@@ -50,7 +50,7 @@ pub enum Outcome {
     NotHere,
 }
 
-pub type Seats = BTreeMap<ShardId, Standing>;
+pub type Standings = BTreeMap<ShardId, Standing>;
 
 /// How a keeper stands in one shard. The greater, the better to call.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -24,10 +24,10 @@ use crate::{Handle, Host, WriteResult, await_configuration};
 use keeper::{Refusal, State};
 use line::Line;
 use messages::{Call, Kind, Outcome, Return};
-pub(crate) use messages::{Seats, Standing};
+pub(crate) use messages::{Standing, Standings};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// Enough to learn who has taken over a seat. A call that waits holds up its client's connection.
+/// Enough to learn who has taken over a shard. A call that waits holds up its client's connection.
 const ATTEMPTS_MAX: usize = 6;
 /// With none of a shard's keepers in reach for this long, its calls no longer wait for one.
 const OUTAGE_AFTER: Duration = Duration::from_secs(1);
@@ -82,12 +82,12 @@ impl Forwarder {
         }
     }
 
-    /// What the other keepers last said of their seats.
-    pub fn steady_keepers(&self) -> BTreeMap<String, Seats> {
+    /// What the other keepers last said of their shards.
+    pub fn steady_keepers(&self) -> BTreeMap<String, Standings> {
         let steady = |(name, remote): (&String, &Arc<Remote>)| {
             let state = remote.questions.state.lock();
             (state.connected_at?.elapsed() > STEADY_AFTER)
-                .then(|| (name.clone(), state.seats.clone()))
+                .then(|| (name.clone(), state.standings.clone()))
         };
         self.remotes.read().iter().filter_map(steady).collect()
     }
@@ -139,7 +139,7 @@ impl Forwarder {
     }
 
     /// A write that is on its way here when the process ends has an unknown outcome. So once this
-    /// keeper offers no seats, it stays until the others have asked again.
+    /// keeper offers no shards, it stays until the others have asked again.
     pub async fn let_callers_leave(&self) {
         if !self.remotes.read().is_empty() {
             tokio::time::sleep(POLL_INTERVAL * 3).await;
@@ -177,9 +177,10 @@ impl Forwarder {
         let members = view.directory().membership(shard).into_iter().flat_map(|it| it.places());
         let leaving = members.map(|(_, it)| &it.name).filter(|name| !wanted.contains(name));
         let keepers = wanted.iter().chain(leaving).filter_map(|name| remotes.get(name));
-        let seated = keepers
-            .filter_map(|remote| Some((*remote.questions.state.lock().seats.get(&shard)?, remote)));
-        seated.max_by_key(|(standing, _)| *standing).map(|(standing, it)| (standing, it.clone()))
+        let present = keepers.filter_map(|remote| {
+            Some((*remote.questions.state.lock().standings.get(&shard)?, remote))
+        });
+        present.max_by_key(|(standing, _)| *standing).map(|(standing, it)| (standing, it.clone()))
     }
 }
 
@@ -192,13 +193,13 @@ pub(crate) fn answer(host: &Host, call: Call, back: &net::Sender<Return>) {
             if view.directory().version() > version {
                 back.send(Return::Directory(view.directory().clone()));
             }
-            return back.send(Return::Seats(seats_of(host)));
+            return back.send(Return::Standings(standings_of(host)));
         }
     };
     let (host, back) = (host.clone(), back.clone());
     tokio::spawn(async move {
         let answerer = host.forwarder().answerer.get();
-        let result = match (host.seat_for_other_keepers(shard), kind, answerer) {
+        let result = match (host.keeper_for_others(shard), kind, answerer) {
             (Some(keeper), Kind::Write, _) => keeper.submit(body).await,
             (Some(keeper), Kind::Confirm, _) => keeper.read().await.map(|_| Bytes::new()),
             (Some(keeper), Kind::Question, Some(answer)) => Ok(answer(keeper, body).await),
@@ -210,10 +211,10 @@ pub(crate) fn answer(host: &Host, call: Call, back: &net::Sender<Return>) {
     });
 }
 
-pub(crate) fn seats_of(host: &Host) -> Seats {
+pub(crate) fn standings_of(host: &Host) -> Standings {
     let is_impaired = host.shards().values().any(|keeper| keeper.status().impairment.is_some());
     let standing = |shard| {
-        let status = host.seat_for_other_keepers(shard)?.status();
+        let status = host.keeper_for_others(shard)?.status();
         Some(match status.state {
             State::Leader => Standing::Leader { ballot: status.ballot },
             State::Standby if host.is_leaving(shard) => Standing::Leaving,

@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use wire::Message;
 
-use crate::badge::Badge;
+use crate::cert_identity::CertIdentity;
 use crate::{Error, Identity, Result, Sender, Topic};
 use server::{Reader, Route, Routes, Server};
 
@@ -70,9 +70,9 @@ impl Listener {
     /// Only the first call counts, and until then requests are refused.
     pub fn serve_requests<F: Future<Output = Value> + Send + 'static>(
         &self,
-        handler: impl Fn(Badge, Value) -> F + Send + Sync + 'static,
+        handler: impl Fn(CertIdentity, Value) -> F + Send + Sync + 'static,
     ) {
-        _ = self.routes.on_request.set(Box::new(move |badge, it| Box::pin(handler(badge, it))));
+        _ = self.routes.on_request.set(Box::new(move |cert, it| Box::pin(handler(cert, it))));
     }
 }
 

@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
-use crate::badge::Badge;
+use crate::cert_identity::CertIdentity;
 use crate::hello::{self, Part, Purpose, Topic};
 use crate::link::{self, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Stream};
 use crate::outbox::Outbox;
@@ -28,7 +28,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
 type StatusSource = Box<dyn Fn() -> Value + Send + Sync>;
 
-type RequestHandler = Box<dyn Fn(Badge, Value) -> BoxFuture<'static, Value> + Send + Sync>;
+type RequestHandler = Box<dyn Fn(CertIdentity, Value) -> BoxFuture<'static, Value> + Send + Sync>;
 pub type Reader = Box<dyn FnMut(Bytes) -> Result<()> + Send>;
 
 pub struct Server {
@@ -100,12 +100,12 @@ impl Server {
 
     async fn serve(self: Arc<Self>, tcp: TcpStream) -> Result<()> {
         let handshake = timeout(HANDSHAKE_TIMEOUT, self.handshake(tcp));
-        let (mut stream, badge, purpose) = handshake.await.unwrap_or(Err(Error::Silent))?;
+        let (mut stream, cert, purpose) = handshake.await.unwrap_or(Err(Error::Silent))?;
         let view = self.identity.view();
         let (answer, caller) = match purpose {
-            Ok(Purpose::Status) => (self.status(&view, &badge), None),
-            Ok(Purpose::Request(request)) => (self.request(badge, request).await, None),
-            Ok(Purpose::Link(part)) => match self.admit(&view, &badge, part) {
+            Ok(Purpose::Status) => (self.status(&view, &cert), None),
+            Ok(Purpose::Request(request)) => (self.request(cert, request).await, None),
+            Ok(Purpose::Link(part)) => match self.admit(&view, &cert, part) {
                 Ok(caller) => (Ok(Value::Null), Some(caller)),
                 Err(error) => (Err(error), None),
             },
@@ -142,20 +142,20 @@ impl Server {
             .then(|| std::mem::take(streams).into_values().collect())
     }
 
-    async fn handshake(&self, tcp: TcpStream) -> Result<(Stream, Badge, Result<Purpose>)> {
+    async fn handshake(&self, tcp: TcpStream) -> Result<(Stream, CertIdentity, Result<Purpose>)> {
         let acceptor = TlsAcceptor::from(self.identity.keyring.now().peer_port.clone());
         let mut stream = acceptor.accept(link::socket(tcp)?).await?;
         let (_, session) = stream.get_mut();
         session.set_buffer_limit(Some(SOCKET_CALL_BYTES));
-        let badge = Badge::of_peer(session)?;
+        let cert = CertIdentity::of_peer(session)?;
         let mut stream = Stream::from(stream);
         let purpose = hello::hear(&mut stream, self.identity.view().file()).await;
-        Ok((stream, badge, purpose))
+        Ok((stream, cert, purpose))
     }
 
-    fn status(&self, view: &View, badge: &Badge) -> Result<Value> {
-        if badge.keeper(view, "ask for status").is_err() {
-            badge.administrator(view.committed_or_file())?;
+    fn status(&self, view: &View, cert: &CertIdentity) -> Result<Value> {
+        if cert.keeper(view, "ask for status").is_err() {
+            cert.administrator(view.committed_or_file())?;
         }
         let mut status = (self.status)();
         if let Some(fields) = status.as_object_mut() {
@@ -166,15 +166,15 @@ impl Server {
         Ok(status)
     }
 
-    async fn request(&self, badge: Badge, request: Value) -> Result<Value> {
+    async fn request(&self, cert: CertIdentity, request: Value) -> Result<Value> {
         match self.routes.on_request.get() {
-            Some(handler) => Ok(handler(badge, request).await),
-            None => Err(Error::Forbidden { who: badge.to_string(), what: "make requests here" }),
+            Some(handler) => Ok(handler(cert, request).await),
+            None => Err(Error::Forbidden { who: cert.to_string(), what: "make requests here" }),
         }
     }
 
-    fn admit(&self, view: &View, badge: &Badge, part: Part) -> Result<Caller> {
-        let name = badge.keeper(view, "send messages")?.into();
+    fn admit(&self, view: &View, cert: &CertIdentity, part: Part) -> Result<Caller> {
+        let name = cert.keeper(view, "send messages")?.into();
         if let Some(route) = self.routes.by_topic.lock().get(&part.topic).cloned() {
             return Ok(Caller { name, part, route });
         }
@@ -183,7 +183,7 @@ impl Server {
             Topic::Shard(shard) => {
                 Error::NotServing { name: self.identity.node.name.clone(), shard }
             }
-            _ => Error::Forbidden { who: badge.to_string(), what: "forward calls here" },
+            _ => Error::Forbidden { who: cert.to_string(), what: "forward calls here" },
         })
     }
 }

@@ -12,7 +12,7 @@ use time::OffsetDateTime;
 
 use super::{AUTHORITY, certificate_path, key_path, profile, read_certificates};
 use super::{save, summary, trusted, write_whole};
-use crate::badge::key_id;
+use crate::cert_identity::key_id;
 use crate::{Error, Result};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);

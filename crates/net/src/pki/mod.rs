@@ -26,7 +26,7 @@ pub use summary::Summary;
 pub use trusted::{has_outside_authority, issuing_authority};
 pub use trusted::{retire_earlier_authorities, trust_outside_authority};
 
-use crate::badge::Badge;
+use crate::cert_identity::CertIdentity;
 use crate::{Error, Result};
 
 pub(crate) use profile::ANY_NODE;
@@ -73,7 +73,8 @@ pub fn create(cluster: &Cluster) -> Result<()> {
 pub fn issued_keys(cluster: &Cluster, holder: &str) -> Result<Vec<KeyId>> {
     let folder = issued_path(cluster, holder);
     let files = fs::read_dir(&folder).and_then(Iterator::collect::<std::io::Result<Vec<_>>>);
-    let key_in = |file: &fs::DirEntry| Ok(Badge::read(&read_certificates(&file.path())?[0])?.key);
+    let key_in =
+        |file: &fs::DirEntry| Ok(CertIdentity::read(&read_certificates(&file.path())?[0])?.key);
     match files {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
         files => files.map_err(|error| Error::file(&folder, error))?.iter().map(key_in).collect(),
@@ -86,9 +87,9 @@ fn issued_path(cluster: &Cluster, holder: &str) -> PathBuf {
 
 /// Files a certificate and its key, in place of the holder's last.
 fn save(cluster: &Cluster, chain: &[CertificateDer], key: &str) -> Result<()> {
-    let (badge, text) = (Badge::read(&chain[0])?, to_pem(chain));
-    let holder = badge.bearer.name();
-    let record = issued_path(cluster, holder).join(format!("{}.pem", badge.key));
+    let (cert, text) = (CertIdentity::read(&chain[0])?, to_pem(chain));
+    let holder = cert.bearer.name();
+    let record = issued_path(cluster, holder).join(format!("{}.pem", cert.key));
     write_whole(&record, &text, 0o644)?;
     write_whole(&key_path(cluster, holder), key, 0o600)?;
     write_whole(&certificate_path(cluster, holder), &text, 0o644)

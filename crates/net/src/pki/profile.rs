@@ -15,10 +15,10 @@ use rcgen::{
     CertificateParams, DistinguishedName, DnType, IsCa, KeyPair, KeyUsagePurpose, SanType,
 };
 
-use crate::badge::Bearer;
+use crate::cert_identity::Bearer;
 use crate::{Error, Result};
 
-/// The host name in every node's certificate. Nodes tell each other apart by badge.
+/// The host name in every node's certificate. Nodes tell each other apart by identity.
 pub const ANY_NODE: &str = "node.blindlog.invalid";
 /// The names by which a machine knows itself.
 pub const LOOPBACK: [&str; 3] = ["localhost", "127.0.0.1", "::1"];

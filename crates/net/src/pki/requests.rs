@@ -11,7 +11,7 @@ use x509_parser::extensions::GeneralName;
 
 use super::{ANY_NODE, AUTHORITY, certificate_path, profile, read_certificates};
 use super::{save, summary, write_whole};
-use crate::badge::Badge;
+use crate::cert_identity::CertIdentity;
 use crate::tls::Credentials;
 use crate::{Error, Result};
 
@@ -31,11 +31,11 @@ pub fn request(cluster: &Cluster, holder: &str) -> Result<PathBuf> {
 /// Any intermediate authorities must follow the certificate in the same file.
 pub fn accept(cluster: &Cluster, signed: &Path) -> Result<String> {
     let chain = read_certificates(signed)?;
-    let badge = Badge::read(&chain[0]).map_err(|_| {
+    let cert = CertIdentity::read(&chain[0]).map_err(|_| {
         Error::file(signed, "it lacks the request's alternative names; have them copied into it")
     })?;
-    badge.check(cluster).map_err(|error| Error::file(signed, error))?;
-    let holder = badge.bearer.name();
+    cert.check(cluster).map_err(|error| Error::file(signed, error))?;
+    let holder = cert.bearer.name();
     let is_keeper = cluster.node(holder).is_some_and(|node| node.role == Role::Keeper);
     if !is_keeper && names_a_real_host(&chain[0])? {
         let problem =

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use x509_parser::certificate::X509Certificate;
 
 use crate::Result;
-use crate::badge::key_id;
+use crate::cert_identity::key_id;
 use crate::tls::Credentials;
 
 const NOTICE: Duration = Duration::from_secs(30 * 24 * 3600);

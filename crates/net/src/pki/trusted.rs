@@ -8,7 +8,7 @@ use rustls::pki_types::CertificateDer;
 
 use super::{AUTHORITY, certificate_path, key_path, read_certificates};
 use super::{requests, summary, to_pem, write_whole};
-use crate::badge::key_id;
+use crate::cert_identity::key_id;
 use crate::{Error, Result};
 
 /// Lets the first authority in `file` take over, without its key. Earlier ones stay trusted.

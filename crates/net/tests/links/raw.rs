@@ -86,13 +86,13 @@ pub async fn write_then_await_close(stream: &mut Stream, bytes: &[u8]) {
     let _ = stream.read_to_end(&mut Vec::new()).await;
 }
 
-/// Gives an acceptor a certificate that TLS accepts for any use, so only its badge can stop it.
+/// Gives an acceptor a certificate that TLS accepts for any use, so only its identity can stop it.
 pub fn issue_acceptor_that_may_call(fixture: &Fixture, name: &str) {
     let (chain, key) = credentials(fixture, "ca");
     let authority = Issuer::from_ca_cert_der(&chain[0], KeyPair::try_from(&key).unwrap()).unwrap();
     let mut params = CertificateParams::new([ANY_NODE.to_owned()]).unwrap();
-    let badge = format!("blindlog://{}/acceptor/{name}/0", fixture.cluster.id);
-    params.subject_alt_names.push(SanType::URI(badge.try_into().unwrap()));
+    let cert = format!("blindlog://{}/acceptor/{name}/0", fixture.cluster.id);
+    params.subject_alt_names.push(SanType::URI(cert.try_into().unwrap()));
     let key = KeyPair::generate().unwrap();
     let certificate = params.signed_by(&key, &authority).unwrap();
     std::fs::write(pki::certificate_path(&fixture.cluster, name), certificate.pem()).unwrap();

@@ -1,6 +1,6 @@
 //! What a certificate says about its holder.
 //!
-//! The badge is a URI among the certificate's alternative names, such as
+//! The identity is a URI among the certificate's alternative names, such as
 //! `blindlog://CLUSTER/acceptor/acceptor-3/1` (role, name, generation) or
 //! `blindlog://CLUSTER/client/pharmacy`. It names the cluster because one authority may serve
 //! several, and a test cluster's keeper must not pass for the real one's.
@@ -19,7 +19,7 @@ use crate::{Error, Result};
 const SCHEME: &str = "blindlog://";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Badge {
+pub struct CertIdentity {
     pub bearer: Bearer,
     pub key: KeyId,
     cluster: ClusterId,
@@ -32,26 +32,26 @@ pub enum Bearer {
     Node { role: Role, name: String, generation: u32 },
 }
 
-impl Badge {
-    /// The badge of the other end of a finished handshake.
+impl CertIdentity {
+    /// The identity of the other end of a finished handshake.
     pub fn of_peer(connection: &rustls::CommonState) -> Result<Self> {
-        Self::read(connection.peer_certificates().and_then(<[_]>::first).ok_or(Error::NoBadge)?)
+        Self::read(connection.peer_certificates().and_then(<[_]>::first).ok_or(Error::NoIdentity)?)
     }
 
     /// Does not check the certificate's signature: TLS does.
     pub fn read(certificate: &CertificateDer) -> Result<Self> {
         let (_, parsed) =
-            x509_parser::parse_x509_certificate(certificate).map_err(|_| Error::NoBadge)?;
-        let names = parsed.subject_alternative_name().ok().flatten().ok_or(Error::NoBadge)?;
+            x509_parser::parse_x509_certificate(certificate).map_err(|_| Error::NoIdentity)?;
+        let names = parsed.subject_alternative_name().ok().flatten().ok_or(Error::NoIdentity)?;
         let found = names.value.general_names.iter().find_map(|name| match name {
             GeneralName::URI(uri) => Bearer::from_uri(uri),
             _ => None,
         });
-        let (cluster, bearer) = found.ok_or(Error::NoBadge)?;
+        let (cluster, bearer) = found.ok_or(Error::NoIdentity)?;
         Ok(Self { bearer, key: key_id(parsed.public_key().raw), cluster })
     }
 
-    /// Checks that this is a node's badge, and that `view` knows nothing against it.
+    /// Checks that this is a node's identity, and that `view` knows nothing against it.
     pub(crate) fn check_node(&self, view: &View) -> Result<()> {
         self.check_standing(view.file().id, view.is_revoked(self.key))?;
         match &self.bearer {
@@ -86,7 +86,7 @@ impl Badge {
         if self.client(cluster)?.admin { Ok(()) } else { Err(self.bearer.may_not("administer")) }
     }
 
-    /// Checks that this is a present badge of `member`, or for a keeper, of a later generation.
+    /// Checks that this is a present identity of `member`, or for a keeper, of a later generation.
     pub(crate) fn expect(&self, view: &View, role: Role, member: &Member) -> Result<()> {
         let (name, generation) = (member.name.clone(), member.generation);
         let generation = match self.bearer {
@@ -97,7 +97,7 @@ impl Badge {
         self.check_node(view)
     }
 
-    /// Checks that this is a badge of some node or client, just as `cluster` lists it.
+    /// Checks that this is an identity of some node or client, just as `cluster` lists it.
     pub fn check(&self, cluster: &Cluster) -> Result<()> {
         let Bearer::Node { name, .. } = &self.bearer else { return self.client(cluster).map(drop) };
         self.check_standing(cluster.id, cluster.revoked_keys.contains(&self.key))?;
@@ -172,7 +172,7 @@ pub fn key_id(public_key: &[u8]) -> KeyId {
     KeyId(u64::from_be_bytes(*hash.as_ref().first_chunk().expect("it has 32 bytes")))
 }
 
-impl fmt::Display for Badge {
+impl fmt::Display for CertIdentity {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.bearer.fmt(f)
     }

@@ -59,8 +59,8 @@ impl Throughput {
         }
 
         let ratio = settings.dealer.batch_to_share_ratio();
-        let shares_per_entry =
-            settings.quorums.acceptors() as u64 + (settings.keepers as u64 - 1) * ratio;
+        let standbys = settings.bootstrap.membership().places().count() as u64 - 1;
+        let shares_per_entry = settings.quorums.acceptors() as u64 + standbys * ratio;
         let unseen = UNSEEN_BYTES_MAX.min((log.tail_bytes() - log.backlog_bytes()) as u64) / ratio;
         let taken = self.rate.bytes_per_second(unseen * shares_per_entry) / shares_per_entry;
         self.bytes_per_second = taken.max(speed(self.largest) / ratio);

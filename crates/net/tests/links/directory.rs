@@ -66,9 +66,9 @@ async fn a_keeper_is_cut_off_once_it_is_known_to_be_replaced_or_removed() {
         let (_sender, mut events) = fixture.connect("keeper-a2", "acceptor-1").await;
 
         acceptor.learn(&committed(&fixture, edit).public());
-        assert_eq!(events.recv().await, Some(Event::Disconnected));
         let answer = raw::call(&fixture, "keeper-a2", "acceptor-1", LINK).await;
         assert!(answer.unwrap_err().contains(complaint));
+        assert_eq!(events.recv().await, Some(Event::Disconnected));
     }
 }
 

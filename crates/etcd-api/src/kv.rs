@@ -105,8 +105,8 @@ impl Api {
             if let Ok(reply) = written.map_err(errors::refused)? {
                 return records::decode_reply(reply).ok_or_else(errors::unknown_outcome);
             }
-            let request = Box::new(Request::decode(request.clone()).map_err(errors::rejected)?);
-            self.gate.renew(permit, Need::Request(&request)).await?;
+            let request = Request::decode(request.clone()).map_err(errors::rejected)?;
+            *permit = self.gate.check_again(permit.caller, Need::Request(&request))?;
         }
     }
 
@@ -119,8 +119,8 @@ impl Api {
         let snapshot = match self.host.read(shard).await {
             Some(snapshot) => snapshot,
             None => {
-                match (self.read_remotely(shard, &request, quota).await?, self.host.seat(shard)) {
-                    // Our own seat may send more than a link carries, once it has caught up.
+                match (self.read_remotely(shard, &request, quota).await?, self.host.keeper(shard)) {
+                    // Our own keeper may send more than a link carries, once it has caught up.
                     (Err(Rejection::ResponseTooLarge), Some(keeper)) => keeper.read().await,
                     (outcome, _) => return Ok(outcome),
                 }

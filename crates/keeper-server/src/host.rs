@@ -127,7 +127,7 @@ impl Host {
 
     /// The keeper here that can answer reads of `shard`. If there is none, [`Host::ask`] another.
     pub fn shard(&self, shard: ShardId) -> Option<Handle> {
-        self.seat(shard).filter(|keeper| {
+        self.keeper(shard).filter(|keeper| {
             let status = keeper.status();
             status.state != State::CatchingUp || !self.is_led_elsewhere(shard, &status)
         })
@@ -137,7 +137,7 @@ impl Host {
     /// That can come about while the read waits, as when a partition heals and shows how far behind
     /// this keeper is.
     pub async fn read(&self, shard: ShardId) -> Option<Result<Snapshot, Refusal>> {
-        let keeper = self.seat(shard).filter(|keeper| !self.is_outpaced(shard, keeper))?;
+        let keeper = self.keeper(shard).filter(|keeper| !self.is_outpaced(shard, keeper))?;
         let mut read = std::pin::pin!(keeper.read());
         loop {
             let outcome = tokio::time::timeout(READ_REVIEW_INTERVAL, &mut read).await.ok();
@@ -221,7 +221,7 @@ impl Host {
 
     /// A keeper that is leaving takes no new requests, so that it has none when it goes, unless
     /// no other is fit to.
-    pub fn seat(&self, shard: ShardId) -> Option<Handle> {
+    pub fn keeper(&self, shard: ShardId) -> Option<Handle> {
         let keeper = self.0.shards.read().get(&shard).cloned()?;
         let is_relieved = self.is_leaving(shard) && self.0.forwarder.has_fit_keeper(shard);
         (!is_relieved).then_some(keeper)
@@ -233,7 +233,7 @@ impl Host {
         shard: ShardId,
         command: Bytes,
     ) -> Result<Result<Bytes, Outdated>, Refusal> {
-        let reply = machine::open_reply(match self.seat(shard) {
+        let reply = machine::open_reply(match self.keeper(shard) {
             Some(keeper) => keeper.submit(command).await?,
             None => self.0.forwarder.write(shard, command).await.inspect_err(|&refusal| {
                 refusal.trouble().into_iter().for_each(|it| self.note_refusal(shard, it))
@@ -251,7 +251,7 @@ impl Host {
         self.identity().view().committed().is_some_and(|it| !it.shard(shard).keepers.contains(name))
     }
 
-    pub(crate) fn seat_for_other_keepers(&self, shard: ShardId) -> Option<Handle> {
+    pub(crate) fn keeper_for_others(&self, shard: ShardId) -> Option<Handle> {
         let keeper = self.0.shards.read().get(&shard).cloned();
         keeper.filter(|_| !self.0.is_retired.load(Ordering::Relaxed))
     }

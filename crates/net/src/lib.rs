@@ -13,7 +13,7 @@
 //! A link loses messages when its connection breaks, and never duplicates or reorders them.
 
 mod backoff;
-mod badge;
+mod cert_identity;
 mod delay;
 mod dial;
 mod error;
@@ -33,7 +33,7 @@ mod tls;
 mod view;
 
 pub use backoff::limit_backoff;
-pub use badge::Badge;
+pub use cert_identity::CertIdentity;
 pub use dial::{Event, ask_status, dial, request};
 pub use error::{Error, Result};
 pub use hello::Topic;
@@ -47,7 +47,7 @@ pub use view::{DIRECTORY_FILE, load_view};
 /// All that reads a peer's bytes before they are a message.
 #[cfg(feature = "fuzz")]
 pub mod decoders {
-    pub use crate::badge::Badge;
+    pub use crate::cert_identity::CertIdentity;
     pub use crate::frame::{Frame, read as read_frame};
     pub use crate::hello::{Purpose, greet, hear};
     pub use crate::renewal::Challenge;

@@ -134,7 +134,7 @@ impl Run {
             for entry in reader.entries(chain.end(), 3000).unwrap() {
                 assert!(entry.batch.expose() == log[chain.end().0 as usize].batch.expose());
                 chain.push(&entry.tag);
-                let header = postcard::from_bytes::<[u64; 5]>(entry.batch.expose());
+                let header = postcard::from_bytes::<[u64; 6]>(entry.batch.expose());
                 log_bytes +=
                     112 + entry.batch.len() as u64 + header.map_or(0, |[.., padding]| padding);
             }

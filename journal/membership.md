@@ -46,7 +46,12 @@ that was away too.
 Every request asks for the log's version. As a row's head, that would be a lookup in the index for each
 read, and one on the keeper's own thread for each batch, where a slow disk could hold up heartbeats.
 So each batch states it, beside the trim point, for 11 bytes. It is stated with the cluster's id, and so
-a log that `recover` has salvaged counts as having no configuration.
+a log that `recover` has salvaged counts as having no configuration. What a write pays is one more
+copy of its command and reply: 0.12 µs for 8 KiB, timed alone, of the [70 µs](cpu.md) that a call costs its keeper.
+
+At first a keeper denied a call under whatever version it had, once it had tried for a second to confirm
+that. A restored keeper could then deny a right that had been granted, and clients take a denial as final. Now
+an unconfirmed denial becomes "no leader".
 
 ### The membership
 

@@ -289,12 +289,20 @@ func requireWarning(t *trial.Trial, node *cluster.Node, warning string) {
 	}
 }
 
+// highestPromise asks until every acceptor that runs has answered at least once.
 func highestPromise(t *trial.Trial) (highest int) {
-	details, err := t.Details()
-	t.Must(err)
-	for _, node := range details {
-		highest = max(highest, node.Promised, node.Ballot)
-	}
+	unheard := t.Acceptors().Where((*cluster.Node).Running)
+	t.Eventually(func() error {
+		details, err := t.Details()
+		for _, node := range details {
+			highest = max(highest, node.Promised, node.Ballot)
+		}
+		unheard = unheard.Where(func(n *cluster.Node) bool { return details[n.Name].Promised == 0 })
+		if len(unheard) > 0 {
+			return errors.Join(err, fmt.Errorf("`status` has no answer from %v", unheard))
+		}
+		return err
+	})
 	return highest
 }
 

@@ -1,21 +1,32 @@
-//! An exhaustive check, with `stateright`, of recovery and of admission with rolled-back disks.
+//! An exhaustive check, with `stateright`, of recovery and admission, with acceptors that lie and
+//! disks that are rolled back.
 //!
 //! What is checked is the real [`paxos::Leader`] and [`paxos::Acceptor`], not a description of
 //! them. This crate adds only what stands around them: a disk ([`Machine`]), the keeper's part
-//! (`term`), the steps that anyone may take next (`world`), and what must hold after every one
-//! ([`Check`]).
+//! (`term`), the liars' (`lies`), the steps that anyone may take next (`world`), the leader that
+//! would come next (`outlook`), and what must hold after every step ([`Check`]).
 //!
 //! ```text
-//! cargo run --release -p model -- --restores 2     # 61 million states, 34 minutes of CPU
+//! cargo run --release -p model -- --liars 1 --terms 3
 //! ```
 //!
 //! `journal/model-check.md` has the sizes that were exhausted, and what is left out.
 
 mod check;
+mod history;
+mod lies;
 mod machine;
+mod outlook;
+mod rule;
+mod set;
+mod size;
 mod term;
+mod walk;
 mod world;
 
-pub use check::{Check, Rule, Size, properties};
+pub use check::{Check, properties};
+pub use lies::signer;
 pub use machine::{Disk, Machine};
-pub use term::signer;
+pub use rule::Rule;
+pub use size::Size;
+pub use walk::Walker;

@@ -90,6 +90,14 @@ impl Machine {
         (self.acceptor.essence(), &self.disk)
     }
 
+    /// The same, less the ballot that it has promised, which a higher one replaces.
+    pub(crate) fn legacy(&self) -> impl Hash {
+        let HardState { opening, watermarks, end, promised: _ } = self.acceptor.hard_state();
+        let shares: Vec<_> = self.disk.shares.values().map(|it| (it.tag, it.rotten)).collect();
+        let trim = watermarks.unverified().trim;
+        (self.acceptor.is_proven(), self.acceptor.watermarks(), opening, trim, end, shares)
+    }
+
     fn boot(id: AcceptorId, incarnation: Incarnation, mut disk: Disk, now: Duration) -> Self {
         let last = disk.shares.values().last().copied();
         disk.hard_state.fit_to_log(last.as_ref().map(|stored| &stored.tag));

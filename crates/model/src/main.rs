@@ -1,10 +1,11 @@
 //! Searches one size to the end, or to the first run that breaks a promise.
 
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use clap::Parser;
-use model::{Check, Rule, Size};
+use model::{Check, Rule, Size, Walker};
 use stateright::{Checker, Expectation, HasDiscoveries, Model};
 
 /// Checks the real leader and acceptors in every state that they can reach at a small size.
@@ -15,12 +16,15 @@ struct Args {
     /// Defeat a safeguard, to see the run that then goes wrong.
     #[arg(long)]
     without: Option<Rule>,
+    /// Take so many random walks, in place of a search to the end. Their seeds count from 0.
+    #[arg(long)]
+    walks: Option<u64>,
     #[arg(long, default_value_t = std::thread::available_parallelism().map_or(1, usize::from))]
     threads: usize,
 }
 
 fn main() -> ExitCode {
-    let Args { size, without, threads } = Args::parse();
+    let Args { size, without, walks, threads } = Args::parse();
     let check = match Check::new(size, without) {
         Ok(check) => check,
         Err(error) => {
@@ -28,9 +32,33 @@ fn main() -> ExitCode {
             return ExitCode::FAILURE;
         }
     };
+    if let Some(walks) = walks {
+        return walk(&Walker::new(check), walks, threads);
+    }
     let search = check.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
     // Breadth first finds a short run, and depth first needs far less memory.
     if without.is_some() { report(search.spawn_bfs()) } else { report(search.spawn_dfs()) }
+}
+
+fn walk(walker: &Walker, walks: u64, threads: usize) -> ExitCode {
+    let (started, next_seed) = (Instant::now(), AtomicU64::new(0));
+    let find = || {
+        let seeds = std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed));
+        let mut seeds = seeds.take_while(|&seed| seed < walks);
+        let found = seeds.find_map(|seed| Some((seed, walker.walk(seed, |_| true)?)));
+        next_seed.fetch_max(walks, Ordering::Relaxed);
+        found
+    };
+    let found = std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..threads).map(|_| scope.spawn(find)).collect();
+        threads.into_iter().find_map(|thread| thread.join().expect("no walk panics"))
+    });
+    if let Some((seed, (property, steps))) = found {
+        println!("BROKEN on walk {seed}: {property}\n{steps:?}");
+        return ExitCode::FAILURE;
+    }
+    println!("nothing broken on {walks} walks in {:.0?}", started.elapsed());
+    ExitCode::SUCCESS
 }
 
 fn report(search: impl Checker<Check>) -> ExitCode {

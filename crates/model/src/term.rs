@@ -5,53 +5,64 @@
 //! is refused: a leader that never learns of a refusal is the more dangerous one.
 
 use std::hash::Hash;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use paxos::leader::{Recovery, Standing, Timing};
-use paxos::messages::Confirmed;
-use paxos::{AcceptorId, Ballot, Chain, Leader, Quorums, Reply, Request, Round, Session};
-use paxos::{AcceptorSet, ShardId, Share, Signed, Signer, Slot, Tag, TestKey, Watermarks};
+use paxos::messages::{Confirmed, Promise};
+use paxos::{AcceptorId, AcceptorSet, Ballot, Chain, Incarnation, Leader, Opening, Reply, Request};
+use paxos::{Round, Session, ShardId, Share, Signed, Slot, Tag, TestKey, Watermarks};
 
-use crate::{Machine, Rule};
+use crate::history::{History, Record};
+use crate::lies::{Lies, Rumour, Statement, signer};
+use crate::machine::Machine;
+use crate::rule::Rule;
+use crate::size::Setup;
 
 /// No clock decides safety, so none runs.
 pub const NOW: Duration = Duration::ZERO;
-
-/// The keepers' key.
-pub fn signer() -> Signer {
-    TestKey(1).signer(ShardId::default())
-}
+/// With the clock stopped, a heartbeat of any length would limit how often sessions may open.
+const TIMING: Timing = Timing { heartbeat: NOW, silence: Duration::MAX, stall: Duration::MAX };
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Term {
     leader: Leader,
-    without: Option<Rule>,
-    /// The first slot that this term dealt, once recovery is over.
-    opening: Option<Slot>,
+    setup: Setup,
+    /// Its own, once recovery is over.
+    opening: Option<Arc<Signed<Opening>>>,
+    /// The latest that it has been shown, which is the one that liars claim to hold slots under.
+    shown: Arc<Signed<Opening>>,
     lines: Vec<Line>,
     /// The round awaited by a read that this leader would answer wrongly.
     stale_read: Option<Round>,
+    /// It has taken a true signature for a forged one, or the other way round.
+    has_misjudged: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
 struct Line {
     session: Option<Session>,
     /// The leader sends this Accept only once, so it must be kept until its step is taken.
-    accept_by_tag: Option<Request>,
+    accept_by_tag: Option<Arc<Request>>,
+    /// See [`Rule::FullAdmission`].
+    is_impersonated: bool,
 }
 
 impl Term {
-    /// The keeper starts empty, and so depends on the acceptors for everything.
-    pub fn new(number: u64, quorums: Quorums, without: Option<Rule>) -> Self {
-        let timing = Timing::for_election_timeout(Duration::from_secs(1));
+    /// The keeper starts empty, and so depends on the acceptors for everything from `start` on.
+    pub fn new(number: u64, start: Slot, setup: Setup) -> Self {
         let ballot = Ballot { number, nonce: number };
+        let own_key = || TestKey(number).signer(ShardId::default());
+        let key = if setup.lacks(Rule::OneKey) { own_key() } else { signer() };
         Self {
-            leader: Leader::new(quorums, timing, signer(), ballot, Chain::default(), NOW),
-            without,
+            leader: Leader::new(setup.quorums, TIMING, key, ballot, Chain::empty_at(start), NOW),
+            setup,
             opening: None,
-            lines: vec![Line::default(); quorums.acceptors()],
+            shown: Arc::default(),
+            lines: vec![Line::default(); setup.quorums.acceptors()],
             stale_read: None,
+            has_misjudged: false,
         }
     }
 
@@ -59,38 +70,73 @@ impl Term {
         &self.leader
     }
 
-    pub fn opening(&self) -> Option<Slot> {
-        self.opening
+    /// The first slot that this term dealt, once recovery is over.
+    pub fn opened_at(&self) -> Option<Slot> {
+        self.opening.as_ref().map(|opening| opening.unverified().recovered.end())
+    }
+
+    pub fn record(&self) -> Option<Record> {
+        Some(Record {
+            opening: self.opening.clone()?,
+            end: self.leader.chain().end(),
+            committed: self.leader.committed(),
+            trim: self.leader.chain().start(),
+            is_established: self.leader.is_established() || self.setup.lacks(Rule::Establishment),
+        })
     }
 
     pub fn is_serving(&self) -> bool {
-        self.opening.is_some_and(|opening| self.leader.committed() > opening)
+        self.opened_at().is_some_and(|first| self.leader.committed() > first)
     }
 
     pub fn is_in_session(&self, id: AcceptorId, machine: &Machine) -> bool {
         self.lines[id.index()].session.is_some_and(|it| it.incarnation == machine.incarnation())
     }
 
+    pub fn has_misjudged(&self) -> bool {
+        self.has_misjudged
+    }
+
+    /// Whether it would step down for a ballot that no keeper has had.
+    pub fn is_misled(&self) -> bool {
+        self.leader.outbid_by().is_some_and(|rival| rival.number > self.setup.size.terms)
+    }
+
     /// Opens a session and, during recovery, fetches the acceptor's shares.
     pub fn prepare(&mut self, id: AcceptorId, machine: &mut Machine) -> Option<()> {
-        self.leader.end_session(id);
-        self.leader.tick(true, NOW);
-        let Reply::Promise(mut promise) = machine.handle(self.take_request(id)?, NOW).1? else {
+        let Reply::Promise(mut promise) = machine.handle(self.ask_for_promise(id), NOW).1? else {
             return None;
         };
-        promise.proven |= self.without == Some(Rule::Admission);
-        let session = Some(promise.session);
-        self.leader.handle(id, Reply::Promise(promise), NOW);
-        self.lines[id.index()] = Line { session, accept_by_tag: self.take_request(id) };
-
-        self.leader.recover(0, NOW);
-        self.take_request(id).map_or(Some(()), |fetch| self.exchange(id, fetch, machine))
+        promise.proven |= self.setup.lacks(Rule::Admission);
+        self.handle_promise(id, promise);
+        self.has_misjudged |= !self.leader.take_forgers().is_empty();
+        self.next_fetch(id).map_or(Some(()), |fetch| self.exchange(id, fetch, machine))
     }
 
     pub fn confirm(&mut self, id: AcceptorId, machine: &mut Machine) -> Option<()> {
         self.leader.begin_round(NOW);
         let confirm = self.take_request(id)?;
         self.exchange(id, confirm, machine)
+    }
+
+    /// Begins a round, and answers it in the name of those among `ids` that have a session.
+    pub fn answer_for(&mut self, ids: impl IntoIterator<Item = AcceptorId>) {
+        let round = self.leader.next_round();
+        self.leader.begin_round(NOW);
+        for id in ids {
+            if let Some(session) = self.lines[id.index()].session {
+                let answer = Confirmed { round, damaged: Vec::new(), low_on_space: false };
+                self.leader.handle(id, Reply::Confirmed(session, answer), NOW);
+            }
+        }
+        self.post();
+    }
+
+    /// Makes up an answer from `id`. One term does that for one acceptor only.
+    pub fn impersonate(&mut self, id: AcceptorId) -> Option<()> {
+        self.lines[id.index()].is_impersonated = true;
+        self.answer_for([id]);
+        (self.lines.iter().filter(|line| line.is_impersonated).count() == 1).then_some(())
     }
 
     pub fn has_accept_for(&self, id: AcceptorId) -> bool {
@@ -101,9 +147,10 @@ impl Term {
     pub fn accept(&mut self, id: AcceptorId, machine: &mut Machine) -> Option<()> {
         if let Some(accept) = self.lines[id.index()].accept_by_tag.take() {
             let before = self.standing_and_vote(id);
-            self.exchange(id, accept, machine)?;
+            self.exchange(id, Arc::unwrap_or_clone(accept), machine)?;
             // An empty prefix is no vote, and unless it admits the acceptor, no step of its own.
-            if self.standing_and_vote(id) != before || !self.has_accept_for(id) {
+            let has_trim = self.leader.chain().start() > Slot(0);
+            if self.standing_and_vote(id) != before || has_trim || !self.has_accept_for(id) {
                 return Some(());
             }
         }
@@ -114,27 +161,94 @@ impl Term {
         self.exchange(id, accept, machine)
     }
 
-    /// Recovers as far as the answers so far allow and, if that is all the way, deals new slots.
-    pub fn recover(&mut self, writes: usize) {
-        if self.without == Some(Rule::SecondRound) {
-            self.take_promises_for_answers();
-        }
-        loop {
+    /// The highest trim point that it may set, if that is a new one.
+    pub fn next_trim(&self) -> Option<Slot> {
+        let last = Slot(self.leader.committed() - Slot(1));
+        (self.is_serving() && last > self.leader.chain().start()).then_some(last)
+    }
+
+    pub fn trim(&mut self, to: Slot) {
+        self.leader.trim(to, NOW);
+        self.post();
+    }
+
+    /// Recovers as far as the answers and any `copies` allow and, if that is all the way, deals new
+    /// slots. If the keeper must start over, this becomes a new term with the same ballot.
+    pub fn recover(&mut self, copies: Option<&History>) {
+        while self.opening.is_none() {
+            let candidate = self.leader.candidate(self.leader.chain().end());
+            if let Some(tag) = copies.and_then(|it| it.copy(self.leader.chain(), candidate?)) {
+                self.leader.extend(&tag);
+                continue;
+            }
             match self.leader.recover(1, NOW) {
-                Recovery::Rebuild(slots) => self.leader.extend(&slots[0][0].tag),
-                Recovery::Wait(_) => return,
-                Recovery::Done => break,
-                Recovery::Fetching => unreachable!("shares are fetched with the promise"),
-                Recovery::StartOver(_) => unreachable!("nothing is trimmed"),
+                Recovery::Rebuild(slots) => self.rebuild(&slots[0]),
+                Recovery::Wait(_) | Recovery::Fetching => return,
+                Recovery::StartOver(trim) => {
+                    *self = Self::new(self.leader.ballot().number, trim, self.setup);
+                }
+                Recovery::Done => self.open(),
             }
         }
-        for (id, accept) in self.leader.take_requests() {
-            self.lines[id.index()].accept_by_tag = Some(thin(accept));
+    }
+
+    /// Where the keeper must start over, if it must.
+    pub fn must_start_over(&mut self) -> Option<Slot> {
+        let Recovery::StartOver(trim) = self.leader.recover(0, NOW) else { return None };
+        Some(trim)
+    }
+
+    /// The declaration is withdrawn at once, since it need not stay true.
+    pub fn recover_without(&mut self, lost: AcceptorSet) {
+        self.leader.declare_lost(lost);
+        self.recover(None);
+        self.leader.declare_lost(AcceptorSet::default());
+    }
+
+    /// The liars promise, and answer the leader's Fetch.
+    pub fn hear_lies(&mut self, lies: Lies, history: &History) {
+        for (liar, lie) in self.setup.liars().zip(lies.into_iter().flatten()) {
+            let shown = self.shown.clone();
+            self.promise_as(liar, (*shown).clone(), Signed::default(), lie.end(history));
+            if let Some(Request::Fetch(session, slots)) = self.next_fetch(liar)
+                && let Some(fetched) = lie.fetched(liar, slots, shown.unverified(), history)
+            {
+                self.leader.handle(liar, Reply::Fetched(session, fetched), NOW);
+            }
         }
-        self.opening = Some(self.leader.chain().end());
-        for _ in 0..writes {
-            let dealing = self.leader.ballot().dealing();
-            self.leader.extend(&Tag { dealing, ..self.blank_tag(self.leader.chain().end()) });
+    }
+
+    pub fn hear_rumour(&mut self, rumour: Rumour, history: &History) {
+        let liar = rumour.teller(self.setup.liars());
+        match rumour.statement(self.leader.ballot(), history, self.setup.without) {
+            Statement::Opening(it) => self.promise_as(liar, it, Signed::default(), Slot(0)),
+            Statement::Watermarks(it) => self.promise_as(liar, Signed::default(), it, Slot(0)),
+            Statement::Ballot(promised) => {
+                self.ask_for_promise(liar);
+                self.leader.handle(liar, Reply::Outbid { promised }, NOW);
+            }
+        }
+        let is_forged = rumour.stopped_by().is_some_and(|rule| !self.setup.lacks(rule));
+        self.has_misjudged |= self.leader.take_forgers().contains(liar) != is_forged;
+        self.leader.end_session(liar);
+    }
+
+    /// Liars say yes to all that a leader has proposed and asked, and hang up on one that is still
+    /// recovering. Either way no state depends on what they last said.
+    pub fn settle_liars(&mut self) {
+        for liar in self.setup.liars() {
+            if self.opening.is_none() {
+                self.leader.end_session(liar);
+                continue;
+            }
+            if self.leader.acceptor(liar).is_none() {
+                self.promise_as(liar, Signed::default(), Signed::default(), Slot(0));
+            }
+            let session = self.lines[liar.index()].session.expect("it has promised");
+            self.leader.handle(liar, Reply::Accepted { session, matched: Slot::LIMIT }, NOW);
+        }
+        if self.opening.is_some() && self.setup.size.liars > 0 {
+            self.answer_for(self.setup.liars());
         }
     }
 
@@ -148,8 +262,15 @@ impl Term {
     }
 
     pub fn has_confirmed_stale_read(&self) -> bool {
-        self.stale_read.is_some_and(|round| {
-            self.leader.confirmed_round() >= round || self.without == Some(Rule::ConfirmedReads)
+        let quorums = self.setup.quorums;
+        let is_voting =
+            |id| self.leader.acceptor(id).is_some_and(|it| it.standing == Standing::Voting);
+        let answers =
+            quorums.acceptor_ids().filter(|&id| is_voting(id) && self.has_answered_stale_read(id));
+        self.stale_read.is_some_and(|round| match self.setup.without {
+            Some(Rule::ConfirmedReads) => true,
+            Some(Rule::FullConfirmation) => answers.count() + 1 >= quorums.confirm(),
+            _ => self.leader.confirmed_round() >= round,
         })
     }
 
@@ -159,27 +280,103 @@ impl Term {
     }
 
     pub fn essence(&self) -> impl Hash {
-        (self.leader.essence(), self.opening, self.stale_read.is_some())
+        (self.leader.essence(), self.stale_read.is_some(), self.has_misjudged, self.is_misled())
     }
 
     pub fn essence_of_line(&self, id: AcceptorId, machine: &Machine) -> impl Hash {
-        let accept_by_tag = match &self.lines[id.index()].accept_by_tag {
-            Some(Request::Accept(_, accept)) => Some(accept),
+        let Line { accept_by_tag, is_impersonated, session: _ } = &self.lines[id.index()];
+        let accept_by_tag = match accept_by_tag.as_deref() {
+            Some(Request::Accept(_, accept)) => {
+                let Watermarks { committed, trim, .. } = *accept.watermarks.unverified();
+                Some((accept.opening.is_some(), accept.first, committed, trim))
+            }
             _ => None,
         };
         let open = self.is_in_session(id, machine).then_some(accept_by_tag);
-        (self.leader.essence_of_peer(id), open, self.has_answered_stale_read(id))
+        (self.leader.essence_of_peer(id), open, self.has_answered_stale_read(id), is_impersonated)
+    }
+
+    fn ask_for_promise(&mut self, id: AcceptorId) -> Request {
+        self.leader.end_session(id);
+        self.leader.tick(true, NOW);
+        self.take_request(id).expect("an acceptor with no session is sent a Prepare")
+    }
+
+    fn promise_as(
+        &mut self,
+        liar: AcceptorId,
+        opening: Signed<Opening>,
+        watermarks: Signed<Watermarks>,
+        end: Slot,
+    ) {
+        let Request::Prepare(prepare) = self.ask_for_promise(liar) else { unreachable!() };
+        let session = Session { ballot: self.leader.ballot(), incarnation: Incarnation(0) };
+        let (attempt, proven, damaged) = (prepare.attempt, true, Vec::new());
+        let promise = Promise { session, attempt, proven, opening, watermarks, end, damaged };
+        self.handle_promise(liar, Box::new(promise));
+    }
+
+    fn handle_promise(&mut self, id: AcceptorId, promise: Box<Promise>) {
+        let is_later = promise.opening.unverified().ballot > self.shown.unverified().ballot;
+        let later = is_later.then(|| promise.opening.clone());
+        let line = &mut self.lines[id.index()];
+        (line.session, line.accept_by_tag) = (Some(promise.session), None);
+        self.leader.handle(id, Reply::Promise(promise), NOW);
+        if let Some(opening) = later.filter(|_| self.leader.acceptor(id).is_some()) {
+            self.shown = Arc::new(opening);
+        }
+        self.post();
+    }
+
+    fn next_fetch(&mut self, id: AcceptorId) -> Option<Request> {
+        self.leader.recover(0, NOW);
+        self.take_request(id)
+    }
+
+    fn rebuild(&mut self, shares: &[Share]) {
+        let is_sound = |share: &&Share| share.body.is_empty() || self.setup.lacks(Rule::Seal);
+        match shares.iter().filter(is_sound).nth(self.setup.quorums.threshold() - 1) {
+            // Without the seal, what a forged share went into is nothing that a keeper dealt.
+            Some(share) if !share.body.is_empty() => {
+                self.leader.extend(&self.blank_tag(share.tag.slot));
+            }
+            Some(share) => self.leader.extend(&share.tag),
+            None => self.leader.rebuild_failed(shares),
+        }
+    }
+
+    fn open(&mut self) {
+        self.post();
+        let opening = self.lines.iter().find_map(|line| match line.accept_by_tag.as_deref()? {
+            Request::Accept(_, accept) => accept.opening.clone(),
+            _ => None,
+        });
+        self.opening = Some(opening.expect("some acceptor is sent the opening").into());
+        for _ in 0..self.setup.size.writes {
+            let dealing = self.leader.ballot().dealing();
+            self.leader.extend(&Tag { dealing, ..self.blank_tag(self.leader.chain().end()) });
+        }
     }
 
     fn standing_and_vote(&self, id: AcceptorId) -> Option<(Standing, Slot)> {
         self.leader.acceptor(id).map(|view| (view.standing, view.matched))
     }
 
+    /// Keeps the Accepts by tag that the leader has sent, and loses all else.
+    fn post(&mut self) {
+        for (id, request) in self.leader.take_requests() {
+            if let Request::Accept(..) = request {
+                self.lines[id.index()].accept_by_tag = Some(Arc::new(request));
+            }
+        }
+    }
+
     fn take_request(&mut self, id: AcceptorId) -> Option<Request> {
-        self.leader.take_requests().into_iter().find(|(to, _)| *to == id).map(|(_, it)| thin(it))
+        self.leader.take_requests().into_iter().find(|(to, _)| *to == id).map(|(_, it)| it)
     }
 
     fn exchange(&mut self, id: AcceptorId, request: Request, machine: &mut Machine) -> Option<()> {
+        let request = if self.setup.is_walk { request } else { thin(request, machine) };
         let reply = machine.handle(request, NOW).1?;
         let refused = matches!(reply, Reply::Outbid { .. } | Reply::Lost(_));
         (!refused).then(|| self.leader.handle(id, reply, NOW))
@@ -189,26 +386,16 @@ impl Term {
         let previous = self.leader.chain().previous(slot).unwrap_or_default();
         Tag { slot, previous, ..Tag::default() }
     }
-
-    /// Answers a round in the name of every acceptor that has promised.
-    fn take_promises_for_answers(&mut self) {
-        self.leader.begin_round(NOW);
-        for (id, request) in self.leader.take_requests() {
-            let Request::Confirm(session, confirm) = request else { unreachable!() };
-            let answer = Confirmed { round: confirm.round, damaged: vec![], low_on_space: false };
-            self.leader.handle(id, Reply::Confirmed(session, answer), NOW);
-        }
-    }
 }
 
 /// Leaves out two things that would multiply the states.
-fn thin(mut request: Request) -> Request {
+fn thin(mut request: Request, to: &Machine) -> Request {
     match &mut request {
-        // Acceptors still hear the commit point, with shares.
-        Request::Confirm(_, confirm) => confirm.watermarks = Signed::default(),
-        // This matters only beyond the budget. And with names in their hard states, acceptors would
+        // Acceptors still hear the watermarks, with shares.
+        Request::Confirm(_, confirm) => confirm.watermarks = to.acceptor().watermarks(),
+        // These matter only beyond the budget. And with names in their hard states, acceptors would
         // not be interchangeable.
-        Request::Accept(_, accept) => {
+        Request::Accept(_, accept) if !accept.watermarks.unverified().veterans.is_empty() => {
             let veterans = AcceptorSet::default();
             accept.watermarks =
                 signer().sign(Watermarks { veterans, ..*accept.watermarks.unverified() });

@@ -1,14 +1,19 @@
-//! A [`World`] is one state of the search: the acceptors, two keepers, and what was acknowledged.
+//! A [`World`] is one state of the search: the honest acceptors, two keepers, and what was
+//! acknowledged.
 
-use std::fmt;
 use std::hash::{BuildHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use foldhash::quality::FixedState;
-use paxos::{AcceptorId, DealingId, Slot};
+use paxos::{AcceptorId, Chain, DealingId, Slot};
 
+use crate::history::History;
+use crate::lies::{Lie, Lies, Rumour};
+use crate::machine::{Disk, Machine};
+use crate::rule::Rule;
+use crate::set::Set;
+use crate::size::Setup;
 use crate::term::{NOW, Term};
-use crate::{Check, Disk, Machine, Rule};
 
 /// Most of it is shared with the state before, since a step touches one keeper and one acceptor.
 #[derive(Clone, Debug, PartialEq)]
@@ -18,8 +23,13 @@ pub struct World {
     pub terms: [Arc<Term>; 2],
     /// The dealing in each slot, as the first leader to commit it had it.
     pub acknowledged: Vec<DealingId>,
+    /// The highest trim point that a leader has set.
+    pub trim: Slot,
+    /// Of the terms that have ended.
+    past: History,
     restores_left: usize,
     restarts_left: usize,
+    trims_left: usize,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -29,6 +39,10 @@ pub struct Host {
     backups: Vec<Disk>,
     /// It has lost something, and has not been admitted since.
     pub forgetful: bool,
+    /// Of all the above, less the machine's names.
+    digest: u64,
+    /// Of what a new leader could learn from it.
+    pub legacy: u64,
 }
 
 /// Keepers are numbered by their place in [`World::terms`].
@@ -37,81 +51,98 @@ pub enum Step {
     Prepare(usize, AcceptorId),
     Confirm(usize, AcceptorId),
     Accept(usize, AcceptorId),
-    /// A round of phase 1, answered by those in the set, and then as much recovery as that allows.
-    Recover(usize, Set),
+    /// A round of phase 1, answered by the liars and by those in the set, and then as much recovery
+    /// as that allows.
+    Recover(usize, Set, Lies, Option<Aid>),
+    Hear(usize, Rumour),
+    Trim(usize),
     /// The keeper crashes, loses its disk, and campaigns under the next ballot.
     Campaign(usize),
     Restart(AcceptorId),
     /// It comes back with this one of its backups.
     Restore(AcceptorId, usize),
+    /// See [`Rule::FullAdmission`].
+    Impersonate(usize, AcceptorId),
 }
 
-/// Acceptors, a bit each.
-#[derive(Clone, Copy, PartialEq)]
-pub struct Set(u8);
-
-impl Set {
-    pub fn of(ids: impl IntoIterator<Item = AcceptorId>) -> Self {
-        Self(ids.into_iter().map(|id| 1 << id.index()).sum())
-    }
-
-    pub fn ids(self) -> impl Iterator<Item = AcceptorId> + Clone {
-        (0..8).filter(move |index| self.0 & 1 << index != 0).map(AcceptorId::from_index)
-    }
-}
-
-impl fmt::Debug for Set {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_set().entries(self.ids().map(|id| id.0)).finish()
-    }
+/// What may end a recovery that the acceptors cannot.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Aid {
+    Copies,
+    /// The operator declares the awaited acceptors lost, and is right to.
+    DeclareLost,
 }
 
 impl World {
-    pub fn new(check: &Check) -> Self {
-        let host = |id| Host { machine: Machine::new(id), backups: Vec::new(), forgetful: false };
+    pub fn new(setup: &Setup) -> Self {
         let mut world = Self {
-            hosts: check.ids().map(host).map(Arc::new).collect(),
-            terms: [1, 2].map(|number| Arc::new(check.term(number))),
+            hosts: setup.honest().map(Host::new).map(Arc::new).collect(),
+            terms: [1, 2].map(|number| Arc::new(Term::new(number, Slot(0), *setup))),
             acknowledged: Vec::new(),
-            restores_left: check.size.restores,
-            restarts_left: check.size.restarts,
+            trim: Slot(0),
+            past: History::default(),
+            restores_left: setup.size.restores,
+            restarts_left: setup.size.restarts,
+            trims_left: setup.size.trims,
         };
-        if !check.size.cold {
+        if !setup.size.cold {
             let with_all =
-                |step: fn(usize, AcceptorId) -> Step| check.ids().map(move |id| step(0, id));
-            let election = with_all(Step::Prepare).chain([Step::Recover(0, Set::of(check.ids()))]);
-            for step in election.chain(with_all(Step::Confirm)) {
-                world.take(step, check).expect("nothing has gone wrong yet");
+                |step: fn(usize, AcceptorId) -> Step| setup.honest().map(move |id| step(0, id));
+            let recovery = Step::Recover(0, Set::of(setup.honest()), [Some(Lie::Deny); _], None);
+            for step in with_all(Step::Prepare).chain([recovery]).chain(with_all(Step::Confirm)) {
+                world.take(step, setup).expect("nothing has gone wrong yet");
             }
         }
         world
     }
 
-    pub fn offer_steps(&self, check: &Check, steps: &mut Vec<Step>) {
+    pub fn history(&self) -> History {
+        let mut records = self.past.0.clone();
+        records.extend(self.terms.iter().filter_map(|term| term.record()));
+        records.sort_by_key(|record| record.opening.unverified().ballot);
+        History(records)
+    }
+
+    pub fn forgetful(&self) -> Set {
+        let ids = (0..).map(AcceptorId::from_index);
+        Set::of(self.hosts.iter().zip(ids).filter(|(host, _)| host.forgetful).map(|(_, id)| id))
+    }
+
+    /// Whether `chain` has the acknowledged dealing in every slot below `end` that it still needs.
+    pub fn agrees_with(&self, chain: &Chain, end: Slot) -> bool {
+        let mut slots = (0..end.0).map(Slot).zip(&self.acknowledged);
+        slots.all(|(slot, &dealing)| {
+            slot < chain.start().min(self.trim) || chain.dealing(slot) == Some(dealing)
+        })
+    }
+
+    /// `prepare_quorums` are those of `setup`.
+    pub fn offer_steps(&self, setup: &Setup, prepare_quorums: &[Set], steps: &mut Vec<Step>) {
+        let history = self.history();
         for (keeper, term) in self.terms.iter().enumerate() {
-            for (id, host) in check.ids().zip(&self.hosts) {
-                // Most of the time goes into copying leaders, so of the steps that should be
-                // refused, only the one that could do harm is tried.
-                let outbid =
-                    host.machine.acceptor().hard_state().promised() > term.leader().ballot();
-                if !term.is_in_session(id, &host.machine) {
-                    steps.extend((!outbid).then_some(Step::Prepare(keeper, id)));
-                } else if term.opening().is_some() {
-                    steps.extend((!outbid).then_some(Step::Confirm(keeper, id)));
-                    steps.extend(term.has_accept_for(id).then_some(Step::Accept(keeper, id)));
+            self.offer_exchanges(keeper, setup, steps);
+            if term.opened_at().is_none() {
+                let has_promised = |id| term.leader().acceptor(id).is_some();
+                let sets = prepare_quorums.iter().filter(|set| set.ids().all(has_promised));
+                let lies = Lie::all(setup.size.liars, term.leader().chain().end(), &history);
+                let aids = [None, Some(Aid::Copies), Some(Aid::DeclareLost)];
+                let aids = &aids[..if setup.size.aided { 3 } else { 1 }];
+                for (&set, &lies, &aid) in itertools::iproduct!(sets, &lies, aids) {
+                    steps.push(Step::Recover(keeper, set, lies, aid));
                 }
             }
-            if term.opening().is_none() {
-                let has_promised = |id| term.leader().acceptor(id).is_some();
-                let quorums = check.prepare_quorums.iter().filter(|it| it.ids().all(has_promised));
-                steps.extend(quorums.map(|&set| Step::Recover(keeper, set)));
+            if setup.size.liars > 0 {
+                steps.extend(Rumour::all(&history).into_iter().map(|it| Step::Hear(keeper, it)));
             }
-            steps.extend((self.last_ballot() < check.size.terms).then_some(Step::Campaign(keeper)));
+            steps.extend(
+                term.next_trim().filter(|_| self.trims_left > 0).map(|_| Step::Trim(keeper)),
+            );
+            steps.extend((self.last_ballot() < setup.size.terms).then_some(Step::Campaign(keeper)));
         }
 
-        let budget = check.quorums.losses_tolerated() + usize::from(check.lacks(Rule::Budget));
-        let within_budget = self.hosts.iter().filter(|host| host.forgetful).count() < budget;
-        for (id, host) in check.ids().zip(&self.hosts) {
+        let budget = setup.quorums.losses_tolerated() + usize::from(setup.lacks(Rule::Budget));
+        let within_budget = setup.size.liars + self.forgetful().count() < budget;
+        for (id, host) in setup.honest().zip(&self.hosts) {
             steps.extend((self.restarts_left > 0).then_some(Step::Restart(id)));
             if within_budget || host.forgetful {
                 steps.extend((0..host.backups.len()).map(|backup| Step::Restore(id, backup)));
@@ -120,48 +151,112 @@ impl World {
     }
 
     /// Gives `None`, and leaves the world in no useful state, if the step was refused.
-    pub fn take(&mut self, step: Step, check: &Check) -> Option<()> {
+    pub fn take(&mut self, step: Step, setup: &Setup) -> Option<()> {
         match step {
             Step::Prepare(keeper, id) => self.exchange(keeper, id, Term::prepare)?,
             Step::Confirm(keeper, id) => self.exchange(keeper, id, Term::confirm)?,
             Step::Accept(keeper, id) => self.exchange(keeper, id, Term::accept)?,
-            Step::Recover(keeper, set) => {
-                if !check.lacks(Rule::SecondRound) {
-                    set.ids().try_for_each(|id| self.exchange(keeper, id, Term::confirm))?;
-                }
-                Arc::make_mut(&mut self.terms[keeper]).recover(check.size.writes);
+            Step::Recover(keeper, set, lies, aid) => self.recover(keeper, set, lies, aid, setup)?,
+            Step::Hear(keeper, rumour) => {
+                let history = self.history();
+                self.term(keeper).hear_rumour(rumour, &history);
+            }
+            Step::Trim(keeper) => {
+                let to = self.terms[keeper].next_trim()?;
+                (self.trim, self.trims_left) = (self.trim.max(to), self.trims_left - 1);
+                self.term(keeper).trim(to);
             }
             Step::Campaign(keeper) => {
-                let next = Arc::new(check.term(self.last_ballot() + 1));
+                self.past.0.extend(self.terms[keeper].record());
+                let next = Arc::new(Term::new(self.last_ballot() + 1, Slot(0), *setup));
                 self.terms = [self.terms[1 - keeper].clone(), next];
             }
             Step::Restart(id) => {
                 self.restarts_left -= 1;
-                let machine = &mut Arc::make_mut(&mut self.hosts[id.index()]).machine;
-                machine.restart(machine.disk().clone(), NOW);
+                self.change_host(id.index(), |host| {
+                    host.machine.restart(host.machine.disk().clone(), NOW)
+                });
             }
             Step::Restore(id, backup) => {
                 self.restores_left -= 1;
-                let host = Arc::make_mut(&mut self.hosts[id.index()]);
-                host.machine.restart(host.backups[backup].clone(), NOW);
-                host.forgetful = true;
-                for host in self.hosts.iter_mut().filter(|_| self.restores_left == 0) {
-                    Arc::make_mut(host).backups.clear();
+                self.change_host(id.index(), |host| {
+                    host.machine.restart(host.backups[backup].clone(), NOW);
+                    host.forgetful = true;
+                });
+                if self.restores_left == 0 {
+                    (0..self.hosts.len())
+                        .for_each(|it| self.change_host(it, |host| host.backups.clear()));
                 }
             }
+            Step::Impersonate(keeper, id) => self.term(keeper).impersonate(id)?,
+        }
+        if let Some(keeper) = step.keeper() {
+            self.term(keeper).settle_liars();
         }
         self.acknowledge();
         Some(())
     }
 
-    /// Equal for two worlds that a new leader, with both keepers gone, could not tell apart.
-    pub fn legacy(&self) -> u64 {
-        let machines = self.hosts.iter().map(|host| host.machine.essence());
-        digest((digest_unordered(machines), &self.acknowledged))
+    fn offer_exchanges(&self, keeper: usize, setup: &Setup, steps: &mut Vec<Step>) {
+        let term = &self.terms[keeper];
+        for (id, host) in setup.honest().zip(&self.hosts) {
+            // Most of the time goes into copying leaders, so of the steps that should be
+            // refused, only the one that could do harm is tried.
+            let outbid = host.machine.acceptor().hard_state().promised() > term.leader().ballot();
+            if !term.is_in_session(id, &host.machine) {
+                steps.extend((!outbid).then_some(Step::Prepare(keeper, id)));
+            } else if term.opened_at().is_some() {
+                steps.extend((!outbid).then_some(Step::Confirm(keeper, id)));
+                steps.extend(term.has_accept_for(id).then_some(Step::Accept(keeper, id)));
+                if outbid && setup.lacks(Rule::FullAdmission) {
+                    steps.push(Step::Impersonate(keeper, id));
+                }
+            }
+        }
+    }
+
+    fn recover(
+        &mut self,
+        keeper: usize,
+        set: Set,
+        lies: Lies,
+        aid: Option<Aid>,
+        setup: &Setup,
+    ) -> Option<()> {
+        let history = self.history();
+        self.term(keeper).hear_lies(lies, &history);
+        if setup.lacks(Rule::SecondRound) {
+            self.term(keeper).answer_for(setup.honest());
+        } else {
+            set.ids().try_for_each(|id| self.exchange(keeper, id, Term::confirm))?;
+        }
+        let forgetful = self.forgetful();
+        let term = self.term(keeper);
+        let end = term.leader().chain().end();
+        term.answer_for(setup.liars());
+        term.recover((aid == Some(Aid::Copies)).then_some(&history));
+        if aid == Some(Aid::DeclareLost) {
+            let lost =
+                term.leader().awaited().filter(|&lost| setup.may_declare(lost, forgetful))?;
+            term.recover_without(lost);
+        }
+        // A round that leads nowhere would multiply the states by who has answered it.
+        (term.opened_at().is_some() || term.leader().chain().end() > end || setup.is_walk)
+            .then_some(())
     }
 
     fn last_ballot(&self) -> u64 {
         self.terms[1].leader().ballot().number
+    }
+
+    fn term(&mut self, keeper: usize) -> &mut Term {
+        Arc::make_mut(&mut self.terms[keeper])
+    }
+
+    fn change_host(&mut self, index: usize, change: impl FnOnce(&mut Host)) {
+        let host = Arc::make_mut(&mut self.hosts[index]);
+        change(host);
+        host.rehash();
     }
 
     fn exchange(
@@ -170,19 +265,26 @@ impl World {
         id: AcceptorId,
         exchange: fn(&mut Term, AcceptorId, &mut Machine) -> Option<()>,
     ) -> Option<()> {
-        let host = Arc::make_mut(&mut self.hosts[id.index()]);
-        let before = (self.restores_left > 0).then(|| host.machine.disk().clone());
-        exchange(Arc::make_mut(&mut self.terms[keeper]), id, &mut host.machine)?;
-        let is_new = |disk: &Disk| disk != host.machine.disk() && !host.backups.contains(disk);
-        host.backups.extend(before.filter(is_new));
-        host.forgetful &= !host.machine.acceptor().is_proven();
+        let mut machine = self.hosts[id.index()].machine.clone();
+        exchange(self.term(keeper), id, &mut machine)?;
+        if machine != self.hosts[id.index()].machine {
+            let keeps_backups = self.restores_left > 0;
+            self.change_host(id.index(), |host| {
+                let (before, after) = (host.machine.disk(), machine.disk());
+                if keeps_backups && before != after && !host.backups.contains(before) {
+                    host.backups.push(before.clone());
+                }
+                host.forgetful &= !machine.acceptor().is_proven();
+                host.machine = machine;
+            });
+        }
         Some(())
     }
 
     fn acknowledge(&mut self) {
         for leader in self.terms.iter().map(|term| term.leader()) {
             let slots = (self.acknowledged.len() as u64..leader.committed().0).map(Slot);
-            self.acknowledged.extend(slots.filter_map(|slot| leader.chain().dealing(slot)));
+            self.acknowledged.extend(slots.map_while(|slot| leader.chain().dealing(slot)));
         }
         let end = Slot(self.acknowledged.len() as u64);
         for term in self.terms.iter_mut().filter(|term| term.would_read_stale(end)) {
@@ -191,26 +293,56 @@ impl World {
     }
 }
 
-/// The checker knows states by their hash, so this is where equivalent ones become one: acceptors
-/// count in no order, each together with all that the keepers know of it.
-impl Hash for World {
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        let acceptors = self.hosts.iter().enumerate().map(|(index, host)| {
-            let Host { machine, backups, forgetful } = &**host;
-            let id = AcceptorId::from_index(index);
-            let lines = self.terms.each_ref().map(|term| term.essence_of_line(id, machine));
-            (machine.essence(), backups, forgetful, lines)
-        });
-        let terms = self.terms.each_ref().map(|term| term.essence());
-        let faults = (self.restores_left, self.restarts_left);
-        (digest_unordered(acceptors), terms, &self.acknowledged, faults).hash(hasher);
+impl Host {
+    fn new(id: AcceptorId) -> Self {
+        let machine = Machine::new(id);
+        let mut host =
+            Self { machine, backups: Vec::new(), forgetful: false, digest: 0, legacy: 0 };
+        host.rehash();
+        host
+    }
+
+    fn rehash(&mut self) {
+        self.digest = digest((self.machine.essence(), &self.backups, self.forgetful));
+        self.legacy = digest((self.machine.legacy(), self.forgetful));
     }
 }
 
-fn digest(value: impl Hash) -> u64 {
+impl Step {
+    /// The keeper whose term hears something.
+    fn keeper(self) -> Option<usize> {
+        match self {
+            Self::Prepare(keeper, _)
+            | Self::Confirm(keeper, _)
+            | Self::Accept(keeper, _)
+            | Self::Recover(keeper, ..)
+            | Self::Hear(keeper, _)
+            | Self::Trim(keeper)
+            | Self::Impersonate(keeper, _) => Some(keeper),
+            Self::Campaign(_) | Self::Restart(_) | Self::Restore(..) => None,
+        }
+    }
+}
+
+/// The checker knows states by their hash, so this is where equivalent ones become one: honest
+/// acceptors count in no order, each together with all that the keepers know of it.
+impl Hash for World {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let acceptors = self.hosts.iter().enumerate().map(|(index, host)| {
+            let id = AcceptorId::from_index(index);
+            (host.digest, self.terms.each_ref().map(|term| term.essence_of_line(id, &host.machine)))
+        });
+        let terms = self.terms.each_ref().map(|term| term.essence());
+        let faults = (self.restores_left, self.restarts_left, self.trims_left);
+        let log = (&self.acknowledged, self.trim, &self.past);
+        digest((digest_unordered(acceptors), terms, log, faults)).hash(hasher);
+    }
+}
+
+pub fn digest(value: impl Hash) -> u64 {
     FixedState::default().hash_one(value)
 }
 
-fn digest_unordered(values: impl Iterator<Item = impl Hash>) -> u64 {
+pub fn digest_unordered(values: impl Iterator<Item = impl Hash>) -> u64 {
     values.map(digest).fold(0, u64::wrapping_add)
 }

@@ -13,6 +13,9 @@ const FOUR: Size = Size {
     writes: 1,
     restores: 1,
     restarts: 0,
+    liars: 0,
+    trims: 0,
+    aided: false,
     cold: false,
 };
 

@@ -108,6 +108,11 @@ impl Acceptor {
         &self.hard_state
     }
 
+    #[cfg(feature = "model")]
+    pub fn watermarks(&self) -> Signed<Watermarks> {
+        self.watermarks
+    }
+
     /// What decides its future answers, less its names and its clock. For the model checker.
     #[cfg(feature = "model")]
     pub fn essence(&self) -> impl std::hash::Hash {

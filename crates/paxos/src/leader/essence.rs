@@ -6,19 +6,20 @@
 
 use std::hash::Hash;
 
-use super::Leader;
 use super::link::{Link, Standing};
+use super::{Leader, Phase};
 use crate::{AcceptorId, Round};
 
 impl Leader {
-    /// What concerns no acceptor in particular, which leaves out `peers` and `veterans`.
+    /// What concerns no acceptor in particular, which leaves out `peers` and `veterans`. The
+    /// leader itself never acts on `outbid_by` or `forgers`.
     pub fn essence(&self) -> impl Hash {
         let Self {
             ballot,
             phase,
             chain,
             committed,
-            outbid_by,
+            outbid_by: _,
             peers: _,
             veterans: _,
             watermarks: _,
@@ -32,13 +33,21 @@ impl Leader {
             in_touch_at: _,
             outbox: _,
         } = self;
-        (ballot, phase, chain, committed, outbid_by)
+        let phase = match phase {
+            Phase::Recovering(notes) => Err(notes.essence()),
+            Phase::Replicating { opening, is_established } => Ok((opening, is_established)),
+        };
+        (ballot, phase, chain, committed)
     }
 
     /// What it knows of one acceptor. That is nowhere named, so that all are interchangeable.
     pub fn essence_of_peer(&self, id: AcceptorId) -> impl Hash {
         let link = self.peers[id.index()].link.as_ref();
-        (self.veterans.contains(id), link.map(|link| self.essence_of_link(link)))
+        let failed = match &self.phase {
+            Phase::Recovering(notes) => notes.failed.iter().map(|it| it.contains(id)).collect(),
+            Phase::Replicating { .. } => Vec::new(),
+        };
+        (self.veterans.contains(id), failed, link.map(|link| self.essence_of_link(link)))
     }
 
     fn essence_of_link<'a>(&self, link: &'a Link) -> impl Hash + use<'a> {

@@ -299,6 +299,15 @@ impl Notes {
         self.learn_trim(watermarks.trim.max(opening.recovered.start()));
     }
 
+    /// Less the names in `failed`. The other sets name only liars, or nobody between steps.
+    #[cfg(feature = "model")]
+    pub fn essence(&self) -> impl std::hash::Hash {
+        let Self { opening, trim, committed, committed_elsewhere, declared_lost, forgers, failed } =
+            self;
+        let failed: Vec<usize> = failed.iter().map(AcceptorSet::len).collect();
+        (opening, trim, committed, committed_elsewhere, declared_lost, forgers, failed)
+    }
+
     /// Shares match by dealing, whatever the ballots at which they were last accepted.
     fn is_held_by(&self, link: &Link, slot: Slot) -> bool {
         let dealing = self.opening.dealing(slot);

@@ -1,0 +1,38 @@
+//! A [`Rule`] is a safeguard that can be defeated from outside, to show that the check notices.
+//! The protocol's own code has no switches.
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Rule {
+    /// Without it, every acceptor claims to be proven.
+    Admission,
+    /// Without it, admission takes one answer fewer: one acceptor's are made up.
+    FullAdmission,
+    /// Without it, a promise is taken for an answer to the second round too.
+    SecondRound,
+    /// Without it, a leader answers a read at once.
+    ConfirmedReads,
+    /// Without it, a read takes one confirmation fewer.
+    FullConfirmation,
+    /// Without it, one disk more is lost at a time than the quorums tolerate.
+    Budget,
+    /// Without it, a forged opening verifies.
+    SignedOpenings,
+    /// Without it, forged watermarks verify.
+    SignedWatermarks,
+    /// Without it, a forged ballot verifies.
+    SignedBallots,
+    /// Without it, each keeper has a key of its own.
+    OneKey,
+    /// Without it, an old opening that a liar replays outranks later ones.
+    LatestOpening,
+    /// Without it, a later term's watermarks pass for an earlier one's.
+    LaterTerms,
+    /// Without it, the silent are declared lost whoever is lying, so denials are believed.
+    DoubtedDenials,
+    /// Without it, a forged share passes the seal.
+    Seal,
+    /// Without it, no keeper has a copy of any batch.
+    Copies,
+    /// Without it, keepers drop their copies as soon as a term opens.
+    Establishment,
+}

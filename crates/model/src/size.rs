@@ -1,0 +1,87 @@
+//! A [`Size`] bounds a search, and a [`Setup`] is what follows from it for every state.
+
+use clap::builder::RangedU64ValueParser;
+use itertools::Itertools;
+use paxos::{AcceptorId, AcceptorSet, QuorumError, Quorums};
+
+use crate::lies::LIARS_MAX;
+use crate::rule::Rule;
+use crate::set::Set;
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::Args)]
+pub struct Size {
+    #[arg(long, default_value_t = 4, value_parser = RangedU64ValueParser::<usize>::new().range(2..=8))]
+    pub acceptors: usize,
+    #[arg(long, default_value_t = 2)]
+    pub threshold: usize,
+    #[arg(long, default_value_t = 3)]
+    pub prepare_quorum: usize,
+    #[arg(long, default_value_t = 3)]
+    pub accept_quorum: usize,
+    /// Acceptors that lie throughout. Lost disks get what is left of the budget.
+    #[arg(long, default_value_t = 0, value_parser = RangedU64ValueParser::<usize>::new().range(..=LIARS_MAX as u64))]
+    pub liars: usize,
+    /// Ballots in all. Two are alive at any time.
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u64).range(2..))]
+    pub terms: u64,
+    /// New slots that each term proposes.
+    #[arg(long, default_value_t = 1, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
+    pub writes: usize,
+    /// Times that an acceptor comes back empty, or with any disk it once had.
+    #[arg(long, default_value_t = 0)]
+    pub restores: usize,
+    /// Times that an acceptor comes back with its own disk.
+    #[arg(long, default_value_t = 0)]
+    pub restarts: usize,
+    /// Times that a leader trims all but the last slot that it has committed.
+    #[arg(long, default_value_t = 0)]
+    pub trims: usize,
+    /// Let every term use keepers' copies and `declare-lost`, and not only the one after the last.
+    #[arg(long)]
+    pub aided: bool,
+    /// Begin with nobody proven, instead of with a leader that has admitted everyone.
+    #[arg(long)]
+    pub cold: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Setup {
+    pub size: Size,
+    pub quorums: Quorums,
+    pub without: Option<Rule>,
+    /// Random walks need not keep the states few, so their messages leave nothing out.
+    pub is_walk: bool,
+}
+
+impl Setup {
+    pub fn new(size: Size, without: Option<Rule>) -> Result<Self, QuorumError> {
+        let Size { acceptors, threshold, prepare_quorum, accept_quorum, .. } = size;
+        let quorums = Quorums::new(acceptors, threshold, prepare_quorum, accept_quorum)?;
+        Ok(Self { size, quorums, without, is_walk: false })
+    }
+
+    pub fn lacks(&self, rule: Rule) -> bool {
+        self.without == Some(rule)
+    }
+
+    pub fn honest(&self) -> impl Iterator<Item = AcceptorId> + use<> {
+        self.quorums.acceptor_ids().take(self.size.acceptors - self.size.liars)
+    }
+
+    pub fn liars(&self) -> impl Iterator<Item = AcceptorId> + use<> {
+        self.quorums.acceptor_ids().skip(self.size.acceptors - self.size.liars)
+    }
+
+    /// Every set of honest acceptors that makes a prepare quorum with the liars.
+    pub fn prepare_quorums(&self) -> Vec<Set> {
+        let sets = self.honest().powerset();
+        let enough = sets.filter(|set| set.len() + self.size.liars >= self.quorums.prepare());
+        enough.map(Set::of).collect()
+    }
+
+    /// Whether an operator who declares `lost` is right that the budget covers all other faults.
+    pub fn may_declare(&self, mut lost: AcceptorSet, forgetful: Set) -> bool {
+        self.liars().chain(forgetful.ids()).for_each(|id| lost.insert(id));
+        lost.len() <= self.quorums.losses_tolerated() || self.lacks(Rule::DoubtedDenials)
+    }
+}

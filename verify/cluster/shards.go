@@ -13,6 +13,8 @@ type Shard struct {
 	Leader string // empty if there is none
 	Moving *struct{ From, To string }
 	Nodes  []Seat
+	// The acceptors that `declare-lost` must name for a stalled recovery to end.
+	DeclareLost []string `json:"declare_lost"`
 }
 
 // Seat is a node's state in one shard.

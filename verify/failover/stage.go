@@ -14,6 +14,7 @@
 package main
 
 import (
+	"os/exec"
 	"time"
 
 	"blindlog/verify/cluster"
@@ -66,9 +67,26 @@ func (f *failover) stage() (leader *cluster.Node, heirs cluster.Nodes) {
 }
 
 // enthrone starts the only keeper, within reach of some of the acceptors.
+//
+// That is up to four machines down. If the last leader's final slot reached just one or two of
+// those in reach, recovery must wait, so the stage does what `status` says. No disk is lost, so
+// the declaration drops nothing that was acknowledged. The failovers that are judged get no such help.
 func (f *failover) enthrone(keeper *cluster.Node, reached cluster.Nodes) *cluster.Node {
 	f.Cut(cluster.Nodes{keeper}, f.Acceptors().Except(reached...))
 	must(cluster.Nodes{keeper}.Start())
+	for deadline := time.Now().Add(cluster.Patience); ; time.Sleep(100 * time.Millisecond) {
+		shard := checked(f.Shards())[0]
+		if len(shard.DeclareLost) > 0 {
+			arguments := append([]string{"declare-lost", "--config", f.Config()}, shard.DeclareLost...)
+			output, err := exec.Command(cluster.Binary(), arguments...).CombinedOutput()
+			require(err == nil, "declare-lost: %v: %s", err, output)
+			f.logf("declared %v lost, to set the stage", shard.DeclareLost)
+		}
+		if checked(f.Status())[keeper.Name] == "leader" {
+			break
+		}
+		require(time.Now().Before(deadline), "%s did not come to lead in %v", keeper, cluster.Patience)
+	}
 	must(f.AwaitInService(reached.And(keeper)))
 	return keeper
 }

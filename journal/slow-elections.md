@@ -29,9 +29,9 @@ gets the longer limit, so that a liar cannot teach the leader to wait for it.
 
 | each sync takes | 391c1fb | now, always in one campaign |
 |---|---|---|
-| 400 ms | none after 130 campaigns | 2.9 and 3.6 s |
-| 2 s | none after 153 | 19 and 29 s |
-| 10 s | not run | 69 s |
+| 400 ms | none after 130 campaigns | 2.9 to 4.1 s |
+| 2 s | none after 153 | 19 to 29 s |
+| 10 s | not run | 69 and 99 s |
 
 That is seven to fifteen syncs: the writes that were queued, the promise, the opening and the first
 batch. We did not try to make them fewer.

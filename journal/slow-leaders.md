@@ -39,8 +39,10 @@ From the fault until a new leader had saved a write, at 12 MB/s beside the recor
 | a disk capped at 5 MiB/s, or blocked reads | not in 90 s | |
 | blocked syncs, or a link that stalls on half its reads | 19 and 30 s | |
 | a link capped at 50 Mbit/s, or with 200 ms added | not in 90 s | |
-| any of these six, in two runs of each | | 1.5 to 2.4 s |
-| too little space | not in 90 s | 1.1 and 1.3 s |
+| any of these six, in three runs of each | | 1.5 to 2.4 s |
+| too little space | not in 90 s | 1.1 to 1.4 s |
+
+With four clusters on two cores that were busy already, the six took 2.2 to 6.6 s.
 
 With the kernel's own shaping (`tc`, HTB at 50 Mbit/s, a queue of 1.4 s) it took 2.6 s at both 2,000 and
 8,000 requests a second. A second of that is the `TakeOver` waiting in the queue.

@@ -17,7 +17,7 @@ import (
 var Plots = []string{
 	"empty-a-store", "trim-too-early", "claim-a-high-trim", "drop-a-write", "flood", "hold-up-recovery",
 	"outbid", "occupy", "discard", "store-nothing", "forge-shares", "ignore-fetches", "feign-damage",
-	"lag", "break-sessions", "serve-two-leaders",
+	"lag", "spam", "bloat", "break-sessions", "serve-two-leaders",
 }
 
 // Untrusted are the acceptors at providers, the only nodes that may lie.

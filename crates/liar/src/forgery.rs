@@ -1,6 +1,7 @@
 //! Makes what only a keeper should be able to make.
 
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use bytes::Bytes;
 use paxos::acceptor::Seat;
@@ -61,6 +62,14 @@ pub fn garble(reply: Reply, rng: &mut impl Rng) -> Option<Reply> {
         shares.iter_mut().for_each(|it| *it = Share::new(it.tag, it.number, it.body.clone()));
     }
     Some(reply)
+}
+
+/// One share that nearly fills a frame.
+pub fn bloat(seat: Seat, claimed: &Opening, slot: Slot) -> Fetched {
+    static BODY: LazyLock<Bytes> = LazyLock::new(|| vec![0; 127 << 20].into());
+    let mut fetched = shares(seat, claimed, &(slot..slot + 1), 1, Bytes::new);
+    fetched.shares.iter_mut().for_each(|share| share.body = BODY.clone());
+    fetched
 }
 
 /// Shares of the slots `asked`, with the tags of `claimed` and any `body`.

@@ -19,6 +19,9 @@ use crate::stage::Stage;
 /// Enough that one of them arrives between any two honest answers.
 const FALSE_PROBES_MAX: u64 = 100;
 
+/// At a thousand requests a second, more than one thread can send.
+const SPAM: usize = 2000;
+
 pub struct Liar {
     seat: Seat,
     stage: Stage,
@@ -148,6 +151,24 @@ impl Liar {
                 Replay => replies.extend(self.replay(request, rng).map(Outgoing::from)),
                 Outbid if !is_probe => {
                     replies.push(Reply::Outbid { promised: self.invent_ballot(rng) }.into());
+                }
+                Spam => {
+                    let spam = [
+                        Reply::Accepted { session: self.session, matched: self.memory.end },
+                        Reply::Outbid { promised: self.invent_ballot(rng) },
+                    ];
+                    let kinds = if rng.random() { &spam[..1] } else { &spam };
+                    replies.extend(kinds.iter().cycle().take(SPAM).cloned().map(Outgoing::from));
+                }
+                Bloat
+                    if is_probe || matches!(request, Request::Confirm(..) | Request::Fetch(..)) =>
+                {
+                    let first = match request {
+                        Request::Fetch(_, slots) => slots.start,
+                        _ => self.memory.end,
+                    };
+                    let fetched = forgery::bloat(self.seat, &self.claimed, first);
+                    replies.push(Reply::Fetched(self.session, fetched).into());
                 }
                 Lost if !is_probe => replies.push(Reply::Lost(self.session).into()),
                 _ => {}

@@ -72,9 +72,16 @@ pub enum Lie {
     NoProgress,
     /// Never answers.
     IgnoreFetches,
+
+    // These cost a keeper time and memory, which only real processes can show.
+    /// Sends a burst of small replies after each request.
+    Spam,
+    /// Sends the largest reply that a link carries after each probe and heartbeat.
+    Bloat,
 }
 
 impl Lie {
+    /// But for those that only real processes can show.
     pub const ALL: [Self; 32] = {
         use Lie::*;
         [

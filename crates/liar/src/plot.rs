@@ -84,6 +84,8 @@ impl Plot {
             "forge-shares" => Self::always(&[ForgedShares]),
             "ignore-fetches" => Self::always(&[IgnoreFetches]),
             "feign-damage" => Self::always(&[Damaged, LowOnSpace]),
+            "spam" => Self::always(&[Spam]),
+            "bloat" => Self::always(&[Agree, EndlessLog, Bloat]),
             "lag" => Self::always(&[Lag]),
             "break-sessions" => Self::always(&[Lost]),
             "serve-two-leaders" => Self::always(&[Agree, Proven, ShortLog]),

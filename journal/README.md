@@ -74,6 +74,7 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [bugs-the-review-found](bugs-the-review-found.md): three ways to lose a committed slot, found by reading.
 - [bugs-the-simulator-found](bugs-the-simulator-found.md): crashes, and clusters that stopped for good.
 - [simulator](simulator.md): why random faults were not enough.
+- [lying-acceptors](lying-acceptors.md): one adversary for the simulator, the fuzzer and real processes, and what it broke.
 - [simulating-moves](simulating-moves.md): five holes in the rules for moving a seat.
 - [model-check](model-check.md): an exhaustive search of the real leader and acceptors.
 - [full-acceptor](full-acceptor.md): keeping a leader from resending to a full disk.

@@ -81,11 +81,12 @@ fn an_acceptor_that_forges_its_promise_is_not_waited_for() {
 #[test]
 fn shares_that_liars_claim_and_never_send_do_not_delay_a_failover() {
     let mut story = calm(Tuning::default(), |_| {});
+    // They answer before any honest acceptor, so recovery is never without a share to wait for.
+    for number in [3, 4] {
+        story.enlist(number, Plot::always(&[Lie::Agree, Lie::EndlessLog, Lie::IgnoreFetches]));
+    }
     story.require_service("the first start");
     story.wait(5000 * MS);
-    for number in [3, 4] {
-        story.enlist(number, Plot::always(&[Lie::EndlessLog, Lie::IgnoreFetches]));
-    }
     // Only the backup has a copy of the slot, and it cannot lead.
     let [backup, other] = story.standbys();
     story.leave_a_slot_on_two_acceptors();

@@ -61,6 +61,10 @@ that a liar had sent before the term's first proposal was not counted, a liar th
 named had never acknowledged anything, and the operator stayed away after a keeper's seat had moved,
 or while it held mended rot against an acceptor.
 
+A mutant that survived showed a worse fault of the checks. The operator also came whenever a keeper
+was down for good, and so ended the very stalls that a second keeper's copy must prevent. Now it
+comes only after a keeper has lost its disk or its seat.
+
 One stall was found by reading, and 10,000 seeds that knew the lie still missed it: two liars repeat
 an old round, to keep the farthest honest acceptor from counting. Scripts cover it.
 
@@ -68,8 +72,8 @@ an old round, to keep the farthest honest acceptor from counting. Scripts cover 
 
 | check | result |
 |---|---|
-| `sim --liars`, at 2c41dde | Seeds 0 to 484,499 clean, about 20 ms each. The run was then stopped, short of the million. |
-| The same with `--seating moving` | 5,000 seeds clean |
+| `sim --liars`, at 2c41dde | Seeds 0 to 484,499 clean, about 20 ms each. The run was then stopped, short of the million. It had the lenient operator. |
+| With the strict operator | 20,000 seeds clean with liars, 10,000 without, and 2,400 of each with `--seating moving` |
 | `go run ./campaign -only '^liars' -soak 100`, at 45eae81 | 11 rounds, 165 faults, 158,548 requests, none failed. Writes resumed within 1.2 s. |
 | `fuzz/run 420 conversation` | 7,329 conversations, nothing found. At 17 a second, and four steps at most so far, it is shallow. |
 

@@ -75,6 +75,10 @@ impl Votes {
         self.forgotten = self.terms.last_key_value().map(|(&ballot, _)| ballot);
     }
 
+    pub fn keepers_caught_up(&mut self) {
+        self.forgotten = None;
+    }
+
     /// Whether a keeper has lost part of its disk, and no later term has committed anything since.
     pub fn may_lack_a_copy(&self) -> bool {
         self.forgotten.is_some() && self.forgotten >= self.log.last().map(|&(_, ballot)| ballot)

@@ -155,6 +155,7 @@ impl Story {
                 })
             })
         });
+        self.world.cx.oracle.votes.keepers_caught_up();
     }
 
     /// Whoever goes on discarding or forging must be named by a keeper.

@@ -1,5 +1,5 @@
 //! The operator runs `declare-lost`, but only where the design allows a stall: keepers that may
-//! have had the only copies of a slot in flight have lost them, or are down for good.
+//! have had the only copies of a slot in flight have lost them.
 
 use keeper::Input;
 use paxos::AcceptorSet;
@@ -9,8 +9,7 @@ use crate::world::World;
 
 impl World {
     pub fn declare_lost_if_asked(&mut self) {
-        let is_down_for_good = self.condemned.iter().any(|it| matches!(it, Node::Keeper(_)));
-        let may_lack_a_copy = is_down_for_good || self.cx.oracle.votes.may_lack_a_copy();
+        let may_lack_a_copy = self.cx.oracle.votes.may_lack_a_copy();
         let mut statuses = self.keepers.iter().filter_map(|host| host.status(&self.cx));
         if self.is_operator_away
             || !may_lack_a_copy

@@ -59,7 +59,8 @@ Three of them passed at first, for the wrong reasons:
 No seed lost a write or gave a wrong answer. Every failed seed was a fault of the checks: a vote
 that a liar had sent before the term's first proposal was not counted, a liar that should have been
 named had never acknowledged anything, and the operator stayed away after a keeper's seat had moved,
-or while it held mended rot against an acceptor.
+or while it held mended rot against an acceptor. One honest seat was named after it had moved five
+times in one term, because the simulator did not tell keepers of a move as their server does.
 
 A mutant that survived showed a worse fault of the checks. The operator also came whenever a keeper
 was down for good, and so ended the very stalls that a second keeper's copy must prevent. Now it
@@ -73,7 +74,8 @@ an old round, to keep the farthest honest acceptor from counting. Scripts cover 
 | check | result |
 |---|---|
 | `sim --liars`, at 2c41dde | Seeds 0 to 484,499 clean, about 20 ms each. The run was then stopped, short of the million. It had the lenient operator. |
-| With the strict operator | 20,000 seeds clean with liars, 10,000 without, and 2,400 of each with `--seating moving` |
+| With the strict operator | 20,000 seeds clean with liars, 10,000 without |
+| The same with `--seating moving` | 2,400 of each; one failed, as told above |
 | `go run ./campaign -only '^liars' -soak 100`, at 45eae81 | 11 rounds, 165 faults, 158,548 requests, none failed. Writes resumed within 1.2 s. |
 | `fuzz/run 420 conversation` | 7,329 conversations, nothing found. At 17 a second, and four steps at most so far, it is shallow. |
 

@@ -43,6 +43,11 @@ impl World {
             if let Node::Acceptor(id) = to {
                 tracing::info!(%to, "an acceptor's seat changed hands");
                 self.acceptors[id.index()].take_over(&mut self.cx);
+                // As a keeper's server does, so that the newcomer answers for no earlier holder.
+                let number = self.cx.scenario.number_of(id);
+                for host in &mut self.keepers {
+                    host.deliver(keeper::Input::AcceptorReplaced(number), &mut self.cx);
+                }
             } else {
                 tracing::info!(%to, "a keeper's seat changed hands");
                 self.cx.oracle.votes.keeper_forgot();

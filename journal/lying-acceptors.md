@@ -75,7 +75,7 @@ an old round, to keep the farthest honest acceptor from counting. Scripts cover 
 |---|---|
 | `sim --liars`, at 2c41dde | Seeds 0 to 484,499 clean, about 20 ms each. The run was then stopped, short of the million. It had the lenient operator. |
 | With the strict operator | 20,000 seeds clean with liars, 10,000 without |
-| The same with `--seating moving` | 2,400 of each; one failed, as told above |
+| The same with `--seating moving` | 2,400 of each. One failed, as told above, and the 2,400 with liars were clean after that fix. |
 | `go run ./campaign -only '^liars' -soak 100`, at 45eae81 | 11 rounds, 165 faults, 158,548 requests, none failed. Writes resumed within 1.2 s. |
 | `fuzz/run 420 conversation` | 7,329 conversations, nothing found. At 17 a second, and four steps at most so far, it is shallow. |
 

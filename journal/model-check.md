@@ -20,36 +20,113 @@ for two terms and one lost disk, as each reduction was added:
 | Restore from the disk's history, not from a backup step; no commit point in heartbeats | 158,533 | 2,238,830 |
 | An Accept by tag that changes nothing is no step of its own | 81,160 | 1,364,864 |
 
+## Adding liars
+
+A liar that is a second acceptor with switches would square the states. Ours has no state: it knows
+everything that was ever signed, and we asked which of its replies can matter (`src/lies.rs`).
+
+- A signed statement teaches the same whoever relays it. So a replay or a forgery is a step of its
+  own, after which the liar hangs up.
+- In recovery a liar denies a slot, withholds it, omits it, forges it, or hands over a true share.
+  The liars' promises, one round and as much recovery as they allow are one step.
+- After recovery, liars say yes to every leader at once, and store nothing. Their silence is tried
+  in the next part.
+
+Two liars then leave five honest acceptors to tell apart, and the real layout has fewer states with
+them than without. The cost moved into the steps: 26 for each state, against 10.
+
+**Progress** is checked one term past the search (`src/outlook.rs`). From every state, a new leader is
+tried with each set of acceptors in reach, each pair of lies, each replay, and one honest acceptor
+that promises late. It runs alone, with keepers' copies, and after each declaration of lost acceptors
+that an operator would be right to make. It must never lose a committed slot, and:
+
+| when | it must |
+|---|---|
+| Five honest acceptors are in reach, and keepers have their copies | open its term and commit |
+| Down, lying and rolled back are two in all | rebuild every committed slot from shares alone |
+| The same, and it waits for a slot that was never committed | name acceptors whose loss, once declared, ends the wait |
+| Everyone answers all that is asked | open its term with no help |
+
+Without copies it does wait, with one crash or with one liar: a test requires that state.
+
+The first port had 212,811 states for seven acceptors, where there had been 17,764. We blamed the
+recoveries that now wait, and pruning them saved 424. The cause was in the model: its heartbeats
+carried blank watermarks, which replaced equal signed ones, and that doubled each acceptor's states.
+
+## What it found
+
+**Two liars could stop the log with no other fault.** Recovery asked only the round with the most
+answers. The liars answered the round before the last honest promise, and no later one, so six
+witnesses always beat the five honest ones, and the fifth counted as silent. With two forged shares
+of a slot that nobody had proposed, no keeper's copy could help. Now any quorum of witnesses can rule
+a slot out, and a share counts whoever sent it (`390f24f`).
+
+That was found while listing what a liar can say, before the search ran. Put back, it breaks two of
+the rules above within 1,526 states. One liar cannot do it, because its round only ties with the
+honest one, so the four-acceptor layout would never have shown it. Stories:
+`liars_cannot_shut_out_a_latecomer` and `liars_cannot_hide_a_latecomers_share`.
+
+The search itself has found nothing else.
+
 ## What was exhausted
 
-Nothing was broken at any size below. `cargo run --release -p model -- <flags>`, at `93e2520`, on a
-busy 32-core VM. Without flags: n = 4, t = 2, quorums of 3, two terms that propose a slot each, and
-one acceptor that comes back empty or with any disk it ever had. The tests run the two marked ✓.
+Nothing was broken at any size below. `cargo run --release -p model -- <flags>`, at `6e9bcee`, on a
+busy 32-core VM. Without flags: n = 4, t = 2, quorums of 3, two terms that propose a slot each, and no
+fault. *Seven* stands for `--acceptors 7 --threshold 3 --prepare-quorum 5 --accept-quorum 5`. The tests
+run those marked ✓, and take three minutes of CPU in all.
 
 | flags | states | CPU |
 |---|---|---|
-| none ✓ | 1,418,875 | 40 s |
-| `--restores 2` (in turn) | 60,876,090 | 34 min, 1.2 GB |
-| `--restores 0 --terms 3` | 194,318 | 6 s |
-| `--restores 0 --writes 2` | 338,533 | 14 s |
-| `--restores 0 --restarts 1` | 266,593 | 8 s |
-| `--restores 0 --cold` | 644,565 | 18 s |
-| `--prepare-quorum 4` | 64,065 | 2 s |
-| `--acceptors 3 --prepare-quorum 2 --cold` | 2,207,003 | 48 s |
-| `--acceptors 3 --prepare-quorum 2 --terms 3` | 9,825,027 | 4 min |
-| `--acceptors 5 --threshold 3 --prepare-quorum 4 --accept-quorum 4` | 2,892,863 | 2 min |
-| `--acceptors 7 --threshold 3 --prepare-quorum 5 --accept-quorum 5 --restores 0` ✓ | 17,764 | 3 s |
+| `--restores 1` ✓ | 2,159,454 | 59 s |
+| `--liars 1 --terms 3` ✓ | 275,333 | 35 s |
+| `--liars 1 --trims 1 --aided` ✓ | 1,507 | 1 s |
+| `--liars 1 --restarts 1 --aided` | 151,192 | 10 s |
+| `--liars 1 --cold --aided` | 203,093 | 14 s |
+| `--acceptors 5 --threshold 3 --prepare-quorum 4 --accept-quorum 4 --liars 1 --trims 1 --aided` | 4,378 | 1 s |
+| *seven* `--aided` ✓ | 28,846 | 2 s |
+| *seven* `--liars 2` ✓ | 11,522 | 13 s |
+| *seven* `--liars 2 --trims 1 --aided` | 74,731 | 39 s |
 
-In every state, a committed slot has kept its dealing and t shares, and no stale read is confirmed.
-One more leader is also tried there, with every quorum: it must find each committed slot or wait,
-and with all acceptors it must commit. Seven acceptors with a lost disk were stopped, unfinished,
-after four minutes on three threads.
+`--liars 1 --writes 2 --trims 1 --aided` was stopped, unfinished, after two minutes of CPU.
+`--restores 2` had 60,876,090 states before statements were signed, and has not been run since.
+
+A liar together with a lost disk needs a budget of two, and so seven acceptors. That is too large to
+exhaust, and is only walked at random, with `--walks`. Walks also leave nothing out of heartbeats.
+They are slow, because nearly every state needs its successors tried afresh. So far:
+
+| flags | walks | CPU |
+|---|---|---|
+| *seven* `--liars 1 --restores 2 --restarts 1 --terms 3 --trims 1 --aided` | 40 | 32 s |
+| `--restores 3 --restarts 2 --terms 4 --writes 2 --trims 2 --aided` | 2,000 | 15 s |
 
 ## That it can fail
 
-The tests defeat four safeguards from outside (`--without`), and each gives a counterexample. We
-also edited the source, one rule at a time, and ran the stories in `crates/paxos/tests/scripts` and
-the model. A dash means that the model was not run, mostly because it lacks that feature.
+The tests defeat sixteen safeguards from outside (`--without`; see `src/rule.rs`), and each gives a
+counterexample.
+
+| defeated | what the model finds | story |
+|---|---|---|
+| The signature on an opening | slot committed twice | `liar_forges_an_opening` |
+| The signature on watermarks | a keeper starts over | `liar_forges_a_trim_point`, `liar_cannot_pass_on_an_uncommitted_trim` |
+| The signature on a ballot | a leader gives way to nobody | `liar_forges_a_ballot` |
+| One key for all keepers | an honest acceptor is named | |
+| The latest opening wins | slot missed | `latest_opening_wins`, `liars_replay_an_old_opening` |
+| A later term's commit point is not ours | slot committed twice, with three terms | `a_liar_relays_a_later_leaders_commit` |
+| Doubted denials | slot committed twice | `denials_are_doubted`, `declare_lost` |
+| The seal | slot committed twice | `forged_share` |
+| Confirming a read; by five and not four | stale read, for each | `reads`, `liars_vote_for_two_leaders` |
+| Admission | slot missed; with two lost disks in turn, slot committed twice and stale read | `admission` |
+| Admission by a full count, not one fewer | slot missed, at n = 4 | `liar_helps_to_admit_nobody` |
+| The second round | slot missed, with two lost disks in turn | `forgotten_promise` |
+| Keepers' copies; keeping them until a term is established | recovery waits, for each | `keepers_copy_ends_the_wait` |
+| The budget | shares lost | `beyond_the_budget_*` |
+
+Now that every denial is doubted, one lost disk does no more harm than a liar. What admission and the
+second round add is that another disk may be lost after it.
+
+Before statements were signed, at `93e2520`, we also edited the source, one rule at a time, and ran the
+stories and the model. A dash means that the model was not run, mostly because it lacked that feature.
+[The mutants](../docs/safeguards.md) do the same for today's code.
 
 | rule removed | a story that fails | the model |
 |---|---|---|
@@ -84,10 +161,15 @@ with q2 = 3 every commit needs everyone, and too little can go wrong.
 
 ## What it does not cover
 
-- Trimming, rot, forged shares, torn writes, timeouts, elections, and more than one lost disk at once.
+- Rot, torn writes, timeouts, elections, challenges, and the bound on a recovery's memory.
+- Exhaustively: a liar together with a lost disk, two lost disks at once, seven acceptors over more
+  than two terms and the one after, and liars with more than one write a term.
+- A liar that turns honest, or acknowledges late. Liars never claim damage or an empty disk: we argue
+  that those count like an omitted share, or like silence.
 - Delayed, repeated or reordered messages, except as a step taken later or never. A leader hears of
-  no refusal, and ends a session only to open one with a newer incarnation.
-- The keeper. Its part is played by 200 lines that always start empty; standbys, and the rule that
-  a new leader serves nothing until its first slot commits, are assumed and not checked.
-- States are known by a 64-bit hash: at 61 million, about one chance in 10,000 of any collision.
-  That the essence and the larger steps lose nothing is an argument, not a proof.
+  no honest refusal, and a search drops each round of phase 1 that recovers nothing.
+- Watermarks in heartbeats, and the list of veterans, except on walks.
+- The keeper. Its part is played by `src/term.rs`, and it always starts empty. That a standby has each
+  batch first, and that a new leader serves nothing until its first slot commits, are assumed.
+- States are known by a 64-bit hash: at 2 million, about one chance in ten million of any collision.
+  That the essence, the larger steps and the choice of lies lose nothing is an argument, not a proof.

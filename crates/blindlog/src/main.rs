@@ -40,14 +40,14 @@ enum Command {
     Serve(serve::Args),
     /// Show how each node is, and how many more failures the cluster can take
     Status(status::Args),
-    /// Send an edited cluster.toml to every node, which follow it without a restart
+    /// Have the cluster check and commit an edited cluster.toml. No node needs a restart
     Apply(apply::Args),
-    /// Bring a copy of cluster.toml up to the edition that the keepers follow
+    /// Bring a copy of cluster.toml up to the committed version
     Fetch(fetch::Args),
     /// Issue, renew and revoke the certificates of nodes and clients
     #[command(subcommand)]
     Cert(cert::Command),
-    /// Replace or move a node while the cluster runs, and revoke its old certificate
+    /// Replace or move a node while the cluster runs
     Replace(replace::Args),
     /// Move shards onto new machines, or off old ones, while the cluster runs
     Rebalance(rebalance::Args),

@@ -150,6 +150,24 @@ impl Zone {
 }
 
 impl Node {
+    /// As much as a membership says of a node that the file no longer lists. Its zone is unknown.
+    pub fn unlisted(role: Role, member: &Member, share: Option<AcceptorId>) -> Self {
+        Self {
+            name: member.name.clone(),
+            role,
+            zone: String::new(),
+            address: member.address.clone(),
+            client: None,
+            monitor: None,
+            listen: None,
+            client_listen: None,
+            share,
+            generation: member.generation,
+            quota_bytes: None,
+            machine: None,
+        }
+    }
+
     pub fn member(&self) -> Member {
         Member::new(&self.name, self.generation, &self.address)
     }

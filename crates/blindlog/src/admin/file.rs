@@ -8,8 +8,11 @@ use anyhow::{Context, Result};
 use config::{Cluster, KeyId, Shard};
 use dealing::ShardKey;
 use keeper_server::{shard_key, signing_key, site_key};
-use paxos::Slot;
-use toml_edit::{Array, DocumentMut, Table, Value};
+use paxos::{ShardId, Slot};
+use toml_edit::{Array, DocumentMut, InlineTable, Table, Value};
+
+/// Starts the comment in which a command notes what it changed, so that `--cancel` can go back.
+const NOTE: &str = "# before its last move: ";
 
 pub struct ClusterFile {
     pub document: DocumentMut,
@@ -36,10 +39,14 @@ impl ClusterFile {
             .with_context(|| format!("{} has no [[{kind}]] named {name}", self.path.display()))
     }
 
-    pub fn set_shard(&mut self, shard: &Shard) -> Result<()> {
+    pub fn shard(&mut self, id: ShardId) -> Result<&mut Table> {
         let tables = self.document.get_mut("shard").and_then(|item| item.as_array_of_tables_mut());
-        let table = tables.and_then(|tables| tables.get_mut(shard.id.0.into()));
-        let table = table.with_context(|| format!("shard {} has no [[shard]] table", shard.id))?;
+        let table = tables.and_then(|tables| tables.get_mut(id.0.into()));
+        table.with_context(|| format!("shard {id} has no [[shard]] table"))
+    }
+
+    pub fn set_shard(&mut self, shard: &Shard) -> Result<()> {
+        let table = self.shard(shard.id)?;
         set(table, "keepers", Array::from_iter(&shard.keepers));
         set(table, "acceptors", Array::from_iter(&shard.acceptors));
         Ok(())
@@ -108,6 +115,39 @@ impl ClusterFile {
 pub fn slots(slots: &[Slot]) -> Result<Value> {
     let numbers = slots.iter().map(|slot| i64::try_from(slot.0)).collect::<Result<Vec<_>, _>>()?;
     Ok(if let [only] = numbers[..] { only.into() } else { Array::from_iter(numbers).into() })
+}
+
+/// Notes the values of `keys` in a comment above `table`. That is committed with the rest of the
+/// file, so any administrator can [`restore`] them.
+pub fn remember(table: &mut Table, keys: &[&str]) {
+    let values = keys.iter().filter_map(|&key| Some((key, table.get(key)?.as_value()?.clone())));
+    let mut values = InlineTable::from_iter(values);
+    values.iter_mut().filter_map(|(_, value)| value.as_array_mut()).for_each(Array::fmt);
+    values.fmt();
+    let others = comments(table).split_inclusive('\n').filter(|line| !line.starts_with(NOTE));
+    let others = String::from_iter(others);
+    table.decor_mut().set_prefix(format!("{}{NOTE}{values}\n", others.trim_end_matches(' ')));
+}
+
+pub fn recall(table: &Table) -> Option<InlineTable> {
+    let note = comments(table).lines().find_map(|line| line.strip_prefix(NOTE))?;
+    note.trim().parse::<Value>().ok()?.as_inline_table().cloned()
+}
+
+/// Puts `keys` back as they were [remembered](remember). `None` if they were not.
+pub fn restore(table: &mut Table, keys: &[&str]) -> Option<()> {
+    let before = recall(table)?;
+    for &key in keys {
+        match before.get(key) {
+            Some(value) => set(table, key, value.clone().decorated(" ", "")),
+            None => drop(table.remove(key)),
+        }
+    }
+    Some(())
+}
+
+fn comments(table: &Table) -> &str {
+    table.decor().prefix().and_then(|prefix| prefix.as_str()).unwrap_or("\n")
 }
 
 /// Sets a key, and keeps the comments around it.

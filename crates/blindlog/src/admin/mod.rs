@@ -1,6 +1,6 @@
-//! The administrator's folder: its `cluster.toml`, each edition of that, certificates and bundles.
+//! The administrator's folder: its `cluster.toml`, changes to that, certificates and bundles.
 
 pub mod bundle;
+pub mod editor;
 pub mod file;
 pub mod issuer;
-pub mod publisher;

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use config::{Cluster, Role};
 use futures_util::future::join_all;
-use net::Declaration;
+use keeper_server::admin;
 use paxos::{ShardId, Slot};
 
 use crate::commands::find_node;
@@ -39,6 +39,12 @@ pub struct Args {
     timeout: humantime::Duration,
 }
 
+/// The acceptors to declare lost in one shard.
+struct Declaration {
+    shard: ShardId,
+    acceptors: Vec<String>,
+}
+
 /// The command that declares `names` lost, fit to be pasted into a shell.
 pub fn command_line(config: &Path, names: &[String]) -> String {
     let path = config.to_string_lossy();
@@ -50,11 +56,11 @@ pub async fn run(args: Args) -> Result<()> {
     let ours = Cluster::load(&args.config)?;
     let census = Census::take(&ours).await;
     census.check_own_certificate()?;
-    let cluster = census.later_edition().await?.unwrap_or_else(|| ours.clone());
-    let names = Vec::from_iter(BTreeSet::from_iter(args.names));
-    let mut waiting = declarations(&cluster, &names)?;
-
+    let later = census.last_committed().await.filter(|it| it.version > ours.version);
+    let cluster = later.unwrap_or_else(|| ours.clone());
     let mut census = Census::take(&cluster).await;
+    let names = Vec::from_iter(BTreeSet::from_iter(args.names));
+    let mut waiting = declarations(&census, &names)?;
     waiting.retain(|it| !is_serving(&census, it.shard));
     if waiting.is_empty() {
         say("Nothing was declared, because no shard waits for them. If they are gone for good, \
@@ -93,11 +99,14 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// One for each shard in which any of `names` sits.
-fn declarations(cluster: &Cluster, names: &[String]) -> Result<Vec<Declaration>> {
+/// One for each shard in which any of `names` votes.
+fn declarations(census: &Census, names: &[String]) -> Result<Vec<Declaration>> {
+    let cluster = census.cluster;
     for name in names {
+        // One that has been removed from the file may still vote.
         ensure!(
-            find_node(cluster, name)?.role == Role::Acceptor,
+            !census.voting_generations(name).is_empty()
+                || find_node(cluster, name)?.role == Role::Acceptor,
             "{name} is a keeper, and only acceptors can be declared lost. A keeper that lost its \
              disk can start empty"
         );
@@ -109,8 +118,8 @@ fn declarations(cluster: &Cluster, names: &[String]) -> Result<Vec<Declaration>>
          writes may be too: bring one back, or salvage the rest with `blindlog recover`"
     );
     let declarations = cluster.shards().iter().filter_map(|shard| {
-        let seated = names.iter().filter(|name| shard.seat_of(name).is_some());
-        let acceptors = Vec::from_iter(seated.cloned());
+        let voters = census.membership(shard.id).acceptors.iter().map(|it| &it.name);
+        let acceptors = Vec::from_iter(voters.filter(|name| names.contains(name)).cloned());
         (!acceptors.is_empty()).then_some(Declaration { shard: shard.id, acceptors })
     });
     Ok(declarations.collect())
@@ -122,8 +131,11 @@ fn check_absence(census: &Census, names: &[String]) -> Result<()> {
     let shards = census.cluster.shards().iter();
     let awaited = Vec::from_iter(shards.flat_map(|it| Survey::of(census, it).to_declare_lost()));
     for name in names {
+        let generations = census.voting_generations(name);
+        let mut voters = (census.answers.iter())
+            .filter(|it| it.node.name == *name && generations.contains(&it.node.generation));
         ensure!(
-            census.answer_of(name).said.is_err() || awaited.contains(name),
+            voters.all(|it| it.said.is_err()) || awaited.contains(name),
             "{name} is running, and no keeper waits for it. Nothing was declared; `blindlog \
              status` says which acceptors to name"
         );
@@ -140,8 +152,12 @@ async fn tell_keepers(survey: &Survey<'_>, declaration: &Declaration) -> String 
     let told = survey.of_role(Role::Keeper).map(async |seen| {
         let outcome = match &seen.answer.said {
             Err(error) => Err(error.to_string()),
-            Ok(_) => (net::declare_lost(survey.cluster, seen.node, declaration.clone()).await)
-                .map_err(|error| error.to_string()),
+            Ok(_) => {
+                let Declaration { shard, acceptors } = declaration;
+                let telling =
+                    admin::declare_lost(survey.cluster, seen.node, *shard, acceptors.clone());
+                telling.await.map_err(|error| error.to_string())
+            }
         };
         Some(format!("\n  {} was not told: {}", seen.node.name, outcome.err()?))
     });

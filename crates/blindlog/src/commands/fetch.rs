@@ -1,39 +1,53 @@
-//! `blindlog fetch`: brings a copy of `cluster.toml` up to the edition that the keepers follow.
+//! `blindlog fetch`: brings a copy of `cluster.toml` up to the committed version.
 
-use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use config::{Cluster, Role};
+use keeper_server::admin;
+use net::pki;
 
+use crate::admin::editor::{self, Timeout};
+use crate::admin::file::ClusterFile;
 use crate::commands::find_node;
-use crate::health::census::Census;
 use crate::output::say;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Any edition of the cluster's cluster.toml. What it holds now is kept in FILE.old
+    /// Any version of the cluster's cluster.toml. What it holds now is kept in FILE.old
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// Take this keeper's copy, even if it is not the latest
+    /// Take the last version that this keeper has heard of. That needs no quorum, and may be old
     #[arg(long, value_name = "NAME")]
     from: Option<String>,
+    #[command(flatten)]
+    timeout: Timeout,
 }
 
 pub async fn run(args: Args) -> Result<()> {
+    let _lock = editor::lock(&args.config)?;
     let ours = Cluster::load(&args.config)?;
-    let census = Census::take(&ours).await;
-    census.check_own_certificate()?;
-    let keeper = match &args.from {
-        Some(name) => Some(find_node(&ours, name)?).filter(|node| node.role == Role::Keeper),
-        None => census.best_informed().map(|(_, keeper)| keeper),
+    let committed = match &args.from {
+        None => admin::fetch(&ours, args.timeout.get()).await?,
+        Some(name) => {
+            let keeper = Some(find_node(&ours, name)?).filter(|node| node.role == Role::Keeper);
+            admin::last_heard(&ours, keeper.context("only a keeper has the configuration")?).await?
+        }
     };
-    let keeper = keeper.context("only a keeper that is running can give its copy")?;
-    let theirs = net::fetch_layout(&ours, keeper).await?;
-    if theirs.text_for(Role::Keeper) != ours.text_for(Role::Keeper) {
-        fs::write(args.config.with_added_extension("old"), ours.text_for(Role::Keeper))?;
-        net::pki::write_whole(&args.config.canonicalize()?, &theirs.text_for(Role::Keeper), 0o644)?;
+    let mut old = ClusterFile::read(&args.config)?;
+    let mut new = ClusterFile::new(&committed.text, args.config.clone())?;
+    // After `replace --old-is-dead`, only this file says where the new keepers are.
+    for keeper in ours.keepers().filter(|it| it.generation >= committed.next_generation(&it.name)) {
+        if let Ok(entry) = new.entry("node", &keeper.name) {
+            entry.clear();
+            entry.extend(old.entry("node", &keeper.name)?.clone());
+            say(format!("Kept the replacement of {}; `blindlog apply` commits it.", keeper.name));
+        }
     }
-    say(format!("{:?} is edition {}, as {} has it.", args.config, theirs.edition, keeper.name));
+    if new.document.to_string() != ours.text() {
+        pki::write_whole(&args.config.with_added_extension("old"), ours.text(), 0o600)?;
+        new.save()?;
+    }
+    say(format!("{:?} is at version {}.", args.config, committed.version));
     Ok(())
 }

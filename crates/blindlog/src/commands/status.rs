@@ -6,10 +6,11 @@ use std::path::PathBuf;
 use anyhow::Result;
 use bytesize::ByteSize;
 use config::Cluster;
+use serde::Serialize;
 use serde_json::{Value, json};
 
 use crate::commands::declare_lost;
-use crate::health::census::Census;
+use crate::health::census::{Answer, Census};
 use crate::health::overview::Overview;
 use crate::health::report::{NodeReport, Report, ShardReport};
 use crate::health::survey::{State, Survey};
@@ -25,27 +26,53 @@ pub struct Args {
     json: bool,
 }
 
+/// How the local file compares with the committed configuration.
+#[derive(Clone, Copy, Serialize)]
+#[serde(rename_all = "kebab-case")]
+enum FileState {
+    Current,
+    Behind,
+    Edited,
+}
+
 pub async fn run(args: Args) -> Result<()> {
     let cluster = Cluster::load(&args.config)?;
     let census = Census::take(&cluster).await;
     census.check_own_certificate()?;
-    let Some(later) = census.later_edition().await? else { return show(&census, args.json) };
-    let (edition, config) = (later.edition, args.config);
-    eprintln!("Going by edition {edition}; `blindlog fetch` brings {config:?} up to date.");
-    show(&Census::take(&later).await, args.json)
+    let Some(committed) = census.last_committed().await else {
+        return show(&census, None, args.json);
+    };
+    let (version, config) = (committed.version, args.config);
+    if version > cluster.version {
+        eprintln!("Going by version {version}; `blindlog fetch` brings {config:?} up to date.");
+        return show(&Census::take(&committed).await, Some(FileState::Behind), args.json);
+    }
+    // A keeper that is behind cannot say what the file's version holds.
+    if version < cluster.version {
+        return show(&census, None, args.json);
+    }
+    let is_edited = config::with_version(cluster.text(), version) != committed.text();
+    if is_edited {
+        eprintln!("{config:?} has edits that are not committed; `blindlog apply` commits them.");
+    }
+    let file = if is_edited { FileState::Edited } else { FileState::Current };
+    show(&census.against(&committed), Some(file), args.json)
 }
 
-fn show(census: &Census, as_json: bool) -> Result<()> {
+fn show(census: &Census, file: Option<FileState>, as_json: bool) -> Result<()> {
     let (overview, report) = (Overview::of(census), Report::of(census));
     if as_json {
-        say(format!("{:#}", to_json(census, &report)));
+        say(format!("{:#}", to_json(census, &report, file)));
         return Ok(());
     }
-    let rows = report.nodes.iter().map(|node| node_row(&overview, node));
+    let nodes = report.nodes.iter().chain(&report.leaving).zip(&census.answers);
+    let rows = nodes.map(|(node, answer)| node_row(&overview, node, answer));
     say(table(["NODE", "ZONE", "STATE", "SLOTS BEHIND", "LOG", ""], rows));
     if report.shards.len() > 1 {
         let rows = overview.shards.iter().zip(&report.shards).map(shard_row);
         say(format!("\n{}", table(["SHARD", "LEADER", "SLOTS", "RECORDS", "SPARE", ""], rows)));
+    } else if let Some(moves) = &report.shards[0].moves {
+        say(format!("\nUnder way: {moves}."));
     }
     say(format!("\n{}", report.verdict));
     let awaited = report.shards.iter().map(|it| &it.declare_lost).filter(|it| !it.is_empty());
@@ -60,10 +87,15 @@ fn show(census: &Census, as_json: bool) -> Result<()> {
     Ok(())
 }
 
-fn to_json(census: &Census, report: &Report) -> Value {
+fn to_json(census: &Census, report: &Report, file: Option<FileState>) -> Value {
     let mut all = json!(report);
+    all["file"] = json!(file);
+    all["configuration_version"] = census.desired.version.into();
     for (index, answer) in census.answers.iter().enumerate() {
-        let node = &mut all["nodes"][index];
+        let node = match index.checked_sub(report.nodes.len()) {
+            None => &mut all["nodes"][index],
+            Some(index) => &mut all["leaving"][index],
+        };
         match &answer.said {
             Ok(said) => node["details"] = details(said, report),
             Err(error) => node["error"] = json!(error.to_string()),
@@ -88,8 +120,8 @@ fn details(said: &Value, report: &Report) -> Value {
     details.into()
 }
 
-fn node_row(overview: &Overview, node: &NodeReport) -> [String; 6] {
-    let seats = overview.shards.iter().filter(|it| it.shard.members().any(|it| it == node.name));
+fn node_row(overview: &Overview, node: &NodeReport, answer: &Answer) -> [String; 6] {
+    let seats = overview.seats_of(&answer.node);
     let leaders = overview.shards.iter().filter_map(Survey::leader);
     let led = Vec::from_iter(leaders.filter(|(leader, _)| leader.name == node.name));
     let duty = match (overview.shards.len(), &led[..]) {
@@ -101,7 +133,10 @@ fn node_row(overview: &Overview, node: &NodeReport) -> [String; 6] {
         (_, led) => Some(format!("{}, leads {}", counted(seats.count(), "shard"), led.len())),
     };
     [
-        node.name.clone(),
+        match answer.is_listed {
+            true => node.name.clone(),
+            false => format!("{} (generation {})", node.name, node.generation),
+        },
         node.zone.clone(),
         node.state.to_string(),
         node.slots_behind.map(|slots| slots.to_string()).unwrap_or_default(),
@@ -111,7 +146,7 @@ fn node_row(overview: &Overview, node: &NodeReport) -> [String; 6] {
 }
 
 fn shard_row((survey, shard): (&Survey, &ShardReport)) -> [String; 6] {
-    let moving = shard.moving.iter().map(|it| format!("moving from {} to {}", it.from, it.to));
+    let moving = shard.moves.iter().cloned();
     let unsound = [State::Down, State::CatchingUp].into_iter().filter_map(|state| {
         let nodes = shard.nodes.iter().filter(|it| it.state == state);
         let names = Vec::from_iter(nodes.map(|it| it.name.as_str()));

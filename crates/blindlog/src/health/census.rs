@@ -1,62 +1,104 @@
 //! A [`Census`] is what every node says about itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use config::{Cluster, Node, Role};
 use futures_util::future::join_all;
+use keeper_server::admin;
 use net::pki;
-use paxos::ShardId;
+use paxos::{AcceptorId, Member, Membership, ShardId};
 use serde::Deserialize;
 use serde_json::{Value, json};
+
+use crate::health::survey::Survey;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// More than any `ca.pem` should hold, even a company's.
 const AUTHORITIES_MAX: usize = 256;
 
 pub struct Census<'a> {
+    /// Says whom to ask, and where.
     pub cluster: &'a Cluster,
-    /// In the order of the file.
-    pub answers: Vec<Answer<'a>>,
+    /// Says which members each shard should have.
+    pub desired: &'a Cluster,
+    /// The file's nodes in its order, and then the members that it does not list.
+    pub answers: Vec<Answer>,
+    /// By shard: as its keepers report it, or failing that as the file has it.
+    memberships: Vec<Membership>,
 }
 
-pub struct Answer<'a> {
-    pub node: &'a Node,
+pub struct Answer {
+    pub node: Node,
+    /// False for one that has been replaced or removed, and that some shard still has.
+    pub is_listed: bool,
     /// All that the node said, or why it said nothing.
     pub said: net::Result<Value>,
 }
 
 impl<'a> Census<'a> {
     pub async fn take(cluster: &'a Cluster) -> Self {
-        Self::gather(cluster, |node| net::ask_status(cluster, node)).await
+        Self::gather(cluster, |node| async move { net::ask_status(cluster, &node).await }).await
     }
 
     pub async fn take_as(keeper: &'a net::Identity, cluster: &'a Cluster) -> Self {
-        Self::gather(cluster, |node| keeper.ask_status(cluster, node)).await
+        Self::gather(cluster, |node| async move { keeper.ask_status(cluster, &node).await }).await
     }
 
-    async fn gather<Asking>(cluster: &'a Cluster, ask: impl Fn(&'a Node) -> Asking) -> Self
+    /// Acceptors are not asked, and count as silent.
+    pub async fn of_keepers(cluster: &'a Cluster) -> Self {
+        let ask = |node: Node| async move {
+            match node.role {
+                Role::Keeper => net::ask_status(cluster, &node).await,
+                Role::Acceptor => Err(net::Error::Silent),
+            }
+        };
+        Self::gather(cluster, ask).await
+    }
+
+    async fn gather<Asking>(cluster: &'a Cluster, ask: impl Fn(Node) -> Asking) -> Self
     where
         Asking: Future<Output = net::Result<Value>>,
     {
-        let mut asking = Vec::new();
-        for node in cluster.nodes() {
-            asking.push(tokio::time::timeout(ANSWER_TIMEOUT, ask(node)));
+        let ask = |node: Node| {
+            let asking = tokio::time::timeout(ANSWER_TIMEOUT, ask(node));
+            async { asking.await.unwrap_or(Err(net::Error::Silent)) }
+        };
+        let mut census =
+            Self::of(cluster, join_all(cluster.nodes().to_vec().into_iter().map(&ask)).await);
+        let unlisted = &mut census.answers[cluster.nodes().len()..];
+        let nodes = Vec::from_iter(unlisted.iter().map(|it| it.node.clone()));
+        for (answer, said) in unlisted.iter_mut().zip(join_all(nodes.into_iter().map(&ask)).await) {
+            answer.said = checked(cluster, answer.node.role, said);
         }
-        let answers = join_all(asking).await.into_iter();
-        Self::of(cluster, answers.map(|it| it.unwrap_or(Err(net::Error::Silent))).collect())
+        census
     }
 
+    /// From the answers of the file's nodes. Any other member counts as silent.
     pub fn of(cluster: &'a Cluster, answers: Vec<net::Result<Value>>) -> Self {
-        let check = |node: &Node, said: Value| match node.role {
-            _ if !said["shards"].is_object() => Err(wire::Malformed.into()),
-            Role::Keeper => Ok(said),
-            Role::Acceptor => Ok(known_figures(cluster, &said)),
-        };
-        let answers = cluster.nodes().iter().zip(answers);
-        let answers =
-            answers.map(|(node, said)| Answer { node, said: said.and_then(|it| check(node, it)) });
-        Self { cluster, answers: answers.collect() }
+        let answers = cluster.nodes().iter().zip(answers).map(|(node, said)| Answer {
+            node: node.clone(),
+            is_listed: true,
+            said: checked(cluster, node.role, said),
+        });
+        let mut census =
+            Self { cluster, desired: cluster, answers: answers.collect(), memberships: Vec::new() };
+        for shard in cluster.shards() {
+            let membership = census.reported(shard.id).unwrap_or(cluster.membership(shard.id));
+            for (_, member) in membership.places() {
+                census.include(Role::Keeper, member, None);
+            }
+            for (position, member) in membership.positions() {
+                census.include(Role::Acceptor, member, membership.share_number(position));
+            }
+            census.memberships.push(membership);
+        }
+        census
+    }
+
+    /// For a file that may have edits which are not committed.
+    pub fn against(self, committed: &'a Cluster) -> Self {
+        Self { desired: committed, ..self }
     }
 
     /// A certificate missing here says nothing about the nodes, so they must not be called down.
@@ -67,53 +109,85 @@ impl<'a> Census<'a> {
         }
     }
 
-    pub fn answer_of(&self, name: &str) -> &Answer<'a> {
-        self.answers.iter().find(|it| it.node.name == name).expect("every node is asked")
+    pub fn membership(&self, shard: ShardId) -> &Membership {
+        &self.memberships[usize::from(shard.0)]
     }
 
-    pub fn of_role(&self, role: Role) -> impl Iterator<Item = &Answer<'a>> {
+    /// A keeper is a member by its name, and an acceptor by its name and generation.
+    pub fn answer_of(&self, role: Role, member: &Member) -> Option<&Answer> {
+        self.of_role(role).find(|Answer { node, .. }| {
+            node.name == member.name
+                && (role == Role::Keeper || node.generation == member.generation)
+        })
+    }
+
+    pub fn of_role(&self, role: Role) -> impl Iterator<Item = &Answer> {
         self.answers.iter().filter(move |answer| answer.node.role == role)
     }
 
-    /// The latest edition that a keeper follows. An acceptor could claim any.
-    pub fn best_informed(&self) -> Option<(u64, &'a Node)> {
-        let editions = self.of_role(Role::Keeper).filter_map(|it| Some((it.edition()?, it.node)));
-        editions.max_by_key(|(edition, _)| *edition)
+    /// The latest version of the configuration that is known to be in the log of `shard`.
+    pub fn version_in(&self, shard: ShardId) -> Option<u64> {
+        self.of_role(Role::Keeper).filter_map(|keeper| keeper.version_in(shard)).max()
     }
 
-    /// The keepers' file, if it is later than the one that this census went by.
-    pub async fn later_edition(&self) -> net::Result<Option<Cluster>> {
-        match self.best_informed().filter(|(edition, _)| *edition > self.cluster.edition) {
-            Some((_, keeper)) => net::fetch_layout(self.cluster, keeper).await.map(Some),
-            None => Ok(None),
+    /// The generations of this acceptor that vote in any shard.
+    pub fn voting_generations(&self, name: &str) -> BTreeSet<u32> {
+        let voters = self.memberships.iter().flat_map(|membership| &membership.acceptors);
+        voters.filter(|it| it.name == name).map(|it| it.generation).collect()
+    }
+
+    /// Whether every shard is known to be where its table says, and none lists this node.
+    pub fn can_do_without(&self, name: &str) -> bool {
+        self.desired.shards().iter().all(|table| {
+            table.members().all(|it| it != name) && Survey::of(self, table).has_arrived()
+        })
+    }
+
+    /// The latest configuration that any keeper has heard of. An acceptor could claim any.
+    pub async fn last_committed(&self) -> Option<Cluster> {
+        let versions = self.of_role(Role::Keeper).filter_map(|keeper| {
+            Some((keeper.said.as_ref().ok()?["configuration_version"].as_u64()?, &keeper.node))
+        });
+        let (_, keeper) = versions.max_by_key(|(version, _)| *version)?;
+        let asking = tokio::time::timeout(ANSWER_TIMEOUT, admin::last_heard(self.cluster, keeper));
+        Some(asking.await.ok()?.ok()?.cluster(self.cluster.path()))
+    }
+
+    /// The present leader's, or else the latest.
+    fn reported(&self, shard: ShardId) -> Option<Membership> {
+        let said = self.of_role(Role::Keeper).filter_map(|keeper| keeper.about(shard));
+        let said = Vec::from_iter(said.filter_map(|it| keeper::Status::deserialize(it).ok()));
+        let ballot = said.iter().map(|it| it.ballot).max()?;
+        let leads = |it: &keeper::Status| it.state == keeper::State::Leader && it.ballot == ballot;
+        let best = said.into_iter().max_by_key(|it| (leads(it), it.membership.version, it.ballot));
+        best.map(|it| it.membership)
+    }
+
+    fn include(&mut self, role: Role, member: &Member, share: Option<AcceptorId>) {
+        if self.answer_of(role, member).is_none() {
+            let node = Node::unlisted(role, member, share);
+            self.answers.push(Answer { node, is_listed: false, said: Err(net::Error::Silent) });
         }
     }
 }
 
-impl Answer<'_> {
+impl Answer {
     pub fn about(&self, shard: ShardId) -> Option<&Value> {
         self.said.as_ref().ok()?["shards"].get(shard.to_string())
     }
 
-    /// The edition of `cluster.toml` that this node follows.
-    pub fn edition(&self) -> Option<u64> {
-        self.said.as_ref().ok()?["edition"].as_u64()
+    /// The version of the configuration that this keeper has applied from the log of `shard`.
+    pub fn version_in(&self, shard: ShardId) -> Option<u64> {
+        self.about(shard)?["configuration_version"].as_u64()
     }
+}
 
-    /// Whether it follows the very edition that `cluster` is.
-    pub fn follows(&self, cluster: &Cluster) -> bool {
-        self.edition() == Some(cluster.edition)
-            && self.said.as_ref().is_ok_and(|said| said["edition_id"] == cluster.edition_id)
-    }
-
-    /// Whether it follows an edition that was made apart from `cluster`, with the same number.
-    pub fn has_forked_from(&self, cluster: &Cluster) -> bool {
-        self.edition() == Some(cluster.edition) && !self.follows(cluster)
-    }
-
-    /// The generation of `node` that this one admits.
-    pub fn generation_of(&self, node: &Node) -> Option<u64> {
-        self.said.as_ref().ok()?["generations"][&node.name].as_u64()
+fn checked(cluster: &Cluster, role: Role, said: net::Result<Value>) -> net::Result<Value> {
+    let said = said?;
+    match role {
+        _ if !said["shards"].is_object() => Err(wire::Malformed.into()),
+        Role::Keeper => Ok(said),
+        Role::Acceptor => Ok(known_figures(cluster, &said)),
     }
 }
 
@@ -124,16 +198,11 @@ fn known_figures(cluster: &Cluster, said: &Value) -> Value {
         let status = said["shards"].get(shard.id.to_string())?;
         Some((shard.id, acceptor::Status::deserialize(status).ok()))
     });
-    let names = cluster.nodes().iter().map(|node| &node.name);
-    let generations = names.map(|name| (name, said["generations"][name].as_u64()));
-    let epochs = (0..cluster.shards().len()).map(|index| said["epochs"][index].as_u64());
     let certificate = pki::Summary::deserialize(&said["certificate"]).ok();
     json!({
         "shards": BTreeMap::from_iter(shards),
-        "generations": BTreeMap::from_iter(generations),
-        "epochs": Vec::from_iter(epochs),
+        "generation": said["generation"].as_u64(),
         "certificate": certificate.filter(|it| it.trusts.len() <= AUTHORITIES_MAX),
-        "edition": said["edition"].as_u64(),
-        "edition_id": said["edition_id"].as_u64(),
+        "configuration_version": said["configuration_version"].as_u64(),
     })
 }

@@ -15,21 +15,25 @@ impl<'a> Overview<'a> {
         Self { shards: census.cluster.shards().iter().map(|it| Survey::of(census, it)).collect() }
     }
 
-    /// The shards that list `node`, and how it is in each.
+    /// The shards of which `node` is a member, and how it is in each.
     pub fn seats_of(&self, node: &Node) -> impl Iterator<Item = (&Survey<'a>, &Seen<'a>)> {
-        let seat = move |survey: &'_ Survey<'a>| {
-            survey.nodes.iter().position(|it| it.node.name == node.name)
-        };
+        let seat = move |survey: &'_ Survey<'a>| survey.nodes.iter().position(|it| it.node == node);
         self.shards.iter().filter_map(move |survey| Some((survey, &survey.nodes[seat(survey)?])))
     }
 
-    /// A keeper is a leader if it leads any shard. Otherwise a node is as well as its worst seat.
-    pub fn state_of(&self, Answer { node, said }: &Answer) -> State {
-        let is = |state| self.seats_of(node).any(|(_, seen)| seen.state == state);
+    /// A keeper is a leader if it leads any shard. Otherwise a node is as well as in its worst shard.
+    pub fn state_of(&self, Answer { node, said, is_listed }: &Answer) -> State {
+        let is = |state| self.seats_of(node).any(|(_, seen)| seen.shown_state() == state);
+        let is_awaited = |survey: &Survey| {
+            let table = survey.desired.shard(survey.shard.id);
+            table.members().any(|it| it == node.name)
+                && survey.nodes.iter().all(|it| it.node != node)
+        };
         match node.role {
             _ if said.is_err() || is(State::Down) => State::Down,
             _ if is(State::Leader) => State::Leader,
             _ if is(State::CatchingUp) => State::CatchingUp,
+            _ if *is_listed && self.shards.iter().any(is_awaited) => State::CatchingUp,
             Role::Keeper => State::Standby,
             Role::Acceptor => State::Voting,
         }

@@ -6,13 +6,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use config::{Move, Role};
+use config::Role;
 use keeper::{AcceptorState, Lag, Trouble};
 use net::pki;
 use paxos::ShardId;
 use serde::{Deserialize, Serialize};
 
 use crate::health::census::{Answer, Census};
+use crate::health::moves::MoveUnderWay;
 use crate::health::overview::Overview;
 use crate::health::survey::{Seen, State, Survey};
 use crate::output::counted;
@@ -24,6 +25,8 @@ pub struct Report {
     pub failures_to_spare: Option<usize>,
     pub verdict: String,
     pub nodes: Vec<NodeReport>,
+    /// Nodes that have been replaced or removed, and that some shard still has.
+    pub leaving: Vec<NodeReport>,
     pub shards: Vec<ShardReport>,
 }
 
@@ -31,6 +34,7 @@ pub struct Report {
 #[derive(Serialize)]
 pub struct NodeReport {
     pub name: String,
+    pub generation: u32,
     pub role: Role,
     pub zone: String,
     pub share: Option<u8>,
@@ -56,13 +60,18 @@ pub struct ShardReport {
     pub refusing: Option<String>,
     pub failures_to_spare: Option<usize>,
     pub leader: Option<String>,
-    pub moving: Option<Move>,
+    /// The move that the leader is working on.
+    pub moving: Option<MoveUnderWay>,
+    /// All its moves, and what they wait for.
+    pub moves: Option<String>,
+    /// Its members. During a replacement, two have the same name.
     pub nodes: Vec<SeatReport>,
 }
 
 #[derive(Serialize)]
 pub struct SeatReport {
     pub name: String,
+    pub generation: u32,
     pub state: State,
 }
 
@@ -71,7 +80,9 @@ type Seat<'a> = (&'a Survey<'a>, &'a Seen<'a>);
 impl Report {
     pub fn of(census: &Census) -> Self {
         let overview = Overview::of(census);
-        let nodes = Vec::from_iter(census.answers.iter().map(|it| NodeReport::of(&overview, it)));
+        let mut nodes =
+            Vec::from_iter(census.answers.iter().map(|it| NodeReport::of(&overview, it)));
+        let leaving = nodes.split_off(census.cluster.nodes().len());
         let liars = nodes.iter().filter(|node| !node.offences.is_empty());
         let liars = liars.map(|node| format!(" {} cannot be relied on: replace it.", node.name));
         Self {
@@ -80,6 +91,7 @@ impl Report {
             failures_to_spare: overview.failures_to_spare(),
             verdict: overview.verdict() + &String::from_iter(liars),
             nodes,
+            leaving,
             shards: overview.shards.iter().map(ShardReport::of).collect(),
         }
     }
@@ -87,7 +99,7 @@ impl Report {
 
 impl NodeReport {
     fn of(overview: &Overview, answer: &Answer) -> Self {
-        let seats = Vec::from_iter(overview.seats_of(answer.node));
+        let seats = Vec::from_iter(overview.seats_of(&answer.node));
         let behind = seats.iter().filter(|(_, seen)| seen.state == State::CatchingUp);
         let progress = Progress::of(behind.copied());
         let log_bytes = seats.iter().filter_map(|(_, seen)| {
@@ -104,8 +116,12 @@ impl NodeReport {
         };
         // Also if it gives us no answer: a liar must not be able to hide that way.
         warnings.extend(offences.iter().map(|offence| format!("it {offence}")));
+        if !answer.is_listed {
+            warnings.push("it is a member until its successor has caught up".to_owned());
+        }
         Self {
             name: answer.node.name.clone(),
+            generation: answer.node.generation,
             role: answer.node.role,
             zone: answer.node.zone.clone(),
             share: answer.node.share.map(|share| share.0),
@@ -121,7 +137,12 @@ impl NodeReport {
 
 impl ShardReport {
     fn of(survey: &Survey) -> Self {
-        let seat = |seen: &Seen| SeatReport { name: seen.node.name.clone(), state: seen.state };
+        let seat = |seen: &Seen| SeatReport {
+            name: seen.node.name.clone(),
+            generation: seen.node.generation,
+            state: seen.shown_state(),
+        };
+        let moving = survey.moves().into_iter().next();
         let refusing = survey.refusal().filter(|_| survey.is_serving());
         Self {
             id: survey.shard.id,
@@ -131,7 +152,8 @@ impl ShardReport {
             refusing,
             failures_to_spare: survey.spares().map(|(acceptors, keepers)| acceptors.min(keepers)),
             leader: survey.leader().map(|(node, _)| node.name.clone()),
-            moving: survey.shard.moving.clone(),
+            moves: moving.is_some().then(|| survey.describe_move()),
+            moving,
             nodes: survey.nodes.iter().map(seat).collect(),
         }
     }
@@ -198,8 +220,6 @@ fn troubles(answer: &Answer, seats: &[Seat]) -> Vec<String> {
         .filter(pki::Summary::expires_soon);
     let troubles = [
         seats.iter().copied().any(is_cut_off).then(|| "the leader cannot reach it".to_owned()),
-        (seats.first().filter(|(survey, _)| answer.has_forked_from(survey.cluster)))
-            .map(|(survey, _)| format!("it follows another edition {}", survey.cluster.edition)),
         left_out.map(|what| format!("waiting for {what}")).next(),
         count(sum(seats.iter().map(|(survey, seen)| survey.damaged_slots(seen))), "damaged slot"),
         is_low.then(|| "low on space".to_owned()),

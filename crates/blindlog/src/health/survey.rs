@@ -4,15 +4,19 @@ use std::fmt;
 
 use config::{Cluster, Node, Role, Shard};
 use keeper::{AcceptorState, AcceptorStatus, Trouble};
+use paxos::{AcceptorId, Member, Membership};
 use serde::{Deserialize, Serialize};
 
 use crate::health::census::{Answer, Census};
 
 pub struct Survey<'a> {
     pub cluster: &'a Cluster,
+    pub desired: &'a Cluster,
     pub shard: &'a Shard,
+    pub membership: &'a Membership,
+    /// Its members: the keepers, then the acceptors by position.
     pub nodes: Vec<Seen<'a>>,
-    /// The keepers, with or without a seat, whose clients' writes have lately been refused.
+    /// The keepers, members or not, whose clients' writes have lately been refused.
     pub refusing: Vec<(&'a Node, Trouble)>,
 }
 
@@ -24,7 +28,9 @@ pub struct Seen<'a> {
     pub keeper: Option<keeper::Status>,
     /// Set if it is an acceptor, and reported on this shard.
     pub acceptor: Option<acceptor::Status>,
-    pub answer: &'a Answer<'a>,
+    /// Whether it is an acceptor that is about to take over a share number.
+    pub is_incoming: bool,
+    pub answer: &'a Answer,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -39,13 +45,26 @@ pub enum State {
 
 impl<'a> Survey<'a> {
     pub fn of(census: &'a Census, shard: &'a Shard) -> Self {
-        let nodes = shard.members().map(|name| Seen::new(census.answer_of(name), shard)).collect();
+        let membership = census.membership(shard.id);
+        let keepers = membership.places().map(|(_, member)| (Role::Keeper, member));
+        let acceptors = membership.positions().map(|(_, member)| (Role::Acceptor, member));
+        let nodes = keepers.chain(acceptors).map(|(role, member)| {
+            let answer = census.answer_of(role, member).expect("every member is included");
+            let is_incoming = membership.incoming.as_ref().is_some_and(|it| it.member == *member);
+            Seen::new(answer, shard, is_incoming)
+        });
         let refusing = census.of_role(Role::Keeper).filter_map(|answer| {
             let said = &answer.said.as_ref().ok()?["refusing"][shard.id.to_string()];
-            Some((answer.node, Trouble::deserialize(said).ok()?))
+            Some((&answer.node, Trouble::deserialize(said).ok()?))
         });
-        let mut survey =
-            Self { cluster: census.cluster, shard, nodes, refusing: refusing.collect() };
+        let mut survey = Self {
+            cluster: census.cluster,
+            desired: census.desired,
+            shard,
+            membership,
+            nodes: nodes.collect(),
+            refusing: refusing.collect(),
+        };
         let states: Vec<_> = survey.nodes.iter().map(|seen| survey.judge(seen)).collect();
         survey.nodes.iter_mut().zip(states).for_each(|(seen, state)| seen.state = state);
         survey
@@ -72,13 +91,18 @@ impl<'a> Survey<'a> {
     }
 
     pub fn leaders_view(&self, acceptor: &Node) -> Option<&AcceptorStatus> {
-        self.leader()?.1.acceptors.iter().find(|view| Some(view.id) == acceptor.share)
+        let (_, leader) = self.leader()?;
+        let position = position_at(leader, acceptor)?;
+        leader.acceptors.iter().find(|view| view.id == position)
     }
 
     /// What any keeper has caught `acceptor` doing. Each knows only what it saw itself.
     pub fn offences(&self, acceptor: &Node) -> impl Iterator<Item = keeper::Offence> {
-        let liars = self.keepers().flat_map(|(_, status)| &status.liars);
-        liars.filter(|liar| Some(liar.acceptor) == acceptor.share).map(|liar| liar.offence)
+        self.keepers().flat_map(move |(_, status)| {
+            let position = position_at(status, acceptor);
+            let liars = status.liars.iter().filter(move |liar| Some(liar.acceptor) == position);
+            liars.map(|liar| liar.offence)
+        })
     }
 
     /// The more of what an acceptor tells us and what it has told the leader.
@@ -120,12 +144,16 @@ impl<'a> Survey<'a> {
         }
     }
 
-    /// How many acceptors may fail, and how many keepers.
+    /// How many acceptors may fail, and how many keepers. A learner is no spare.
     pub fn spares(&self) -> Option<(usize, usize)> {
-        let voters = || self.nodes.iter().filter(|seen| seen.state == State::Voting);
-        let unreliable = voters().filter(|seen| self.is_unreliable(seen)).count();
+        let votes = |counts: &dyn Fn(&Seen) -> bool| {
+            let acceptors = self.membership.positions().zip(self.of_role(Role::Acceptor));
+            let voters = acceptors.filter(|(_, seen)| seen.state == State::Voting && counts(seen));
+            self.membership.votes(voters.map(|((position, _), _)| position))
+        };
+        votes(&|_| true).checked_sub(self.votes_needed())?;
         let acceptors =
-            voters().count().checked_sub(self.votes_needed())?.saturating_sub(unreliable);
+            votes(&|seen| !self.is_unreliable(seen)).saturating_sub(self.votes_needed());
         Some((acceptors, self.keepers().count().checked_sub(1)?))
     }
 
@@ -137,7 +165,8 @@ impl<'a> Survey<'a> {
     /// Why it is not serving.
     pub fn awaited(&self) -> String {
         let down = |role| -> Vec<_> {
-            let down = self.of_role(role).filter(|seen| seen.state == State::Down);
+            let voters = self.of_role(role).filter(|seen| !seen.is_incoming);
+            let down = voters.filter(|seen| seen.state == State::Down);
             down.map(|seen| seen.node.name.as_str()).collect()
         };
         let (keepers, acceptors) = (down(Role::Keeper), down(Role::Acceptor));
@@ -145,7 +174,7 @@ impl<'a> Survey<'a> {
         // The others only know that they are waiting for the candidate.
         let candidates = self.keepers().filter(|(_, said)| !said.acceptors.is_empty());
         let mut by_authority = self.leader().into_iter().chain(candidates).chain(self.keepers());
-        if keepers.len() == self.shard.keepers.len() {
+        if keepers.len() == self.membership.places().count() {
             format!("a keeper: {} are all down", keepers.join(", "))
         } else if missing > 0 {
             format!("{missing} of {} to come back", acceptors.join(", "))
@@ -163,9 +192,8 @@ impl<'a> Survey<'a> {
         let stalled = self.keepers().filter(|(_, said)| !said.declare_lost.is_empty());
         // A keeper remembers its last campaign, so prefer one that is campaigning now.
         let latest = stalled.max_by_key(|(_, said)| !said.acceptors.is_empty());
-        let ids = latest.filter(|_| self.serving_leader().is_none()).map(|it| &it.1.declare_lost);
-        let names = ids.into_iter().flatten().filter_map(|id| self.shard.acceptors.get(id.index()));
-        names.cloned().collect()
+        let latest = latest.filter(|_| self.serving_leader().is_none());
+        latest.map(|(_, said)| names(said, &said.declare_lost)).unwrap_or_default()
     }
 
     /// What one keeper waits for, with the names that it does not know.
@@ -176,30 +204,46 @@ impl<'a> Survey<'a> {
             behind.map(|view| view.id).filter(|_| keeper.state == keeper::State::Leader),
         );
         for (what, ids) in [("no answer from", &keeper.unheard), ("still catching up:", &behind)] {
-            let names = ids.iter().filter_map(|id| self.shard.acceptors.get(id.index()));
             if !ids.is_empty() {
-                reason += &format!("; {what} {}", Vec::from_iter(names.cloned()).join(", "));
+                reason += &format!("; {what} {}", names(keeper, ids).join(", "));
             }
         }
         Some(reason)
     }
 }
 
+/// Each keeper numbers acceptors by the membership that it knows.
+fn position_at(keeper: &keeper::Status, acceptor: &Node) -> Option<AcceptorId> {
+    let Member { id, .. } = acceptor.member();
+    keeper.membership.position_of(id)
+}
+
+fn names(keeper: &keeper::Status, positions: &[AcceptorId]) -> Vec<String> {
+    let members = positions.iter().filter_map(|&position| keeper.membership.acceptor(position));
+    members.map(|member| member.name.clone()).collect()
+}
+
 impl<'a> Seen<'a> {
-    fn new(answer: &'a Answer, shard: &Shard) -> Self {
-        let node = answer.node;
+    fn new(answer: &'a Answer, shard: &Shard, is_incoming: bool) -> Self {
+        let node = &answer.node;
         let said = |role| answer.about(shard.id).filter(|_| node.role == role);
         let keeper = said(Role::Keeper).and_then(|said| keeper::Status::deserialize(said).ok());
         let acceptor =
             said(Role::Acceptor).and_then(|said| acceptor::Status::deserialize(said).ok());
+        let is_retired = acceptor.as_ref().is_some_and(|it| it.retired);
         let state = match (keeper.as_ref().map(|k| k.state), acceptor.as_ref().map(|a| a.state)) {
             (Some(keeper::State::Leader), _) => State::Leader,
             (Some(keeper::State::Standby), _) => State::Standby,
-            (_, Some(acceptor::State::Voting)) => State::Voting,
+            (_, Some(acceptor::State::Voting)) if !is_retired => State::Voting,
             (None, None) if answer.said.is_err() || answer.about(shard.id).is_some() => State::Down,
             _ => State::CatchingUp,
         };
-        Self { node, state, keeper, acceptor, answer }
+        Self { node, state, keeper, acceptor, is_incoming, answer }
+    }
+
+    /// An acceptor is shown as catching up until it has taken over.
+    pub fn shown_state(&self) -> State {
+        if self.is_incoming && self.state == State::Voting { State::CatchingUp } else { self.state }
     }
 }
 

@@ -3,10 +3,9 @@
 
 use std::collections::BTreeMap;
 
-use config::{Cluster, Seat};
 use keeper::AcceptorState;
 use net::Identity;
-use paxos::ShardId;
+use paxos::{Member, ShardId};
 use prometheus::proto::MetricFamily;
 use prometheus::{GaugeVec, Opts, Registry};
 
@@ -19,7 +18,7 @@ const HELP: &[(&str, &str)] = &[
     // Of the whole cluster, as one keeper sees it.
     ("serving", "Whether the shard can commit a write, and has lately refused none."),
     ("failures_to_spare", "How many more machines the shard can lose. 0 if it is not serving."),
-    // Of this node's own seats.
+    // Of this node's own shards.
     ("caught_up", "Whether this node leads, stands by or votes, and is not catching up."),
     ("ballot", "The latest leader's ballot. It rises with each election."),
     ("trim_slot", "The first slot still kept. It rises as cleaning frees space."),
@@ -27,6 +26,8 @@ const HELP: &[(&str, &str)] = &[
     ("disk_bytes", "The size of the files of this node's log."),
     ("low_on_space", "Whether this disk is nearly full or, at a leader, too many acceptors' are."),
     ("damaged_slots", "Shares on this acceptor that have rotted, and are not yet repaired."),
+    ("membership_version", "Counts the steps by which this shard's members have changed."),
+    ("moving", "Whether this keeper leads, and is in the middle of a change of members."),
     ("leading", "Whether this keeper leads."),
     (
         "refusing_writes",
@@ -95,13 +96,15 @@ impl Gauges {
         }
     }
 
-    pub fn add_keeper(&mut self, cluster: &Cluster, shards: &BTreeMap<ShardId, keeper::Status>) {
+    pub fn add_keeper(&mut self, shards: &BTreeMap<ShardId, keeper::Status>) {
         for (&id, status) in shards {
             let shard = ("shard", &*id.to_string());
             let values = [
                 ("caught_up", (status.state != keeper::State::CatchingUp).into()),
                 ("leading", (status.state == keeper::State::Leader).into()),
                 ("ballot", status.ballot),
+                ("membership_version", status.membership.version),
+                ("moving", status.moving.is_some().into()),
                 ("trim_slot", status.trim.0),
                 ("end_slot", status.committed.0),
                 ("in_flight_slots", status.in_flight),
@@ -123,21 +126,26 @@ impl Gauges {
                 }
             }
 
+            // While an acceptor is being replaced, two have its name.
+            let label = |position| {
+                let Member { name, .. } = status.membership.acceptor(position)?;
+                let is_incoming = position == status.membership.incoming_position();
+                Some(if is_incoming { format!("{name} (joining)") } else { name.clone() })
+            };
             for view in &status.acceptors {
-                let Some(name) = cluster.shard(id).holder(Seat::Acceptor(view.id)) else {
-                    continue;
-                };
+                let Some(name) = label(view.id) else { continue };
+                let has_vote = view.id != status.membership.incoming_position();
                 let values = [
-                    ("acceptor_voting", (view.state == AcceptorState::Voting).into()),
+                    ("acceptor_voting", (has_vote && view.state == AcceptorState::Voting).into()),
                     ("acceptor_lag_slots", view.lag.slots),
                     ("acceptor_damaged_slots", view.damaged_slots),
                 ];
                 let left = view.lag.seconds_left.map(|it| ("acceptor_catch_up_seconds", it));
-                self.set(&[shard, ("acceptor", name)], values.into_iter().chain(left));
+                self.set(&[shard, ("acceptor", &name)], values.into_iter().chain(left));
             }
-            for (number, name) in cluster.quorums().acceptor_ids().zip(&cluster.shard(id).acceptors)
-            {
-                let is_caught = status.liars.iter().any(|liar| liar.acceptor == number);
+            for (position, _) in status.membership.positions() {
+                let name = &*label(position).expect("it has that position");
+                let is_caught = status.liars.iter().any(|liar| liar.acceptor == position);
                 self.set(
                     &[shard, ("acceptor", name)],
                     [("acceptor_caught_lying", is_caught.into())],

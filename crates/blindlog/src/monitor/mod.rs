@@ -92,7 +92,7 @@ impl Monitor {
             Role::Keeper if (self.own_status)()["stopping"] == true => Some("stopping".into()),
             Role::Keeper => keepers_unreadiness(&self.own_shards()),
             Role::Acceptor => {
-                let mut shards = self.own_shards::<acceptor::Status>().into_iter();
+                let mut shards = self.held_shards().into_iter();
                 let (shard, _) = shards.find(|(_, it)| it.state != acceptor::State::Voting)?;
                 Some(format!("shard {shard} is catching up"))
             }
@@ -102,10 +102,10 @@ impl Monitor {
     async fn metrics(&self) -> String {
         let mut gauges = gauges::Gauges::of_node(&self.identity);
         match self.identity.node().role {
-            Role::Acceptor => gauges.add_acceptor(&self.own_shards()),
+            Role::Acceptor => gauges.add_acceptor(&self.held_shards()),
             Role::Keeper => {
                 gauges.add_survey(&self.picture().await.report);
-                gauges.add_keeper(&self.identity.cluster(), &self.own_shards());
+                gauges.add_keeper(&self.own_shards());
             }
         }
         let families = [gauges.gather(), prometheus::gather()].concat();
@@ -114,6 +114,13 @@ impl Monitor {
 
     fn own_shards<Status: DeserializeOwned>(&self) -> BTreeMap<ShardId, Status> {
         serde_json::from_value((self.own_status)()["shards"].take()).expect("it is our own")
+    }
+
+    /// An acceptor goes on listing the shards that have moved away.
+    fn held_shards(&self) -> BTreeMap<ShardId, acceptor::Status> {
+        let mut shards = self.own_shards::<acceptor::Status>();
+        shards.retain(|_, status| !status.retired);
+        shards
     }
 
     /// Callers queue at the lock, and all who waited for a survey share it.
@@ -130,8 +137,10 @@ impl Monitor {
     }
 
     async fn survey(&self) -> Picture {
-        let (cluster, now) = (self.identity.cluster(), SystemTime::now());
-        let census = Census::take_as(&self.identity, &cluster).await;
+        let (view, now) = (self.identity.view(), SystemTime::now());
+        let cluster = view.latest();
+        let census =
+            Census::take_as(&self.identity, cluster).await.against(view.committed_or_file());
         let traffic = census.of_role(Role::Keeper).filter_map(|answer| {
             let traffic = Traffic::deserialize(&answer.said.as_ref().ok()?["traffic"]).ok()?;
             Some((answer.node.name.clone(), traffic))

@@ -21,6 +21,11 @@ pub async fn fetch(file: &Cluster, patience: Duration) -> Result<Configuration, 
     Ok(configuration)
 }
 
+/// The latest configuration that one keeper has heard of. It needs no quorum, and may be old.
+pub async fn last_heard(file: &Cluster, keeper: &Node) -> Result<Configuration, Error> {
+    ask(file, keeper, Request::LastHeard).await
+}
+
 /// Commits `text` as the version after the one that it names, and returns that. If `text` is what
 /// is in force already, it returns that version instead. `file` is what the command started from.
 pub async fn propose(

@@ -15,6 +15,7 @@ use crate::machine::{self, Change};
 pub(crate) async fn answer(host: Host, caller: CertIdentity, request: Value) -> Value {
     match serde_json::from_value(request) {
         Ok(Request::Fetch) => json!(fetch(&host, &caller).await),
+        Ok(Request::LastHeard) => json!(last_heard(&host, &caller)),
         Ok(Request::Propose(proposal)) => json!(propose(&host, &caller, proposal).await),
         Ok(Request::DeclareLost { shard, acceptors }) => {
             json!(declare_lost(&host, &caller, shard, &acceptors).map_err(Error::Rejected))
@@ -25,6 +26,10 @@ pub(crate) async fn answer(host: Host, caller: CertIdentity, request: Value) -> 
 
 async fn fetch(host: &Host, caller: &CertIdentity) -> Result<Arc<Configuration>, Error> {
     host.confirm_configuration().await.map_err(unavailable)?;
+    last_heard(host, caller)
+}
+
+fn last_heard(host: &Host, caller: &CertIdentity) -> Result<Arc<Configuration>, Error> {
     let view = host.identity().view();
     let (Some(committed), Some(configuration)) =
         (view.committed(), view.directory().configuration())

@@ -8,7 +8,7 @@ use membership::{Proposal, Refusal};
 use paxos::ShardId;
 use serde::{Deserialize, Serialize};
 
-pub use client::{declare_lost, fetch, is_own_change, propose};
+pub use client::{declare_lost, fetch, is_own_change, last_heard, propose};
 
 #[derive(Debug, Serialize, Deserialize, thiserror::Error)]
 pub enum Error {
@@ -27,6 +27,7 @@ pub enum Error {
 #[serde(rename_all = "kebab-case")]
 enum Request {
     Fetch,
+    LastHeard,
     Propose(Proposal),
     /// By name, since the keeper may know a later membership than the operator.
     DeclareLost {

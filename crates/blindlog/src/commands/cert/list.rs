@@ -1,23 +1,25 @@
 //! Compares the certificates in the administrator's folder with those that the nodes show.
 
-use std::collections::BTreeMap;
 use std::io::ErrorKind;
 
 use anyhow::Result;
-use config::Cluster;
+use config::{Cluster, Node};
 use net::pki::{self, Summary};
+use serde::Deserialize;
 
 use crate::health::census::Census;
 use crate::output::{say, table};
 
 pub async fn show(cluster: &Cluster) -> Result<()> {
-    let (in_use, authority) = (in_use(cluster).await, pki::issuing_authority(cluster)?);
+    let census = Census::take(cluster).await;
+    let (in_use, authority) = (in_use(&census), pki::issuing_authority(cluster)?);
     let rows = pki::holders(cluster).map(|holder| {
         let latest = match Summary::of_holder(cluster, holder) {
             Ok(latest) => latest,
             Err(error) => return [holder.into(), "-".into(), "-".into(), error.to_string()],
         };
-        let said = in_use.get(holder).and_then(Option::as_ref);
+        let running = in_use.iter().find(|(node, _)| Some(*node) == cluster.node(holder));
+        let said = running.and_then(|(_, said)| said.as_ref());
         let shown = said.unwrap_or(&latest);
         let notes = [
             (cluster.node(holder).is_some() && said.is_none(), "does not answer"),
@@ -30,21 +32,27 @@ pub async fn show(cluster: &Cluster) -> Result<()> {
         let notes: Vec<_> = notes.into_iter().filter_map(|(is, note)| is.then_some(note)).collect();
         [holder.into(), shown.key.to_string(), shown.expiry_date(), notes.join("; ")]
     });
-    say(table(["HOLDER", "KEY", "EXPIRES", ""], rows));
+    let leaving = in_use.iter().filter(|(node, _)| cluster.node(&node.name) != Some(node));
+    let leaving = leaving.filter_map(|(node, said)| {
+        let (said, note) = (said.as_ref()?, "replaced or removed, and still a member");
+        let holder = format!("{} (generation {})", node.name, node.generation);
+        Some([holder, said.key.to_string(), said.expiry_date(), note.into()])
+    });
+    say(table(["HOLDER", "KEY", "EXPIRES", ""], rows.chain(leaving)));
     Ok(())
 }
 
-/// By name, for each node that is running. `None` if it will not say, as it will not to an
+/// For each node or member that is running. `None` if it will not say, as it will not to an
 /// administrator whose authority it does not trust yet.
-pub async fn in_use(cluster: &Cluster) -> BTreeMap<&str, Option<Summary>> {
-    let running = Census::take(cluster).await.answers.into_iter().filter_map(|answer| {
-        let summary = match answer.said {
-            Ok(mut said) => serde_json::from_value(said["certificate"].take()).ok(),
+pub fn in_use<'a>(census: &'a Census) -> Vec<(&'a Node, Option<Summary>)> {
+    let running = census.answers.iter().filter_map(|answer| {
+        let summary = match &answer.said {
+            Ok(said) => Summary::deserialize(&said["certificate"]).ok(),
             Err(net::Error::Silent) => return None,
             Err(net::Error::Io(error)) if error.kind() != ErrorKind::InvalidData => return None,
             Err(_) => None,
         };
-        Some((answer.node.name.as_str(), summary))
+        Some((&answer.node, summary))
     });
     running.collect()
 }

@@ -14,6 +14,7 @@ use config::Cluster;
 use net::pki::{self, Authority};
 
 use crate::admin::bundle;
+use crate::admin::editor::Timeout;
 use crate::admin::issuer::{Issuer, hand_out};
 use crate::output::say;
 
@@ -43,6 +44,8 @@ pub enum Command {
         /// Spare the latest certificate of each
         #[arg(long)]
         earlier: bool,
+        #[command(flatten)]
+        timeout: Timeout,
     },
     /// Let a new authority do the issuing. Earlier ones stay trusted until `retire-authorities`
     NewAuthority {
@@ -108,9 +111,9 @@ pub async fn run(command: Command) -> Result<()> {
             let cluster = folder.load()?;
             files.iter().try_for_each(|file| hand_out(&cluster, &[&pki::accept(&cluster, file)?]))
         }
-        Command::Revoke { holders, earlier } => {
+        Command::Revoke { holders, earlier, timeout } => {
             let cluster = holders.folder.load()?;
-            revoke::keys(&cluster, &holders.of(&cluster)?, earlier).await
+            revoke::keys(&cluster, &holders.of(&cluster)?, earlier, timeout.get()).await
         }
         Command::NewAuthority { folder, source } => {
             let cluster = folder.load()?;

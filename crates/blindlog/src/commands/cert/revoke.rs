@@ -4,24 +4,31 @@
 //! revocation of its own keys, and as many as the cluster can do without hold up no authority's end.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use config::{Cluster, Role, Shard};
+use config::{Cluster, Node, Role, Shard};
 use net::pki::{self, Summary};
 
 use super::list;
 use crate::admin::bundle;
-use crate::admin::file::ClusterFile;
-use crate::admin::publisher::{Publisher, Reach};
-use crate::commands::apply;
+use crate::admin::editor::Editor;
+use crate::health::census::Census;
 use crate::output::{counted, say};
 
 const STOP_OR_UPDATE: &str = "copy the pki/ of its bundle to it, or stop it, and try again";
 
-pub async fn keys(cluster: &Cluster, holders: &[&str], spare_latest: bool) -> Result<()> {
+pub async fn keys(
+    cluster: &Cluster,
+    holders: &[&str],
+    spare_latest: bool,
+    patience: Duration,
+) -> Result<()> {
     ensure!(!holders.is_empty(), "name the clients or nodes whose certificates to revoke");
-    let publisher = Publisher::begin(cluster.path(), Reach::Any).await?;
-    let in_use = list::in_use(cluster).await;
+    let mut editor = Editor::begin(cluster.path(), patience).await?;
+    let cluster = &editor.cluster().clone();
+    let census = Census::take(cluster).await;
+    let in_use = list::in_use(&census);
     let own = Summary::of_holder(cluster, pki::CLIENT).ok().map(|own| own.key);
     let (mut doomed, mut spared) = (Vec::new(), BTreeSet::new());
     for &holder in holders {
@@ -41,8 +48,12 @@ pub async fn keys(cluster: &Cluster, holders: &[&str], spare_latest: bool) -> Re
                 Some(key) != own,
                 "that would lock this folder out; issue anew, then --earlier"
             );
+            let mut running = in_use.iter().filter(|(node, _)| node.name == holder);
+            // One that is being replaced cannot be given another certificate, and may be needed.
+            let is_leaving =
+                census.answers.iter().any(|it| it.node.name == holder && !it.is_listed);
             let is_in_use =
-                in_use.get(holder).is_some_and(|it| it.as_ref().is_none_or(|it| it.key == key));
+                is_leaving || running.any(|(_, it)| it.as_ref().is_none_or(|it| it.key == key));
             if is_in_use && is_acceptor(cluster, holder) {
                 spared.insert(holder);
                 continue;
@@ -52,10 +63,11 @@ pub async fn keys(cluster: &Cluster, holders: &[&str], spare_latest: bool) -> Re
         }
     }
 
-    let mut file = ClusterFile::read(cluster.path())?;
+    let mut file = editor.draft()?;
     file.revoke(&doomed)?;
     say(format!("Revoking {}.", counted(doomed.len(), "key")));
-    apply::apply(publisher, file).await?;
+    editor.commit(file).await?;
+    editor.await_shards().await?;
     ensure!(
         spared.is_empty(),
         "{} may still use an earlier certificate, which was not revoked; {STOP_OR_UPDATE}. If it \
@@ -66,30 +78,30 @@ pub async fn keys(cluster: &Cluster, holders: &[&str], spare_latest: bool) -> Re
 }
 
 pub async fn authorities(cluster: &Cluster) -> Result<()> {
-    let (in_use, authority) = (list::in_use(cluster).await, pki::issuing_authority(cluster)?);
-    let mut laggards = Vec::new();
+    let census = Census::take(cluster).await;
+    let (in_use, authority) = (list::in_use(&census), pki::issuing_authority(cluster)?);
+    let is_earlier = |certificate: &Summary| certificate.authority != authority;
     for holder in pki::holders(cluster) {
-        let is_earlier = |certificate: &Summary| certificate.authority != authority;
         let latest = Summary::of_holder(cluster, holder).ok();
         ensure!(
             !latest.is_some_and(|it| is_earlier(&it) && !cluster.revoked_keys.contains(&it.key)),
             "{holder} has no certificate from the new authority; run `blindlog cert issue` first"
         );
-        if in_use.get(holder).is_some_and(|it| it.as_ref().is_none_or(is_earlier)) {
-            laggards.push(holder);
-        }
     }
-    let complaint =
-        format!("{} may still use a certificate from an earlier authority", laggards.join(", "));
+    let laggards = in_use.iter().filter(|(_, it)| it.as_ref().is_none_or(is_earlier));
+    let laggards = Vec::from_iter(laggards.map(|(node, _)| *node));
+    let names = Vec::from_iter(laggards.iter().map(|node| node.name.as_str())).join(", ");
+    let complaint = format!("{names} may still use a certificate from an earlier authority");
     let can_do_without = |shard: &Shard| {
-        let is_laggard = |name: &&String| laggards.contains(&name.as_str());
-        let seats = || shard.acceptors.iter();
-        let lost = seats().filter(|name| is_laggard(name) || !in_use.contains_key(name.as_str()));
-        seats().filter(is_laggard).count() == 0
-            || lost.count() <= cluster.quorums().crashes_tolerated()
+        let membership = census.membership(shard.id);
+        let position = |node: &Node| membership.position_of(node.member().id);
+        let staying = in_use.iter().filter(|(node, _)| !laggards.contains(node));
+        let votes = membership.votes(staying.filter_map(|(node, _)| position(node)));
+        laggards.iter().all(|node| position(node).is_none())
+            || votes + cluster.quorums().crashes_tolerated() >= cluster.quorums().acceptors()
     };
     ensure!(
-        laggards.iter().all(|name| is_acceptor(cluster, name))
+        laggards.iter().all(|node| node.role == Role::Acceptor)
             && cluster.shards().iter().all(can_do_without),
         "{complaint}; {STOP_OR_UPDATE}"
     );

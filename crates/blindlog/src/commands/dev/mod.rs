@@ -145,6 +145,7 @@ async fn until_ready(cluster: &Cluster) -> String {
         let overview = Overview::of(&census);
         let leaders = overview.shards.iter().map(|shard| Some(&shard.serving_leader()?.0.name));
         if let Some(leaders) = leaders.collect::<Option<Vec<_>>>()
+            && cluster.shards().iter().all(|shard| census.version_in(shard.id).is_some())
             && keepers_take_requests(&overview).await
         {
             let mut seats = overview.shards.iter().flat_map(|shard| &shard.nodes);
@@ -168,7 +169,7 @@ async fn until_ready(cluster: &Cluster) -> String {
 /// Whether each keeper that is up listens to clients, and knows where to forward their writes.
 async fn keepers_take_requests(overview: &Overview<'_>) -> bool {
     for (node, status) in overview.shards.iter().flat_map(|shard| shard.keepers()) {
-        let address = node.client.as_deref().expect("every keeper has one");
+        let Some(address) = &node.client else { continue };
         if status.leader.is_none() || TcpStream::connect(address).await.is_err() {
             return false;
         }

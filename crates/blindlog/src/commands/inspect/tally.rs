@@ -53,7 +53,7 @@ impl Tally {
                 Exhibit::HardState(seat, hard_state) => {
                     self.hard_state_bytes += length;
                     let holdings = self.seats.entry((seat.cluster, seat.shard, seat.number));
-                    holdings.or_default().hard_state.get_or_insert(hard_state);
+                    holdings.or_default().hard_state.get_or_insert(*hard_state);
                 }
                 Exhibit::Share { entry, synced } => {
                     self.label_bytes += length - entry.share.body.len() as u64;

@@ -1,0 +1,174 @@
+//! An [`Editor`] has the cluster commit changes to `cluster.toml`, and keeps the file in step.
+//!
+//! The file is saved only after the commit. A command that is killed in between leaves the file one
+//! version behind, and the next command recognises that version as its own.
+
+use std::fs::{self, File, TryLockError};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use config::{Cluster, KeyId, Role};
+use keeper_server::admin;
+use membership::{Configuration, Refusal};
+use net::pki;
+
+use crate::admin::bundle;
+use crate::admin::file::ClusterFile;
+use crate::health::census::Census;
+use crate::output::say;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A wait shorter than this is not worth mentioning.
+const QUIET: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+pub struct Timeout {
+    /// How long to wait for a leader, and then for every shard to have the change
+    #[arg(long, value_name = "TIME", default_value = "30s")]
+    timeout: humantime::Duration,
+}
+
+pub struct Editor {
+    /// As it is on disk, with any edits that have not been applied.
+    file: Cluster,
+    committed: Configuration,
+    patience: Duration,
+    _lock: File,
+}
+
+impl Timeout {
+    pub fn get(&self) -> Duration {
+        *self.timeout
+    }
+}
+
+impl Editor {
+    /// Fails unless the file was made from the latest version. Without a quorum, the error is an
+    /// [`admin::Error::Unavailable`].
+    pub async fn begin(config: &Path, patience: Duration) -> Result<Self> {
+        let _lock = lock(config)?;
+        let mut file = Cluster::load(config)?;
+        let committed = announce_wait(admin::fetch(&file, patience)).await?;
+        if file.version != committed.version {
+            let (base, current) = (file.version, committed.version);
+            ensure!(admin::is_own_change(&file, &committed), Refusal::Conflict { base, current });
+            file = save(config, &committed)?;
+            say(format!(
+                "An interrupted command had committed version {current}; it is now saved."
+            ));
+        }
+        Ok(Self { file, committed, patience, _lock })
+    }
+
+    pub fn cluster(&self) -> &Cluster {
+        &self.file
+    }
+
+    pub fn committed(&self) -> &Configuration {
+        &self.committed
+    }
+
+    /// A copy to edit, and then to [commit](Self::commit).
+    pub fn draft(&self) -> Result<ClusterFile> {
+        ClusterFile::new(self.file.text(), self.file.path().to_owned())
+    }
+
+    /// Returns once shard 0 has `draft`, and it is saved. See [`Self::await_shards`] for the rest.
+    pub async fn commit(&mut self, mut draft: ClusterFile) -> Result<()> {
+        let (edited, path) = (draft.parse().context("nothing was changed")?, self.file.path());
+        draft.revoke(&self.keys_of_removed(&edited).await?)?;
+        ensure!(
+            fs::read_to_string(path)? == self.file.text(),
+            "{path:?} was edited while this command ran; run it again"
+        );
+        let text = draft.document.to_string();
+        self.committed = match announce_wait(admin::propose(&self.file, &text, self.patience)).await
+        {
+            Err(unknown @ admin::Error::Unknown(_)) => {
+                let latest = admin::fetch(&self.file, self.patience).await.ok();
+                latest.filter(|it| admin::is_own_change(&self.file, it)).ok_or(unknown)?
+            }
+            outcome => outcome?,
+        };
+        self.file = save(path, &self.committed)?;
+        Ok(())
+    }
+
+    /// Returns once every shard's log has the latest version, and so no keeper serves by an earlier.
+    pub async fn await_shards(&self) -> Result<()> {
+        let (version, began) = (self.committed.version, Instant::now());
+        let poll = async {
+            loop {
+                let census = Census::of_keepers(&self.file).await;
+                let shards = self.file.shards().iter().map(|shard| shard.id);
+                let behind = shards.filter(|&id| census.version_in(id) < Some(version));
+                let behind = Vec::from_iter(behind.map(|id| format!("shard {id}")));
+                if behind.is_empty() {
+                    return Ok(());
+                }
+                ensure!(
+                    began.elapsed() < self.patience,
+                    "version {version} is committed, but is not yet in force in {}. It takes effect \
+                     there by itself, as soon as there is a leader; see `blindlog status`",
+                    behind.join(", ")
+                );
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        };
+        announce_wait(poll).await?;
+        say(format!("Version {version} is in force in every shard."));
+        Ok(())
+    }
+
+    /// Otherwise their certificates would count again if the names were ever reused.
+    async fn keys_of_removed(&self, edited: &Cluster) -> Result<Vec<KeyId>> {
+        let (before, mut keys) = (self.committed.cluster(edited.path()), Vec::new());
+        for name in pki::holders(&before).filter(|&it| pki::holders(edited).all(|kept| kept != it))
+        {
+            // A shard may need its votes until its successor has caught up, and revocation is
+            // final. Its key gives it nothing after that, since no generation is used twice.
+            let may_vote = before.node(name).is_some_and(|node| node.role == Role::Acceptor)
+                && !Census::of_keepers(&self.file).await.against(&before).can_do_without(name);
+            if !may_vote {
+                keys.extend(pki::issued_keys(edited, name)?);
+            }
+        }
+        keys.retain(|key| !edited.revoked_keys.contains(key));
+        Ok(keys)
+    }
+}
+
+/// Keeps other commands out of this folder, until the result is dropped.
+pub fn lock(config: &Path) -> Result<File> {
+    let pki_dir = Cluster::load(config)?.pki_dir();
+    let lock = File::open(&pki_dir).with_context(|| pki_dir.display().to_string())?;
+    match lock.try_lock() {
+        Err(TryLockError::WouldBlock) => {
+            bail!("another command is changing this cluster; let it finish, or interrupt it")
+        }
+        locked => locked?,
+    }
+    Ok(lock)
+}
+
+fn save(config: &Path, committed: &Configuration) -> Result<Cluster> {
+    let cluster =
+        ClusterFile::new(&committed.text, config.to_owned())?.save().with_context(|| {
+            format!("version {} is committed, but could not be saved", committed.version)
+        })?;
+    // A node that starts from its bundle must find the keepers where they are now.
+    if bundle::path(&cluster, "").exists() {
+        bundle::refresh(&cluster)?;
+    }
+    Ok(cluster)
+}
+
+async fn announce_wait<T>(work: impl Future<Output = T>) -> T {
+    let mut work = std::pin::pin!(work);
+    if let Ok(outcome) = tokio::time::timeout(QUIET, &mut work).await {
+        return outcome;
+    }
+    say("Waiting for the cluster; `blindlog status` says why...");
+    work.await
+}

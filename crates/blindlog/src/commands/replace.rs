@@ -1,0 +1,180 @@
+//! `blindlog replace`: hands a node's place to a new machine, while the cluster runs.
+//!
+//! It commits the next generation, and only then issues that generation's certificate, so two
+//! administrators cannot each start one. Each shard's leader does the rest once the new machine
+//! runs. If the command is interrupted, running it again starts over with a later generation.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use config::{Cluster, Node, Role};
+use keeper_server::admin;
+use net::pki;
+
+use crate::admin::editor::{self, Editor, Timeout};
+use crate::admin::file::{self, ClusterFile};
+use crate::admin::issuer::Issuer;
+use crate::commands::find_node;
+use crate::health::census::Census;
+use crate::output::say;
+
+/// With `--old-is-dead`, long enough for an election if any keeper is left.
+const SEARCH_MAX: Duration = Duration::from_secs(3);
+
+/// All of a `[[node]]` that a replacement may change.
+const PLACEMENT: [&str; 8] =
+    ["generation", "zone", "machine", "address", "listen", "client", "client_listen", "monitor"];
+
+const NO_QUORUM: &str = "\
+a replacement must be committed, so the cluster must serve first. Start lost acceptors empty, from \
+their own bundles; or use `blindlog declare-lost` if `blindlog status` suggests it; or, with more \
+than two disks gone, `blindlog recover`. If every keeper is lost, replace those with --old-is-dead";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The administrator's cluster.toml, with pki/ beside it
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The keeper or acceptor to replace
+    #[arg(long, value_name = "NAME")]
+    node: String,
+    /// Where other nodes will find the replacement
+    #[arg(long, value_name = "HOST:PORT")]
+    address: Option<String>,
+    /// Where it will listen instead, behind NAT
+    #[arg(long, value_name = "HOST:PORT")]
+    listen: Option<String>,
+    /// Where clients will find the replacement, if it is a keeper
+    #[arg(long, value_name = "HOST:PORT")]
+    client: Option<String>,
+    /// The zone to move it to, which cluster.toml must declare
+    #[arg(long, value_name = "NAME")]
+    zone: Option<String>,
+    /// The machine it will run on, if its address does not tell
+    #[arg(long, value_name = "NAME")]
+    machine: Option<String>,
+    #[command(flatten)]
+    timeout: Timeout,
+    /// Do not wait for every shard. For a keeper, go ahead even if no leader can commit the change
+    #[arg(long)]
+    old_is_dead: bool,
+    /// Go back to the old acceptor, if its replacement has not taken over yet
+    #[arg(long, conflicts_with_all = ["address", "listen", "client", "zone", "machine", "old_is_dead"])]
+    cancel: bool,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let on_disk = Cluster::load(&args.config)?;
+    let role = find_node(&on_disk, &args.node)?.role;
+    let issuer = Issuer::of(&on_disk)?;
+    let may_go_alone = args.old_is_dead && role == Role::Keeper;
+    let patience = args.timeout.get().min(if may_go_alone { SEARCH_MAX } else { Duration::MAX });
+    let mut editor = match Editor::begin(&args.config, patience).await {
+        Err(error) if matches!(error.downcast_ref(), Some(admin::Error::Unavailable(_))) => {
+            return match may_go_alone {
+                true => replace_uncommitted(&args, &issuer),
+                false => Err(error.context(NO_QUORUM)),
+            };
+        }
+        begun => begun?,
+    };
+
+    let old = find_node(editor.cluster(), &args.node)?.clone();
+    let voters = Census::of_keepers(editor.cluster()).await.voting_generations(&old.name);
+    let mut draft = editor.draft()?;
+    let entry = draft.entry("node", &old.name)?;
+    if args.cancel {
+        ensure!(role == Role::Acceptor, "a keeper's replacement is final; replace it again");
+        ensure!(
+            voters.iter().any(|&generation| generation != old.generation),
+            "no replacement of {} is under way; to go back, replace it again",
+            old.name
+        );
+        file::restore(entry, &PLACEMENT).context(
+            "the file no longer says where the old one is; put its generation, zone and address \
+             back by hand, and run `blindlog apply`",
+        )?;
+    } else {
+        // A generation that never took over is nothing to go back to.
+        if voters.contains(&old.generation) {
+            file::remember(entry, &PLACEMENT);
+        }
+        let generation = editor.committed().next_generation(&old.name).max(old.generation + 1);
+        move_node(&mut draft, &args, &old, generation)?;
+    }
+    editor.commit(draft).await?;
+
+    // Before the wait, since a shard may need this very node to serve again.
+    let (cluster, new) = (editor.cluster(), find_node(editor.cluster(), &args.node)?);
+    issuer.issue(cluster, &[&new.name], pki::LIFETIME)?;
+    match args.cancel {
+        true => say(format!("{} stays at {}. Stop its replacement.", new.name, new.address)),
+        false => explain_start(cluster, new),
+    }
+    if args.old_is_dead { Ok(()) } else { editor.await_shards().await }
+}
+
+/// A keeper's certificate of a later generation is an order that acceptors obey without a commit.
+fn replace_uncommitted(args: &Args, issuer: &Issuer) -> Result<()> {
+    let _lock = editor::lock(&args.config)?;
+    let mut file = ClusterFile::read(&args.config)?;
+    let old = find_node(&file.parse()?, &args.node)?.clone();
+    move_node(&mut file, args, &old, old.generation + 1)?;
+    let cluster = file.save().context("nothing was changed")?;
+    issuer.issue(&cluster, &[&old.name], pki::LIFETIME)?;
+    explain_start(&cluster, find_node(&cluster, &old.name)?);
+    say(format!(
+        "No leader could be reached, so this is not committed. Replace any other lost keeper, start \
+         the new ones, and once the cluster serves run `blindlog apply --config {:?}`.",
+        args.config
+    ));
+    Ok(())
+}
+
+fn move_node(file: &mut ClusterFile, args: &Args, old: &Node, generation: u32) -> Result<()> {
+    let entry = file.entry("node", &old.name)?;
+    file::set(entry, "generation", i64::from(generation));
+    let Args { address, listen, client, zone, machine, .. } = args;
+    for (dialled, key) in [(address, "listen"), (client, "client_listen")] {
+        if dialled.is_some() {
+            entry.remove(key);
+        }
+    }
+    // A monitor at the old machine's own address moves with it.
+    let monitor = old.monitor.as_ref().zip(address.as_ref()).and_then(|(monitor, address)| {
+        let port = monitor.strip_prefix(old.host())?.strip_prefix(':')?;
+        Some(format!("{}:{port}", address.rsplit_once(':')?.0))
+    });
+    for (key, value) in [
+        ("address", address),
+        ("monitor", &monitor),
+        ("listen", listen),
+        ("client", client),
+        ("zone", zone),
+        ("machine", machine),
+    ] {
+        if let Some(value) = value {
+            file::set(entry, key, value);
+        }
+    }
+    Ok(())
+}
+
+fn explain_start(cluster: &Cluster, new: &Node) {
+    let Node { name, generation, address, zone, .. } = new;
+    let old = match new.role {
+        Role::Keeper => "The old keeper is shut out, and stops when it hears of this.",
+        Role::Acceptor => {
+            "If the old acceptor runs, it votes until the new one has caught up, and then erases \
+             its shares. Stop it after that, or now if the new one needs its address."
+        }
+    };
+    say(format!(
+        "\n{name} generation {generation} may start at {address} in {zone}, from that bundle and \
+         nothing else. In the bundle's folder run:\n\n  blindlog serve --config cluster.toml --node \
+         {name}\n\nIt catches up by itself; `blindlog status --config {:?}` shows how far it has \
+         come.\n{old}\n",
+        cluster.path(),
+    ));
+}

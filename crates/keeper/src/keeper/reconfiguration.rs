@@ -47,7 +47,9 @@ impl Keeper {
         }
         if new != old {
             let incoming = new.incoming.as_ref().map(|it| (&it.member.name, it.is_joint));
-            tracing::info!(version = new.version, ?incoming, "the membership has changed");
+            let keepers = Vec::from_iter(new.places().map(|(_, it)| &it.name));
+            let version = new.version;
+            tracing::info!(version, ?incoming, ?keepers, "the membership has changed");
             for position in old.positions_changed(new).iter() {
                 self.election.forget(position);
                 self.lost_acceptors.forget(position);

@@ -32,7 +32,7 @@ type Options struct {
 
 	Shards         int  // one if zero
 	PartitionDepth int  // needs shards
-	Spares         bool // a twin for each node, for Enlarge to add; needs shards
+	Spares         bool // a twin for each node, for Enlarge or Replace
 	SpareKeeper    bool // a fourth keeper with no seat in any shard, which must forward all it is asked
 }
 
@@ -41,8 +41,8 @@ type Cluster struct {
 	Dir   string
 	Nodes Nodes
 
-	// Only with shards.
-	Spares   Nodes // not in cluster.toml yet
+	// Only with shards or spares.
+	Spares   Nodes // not in cluster.toml, yet or any more
 	Operator *Node // runs the commands that change the cluster
 	seats    int
 
@@ -209,7 +209,7 @@ func (c *Cluster) configure(options Options) error {
 		maps.Copy(merged, options.Tuning)
 		config["tuning"] = merged
 	}
-	if options.Shards > 1 {
+	if options.Shards > 1 || options.Spares {
 		return c.configurePool(options, config, string(text))
 	}
 	if err := writeTOML(c.Config(), config); err != nil {

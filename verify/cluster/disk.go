@@ -43,7 +43,7 @@ func (nodes Nodes) RollBack() error {
 		if err := replaceFolder(n.Data(), n.image()); err != nil {
 			return err
 		}
-		if n.storesConfig {
+		if n.machine != "" {
 			if err := copyFile(n.config(), n.image()+".toml"); err != nil {
 				return err
 			}

@@ -24,9 +24,10 @@ type Node struct {
 	Env  []string // added to the environment from its next start on
 	Plot string   // if set, a lying acceptor that follows this plot runs in its place
 
-	public       string   // where the switchboard answers for it
-	storesConfig bool     // its cluster.toml changes, and so is part of its disk
-	command      []string // its arguments, if not those of `serve`
+	machine string   // in a pool, where it has a folder and a copy of the certificates to itself
+	twin    *Node    // the other machine for this role, zone and share
+	public  string   // where the switchboard answers for it
+	command []string // its arguments, if not those of `serve`
 
 	dir     string
 	uplink  uplink
@@ -44,7 +45,12 @@ func (n *Node) Data() string { return filepath.Join(n.dir, "data", n.Name) }
 // Log is the file with the output of all of the node's runs.
 func (n *Node) Log() string { return filepath.Join(n.dir, "run", n.Name+".log") }
 
-func (n *Node) String() string { return n.Name }
+func (n *Node) String() string {
+	if n.machine != "" && n.machine != n.Name {
+		return n.Name + "@" + n.machine
+	}
+	return n.Name
+}
 
 func (n *Node) config() string { return filepath.Join(n.dir, n.Name+".toml") }
 

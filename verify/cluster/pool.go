@@ -17,7 +17,7 @@ import (
 
 const firstSparePort = 40 // within the block, above those that `dev` gives out
 
-// Sharded says whether the cluster has several logs.
+// Sharded says whether the cluster is a pool, which may have several logs.
 func (c *Cluster) Sharded() bool { return c.Operator != nil }
 
 // Machines are the nodes and, after them, the spares.
@@ -39,7 +39,17 @@ func (c *Cluster) Named(name string) *Node {
 	return nil
 }
 
-// addSpareKeeper names the seats, if `dev` has not.
+// nameMembers writes the table of the only shard, if `dev` has not.
+func nameMembers(config map[string]any, nodes Nodes) {
+	if config["shard"] == nil {
+		members := map[string][]string{}
+		for _, n := range nodes {
+			members[n.Role+"s"] = append(members[n.Role+"s"], n.Name)
+		}
+		config["shard"] = []any{members}
+	}
+}
+
 func (c *Cluster) addSpareKeeper() error {
 	var layout struct{ Node Nodes }
 	var config map[string]any
@@ -47,13 +57,7 @@ func (c *Cluster) addSpareKeeper() error {
 	if err := errors.Join(err, toml.Unmarshal(text, &layout), toml.Unmarshal(text, &config)); err != nil {
 		return err
 	}
-	if config["shard"] == nil {
-		seats := map[string][]string{}
-		for _, n := range layout.Node {
-			seats[n.Role+"s"] = append(seats[n.Role+"s"], n.Name)
-		}
-		config["shard"] = []any{seats}
-	}
+	nameMembers(config, layout.Node)
 	config["node"] = append(config["node"].([]any), map[string]any{
 		"name": "keeper-spare", "role": "keeper", "zone": "site-b", "machine": "pretend-spare",
 		"address": loopback(c.ports.first + firstSparePort), "client": loopback(c.ports.first + firstSparePort + 1),
@@ -69,12 +73,14 @@ func (c *Cluster) addSpareKeeper() error {
 
 // configurePool gives each node its own copy of the operator's cluster.toml.
 func (c *Cluster) configurePool(options Options, config map[string]any, text string) error {
-	c.Operator, c.seats = &Node{Name: "operator", dir: c.Dir}, 10*options.Shards
+	c.Operator, c.seats = &Node{Name: "operator", dir: c.Dir}, 10*max(1, options.Shards)
+	nameMembers(config, c.Nodes)
 	for i, n := range c.Nodes {
-		n.dir, n.storesConfig = c.Dir, true
+		n.machine, n.dir = n.Name, filepath.Join(c.Dir, "machines", n.Name)
 		if options.Spares {
 			spare, port := *n, c.ports.first+firstSparePort+2*i
 			spare.Name, spare.Address = n.Name+"x", loopback(port)
+			spare.machine, spare.dir, spare.twin, n.twin = spare.Name, n.dir+"x", n, &spare
 			if n.Role == "keeper" {
 				spare.Client = loopback(port + 1)
 			}
@@ -93,7 +99,7 @@ func (c *Cluster) configurePool(options Options, config map[string]any, text str
 
 func (nodes Nodes) tables() (tables []any) {
 	for _, n := range nodes {
-		table := map[string]any{"name": n.Name, "role": n.Role, "zone": n.Zone, "machine": n.Name, "address": n.public, "listen": n.Address}
+		table := map[string]any{"name": n.Name, "role": n.Role, "zone": n.Zone, "machine": n.machine, "address": n.public, "listen": n.Address}
 		if n.Role == "keeper" {
 			table["client"] = n.Client
 		} else {
@@ -104,11 +110,25 @@ func (nodes Nodes) tables() (tables []any) {
 	return tables
 }
 
+// handOut gives the nodes the operator's cluster.toml and certificates, as they are now.
 func (c *Cluster) handOut(nodes Nodes) error {
 	for _, n := range nodes {
-		if err := errors.Join(copyFile(n.config(), c.Config()), copyFile(n.firstConfig(), c.Config())); err != nil {
+		if err := errors.Join(
+			os.MkdirAll(filepath.Dir(n.Log()), 0o700),
+			copyCertificates(n.dir, c.Dir),
+			copyFile(n.config(), c.Config()),
+			copyFile(n.firstConfig(), c.Config()),
+		); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// copyCertificates keeps the files' modes, which os.CopyFS would not.
+func copyCertificates(target, source string) error {
+	if output, err := exec.Command("cp", "-Rp", filepath.Join(source, "pki"), target).CombinedOutput(); err != nil {
+		return fmt.Errorf("cp: %w: %s", err, output)
 	}
 	return nil
 }
@@ -154,6 +174,42 @@ func (c *Cluster) Remove(nodes Nodes) error {
 	}
 	config["node"] = c.Nodes.tables()
 	return errors.Join(writeTOML(c.Config(), config), c.Operate("apply"))
+}
+
+// Twin is the other machine with this one's role, zone and share. It needs Options.Spares.
+func (c *Cluster) Twin(n *Node) *Node { return n.twin }
+
+// Replace runs `blindlog replace`, with any further flags, and starts the new generation on a spare
+// machine, emptied. The old machine becomes a spare, and is left as it is. The move may still be
+// under way. If the command fails, nothing else is touched, and the error holds its output.
+func (c *Cluster) Replace(old, onto *Node, flags ...string) error {
+	arguments := []string{"replace", "--node", old.Name, "--machine", onto.machine, "--address", onto.public, "--listen", onto.Address}
+	if old.Role == "keeper" {
+		arguments = append(arguments, "--client", onto.Client)
+	}
+	if _, err := c.Command(append(arguments, flags...)...); err != nil {
+		return err
+	}
+	successor := Nodes{onto}
+	if err := errors.Join(successor.Wipe(), os.RemoveAll(onto.Data())); err != nil {
+		return err
+	}
+	onto.Name, onto.Share, onto.Zone = old.Name, old.Share, old.Zone
+	if i := slices.Index(flags, "--zone"); i >= 0 {
+		onto.Zone = flags[i+1]
+	}
+	c.Nodes = slices.Clone(c.Nodes)
+	c.Nodes[slices.Index(c.Nodes, old)], c.Spares = onto, c.Spares.Except(onto).And(old)
+	return errors.Join(c.handOut(successor), successor.Wipe(), successor.SaveImage(), successor.Start())
+}
+
+// Command runs one of the operator's commands past all cuts, and returns its output.
+func (c *Cluster) Command(arguments ...string) (string, error) {
+	output, err := exec.Command(Binary(), slices.Concat(arguments, []string{"--config", c.Config()})...).CombinedOutput()
+	if err != nil {
+		err = fmt.Errorf("`blindlog %v` (%w): %s", arguments, err, output)
+	}
+	return string(output), err
 }
 
 // Operate runs one of the operator's commands to its end.

@@ -120,7 +120,7 @@ func TestAnEditionThatOnlyADeadKeeperTookStopsNothing(t *testing.T) {
 				}
 				t.Sever(doomed, rest)
 				t.Eventually(func() error {
-					if edition(filepath.Join(t.Dir, t.Acceptors()[0].Name+".toml")) < target {
+					if edition(filepath.Join(t.Dir, "machines", t.Acceptors()[0].Name, t.Acceptors()[0].Name+".toml")) < target {
 						return errors.New("the acceptors have not been told")
 					}
 					return nil

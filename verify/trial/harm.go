@@ -20,7 +20,7 @@ const (
 	Wipe     Harm = "wipe"
 	RollBack Harm = "roll-back" // to the image saved by Prepare
 
-	Reinstall Harm = "reinstall" // wipes it, and puts back its first cluster.toml; needs shards
+	Reinstall Harm = "reinstall" // wipes it, and puts back its first cluster.toml; needs shards or spares
 )
 
 var (

@@ -107,7 +107,7 @@ func Run(options Options, script func(*Trial)) (Report, error) {
 	t.Load = load.Start(servers, options.Load)
 	t.Watchers = t.Load.Watch(watchers)
 
-	failure := t.play(options.Shards, script)
+	failure := t.play(max(1, options.Shards), script)
 	t.Watchers.Stop()
 	t.Load.Stop()
 	if exits := t.unexpectedExits(); exits != nil && fmt.Sprint(failure) != exits.Error() {
@@ -317,8 +317,8 @@ func (t *Trial) panics() error {
 // leaks looks for keys and values in the acceptors' files and in every node's log.
 func (t *Trial) leaks() error {
 	for _, mark := range []string{load.KeyMark, load.ValueMark} {
-		paths := t.Acceptors().FilesHolding([]byte(mark))
-		for _, keeper := range t.Keepers() {
+		paths := t.Machines().Except(t.keepers...).FilesHolding([]byte(mark))
+		for _, keeper := range t.keepers {
 			if log, _ := os.ReadFile(keeper.Log()); strings.Contains(string(log), mark) {
 				paths = append(paths, keeper.Log())
 			}

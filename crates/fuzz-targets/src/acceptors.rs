@@ -107,7 +107,11 @@ pub fn accept(to: AcceptorId, term: u64, slots: std::ops::Range<u64>) -> Accept 
     let mut recovered = Chain::default();
     (0..slots.start).filter(|_| term > 1).for_each(|slot| recovered.push(&entry(slot).tag));
     Accept {
-        opening: Some(Box::new(sign(Opening { ballot: session(term).ballot, recovered }))),
+        opening: Some(Box::new(sign(Opening {
+            ballot: session(term).ballot,
+            membership: fixture::founders(),
+            recovered,
+        }))),
         watermarks: sign(watermarks(term, slots.start, 0)),
         first: Slot(slots.start),
         shares: slots.clone().map(|slot| dealer().deal_one(&entry(slot), to)).collect(),
@@ -128,7 +132,7 @@ fn script() -> Vec<Request> {
         Request::Accept(session(1), accept(NUMBER, 1, 0..2)),
         Request::Accept(session(1), accept(NUMBER, 1, 2..4)),
         Request::Confirm(session(1), confirm),
-        Request::Probe,
+        Request::Probe(Default::default()),
         prepare(2),
         Request::Fetch(session(2), Slot(0)..Slot(4)),
         Request::Accept(session(2), later.clone()),

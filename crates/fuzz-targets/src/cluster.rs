@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use keeper::messages::{Feed, Follow, Heartbeat, Lead, Message, Outcome, ReadIndex, Write};
-use keeper::{Input, Keeper, Output, RequestId, Settings};
+use keeper::{Bootstrap, Input, Keeper, Output, RequestId, Settings};
 use paxos::{AcceptorId, Ballot, DealingId, KeeperId, Reply, Request, ShardId, Slot};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -113,7 +113,8 @@ impl Scene {
     pub fn new() -> Self {
         let settings = Settings {
             id: KeeperId(0),
-            keepers: 3,
+            name: fixture::founders().keeper(KeeperId(0)).unwrap().name.clone(),
+            bootstrap: Bootstrap::Founders(fixture::founders()),
             cluster: CLUSTER.id,
             shard: ShardId(0),
             is_only_shard: false,
@@ -165,7 +166,8 @@ impl Scene {
     fn carry_out(&mut self, outputs: Vec<Output>, mut hostile: impl FnMut(Reply) -> Option<Reply>) {
         for output in outputs {
             match output {
-                Output::ToAcceptor(id, request) => {
+                Output::ToAcceptor(member, request) => {
+                    let id = self.settings.bootstrap.membership().position_of(member).unwrap();
                     if let Request::Prepare(prepare) = request {
                         self.ballot = *prepare.ballot.unverified();
                     }
@@ -174,7 +176,7 @@ impl Scene {
                     let reply = acceptor.ask(request);
                     let reply = if id == HOSTILE { reply.and_then(&mut hostile) } else { reply };
                     if let Some(reply) = reply {
-                        self.keeper.handle(Input::FromAcceptor(id, reply), self.now);
+                        self.keeper.handle(Input::FromAcceptor(member, reply), self.now);
                     }
                 }
                 Output::Run(job) => self.keeper.handle(Input::Done(job.run()), self.now),
@@ -185,7 +187,11 @@ impl Scene {
                     self.keeper = Keeper::new(self.settings.clone(), store, rng, self.now);
                     return;
                 }
-                Output::ToKeeper(..) | Output::MayRead(..) | Output::Stop(_) => {}
+                Output::Membership(_)
+                | Output::Established(_)
+                | Output::ToKeeper(..)
+                | Output::MayRead(..)
+                | Output::Stop(_) => {}
             }
         }
     }

@@ -6,7 +6,7 @@ use config::{Cluster, DevCluster, Tuning};
 use dealing::{Dealer, Entry, Plaintext, Seed};
 use paxos::acceptor::Seat;
 use paxos::{AcceptorId, ClusterId, DealingId, ShardId, Share, Sharing, Slot, Tag};
-use paxos::{Signed, Statement, TestKey};
+use paxos::{Membership, Signed, Statement, TestKey};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use segments::{Disk, MemoryDisk};
@@ -21,6 +21,10 @@ pub const KEY: TestKey = TestKey(7);
 
 pub fn sign<T: Statement>(statement: T) -> Signed<T> {
     KEY.signer(ShardId(0)).sign(statement)
+}
+
+pub fn founders() -> Membership {
+    CLUSTER.membership(ShardId(0))
 }
 
 pub fn dealer() -> Dealer {

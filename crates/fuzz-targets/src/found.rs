@@ -9,7 +9,7 @@ use paxos::{Ballot, Chain, Opening, Reply, Request, ShardId, Signed, Slot, State
 
 use crate::acceptors::{Node, accept, prepare, session, watermarks};
 use crate::cluster::{HOSTILE, STEPS, Scene};
-use crate::fixture::{entry, sign};
+use crate::fixture::{entry, founders, sign};
 use crate::{join, stores};
 
 #[test]
@@ -48,7 +48,8 @@ fn a_slot_that_an_acceptor_grafts_onto_another_branch_is_not_rebuilt() {
             let mut recovered = promise.opening.unverified().log(Slot(0)..Slot(3));
             recovered.push(&entry(3, 1, 2, b"").tag);
             let ballot = Ballot { nonce: 3, ..session(2).ballot };
-            (promise.opening, promise.end) = (forge(Opening { ballot, recovered }), Slot(4));
+            (promise.opening, promise.end) =
+                (forge(Opening { ballot, membership: founders(), recovered }), Slot(4));
         }
         Some(reply)
     });

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use paxos::acceptor::Seat;
 use paxos::messages::Fetched;
 use paxos::{AcceptorId, Ballot, Chain, DealingId, Opening, ShardId, Share, Signed, Slot};
-use paxos::{Reply, Statement, Tag};
+use paxos::{Member, Membership, Reply, Statement, Tag};
 use rand::{Rng, RngExt};
 use serde::de::DeserializeOwned;
 
@@ -27,12 +27,22 @@ pub fn resign<T: Statement + DeserializeOwned>(
 }
 
 /// Outranks every real opening that a candidate with `ballot` can meet, and agrees with none.
-pub fn opening(ballot: Ballot, slots: Range<Slot>) -> Opening {
+pub fn opening(ballot: Ballot, membership: Membership, slots: Range<Slot>) -> Opening {
     let (dealing, mut recovered) = (DealingId(1), Chain::empty_at(slots.start));
     recovered.push(&Tag { slot: slots.start, dealing, previous: dealing, ..Tag::default() });
     let ballot = Ballot { nonce: ballot.nonce.saturating_sub(1), ..ballot };
-    let recovered = Opening { ballot: Ballot { nonce: dealing.0, ..ballot }, recovered }.log(slots);
-    Opening { ballot, recovered }
+    let term = Opening { ballot: Ballot { nonce: dealing.0, ..ballot }, membership, recovered };
+    Opening { ballot, recovered: term.log(slots), ..term }
+}
+
+/// A later one, in which strangers hold every other share number and no keeper has a place.
+pub fn membership(genuine: &Membership) -> Membership {
+    let mut forged = Membership { version: genuine.version.saturating_add(1), ..genuine.clone() };
+    for member in forged.acceptors.iter_mut().step_by(2) {
+        *member = Member::new(&member.name, u32::MAX, &member.address);
+    }
+    forged.keepers.fill(None);
+    forged
 }
 
 pub fn share(genuine: &Share, rng: &mut impl Rng) -> Share {

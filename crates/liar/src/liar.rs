@@ -98,7 +98,7 @@ impl Liar {
         }
         match reply {
             // It has answered for itself.
-            Reply::Probed(_) | Reply::Pong(_) | Reply::Fetched(..) => {}
+            Reply::Probed(_) | Reply::Opening(_) | Reply::Pong(_) | Reply::Fetched(..) => {}
             _ if agrees(lies) => return Vec::new(),
             _ => {}
         }
@@ -108,7 +108,7 @@ impl Liar {
     fn remember(&mut self, request: &Request) {
         let memory = &mut self.memory;
         match request {
-            Request::Probe | Request::Ping { .. } => {}
+            Request::Probe(_) | Request::Ping { .. } | Request::Retire(_) => {}
             Request::Prepare(prepare) => self.session.ballot = *prepare.ballot.unverified(),
             Request::Confirm(session, _) | Request::Fetch(session, _) => self.session = *session,
             Request::Repair(session, _) => self.session = *session,
@@ -126,10 +126,10 @@ impl Liar {
     /// What it says besides its answer.
     fn volunteer(&mut self, request: &Request, lies: &[Lie], rng: &mut impl Rng) -> Vec<Outgoing> {
         let mut replies = Vec::new();
-        if matches!(request, Request::Ping { .. }) {
+        if matches!(request, Request::Ping { .. } | Request::Retire(_)) {
             return replies;
         }
-        let is_probe = matches!(request, Request::Probe);
+        let is_probe = matches!(request, Request::Probe(_));
         for lie in lies {
             match lie {
                 Occupied if is_probe => {
@@ -147,6 +147,18 @@ impl Liar {
                     let probed = Probed { promised, leaderless_for: Duration::ZERO };
                     let outbid = Reply::Outbid { promised };
                     replies.push(if is_probe { Reply::Probed(probed) } else { outbid }.into());
+                }
+                StolenOpening if is_probe => {
+                    let stolen = self.loot.piles().openings.pick(rng);
+                    let shown = stolen.map(|it| Reply::Opening(Box::new(self.pass_off(it, rng))));
+                    replies.extend(shown.map(Outgoing::from));
+                }
+                ForgedOpening if is_probe => {
+                    let (genuine, shard) = (&self.memory.opening, self.seat.shard);
+                    let membership = forgery::membership(&genuine.unverified().membership);
+                    let forged = Opening { membership, ..genuine.unverified().clone() };
+                    let forged = forgery::resign(genuine, shard, &forged);
+                    replies.push(Reply::Opening(Box::new(forged)).into());
                 }
                 Replay => replies.extend(self.replay(request, rng).map(Outgoing::from)),
                 Outbid if !is_probe => {
@@ -208,9 +220,12 @@ impl Liar {
                 Reply::Confirmed(*session, Confirmed { round, damaged, low_on_space: false })
             }
             Request::Accept(session, _) => {
-                Reply::Accepted { session: *session, matched: self.memory.end }
+                let version = self.memory.opening.unverified().membership.version;
+                Reply::Accepted { session: *session, version, matched: self.memory.end }
             }
-            Request::Probe | Request::Ping { .. } | Request::Repair(..) => return None,
+            Request::Probe(_) | Request::Ping { .. } | Request::Repair(..) | Request::Retire(_) => {
+                return None;
+            }
         })
     }
 
@@ -253,7 +268,14 @@ impl Liar {
             (Vacant, Reply::Probed(probed)) => probed.leaderless_for = Duration::MAX,
             (Overclaim, Reply::Pong(sent_at)) => *sent_at = Duration::MAX,
             (Overclaim, Reply::Confirmed(_, confirmed)) => confirmed.round = Round(u64::MAX),
-            (Overclaim, Reply::Accepted { matched, .. }) => *matched = far_beyond(*matched, rng),
+            (Overclaim, Reply::Accepted { version, matched, .. }) => {
+                *version = version.saturating_add(rng.random_ratio(1, 4).into());
+                *matched = far_beyond(*matched, rng);
+            }
+            (Wiped, reply @ Reply::Opening(_)) => {
+                let (promised, leaderless_for) = (Signed::default(), Duration::MAX);
+                *reply = Reply::Probed(Probed { promised, leaderless_for });
+            }
             (Overclaim, Reply::Fetched(_, it)) => it.slots.end = far_beyond(it.slots.end, rng),
             (StaleRound, Reply::Confirmed(_, confirmed)) => {
                 confirmed.round = *self.first_round.get_or_insert(confirmed.round);
@@ -288,8 +310,12 @@ impl Liar {
             ForgedCommit => forge(far_beyond(held, rng), genuine.trim),
             ForgedOpening => {
                 let slots = genuine.trim.min(Slot::LIMIT)..held.min(Slot::LIMIT);
-                *opening =
-                    forgery::resign(opening, shard, &forgery::opening(session.ballot, slots));
+                let forged = forgery::opening(
+                    session.ballot,
+                    opening.unverified().membership.clone(),
+                    slots,
+                );
+                *opening = forgery::resign(opening, shard, &forged);
             }
             StolenOpening => {
                 let stolen = self.loot.piles().openings.pick(rng);

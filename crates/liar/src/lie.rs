@@ -29,7 +29,7 @@ pub enum Lie {
     Agree,
     /// The same, and stores nothing.
     AgreeWithoutStoring,
-    /// Confirms rounds and acknowledges slots that it has not been asked about yet.
+    /// Confirms rounds and acknowledges slots and memberships that it has not been asked about yet.
     Overclaim,
     /// Keeps its session alive with the first round that it confirmed in it.
     StaleRound,
@@ -41,13 +41,14 @@ pub enum Lie {
 
     // In a promise.
     Proven,
-    /// Claims an empty disk.
+    /// Claims an empty disk, and so sends no stale keeper onward.
     Wiped,
     /// Denies its last few slots.
     ShortLog,
     /// Claims a log that never ends.
     EndlessLog,
     /// Shows a real opening that is not its own: an old one, a later one, or another shard's.
+    /// Also in answer to a probe.
     StolenOpening,
     StolenWatermarks,
     /// Forges a trim point at the end of its log.
@@ -57,6 +58,7 @@ pub enum Lie {
     /// Forges a commit point at the end of its log, or beyond.
     ForgedCommit,
     /// Forges an opening just below the candidate's ballot, with another dealing in every slot.
+    /// Also in answer to a probe, with a membership of strangers.
     ForgedOpening,
 
     // In answer to a fetch.

@@ -40,7 +40,9 @@ impl Loot {
                 accept.opening.iter().for_each(|opening| piles.openings.add(opening));
                 accept.shares.iter().for_each(|share| piles.shares.add(share));
             }
-            Request::Probe | Request::Ping { .. } | Request::Fetch(..) | Request::Repair(..) => {}
+            Request::Retire(opening) => piles.openings.add(opening),
+            Request::Probe(_) | Request::Ping { .. } | Request::Fetch(..) | Request::Repair(..) => {
+            }
         }
     }
 }

@@ -4,10 +4,12 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::{Deref, DerefMut};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use keeper::{Done, Job};
-use paxos::{AcceptorId, KeeperId, Session, Slot};
+use membership::Desired;
+use paxos::{AcceptorId, KeeperId, Member, MemberId, Membership, Session, Slot};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
@@ -15,15 +17,14 @@ use crate::nemesis::{Moment, Twist};
 use crate::network::{Network, Packet};
 use crate::oracle::Oracle;
 use crate::pool::Pool;
-use crate::scenario::{Scenario, Seating};
+use crate::scenario::Scenario;
 
 pub struct Context {
     pub scenario: Scenario,
     pub now: Duration,
     pub dice: Dice,
     pub network: Network,
-    /// Only if seats move.
-    pub pool: Option<Pool>,
+    pub pool: Pool,
     pub oracle: Oracle,
     /// What the machines have just done that the nemesis may want to spoil.
     pub moments: Vec<(Moment, KeeperId, AcceptorId)>,
@@ -35,7 +36,7 @@ pub struct Context {
 /// The only source of chance. Its algorithm is named, so a seed means the same on any machine.
 pub struct Dice(Xoshiro256PlusPlus);
 
-/// A machine. Its number is that of its seat, unless it is a spare.
+/// A machine. A founder's number is also its place, or its share number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Node {
     Keeper(KeeperId),
@@ -48,9 +49,9 @@ pub enum Event {
     Keeper(KeeperId, u64, KeeperTask),
     Acceptor(AcceptorId, u64, AcceptorTask),
     Start(Node),
-    /// A keeper offers its table around, and dials whom it has no link to.
-    Redial(KeeperId),
-    Operator,
+    /// A keeper passes its directory on.
+    Gossip(KeeperId),
+    Administrator,
     Clients,
     Nemesis,
     Twist(Twist),
@@ -71,12 +72,13 @@ pub enum AcceptorTask {
 }
 
 impl Context {
-    pub fn new(scenario: Scenario, mut dice: Dice) -> Self {
+    pub fn new(scenario: Scenario, dice: Dice) -> Self {
+        let pool = Pool::new(&scenario);
         Self {
             now: Duration::ZERO,
             network: Network::new(&scenario),
-            pool: (scenario.seating == Seating::Moving).then(|| Pool::new(&scenario, &mut dice)),
-            oracle: Oracle::new(&scenario),
+            oracle: Oracle::new(&scenario, pool.wanted().clone()),
+            pool,
             moments: Vec::new(),
             agenda: BTreeMap::new(),
             scheduled: 0,
@@ -142,6 +144,44 @@ impl Deref for Dice {
 impl DerefMut for Dice {
     fn deref_mut(&mut self) -> &mut Self::Target {
         &mut self.0
+    }
+}
+
+/// More machines than any scenario has.
+static MEMBERS: LazyLock<BTreeMap<Node, Member>> = LazyLock::new(|| {
+    let nodes = (0..24).flat_map(|id| [Node::Keeper(KeeperId(id)), Node::Acceptor(AcceptorId(id))]);
+    nodes.map(|node| (node, Member::new(node.to_string(), 0, ""))).collect()
+});
+
+static MACHINES: LazyLock<BTreeMap<MemberId, u8>> = LazyLock::new(|| {
+    let number = |&(Node::Keeper(KeeperId(it)) | Node::Acceptor(AcceptorId(it))): &Node| it;
+    MEMBERS.iter().map(|(node, member)| (member.id, number(node))).collect()
+});
+
+pub fn acceptor_machine(member: MemberId) -> AcceptorId {
+    AcceptorId(*MACHINES.get(&member).expect("P7: a keeper believed in a stranger"))
+}
+
+pub fn keeper_machine(member: &Member) -> KeeperId {
+    KeeperId(acceptor_machine(member.id).0)
+}
+
+impl Node {
+    pub fn member(self) -> Member {
+        MEMBERS[&self].clone()
+    }
+
+    pub fn id(self) -> MemberId {
+        MEMBERS[&self].id
+    }
+
+    pub fn is_in(self, membership: &Membership) -> bool {
+        let keepers = membership.places().map(|(_, it)| it);
+        membership.positions().map(|(_, it)| it).chain(keepers).any(|it| it.id == self.id())
+    }
+
+    pub fn is_wanted_by(self, table: &Desired) -> bool {
+        table.acceptors.iter().chain(&table.keepers).any(|it| it.id == self.id())
     }
 }
 

@@ -7,7 +7,7 @@
 //! strikes, at random and at the protocol's most delicate moments, while the `oracle` checks every
 //! message and answer. At last the `story` heals the cluster, and requires it to work again.
 //!
-//! With [`Seating::Moving`], the machines are a `pool`, whose seats change hands all the while.
+//! With [`Seating::Moving`], the machines are a `pool`, and the membership changes all the while.
 //! With [`Mode::liars`], one or two acceptors lie in every way that the `liar` crate knows.
 //!
 //! A broken promise is a panic, like a failed assertion in the code under test.

@@ -57,6 +57,7 @@ pub struct Cut {
     pub holds: bool,
 }
 
+/// The ends are machines.
 #[derive(Clone)]
 pub enum Packet {
     Request(KeeperId, AcceptorId, Request),
@@ -93,11 +94,7 @@ impl Network {
 }
 
 impl Context {
-    /// A keeper names a seat, and from here on the packet names the machine that it takes for it.
     pub fn send(&mut self, mut packet: Packet) {
-        if self.pool.as_ref().is_some_and(|pool| !pool.address(&mut packet)) {
-            return;
-        }
         while let Some(rest) = packet.split(&mut self.dice) {
             self.transmit(std::mem::replace(&mut packet, rest));
         }
@@ -131,7 +128,7 @@ impl Context {
     pub fn let_through(&mut self, packet: Packet) -> Option<Packet> {
         let cut = self.network.link(packet.ends()).cut;
         if cut.until <= self.now {
-            return self.pool.as_ref().is_none_or(|pool| pool.carries(&packet)).then_some(packet);
+            return Some(packet);
         }
         if cut.holds {
             self.schedule(cut.until, Event::Arrival(packet));
@@ -204,7 +201,7 @@ impl Packet {
     pub fn is_heartbeat(&self) -> bool {
         matches!(
             self,
-            Self::Request(_, _, Request::Probe | Request::Ping { .. } | Request::Confirm(..))
+            Self::Request(_, _, Request::Probe(_) | Request::Ping { .. } | Request::Confirm(..))
                 | Self::Reply(_, _, Reply::Probed(_) | Reply::Pong(_) | Reply::Confirmed(..))
                 | Self::Message(_, _, Message::Heartbeat(_) | Message::Follow(_))
         )
@@ -274,7 +271,8 @@ impl fmt::Display for Packet {
 fn describe_request(request: &Request, f: &mut fmt::Formatter<'_>) -> fmt::Result {
     match request {
         Request::Ping { padding, .. } => write!(f, "ping of {} bytes", padding.len()),
-        Request::Probe => write!(f, "probe"),
+        Request::Probe(_) => write!(f, "probe"),
+        Request::Retire(opening) => describe_opening(opening, f),
         Request::Prepare(prepare) => {
             write!(f, "prepare {} #{}", prepare.ballot.unverified(), prepare.attempt)
         }
@@ -304,9 +302,10 @@ fn describe_reply(reply: &Reply, f: &mut fmt::Formatter<'_>) -> fmt::Result {
             describe_opening(&promise.opening, f)
         }
         Reply::Confirmed(session, confirmed) => write!(f, "{} {confirmed:?}", session.ballot),
-        Reply::Accepted { session, matched } => {
-            write!(f, "accepted {} ..{matched}", session.ballot)
+        Reply::Accepted { session, version, matched } => {
+            write!(f, "accepted {} v{version} ..{matched}", session.ballot)
         }
+        Reply::Opening(opening) => describe_opening(opening, f),
         Reply::Fetched(_, fetched) => {
             let (slots, shares) = (&fetched.slots, fetched.shares.len());
             write!(f, "fetched {shares} of {}..{}", slots.start, slots.end)
@@ -323,8 +322,18 @@ fn describe_watermarks(signed: &Signed<Watermarks>, f: &mut fmt::Formatter<'_>) 
 }
 
 fn describe_opening(signed: &Signed<Opening>, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-    let Opening { ballot, recovered } = signed.unverified();
-    write!(f, ", opening {ballot}")?;
+    let Opening { ballot, membership, recovered } = signed.unverified();
+    write!(f, ", opening {ballot} v{}", membership.version)?;
+    if membership.version > 0 {
+        let keepers = membership.places().map(|(_, it)| it);
+        let mut members = membership.positions().map(|(_, it)| it).chain(keepers);
+        members.try_for_each(|it| write!(f, " {}", it.name))?;
+        f.write_str(if membership.incoming.as_ref().is_some_and(|it| it.is_joint) {
+            " joint"
+        } else {
+            ""
+        })?;
+    }
     let mut run = None;
     for slot in (recovered.start().0..recovered.end().0).map(Slot).take(100_000) {
         if let Some(dealing) = recovered.dealing(slot).filter(|&it| Some(it) != run) {

@@ -6,27 +6,26 @@
 use std::time::Duration;
 
 use config::Tuning;
-use paxos::{AcceptorId, ClusterId, KeeperId, Quorums, ShardId, Sharing};
+use paxos::{AcceptorId, ClusterId, KeeperId, Membership, Quorums, ShardId, Sharing};
 use rand::RngExt;
 
-use crate::context::Dice;
+use crate::context::{Dice, Node};
 
 pub const CLUSTER: ClusterId = ClusterId(0xb11d);
 pub const SHARD: ShardId = ShardId(0);
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Seating {
-    /// Each seat has one machine, for good.
+    /// The founders are the members for good.
     Fixed,
-    /// The first keeper's seat and the first two acceptors' go back and forth between two each.
-    /// Every fourth seed has two shards.
+    /// An administrator keeps replacing acceptors and keepers. Every fourth seed has two shards.
     Moving,
 }
 
 /// The kind of run that a seed makes.
 #[derive(Clone, Copy, Debug, PartialEq, clap::Args)]
 pub struct Mode {
-    /// Whether seats stay put, or move between machines.
+    /// Whether the membership stays as it is, or changes.
     #[arg(long, default_value = "fixed")]
     pub seating: Seating,
     /// Have as many acceptors lie as the quorums allow, or one fewer.
@@ -129,21 +128,35 @@ impl Scenario {
         Self { shard, store: store::Options { shard, ..self.store.clone() }, ..self.clone() }
     }
 
-    /// How many machines can be keepers, and how many acceptors. They are numbered like the seats,
-    /// and the spares come after.
+    /// How many machines can be keepers, and how many acceptors. The founders come first. Every
+    /// share number has a spare, and the first two have another.
     pub fn machines(&self) -> (usize, usize) {
-        let spares = usize::from(self.seating == Seating::Moving);
-        (self.keepers + spares, self.quorums.acceptors() + 2 * spares)
+        let (keepers, acceptors) = (self.keepers, self.quorums.acceptors());
+        match self.seating {
+            Seating::Fixed => (keepers, acceptors),
+            Seating::Moving => (keepers * 2, acceptors * 2 + 2),
+        }
     }
 
-    /// The one seat that a keeper's machine ever holds.
-    pub fn seat_of(&self, machine: KeeperId) -> KeeperId {
-        KeeperId(machine.0 % self.keepers as u8)
+    pub fn acceptors(&self) -> impl Iterator<Item = AcceptorId> + use<> {
+        (0..self.machines().1).map(AcceptorId::from_index)
     }
 
-    /// The same for an acceptor's.
+    pub fn founders(&self) -> Membership {
+        let keepers = (0..self.keepers as u8).map(|id| Node::Keeper(KeeperId(id)).member());
+        let acceptors = self.quorums.acceptor_ids().map(|id| Node::Acceptor(id).member());
+        Membership::founders(acceptors.collect(), keepers.collect())
+    }
+
+    /// The one share number that an acceptor's machine ever holds.
     pub fn number_of(&self, machine: AcceptorId) -> AcceptorId {
         AcceptorId::from_index(machine.index() % self.quorums.acceptors())
+    }
+
+    /// The other machines for the same share number.
+    pub fn twins(&self, machine: AcceptorId) -> impl Iterator<Item = AcceptorId> {
+        self.acceptors()
+            .filter(move |&it| it != machine && self.number_of(it) == self.number_of(machine))
     }
 
     /// The unit in which faults and patience are measured.
@@ -152,15 +165,15 @@ impl Scenario {
     }
 }
 
-fn quorums(Mode { seating, liars }: Mode, dice: &mut Dice) -> Quorums {
+fn quorums(Mode { liars, .. }: Mode, dice: &mut Dice) -> Quorums {
     let mut quorums = Quorums::new(7, 3, 5, 5).ok().filter(|_| dice.random_bool(0.7));
     while quorums.is_none() {
         let n = dice.random_range(3..=8);
         let (threshold, prepare) = (dice.random_range(2..=3), dice.random_range(2..=n));
         let slack = dice.pick(&[0, 0, 0, 1]);
         quorums = Quorums::new(n, threshold, prepare, n + threshold - prepare + slack).ok();
-        // A move, like a liar, is a crash and a lost disk.
-        let room = usize::from(seating == Seating::Moving) + usize::from(liars);
+        // A liar is a crash and a lost disk.
+        let room = usize::from(liars);
         quorums.take_if(|it| it.crashes_tolerated().min(it.losses_tolerated()) < room);
     }
     quorums.expect("the loop has ended")

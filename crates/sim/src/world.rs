@@ -9,7 +9,7 @@ use crate::hosts::{AcceptorHost, KeeperHost, Machine};
 use crate::nemesis::{Moment, Nemesis, Spill};
 use crate::network::Packet;
 use crate::recorder;
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, Seating};
 
 /// Reading seven disks back costs as much as several slots, so only some commits get this check.
 const AUDITED_COMMITS: f64 = 1.0 / 32.0;
@@ -48,12 +48,12 @@ impl World {
         }
         world.cx.schedule(world.cx.now, Event::Clients);
         world.cx.schedule(world.cx.scenario.timeout(), Event::Nemesis);
-        if world.cx.pool.is_some() {
-            world.cx.schedule(world.cx.scenario.timeout() * 2, Event::Operator);
+        if world.cx.scenario.seating == Seating::Moving {
+            world.cx.schedule(world.cx.scenario.timeout() * 2, Event::Administrator);
             world
                 .keepers
                 .iter()
-                .for_each(|host| world.cx.schedule(world.cx.now, Event::Redial(host.id)));
+                .for_each(|it| world.cx.schedule(world.cx.now, Event::Gossip(it.id)));
         }
         world
     }
@@ -62,10 +62,10 @@ impl World {
         let event = self.cx.next_event();
         let node = match &event {
             Event::Arrival(packet) => Some(packet.ends().1),
-            Event::Keeper(id, ..) | Event::Redial(id) => Some(Node::Keeper(*id)),
+            Event::Keeper(id, ..) | Event::Gossip(id) => Some(Node::Keeper(*id)),
             Event::Acceptor(id, ..) => Some(Node::Acceptor(*id)),
             Event::Start(node) => Some(*node),
-            Event::Operator | Event::Clients | Event::Nemesis | Event::Twist(_) => None,
+            Event::Administrator | Event::Clients | Event::Nemesis | Event::Twist(_) => None,
         };
         recorder::set_scene(self.cx.now, node);
         let paused_until = node.map(|node| self.machine(node).0.paused_until);
@@ -82,8 +82,8 @@ impl World {
             Event::Keeper(id, life, task) => self.keepers[usize::from(id.0)].work(life, task, cx),
             Event::Acceptor(id, life, task) => self.acceptors[id.index()].work(life, task, cx),
             Event::Start(node) => self.start(node),
-            Event::Redial(id) => self.redial(id),
-            Event::Operator => self.operate(),
+            Event::Gossip(id) => self.gossip(id),
+            Event::Administrator => self.administer(),
             Event::Clients => self.let_clients_call(),
             Event::Nemesis => self.strike_at_random(),
             Event::Twist(twist) => self.twist(twist),
@@ -102,17 +102,17 @@ impl World {
         keepers.chain(self.acceptors.iter().map(|host| Node::Acceptor(host.id))).collect()
     }
 
-    /// By the latest table, which a node may not have.
+    /// By the latest established opening, which a node may not have.
     pub fn seated_acceptors(&self) -> impl Iterator<Item = &AcceptorHost> + Clone {
         self.acceptors.iter().filter(|host| self.cx.is_seated(Node::Acceptor(host.id)))
     }
 
-    /// The same, without one that is leaving.
+    pub fn seated(&self) -> Vec<Node> {
+        self.nodes().into_iter().filter(|&node| self.cx.is_seated(node)).collect()
+    }
+
     pub fn seated_keepers(&self) -> impl Iterator<Item = &KeeperHost> {
-        let stays = |node| self.cx.pool.as_ref().is_none_or(|pool| !pool.is_leaving(node));
-        self.keepers.iter().filter(move |host| {
-            self.cx.is_seated(Node::Keeper(host.id)) && stays(Node::Keeper(host.id))
-        })
+        self.keepers.iter().filter(|host| self.cx.is_seated(Node::Keeper(host.id)))
     }
 
     pub fn machine(&mut self, node: Node) -> (&mut Machine, &mut Context) {
@@ -129,27 +129,14 @@ impl World {
     }
 
     pub fn start(&mut self, node: Node) {
-        match self.cx.pool {
-            _ if self.condemned.contains(&node) => {}
-            Some(_) => self.boot(node),
-            None => self.open(node),
-        }
-    }
-
-    pub fn kill(&mut self, node: Node) {
-        self.cx.pool.iter_mut().for_each(|pool| pool.shut_down(node));
-        self.close(node);
-    }
-
-    /// Starts the node's part in the shard.
-    pub fn open(&mut self, node: Node) {
         match node {
+            _ if self.condemned.contains(&node) => {}
             Node::Keeper(id) => self.keepers[usize::from(id.0)].start(&mut self.cx),
             Node::Acceptor(id) => self.acceptors[id.index()].start(&mut self.cx),
         }
     }
 
-    pub fn close(&mut self, node: Node) {
+    pub fn kill(&mut self, node: Node) {
         match node {
             Node::Keeper(id) => self.keepers[usize::from(id.0)].kill(),
             Node::Acceptor(id) => self.acceptors[id.index()].kill(),
@@ -173,13 +160,13 @@ impl World {
                     let moment = if promise.proven { Moment::Promise } else { Moment::Return };
                     cx.moments.push((moment, to, from));
                 }
-                (to, Input::FromAcceptor(cx.scenario.number_of(from), reply))
+                (to, Input::FromAcceptor(Node::Acceptor(from).id(), reply))
             }
             Packet::Message(from, to, message) => {
-                (to, Input::FromKeeper(cx.scenario.seat_of(from), message))
+                return self.keepers[usize::from(to.0)].hear(from, message, cx);
             }
             Packet::Reconnection(from, to) => {
-                (to, Input::AcceptorReconnected(cx.scenario.number_of(from)))
+                (to, Input::AcceptorReconnected(Node::Acceptor(from).id()))
             }
         };
         self.keepers[usize::from(to.0)].deliver(input, cx);
@@ -188,8 +175,7 @@ impl World {
     fn audit_commit(&self) {
         tracing::info!("a commit was checked against the disks");
         let slot = Slot(self.cx.oracle.votes.end().0 - 1);
-        let disks = self.seated_acceptors().filter(|host| host.has_synced(slot, &self.cx)).count();
-        let quorum = self.cx.scenario.quorums.accept();
-        assert!(disks >= quorum, "P1: slot {slot} was committed with {disks} shares synced");
+        let has_synced = |id: AcceptorId| self.acceptors[id.index()].has_synced(slot, &self.cx);
+        self.cx.oracle.votes.check_disks(has_synced);
     }
 }

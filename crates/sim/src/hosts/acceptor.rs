@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use acceptor::{Contents, Options, Storage};
 use liar::{Liar, Loot, Outgoing, Plot};
+use paxos::Rank;
 use paxos::acceptor::{Effect, Seat, Write};
 use paxos::messages::Fetched;
 use paxos::{Acceptor, AcceptorId, Incarnation, KeeperId, Reply, Request, Session, Share, Slot};
@@ -17,6 +18,9 @@ use crate::nemesis::Moment;
 use crate::network::Packet;
 use crate::oracle::shows_a_record;
 use crate::scenario::CLUSTER;
+
+/// The sender of what an acceptor tells itself.
+const NOBODY: KeeperId = KeeperId(u8::MAX);
 
 pub struct AcceptorHost {
     pub id: AcceptorId,
@@ -31,6 +35,9 @@ pub struct AcceptorHost {
     harmed: bool,
     /// The same for one copy of the hard state, which does no harm until the other is torn.
     hard_state_rotted: bool,
+    /// The latest opening that it has ever had.
+    highest: Rank,
+    is_founder: bool,
 }
 
 struct Process {
@@ -54,6 +61,8 @@ impl AcceptorHost {
             backups: Vec::new(),
             harmed: false,
             hard_state_rotted: false,
+            highest: Rank::default(),
+            is_founder: cx.scenario.number_of(id) == id,
         }
     }
 
@@ -84,13 +93,15 @@ impl AcceptorHost {
         let rules = Acceptor::new(seat, incarnation, hard_state, watermarks, now);
         let (queue, is_purging, may_hide_rot) = (Vec::new(), false, false);
         self.process = Some(Process { rules, storage, queue, is_purging, may_hide_rot });
-        for keeper in 0..cx.scenario.keepers {
+        for keeper in 0..cx.scenario.machines().0 {
             cx.reconnect(self.id, KeeperId(keeper as u8), cx.now);
         }
         self.scrub_later(cx);
+        self.retire_if_unlisted(cx);
     }
 
     pub fn kill(&mut self) {
+        self.machine.is_up = false;
         self.process = None;
     }
 
@@ -98,10 +109,20 @@ impl AcceptorHost {
         self.process.is_some()
     }
 
-    /// Whatever its disk holds, it lacks what the seat's last holder did.
-    pub fn take_over(&mut self, cx: &mut Context) {
-        self.harmed = true;
-        cx.oracle.votes.reseated(self.id);
+    pub fn retire_if_unlisted(&mut self, cx: &mut Context) {
+        let node = Node::Acceptor(self.id);
+        if let Some(opening) = cx.pool.directory(node).established.clone()
+            && opening.unverified().rank() > self.rank()
+            && !node.is_in(&opening.unverified().membership)
+        {
+            self.handle(NOBODY, Request::Retire(Box::new(opening)), cx);
+        }
+    }
+
+    /// Of the opening that it has.
+    pub fn rank(&self) -> Rank {
+        let hard_state = self.process.as_ref().map(|process| process.rules.hard_state());
+        hard_state.map(|it| it.opening.unverified().rank()).unwrap_or_default()
     }
 
     /// From now on it counts as a liar, for good. It tells no lie until it is given a plot.
@@ -110,7 +131,7 @@ impl AcceptorHost {
         self.liar = Some(Liar::new(self.seat(cx), plot, loot.clone(), timeout));
         cx.oracle.votes.corrupted(self.id);
         cx.oracle.history.may_lack_space = true;
-        cx.oracle.accusations.lies(cx.scenario.number_of(self.id));
+        cx.oracle.accusations.lies(self.id);
     }
 
     pub fn follow(&mut self, plot: Plot) {
@@ -142,7 +163,17 @@ impl AcceptorHost {
         let (was_proven, promised) = (rules.is_proven(), rules.hard_state().promised());
         let (start, end) = (rules.hard_state().span().start, rules.hard_state().end);
         rules.set_disk_health(storage.share_reader().health());
+        let retiring = match &request {
+            Request::Retire(opening) => Some(opening.unverified().clone()),
+            _ => None,
+        };
         let effect = rules.handle(request, self.machine.clock.read(cx.now));
+        self.highest = self.highest.max(rules.hard_state().opening.unverified().rank());
+        if let Some(opening) = &retiring {
+            tracing::info!("an acceptor took the opening that retires it");
+            cx.oracle.memberships.check_retirement(self.id, opening);
+            cx.oracle.votes.retired(self.id, opening.rank());
+        }
 
         let (hard_state, mut moments) = (rules.hard_state(), Vec::new());
         if rules.is_proven() && !was_proven {
@@ -161,12 +192,15 @@ impl AcceptorHost {
         }
         if let Effect::SyncThenSend { writes, reply } = &effect {
             cx.oracle.votes.decided(self.id, hard_state, reply);
-            if writes.iter().any(|write| matches!(write, Write::Truncate(_))) {
+            if retiring.is_none() && writes.iter().any(|write| matches!(write, Write::Truncate(_)))
+            {
                 tracing::info!("an acceptor replaced a dealing that lost");
                 moments.push(Moment::Truncation);
             }
         }
-        cx.moments.extend(moments.into_iter().map(|moment| (moment, from, self.id)));
+        cx.moments.extend(
+            moments.into_iter().filter(|_| from != NOBODY).map(|moment| (moment, from, self.id)),
+        );
         if hard_state.promised() > promised && cx.is_stormy() && cx.dice.random() {
             shelve(&mut self.backups, self.machine.disk.fork());
         }
@@ -245,12 +279,15 @@ impl AcceptorHost {
         self.harmed || self.is_liar()
     }
 
-    /// Whether it is proven, and its disk holds every vote that it believes it has cast.
+    /// Whether it is proven or has no duty, and its disk holds every vote that it believes it has cast.
     /// Damage that it has seen counts until it is repaired, even if more rot flips the bit back.
     pub fn is_whole(&self) -> bool {
         let Some(Process { rules, storage, queue, .. }) = &self.process else { return false };
         let chain = rules.hard_state().chain();
-        rules.is_proven()
+        let opening = rules.hard_state().opening.unverified();
+        let is_listed = Node::Acceptor(self.id).is_in(&opening.membership)
+            || self.is_founder && opening.rank() == Rank::default();
+        (rules.is_proven() || !is_listed && opening.rank() >= self.highest)
             && queue.is_empty()
             && storage.share_reader().damaged_slots() == 0
             && Contents::read(self.machine.disk.clone()).is_ok_and(|contents| {
@@ -360,7 +397,7 @@ impl AcceptorHost {
     }
 
     fn send(&self, to: KeeperId, replies: Vec<Outgoing>, cx: &mut Context) {
-        for Outgoing { reply, delay } in replies {
+        for Outgoing { reply, delay } in replies.into_iter().filter(|_| to != NOBODY) {
             cx.oracle.votes.replied(self.id, &reply);
             let packet = Packet::Reply(self.id, to, reply);
             if delay.is_zero() {
@@ -393,7 +430,7 @@ impl AcceptorHost {
         let any = cx.dice.random_range(0..files.len());
         let (name, _) = files.swap_remove(cx.dice.pick(&[newest, any]));
         self.harmed = true;
-        cx.oracle.accusations.has_damage(cx.scenario.number_of(self.id));
+        cx.oracle.accusations.has_damage(self.id);
         self.hard_state_rotted |= !name.ends_with(".segment");
         Some(name)
     }

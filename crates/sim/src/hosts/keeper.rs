@@ -7,17 +7,17 @@ use std::time::Duration;
 
 use dealing::Dealer;
 use keeper::messages::Message;
-use keeper::{Input, Keeper, Output, RequestId, Settings, State, Status};
+use keeper::{Bootstrap, Input, Keeper, Output, RequestId, Settings, State, Status};
 use paxos::messages::{Accept, Confirm};
-use paxos::{AcceptorId, Ballot, KeeperId, Request, Slot, TestKey};
+use paxos::{AcceptorId, Ballot, KeeperId, Membership, Opening, Request, Signed, Slot, TestKey};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use segments::MemoryDisk;
+use segments::{Disk, MemoryDisk};
 use store::index::MemoryIndex;
 use store::{Folder, Reader, Snapshot, Store};
 
 use super::{Machine, choose_backup, shelve};
-use crate::context::{Context, Event, KeeperTask, Node};
+use crate::context::{Context, Event, KeeperTask, Node, acceptor_machine, keeper_machine};
 use crate::nemesis::Moment;
 use crate::network::Packet;
 use crate::oracle::{Call, Operation, was_refused_for_space};
@@ -34,11 +34,19 @@ pub struct KeeperHost {
     /// Whether the store has an excuse for being damaged.
     harmed: bool,
     backups: Vec<(MemoryDisk, MemoryIndex, bool)>,
+    /// The opening that last took its place away, since the server started.
+    displaced_by: Option<Signed<Opening>>,
     process: Option<Process>,
 }
 
 struct Process {
     keeper: Keeper,
+    place: KeeperId,
+    /// Whom it has links to.
+    membership: Membership,
+    /// The version of the configuration that was last read from the store, and when to do so again.
+    configuration: Option<u64>,
+    desire_at: Duration,
     folder: Folder,
     reader: Reader,
     inbox: Vec<Input>,
@@ -67,23 +75,48 @@ impl KeeperHost {
             index: Arc::default(),
             harmed: false,
             backups: Vec::new(),
+            displaced_by: None,
             process: None,
         }
     }
 
     pub fn start(&mut self, cx: &mut Context) {
-        if self.process.is_some() {
-            return;
+        if !self.machine.is_up {
+            (self.machine.is_up, self.displaced_by) = (true, None);
+            self.follow_directory(cx);
         }
+    }
+
+    /// Opens the shard if it has a place, and erases it if it has left for good.
+    pub fn follow_directory(&mut self, cx: &mut Context) {
+        let node = Node::Keeper(self.id);
+        if self.process.is_some() {
+            let established = cx.pool.directory(node).established.clone();
+            return established
+                .into_iter()
+                .for_each(|it| self.deliver(Input::Learn(it.into()), cx));
+        }
+        let bootstrap = cx.pool.bootstrap(self.id, self.displaced_by.as_ref());
+        if node.is_in(bootstrap.membership()) {
+            self.open(bootstrap, cx);
+        } else if cx.pool.may_erase(self.id)
+            && self.machine.disk.list().is_ok_and(|it| !it.is_empty())
+        {
+            tracing::info!("a keeper that had left erased its store");
+            self.wipe();
+        }
+    }
+
+    fn open(&mut self, bootstrap: Bootstrap, cx: &mut Context) {
         self.machine.boot(cx);
         let options = cx.scenario.store.clone();
         let folder = Folder::new(self.machine.disk.clone(), self.index.clone(), options);
         match folder.open() {
-            Ok(store) => self.run(folder, store, cx),
+            Ok(store) => self.run(bootstrap, folder, store, cx),
             Err(error @ store::Error::Damaged(_)) => {
                 assert!(self.harmed, "P5: a sound disk does not open: {error}");
                 if let Some(store) = self.start_over(&folder, Slot(0), cx) {
-                    self.run(folder, store, cx);
+                    self.run(bootstrap, folder, store, cx);
                 }
             }
             Err(error) => self.machine.fail(error, cx),
@@ -92,15 +125,11 @@ impl KeeperHost {
 
     /// Its clients never learn what became of their requests.
     pub fn kill(&mut self) {
-        self.process = None;
+        (self.process, self.machine.is_up) = (None, false);
     }
 
     pub fn has_sound_disk(&self) -> bool {
         !self.harmed && self.machine.doom.is_none()
-    }
-
-    pub fn is_running(&self) -> bool {
-        self.process.is_some()
     }
 
     pub fn deliver(&mut self, input: Input, cx: &mut Context) {
@@ -109,6 +138,18 @@ impl KeeperHost {
             let soon = cx.now + cx.dice.up_to(cx.scenario.latency);
             self.poll_by(soon, cx);
         }
+    }
+
+    /// What comes from a keeper that is no member, as far as this one knows, is dropped.
+    pub fn hear(&mut self, from: KeeperId, message: Message, cx: &mut Context) {
+        if let Some(place) = self.place_of(from) {
+            self.deliver(Input::FromKeeper(place, message), cx);
+        }
+    }
+
+    pub fn place_of(&self, machine: KeeperId) -> Option<KeeperId> {
+        let mut places = self.process.as_ref()?.membership.places();
+        places.find(|(_, it)| it.id == Node::Keeper(machine).id()).map(|(place, _)| place)
     }
 
     /// A client calls, with an operation to write or else to read.
@@ -212,11 +253,15 @@ impl KeeperHost {
         assert!(self.harmed, "P1: a sound store cannot be read: {error}");
     }
 
-    fn run(&mut self, folder: Folder, store: Store, cx: &mut Context) {
+    fn run(&mut self, bootstrap: Bootstrap, folder: Folder, store: Store, cx: &mut Context) {
         let scenario = &cx.scenario;
+        let (name, membership) =
+            (Node::Keeper(self.id).to_string(), bootstrap.membership().clone());
+        let place = membership.place_of(&name).expect("the caller has checked");
         let settings = Settings {
-            id: scenario.seat_of(self.id),
-            keepers: scenario.keepers,
+            name,
+            id: place,
+            bootstrap,
             cluster: CLUSTER,
             shard: scenario.shard,
             is_only_shard: scenario.is_only_shard,
@@ -232,6 +277,10 @@ impl KeeperHost {
         tracing::debug!("starts with {}..{}", reader.chain().start(), reader.applied());
         self.process = Some(Process {
             keeper: Keeper::new(settings, store, rng, self.machine.clock.read(cx.now)),
+            place,
+            membership,
+            configuration: None,
+            desire_at: Duration::ZERO,
             folder,
             reader,
             inbox: Vec::new(),
@@ -282,8 +331,29 @@ impl KeeperHost {
 
         for output in outputs {
             match output {
-                Output::ToAcceptor(to, request) => cx.send(Packet::Request(self.id, to, request)),
-                Output::ToKeeper(to, message) => cx.send(Packet::Message(self.id, to, message)),
+                Output::Membership(membership) => {
+                    process.membership = membership;
+                    if process.membership.keeper(process.place).map(keeper_machine) != Some(self.id)
+                    {
+                        tracing::info!("a keeper gave up its place");
+                        self.displaced_by = process.keeper.opening().cloned();
+                        return self.follow_directory(cx);
+                    }
+                }
+                Output::Established(opening) => {
+                    cx.pool.directory(Node::Keeper(self.id)).learn(&opening)
+                }
+                Output::ToAcceptor(to, request) => {
+                    assert!(
+                        process.membership.position_of(to).is_some(),
+                        "P3: there is no such link"
+                    );
+                    cx.send(Packet::Request(self.id, acceptor_machine(to), request));
+                }
+                Output::ToKeeper(to, message) => {
+                    let to = process.membership.keeper(to).expect("P5: there is no such link");
+                    cx.send(Packet::Message(self.id, keeper_machine(to), message));
+                }
                 Output::Run(job) => {
                     process.jobs += 1;
                     let mut at = self.machine.after_work(cx);
@@ -331,20 +401,62 @@ impl KeeperHost {
         assert!(oldest.is_none_or(|deadline| deadline > now), "bounds: a request waits for ever");
         assert!(process.jobs <= 2 * slots_max(cx) as usize + 32, "bounds: jobs pile up");
 
+        self.follow_store(&mut process, now, cx);
+
         let wake_at = self.machine.clock.when(process.keeper.wake_at());
         self.process = Some(Process { poll_at: Duration::MAX, ..process });
         self.poll_by(wake_at, cx);
     }
 
+    /// Passes on what the configuration in the store wants.
+    fn follow_store(&self, process: &mut Process, now: Duration, cx: &mut Context) {
+        if cx.pool.configurations.len() == 1 || now < process.desire_at {
+            return;
+        }
+        process.desire_at = now + cx.scenario.timeout() / 28;
+        let (is_whole, snapshot) = (process.reader.is_whole(), process.reader.snapshot());
+        let version = snapshot.configuration_version();
+        if process.configuration != version && is_whole && snapshot.configuration().is_ok() {
+            process.configuration = version;
+        }
+        if let Some(version) =
+            version.filter(|_| process.configuration == version).map(|it| it as usize)
+        {
+            let directory = cx.pool.directory(Node::Keeper(self.id));
+            directory.configuration = directory.configuration.max(version);
+            cx.oracle.memberships.applied = cx.oracle.memberships.applied.max(version);
+            let desired = cx.pool.configurations[version].clone();
+            process.keeper.handle(Input::Desire(desired, snapshot.applied()), now);
+        }
+    }
+
     /// Shows the oracle what a poll has proposed and committed, before any of it takes effect.
     fn overhear(&self, process: &mut Process, outputs: &[Output], now: Duration, cx: &mut Context) {
+        let since = process.membership.version;
+        let own = process.keeper.opening().map(Signed::unverified);
         for output in outputs {
             if let Output::ToKeeper(to, Message::TakeOver(_)) = output {
-                let either = cx.dice.pick(&[self.id, *to]);
+                let to = process.membership.keeper(*to).map_or(self.id, keeper_machine);
+                let either = cx.dice.pick(&[self.id, to]);
                 cx.moments.push((Moment::LeaderTransfer, either, AcceptorId::from_index(0)));
             }
+            if let Output::Established(opening) = output {
+                cx.oracle.established(opening);
+                cx.moments.push((Moment::Establishment, self.id, newcomer(opening.unverified())));
+            }
             let Output::ToAcceptor(to, request) = output else { continue };
-            cx.oracle.dealings.sent(*to, request);
+            let to = &acceptor_machine(*to);
+            if let Request::Accept(_, Accept { opening: Some(opening), .. }) = request
+                && cx.oracle.signed(opening.unverified())
+            {
+                cx.moments.push((Moment::Step, self.id, newcomer(opening.unverified())));
+            }
+            if let Request::Accept(session, Accept { shares, .. })
+            | Request::Repair(session, shares) = request
+            {
+                cx.oracle.dealings.sent(cx.scenario.number_of(*to), shares);
+                cx.oracle.memberships.sent(session.ballot, since, *to, shares);
+            }
             let moment = match request {
                 Request::Prepare(prepare) => {
                     (process.ballot.replace(*prepare.ballot.unverified()).is_none())
@@ -355,12 +467,19 @@ impl KeeperHost {
                 }
                 Request::Fetch(..) => Some(Moment::Fetch),
                 Request::Repair(..) => Some(Moment::Repair),
-                Request::Probe | Request::Ping { .. } | Request::Confirm(..) => None,
+                Request::Probe(_)
+                | Request::Ping { .. }
+                | Request::Confirm(..)
+                | Request::Retire(_) => None,
             };
             cx.moments.extend(moment.map(|moment| (moment, self.id, *to)));
         }
 
         let Some(ballot) = process.ballot else { return };
+        // It may have had nobody to send it to.
+        if let Some(opening) = own.filter(|it| it.ballot == ballot) {
+            cx.oracle.signed(opening);
+        }
         let status = process.keeper.status(now);
         if cx.oracle.votes.committed(ballot, status.committed) {
             let any =
@@ -374,11 +493,16 @@ impl KeeperHost {
                 cx.oracle.votes.check_signed(watermarks.unverified());
             }
         }
-        cx.oracle.accusations.check(&status.liars);
+        cx.oracle.accusations.check(&status);
         let is_bounded = status.state != State::Leader || status.in_flight <= slots_max(cx);
         assert!(is_bounded, "bounds: {} slots are in flight", status.in_flight);
         process.ballot.take_if(|_| status.acceptors.is_empty());
     }
+}
+
+/// The incoming acceptor, or else any.
+fn newcomer(Opening { membership, .. }: &Opening) -> AcceptorId {
+    acceptor_machine(membership.positions().last().expect("there are acceptors").1.id)
 }
 
 /// The window, and one run of the executor: a slot for each command that fits, and a few slices.

@@ -19,6 +19,8 @@ pub use keeper::KeeperHost;
 pub struct Machine {
     node: Node,
     pub disk: Arc<MemoryDisk>,
+    /// Whether the server runs. It does so even on a keeper that has no place.
+    pub is_up: bool,
     /// The disk is about to fail in this way, so an error from it is no bug.
     pub doom: Option<Doom>,
     pub paused_until: Duration,
@@ -62,6 +64,7 @@ impl Machine {
         Self {
             node,
             disk: Arc::default(),
+            is_up: false,
             doom: None,
             paused_until: Duration::ZERO,
             disk_stalled_until: Duration::ZERO,
@@ -94,10 +97,12 @@ impl Machine {
     fn boot(&mut self, cx: &Context) {
         (self.clock.started, self.clock.jumped) = (cx.now, Duration::ZERO);
         self.life += 1;
+        self.is_up = true;
     }
 
     /// The process has stopped because of its disk, and will be started again.
     fn fail(&mut self, error: impl Display, cx: &mut Context) {
+        self.is_up = false;
         match self.doom.take() {
             None => panic!("P5: a node stopped although its disk works: {error}"),
             Some(Doom::FailedSync) => tracing::info!("a failed sync stopped a node"),

@@ -25,13 +25,15 @@ pub struct Ambush {
 /// As many as the quorums can do without, or fewer, which leaves room for lost disks.
 pub fn choose_liars(scenario: &Scenario, dice: &mut Dice) -> Vec<AcceptorId> {
     let quorums = scenario.quorums;
-    // A seat that moves takes room in the budget too, and the first two go back and forth.
-    let is_moving = scenario.seating == Seating::Moving;
-    let budget =
-        quorums.crashes_tolerated().min(quorums.losses_tolerated()) - usize::from(is_moving);
-    let mut ids = Vec::from_iter(quorums.acceptor_ids().skip(if is_moving { 2 } else { 0 }));
+    let budget = quorums.crashes_tolerated().min(quorums.losses_tolerated());
+    let mut ids = Vec::from_iter(quorums.acceptor_ids());
     ids.shuffle(&mut **dice);
     ids.truncate(dice.pick(&[budget, budget, budget.min(1)]));
+    // A liar is a founder, or waits to take over from one.
+    for id in ids.iter_mut().filter(|_| scenario.seating == Seating::Moving) {
+        let spare = scenario.twins(*id).next().expect("every number has a spare");
+        *id = dice.pick(&[*id, *id, spare]);
+    }
     ids
 }
 
@@ -46,14 +48,19 @@ impl World {
         }
     }
 
+    /// Those that hold a share number.
     pub fn liars(&self) -> Vec<AcceptorId> {
+        self.seated_acceptors().filter(|host| host.has_plot()).map(|host| host.id).collect()
+    }
+
+    fn all_liars(&self) -> Vec<AcceptorId> {
         self.acceptors.iter().filter(|host| host.has_plot()).map(|host| host.id).collect()
     }
 
     /// Half the time they all follow the same one.
     pub fn change_plots(&mut self) {
         let mut plot = Plot::draw(&mut *self.cx.dice);
-        for id in self.liars() {
+        for id in self.all_liars() {
             self.acceptors[id.index()].follow(plot.clone());
             if self.cx.dice.random() {
                 plot = Plot::draw(&mut *self.cx.dice);
@@ -62,7 +69,7 @@ impl World {
     }
 
     fn have_liars_tell(&mut self, lies: &[Lie]) {
-        for id in self.liars() {
+        for id in self.all_liars() {
             self.acceptors[id.index()].follow(Plot::always(lies));
         }
     }

@@ -7,16 +7,17 @@
 mod liars;
 mod neighbours;
 mod plots;
-mod straddle;
+mod relapse;
 
 use std::time::Duration;
 
-use paxos::{AcceptorId, KeeperId};
+use paxos::{AcceptorId, AcceptorSet, KeeperId};
 use rand::RngExt;
 
 use crate::context::{Context, Event, Node};
 use crate::hosts::Doom;
 use crate::network::Cut;
+use crate::scenario::Seating;
 use crate::world::World;
 pub use liars::choose_liars;
 pub use neighbours::Spill;
@@ -56,6 +57,9 @@ pub enum Moment {
     Repair,
     /// A leader has just told its successor to campaign.
     LeaderTransfer,
+    /// A leader has just signed a step of a change of membership.
+    Step,
+    Establishment,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -85,6 +89,8 @@ pub enum Fault {
     NewPlots,
     Betrayal,
     Ambush,
+    // Only while the membership changes.
+    Relapse,
 }
 
 impl Nemesis {
@@ -120,7 +126,7 @@ impl Nemesis {
             }
         }
         faults.extend([dice.pick(&[Duel, Stranding, Schism]); 3]);
-        let temptations = [
+        let mut temptations = vec![
             (Campaign, 0.8),
             (Promise, 0.3),
             (Return, 0.3),
@@ -134,11 +140,16 @@ impl Nemesis {
             (Repair, 0.8),
             (LeaderTransfer, 0.8),
         ];
+        if cx.scenario.seating == Seating::Moving {
+            faults.extend(vec![Relapse; dice.pick(&[0, 2, 6])]);
+            temptations.extend([(Step, 0.8), (Establishment, 0.4)]);
+        }
         let nemesis = Self {
             faults,
             temptations: temptations
+                .into_iter()
                 .map(|(it, max)| (it, max * dice.pick(&[0.0, 0.3, 1.0])))
-                .into(),
+                .collect(),
             pause_max: timeout * dice.pick(&[1, 2, 6]) / 2,
             outage_max: timeout * dice.pick(&[1, 3, 8]),
             rest: timeout / dice.pick(&[1, 4, 30]),
@@ -163,7 +174,11 @@ impl World {
         }
         let at = self.cx.now + self.cx.dice.up_to(self.nemesis.pause_max);
         self.cx.schedule(at, Event::Nemesis);
-        let nodes = self.nodes();
+        let mut nodes = self.nodes();
+        // Most spares have nothing to lose.
+        if self.cx.scenario.seating == Seating::Moving && self.cx.dice.random_bool(0.7) {
+            nodes.retain(|node| node.is_in(self.cx.oracle.memberships.latest()));
+        }
         match self.cx.dice.pick(&nodes) {
             Node::Keeper(id) => self.keepers[usize::from(id.0)].back_up(),
             Node::Acceptor(id) => self.acceptors[id.index()].back_up(),
@@ -250,6 +265,7 @@ impl World {
             Fault::NewPlots => self.change_plots(),
             Fault::Betrayal => self.betray_the_leader(),
             Fault::Ambush => self.lay_an_ambush(),
+            Fault::Relapse => self.relapse(),
             Fault::ColdStart => {
                 let all = self.nodes();
                 let spared = self.cx.dice.pick(&[0, self.keepers.len()]);
@@ -272,22 +288,21 @@ impl World {
         self.may_lose(id) && (fault != Forgery || forgers == 0)
     }
 
-    /// Whether the budget has room for this machine's seat. A seat that is moving takes room too.
+    /// Whether the budget has room for this machine's share number. It holds for every membership
+    /// that there has ever been, since a stale keeper may ask any of them.
     pub fn may_lose(&mut self, id: AcceptorId) -> bool {
-        let (cx, mut lossy) = (&self.cx, 0);
-        for host in &mut self.acceptors {
-            let node = Node::Acceptor(host.id);
-            if cx.scenario.number_of(host.id) != cx.scenario.number_of(id) && cx.is_seated(node) {
-                let is_moving = cx.pool.as_ref().is_some_and(|pool| pool.is_moving(node));
-                lossy += usize::from(is_moving || host.is_lossy());
-            }
-        }
-        lossy < cx.scenario.quorums.losses_tolerated()
+        let scenario = &self.cx.scenario;
+        let others = self
+            .acceptors
+            .iter_mut()
+            .filter(|it| scenario.number_of(it.id) != scenario.number_of(id));
+        let lossy = others.filter_map(|host| host.is_lossy().then(|| scenario.number_of(host.id)));
+        AcceptorSet::from_iter(lossy).len() < scenario.quorums.losses_tolerated()
     }
 
     fn harm(&mut self, victim: Node, fault: Fault) {
         if matches!(fault, Fault::Wipe | Fault::RollBack) {
-            self.cx.restore_table(victim);
+            self.cx.restore_directory(victim, fault == Fault::Wipe);
         }
         let cx = &mut self.cx;
         match victim {
@@ -309,7 +324,7 @@ impl World {
                     Fault::LostFile => host.lose_file(cx),
                     Fault::Forgery => {
                         host.forges = true;
-                        cx.oracle.accusations.forges_shares(cx.scenario.number_of(id));
+                        cx.oracle.accusations.forges_shares(id);
                     }
                     _ => host.rot(cx),
                 }

@@ -4,12 +4,11 @@
 use std::time::Duration;
 
 use keeper::Input;
-use paxos::{AcceptorId, KeeperId, Request};
+use paxos::{AcceptorId, Ballot, KeeperId, Rank, Request};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
 use super::Fault;
-use super::straddle::Straddle;
 use crate::context::{Event, Node};
 use crate::network::Cut;
 use crate::world::World;
@@ -18,9 +17,7 @@ use crate::world::World;
 pub enum Twist {
     Duel,
     Defection(Schism),
-    /// An acceptor whose seat is moving has just let in its first keeper.
-    FirstCall(KeeperId, AcceptorId),
-    Straddle(Straddle),
+    Relapse(KeeperId, Duration),
     Restart(Node),
 }
 
@@ -39,16 +36,16 @@ impl World {
             _ if !self.cx.is_stormy() => {}
             Twist::Duel => self.provoke_a_duel(),
             Twist::Defection(schism) => self.defect(schism),
-            Twist::FirstCall(keeper, acceptor) => self.straddle(keeper, acceptor),
-            Twist::Straddle(straddle) => self.press(straddle),
+            Twist::Relapse(keeper, until) => self.press(keeper, until),
         }
     }
 
     /// Asks every keeper, since more than one may believe that it leads.
     pub(super) fn ask_for_a_leader_transfer(&mut self) {
         let rival = self.choose_a_rival();
-        let to = self.cx.dice.pick(&[None, Some(self.cx.scenario.seat_of(rival))]);
+        let to = self.cx.dice.pick(&[None, Some(rival)]);
         for host in &mut self.keepers {
+            let to = to.and_then(|to| host.place_of(to));
             host.deliver(Input::TransferLeadership(to), &mut self.cx);
         }
     }
@@ -150,15 +147,19 @@ impl World {
         for host in &mut self.acceptors {
             host.machine.clock.jump(self.cx.scenario.timeout() * 2);
             if host.machine.paused_until <= self.cx.now {
-                host.handle(rival, Request::Probe, &mut self.cx);
+                host.handle(
+                    rival,
+                    Request::Probe(Rank(Ballot { number: u64::MAX, nonce: 0 }, 0)),
+                    &mut self.cx,
+                );
             }
         }
     }
 
     fn choose_a_rival(&mut self) -> KeeperId {
-        let ids = self.keepers.iter().map(|host| host.id);
+        let ids = self.seated_keepers().map(|host| host.id);
         let standbys: Vec<_> = ids.filter(|&id| Some(id) != self.leader()).collect();
-        self.cx.dice.pick(&standbys)
+        if standbys.is_empty() { KeeperId(0) } else { self.cx.dice.pick(&standbys) }
     }
 
     /// All acceptors but some `count` of them.

@@ -1,7 +1,9 @@
 //! [`Accusations`] knows what each acceptor is guilty of, so that no keeper names it for more.
 
-use keeper::{Liar, Offence};
+use keeper::{Offence, Status};
 use paxos::{AcceptorId, AcceptorSet};
+
+use crate::context::acceptor_machine;
 
 #[derive(Default)]
 pub struct Accusations {
@@ -10,22 +12,31 @@ pub struct Accusations {
     damaged: AcceptorSet,
 }
 
+/// The machines that a keeper names.
+pub fn accused(status: &Status) -> impl Iterator<Item = (AcceptorId, Offence)> {
+    status.liars.iter().map(|liar| {
+        let member =
+            status.membership.acceptor(liar.acceptor).expect("P7: a keeper accuses a vacancy");
+        (acceptor_machine(member.id), liar.offence)
+    })
+}
+
 impl Accusations {
-    pub fn lies(&mut self, number: AcceptorId) {
-        self.liars.insert(number);
+    pub fn lies(&mut self, machine: AcceptorId) {
+        self.liars.insert(machine);
     }
 
-    pub fn forges_shares(&mut self, number: AcceptorId) {
-        self.forgers.insert(number);
+    pub fn forges_shares(&mut self, machine: AcceptorId) {
+        self.forgers.insert(machine);
     }
 
     /// Its disk lost shares behind its back. From outside, that is the same as discarding them.
-    pub fn has_damage(&mut self, number: AcceptorId) {
-        self.damaged.insert(number);
+    pub fn has_damage(&mut self, machine: AcceptorId) {
+        self.damaged.insert(machine);
     }
 
-    pub fn check(&self, named: &[Liar]) {
-        for &Liar { acceptor, offence } in named {
+    pub fn check(&self, status: &Status) {
+        for (acceptor, offence) in accused(status) {
             let forges = self.forgers.contains(acceptor);
             let is_fair = self.liars.contains(acceptor)
                 || match offence {

@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 
 use dealing::Dealer;
-use paxos::messages::Accept;
-use paxos::{AcceptorId, DealingId, Request, Share, Slot};
+use paxos::{AcceptorId, DealingId, Share, Slot};
 
 use super::shows_a_record;
 
@@ -12,11 +11,8 @@ use super::shows_a_record;
 pub struct Dealings(BTreeMap<(Slot, DealingId), Vec<Share>>);
 
 impl Dealings {
-    pub fn sent(&mut self, to: AcceptorId, request: &Request) {
-        let (Request::Accept(_, Accept { shares, .. }) | Request::Repair(_, shares)) = request
-        else {
-            return;
-        };
+    /// `to` is the share number of the machine that they go to.
+    pub fn sent(&mut self, to: AcceptorId, shares: &[Share]) {
         for share in shares {
             assert!(share.number == to, "P3: acceptor {to} was sent {share:?}");
             let known = self.0.entry((share.tag.slot, share.tag.dealing)).or_default();

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use records::{Records, Rejection, Retention};
 use store::{Snapshot, StateMachine, Transaction, View};
 
-use super::model::{Model, Operation};
+use super::model::{CONFIGURE, Model, Operation};
 
 /// Outside the prefixes that the record store uses.
 const SIGNATURE_KEY: &[u8] = b"signature";
@@ -79,7 +79,7 @@ impl History {
     pub fn begin_write(&mut self, operation: Operation) -> (Call, Bytes) {
         let number = self.writes.len();
         tracing::debug!("write {number} begins: {operation:?}");
-        let command = numbered(number, &operation.request(number).encode());
+        let command = numbered(number, &operation.command(number));
         self.writes.push(Write { operation, is_refused: false, is_applied: false });
         (Call::Write(number), command)
     }
@@ -154,7 +154,15 @@ impl History {
 impl StateMachine for Signing {
     fn execute(&self, mut command: Bytes, tx: &mut Transaction) -> store::Result<Bytes> {
         let (write, parent) = (command.get_u64() as usize, signature(tx)?);
-        let reply = self.records.execute(command, tx)?;
+        let reply = if let Some(mut version) = command.strip_prefix(CONFIGURE) {
+            let version = version.get_u64();
+            if tx.configuration_version() < Some(version) {
+                tx.set_configuration(version, command);
+            }
+            Bytes::new()
+        } else {
+            self.records.execute(command, tx)?
+        };
         let mut executions = self.executions.lock();
         let (number, depth) = (executions.len(), executions[parent].depth + 1);
         tx.put(SIGNATURE_KEY, &numbered(number, &[]), Bytes::new());
@@ -164,7 +172,8 @@ impl StateMachine for Signing {
 
     fn prepare(&self, commands: &[Bytes], tx: &mut Transaction) -> store::Result<()> {
         let unnumbered = commands.iter().map(|command| command.slice(size_of::<u64>()..));
-        self.records.prepare(&Vec::from_iter(unnumbered), tx)
+        self.records
+            .prepare(&Vec::from_iter(unnumbered.filter(|it| !it.starts_with(CONFIGURE))), tx)
     }
 
     fn housekeep(&self, tx: &mut Transaction) -> store::Result<()> {

@@ -8,18 +8,22 @@
 mod accusations;
 mod dealings;
 mod history;
+mod memberships;
 mod model;
 mod votes;
 
 use dealing::Dealer;
-use paxos::Slot;
+use membership::Desired;
+use paxos::{Opening, Signed, Slot};
 
 use crate::context::Node;
 use crate::scenario::Scenario;
 use accusations::Accusations;
+pub use accusations::accused;
 use dealings::Dealings;
 use history::History;
 pub use history::{Call, was_refused_for_space};
+use memberships::Memberships;
 pub use model::{Operation, shows_a_record};
 use votes::Votes;
 
@@ -27,6 +31,7 @@ pub struct Oracle {
     pub accusations: Accusations,
     pub dealings: Dealings,
     pub votes: Votes,
+    pub memberships: Memberships,
     pub history: History,
     dealer: Dealer,
     /// The highest trim point seen so far in a committed batch.
@@ -34,11 +39,24 @@ pub struct Oracle {
 }
 
 impl Oracle {
-    pub fn new(scenario: &Scenario) -> Self {
+    pub fn new(scenario: &Scenario, first: Desired) -> Self {
         let (dealings, history) = (Dealings::default(), History::new());
         let dealer = Dealer::new(scenario.sharing, scenario.quorums);
         let (accusations, votes) = (Accusations::default(), Votes::new(scenario));
-        Self { accusations, dealings, votes, history, dealer, trim: Slot(0) }
+        let memberships = Memberships::new(scenario, first);
+        Self { accusations, dealings, votes, memberships, history, dealer, trim: Slot(0) }
+    }
+
+    /// A leader has signed `opening`. Returns whether it is a new step of a change.
+    pub fn signed(&mut self, opening: &Opening) -> bool {
+        self.memberships.signed(opening);
+        self.votes.signed(opening)
+    }
+
+    pub fn established(&mut self, opening: &Signed<Opening>) {
+        self.signed(opening.unverified());
+        self.votes.check_established(opening.unverified().rank());
+        self.memberships.established(opening, &self.votes);
     }
 
     /// The trim point that the last batch to be dealt would set, if it sets one.

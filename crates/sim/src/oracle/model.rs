@@ -15,12 +15,16 @@ use store::Snapshot;
 /// Every key and value begins with this. It is too long to turn up in ciphertext by chance.
 const SECRET: &[u8] = b"diagnosis";
 
+/// Begins a command that is not for the record store.
+pub const CONFIGURE: &[u8] = b"\xffconfigure";
+
 #[derive(Clone, Debug)]
 pub enum Operation {
     Put { key: u8, bytes: usize },
     Swap { key: u8, bytes: usize, if_revision: i64 },
     Delete { keys: Range<u8> },
     Compact { revision: i64 },
+    Configure { version: usize },
 }
 
 #[derive(Clone)]
@@ -44,13 +48,16 @@ pub fn shows_a_record(bytes: &[u8]) -> bool {
 
 impl Operation {
     /// No two writes have the same `number`, and so no two values are the same.
-    pub fn request(&self, number: usize) -> Request {
+    pub fn command(&self, number: usize) -> Bytes {
         let put = |key, bytes| PutRequest {
             key: key_bytes(key),
             value: value_bytes((number, bytes)),
             ..Default::default()
         };
-        match *self {
+        let request = match *self {
+            Self::Configure { version } => {
+                return [CONFIGURE, &(version as u64).to_be_bytes()].concat().into();
+            }
             Self::Put { key, bytes } => Request::Put(put(key, bytes)),
             Self::Swap { key, bytes, if_revision } => Request::Txn(TxnRequest {
                 compare: vec![Compare {
@@ -70,7 +77,8 @@ impl Operation {
                 prev_kv: false,
             }),
             Self::Compact { revision } => Request::Compact(CompactionRequest { revision }),
-        }
+        };
+        request.encode()
     }
 }
 
@@ -112,6 +120,7 @@ impl Model {
             }
             // Whether it is rejected depends on the leader's clock. It changes no present record.
             Operation::Compact { .. } => true,
+            Operation::Configure { .. } => true,
         };
         assert!(is_right, "P4: write {number} got a wrong answer");
     }

@@ -2,13 +2,15 @@
 //!
 //! To lose a write takes a run of bad luck on top of a bug. These checks fail at the bug itself.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use paxos::messages::Accept;
 use paxos::{AcceptorId, Ballot, Chain, DealingId, HardState, Opening, Quorums, Reply, Slot};
-use paxos::{Tag, Watermarks};
+use paxos::{Rank, Tag, Watermarks};
 
+use super::memberships::voters;
+use crate::context::acceptor_machine;
 use crate::nemesis::Moment;
 use crate::scenario::Scenario;
 
@@ -20,31 +22,42 @@ pub struct Votes {
     terms: BTreeMap<Ballot, Term>,
     /// By machine.
     voters: Vec<Voter>,
-    /// By seat: the machine that it was last given to.
-    holders: Vec<AcceptorId>,
+    /// The opening under which the last slot was committed.
+    committed_under: Rank,
     /// The highest ballot past phase 1 when a keeper last lost part of its disk.
     forgotten: Option<Ballot>,
 }
 
 struct Term {
-    opening: Opening,
+    ballot: Ballot,
     /// From slot 0.
     proposed: Vec<DealingId>,
-    /// How far each acceptor has voted.
-    matched: Vec<Slot>,
+    /// How much of that has been compared with the committed log.
+    checked: Option<usize>,
+    /// By the version of the membership.
+    steps: BTreeMap<u64, Step>,
+    /// The version that the leader had when its last poll ended, and so has counted votes under.
+    counting: u64,
+}
+
+struct Step {
+    opening: Opening,
+    /// How far each honest machine has voted while it had this opening.
+    matched: BTreeMap<AcceptorId, Slot>,
 }
 
 #[derive(Default)]
 struct Voter {
-    seat: usize,
     /// Its votes count, and it is held to none of them.
     lies: bool,
-    /// A liar's votes for ballots that had proposed nothing yet. They may arrive late, and count.
-    early_votes: BTreeMap<Ballot, Slot>,
+    /// A liar's votes. One may arrive late, and count for what had not been proposed when it left.
+    claims: BTreeMap<Ballot, Slot>,
     /// The highest promise that has left it.
     promised: Ballot,
     /// The last vote that has left it.
-    voted: (Ballot, Slot),
+    voted: (Rank, Slot),
+    /// It is released from its votes under openings before this.
+    retired_by: Rank,
     /// The log up to here was committed on the strength of its vote.
     owes: Slot,
     /// It started from a harmed disk, and has not been admitted since.
@@ -55,16 +68,20 @@ struct Voter {
 
 impl Votes {
     pub fn new(scenario: &Scenario) -> Self {
-        let seats =
-            (0..scenario.machines().1).map(|it| scenario.number_of(AcceptorId::from_index(it)));
-        let voters = seats.map(|seat| Voter { seat: seat.index(), ..Voter::default() }).collect();
-        let (quorums, holders) = (scenario.quorums, scenario.quorums.acceptor_ids().collect());
-        Self { quorums, log: Vec::new(), terms: BTreeMap::new(), voters, holders, forgotten: None }
+        Self {
+            quorums: scenario.quorums,
+            log: Vec::new(),
+            terms: BTreeMap::new(),
+            voters: scenario.acceptors().map(|_| Voter::default()).collect(),
+            committed_under: Rank::default(),
+            forgotten: None,
+        }
     }
 
-    /// From now on `id` owes all that any holder of its seat has voted for.
-    pub fn reseated(&mut self, id: AcceptorId) {
-        self.holders[self.voters[id.index()].seat] = id;
+    /// It has dropped its shares. To vote again it must be admitted, as after any loss.
+    pub fn retired(&mut self, id: AcceptorId, by: Rank) {
+        let voter = &mut self.voters[id.index()];
+        (voter.retired_by, voter.owes) = (voter.retired_by.max(by), Slot(0));
     }
 
     pub fn corrupted(&mut self, id: AcceptorId) {
@@ -99,20 +116,61 @@ impl Votes {
         self.log.get(slot.0 as usize).map(|&(dealing, _)| dealing)
     }
 
+    /// Returns whether `opening` is new, and not the first of its term.
+    pub fn signed(&mut self, opening: &Opening) -> bool {
+        let Rank(ballot, version) = opening.rank();
+        let Some(term) = self.terms.get(&ballot) else {
+            self.terms.insert(ballot, self.open(opening));
+            return false;
+        };
+        if let Some(step) = term.steps.get(&version) {
+            assert!(step.opening == *opening, "P4: {ballot} has two openings of one version");
+            return false;
+        }
+        self.check_established(term.steps.values().next_back().expect("it has one").opening.rank());
+        let (term, chain) = (self.terms.get_mut(&ballot).expect("it is there"), &opening.recovered);
+        assert!(
+            chain.start().0 <= self.log.len() as u64,
+            "P1: {ballot} opens above the committed log"
+        );
+        let is_own = |slot| chain.dealing(Slot(slot)) == Some(term.dealing(slot as usize));
+        assert!((chain.start().0..chain.end().0).all(is_own), "P4: one ballot proposes two logs");
+        assert!(chain.end().0 >= term.proposed.len() as u64, "P1: a step leaves out slots");
+        term.proposed.resize(chain.end().0 as usize, ballot.dealing());
+        term.steps.insert(version, Step { opening: opening.clone(), matched: BTreeMap::new() });
+        true
+    }
+
+    /// A quorum under this opening must have taken it, and every slot that it lists.
+    pub fn check_established(&self, rank @ Rank(ballot, version): Rank) {
+        let end = self.step(rank).opening.recovered.end();
+        let votes = self.count(rank, |id| self.has_voted(id, rank, end));
+        let is_enough = votes >= self.quorums.accept();
+        assert!(
+            is_enough,
+            "P1: {ballot} relies on version {version}, which has {votes} valid votes"
+        );
+    }
+
+    /// A quorum must have the slot that was just committed on disk.
+    pub fn check_disks(&self, has_synced: impl Fn(AcceptorId) -> bool) {
+        let rank = self.committed_under;
+        let disks =
+            self.count(rank, |id| self.voters[id.index()].retired_by > rank || has_synced(id));
+        let is_enough = disks >= self.quorums.accept();
+        assert!(is_enough, "P1: ..{} was committed with {disks} shares synced", self.end());
+    }
+
     /// A keeper sends `accept`.
     pub fn proposed(&mut self, ballot: Ballot, accept: &Accept) -> Option<Moment> {
         let Watermarks { committed, trim, .. } = *accept.watermarks.unverified();
         assert!(trim <= committed.min(self.end()), "P1: slot {trim} is no committed trim point");
-        let opening = accept.opening.as_ref().map(|signed| signed.unverified());
-        let known = self.terms.get(&ballot).map(|term| term.proposed.len());
-        let (is_first, known) = (known.is_none(), known.unwrap_or(0));
-        if is_first {
-            let term = self.open(ballot, opening.expect("P4: a term begins without an opening"));
-            self.terms.insert(ballot, term);
-        }
-        let term = self.terms.get_mut(&ballot).expect("it has been opened");
-        assert!(opening.is_none_or(|it| *it == term.opening), "P4: {ballot} has two openings");
+        let term = self.terms.get_mut(&ballot).expect("P4: a term begins without an opening");
+        let is_own = accept.opening.as_ref().is_none_or(|it| it.unverified().ballot == ballot);
+        assert!(is_own, "P4: {ballot} sends another term's opening");
         accept.shares.iter().for_each(|share| term.extend(&share.tag));
+        let known = term.checked.replace(term.proposed.len());
+        let (is_first, known) = (known.is_none(), known.unwrap_or(0));
 
         let slots = term.proposed.iter().zip(&self.log).enumerate().skip(known);
         for (slot, (&proposed, &(dealing, committed_at))) in slots {
@@ -132,6 +190,12 @@ impl Votes {
     /// The leader of `ballot` has committed up to `end`. Returns whether that is news.
     pub fn committed(&mut self, ballot: Ballot, end: Slot) -> bool {
         let known = self.log.len();
+        let version = self.terms.get_mut(&ballot).map_or(0, |term| {
+            std::mem::replace(
+                &mut term.counting,
+                *term.steps.keys().next_back().expect("it has one"),
+            )
+        });
         if end <= self.end() {
             return false;
         }
@@ -139,12 +203,15 @@ impl Votes {
         let term = term.unwrap_or_else(|| panic!("P1: {ballot} commits ..{end} unproposed"));
         let joins = self.log.last().is_none_or(|&(last, _)| last == term.proposed[known - 1]);
         assert!(joins, "P1: {ballot} commits a log that forks from the committed one");
-        let mut seats = BTreeSet::new();
-        for (voter, _) in self.voters.iter_mut().zip(&term.matched).filter(|it| *it.1 >= end) {
-            voter.owes = end;
-            seats.insert(voter.seat);
+        let rank = Rank(ballot, version);
+        let votes = self.count(rank, |id| self.has_voted(id, rank, end));
+        for (id, _) in term.steps[&version].matched.iter().filter(|it| *it.1 >= end) {
+            let voter = &mut self.voters[id.index()];
+            if voter.retired_by < rank {
+                voter.owes = end;
+            }
         }
-        let votes = seats.len();
+        self.committed_under = rank;
         assert!(
             votes >= self.quorums.accept(),
             "P1: {ballot} commits ..{end} on {votes} valid votes"
@@ -181,11 +248,12 @@ impl Votes {
         if harmed || voter.lies {
             (voter.promised, voter.voted) = Default::default();
         }
-        let (ballot, end) = voter.voted;
+        let (rank @ Rank(ballot, _), end) = voter.voted;
         assert!(hard_state.promised() >= voter.promised, "P1: a crash undid a promise");
         let stands =
             end <= hard_state.span().start || accepted(hard_state, last_of(end)) == Some(ballot);
-        assert!(stands || hard_state.promised() > ballot, "P1: a crash undid a vote");
+        let is_released = hard_state.promised() > ballot || voter.retired_by > rank;
+        assert!(stands || is_released, "P1: a crash undid a vote");
         self.check_hard_state(id, hard_state);
     }
 
@@ -212,7 +280,7 @@ impl Votes {
 
     /// An acceptor's rules have arrived at `hard_state`, and will send `reply` once that is on disk.
     pub fn decided(&self, id: AcceptorId, hard_state: &HardState, reply: &Reply) {
-        if let Reply::Accepted { session, matched } = *reply
+        if let Reply::Accepted { session, matched, .. } = *reply
             && matched > hard_state.span().start
         {
             let slot = last_of(matched);
@@ -226,30 +294,45 @@ impl Votes {
     pub fn replied(&mut self, id: AcceptorId, reply: &Reply) {
         let voter = &mut self.voters[id.index()];
         match reply {
-            &Reply::Accepted { session, matched } if voter.lies => {
-                let vote = match self.terms.get_mut(&session.ballot) {
-                    Some(term) => &mut term.matched[id.index()],
-                    None => voter.early_votes.entry(session.ballot).or_default(),
-                };
+            &Reply::Accepted { session, matched, .. } if voter.lies => {
+                let vote = voter.claims.entry(session.ballot).or_default();
                 *vote = matched.max(*vote);
             }
             Reply::Promise(promise) => voter.promised = voter.promised.max(promise.session.ballot),
-            &Reply::Accepted { session, matched } => {
-                voter.voted = voter.voted.max((session.ballot, matched));
+            &Reply::Accepted { session, version, matched } => {
+                voter.voted = voter.voted.max((Rank(session.ballot, version), matched));
                 // An earlier incarnation may have promised that later leader not to cast this vote.
                 if session.ballot >= voter.started_after.0 {
                     let term = self.terms.get_mut(&session.ballot).expect("it was proposed");
-                    term.matched[id.index()] = term.matched[id.index()].max(matched);
+                    let step = term.steps.get_mut(&version).expect("P4: a vote is for no opening");
+                    let vote = step.matched.entry(id).or_default();
+                    *vote = matched.max(*vote);
                 }
             }
             _ => {}
         }
     }
 
+    fn step(&self, Rank(ballot, version): Rank) -> &Step {
+        &self.terms[&ballot].steps[&version]
+    }
+
+    fn has_voted(&self, id: AcceptorId, rank: Rank, end: Slot) -> bool {
+        let claimed = self.voters[id.index()].claims.get(&rank.0);
+        self.step(rank).matched.get(&id).max(claimed) >= Some(&end)
+    }
+
+    /// The fewest machines that count in any set of voters under this opening.
+    fn count(&self, rank: Rank, counts: impl Fn(AcceptorId) -> bool) -> usize {
+        let sets = voters(&self.step(rank).opening.membership).into_iter();
+        let sizes =
+            sets.map(|set| set.into_iter().filter(|&id| counts(acceptor_machine(id))).count());
+        sizes.min().expect("there are voters")
+    }
+
     /// What it says that it recovered must continue the committed log with earlier terms' slots.
-    fn open(&self, ballot: Ballot, opening: &Opening) -> Term {
-        let chain = &opening.recovered;
-        assert!(opening.ballot == ballot, "P4: {ballot} sends another term's opening");
+    fn open(&self, opening: &Opening) -> Term {
+        let (Rank(ballot, version), chain) = (opening.rank(), &opening.recovered);
         assert!(chain.start() <= self.end(), "P1: {ballot} opens above the committed log");
         let mut proposed =
             Vec::from_iter(self.log[..chain.start().0 as usize].iter().map(|it| it.0));
@@ -260,24 +343,13 @@ impl Votes {
             assert!(is_known, "P4: {ballot} recovered a slot {slot} that nobody proposed there");
             proposed.push(dealing);
         }
-        let early = |voter: &Voter| voter.early_votes.get(&ballot).copied().unwrap_or_default();
-        Term {
-            opening: opening.clone(),
-            proposed,
-            matched: self.voters.iter().map(early).collect(),
-        }
+        let step = Step { opening: opening.clone(), matched: BTreeMap::new() };
+        Term { ballot, proposed, checked: None, steps: [(version, step)].into(), counting: version }
     }
 
     fn check_hard_state(&self, id: AcceptorId, hard_state: &HardState) {
-        let (chain, &Voter { seat, mut owes, excused, lies, .. }) =
+        let (chain, &Voter { owes, excused, lies, .. }) =
             (&hard_state.chain(), &self.voters[id.index()]);
-        if self.holders[seat] == id {
-            owes = self
-                .voters
-                .iter()
-                .filter(|it| it.seat == seat)
-                .fold(owes, |all, it| all.max(it.owes));
-        }
         let keeps_its_word = excused || lies || self.holds(chain, owes);
         assert!(keeps_its_word, "P1: acceptor {id} dropped its vote for the committed ..{owes}");
         let slot = last_of(chain.end());
@@ -298,7 +370,7 @@ impl Votes {
 impl Term {
     /// What it has proposed in `slot`, or would.
     fn dealing(&self, slot: usize) -> DealingId {
-        self.proposed.get(slot).copied().unwrap_or(self.opening.ballot.dealing())
+        self.proposed.get(slot).copied().unwrap_or(self.ballot.dealing())
     }
 
     /// Whether its log has `dealing` in `slot`, and `previous` before that.

@@ -25,6 +25,7 @@ use rand::seq::SliceRandom;
 
 use crate::context::{Dice, Node};
 use crate::nemesis::choose_liars;
+use crate::oracle::accused;
 use crate::recorder;
 use crate::scenario::{Mode, Scenario, Seating};
 use crate::world::World;
@@ -84,8 +85,8 @@ fn share_the_storm(stories: &mut [Story; 2]) {
 }
 
 fn end(mut story: Story) -> u64 {
-    if story.world.cx.pool.is_some() {
-        story.finish_the_move();
+    if story.world.cx.scenario.seating == Seating::Moving {
+        story.finish_the_change();
     }
     story.heal();
     story.converge();
@@ -99,18 +100,47 @@ fn end(mut story: Story) -> u64 {
         story.lose_the_leader_and_acceptors();
     }
     story.lose_every_keeper();
+    story.world.cx.oracle.memberships.check_clean(&story.world.cx.oracle.votes);
     story.world.acceptors.iter().for_each(|host| host.check_files_are_blind());
     story.world.cx.fingerprint()
 }
 
 impl Story {
-    /// The shard must serve from any step of a move, before the operator takes the next.
-    fn finish_the_move(&mut self) {
-        self.require_service("the storm, with the operator away");
-        self.require("the move to end", |world| {
-            world.advance_the_move();
-            world.is_settled()
-        });
+    /// The shard must serve at any step of a change, with as many of its acceptors down as ever, the
+    /// old holder and the new included. Then whoever leads must finish it.
+    fn finish_the_change(&mut self) {
+        let world = &mut self.world;
+        let (mut down, mut up) = (Vec::new(), Vec::new());
+        for host in &mut world.acceptors {
+            let node = Node::Acceptor(host.id);
+            let is_in_doubt = host.is_lossy() || host.machine.doom.is_some();
+            if is_in_doubt || world.cx.is_seated(node) && host.votes_to().is_none() {
+                down.push(node);
+            } else if node.is_in(world.cx.oracle.memberships.latest()) {
+                up.push(node);
+            }
+        }
+        let room = world.cx.scenario.quorums.crashes_tolerated().checked_sub(down.len());
+        if let Some(room) = room.filter(|_| world.cx.dice.random()) {
+            up.shuffle(&mut *world.cx.dice);
+            down.extend(&up[..room]);
+            down.retain(|node| !matches!(node, Node::Acceptor(id) if world.acceptors[id.index()].has_plot()));
+            tracing::info!(?down, "story: a change goes on with acceptors down");
+            self.crash_for_good(&down);
+        }
+        self.require_service("the storm, with the administrator away");
+        for node in std::mem::take(&mut self.world.condemned) {
+            self.world.start(node);
+        }
+        // Each member that is replaced may take as long as any recovery.
+        while !self.world.is_settled() {
+            let before = self.world.seated();
+            self.require("the change to go on", |world| {
+                world.give_up_on_lying_newcomers();
+                world.repeat_the_proposal();
+                world.is_settled() || world.seated() != before
+            });
+        }
     }
 
     /// If the acceptors in doubt fit in the budget, they may stay down, with others to fill it.
@@ -170,7 +200,9 @@ impl Story {
         for id in self.world.liars() {
             self.world.acceptors[id.index()].follow(Plot::of(acts.clone()));
             let hosts = self.world.keepers.iter_mut();
-            hosts.for_each(|it| it.deliver(Input::AcceptorReconnected(id), &mut self.world.cx));
+            hosts.for_each(|it| {
+                it.deliver(Input::AcceptorReconnected(Node::Acceptor(id).id()), &mut self.world.cx)
+            });
         }
         self.require_liars_named();
         self.world.change_plots();
@@ -179,7 +211,8 @@ impl Story {
     fn require_liars_named(&mut self) {
         self.require("the liars to be named", |world| {
             let statuses = world.keepers.iter().filter_map(|host| host.status(&world.cx));
-            let named = Vec::from_iter(statuses.flat_map(|it| it.liars).map(|it| it.acceptor));
+            let named =
+                Vec::from_iter(statuses.flat_map(|it| Vec::from_iter(accused(&it).map(|it| it.0))));
             world.liars().iter().all(|id| named.contains(id))
         });
     }
@@ -206,8 +239,11 @@ impl Story {
         let world = &mut self.world;
         tracing::debug!("story: every keeper is lost, and a fresh one starts");
         world.condemned.retain(|node| matches!(node, Node::Acceptor(_)));
-        for id in Vec::from_iter(world.seated_keepers().map(|host| host.id)) {
+        let mut ids = Vec::from_iter(world.keepers.iter().map(|host| host.id));
+        ids.sort_by_key(|&id| world.cx.is_seated(Node::Keeper(id)));
+        for id in ids {
             world.kill(Node::Keeper(id));
+            world.cx.restore_directory(Node::Keeper(id), true);
             world.keepers[usize::from(id.0)].wipe();
             world.cx.oracle.votes.keeper_forgot();
             world.condemned.push(Node::Keeper(id));
@@ -247,11 +283,11 @@ impl Story {
                 recorder::set_scene(world.cx.now, None);
                 let statuses = world.keepers.iter().filter_map(|host| host.status(&world.cx));
                 let waits: Vec<_> =
-                    statuses.map(|it| (it.state, it.applied, it.waiting_for)).collect();
+                    statuses.map(|it| (it.state, it.applied, it.waiting_for, it.moving)).collect();
                 panic!("P5: waited in vain for {what}\n  keepers: {waits:?}");
             }
             for status in world.keepers.iter().filter_map(|host| host.status(&world.cx)) {
-                world.cx.oracle.accusations.check(&status.liars);
+                world.cx.oracle.accusations.check(&status);
             }
             self.world.declare_lost_if_asked();
             let pause = self.world.cx.dice.up_to(timeout / 4);

@@ -2,7 +2,6 @@
 //! have had the only copies of a slot in flight have lost them.
 
 use keeper::Input;
-use paxos::AcceptorSet;
 
 use crate::context::Node;
 use crate::world::World;
@@ -25,14 +24,16 @@ impl World {
                 continue;
             }
             if self.condemned.contains(&node) || host.is_liar() {
-                lost.push(self.cx.scenario.number_of(host.id));
+                lost.push(node.id());
             } else {
                 lossy += usize::from(host.is_lossy() && !host.is_whole());
             }
         }
         let room = self.cx.scenario.quorums.losses_tolerated().saturating_sub(lossy);
-        let lost = AcceptorSet::from_iter(lost.into_iter().take(room));
+        let lost = Vec::from_iter(lost.into_iter().take(room));
         tracing::info!("story: the operator declares acceptors lost");
-        self.keepers.iter_mut().for_each(|it| it.deliver(Input::DeclareLost(lost), &mut self.cx));
+        self.keepers
+            .iter_mut()
+            .for_each(|it| it.deliver(Input::DeclareLost(lost.clone()), &mut self.cx));
     }
 }

@@ -166,7 +166,11 @@ impl Liar {
                 }
                 Spam => {
                     let spam = [
-                        Reply::Accepted { session: self.session, matched: self.memory.end },
+                        Reply::Accepted {
+                            session: self.session,
+                            version: self.memory.opening.unverified().membership.version,
+                            matched: self.memory.end,
+                        },
                         Reply::Outbid { promised: self.invent_ballot(rng) },
                     ];
                     let kinds = if rng.random() { &spam[..1] } else { &spam };

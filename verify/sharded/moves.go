@@ -173,16 +173,28 @@ func awaitErasure(t *trial.Trial) {
 	t.Eventually(func() error {
 		for _, shard := range shards(t) {
 			for _, node := range t.Nodes.Except(t.Nodes.Where(shard.Seats)...) {
-				folder := filepath.Join(node.Data(), fmt.Sprint("shard-", shard.ID))
-				for _, file := range node.Files() {
-					if strings.HasPrefix(file.Path, folder+"/") || strings.HasPrefix(file.Path, folder+".erasing/") {
-						return fmt.Errorf("%s has no seat in shard %d, but still has %s", node, shard.ID, file.Path)
-					}
+				if err := checkErased(node, shard.ID); err != nil {
+					return err
 				}
 			}
 		}
 		return nil
 	})
+}
+
+// checkErased allows an acceptor its hard state, which has the opening that retired it, and empty files.
+func checkErased(node *cluster.Node, shard int) error {
+	folder := filepath.Join(node.Data(), fmt.Sprint("shard-", shard))
+	for _, file := range node.Files() {
+		isHardState := strings.HasPrefix(filepath.Base(file.Path), "ledger.")
+		if node.Role == "acceptor" && (isHardState || file.Size == 0) {
+			continue
+		}
+		if strings.HasPrefix(file.Path, folder+"/") || strings.HasPrefix(file.Path, folder+".erasing/") {
+			return fmt.Errorf("%s is no member of shard %d, but still has %s", node, shard, file.Path)
+		}
+	}
+	return nil
 }
 
 // AwaitEvenLeaders waits until these keepers lead every shard, and none leads two more than

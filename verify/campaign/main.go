@@ -3,6 +3,7 @@
 //
 //	go run ./campaign -soak 1000 -parallel 4
 //	go run ./campaign -shards 4 -parallel 4
+//	go run ./campaign -steps 1000 -only ^steps -parallel 4
 package main
 
 import (
@@ -30,6 +31,7 @@ type result struct {
 
 func main() {
 	soakFaults := flag.Int("soak", 100, "random faults at the least, after the fixed combinations")
+	stepFaults := flag.Int("steps", 1, "faults aimed at the steps of a move, rounded up so that each kind meets each step equally often")
 	seed := flag.Uint64("seed", 1, "decides the faults and the requests")
 	heavy := flag.Bool("heavy", false, "300 clients that never pause, instead of about 1,000 requests a second")
 	parallel := flag.Int("parallel", 1, "clusters at a time")
@@ -51,7 +53,7 @@ func main() {
 	var clusters errgroup.Group
 	clusters.SetLimit(*parallel)
 	began := time.Now()
-	for number, r := range plan(*soakFaults, *shards) {
+	for number, r := range append(plan(*soakFaults, *shards), stepRounds(*stepFaults, *seed)...) {
 		// Modes alternate, so two runs with consecutive seeds put every round through both.
 		sharing := []string{"ssms", "shamir"}[(*seed+uint64(number))%2]
 		options := r.layout
@@ -67,7 +69,7 @@ func main() {
 			fmt.Printf("%6.0fs  %-22s %-6s %3d faults %8d requests  ",
 				time.Since(began).Seconds(), r.name(), sharing, report.Faults, report.Requests)
 			if err != nil {
-				fmt.Printf("FAILED (again: -seed %d -soak %d -shards %d -heavy=%t -only '^%s$')\n%v\n", *seed, *soakFaults, *shards, *heavy, r.name(), err)
+				fmt.Printf("FAILED (again: -seed %d -soak %d -steps %d -shards %d -heavy=%t -only '^%s$')\n%v\n", *seed, *soakFaults, *stepFaults, *shards, *heavy, r.name(), err)
 			} else {
 				fmt.Println("ok")
 			}
@@ -80,6 +82,7 @@ func main() {
 		os.Exit(2)
 	}
 	summarize(results)
+	tabulateMeetings(results)
 	if failure != nil {
 		os.Exit(1)
 	}

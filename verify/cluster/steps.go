@@ -9,6 +9,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"reflect"
 	"regexp"
 	"slices"
 	"strconv"
@@ -22,6 +23,7 @@ type Membership struct {
 	Incoming string // the acceptor that is joining, if any
 	Joint    bool   // whether that one votes yet
 	Keepers  []string
+	Leader   *Node // the first keeper to log it
 }
 
 // Steps follows the keepers' logs.
@@ -44,8 +46,12 @@ func (s *Steps) Latest() Membership {
 	for _, keeper := range s.keepers {
 		for _, match := range stepLine.FindAllStringSubmatch(s.news(keeper.Log()), -1) {
 			version, _ := strconv.Atoi(match[2])
-			if (match[1] == s.shard || match[1] == "") && version >= s.seen[len(s.seen)-1].Version {
-				s.seen = append(s.seen, Membership{version, match[3], match[4] == "true", strings.Split(match[5], `", "`)})
+			last := s.seen[len(s.seen)-1]
+			next := Membership{version, match[3], match[4] == "true", strings.Split(match[5], `", "`), last.Leader}
+			// A new leader may sign another step with the version of one that was never established.
+			if (match[1] == s.shard || match[1] == "") && version >= last.Version && !reflect.DeepEqual(next, last) {
+				next.Leader = keeper
+				s.seen = append(s.seen, next)
 			}
 		}
 	}
@@ -56,11 +62,16 @@ func (s *Steps) Latest() Membership {
 func (s *Steps) Await(after int, wanted func(Membership) bool) (isCurrent bool, err error) {
 	for deadline := time.Now().Add(Patience); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 		latest := s.Latest()
-		if slices.ContainsFunc(s.seen, func(m Membership) bool { return m.Version > after && wanted(m) }) {
+		if s.Saw(after, wanted) {
 			return wanted(latest), nil
 		}
 	}
 	return false, fmt.Errorf("waited %v for a step of a move; the membership is %+v", Patience, s.Latest())
+}
+
+// Saw says whether Latest has met a version above `after` that is as wanted.
+func (s *Steps) Saw(after int, wanted func(Membership) bool) bool {
+	return slices.ContainsFunc(s.seen, func(m Membership) bool { return m.Version > after && wanted(m) })
 }
 
 // news are the whole lines that a log has gained.

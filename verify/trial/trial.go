@@ -57,7 +57,11 @@ type Report struct {
 	Faults                            int
 	Events, Watches, Compacted        int             // a watch that fell behind the history counts as compacted
 	Resumptions                       []time.Duration // from a fault within the budget to saved writes
+	Meetings                          []Meeting
 }
+
+// Meeting is a kind of fault that struck during a step of a move.
+type Meeting struct{ Step, Fault string }
 
 // Add sums up reports.
 func (r *Report) Add(other Report) {
@@ -70,6 +74,7 @@ func (r *Report) Add(other Report) {
 	r.Watches += other.Watches
 	r.Compacted += other.Compacted
 	r.Resumptions = append(r.Resumptions, other.Resumptions...)
+	r.Meetings = append(r.Meetings, other.Meetings...)
 }
 
 // Run plays the script, restores every node, reads everything back from every keeper and checks
@@ -201,6 +206,11 @@ func (t *Trial) Eventually(attempt func() error) {
 func (t *Trial) Note(format string, args ...any) {
 	t.timeline = append(t.timeline, fmt.Sprintf("%s %8.3fs %s",
 		time.Now().UTC().Format("15:04:05.000"), t.Load.Now().Seconds(), fmt.Sprintf(format, args...)))
+}
+
+// Met adds to the report's meetings.
+func (t *Trial) Met(step, fault string) {
+	t.report.Meetings = append(t.report.Meetings, Meeting{step, fault})
 }
 
 // Leader is the one keeper that leads.

@@ -4,9 +4,7 @@ package scenarios
 
 import (
 	"errors"
-	"fmt"
 	"os"
-	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
@@ -67,42 +65,57 @@ func TestRangesAreRefusedOrComplete(t *testing.T) {
 	}
 }
 
-// Acceptors that had a later table than every keeper once turned them all away, for good.
-func TestAnEditionThatNoKeeperTookStopsNothing(t *testing.T) {
-	withShards(t, trial.Options{Shards: 2, Spares: true}, func(t *trial.Trial) {
-		t.Must(t.Enlarge())
-		t.Must(t.AwaitHealthy())
-		t.Work(t.Keepers())
+// The command is cut off and killed, before any keeper has its request or before it has the answer.
+func TestACommandThatLosesTheKeepersStopsNothing(t *testing.T) {
+	for name, isHeard := range map[string]bool{"no keeper took the change": false, "a move has begun": true} {
+		t.Run(name, func(t *testing.T) {
+			withShards(t, trial.Options{Shards: 2, Spares: true}, func(t *trial.Trial) {
+				t.Must(t.Enlarge())
+				t.Must(t.AwaitHealthy())
+				t.Work(t.Keepers())
 
-		// The first edition only lists the new machines. The second begins a move.
-		operator, move := cluster.Nodes{t.Operator}, edition(t.Config())+2
-		t.Throttle(operator, t.Keepers(), 20<<10)
-		t.Must(t.BeginOperating("rebalance"))
-		for edition(t.Config()) < move {
-			t.Require(t.Operator.Running(), "rebalance ended early")
-			time.Sleep(time.Millisecond)
-		}
-		t.Sever(operator, t.Keepers())
-		time.Sleep(6 * time.Second) // its offers to the keepers take three to fail
-		t.Inflict(trial.Kill, operator)
-		t.Rejoin(operator, t.Keepers())
-		t.Rejoin(t.Keepers(), t.Acceptors()) // ends the open links, which would outlive the change
-		t.ExpectService(t.Keepers())
-		t.Must(t.Operate("rebalance"))
-		t.Restore()
-	})
+				operator := cluster.Nodes{t.Operator}
+				if isHeard {
+					t.Throttle(t.Keepers(), operator, 20<<10)
+					t.Must(t.BeginOperating("rebalance"))
+					awaitStep(t, hasBegun)
+				} else {
+					t.Throttle(operator, t.Keepers(), 20<<10)
+					t.Must(t.BeginOperating("rebalance"))
+					t.Eventually(func() error { return hasPlanned(t.Operator) })
+				}
+				t.Sever(operator, t.Keepers())
+				time.Sleep(6 * time.Second) // for its calls to the keepers to fail
+				t.Inflict(trial.Kill, operator)
+				t.Rejoin(operator, t.Keepers())
+				t.Rejoin(t.Keepers(), t.Acceptors()) // ends the open links, which would outlive the change
+				t.ExpectService(t.Keepers())
+				t.Must(t.Operate("rebalance"))
+				t.Restore()
+			})
+		})
+	}
 }
 
-// The keepers that are left cannot get the table from acceptors, and must be admitted without it.
-func TestAnEditionThatOnlyADeadKeeperTookStopsNothing(t *testing.T) {
+func hasPlanned(operator *cluster.Node) error {
+	log, err := os.ReadFile(operator.Log())
+	if err == nil && !strings.Contains(string(log), "That is ") {
+		return errors.New("rebalance has not announced its moves")
+	}
+	return err
+}
+
+// A leader tells the acceptors of a step, and dies before it can tell another keeper.
+func TestAStepThatOnlyADeadKeeperKnewStopsNothing(t *testing.T) {
 	for _, it := range []struct {
 		name      string
-		editions  int
+		step      func(before, now cluster.Membership) bool
 		rebalance []string
 	}{
-		{"a move has begun", 2, []string{"rebalance"}},
-		{"a keeper has handed over", 3, []string{"rebalance"}},
-		{"an acceptor has handed over", 3, []string{"rebalance", "--drain", "acceptor-7"}},
+		{"a move has begun", hasBegun, []string{"rebalance"}},
+		{"a keeper has handed over", func(before, now cluster.Membership) bool { return len(now.Keepers) < len(before.Keepers) }, []string{"rebalance"}},
+		{"an acceptor is joint", func(_, now cluster.Membership) bool { return now.Joint }, []string{"rebalance", "--drain", "acceptor-7"}},
+		{"an acceptor has handed over", func(before, now cluster.Membership) bool { return before.Joint && now.Incoming == "" }, []string{"rebalance", "--drain", "acceptor-7"}},
 	} {
 		t.Run(it.name, func(t *testing.T) {
 			withShards(t, trial.Options{Shards: 2, Spares: true}, func(t *trial.Trial) {
@@ -110,22 +123,13 @@ func TestAnEditionThatOnlyADeadKeeperTookStopsNothing(t *testing.T) {
 				t.Must(t.AwaitHealthy())
 				t.Work(t.Keepers())
 
-				doomed, rest := t.Keepers()[:1].And(t.Operator), t.Keepers()[1:]
-				target := edition(t.Config()) + it.editions
-				t.Throttle(cluster.Nodes{t.Operator}, rest, 20<<10)
+				t.Acceptors().Shape(sharded.SlowSteps)
 				t.Must(t.BeginOperating(it.rebalance...))
-				for edition(t.Config()) < target {
-					t.Require(t.Operator.Running(), "rebalance ended early")
-					time.Sleep(time.Millisecond)
-				}
+				leader := awaitStep(t, it.step).Leader
+				doomed, rest := cluster.Nodes{leader, t.Operator}, t.Keepers().Except(leader)
 				t.Sever(doomed, rest)
-				t.Eventually(func() error {
-					if edition(filepath.Join(t.Dir, "machines", t.Acceptors()[0].Name, t.Acceptors()[0].Name+".toml")) < target {
-						return errors.New("the acceptors have not been told")
-					}
-					return nil
-				})
-				time.Sleep(time.Second) // for them all to act on it
+				t.Acceptors().Shape(cluster.Uplink{})
+				time.Sleep(time.Second) // for the acceptors to act on it
 				t.Inflict(trial.Kill, doomed)
 				t.Rejoin(doomed, rest)
 				t.Rejoin(rest, t.Acceptors()) // ends the open links, which would outlive the change
@@ -138,9 +142,19 @@ func TestAnEditionThatOnlyADeadKeeperTookStopsNothing(t *testing.T) {
 	}
 }
 
-func edition(path string) (number int) {
-	text, _ := os.ReadFile(path) // it may be in the middle of being replaced
-	_, rest, _ := strings.Cut(string(text), "\nedition = ")
-	_, _ = fmt.Sscan(rest, &number)
-	return number
+func hasBegun(_, now cluster.Membership) bool { return now.Version > 0 }
+
+// awaitStep returns as soon as either of two shards takes such a step.
+func awaitStep(t *trial.Trial, wanted func(before, now cluster.Membership) bool) cluster.Membership {
+	shards, before := []*cluster.Steps{t.Steps(0), t.Steps(1)}, make([]cluster.Membership, 2)
+	for deadline := time.Now().Add(cluster.Patience); ; time.Sleep(time.Millisecond) {
+		t.Require(time.Now().Before(deadline), "no shard took the step; they are at %+v", before)
+		for i, shard := range shards {
+			now := shard.Latest()
+			if wanted(before[i], now) {
+				return now
+			}
+			before[i] = now
+		}
+	}
 }

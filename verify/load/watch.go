@@ -42,13 +42,15 @@ func (l *Load) Watch(servers []clientv3.Watcher) *Watchers {
 	ctx, stop := context.WithCancel(context.Background())
 	w := &Watchers{load: l, servers: servers, stop: stop, current: map[string]*history.Watch{}}
 	for server := range servers {
-		stayer, roamer := fmt.Sprint("the watcher at server ", server), fmt.Sprint("roaming watcher ", server)
+		stayer, roamer := stayerAt(server), fmt.Sprint("roaming watcher ", server)
 		w.open(stayer, history.AllFolders) // so that it is waited for even before it runs
 		w.running.Go(func() { w.stay(ctx, stayer, server) })
 		w.running.Go(func() { w.roam(clientv3.WithRequireLeader(ctx), roamer, server) })
 	}
 	return w
 }
+
+func stayerAt(server int) string { return fmt.Sprint("the watcher at server ", server) }
 
 // Stop ends the watchers.
 func (w *Watchers) Stop() {
@@ -67,7 +69,8 @@ func (w *Watchers) History() (watches []*history.Watch) {
 }
 
 // AwaitCaughtUp waits until each watcher has been told all up to its shard's last answer so far.
-func (w *Watchers) AwaitCaughtUp(patience time.Duration) error {
+// Only one that stays at an absent server is excused.
+func (w *Watchers) AwaitCaughtUp(patience time.Duration, absent ...int) error {
 	goals := map[uint64]int64{}
 	for _, o := range w.load.History() {
 		if o.Outcome == history.Answered {
@@ -75,6 +78,9 @@ func (w *Watchers) AwaitCaughtUp(patience time.Duration) error {
 		}
 	}
 	caughtUp := map[string]bool{}
+	for _, server := range absent {
+		caughtUp[stayerAt(server)] = true
+	}
 	for deadline := time.Now().Add(patience); ; time.Sleep(5 * time.Millisecond) {
 		var behind error
 		w.mutex.Lock()

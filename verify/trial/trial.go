@@ -172,7 +172,7 @@ func (t *Trial) play(shards int, script func(*Trial)) (failure error) {
 	t.Restore()
 	t.Load.Stop()
 	t.ReadBack(t.Keepers())
-	t.Must(t.Watchers.AwaitCaughtUp(cluster.Patience))
+	t.Must(t.Watchers.AwaitCaughtUp(cluster.Patience, t.indexes(t.keepers.Except(t.Nodes...))...))
 	return nil
 }
 

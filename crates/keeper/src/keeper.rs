@@ -46,7 +46,7 @@ pub enum Input {
     /// What the configuration in this keeper's store wants, with the log applied up to the slot.
     /// Repeat it several times a second: a new leader acts only on one that is as late as its log.
     Desire(Desired, Slot),
-    /// An opening from a source that is trusted.
+    /// An established opening, from a source that is trusted.
     Learn(Box<Signed<Opening>>),
     /// An operator vouches that these acceptors' disks are gone, and that the others are sound.
     /// It holds until a leader serves. See [`Status::declare_lost`](crate::Status::declare_lost).
@@ -70,9 +70,10 @@ impl Keeper {
     /// `now`, here and below, is any clock that never runs backwards. `rng` draws the seeds of
     /// dealings, so outside tests it must be seeded by the operating system.
     pub fn new(settings: Settings, store: Store, mut rng: StdRng, now: Duration) -> Self {
+        let members = Members::new(settings.bootstrap.clone());
         Self {
-            out: Outbox::new(settings.id, settings.bootstrap.membership()),
-            members: Members::new(settings.bootstrap.clone()),
+            out: Outbox::new(settings.id, &members.contacts(&settings)),
+            members,
             log: Log::new(store, now),
             copies: Copies::default(),
             writes: Writes::default(),
@@ -149,7 +150,7 @@ impl Keeper {
                     self.members.desired = Some((desired, as_of));
                 }
             }
-            Input::Learn(opening) => self.learn(*opening, now),
+            Input::Learn(opening) => self.learn_established(*opening, now),
             Input::DeclareLost(lost) => {
                 let holders =
                     self.members.membership().positions().take(self.settings.quorums.acceptors());

@@ -282,6 +282,8 @@ impl Acceptor {
         if self.may_take(&opening) {
             writes.push(Write::Truncate(self.hard_state.span().start));
             (self.hard_state.opening, self.proven) = (opening, false);
+            // It may have been called back since. What that leader knows of it is no longer true.
+            self.incarnation.0 = self.incarnation.0.wrapping_add(1);
             self.hard_state.set_end(Slot(0));
             writes.push(Write::HardState(Box::new(self.hard_state.clone())));
         }

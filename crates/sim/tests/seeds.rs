@@ -22,19 +22,22 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
 }
 
 #[test]
-fn seats_change_hands_and_every_promise_is_kept() {
+fn the_membership_changes_and_every_promise_is_kept() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
     let coverage = sim::run_many(0..100, Seating::Moving, threads, drop);
     for path in [
-        "sim: a keeper's seat changed hands",
-        "sim: an acceptor's seat changed hands",
-        "sim: a new holder was first called while the old one was still proven",
+        "sim: a keeper left",
+        "sim: a keeper that had left erased its store",
+        "sim: a share number changed hands",
+        "sim: a learner was dropped",
+        "sim: a joint step was taken back",
+        "sim: an acceptor took the opening that retires it",
+        "sim: the log was trimmed past all that a former holder has",
+        "sim: struck at: Step",
         "sim: a fault struck both shards of a machine",
         "sim: a message went to the wrong shard",
-        "sim: a machine got an old table back",
-        "sim: a call was refused for its table",
-        "sim: a keeper that had missed a handover let the old holder go",
-        "sim: a call had to wait for others to learn of a move",
+        "sim: a machine got an old directory back",
+        "sim: story: a change goes on with acceptors down",
     ] {
         assert!(coverage.has_reached(path), "no seed reached \"{path}\":\n{coverage}");
     }

@@ -32,6 +32,16 @@ impl Keeper {
         }
     }
 
+    /// Only such an opening makes a keeper leave: see [`Members::contacts`](crate::members::Members).
+    pub(super) fn learn_established(&mut self, opening: Signed<Opening>, now: Duration) {
+        let is_omitted = opening.unverified().membership.place_of(&self.settings.name).is_none();
+        self.learn(opening, now);
+        let latest = self.members.membership();
+        if is_omitted && latest.place_of(&self.settings.name).is_none() {
+            self.out.set_membership(latest);
+        }
+    }
+
     /// `opening` must be verified. A term under a lower ballot or another membership ends.
     pub(super) fn learn(&mut self, opening: Signed<Opening>, now: Duration) {
         let (Opening { ballot, membership: new, .. }, old) =
@@ -45,7 +55,8 @@ impl Keeper {
             tracing::info!(ballot = %term.leader().ballot(), "stepping down, to follow a later opening");
             term.end(context!(self, now));
         }
-        if new != old {
+        let has_changed = new != old;
+        if has_changed {
             let incoming = new.incoming.as_ref().map(|it| (&it.member.name, it.is_joint));
             let keepers = Vec::from_iter(new.places().map(|(_, it)| &it.name));
             let version = new.version;
@@ -55,9 +66,11 @@ impl Keeper {
                 self.lost_acceptors.forget(position);
             }
             self.liars.follow(old, new);
-            self.out.set_membership(new);
         }
         self.members.latest = Bootstrap::Known(opening);
+        if has_changed {
+            self.out.set_membership(&self.members.contacts(&self.settings));
+        }
     }
 
     /// Takes in what the term has signed or been shown. Call it before the term is polled, since

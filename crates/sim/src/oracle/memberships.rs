@@ -71,6 +71,11 @@ impl Memberships {
         self.established.range(..=rank).map(|(_, opening)| opening)
     }
 
+    #[cfg(test)]
+    pub fn shares_sent_to(&self, id: AcceptorId) -> usize {
+        self.received[id.index()].1.len()
+    }
+
     pub fn proposed(&mut self, configuration: Desired) {
         self.configurations.push(configuration);
     }

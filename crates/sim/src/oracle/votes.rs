@@ -80,8 +80,10 @@ impl Votes {
 
     /// It has dropped its shares. To vote again it must be admitted, as after any loss.
     pub fn retired(&mut self, id: AcceptorId, by: Rank) {
+        let end = self.end();
         let voter = &mut self.voters[id.index()];
         (voter.retired_by, voter.owes) = (voter.retired_by.max(by), Slot(0));
+        voter.started_after.1 = end;
     }
 
     pub fn corrupted(&mut self, id: AcceptorId) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use membership::Desired;
-use paxos::{AcceptorId, KeeperId};
+use paxos::{AcceptorId, KeeperId, Slot};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -19,7 +19,8 @@ impl World {
         let at = self.cx.now + self.cx.dice.up_to(self.cx.scenario.timeout());
         self.cx.schedule(at, Event::Administrator);
         let eagerness = if self.is_settled() { 0.7 } else { 0.1 };
-        if self.cx.dice.random_bool(eagerness) {
+        // A change is made from a committed version, so the log must have begun.
+        if self.cx.oracle.votes.end() > Slot(0) && self.cx.dice.random_bool(eagerness) {
             let next = self.draw_configuration();
             self.propose(next);
             self.hush_up();

@@ -132,7 +132,11 @@ impl Story {
         for node in std::mem::take(&mut self.world.condemned) {
             self.world.start(node);
         }
-        // Each member that is replaced may take as long as any recovery.
+        self.settle();
+    }
+
+    /// Each member that is replaced may take as long as any recovery.
+    fn settle(&mut self) {
         while !self.world.is_settled() {
             let before = self.world.seated();
             self.require("the change to go on", |world| {

@@ -1,1 +1,294 @@
+//! Scripts of changes of membership. The first ones each lost data, or stopped the shard, while
+//! tables were passed around outside the log: see `journal/membership.md`.
 
+use std::time::Duration;
+
+use config::Tuning;
+use keeper::State;
+use liar::{Lie, Loot, Plot};
+use paxos::{AcceptorId, KeeperId, Membership};
+
+use super::Story;
+use super::scripts::{MS, acceptor, calm};
+use crate::context::Node;
+use crate::network::Cut;
+use crate::pool::Directory;
+use crate::scenario::Seating;
+
+const FOR_GOOD: Duration = Duration::from_hours(1);
+
+/// The old acceptor 7 would make the fifth vote.
+#[test]
+fn a_restored_keeper_cannot_commit_with_a_replaced_acceptor() {
+    let mut story = pool();
+    story.replace_unawares(acceptor(7), acceptor(14));
+    story.crash_for_good(&[1, 2, 3, 4, 5].map(keeper));
+    story.restore_to_the_beginning(keeper(0));
+    story.part_for_good(keeper(0), &[5, 6, 14].map(acceptor));
+
+    let end = story.world.cx.oracle.votes.end();
+    story.call_for(5000 * MS, 0, true);
+    assert_eq!(story.world.cx.oracle.votes.end(), end);
+
+    story.world.condemned.clear();
+    story.crash_for_good(&[keeper(0), acceptor(1), acceptor(2)]);
+    [keeper(1), keeper(2)].into_iter().for_each(|node| story.world.start(node));
+    story.require_service("the other keepers came back");
+}
+
+/// With two liars to confirm anything, it has five acceptors of the old membership.
+#[test]
+fn a_restored_keeper_answers_no_read_while_another_leads() {
+    let mut story = pool();
+    story.recruit(&[3, 4], &[Lie::Agree, Lie::Proven, Lie::Wiped, Lie::Vacant]);
+    story.replace_unawares(acceptor(7), acceptor(14));
+    story.restore_to_the_beginning(keeper(0));
+    story.part_for_good(keeper(0), &[1, 5, 14].map(acceptor));
+    story.part_for_good(keeper(0), &[1, 2, 3, 4, 5].map(keeper));
+    story.world.keepers[0].served = Default::default();
+    for _ in 0..5 {
+        story.call_for(1000 * MS, 1, true);
+        story.call_for(1000 * MS, 0, false);
+    }
+    assert_eq!(story.world.keepers[0].served[1], Duration::ZERO);
+    assert!(story.world.keepers[1].served[0] > story.world.cx.now - 3000 * MS);
+}
+
+/// By then its provider may hold another share number.
+#[test]
+fn a_restored_keeper_deals_nothing_to_a_former_holder() {
+    let mut story = pool();
+    story.replace_unawares(acceptor(3), acceptor(10));
+    let dealt = story.world.cx.oracle.memberships.shares_sent_to(AcceptorId(3));
+    story.write_until("the log to be clean", |membership| membership.clean_since == 1);
+    story.crash_for_good(&[1, 2, 3, 4, 5].map(keeper));
+    story.restore_to_the_beginning(keeper(0));
+    story.require_service("restoring the keeper");
+    assert_eq!(story.world.cx.oracle.memberships.shares_sent_to(AcceptorId(3)), dealt);
+}
+
+#[test]
+fn any_two_machines_may_crash_at_any_step_of_an_acceptors_move() {
+    let machines = Vec::from_iter((0..3).map(keeper).chain((1..=8).map(acceptor)));
+    crash_pairs((acceptor(1), acceptor(8)), &machines, 1..=3);
+}
+
+#[test]
+fn any_two_machines_may_crash_at_any_step_of_a_keepers_move() {
+    let machines = Vec::from_iter((0..4).map(keeper).chain((1..=7).map(acceptor)));
+    crash_pairs((keeper(0), keeper(3)), &machines, 1..=2);
+}
+
+/// Each row of "What is left" in `journal/moving-a-seat.md`, at every step.
+#[test]
+fn a_keeper_that_is_cut_off_at_a_step_leaves_no_weakness_behind() {
+    for (version, row) in (1..=3).flat_map(|version| (0..6).map(move |row| (version, row))) {
+        let mut story = moved_to((acceptor(1), acceptor(8)), version);
+        let first = Node::Keeper(story.leader());
+        story.crash_for_good(&[first]);
+        story.require_service("losing the keeper that took the step");
+        match row {
+            0 => story.world.condemned.clear(),
+            3 | 5 => story.restore_to_the_beginning(first),
+            _ => {}
+        }
+        story.world.start(first);
+        story.require_service("its return");
+        match row {
+            1 => story.crash_for_good(&[acceptor(2), Node::Keeper(story.leader())]),
+            5 => story.crash_for_good(&[acceptor(2), acceptor(3)]),
+            4 => {
+                story.leave_a_slot_on_two_acceptors();
+                let back_at = story.world.cx.now + 100 * MS;
+                [3, 4].into_iter().for_each(|id| story.world.cut_power(acceptor(id), back_at));
+            }
+            _ => {
+                story.leave_a_slot_on_two_acceptors();
+                story.cut_all_power(story.world.condemned.clone());
+            }
+        }
+        story.require_service(&format!("row {row}, at version {version}"));
+    }
+}
+
+#[test]
+fn two_liars_cannot_keep_themselves_from_being_replaced() {
+    for lie in Lie::ALL {
+        let mut story = pool();
+        story.recruit(&[1, 2], &[lie]);
+        story.world.replace(acceptor(1), acceptor(8));
+        story.world.replace(acceptor(2), acceptor(9));
+        story.settle();
+        story.require_service(&format!("replacing two that told {lie:?}"));
+    }
+}
+
+#[test]
+fn a_founder_that_lost_everything_finds_a_shard_whose_acceptors_have_all_changed() {
+    let mut story = pool();
+    (1..=7).for_each(|number| story.world.replace(acceptor(number), acceptor(number + 7)));
+    story.settle();
+    story.crash_for_good(&[1, 2, 3, 4, 5].map(keeper));
+    story.restore_to_the_beginning(keeper(0));
+    story.world.kill(keeper(0));
+    story.world.keepers[0].wipe();
+    story.world.start(keeper(0));
+    story.require_service("following the retired acceptors");
+}
+
+/// It gave up its place for good, when an acceptor showed it an opening from before it joined.
+#[test]
+fn an_old_opening_does_not_stop_the_last_keeper() {
+    let mut story = pool();
+    story.crash_for_good(&[acceptor(1)]);
+    story.world.replace(keeper(0), keeper(3));
+    story.settle();
+    story.world.condemned.clear();
+    story.crash_for_good(&[0, 1, 2, 4, 5].map(keeper));
+    story.world.start(acceptor(1));
+    story.world.kill(keeper(3));
+    story.world.keepers[3].wipe();
+    *story.world.cx.pool.directory(keeper(3)) = Directory { file: 1, ..Directory::default() };
+    let cut = Cut { until: story.world.cx.now + 2000 * MS, holds: false };
+    (2..=7).for_each(|id| story.world.cx.cut(keeper(3), acceptor(id), cut));
+    story.world.start(keeper(3));
+    story.require_service("hearing the laggard first");
+}
+
+/// The leader's next heartbeat said that it was admitted, although it had just dropped its shares.
+#[test]
+fn a_retirement_that_comes_late_ends_the_session() {
+    let mut story = pool();
+    story.replace_unawares(acceptor(1), acceptor(8));
+    let retirement = story.world.cx.pool.directory(Node::Keeper(story.leader())).clone();
+    story.world.replace(acceptor(8), acceptor(1));
+    story.world.cx.pool.deafen(acceptor(1), FOR_GOOD);
+    story.step_until(|story| {
+        let status = story.world.keepers[usize::from(story.leader().0)].status(&story.world.cx);
+        status.and_then(|it| it.acceptors.get(7).map(|it| it.state != keeper::AcceptorState::Down))
+            == Some(true)
+    });
+    story.world.cx.pool.deafen(acceptor(1), Duration::ZERO);
+    story.world.tell(acceptor(1), &retirement);
+    assert_eq!(story.world.acceptors[0].votes_to(), None);
+    story.settle();
+}
+
+fn crash_pairs(change: (Node, Node), machines: &[Node], versions: std::ops::RangeInclusive<u64>) {
+    for (version, (index, &one)) in
+        versions.flat_map(|it| machines.iter().enumerate().map(move |one| (it, one)))
+    {
+        for &other in &machines[index + 1..] {
+            // Before the step has reached anyone, and after.
+            for delay in [Duration::ZERO, 3 * MS] {
+                let mut story = moved_to(change, version);
+                story.wait(delay);
+                story.crash_for_good(&[one, other]);
+                story.require_service(&format!("losing {one} and {other} at version {version}"));
+                std::mem::take(&mut story.world.condemned)
+                    .into_iter()
+                    .for_each(|it| story.world.start(it));
+                story.settle();
+            }
+        }
+    }
+}
+
+/// The leader has just signed this version.
+fn moved_to((from, to): (Node, Node), version: u64) -> Story {
+    let mut story = pool();
+    story.world.replace(from, to);
+    story.step_until(|story| {
+        let mut statuses = story.world.keepers.iter().filter_map(|it| it.status(&story.world.cx));
+        statuses.any(|it| it.state == State::Leader && it.membership.version >= version)
+    });
+    story
+}
+
+/// No operator declares anything lost.
+fn pool() -> Story {
+    let tuning =
+        Tuning { segment_bytes: 600, log_bytes_floor: 0, history_bytes: 0, ..Tuning::default() };
+    let mut story = calm(tuning, |scenario| scenario.seating = Seating::Moving);
+    story.world.is_operator_away = true;
+    story.require_service("the first start");
+    story.wait(1000 * MS);
+    story.world.keepers.iter_mut().for_each(|host| host.back_up());
+    story
+}
+
+const fn keeper(id: u8) -> Node {
+    Node::Keeper(KeeperId(id))
+}
+
+impl Story {
+    /// The old one keeps running with all that it had before.
+    fn replace_unawares(&mut self, old: Node, new: Node) {
+        let until = self.world.cx.now + FOR_GOOD;
+        let keepers = (0..3).map(keeper);
+        self.world.replace(old, new);
+        self.world.cx.pool.deafen(old, FOR_GOOD);
+        let has_liars = !self.world.liars().is_empty();
+        for keeper in keepers.clone().filter(|_| !has_liars) {
+            self.world.cx.cut(keeper, old, Cut { until, holds: false });
+        }
+        self.settle();
+        keepers.for_each(|keeper| self.world.cx.cut(keeper, old, Cut::default()));
+    }
+
+    fn restore_to_the_beginning(&mut self, node: Node) {
+        let Node::Keeper(id) = node else { unreachable!("only keepers have been backed up") };
+        self.world.kill(node);
+        self.world.keepers[usize::from(id.0)].roll_back(&mut self.world.cx);
+        *self.world.cx.pool.directory(node) = Directory::default();
+        self.world.condemned.retain(|&it| it != node);
+        self.world.start(node);
+    }
+
+    fn part_for_good(&mut self, node: Node, others: &[Node]) {
+        let cut = Cut { until: self.world.cx.now + FOR_GOOD, holds: false };
+        for &other in others {
+            self.world.cx.cut(node, other, cut);
+            self.world.cx.cut(other, node, cut);
+        }
+    }
+
+    fn recruit(&mut self, machines: &[u8], lies: &[Lie]) {
+        let loot = Loot::default();
+        for &id in machines {
+            self.world.acceptors[AcceptorId(id).index()].corrupt(&loot, &mut self.world.cx);
+        }
+        // So that they are sent the opening.
+        self.world.cut_power(Node::Keeper(self.leader()), self.world.cx.now);
+        self.require_service("a new term");
+        let plot = Plot { flood: 4, ..Plot::always(lies) };
+        machines
+            .iter()
+            .for_each(|&id| self.world.acceptors[AcceptorId(id).index()].follow(plot.clone()));
+    }
+
+    fn call_for(&mut self, time: Duration, keeper: usize, is_write: bool) {
+        let until = self.world.cx.now + time;
+        while self.world.cx.now < until {
+            self.world.call(keeper, is_write);
+            self.wait(100 * MS);
+        }
+    }
+
+    fn write_until(&mut self, what: &str, is_met: impl Fn(&Membership) -> bool) {
+        self.require(what, |world| {
+            (0..5).for_each(|_| world.call(0, true));
+            is_met(world.cx.oracle.memberships.latest())
+        });
+    }
+
+    /// Looks after every event.
+    fn step_until(&mut self, is_met: impl Fn(&Self) -> bool) {
+        let deadline = self.world.cx.now + 20_000 * MS;
+        self.world.repeat_the_proposal();
+        while !is_met(self) {
+            assert!(self.world.cx.now < deadline, "P5: the change does not go on");
+            self.world.step();
+        }
+    }
+}

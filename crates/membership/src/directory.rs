@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use config::Cluster;
 use paxos::{Membership, Opening, ShardId, Signed};
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +62,13 @@ impl Directory {
     pub fn public(&self) -> Self {
         let configuration = self.configuration.as_ref().map(|it| Arc::new(it.public()));
         Self { configuration, openings: self.openings.clone() }
+    }
+
+    /// Whether it holds nothing more than that. It may come from an untrusted disk.
+    pub fn is_public(&self) -> bool {
+        self.configuration
+            .as_deref()
+            .is_none_or(|it| Cluster::parse(&it.text, "").is_ok() && it.public() == *it)
     }
 }
 

@@ -42,7 +42,7 @@ pub use keyring::Proof;
 pub use listen::{Listener, Service, listen};
 pub use outbox::Sender;
 pub use peer::Peer;
-pub use view::{DIRECTORY_FILE, load_view};
+pub use view::{DIRECTORY_FILE, decode_directory, load_view};
 
 /// All that reads a peer's bytes before they are a message.
 #[cfg(feature = "fuzz")]

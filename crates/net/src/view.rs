@@ -31,10 +31,15 @@ pub fn load_view(file: &Cluster, name: &str) -> View {
     let view = View::new(file.clone());
     let stored = fs::read(directory_path(file, name)).ok().and_then(|bytes| {
         let (sum, body) = bytes.split_first_chunk()?;
-        let body = (*sum == checksum(file, body)).then(|| Bytes::copy_from_slice(body))?;
-        view.merged(&wire::decode(body).ok()?)
+        view.merged(&decode_directory(&bytes).filter(|_| *sum == checksum(file, body))?)
     });
     stored.unwrap_or(view)
+}
+
+/// Reads a directory's file without regard to its checksum, for which the cluster's id is needed.
+pub fn decode_directory(file: &[u8]) -> Option<Directory> {
+    let (_sum, body) = file.split_first_chunk::<8>()?;
+    wire::decode(Bytes::copy_from_slice(body)).ok()
 }
 
 impl SharedView {

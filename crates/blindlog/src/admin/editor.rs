@@ -49,7 +49,10 @@ impl Editor {
     pub async fn begin(config: &Path, patience: Duration) -> Result<Self> {
         let _lock = lock(config)?;
         let mut file = Cluster::load(config)?;
-        let committed = announce_wait(admin::fetch(&file, patience)).await?;
+        let committed = match announce_wait(admin::fetch(&file, patience)).await {
+            Err(admin::Error::Rejected(cause)) => bail!("nothing was changed: {cause}"),
+            fetched => fetched?,
+        };
         if file.version != committed.version {
             let (base, current) = (file.version, committed.version);
             ensure!(admin::is_own_change(&file, &committed), Refusal::Conflict { base, current });

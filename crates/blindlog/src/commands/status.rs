@@ -121,7 +121,7 @@ fn details(said: &Value, report: &Report) -> Value {
 }
 
 fn node_row(overview: &Overview, node: &NodeReport, answer: &Answer) -> [String; 6] {
-    let seats = overview.seats_of(&answer.node);
+    let places = overview.places_of(&answer.node);
     let leaders = overview.shards.iter().filter_map(Survey::leader);
     let led = Vec::from_iter(leaders.filter(|(leader, _)| leader.name == node.name));
     let duty = match (overview.shards.len(), &led[..]) {
@@ -129,8 +129,8 @@ fn node_row(overview: &Overview, node: &NodeReport, answer: &Answer) -> [String;
             Some(format!("ballot {}, slots {}..{}", it.ballot, it.trim, it.committed))
         }
         (1, _) => None,
-        (_, []) => Some(counted(seats.count(), "shard")),
-        (_, led) => Some(format!("{}, leads {}", counted(seats.count(), "shard"), led.len())),
+        (_, []) => Some(counted(places.count(), "shard")),
+        (_, led) => Some(format!("{}, leads {}", counted(places.count(), "shard"), led.len())),
     };
     [
         match answer.is_listed {

@@ -11,4 +11,4 @@ pub mod overview;
 pub mod report;
 pub mod survey;
 #[cfg(test)]
-pub mod tests;
+mod tests;

@@ -16,14 +16,15 @@ impl<'a> Overview<'a> {
     }
 
     /// The shards of which `node` is a member, and how it is in each.
-    pub fn seats_of(&self, node: &Node) -> impl Iterator<Item = (&Survey<'a>, &Seen<'a>)> {
-        let seat = move |survey: &'_ Survey<'a>| survey.nodes.iter().position(|it| it.node == node);
-        self.shards.iter().filter_map(move |survey| Some((survey, &survey.nodes[seat(survey)?])))
+    pub fn places_of(&self, node: &Node) -> impl Iterator<Item = (&Survey<'a>, &Seen<'a>)> {
+        let place =
+            move |survey: &'_ Survey<'a>| survey.nodes.iter().position(|it| it.node == node);
+        self.shards.iter().filter_map(move |survey| Some((survey, &survey.nodes[place(survey)?])))
     }
 
     /// A keeper is a leader if it leads any shard. Otherwise a node is as well as in its worst shard.
     pub fn state_of(&self, Answer { node, said, is_listed }: &Answer) -> State {
-        let is = |state| self.seats_of(node).any(|(_, seen)| seen.shown_state() == state);
+        let is = |state| self.places_of(node).any(|(_, seen)| seen.shown_state() == state);
         let is_awaited = |survey: &Survey| {
             let table = survey.desired.shard(survey.shard.id);
             table.members().any(|it| it == node.name)

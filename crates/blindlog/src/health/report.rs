@@ -65,17 +65,18 @@ pub struct ShardReport {
     /// All its moves, and what they wait for.
     pub moves: Option<String>,
     /// Its members. During a replacement, two have the same name.
-    pub nodes: Vec<SeatReport>,
+    pub nodes: Vec<MemberReport>,
 }
 
 #[derive(Serialize)]
-pub struct SeatReport {
+pub struct MemberReport {
     pub name: String,
     pub generation: u32,
     pub state: State,
 }
 
-type Seat<'a> = (&'a Survey<'a>, &'a Seen<'a>);
+/// One node in one shard.
+type Place<'a> = (&'a Survey<'a>, &'a Seen<'a>);
 
 impl Report {
     pub fn of(census: &Census) -> Self {
@@ -99,20 +100,20 @@ impl Report {
 
 impl NodeReport {
     fn of(overview: &Overview, answer: &Answer) -> Self {
-        let seats = Vec::from_iter(overview.seats_of(&answer.node));
-        let behind = seats.iter().filter(|(_, seen)| seen.state == State::CatchingUp);
+        let places = Vec::from_iter(overview.places_of(&answer.node));
+        let behind = places.iter().filter(|(_, seen)| seen.state == State::CatchingUp);
         let progress = Progress::of(behind.copied());
-        let log_bytes = seats.iter().filter_map(|(_, seen)| {
+        let log_bytes = places.iter().filter_map(|(_, seen)| {
             let log_bytes = seen.keeper.as_ref().map(|status| status.disk_bytes);
             log_bytes.or(seen.acceptor.as_ref().map(|status| status.disk_bytes))
         });
-        let offences = seats.iter().flat_map(|(survey, seen)| survey.offences(seen.node));
+        let offences = places.iter().flat_map(|(survey, seen)| survey.offences(seen.node));
         let offences = Vec::from_iter(BTreeSet::from_iter(offences));
         let mut warnings = match &answer.said {
             Ok(_) => {
-                progress.iter().map(Progress::describe).chain(troubles(answer, &seats)).collect()
+                progress.iter().map(Progress::describe).chain(troubles(answer, &places)).collect()
             }
-            Err(error) => vec![silence(error, &seats)],
+            Err(error) => vec![silence(error, &places)],
         };
         // Also if it gives us no answer: a liar must not be able to hide that way.
         warnings.extend(offences.iter().map(|offence| format!("it {offence}")));
@@ -126,7 +127,7 @@ impl NodeReport {
             zone: answer.node.zone.clone(),
             share: answer.node.share.map(|share| share.0),
             state: overview.state_of(answer),
-            slots_behind: sum(seats.iter().filter_map(|&seat| Some(lag(seat)?.slots))),
+            slots_behind: sum(places.iter().filter_map(|&place| Some(lag(place)?.slots))),
             log_bytes: sum(log_bytes),
             percent_done: progress.map(|it| it.percent),
             offences,
@@ -137,7 +138,7 @@ impl NodeReport {
 
 impl ShardReport {
     fn of(survey: &Survey) -> Self {
-        let seat = |seen: &Seen| SeatReport {
+        let member = |seen: &Seen| MemberReport {
             name: seen.node.name.clone(),
             generation: seen.node.generation,
             state: seen.shown_state(),
@@ -154,7 +155,7 @@ impl ShardReport {
             leader: survey.leader().map(|(node, _)| node.name.clone()),
             moves: moving.is_some().then(|| survey.describe_move()),
             moving,
-            nodes: survey.nodes.iter().map(seat).collect(),
+            nodes: survey.nodes.iter().map(member).collect(),
         }
     }
 }
@@ -167,10 +168,10 @@ pub struct Progress {
 
 impl Progress {
     /// `None` if no leader is sending it anything.
-    pub fn of<'a>(seats: impl IntoIterator<Item = Seat<'a>>) -> Option<Self> {
+    pub fn of<'a>(places: impl IntoIterator<Item = Place<'a>>) -> Option<Self> {
         let (mut done, mut whole, mut seconds_left) = (0, 0, None);
-        for seat @ (survey, _) in seats.into_iter().filter(|&seat| !is_cut_off(seat)) {
-            if let (Some((_, leader)), Some(lag)) = (survey.leader(), lag(seat)) {
+        for place @ (survey, _) in places.into_iter().filter(|&place| !is_cut_off(place)) {
+            if let (Some((_, leader)), Some(lag)) = (survey.leader(), lag(place)) {
                 let slots = leader.committed - leader.trim;
                 done += u128::from(slots.saturating_sub(lag.slots));
                 whole += u128::from(slots);
@@ -189,12 +190,12 @@ impl Progress {
     }
 }
 
-fn silence(error: &net::Error, seats: &[Seat]) -> String {
-    let is_voting = |(survey, seen): &Seat| {
+fn silence(error: &net::Error, places: &[Place]) -> String {
+    let is_voting = |(survey, seen): &Place| {
         survey.leaders_view(seen.node).is_some_and(|view| view.state == AcceptorState::Voting)
     };
     match error {
-        _ if seats.iter().any(is_voting) => {
+        _ if places.iter().any(is_voting) => {
             format!("the leader reaches it, but from here: {error}")
         }
         _ if error.is_nobody_listening() => "not running".to_owned(),
@@ -203,25 +204,25 @@ fn silence(error: &net::Error, seats: &[Seat]) -> String {
     }
 }
 
-fn troubles(answer: &Answer, seats: &[Seat]) -> Vec<String> {
-    let keepers = || seats.iter().filter_map(|(_, seen)| seen.keeper.as_ref());
+fn troubles(answer: &Answer, places: &[Place]) -> Vec<String> {
+    let keepers = || places.iter().filter_map(|(_, seen)| seen.keeper.as_ref());
     let count = |count: Option<u64>, noun| {
         count.filter(|&count| count > 0).map(|count| counted(count as usize, noun))
     };
     let is_low = keepers().any(|status| status.low_on_space)
-        || seats.iter().any(|(_, seen)| seen.acceptor.as_ref().is_some_and(|it| it.low_on_space));
+        || places.iter().any(|(_, seen)| seen.acceptor.as_ref().is_some_and(|it| it.low_on_space));
     let is_slowing =
-        seats.iter().any(|(_, seen)| seen.keeper.as_ref().is_some_and(|it| it.slowing_writes));
+        places.iter().any(|(_, seen)| seen.keeper.as_ref().is_some_and(|it| it.slowing_writes));
     // A shard that has stopped says why in its own line.
-    let left_out = seats.iter().filter(|(survey, _)| survey.is_serving());
+    let left_out = places.iter().filter(|(survey, _)| survey.is_serving());
     let left_out = left_out.filter_map(|(survey, seen)| survey.awaited_by(seen.keeper.as_ref()?));
     let certificate = (answer.said.as_ref().ok())
         .and_then(|said| pki::Summary::deserialize(&said["certificate"]).ok())
         .filter(pki::Summary::expires_soon);
     let troubles = [
-        seats.iter().copied().any(is_cut_off).then(|| "the leader cannot reach it".to_owned()),
+        places.iter().copied().any(is_cut_off).then(|| "the leader cannot reach it".to_owned()),
         left_out.map(|what| format!("waiting for {what}")).next(),
-        count(sum(seats.iter().map(|(survey, seen)| survey.damaged_slots(seen))), "damaged slot"),
+        count(sum(places.iter().map(|(survey, seen)| survey.damaged_slots(seen))), "damaged slot"),
         is_low.then(|| "low on space".to_owned()),
         (keepers().find_map(|it| it.impairment).filter(|&it| it != Trouble::LowOnSpace))
             .map(|trouble| format!("{trouble}, so it is the last to lead")),
@@ -232,11 +233,11 @@ fn troubles(answer: &Answer, seats: &[Seat]) -> Vec<String> {
     troubles.into_iter().flatten().collect()
 }
 
-fn is_cut_off((survey, seen): Seat) -> bool {
+fn is_cut_off((survey, seen): Place) -> bool {
     survey.leaders_view(seen.node).is_some_and(|view| view.state == AcceptorState::Down)
 }
 
-fn lag((survey, seen): Seat) -> Option<Lag> {
+fn lag((survey, seen): Place) -> Option<Lag> {
     match seen.state {
         State::Down | State::Leader => None,
         _ => (survey.leaders_view(seen.node).map(|view| view.lag))

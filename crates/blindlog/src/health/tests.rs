@@ -1,28 +1,30 @@
 //! From made-up answers to the report that an operator would read.
 
-use config::{Cluster, DevCluster};
+use config::{Cluster, DevCluster, Role};
 use keeper::{AcceptorState, AcceptorStatus};
-use paxos::{AcceptorId, ClusterId, Sharing};
+use paxos::{AcceptorId, ClusterId, Incoming, Member, ShardId, Sharing};
 use serde_json::{Value, json};
 
 use super::census::Census;
 use super::report::Report;
-use super::survey::State;
+use super::survey::{State, Survey};
 
 /// Surveys a healthy cluster after `change` has edited its answers, where null means silence.
 fn report(shards: usize, change: impl FnOnce(&mut [Value])) -> Report {
     Report::of(&census(&cluster(shards), change))
 }
 
-pub fn cluster(shards: usize) -> Cluster {
+fn cluster(shards: usize) -> Cluster {
     let dev = DevCluster { id: ClusterId(1), base_port: 1, sharing: Sharing::Ssms, wan: false };
     let text = config::with_shards(&dev.to_toml(), shards).unwrap();
     Cluster::parse(&text, "cluster.toml").unwrap()
 }
 
-pub fn census(cluster: &Cluster, change: impl FnOnce(&mut [Value])) -> Census<'_> {
+fn census(cluster: &Cluster, change: impl FnOnce(&mut [Value])) -> Census<'_> {
     let voter = acceptor::Status { state: acceptor::State::Voting, ..Default::default() };
-    let standby = keeper::Status { state: keeper::State::Standby, ..Default::default() };
+    let membership = cluster.membership(ShardId(0));
+    let standby =
+        keeper::Status { state: keeper::State::Standby, membership, ..Default::default() };
     let views = (1..=7).map(|id| AcceptorStatus {
         id: AcceptorId(id),
         state: AcceptorState::Voting,
@@ -30,14 +32,15 @@ pub fn census(cluster: &Cluster, change: impl FnOnce(&mut [Value])) -> Census<'_
         damaged_slots: 0,
     });
     let (state, acceptors) = (keeper::State::Leader, views.collect());
-    let leader = keeper::Status { state, ballot: 4, acceptors, ..Default::default() };
+    let leader = keeper::Status { state, ballot: 4, acceptors, ..standby.clone() };
     let mut answers = vec![json!(leader), json!(standby), json!(standby)];
     answers.resize(10, json!(voter));
     change(&mut answers);
     let heard = |answer: Value| match answer {
         Value::Null => Err(net::Error::Silent),
-        answer => {
-            Ok(json!({ "shards": { "0": answer, "1": answer }, "edition": 0, "edition_id": 0 }))
+        mut answer => {
+            answer["configuration_version"] = json!(0);
+            Ok(json!({ "shards": { "0": answer, "1": answer } }))
         }
     };
     Census::of(cluster, answers.into_iter().map(heard).collect())
@@ -143,18 +146,16 @@ fn of_an_acceptors_answer_only_known_figures_are_kept() {
     let key = "0123456789abcdef";
     let said = json!({
         "shards": { "0": shard, text: 1, "7": shard },
-        "generations": { "keeper-a1": 2, "keeper-a2": text, text: 1 },
+        "generation": text,
         "certificate": { "key": key, "expires": 1, "authority": key, "trusts": vec![key; 9999] },
-        "edition": text,
-        "epochs": nested,
+        "configuration_version": nested,
         text: text,
     });
     let census = Census::of(&cluster, (0..10).map(|_| Ok(said.clone())).collect());
-    let answer = census.answer_of("acceptor-3");
+    let answer = census.of_role(Role::Acceptor).nth(2).unwrap();
     let printed = format!("{:#}", answer.said.as_ref().unwrap());
     assert!(printed.len() < 2000 && !printed.contains("all is well"), "{printed:.3000}");
-    assert_eq!(answer.about(paxos::ShardId(0)).unwrap()["end"], 9);
-    assert_eq!(answer.generation_of(&cluster.nodes()[0]), Some(2));
+    assert_eq!(answer.about(ShardId(0)).unwrap()["end"], 9);
 }
 
 #[test]
@@ -162,4 +163,62 @@ fn an_acceptor_cannot_deny_the_damage_that_it_reported_to_the_leader() {
     let report = report(1, |answers| answers[0]["acceptors"][4]["damaged_slots"] = json!(3));
     assert_eq!(report.failures_to_spare, Some(1));
     assert_eq!(report.nodes[7].warnings, ["3 damaged slots"]);
+}
+
+/// The file's acceptor-3 is taking over from one that it no longer lists, and that is running.
+fn replacing(is_joint: bool, change: impl FnOnce(&mut [Value])) -> Report {
+    let cluster = cluster(1);
+    let mut membership = cluster.membership(ShardId(0));
+    let member = std::mem::replace(&mut membership.acceptors[2], Member::new("old", 0, "old:1"));
+    membership.incoming = Some(Incoming { number: AcceptorId(3), member, is_joint });
+    let mut census = census(&cluster, |answers| {
+        answers[..3].iter_mut().for_each(|keeper| keeper["membership"] = json!(membership));
+        change(answers);
+    });
+    census.answers[10].said = Ok(census.answers[3].said.as_ref().unwrap().clone());
+    Report::of(&census)
+}
+
+#[test]
+fn spares_during_a_move_are_counted_as_quorums_are() {
+    let spares = |is_joint, down: &[usize]| {
+        let silence = |answers: &mut [Value]| down.iter().for_each(|&at| answers[at] = Value::Null);
+        replacing(is_joint, silence).failures_to_spare
+    };
+    let (newcomer, others) = (5, [8, 9]);
+    assert_eq!([spares(false, &[]), spares(false, &[newcomer])], [Some(2); 2]);
+    assert_eq!([spares(true, &[]), spares(true, &[newcomer])], [Some(2), Some(1)]);
+    assert_eq!([spares(false, &others), spares(true, &others)], [Some(0); 2]);
+    assert_eq!(spares(false, &[7, 8, 9]), None, "a learner has no vote");
+
+    let report = replacing(true, |answers| {
+        answers[0]["liars"] = json!([{ "acceptor": 3, "offence": "forged-share" }])
+    });
+    assert_eq!(
+        (report.nodes[5].state, report.leaving[0].state),
+        (State::CatchingUp, State::Voting)
+    );
+    assert!(report.nodes[5].offences.is_empty() && !report.leaving[0].offences.is_empty());
+    let moving = json!(report.shards[0].moving);
+    assert_eq!(moving, json!({ "from": "old", "to": "acceptor-3" }));
+}
+
+/// `rebalance` begins a shard's move, and takes it to have ended, by this alone.
+#[test]
+fn whether_a_shard_has_arrived_rests_on_its_leader_and_on_no_acceptor() {
+    let cluster = cluster(1);
+    let has_arrived = |change: &dyn Fn(&mut [Value])| {
+        Survey::of(&census(&cluster, change), &cluster.shards()[0]).has_arrived()
+    };
+    assert!(has_arrived(&|answers| answers[1..].fill(Value::Null)));
+    assert!(has_arrived(&|answers| {
+        answers[0]["liars"] = json!([{ "acceptor": 3, "offence": "forged-share" }]);
+        answers[5]["state"] = json!("catching-up");
+        answers[6]["damaged_slots"] = json!(9);
+    }));
+    assert!(!has_arrived(&|answers| answers[0] = Value::Null));
+    assert!(!has_arrived(&|answers| answers[0]["moving"] = json!("a quorum")));
+    assert!(!has_arrived(&|answers| {
+        answers[0]["membership"]["acceptors"][6] = json!(Member::new("old", 0, "old:1"))
+    }));
 }

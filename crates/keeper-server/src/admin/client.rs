@@ -1,5 +1,6 @@
 //! The calling end. It shows `pki/client.pem`, and asks the keepers that the file lists.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use config::{Cluster, Node};
@@ -83,9 +84,14 @@ fn origin(file: &Cluster) -> u64 {
 /// The first keeper that can confirm the configuration, and that configuration.
 async fn find_keeper(file: &Cluster, deadline: Instant) -> Result<(&Node, Configuration), Error> {
     // Each is asked again by itself, so that one which hangs holds up no other.
+    let rejection = OnceLock::new();
     let keep_asking = async |keeper| loop {
         match ask(file, keeper, Request::Fetch).await {
-            Err(Error::Unavailable(_)) if Instant::now() < deadline => sleep(RETRY_PAUSE).await,
+            Err(Error::Unavailable(_))
+                if Instant::now() < deadline && rejection.get().is_none() =>
+            {
+                sleep(RETRY_PAUSE).await
+            }
             answer => return (keeper, answer),
         }
     };
@@ -95,10 +101,11 @@ async fn find_keeper(file: &Cluster, deadline: Instant) -> Result<(&Node, Config
         match answer {
             Ok(configuration) => return Ok((keeper, configuration)),
             Err(Error::Unavailable(cause)) => causes.push(format!("{}: {cause}", keeper.name)),
-            Err(error) => return Err(error),
+            // That keeper may be out of date, so the others still get one try.
+            Err(error) => _ = rejection.set(error.to_string()),
         }
     }
-    Err(Error::Unavailable(causes.join("; ")))
+    Err(rejection.get().cloned().map_or(Error::Unavailable(causes.join("; ")), Error::Rejected))
 }
 
 async fn ask<T: DeserializeOwned>(
@@ -111,7 +118,9 @@ async fn ask<T: DeserializeOwned>(
     match answer.unwrap_or(Err(net::Error::Silent)) {
         Ok(answer) => serde_json::from_value(answer)
             .unwrap_or_else(|error| Err(Error::Unavailable(error.to_string()))),
-        Err(error @ net::Error::File { .. }) => Err(Error::Rejected(error.to_string())),
+        Err(error @ (net::Error::File { .. } | net::Error::Refused(_))) => {
+            Err(Error::Rejected(error.to_string()))
+        }
         Err(error) => Err(Error::Unavailable(error.to_string())),
     }
 }

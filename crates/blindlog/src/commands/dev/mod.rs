@@ -148,8 +148,8 @@ async fn until_ready(cluster: &Cluster) -> String {
             && cluster.shards().iter().all(|shard| census.version_in(shard.id).is_some())
             && keepers_take_requests(&overview).await
         {
-            let mut seats = overview.shards.iter().flat_map(|shard| &shard.nodes);
-            let is_whole = seats.all(|seen| seen.state.is_sound());
+            let mut places = overview.shards.iter().flat_map(|shard| &shard.nodes);
+            let is_whole = places.all(|seen| seen.state.is_sound());
             if is_whole
                 || writable_since.get_or_insert_with(Instant::now).elapsed() > STRAGGLER_GRACE
             {

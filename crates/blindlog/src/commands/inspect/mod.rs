@@ -61,6 +61,9 @@ pub fn run(args: Args) -> Result<()> {
             Err(error) if error.kind() == ErrorKind::NotFound => tally.vanished_files += 1,
             read => {
                 let bytes = read.with_context(|| cannot_read(path))?;
+                if tally.add_directory(name, metadata.modified()?, &bytes) {
+                    continue;
+                }
                 let exhibits =
                     acceptor::exhibits(bytes.into()).with_context(|| cannot_read(path))?;
                 if args.csv {

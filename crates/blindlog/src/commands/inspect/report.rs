@@ -24,6 +24,8 @@ pub fn write(tally: &Tally, has_checked_signatures: bool) -> String {
         vec![format!("{}\n  {credit}", holdings(tally)), accounts(tally), fields(tally)];
     if tally.shares.bytes() > 0 {
         sections.extend([sizes_and_times(tally), statistics(tally)]);
+    } else {
+        sections[0] += "\n  There are no shares: it has been retired, or has only just begun.";
     }
     if tally.alarms.is_empty() {
         sections.push(ABSENT.to_owned());
@@ -102,11 +104,14 @@ fn fields(tally: &Tally) -> String {
             json!(hard_state)
         );
     }
-    if !tally.notes.is_empty() {
+    if !tally.stamps.is_empty() {
+        let stamps = tally.stamps.join("\n    ");
+        text += &format!("\n\n  A stamp's name gives the cluster's settings:\n\n    {stamps}");
+    }
+    if let Some(version) = tally.directory {
         text += &format!(
-            "\n\n  A stamp's name gives the cluster's settings, and an epoch counts the steps of a \
-             shard's moves:\n\n    {}",
-            tally.notes.join("\n    ")
+            "\n\n  The directory has each shard's members, and version {version} of cluster.toml \
+             without comments or clients' rights."
         );
     }
     text

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use acceptor::{Entry, Exhibit};
+use membership::Directory;
 use paxos::{AcceptorId, ClusterId, DealingId, HardState, ShardId, Slot};
 
 use super::noise::{Noise, TEXT_RUN_SUSPECT, longest_text_run};
@@ -25,8 +26,9 @@ pub struct Tally {
     pub sizes: BTreeMap<u32, u64>,
     pub flushes: u64,
     pub last_entry: Option<Entry>,
-    /// The names of the files that are [notes](is_note).
-    pub notes: Vec<String>,
+    pub stamps: Vec<String>,
+    /// The version of the configuration in the directory, if one was found.
+    pub directory: Option<u64>,
     pub alarms: Vec<String>,
 }
 
@@ -43,8 +45,8 @@ pub struct Holdings {
 impl Tally {
     pub fn add_file(&mut self, name: &Path, written: SystemTime, exhibits: Vec<(usize, Exhibit)>) {
         self.file_times.push(written);
-        if is_note(name, b"") {
-            self.notes.push(format!("{name:?}"));
+        if name.extension().is_some_and(|it| it == "stamp") {
+            self.stamps.push(format!("{name:?}"));
         }
         let (scraps_before, mut text_run, mut flushed) = (self.scrap_bytes, 0, None);
         for (length, exhibit) in exhibits {
@@ -61,7 +63,6 @@ impl Tally {
                     self.add_share(entry);
                 }
                 Exhibit::Framing => self.label_bytes += length,
-                Exhibit::Other(bytes) if is_note(name, &bytes) => self.label_bytes += length,
                 Exhibit::Other(bytes) => {
                     let zeros = bytes.iter().filter(|&&byte| byte == 0).count() as u64;
                     self.zero_bytes += zeros;
@@ -75,6 +76,18 @@ impl Tally {
         } else if self.scrap_bytes > scraps_before && !acceptor::is_own_file(name) {
             self.alarms.push(format!("{name:?} is not a file that an acceptor makes."));
         }
+    }
+
+    /// Returns false, and counts nothing, unless the file is a directory that holds only what an
+    /// acceptor may know.
+    pub fn add_directory(&mut self, name: &Path, written: SystemTime, bytes: &[u8]) -> bool {
+        let is_named_so = name.file_stem().is_some_and(|it| it == net::DIRECTORY_FILE);
+        let found = is_named_so.then(|| net::decode_directory(bytes)).flatten();
+        let Some(directory) = found.filter(Directory::is_public) else { return false };
+        self.file_times.push(written);
+        self.label_bytes += bytes.len() as u64;
+        self.directory = self.directory.max(directory.version());
+        true
     }
 
     pub fn numbers(&self) -> BTreeSet<AcceptorId> {
@@ -103,15 +116,5 @@ impl Tally {
         *self.sizes.entry(body.len().max(1).ilog2()).or_default() += 1;
         self.shares.add(body);
         self.last_entry = Some(entry);
-    }
-}
-
-/// Beside its shards, a node keeps an empty stamp, and the epoch of each shard that moved here.
-fn is_note(name: &Path, content: &[u8]) -> bool {
-    let is_number = str::from_utf8(content).is_ok_and(|it| it.trim_end().parse::<u64>().is_ok());
-    match name.extension().and_then(|it| it.to_str()) {
-        Some("stamp") => content.is_empty(),
-        Some("epoch") => content.is_empty() || is_number,
-        _ => false,
     }
 }

@@ -21,6 +21,9 @@ use super::complaints::Complaints;
 use super::source::{Shares, Source};
 use crate::output::counted;
 
+const NO_SHARES: &str =
+    "it lacks every share. It was retired, is new or damaged, or has discarded them";
+
 pub struct Remains {
     /// The latest opening first.
     sources: Vec<Source>,
@@ -64,12 +67,17 @@ impl Remains {
                 Err(error) => complaints.add(&path, error),
             }
         }
-        sources.sort_by_key(|source| Reverse(source.opening.ballot));
+        sources.sort_by_key(|source| Reverse(source.opening.rank()));
         let remains = Self { sources, dealer };
         let (given, needed) = (remains.count(), cluster.quorums().threshold());
         // Otherwise both copies are used without comment, since either may be the impostor.
         for (index, source) in remains.sources.iter().enumerate().filter(|_| given < needed) {
-            if remains.sources[..index].iter().any(|it| it.seat == source.seat) {
+            if !source.has_shares {
+                complaints.add(&source.path, NO_SHARES);
+            } else if remains.sources[..index]
+                .iter()
+                .any(|it| it.has_shares && it.seat == source.seat)
+            {
                 let number = source.seat.number;
                 complaints.add(&source.path, format!("it is a second copy of share {number}"));
             }
@@ -83,9 +91,10 @@ impl Remains {
         Ok(remains)
     }
 
-    /// How many different share numbers there are.
+    /// How many different share numbers there are. An old and a new holder of one count once.
     pub fn count(&self) -> usize {
-        BTreeSet::from_iter(self.sources.iter().map(|source| source.seat.number)).len()
+        let holders = self.sources.iter().filter(|source| source.has_shares);
+        BTreeSet::from_iter(holders.map(|source| source.seat.number)).len()
     }
 
     /// The slots from which a replay could yield the whole state, the latest first.
@@ -163,6 +172,8 @@ impl Replay<'_> {
             }
             if let Err(error) = shares {
                 complaints.add(&source.path, error.context("it cannot be read"));
+            } else if !source.has_shares {
+                complaints.add(&source.path, NO_SHARES);
             } else if lacking > 0 {
                 let slots = counted(lacking, "committed slot");
                 let causes = "It was behind, is damaged or an old copy, or has discarded them";

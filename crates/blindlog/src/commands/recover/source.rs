@@ -26,6 +26,8 @@ pub struct Source {
     /// The folder's own claim. It gets only one, so that a liar cannot supply a threshold alone.
     pub seat: Seat,
     pub opening: Opening,
+    /// An acceptor that has been retired keeps only the opening that retired it.
+    pub has_shares: bool,
     /// Those of the hard state, and those beside the last share.
     pub watermarks: Vec<Watermarks>,
 }
@@ -67,7 +69,7 @@ impl Source {
         };
         let (opening, watermarks) =
             verified().ok().context("it lies: it forged a keeper's signature")?;
-        Ok(Self { path: path.into(), seat, opening, watermarks })
+        Ok(Self { path: path.into(), seat, opening, has_shares: last.is_some(), watermarks })
     }
 
     pub fn shares(&self) -> Result<Shares> {

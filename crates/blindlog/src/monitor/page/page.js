@@ -41,11 +41,12 @@ function show(survey) {
   const troubles = [["down", "down"], ["catching-up", "catching up"]]
     .filter(([state]) => inState(state))
     .map(([state, words]) => `${inState(state)} ${words}`);
+  const leaving = survey.leaving.map(({ name, state }) => `the former ${name} is ${state}`);
   const isWell = !troubles.length && nodes.every((node) => !node.warnings.length);
   announce(
     !survey.serving ? "bad" : isWell ? "good" : "warn",
     survey.verdict,
-    [counted(nodes.length, "node"), counted(shards.length, "shard"), ...troubles].join(" · "),
+    [counted(nodes.length, "node"), counted(shards.length, "shard"), ...troubles, ...leaving].join(" · "),
   );
   find("#source").textContent = `cluster ${survey.cluster}, as ${survey.asked_by} sees it`;
   find("main").hidden = false;
@@ -88,11 +89,11 @@ function showShards(shards) {
     element("li", "", `${group.map((shard) => shard.id).join(", ")}: ${what}`)));
   find("#shards ol").replaceChildren(...shards.map((shard) => {
     const isWhole = shard.nodes.every(({ state }) => state !== "down" && state !== "catching-up");
-    const seats = shard.nodes.map(({ name, state }) => titled(`${name}: ${state}`, element("i", state)));
+    const members = shard.nodes.map(({ name, state }) => titled(`${name}: ${state}`, element("i", state)));
     return element("li", !shard.serving ? "bad" : isWhole ? "good" : "warn",
       element("div", "", `${shard.id}`, element("small", "", shard.leader ?? "no leader")),
-      element("div", "", ...seats),
-      shard.moving && element("small", "", `moving to ${shard.moving.to}`),
+      element("div", "", ...members),
+      shard.moving && titled(shard.moves, element("small", "", `moving off ${shard.moving.from}`)),
     );
   }));
 }

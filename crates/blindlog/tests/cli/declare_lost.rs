@@ -76,9 +76,13 @@ fn only_an_administrator_is_heard(site: &Site) {
     let declare = |folder: &Site, acceptors: &[&str]| {
         let cluster = config::Cluster::load(folder.path("cluster.toml")).unwrap();
         let acceptors = acceptors.iter().map(|&name| name.to_owned()).collect();
-        let declaration = net::Declaration { shard: paxos::ShardId(0), acceptors };
         let keeper = cluster.node("keeper-a1").unwrap();
-        let outcome = runtime.block_on(net::declare_lost(&cluster, keeper, declaration));
+        let outcome = runtime.block_on(keeper_server::admin::declare_lost(
+            &cluster,
+            keeper,
+            paxos::ShardId(0),
+            acceptors,
+        ));
         outcome.map(|()| String::new()).map_err(|error| error.to_string())
     };
     assert_refused(declare(site, &["acceptor-1", "acceptor-2", "acceptor-3"]), "at most 2");

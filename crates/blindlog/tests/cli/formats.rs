@@ -22,7 +22,7 @@ fn a_folder_of_a_later_format_is_refused_and_not_taken_for_damaged() {
             // As unreadable as a later format may be.
             fs::write(&path, bytes.iter().map(|byte| !byte).collect::<Vec<u8>>()).unwrap();
             let name = path.file_name().unwrap().to_str().unwrap();
-            if let Some(rest) = name.strip_prefix("v2.").filter(|_| name.ends_with(".stamp")) {
+            if let Some(rest) = name.strip_prefix("v3.").filter(|_| name.ends_with(".stamp")) {
                 fs::rename(&path, folder.join(format!("v99.{rest}"))).unwrap();
             }
         }
@@ -41,8 +41,8 @@ fn a_folder_of_a_later_format_is_refused_and_not_taken_for_damaged() {
 #[test]
 fn a_configuration_of_a_later_format_says_so_before_any_other_complaint() {
     let site = Site::new();
-    site.configure(|text| text.replace("format = 1", "format = 2\nnovelty = true"));
-    assert_refused(site.run("serve --node keeper-a1"), "has format = 2");
+    site.configure(|text| text.replace("format = 2", "format = 3\nnovelty = true"));
+    assert_refused(site.run("serve --node keeper-a1"), "has format = 3");
     assert!(!site.path("data").exists());
 }
 

@@ -8,7 +8,7 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use config::DevCluster;
+use config::{Cluster, DevCluster};
 use paxos::{ClusterId, Sharing};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -58,9 +58,13 @@ impl Site {
         let (id, sharing) = (ClusterId(7), Sharing::Ssms);
         let dev = DevCluster { id, base_port: self.base_port, sharing, wan: false };
         _ = fs::remove_file(self.path("pki/signing.key"));
-        let public = keeper_server::signing_key::create(&self.path("pki/signing.key")).unwrap();
-        let text = format!("public_key = \"{public}\"\n{}", dev.to_toml());
-        fs::write(self.path("cluster.toml"), edit(text)).unwrap();
+        let text = edit(dev.to_toml());
+        // A file that is meant to be refused needs no keys.
+        let keys = Cluster::parse(&text, self.path("cluster.toml")).map(|cluster| {
+            let (public, founders) = keeper_server::signing_key::create(&cluster).unwrap();
+            format!("public_key = \"{public}\"\nfounders = \"{founders}\"\n")
+        });
+        fs::write(self.path("cluster.toml"), keys.unwrap_or_default() + &text).unwrap();
     }
 
     /// Runs `blindlog` to its end, and returns what it printed, or what it complained of.
@@ -85,9 +89,16 @@ impl Site {
         Running(self.command(words).spawn().unwrap())
     }
 
-    pub fn spawn_into(&self, words: &str, file: &str) -> Running {
-        let output = fs::File::create(self.path(file)).unwrap();
-        Running(self.command(words).stdout(output).spawn().unwrap())
+    /// Starts a node from a copy of its bundle, as on a machine of its own.
+    pub fn serve_bundle(&self, name: &str, machine: &str) -> Running {
+        let mut copy = Command::new("cp");
+        copy.arg("-r").arg(self.path(&format!("bundles/{name}"))).arg(self.path(machine));
+        finish(copy).unwrap();
+        self.spawn(&format!("serve --node {name} --config={machine}/cluster.toml"))
+    }
+
+    pub fn signal(&self, names: &[&str], signal: Signal) {
+        names.iter().for_each(|name| kill_process(self.pid(name), signal).unwrap());
     }
 
     pub fn etcdctl(&self, words: &str) -> Result<String, String> {

@@ -32,7 +32,9 @@ fn inspect_accounts_for_every_byte_and_notices_what_is_planted() {
         let line = report.lines().find(|line| line.contains(&format!("%  {what}"))).unwrap();
         line.split_whitespace().next().unwrap().parse::<usize>().unwrap()
     };
-    assert_eq!((figure("in all"), figure("scraps")), (before.concat().len(), 0), "{report}");
+    let directory = fs::read(site.path("data/acceptor-3/directory")).unwrap();
+    let all = before.concat().len() + directory.len();
+    assert_eq!((figure("in all"), figure("scraps")), (all, 0), "{report}");
     assert!(report.contains("What is not here"), "{report}");
     let listed = site.run("inspect data/acceptor-3 --csv").unwrap();
     let sizes =
@@ -52,7 +54,8 @@ fn inspect_accounts_for_every_byte_and_notices_what_is_planted() {
     };
     assert_refused(inspect_with("1.spare", &segments("acceptor-4")), "numbered 3, 4");
     assert_refused(inspect_with("1.spare", record.as_bytes()), "readable text");
-    inspect_with("../shard-0.epoch", b"3\n").unwrap();
+    let keepers_directory = fs::read(site.path("data/keeper-a1/directory")).unwrap();
+    assert_refused(inspect_with("../directory.new", &keepers_directory), "readable text");
     assert_refused(inspect_with("core", &[1, 2, 3]), "not a file that an acceptor makes");
     assert_refused(site.run("inspect data/keeper-a1"), "not an acceptor's folder");
 }

@@ -71,12 +71,17 @@ fn claim_a_later_term(it: &mut Forgery) {
     it.shares.iter().for_each(|share| recovered.push(&share.tag));
     it.hard_state.end = recovered.end();
     let ballot = Ballot { number: u64::MAX / 4, nonce: 1 };
-    it.hard_state.opening = forger().sign(Opening { ballot, recovered });
+    it.hard_state.opening =
+        forger().sign(Opening { ballot, recovered, ..it.hard_state.opening.unverified().clone() });
 }
 
 fn show_a_true_later_term_and_no_share(it: &mut Forgery) {
     let ballot = Ballot { number: 999, nonce: 1 };
-    it.hard_state.opening = it.keepers.sign(Opening { ballot, recovered: it.hard_state.chain() });
+    it.hard_state.opening = it.keepers.sign(Opening {
+        ballot,
+        recovered: it.hard_state.chain(),
+        ..it.hard_state.opening.unverified().clone()
+    });
     it.shares.clear();
 }
 

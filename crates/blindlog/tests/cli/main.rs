@@ -1,14 +1,15 @@
 //! The commands, run as a user would run them, on real processes. Needs `etcdctl`.
 
+mod administrators;
 mod declare_lost;
 mod dev;
-mod editions;
 mod formats;
 mod harness;
 mod inspect;
 mod lying_folders;
 mod monitor;
 mod production;
+mod rebalance;
 mod recover;
 mod replace;
 mod shard_key;

@@ -150,8 +150,11 @@ fn every_certificate_and_the_authority_are_changed_under_load() {
         assert_refused(admin(&site, "cert retire-authorities"), "may still use");
         hand_out(&site);
         admin(&site, &format!("cert revoke --earlier {names}")).unwrap();
-        assert!(shell(&site, "cat machines/acceptor-7/cluster.toml").contains("revoked_keys"));
-        assert!(!shell(&site, "cat machines/acceptor-*/cluster.toml").contains("prescription"));
+        let finds = |word: &str, files: &str| {
+            !shell(&site, &format!("grep -la {word} machines/{files} || true")).is_empty()
+        };
+        eventually("acceptors to hear", || finds("revoked_keys", "acceptor-7/data/*/directory"));
+        assert!(!finds("prescription", "acceptor-*/data/*/directory machines/acceptor-*/*.toml"));
         eventually("a read", || call(&site, "old-pharmacy", "get prescription/1"));
         admin(&site, "cert retire-authorities").unwrap();
         hand_out(&site);

@@ -68,7 +68,11 @@ fn a_folder_that_lags_is_reported_as_a_loss_and_another_makes_it_good() {
     let lost = Site::new();
     let mut dev = lost.dev("");
     lost.etcdctl("put early 1").unwrap();
-    eventually("acceptor-7 to hold the write", || lost.status()["nodes"][9]["details"]["end"] == 2);
+    eventually("acceptor-7 to hold the write", || {
+        let status = lost.status();
+        let end = |at: usize| status["nodes"][at]["details"]["end"].as_u64();
+        (3..9).all(|other| end(other).is_some() && end(other) <= end(9))
+    });
     rustix::process::kill_process(lost.pid("acceptor-7"), Signal::KILL).unwrap();
     rustix::process::kill_process(lost.pid("acceptor-1"), Signal::KILL).unwrap();
     lost.etcdctl("put late 2").unwrap();

@@ -2,7 +2,9 @@
 
 use std::fs;
 
-use rustix::process::{Signal, kill_process};
+use config::Cluster;
+use rustix::process::Signal;
+use serde_json::json;
 
 use crate::harness::{Site, assert_refused, eventually, is_gone};
 
@@ -16,41 +18,93 @@ fn replacements_take_over_and_hold_the_records() {
     for (name, port) in [("acceptor-3", 30), ("keeper-a1", 31)] {
         let address = format!("127.0.0.1:{}", site.base_port + port);
         site.run(&format!("replace --node {name} --address {address}")).unwrap();
-        eventually("the old process to end by itself", || is_gone(site.pid(name)));
-        fs::remove_dir_all(site.path(&format!("data/{name}"))).unwrap();
-        replacements.push(site.serve(name));
+        if name == "keeper-a1" {
+            eventually("the old keeper to end by itself", || is_gone(site.pid(name)));
+        }
+        replacements.push(site.serve_bundle(name, name));
         site.await_state(name, &["voting", "standby", "leader"]);
     }
+    assert_eq!(site.status()["leaving"], json!([]));
     assert!(site.config().contains("threshold = 3  # shares that rebuild a record"));
     let bundled = fs::read_to_string(site.path("bundles/keeper-a1/cluster.toml")).unwrap();
-    assert_eq!(bundled, site.config(), "a bundle has the latest edition");
+    assert_eq!(bundled, site.config(), "a bundle has the latest version");
 
     // Now nothing can be done without both of the newcomers.
-    for name in ["acceptor-1", "acceptor-2", "keeper-a2", "keeper-b1"] {
-        kill_process(site.pid(name), Signal::KILL).unwrap();
-    }
+    site.signal(
+        &["acceptor-1", "acceptor-2", "acceptor-3", "keeper-a2", "keeper-b1"],
+        Signal::KILL,
+    );
     site.await_state("keeper-a1", &["leader"]);
     site.etcdctl("put patient/8 none").unwrap();
     assert_eq!(site.etcdctl("get patient/7").unwrap(), "patient/7\npenicillin\n");
 }
 
 #[test]
-fn no_certificate_is_issued_while_a_keeper_might_still_trust_the_old_one() {
+fn the_old_acceptor_votes_until_its_replacement_has_taken_over_or_is_cancelled() {
     let site = Site::new();
     let _dev = site.dev("");
-    let stale = site.config();
-    kill_process(site.pid("keeper-b1"), Signal::STOP).unwrap();
-    assert_refused(site.run("replace --node acceptor-7 --timeout 1s"), "keeper-b1 did not confirm");
-    assert_refused(site.run("serve --node acceptor-7"), "admits only generation 1");
+    let acceptor = || Cluster::load(site.path("cluster.toml")).unwrap().node("acceptor-7").cloned();
+    let (first, stale) = (acceptor(), site.config());
+    assert_refused(site.run("replace --node acceptor-7 --cancel"), "no replacement");
+    let address = format!("127.0.0.1:{}", site.base_port + 30);
+    let replace = format!("replace --node acceptor-7 --address {address} --machine other");
+    (0..2).for_each(|_| drop(site.run(&replace).unwrap()));
 
-    kill_process(site.pid("keeper-b1"), Signal::CONT).unwrap();
-    site.run("replace --node acceptor-7").unwrap();
-    eventually("the old process to end", || is_gone(site.pid("acceptor-7")));
-    let _replacement = site.serve("acceptor-7");
+    let status = site.status();
+    assert_eq!(status["failures_to_spare"], 2);
+    assert_eq!([&status["nodes"][9]["state"], &status["leaving"][0]["state"]], ["down", "voting"]);
+    assert_eq!(status["shards"][0]["moving"], json!({ "from": "acceptor-7", "to": "acceptor-7" }));
+    site.run("replace --node acceptor-7 --cancel").unwrap();
+    assert_eq!(acceptor(), first);
     site.await_state("acceptor-7", &["voting"]);
 
-    site.configure(|_| stale);
-    assert_refused(site.run("replace --node acceptor-6"), "start from its copy");
+    site.run(&replace).unwrap();
+    assert_eq!(acceptor().unwrap().generation, 3, "no generation is used twice");
+    let _replacement = site.serve_bundle("acceptor-7", "new");
+    site.await_state("acceptor-7", &["voting"]);
+    assert_refused(site.run("replace --node acceptor-7 --cancel"), "no replacement");
+
+    // The old holder has no shares, and would count once with the new one anyway.
+    let old = "data/acceptor-7";
+    eventually("it to erase", || {
+        site.run(&format!("inspect {old}")).unwrap().contains("no shares")
+    });
+    let recover = format!("recover --into salvaged {old} new/{old} data/acceptor-1");
+    assert_refused(site.run(&recover), "not 2");
+
+    fs::write(site.path("cluster.toml"), stale).unwrap();
+    assert_refused(site.run("replace --node acceptor-6"), "blindlog fetch");
+}
+
+/// By the runbook, and from a file that had missed a change.
+#[test]
+fn new_keepers_take_over_when_both_sites_are_lost() {
+    let site = Site::new();
+    let _dev = site.dev("");
+    site.etcdctl("put patient/7 penicillin").unwrap();
+    let stale = site.config();
+    fs::write(site.path("cluster.toml"), format!("{stale}# Edited.\n")).unwrap();
+    site.run("apply").unwrap();
+    fs::write(site.path("cluster.toml"), stale).unwrap();
+    let (keepers, acceptors) =
+        (["keeper-a1", "keeper-a2", "keeper-b1"], ["acceptor-1", "acceptor-2"]);
+    site.signal(&[&keepers[..], &acceptors].concat(), Signal::KILL);
+
+    for (name, port) in keepers.iter().zip(30..) {
+        let address = format!("127.0.0.1:{}", site.base_port + port);
+        let words = format!("replace --node {name} --address {address} --old-is-dead --timeout 1s");
+        assert!(site.run(&words).unwrap().contains("blindlog apply"));
+    }
+    let _keepers = keepers.map(|name| site.serve_bundle(name, name));
+    assert_refused(site.run("apply"), "blindlog fetch");
+    site.run("fetch").unwrap();
+    site.run("apply").unwrap();
+    let _acceptors = acceptors.map(|name| {
+        site.run(&format!("replace --node {name}")).unwrap();
+        site.serve_bundle(name, name)
+    });
+    eventually("full health", || site.status()["failures_to_spare"] == 2);
+    assert_eq!(site.etcdctl("get patient/7").unwrap(), "patient/7\npenicillin\n");
 }
 
 #[test]
@@ -61,32 +115,29 @@ fn a_share_that_left_a_provider_counts_until_its_slots_are_trimmed() {
     let _dev = site.dev("");
     assert_refused(site.run("replace --node acceptor-7 --zone provider-a"), "could read records");
 
-    site.run("replace --node acceptor-3 --zone provider-c").unwrap();
+    let address = format!("127.0.0.1:{}", site.base_port + 30);
+    site.run(&format!("replace --node acceptor-3 --zone provider-c --address {address}")).unwrap();
     let moved = site.config();
     let swap = "replace --node acceptor-5 --zone provider-a";
-    assert_refused(site.run(swap), "share 3 (formerly in provider-a)");
+    assert_refused(site.run(swap), "share 3 (acceptor-3 in provider-a, until version 1)");
     assert_eq!(site.config(), moved);
-
-    eventually("overwrites to carry the trim point past the move", || {
+    let overwrite = || {
         let load = "--mix overwrite=1 --records 10 --connections 3 --rate 500";
         site.run(&format!("bench {load} --warm-up 0s --duration 1s")).unwrap();
+    };
+
+    // The old holder is still sent shares, so no trim helps yet.
+    let trim = || site.status()["nodes"][0]["details"]["trim"].as_u64();
+    let end = site.status()["nodes"][0]["details"]["committed"].as_u64();
+    eventually("a trim", || {
+        overwrite();
+        trim() > end
+    });
+    assert_refused(site.run(swap), "could read records");
+
+    let _replacement = site.serve_bundle("acceptor-3", "new");
+    eventually("overwrites to carry the trim point past the move", || {
+        overwrite();
         site.run(swap).is_ok()
     });
-    assert!(site.config().contains("\nformer_shares = [5]"));
-    assert!(!site.config().contains("\nformer_shares = [3]"));
-}
-
-#[test]
-fn a_former_share_counts_while_a_silent_keeper_may_still_hold_its_slots() {
-    let site = Site::new();
-    let former = "name = \"provider-c\"\nformer_shares = [3]\nformer_until = 0";
-    site.configure(|text| text.replace("name = \"provider-c\"", former));
-    let _dev = site.dev("");
-    let swap = "replace --node acceptor-5 --zone provider-c --old-is-dead";
-
-    kill_process(site.pid("keeper-b1"), Signal::STOP).unwrap();
-    eventually("a leader", || site.status()["serving"] == true);
-    assert_refused(site.run(swap), "share 3 (formerly in provider-c)");
-    kill_process(site.pid("keeper-b1"), Signal::CONT).unwrap();
-    eventually("the move to be allowed", || site.run(swap).is_ok());
 }

@@ -1,0 +1,126 @@
+//! Two administrators, each with a copy of `cluster.toml`, and commands that are cut short.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::harness::{Site, assert_refused};
+
+/// Another folder with the same file and certificates.
+fn colleague(site: &Site) -> Site {
+    let other = site.successor();
+    fs::create_dir(other.path("pki")).unwrap();
+    for name in ["cluster.toml", "pki/ca.pem", "pki/client.pem", "pki/client-key.pem"] {
+        fs::copy(site.path(name), other.path(name)).unwrap();
+    }
+    other
+}
+
+fn write(site: &Site, text: String) {
+    fs::write(site.path("cluster.toml"), text).unwrap();
+}
+
+#[test]
+fn no_copy_of_the_file_can_undo_another_in_silence() {
+    let site = Site::new();
+    let _dev = site.dev("--shards 2");
+    let other = colleague(&site);
+    let admins = [&site, &other];
+    for round in 0..3 {
+        let outcomes = std::thread::scope(|scope| {
+            let racing = [0, 1].map(|at| {
+                write(admins[at], admins[at].config() + &format!("# Round {round}, by {at}.\n"));
+                scope.spawn(move || admins[at].run("apply"))
+            });
+            racing.map(|it| it.join().unwrap())
+        });
+        let loser = outcomes.iter().position(Result::is_err).expect("both won");
+        outcomes[1 - loser].as_ref().unwrap();
+        assert_refused(outcomes[loser].clone(), "blindlog fetch");
+        let (winner, loser) = (admins[1 - loser], admins[loser]);
+        assert_eq!(loser.status()["file"], "behind");
+        let lost = loser.config();
+        loser.run("fetch").unwrap();
+        assert_eq!(loser.config(), winner.config());
+        assert_eq!(fs::read_to_string(loser.path("cluster.toml.old")).unwrap(), lost);
+    }
+
+    let latest = other.config();
+    write(&other, latest.replace("version = 3", "version = 9"));
+    assert_refused(other.run("apply"), "made from version 9");
+    write(&other, latest + "# Not yet applied.\n");
+    assert_eq!(
+        [site.status()["file"].clone(), other.status()["file"].clone()],
+        ["current", "edited"]
+    );
+}
+
+#[test]
+fn a_change_needs_a_quorum_and_one_keeper() {
+    let site = Site::new();
+    let _dev = site.dev("");
+    let edited = site.config() + "# Edited.\n";
+    write(&site, edited.clone());
+    let three = ["acceptor-1", "acceptor-2", "acceptor-3"];
+    site.signal(&three, Signal::STOP);
+    let outcomes = ["apply", "replace --node acceptor-1 --old-is-dead"]
+        .map(|words| site.run(&format!("{words} --timeout 1s")));
+    site.signal(&three, Signal::CONT);
+    let [apply, replace] = outcomes;
+    assert_refused(apply, "nothing was changed");
+    assert_refused(replace, "declare-lost");
+    assert_eq!(site.config(), edited);
+
+    site.signal(&["keeper-a1", "keeper-b1"], Signal::KILL);
+    site.run("apply").unwrap();
+    assert_eq!(site.status()["configuration_version"], 1);
+}
+
+#[test]
+fn a_command_that_died_before_it_saved_the_file_can_be_run_again() {
+    let site = Site::new();
+    let _dev = site.dev("");
+    let edited = site.config() + "# Edited.\n";
+    write(&site, edited.clone());
+    site.run("apply").unwrap();
+    let saved = site.config();
+
+    write(&site, edited);
+    assert_refused(colleague(&site).run("apply"), "blindlog fetch");
+    site.run("apply").unwrap();
+    assert_eq!(site.config(), saved);
+}
+
+#[test]
+fn a_name_that_is_used_again_does_not_revive_its_certificate() {
+    let site = Site::new();
+    let table = |name| format!("\n[[client]]\nname = \"{name}\"\nadmin = true\n");
+    site.configure(|text| text + &table("auditor"));
+    let _dev = site.dev("");
+    let apply = |text: String| {
+        write(&site, text);
+        site.run("apply").unwrap();
+    };
+    let ask = || site.etcdctl("--cert=auditor.pem --key=auditor-key.pem endpoint status");
+    ask().unwrap();
+
+    apply(site.config().replace(&table("auditor"), ""));
+    apply(site.config() + &table("auditor"));
+    assert_eq!(site.status()["configuration_version"], 2);
+    assert!(ask().is_err());
+}
+
+#[test]
+fn a_keepers_certificate_changes_nothing() {
+    let site = Site::new();
+    let _dev = site.dev("");
+    let other = colleague(&site);
+    for (from, to) in [("keeper-a1.pem", "client.pem"), ("keeper-a1-key.pem", "client-key.pem")] {
+        fs::copy(site.path("pki").join(from), other.path("pki").join(to)).unwrap();
+    }
+    write(&other, other.config() + "# Edited.\n");
+    for words in ["apply", "fetch --from keeper-a2"] {
+        assert_refused(other.run(&format!("{words} --timeout 1s")), "may not");
+    }
+    assert_eq!(site.status()["configuration_version"], 0);
+}

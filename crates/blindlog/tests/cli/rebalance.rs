@@ -1,0 +1,85 @@
+//! `rebalance`, on two shards and a few spare machines.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::harness::{Site, assert_refused, eventually};
+
+fn add_node(site: &Site, name: &str, port: u16, rest: &str) {
+    let address = format!("127.0.0.1:{}", site.base_port + port);
+    let table = format!("name = {name:?}\naddress = {address:?}\nmachine = {name:?}\n{rest}");
+    fs::write(site.path("cluster.toml"), format!("{}\n[[node]]\n{table}\n", site.config()))
+        .unwrap();
+    site.run("apply").unwrap();
+    site.run("cert issue").unwrap();
+}
+
+fn add_keeper(site: &Site) {
+    let client = format!("127.0.0.1:{}", site.base_port + 31);
+    add_node(site, "spare", 30, &format!("role = 'keeper'\nzone = 'site-a'\nclient = {client:?}"));
+}
+
+fn shards(site: &Site, is_counted: impl Fn(&Value) -> bool) -> usize {
+    site.status()["shards"].as_array().unwrap().iter().filter(|it| is_counted(it)).count()
+}
+
+fn moving(site: &Site) -> usize {
+    shards(site, |shard| !shard["moving"].is_null())
+}
+
+fn held_by(site: &Site, name: &str) -> usize {
+    shards(site, |shard| shard["nodes"].as_array().unwrap().iter().any(|it| it["name"] == name))
+}
+
+#[test]
+fn a_keeper_is_added_alone_while_two_acceptors_are_down() {
+    let site = Site::new();
+    let _dev = site.dev("--shards 2");
+    site.etcdctl("put patient/7 penicillin").unwrap();
+    assert_refused(site.run("rebalance --drain keeper-a1"), "Nothing was moved");
+    add_keeper(&site);
+    site.signal(&["acceptor-1", "acceptor-7"], Signal::KILL);
+    let _spare = site.serve("spare");
+    site.run("rebalance --drain keeper-a1").unwrap();
+    assert_eq!([held_by(&site, "spare"), held_by(&site, "keeper-a1"), moving(&site)], [2, 0, 0]);
+    assert_eq!(site.etcdctl("get patient/7").unwrap(), "patient/7\npenicillin\n");
+}
+
+#[test]
+fn moves_are_limited_can_be_cancelled_and_outlive_the_command() {
+    let site = Site::new();
+    let _dev = site.dev("--shards 2");
+    let tables = || config::Cluster::load(site.path("cluster.toml")).unwrap().shards().to_vec();
+    let first = tables();
+    add_keeper(&site);
+    add_node(&site, "acceptor-7x", 32, "role = 'acceptor'\nzone = 'provider-c'\nshare = 7");
+
+    // Neither newcomer runs yet, so no move can end.
+    let begin = |drained: &str, at_once: usize, newcomer: &str| {
+        let mut command = site.spawn(&format!("rebalance --drain {drained} --at-once {at_once}"));
+        eventually("a move", || held_by(&site, newcomer) > 0);
+        assert_refused(site.run("apply"), "another command");
+        command.stop(Signal::KILL);
+        assert_eq!(moving(&site), at_once);
+        assert_eq!(site.status()["failures_to_spare"], 2);
+    };
+    for (drained, at_once, newcomer) in
+        [("keeper-a1", 1, "spare"), ("acceptor-7", 2, "acceptor-7x")]
+    {
+        begin(drained, at_once, newcomer);
+        site.run("rebalance --cancel").unwrap();
+        assert_eq!((held_by(&site, newcomer), moving(&site), tables()), (0, 0, first.clone()));
+    }
+
+    begin("keeper-a1", 1, "spare");
+    let _newcomers = ["spare", "acceptor-7x"].map(|name| site.serve(name));
+    eventually("the move to end by itself", || moving(&site) == 0);
+    assert_eq!(held_by(&site, "spare"), 1);
+    site.run("rebalance --drain acceptor-7").unwrap();
+    assert_eq!([held_by(&site, "acceptor-7x"), held_by(&site, "acceptor-7")], [2, 0]);
+
+    let retired = site.run("inspect data/acceptor-7").unwrap();
+    assert!(retired.contains("no shares"), "{retired}");
+}

@@ -13,6 +13,7 @@ use config::Cluster;
 use dealing::{Dealer, Entry, SiteKey};
 use itertools::Itertools;
 use keeper_server::shard_key::{self, ShardMap};
+use membership::Directory;
 use paxos::{Request, Share, Tag};
 
 use crate::stage::{CLIENT_PREFIX, Stage};
@@ -20,7 +21,8 @@ use crate::tap::Recording;
 
 pub type Check = fn(&Evidence) -> Result<()>;
 
-pub const ALL: [Check; 8] = [
+pub const ALL: [Check; 9] = [
+    only_the_public_directory_arrives,
     only_requests_arrive,
     only_its_own_share_number,
     resent_shares_are_identical,
@@ -104,6 +106,19 @@ pub fn only_requests_arrive(evidence: &Evidence) -> Result<()> {
     Ok(())
 }
 
+/// The same for the links that carry the configuration, of which only a part is for acceptors.
+pub fn only_the_public_directory_arrives(evidence: &Evidence) -> Result<()> {
+    for Recording { name, directories, .. } in &evidence.recordings {
+        ensure!(!directories.is_empty(), "{name} was sent no directory");
+        for frame in directories {
+            let public = wire::decode::<Directory>(frame.clone()).map(|it| it.public());
+            let again = public.map(|it| wire::encode(it).concat());
+            ensure!(again.is_ok_and(|again| again == *frame), "{name} got more than it may know");
+        }
+    }
+    Ok(())
+}
+
 /// A label proves nothing, so each share is also compared with what its number should be dealt.
 pub fn only_its_own_share_number(evidence: &Evidence) -> Result<()> {
     let entries = evidence.pool(&evidence.recordings).into_iter().map(|(entry, _)| entry);
@@ -148,8 +163,9 @@ pub fn no_secret_appears(evidence: &Evidence) -> Result<()> {
     let words: HashSet<&[u8]> =
         secrets.iter().chain(&hashes).flat_map(|it| it.chunks_exact(WORD)).collect();
 
-    for Recording { name, hellos, messages, .. } in &evidence.recordings {
-        let mut heard = hellos.iter().chain(messages).flat_map(|frame| frame.windows(WORD));
+    for Recording { name, hellos, directories, messages, .. } in &evidence.recordings {
+        let mut heard =
+            hellos.iter().chain(directories).chain(messages).flat_map(|frame| frame.windows(WORD));
         ensure!(!heard.any(|word| words.contains(word)), "{name} was sent a secret");
     }
     Ok(())

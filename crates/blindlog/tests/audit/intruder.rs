@@ -3,7 +3,6 @@
 use std::io;
 
 use bytes::Bytes;
-use config::Role;
 use keeper::messages::{Follow, Message};
 use paxos::{Request, Slot};
 use serde_json::json;
@@ -17,7 +16,8 @@ const INTRUDER: &str = "acceptor-4";
 /// It replays what keepers said to it. The same words, with the right certificate, are the control.
 pub fn try_every_door(stage: &Stage) {
     let heard = stage.tap(INTRUDER).recording();
-    let link = heard.hellos.iter().find(|it| purpose(it)["link"].is_object()).unwrap();
+    let link =
+        heard.hellos.iter().find(|it| purpose(it)["link"]["topic"]["shard"].is_number()).unwrap();
     let status = &with_purpose(link, json!("status"));
     let replay = |wanted: fn(&Request) -> bool| {
         Some(wire::encode(heard.requests().find(wanted).unwrap()).concat())
@@ -42,16 +42,16 @@ pub fn try_every_door(stage: &Stage) {
     stage.assert_all_reads_back();
 }
 
-/// It pushes a layout, asks for the keepers' own, and opens a line for forwarded calls.
+/// It offers a directory, asks for the keepers' configuration, and opens a line for forwarded calls.
 pub fn try_the_doors_of_a_pool(stage: &Stage) {
     let heard = stage.tap(INTRUDER).recording().hellos.remove(0);
-    let layout = json!({ "layout": stage.cluster().text_for(Role::Acceptor) });
-    let calls = json!({ "link": { "link": 1, "index": 0, "count": 1, "shard": null } });
+    let link = |topic| json!({ "link": { "link": 1, "index": 0, "count": 1, "topic": topic } });
     for (target, purpose, rightful) in [
-        ("acceptor-1", layout.clone(), "keeper-a2"),
-        ("keeper-b1", layout, "keeper-a2"),
-        ("keeper-b1", json!("fetch"), net::pki::CLIENT),
-        ("keeper-b1", calls, "keeper-a2"),
+        ("acceptor-1", link("directory"), "keeper-a2"),
+        ("keeper-b1", link("directory"), "keeper-a2"),
+        ("keeper-b1", json!({ "request": "fetch" }), net::pki::CLIENT),
+        ("keeper-b1", json!({ "request": "last-heard" }), net::pki::CLIENT),
+        ("keeper-b1", link("calls"), "keeper-a2"),
     ] {
         try_door(stage, target, &with_purpose(&heard, purpose), None, rightful);
     }

@@ -4,6 +4,7 @@ use aws_lc_rs::digest::{SHA256, digest};
 use bytes::Bytes;
 use config::Role;
 use dealing::Entry;
+use membership::{Configuration, Directory};
 use paxos::{AcceptorId, Ballot, Incarnation, Request, Session, Share, Slot, Tag};
 use serde_json::json;
 
@@ -47,8 +48,14 @@ pub fn each_is_caught(clean: &Evidence) {
     }
     catches(no_secret_appears, "the keepers' copy of the file", &|evidence| {
         let (machine, text) = (&mut evidence.recordings[0], clean.cluster.text_for(Role::Keeper));
-        machine.hellos.push(with_purpose(&machine.hellos[0], json!({ "layout": text })));
+        machine.hellos.push(with_purpose(&machine.hellos[0], json!({ "request": text })));
     });
+    for check in [no_secret_appears, only_the_public_directory_arrives] {
+        catches(check, "the keepers' directory", &|evidence| {
+            let whole = Directory::from(Configuration::first(&clean.cluster));
+            evidence.recordings[0].directories.push(wire::encode(whole).concat().into());
+        });
+    }
     catches(no_pair_or_provider_rebuilds, "a replacement that is sent old slots", &|evidence| {
         let newest = evidence.recordings.len() - 1;
         let number = evidence.recordings[newest].number;

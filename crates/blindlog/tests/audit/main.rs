@@ -2,9 +2,11 @@
 //! while each cloud provider records all that reaches its acceptors. Needs `etcdctl`.
 //!
 //! `tap` records, `checks` judges the record, and `leaks` shows that each check can fail.
-//! `pool` does the same for several shards whose seats move.
+//! `pool` does the same for several shards whose members move, and `former_holders` tries to
+//! have a provider or a machine sent one share number too many.
 
 mod checks;
+mod former_holders;
 mod intruder;
 mod leaks;
 mod pool;
@@ -113,7 +115,7 @@ fn swap_shares_between_providers(stage: &mut Stage) {
     churn_until(stage, "provider-a's former share to be trimmed", |stage| {
         let outcome = stage.replace("acceptor-5", "provider-a");
         outcome
-            .inspect_err(|complaint| assert!(complaint.contains("formerly"), "{complaint}"))
+            .inspect_err(|complaint| assert!(complaint.contains("until version"), "{complaint}"))
             .is_ok()
     });
     stage.await_everyone();

@@ -43,6 +43,8 @@ pub struct Stage {
     /// Every key and value that was sent, in order.
     pub saved: Mutex<Vec<(String, String)>>,
     processes: Mutex<BTreeMap<String, Process>>,
+    /// Acceptors that have been replaced, and that nobody has stopped.
+    replaced: Vec<Process>,
     folder: tempfile::TempDir,
 }
 
@@ -65,14 +67,12 @@ impl Stage {
             taps: Vec::new(),
             saved: Mutex::default(),
             processes: Mutex::default(),
+            replaced: Vec::new(),
             folder: tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
         };
         let site_key = stage.folder.path().join("pki/site.key");
         let check = has_site_key.then(|| keeper_server::site_key::create(&site_key).unwrap());
         let check = check.map(|it| format!("site_key_check = \"{it}\"\n")).unwrap_or_default();
-        let public =
-            keeper_server::signing_key::create(&site_key.with_file_name("signing.key")).unwrap();
-        let check = format!("{check}public_key = \"{public}\"\n");
         let dev = DevCluster { id: ClusterId(7), base_port: BASE_PORT, sharing, wan: false };
         let text = dev.to_toml().replace("127.0.0.1", &private_host().to_string());
         let (layout, _) = text.split_once("[tuning]").unwrap();
@@ -87,6 +87,9 @@ impl Stage {
                     .unwrap();
             text.insert_str(0, &format!("shard_key_check = \"{check}\"\n"));
         }
+        let unsigned = Cluster::parse(&text, stage.folder.path().join("cluster.toml")).unwrap();
+        let (public, founders) = keeper_server::signing_key::create(&unsigned).unwrap();
+        text.insert_str(0, &format!("public_key = \"{public}\"\nfounders = \"{founders}\"\n"));
         let cluster = configure(&text, stage.folder.path());
         for node in cluster.nodes() {
             if cluster.zones().iter().any(|zone| zone.name == node.zone && !zone.trusted) {
@@ -108,8 +111,25 @@ impl Stage {
     }
 
     pub fn serve(&self, name: &str) {
+        self.serve_from(&self.home(name), name);
+    }
+
+    /// Copies all that a stopped keeper has: its data, its file and its certificates.
+    pub fn back_up(&self, name: &str) -> Cluster {
+        let (cluster, copy) = (self.cluster(), self.folder.path().join("backup"));
+        fs::create_dir_all(copy.join("data")).unwrap();
+        let parts = [cluster.path().into(), cluster.pki_dir(), cluster.data_dir(name)];
+        for (part, to) in parts.iter().zip(["", "", "data"]) {
+            let mut cp = Command::new("cp");
+            cp.arg("-a").arg(part).arg(copy.join(to));
+            finish(cp).unwrap();
+        }
+        Cluster::load(copy.join("cluster.toml")).unwrap()
+    }
+
+    pub fn serve_from(&self, home: &Cluster, name: &str) {
         let log = File::options().create(true).append(true).open(self.folder.path().join(name));
-        let mut command = blindlog(&self.home(name), &format!("serve --threads 1 --node {name}"));
+        let mut command = blindlog(home, &format!("serve --threads 1 --node {name}"));
         let child = command.stderr(log.unwrap()).spawn().unwrap();
         self.processes.lock().insert(name.into(), Process(child));
     }
@@ -118,10 +138,13 @@ impl Stage {
         self.processes.lock().remove(name);
     }
 
-    /// Moves an acceptor to an empty machine in `zone`. The old one keeps running its tap.
+    /// Moves an acceptor to an empty machine in `zone`. The old one keeps running.
     pub fn replace(&mut self, name: &str, zone: &str) -> Result<(), String> {
         let address = private_address();
-        self.run(&format!("replace --node {name} --zone {zone} --address {address}"))?;
+        let place =
+            format!("--zone {zone} --address {address} --machine machine-{}", self.taps.len());
+        self.run(&format!("replace --node {name} {place}"))?;
+        self.replaced.extend(self.processes.lock().remove(name));
         self.install_tap(name);
         self.serve(name);
         Ok(())

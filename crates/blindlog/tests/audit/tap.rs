@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use config::{Cluster, Node};
+use membership::Directory;
 use parking_lot::Mutex;
 use paxos::{AcceptorId, Reply, Request, Share};
 use serde_json::Value;
@@ -28,6 +29,7 @@ pub struct Tap {
     outside: Cluster,
     recording: Mutex<Recording>,
     forging: AtomicBool,
+    clinging: AtomicBool,
     /// Fetched shares leave only while nobody holds this for writing.
     gate: Arc<RwLock<()>>,
 }
@@ -40,7 +42,9 @@ pub struct Recording {
     pub number: AcceptorId,
     /// The first frame of each connection.
     pub hellos: Vec<Bytes>,
-    /// All other frames but the empty ones, which are pings.
+    /// The frames on links for the directory, but for the empty ones, which are pings.
+    pub directories: Vec<Bytes>,
+    /// The same on all other links.
     pub messages: Vec<Bytes>,
     /// For each message, the hello of the connection that it came on.
     pub came_after: Vec<Bytes>,
@@ -53,6 +57,7 @@ impl Tap {
             zone: node.zone.clone(),
             number: node.share.unwrap(),
             hellos: Vec::new(),
+            directories: Vec::new(),
             messages: Vec::new(),
             came_after: Vec::new(),
         });
@@ -61,6 +66,7 @@ impl Tap {
             outside: outside.clone(),
             recording,
             forging: false.into(),
+            clinging: false.into(),
             gate: Arc::default(),
         });
         let port = TcpListener::bind(&node.address).await.unwrap();
@@ -87,6 +93,11 @@ impl Tap {
         self.forging.store(true, Relaxed);
     }
 
+    /// From now on, the acceptor is not told that it has been replaced, and stays ready to vote.
+    pub fn ignore_retirement(&self) {
+        self.clinging.store(true, Relaxed);
+    }
+
     /// Delays shares on their way back, and no other reply, until the result is dropped.
     pub fn hold_back_shares(&self) -> OwnedRwLockWriteGuard<()> {
         futures_util::FutureExt::now_or_never(self.gate.clone().write_owned()).unwrap()
@@ -100,15 +111,8 @@ impl Tap {
 
         let (name, caller) = (self.name(), tls::caller(&self.outside, outer.get_ref().1));
         let address = self.inside.node(&name).unwrap().listen_address();
-        let relayed = match purpose(&hello)["layout"].as_str() {
-            Some(text) => with_purpose(
-                &hello,
-                serde_json::json!({ "layout": behind_a_tap(text, &name, address) }),
-            ),
-            None => hello.clone(),
-        };
         let mut inner = tls::call_as(&self.inside, caller, address).await?;
-        write_frame(&mut inner, &relayed).await?;
+        write_frame(&mut inner, &hello).await?;
         write_frame(&mut outer, &read_frame(&mut inner).await?).await?;
 
         let (from_keeper, mut to_keeper) = tokio::io::split(outer);
@@ -133,14 +137,22 @@ impl Tap {
         mut from_keeper: impl AsyncRead + Unpin,
         mut to_acceptor: impl AsyncWrite + Unpin,
     ) -> io::Result<Infallible> {
+        let is_directory = purpose(hello)["link"]["topic"] == "directory";
         loop {
             let frame = read_frame(&mut from_keeper).await?;
             if !frame.is_empty() {
                 let mut recording = self.recording.lock();
-                recording.messages.push(frame.clone());
-                recording.came_after.push(hello.clone());
+                if is_directory {
+                    recording.directories.push(frame.clone());
+                } else {
+                    recording.messages.push(frame.clone());
+                    recording.came_after.push(hello.clone());
+                }
             }
-            write_frame(&mut to_acceptor, &frame).await?;
+            let is_news =
+                is_directory || matches!(wire::decode(frame.clone()), Ok(Request::Retire(_)));
+            let is_dropped = is_news && self.clinging.load(Relaxed);
+            write_frame(&mut to_acceptor, if is_dropped { &[] } else { &frame }).await?;
         }
     }
 
@@ -170,6 +182,10 @@ impl Tap {
 impl Recording {
     pub fn requests(&self) -> impl Iterator<Item = Request> {
         self.messages.iter().filter_map(|frame| wire::decode(frame.clone()).ok())
+    }
+
+    pub fn directories(&self) -> impl Iterator<Item = Directory> {
+        self.directories.iter().filter_map(|frame| wire::decode(frame.clone()).ok())
     }
 
     pub fn shares(&self) -> impl Iterator<Item = Share> {

@@ -79,6 +79,22 @@ impossible to rebuild, and a new leader would then not know which quorum it need
 Keepers need no joint step, since any keeper may safely lead. A newcomer takes a spare place, and the
 one that it replaces leaves once it has caught up.
 
+### The commands
+
+A command saves `cluster.toml` only after the commit. If it is killed in between, the next command
+recognises that version by a digest of the file and its path. `replace` issues the certificate after the
+commit too, so two administrators cannot each start a holder of one generation.
+
+The old `rebalance` drove each step, and waited for every node to say that it was well. So one acceptor
+could keep a move from starting by claiming to be behind, or from ending by claiming to hold an old copy.
+Now it commits tables and asks keepers only. A newcomer that never catches up still holds up the moves
+onto itself, and each takes one of the `--at-once` turns until it is cancelled or drained. Turns go to
+the newcomer with the fewest, so that it does not collect them all.
+
+`--cancel` needs what a membership does not say: the old acceptor's zone, or which of four keepers is
+new. The commands note that in a comment, which is committed with the file. A key would have needed a
+second commit to remove it, and a local file would be of no use to another administrator.
+
 ### Starting, and starting again
 
 `cluster.toml` only says where to ask. A keeper leads under a membership that a keeper has signed,

@@ -14,9 +14,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use paxos::Watermarks;
 use paxos::messages::Fetched;
 use paxos::{AcceptorId, Ballot, Opening, ShardId, Share, Signed, Signer, Slot, Tag, TestKey};
+use paxos::{Leader, Watermarks};
 
 use crate::history::History;
 use crate::rule::Rule;
@@ -145,8 +145,9 @@ impl Rumour {
         }
     }
 
-    /// What to send to the leader that has `ballot`.
-    pub fn statement(self, ballot: Ballot, history: &History, without: Option<Rule>) -> Statement {
+    /// What to send to `leader`.
+    pub fn statement(self, leader: &Leader, history: &History, without: Option<Rule>) -> Statement {
+        let ballot = leader.ballot();
         let is_forged = self.stopped_by().is_some_and(|rule| without != Some(rule));
         let key = if is_forged { TestKey(0).signer(ShardId::default()) } else { signer() };
         // A term's nonce is its number, so with a lower nonce this outranks all earlier terms.
@@ -175,9 +176,11 @@ impl Rumour {
                     ..Watermarks::default()
                 }))
             }
-            Self::ForgedOpening => Statement::Opening(
-                key.sign(Opening { ballot: just_below(0), ..Opening::default() }),
-            ),
+            Self::ForgedOpening => Statement::Opening(key.sign(Opening {
+                ballot: just_below(0),
+                membership: leader.membership().clone(),
+                ..Opening::default()
+            })),
             Self::ForgedWatermarks => {
                 let (committed, trim) = (Slot(2), Slot(1));
                 Statement::Watermarks(key.sign(Watermarks {

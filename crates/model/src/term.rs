@@ -17,6 +17,7 @@ use paxos::{Round, Session, ShardId, Share, Signed, Slot, Tag, TestKey, Watermar
 use crate::history::{History, Record};
 use crate::lies::{Lies, Rumour, Statement, signer};
 use crate::machine::Machine;
+use crate::members::founders;
 use crate::rule::Rule;
 use crate::size::Setup;
 
@@ -55,8 +56,9 @@ impl Term {
         let ballot = Ballot { number, nonce: number };
         let own_key = || TestKey(number).signer(ShardId::default());
         let key = if setup.lacks(Rule::OneKey) { own_key() } else { signer() };
+        let (known, log) = (founders(setup.quorums), Chain::empty_at(start));
         Self {
-            leader: Leader::new(setup.quorums, TIMING, key, ballot, Chain::empty_at(start), NOW),
+            leader: Leader::new(setup.quorums, TIMING, key, ballot, &known, log, NOW),
             setup,
             opening: None,
             shown: Arc::default(),
@@ -220,7 +222,7 @@ impl Term {
 
     pub fn hear_rumour(&mut self, rumour: Rumour, history: &History) {
         let liar = rumour.teller(self.setup.liars());
-        match rumour.statement(self.leader.ballot(), history, self.setup.without) {
+        match rumour.statement(&self.leader, history, self.setup.without) {
             Statement::Opening(it) => self.promise_as(liar, it, Signed::default(), Slot(0)),
             Statement::Watermarks(it) => self.promise_as(liar, Signed::default(), it, Slot(0)),
             Statement::Ballot(promised) => {
@@ -245,7 +247,8 @@ impl Term {
                 self.promise_as(liar, Signed::default(), Signed::default(), Slot(0));
             }
             let session = self.lines[liar.index()].session.expect("it has promised");
-            self.leader.handle(liar, Reply::Accepted { session, matched: Slot::LIMIT }, NOW);
+            let (version, matched) = (self.leader.membership().version, Slot::LIMIT);
+            self.leader.handle(liar, Reply::Accepted { session, version, matched }, NOW);
         }
         if self.opening.is_some() && self.setup.size.liars > 0 {
             self.answer_for(self.setup.liars());
@@ -347,11 +350,7 @@ impl Term {
 
     fn open(&mut self) {
         self.post();
-        let opening = self.lines.iter().find_map(|line| match line.accept_by_tag.as_deref()? {
-            Request::Accept(_, accept) => accept.opening.clone(),
-            _ => None,
-        });
-        self.opening = Some(opening.expect("some acceptor is sent the opening").into());
+        self.opening = self.leader.opening().cloned().map(Arc::new);
         for _ in 0..self.setup.size.writes {
             let dealing = self.leader.ballot().dealing();
             self.leader.extend(&Tag { dealing, ..self.blank_tag(self.leader.chain().end()) });

@@ -89,9 +89,14 @@ impl World {
             let with_all =
                 |step: fn(usize, AcceptorId) -> Step| setup.honest().map(move |id| step(0, id));
             let recovery = Step::Recover(0, Set::of(setup.honest()), [Some(Lie::Deny); _], None);
-            for step in with_all(Step::Prepare).chain([recovery]).chain(with_all(Step::Confirm)) {
+            // An acceptor that is believed at once would be sent a share with its opening.
+            let openings = with_all(Step::Accept).filter(|_| !setup.lacks(Rule::Admission));
+            let admission = openings.chain(with_all(Step::Confirm));
+            for step in with_all(Step::Prepare).chain([recovery]).chain(admission) {
                 world.take(step, setup).expect("nothing has gone wrong yet");
             }
+            assert!(world.acknowledged.is_empty());
+            assert!(world.hosts.iter().all(|host| host.machine.acceptor().is_proven()));
         }
         world
     }

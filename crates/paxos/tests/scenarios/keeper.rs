@@ -42,9 +42,10 @@ pub enum Until {
 impl Keeper {
     pub fn new(quorums: Quorums, ballot: Ballot, log: Chain, now: Duration) -> Self {
         let timing = Timing::for_election_timeout(ELECTION_TIMEOUT);
+        let known = model::founders(quorums);
         Self {
             committed: log.end(),
-            leader: Leader::new(quorums, timing, model::signer(), ballot, log, now),
+            leader: Leader::new(quorums, timing, model::signer(), ballot, &known, log, now),
             tracing: false,
             diary: Vec::new(),
             copies: Vec::new(),

@@ -153,12 +153,14 @@ fn yes(request: &Request, machine: &Machine) -> Option<Reply> {
         }
         Request::Accept(session, accept) => {
             let matched = accept.first + accept.shares.len() as u64;
-            Some(Reply::Accepted { session: *session, matched })
+            let version =
+                accept.opening.as_ref().map_or(0, |it| it.unverified().membership.version);
+            Some(Reply::Accepted { session: *session, version, matched })
         }
         Request::Fetch(session, slots) => {
             Some(Reply::Fetched(*session, machine.fetch(slots.clone())))
         }
-        Request::Probe | Request::Ping { .. } | Request::Repair(..) => None,
+        Request::Probe(_) | Request::Ping { .. } | Request::Repair(..) | Request::Retire(_) => None,
     }
 }
 

@@ -189,7 +189,9 @@ impl Stage {
         let mut election = Election::new(self.quorums, model::signer(), ELECTION_TIMEOUT / 2);
         // A standby probes all the time, and takes the first word of a ballot for a new campaign.
         for id in ids.iter().chain(ids.iter()) {
-            let (_, reply) = self.acceptors.handle(id, &Request::Probe);
+            let known = self.acceptors.machines[id.index()].acceptor().hard_state();
+            let probe = Request::Probe(known.opening.unverified().rank());
+            let (_, reply) = self.acceptors.handle(id, &probe);
             let Some(Reply::Probed(probed)) = reply else { panic!("a probe is always answered") };
             if election.handle_probed(id, probed, now).is_err() {
                 forgers.insert(id);

@@ -116,7 +116,8 @@ pub fn exchange(sent: &Request, writes: &[Write], answer: Option<&Reply>) -> Str
 
 fn request(request: &Request) -> String {
     match request {
-        Request::Probe => "Probe".into(),
+        Request::Probe(_) => "Probe".into(),
+        Request::Retire(_) => "Retire".into(),
         Request::Ping { .. } => "Ping".into(),
         Request::Prepare(_) => "Prepare".into(),
         Request::Confirm(_, it) => if it.admitted { "Confirm, admitted" } else { "Confirm" }.into(),
@@ -144,6 +145,7 @@ fn write(write: &Write) -> String {
 fn reply(reply: &Reply) -> String {
     match reply {
         Reply::Probed(_) => "Probed".into(),
+        Reply::Opening(_) => "Opening".into(),
         Reply::Promise(it) => {
             let damaged = |slot| it.damaged.iter().any(|slots| slots.contains(&slot));
             let held = it.watermarks.unverified().trim..it.end;

@@ -100,6 +100,13 @@ impl Editor {
 
     /// Returns once every shard's log has the latest version, and so no keeper serves by an earlier.
     pub async fn await_shards(&self) -> Result<()> {
+        self.census().await?;
+        say(format!("Version {} is in force in every shard.", self.committed.version));
+        Ok(())
+    }
+
+    /// A census in which each shard is reported on by a keeper that has the latest version.
+    pub async fn census(&self) -> Result<Census<'_>> {
         let (version, began) = (self.committed.version, Instant::now());
         let poll = async {
             loop {
@@ -108,7 +115,7 @@ impl Editor {
                 let behind = shards.filter(|&id| census.version_in(id) < Some(version));
                 let behind = Vec::from_iter(behind.map(|id| format!("shard {id}")));
                 if behind.is_empty() {
-                    return Ok(());
+                    return Ok(census);
                 }
                 ensure!(
                     began.elapsed() < self.patience,
@@ -119,9 +126,7 @@ impl Editor {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         };
-        announce_wait(poll).await?;
-        say(format!("Version {version} is in force in every shard."));
-        Ok(())
+        announce_wait(poll).await
     }
 
     /// Otherwise their certificates would count again if the names were ever reused.

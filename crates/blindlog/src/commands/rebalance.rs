@@ -177,7 +177,7 @@ fn choose(
 /// Makes each table want the members that its shard still has.
 async fn cancel(editor: &mut Editor) -> Result<()> {
     let (cluster, mut draft) = (editor.cluster().clone(), editor.draft()?);
-    let census = Census::of_keepers(&cluster).await;
+    let census = editor.census().await?;
     for table in cluster.shards() {
         let mut back = Vec::new();
         for under_way in Survey::of(&census, table).moves() {

@@ -81,7 +81,12 @@ pub async fn run(args: Args) -> Result<()> {
     };
 
     let old = find_node(editor.cluster(), &args.node)?.clone();
-    let voters = Census::of_keepers(editor.cluster()).await.voting_generations(&old.name);
+    // A replacement must not wait for every shard, since it may be what one of them needs.
+    let census = match args.cancel {
+        true => editor.census().await?,
+        false => Census::of_keepers(editor.cluster()).await,
+    };
+    let voters = census.voting_generations(&old.name);
     let mut draft = editor.draft()?;
     let entry = draft.entry("node", &old.name)?;
     if args.cancel {

@@ -38,7 +38,7 @@ fn no_copy_of_the_file_can_undo_another_in_silence() {
         outcomes[1 - loser].as_ref().unwrap();
         assert_refused(outcomes[loser].clone(), "blindlog fetch");
         let (winner, loser) = (admins[1 - loser], admins[loser]);
-        assert_eq!(loser.status()["file"], "behind");
+        assert_eq!(loser.status_without(&[])["file"], "behind");
         let lost = loser.config();
         loser.run("fetch").unwrap();
         assert_eq!(loser.config(), winner.config());
@@ -50,7 +50,7 @@ fn no_copy_of_the_file_can_undo_another_in_silence() {
     assert_refused(other.run("apply"), "made from version 9");
     write(&other, latest + "# Not yet applied.\n");
     assert_eq!(
-        [site.status()["file"].clone(), other.status()["file"].clone()],
+        [site.status_without(&[])["file"].clone(), other.status_without(&[])["file"].clone()],
         ["current", "edited"]
     );
 }
@@ -73,7 +73,7 @@ fn a_change_needs_a_quorum_and_one_keeper() {
 
     site.signal(&["keeper-a1", "keeper-b1"], Signal::KILL);
     site.run("apply").unwrap();
-    assert_eq!(site.status()["configuration_version"], 1);
+    assert_eq!(site.status_without(&["keeper-a1", "keeper-b1"])["configuration_version"], 1);
 }
 
 #[test]
@@ -106,7 +106,7 @@ fn a_name_that_is_used_again_does_not_revive_its_certificate() {
 
     apply(site.config().replace(&table("auditor"), ""));
     apply(site.config() + &table("auditor"));
-    assert_eq!(site.status()["configuration_version"], 2);
+    assert_eq!(site.status_without(&[])["configuration_version"], 2);
     assert!(ask().is_err());
 }
 
@@ -122,5 +122,5 @@ fn a_keepers_certificate_changes_nothing() {
     for words in ["apply", "fetch --from keeper-a2"] {
         assert_refused(other.run(&format!("{words} --timeout 1s")), "may not");
     }
-    assert_eq!(site.status()["configuration_version"], 0);
+    assert_eq!(site.status_without(&[])["configuration_version"], 0);
 }

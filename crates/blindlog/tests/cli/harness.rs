@@ -124,6 +124,22 @@ impl Site {
         serde_json::from_str(&self.run("status --json").unwrap()).unwrap()
     }
 
+    /// The first status in which just these nodes are silent, and the file could be compared. On a
+    /// busy machine, any other may miss the second that `status` waits.
+    pub fn status_without(&self, silent: &[&str]) -> Value {
+        let mut status = Value::Null;
+        eventually("the running nodes to answer", || {
+            status = self.status();
+            let is_expected = |node: &Value| {
+                node["error"].is_string() == silent.iter().any(|&name| node["name"] == name)
+            };
+            status["nodes"].as_array().unwrap().iter().all(is_expected)
+                && status["leaving"].as_array().unwrap().iter().all(|it| it["error"].is_null())
+                && !status["file"].is_null()
+        });
+        status
+    }
+
     pub fn await_state(&self, name: &str, states: &[&str]) {
         eventually(&format!("{name} to be one of {states:?}"), || {
             let is_it =

@@ -22,7 +22,13 @@ fn add_keeper(site: &Site) {
 }
 
 fn shards(site: &Site, is_counted: impl Fn(&Value) -> bool) -> usize {
-    site.status()["shards"].as_array().unwrap().iter().filter(|it| is_counted(it)).count()
+    // If no keeper answers in time, `status` has only the file to go by.
+    let mut status = Value::Null;
+    eventually("every leader to answer", || {
+        status = site.status();
+        status["shards"].as_array().unwrap().iter().all(|shard| shard["leader"].is_string())
+    });
+    status["shards"].as_array().unwrap().iter().filter(|it| is_counted(it)).count()
 }
 
 fn moving(site: &Site) -> usize {
@@ -63,7 +69,7 @@ fn moves_are_limited_can_be_cancelled_and_outlive_the_command() {
         assert_refused(site.run("apply"), "another command");
         command.stop(Signal::KILL);
         assert_eq!(moving(&site), at_once);
-        assert_eq!(site.status()["failures_to_spare"], 2);
+        assert_eq!(site.status_without(&["spare", "acceptor-7x"])["failures_to_spare"], 2);
     };
     for (drained, at_once, newcomer) in
         [("keeper-a1", 1, "spare"), ("acceptor-7", 2, "acceptor-7x")]

@@ -24,7 +24,7 @@ fn replacements_take_over_and_hold_the_records() {
         replacements.push(site.serve_bundle(name, name));
         site.await_state(name, &["voting", "standby", "leader"]);
     }
-    assert_eq!(site.status()["leaving"], json!([]));
+    assert_eq!(site.status_without(&[])["leaving"], json!([]));
     assert!(site.config().contains("threshold = 3  # shares that rebuild a record"));
     let bundled = fs::read_to_string(site.path("bundles/keeper-a1/cluster.toml")).unwrap();
     assert_eq!(bundled, site.config(), "a bundle has the latest version");
@@ -50,7 +50,7 @@ fn the_old_acceptor_votes_until_its_replacement_has_taken_over_or_is_cancelled()
     let replace = format!("replace --node acceptor-7 --address {address} --machine other");
     (0..2).for_each(|_| drop(site.run(&replace).unwrap()));
 
-    let status = site.status();
+    let status = site.status_without(&["acceptor-7"]);
     assert_eq!(status["failures_to_spare"], 2);
     assert_eq!([&status["nodes"][9]["state"], &status["leaving"][0]["state"]], ["down", "voting"]);
     assert_eq!(status["shards"][0]["moving"], json!({ "from": "acceptor-7", "to": "acceptor-7" }));

@@ -160,6 +160,7 @@ impl Keeper {
             Input::KeeperLink { to, is_up } => {
                 self.writes.handle_link(to, is_up, now + self.settings.tuning.election_timeout);
             }
+            Input::FromKeeper(from, _) if self.members.reassigned.contains(&from) => {}
             Input::FromKeeper(from, message) => self.handle_message(from, message, now),
             Input::Done(Done { lane, begun_at, result }) => {
                 self.health.end_job(lane, begun_at, now);
@@ -185,6 +186,7 @@ impl Keeper {
                 self.handle_message(self.settings.id, message, now);
             }
         }
+        self.members.reassigned.clear();
         let mut outputs = self.out.take();
         for output in &mut outputs {
             match output {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use membership::Desired;
-use paxos::{Member, Membership, Opening, Rank, Signed, Slot};
+use paxos::{KeeperId, Member, Membership, Opening, Rank, Signed, Slot};
 
 use crate::settings::{Bootstrap, Settings};
 
@@ -13,6 +13,9 @@ pub(crate) struct Members {
     pub desired: Option<(Desired, Slot)>,
     /// The last opening that was reported as established.
     pub established: Rank,
+    /// The places that have changed hands since the last poll. The driver has yet to hear of that,
+    /// so what it passes on as theirs comes from those who had them before.
+    pub reassigned: Vec<KeeperId>,
     /// When to look for the next step.
     pub step_at: Duration,
     /// When the incoming acceptor last had a session, or was first called.
@@ -23,8 +26,16 @@ pub(crate) struct Members {
 
 impl Members {
     pub fn new(latest: Bootstrap) -> Self {
-        let (established, step_at, incoming_heard_at) = Default::default();
-        Self { latest, desired: None, established, step_at, incoming_heard_at, moving: None }
+        let (established, step_at, incoming_heard_at, reassigned) = Default::default();
+        Self {
+            latest,
+            desired: None,
+            established,
+            reassigned,
+            step_at,
+            incoming_heard_at,
+            moving: None,
+        }
     }
 
     pub fn membership(&self) -> &Membership {

@@ -24,6 +24,11 @@ impl Peers {
         self.heartbeats[usize::from(from.0)] = Some((heartbeat, now));
     }
 
+    /// The place has changed hands.
+    pub fn forget(&mut self, id: KeeperId) {
+        self.heartbeats[usize::from(id.0)] = None;
+    }
+
     pub fn own_heartbeat(&self) -> Option<(Heartbeat, Duration)> {
         self.last_heartbeat(self.id)
     }

@@ -91,6 +91,14 @@ impl Inflights {
         }
     }
 
+    /// The peer still owes an answer, although it has acknowledged the slot that the last message
+    /// ended at. An empty message ends where the one before it does.
+    pub fn await_more(&mut self, now: Duration) {
+        if self.in_flight.is_empty() {
+            self.sent(self.next, 0, now);
+        }
+    }
+
     /// How long the oldest message has waited since anything was last acknowledged.
     pub fn stalled_for(&self, now: Duration) -> Duration {
         if self.in_flight.is_empty() { Duration::ZERO } else { now - self.progress_at }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use membership::{Health, Observed, Step};
-use paxos::{AcceptorId, KeeperId, Leader, Opening, Signed, Unverified};
+use paxos::{AcceptorId, KeeperId, Leader, Membership, Opening, Signed, Unverified};
 
 use super::parts::{Keeper, context};
 use crate::outbox::Output;
@@ -66,6 +66,11 @@ impl Keeper {
                 self.lost_acceptors.forget(position);
             }
             self.liars.follow(old, new);
+            let name = |it: &Membership, place| it.keeper(place).map(|keeper| keeper.name.clone());
+            let others = self.settings.keeper_ids().filter(|&place| place != self.settings.id);
+            let reassigned = Vec::from_iter(others.filter(|&it| name(old, it) != name(new, it)));
+            reassigned.iter().for_each(|&place| self.peers.forget(place));
+            self.members.reassigned.extend(reassigned);
         }
         self.members.latest = Bootstrap::Known(opening);
         if has_changed {

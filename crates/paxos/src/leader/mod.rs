@@ -221,6 +221,9 @@ impl Leader {
                 {
                     inflights.acknowledge(matched, now);
                     link.has_opening |= is_current;
+                    if !link.has_opening {
+                        inflights.await_more(now);
+                    }
                     link.matched = link.matched.max(matched);
                 }
             }

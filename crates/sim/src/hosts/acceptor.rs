@@ -38,6 +38,7 @@ pub struct AcceptorHost {
     /// The latest opening that it has ever had.
     highest: Rank,
     is_founder: bool,
+    incarnation: Incarnation,
 }
 
 struct Process {
@@ -62,6 +63,7 @@ impl AcceptorHost {
             harmed: false,
             hard_state_rotted: false,
             highest: Rank::default(),
+            incarnation: Incarnation(0),
             is_founder: cx.scenario.number_of(id) == id,
         }
     }
@@ -79,7 +81,7 @@ impl AcceptorHost {
                 Ok(opened) => opened,
                 Err(error) => return self.machine.fail(error, cx),
             };
-        let incarnation = Incarnation(cx.dice.random());
+        self.incarnation = Incarnation(cx.dice.random());
         let chain = hard_state.chain();
         tracing::debug!(
             "starts with {}..{}, {}",
@@ -90,7 +92,7 @@ impl AcceptorHost {
         cx.oracle.votes.started(self.id, &hard_state, self.harmed);
         self.hard_state_rotted = false;
         let now = self.machine.clock.read(cx.now);
-        let rules = Acceptor::new(seat, incarnation, hard_state, watermarks, now);
+        let rules = Acceptor::new(seat, self.incarnation, hard_state, watermarks, now);
         let (queue, is_purging, may_hide_rot) = (Vec::new(), false, false);
         self.process = Some(Process { rules, storage, queue, is_purging, may_hide_rot });
         for keeper in 0..cx.scenario.machines().0 {
@@ -117,6 +119,11 @@ impl AcceptorHost {
         {
             self.handle(NOBODY, Request::Retire(Box::new(opening)), cx);
         }
+    }
+
+    #[cfg(test)]
+    pub fn session(&self, ballot: paxos::Ballot) -> Session {
+        Session { ballot, incarnation: self.incarnation }
     }
 
     /// Of the opening that it has.

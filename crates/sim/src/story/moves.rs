@@ -4,16 +4,16 @@
 use std::time::Duration;
 
 use config::Tuning;
-use keeper::State;
+use keeper::{Input, State};
 use liar::{Lie, Loot, Plot};
-use paxos::{AcceptorId, KeeperId, Membership};
+use paxos::{AcceptorId, KeeperId, Membership, Reply, Slot, TestKey};
 
 use super::Story;
 use super::scripts::{MS, acceptor, calm};
 use crate::context::Node;
-use crate::network::Cut;
+use crate::network::{Cut, Packet};
 use crate::pool::Directory;
-use crate::scenario::Seating;
+use crate::scenario::{CLUSTER, SHARD, Seating};
 
 const FOR_GOOD: Duration = Duration::from_hours(1);
 
@@ -174,6 +174,43 @@ fn a_retirement_that_comes_late_ends_the_session() {
     story.settle();
 }
 
+/// The answer to the message before it passed for its own, so that nothing seemed to be overdue.
+#[test]
+fn a_step_that_is_lost_on_its_way_is_sent_again() {
+    let mut story = pool();
+    let leader = Node::Keeper(story.leader());
+    story.crash_for_good(&[acceptor(6), acceptor(7)]);
+    story.world.replace(acceptor(1), acceptor(8));
+    story.step_until(|story| story.world.cx.oracle.memberships.latest().version == 2);
+    let opening = story.world.cx.pool.directory(leader).established.clone().expect("it leads");
+    let session = story.world.acceptors[4].session(opening.unverified().ballot);
+    story.step_until(|story| story.leaders_version() == 3);
+    let cx = &mut story.world.cx;
+    cx.cut(leader, acceptor(5), Cut { until: cx.now + 5 * MS, holds: false });
+    let late = Reply::Accepted { session, version: 2, matched: Slot::LIMIT };
+    story.world.deliver(Packet::Reply(AcceptorId(5), story.leader(), late));
+    story.settle();
+}
+
+/// It sent a write to the next keeper in the place where it had heard the leader. That one handed it
+/// back, which was taken for the end of the leader's term.
+#[test]
+fn a_heartbeat_is_forgotten_when_its_place_changes_hands() {
+    let mut story = pool();
+    let leader = story.leader();
+    let (standby, other) = (KeeperId((leader.0 + 1) % 3), KeeperId((leader.0 + 2) % 3));
+    // Several changes later, seen all at once: the leader and the third keeper have swapped places.
+    let known = story.world.cx.pool.directory(Node::Keeper(leader)).established.clone();
+    let mut opening = known.expect("the leader has one").unverified().clone();
+    opening.membership.keepers.swap(leader.0.into(), other.0.into());
+    opening.membership.version += 1;
+    let opening = TestKey(CLUSTER.0).signer(SHARD).sign(opening);
+    let world = &mut story.world;
+    world.keepers[usize::from(standby.0)].deliver(Input::Learn(opening.into()), &mut world.cx);
+    world.call(standby.0.into(), true);
+    story.require_service("a change of places");
+}
+
 fn crash_pairs(change: (Node, Node), machines: &[Node], versions: std::ops::RangeInclusive<u64>) {
     for (version, (index, &one)) in
         versions.flat_map(|it| machines.iter().enumerate().map(move |one| (it, one)))
@@ -198,10 +235,7 @@ fn crash_pairs(change: (Node, Node), machines: &[Node], versions: std::ops::Rang
 fn moved_to((from, to): (Node, Node), version: u64) -> Story {
     let mut story = pool();
     story.world.replace(from, to);
-    story.step_until(|story| {
-        let mut statuses = story.world.keepers.iter().filter_map(|it| it.status(&story.world.cx));
-        statuses.any(|it| it.state == State::Leader && it.membership.version >= version)
-    });
+    story.step_until(|story| story.leaders_version() >= version);
     story
 }
 
@@ -280,6 +314,11 @@ impl Story {
             (0..5).for_each(|_| world.call(0, true));
             is_met(world.cx.oracle.memberships.latest())
         });
+    }
+
+    fn leaders_version(&self) -> u64 {
+        let mut statuses = self.world.keepers.iter().filter_map(|it| it.status(&self.world.cx));
+        statuses.find(|it| it.state == State::Leader).map_or(0, |it| it.membership.version)
     }
 
     /// Looks after every event.

@@ -241,7 +241,11 @@ impl Monitor {
             return Some((heir, Trouble::SlowLink));
         }
         // Over a slow link, the call and the result may each take as long as the test.
-        let is_over = heirs.iter().all(|(_, it)| result(it).is_some())
+        // And a standby whose heartbeats it loses for a moment is missing from `heirs`.
+        let hears_all = scene.peers.others(scene.now).count()
+            == scene.peers.heard_within(limits.hung * 2, scene.now).count();
+        let is_over = hears_all
+            && heirs.iter().all(|(_, it)| result(it).is_some())
             && now - test.id > test.duration + limits.test / 2;
         if is_over || now - test.id > test.duration + limits.test * 3 {
             examiner.close(&self.link, &limits, now);

@@ -71,6 +71,21 @@ fn a_leader_whose_link_is_much_worse_is_replaced() {
     [CappedLink, Delay(120 * MS), Delay(400 * MS), Loss].into_iter().for_each(is_replaced);
 }
 
+/// A link that is capped both ways loses the standbys' heartbeats too, and with them their results.
+#[test]
+fn a_gap_in_the_standbys_heartbeats_does_not_end_their_test() {
+    let mut story = busy();
+    let ([leader, standbys @ ..], ballot) = (story.keepers(), story.highest_ballot());
+    story.afflict([Node::Keeper(leader)], Delay(120 * MS));
+    story.wait(600 * MS);
+    let cut = Cut { until: story.world.cx.now + 1100 * MS, holds: true };
+    for standby in standbys {
+        story.world.cx.cut(Node::Keeper(standby), Node::Keeper(leader), cut);
+    }
+    story.wait(REPLACEMENT_MAX - 600 * MS);
+    assert!(story.highest_ballot() > ballot);
+}
+
 #[test]
 fn a_leader_that_is_cut_off_from_the_acceptors_alone_is_replaced() {
     let mut story = busy();

@@ -11,6 +11,7 @@ use super::Story;
 use super::scripts::{MS, acceptor, calm};
 use crate::context::Node;
 use crate::network::Cut;
+use crate::world::World;
 
 #[test]
 fn a_false_trim_point_empties_no_store() {
@@ -98,6 +99,49 @@ fn shares_that_liars_claim_and_never_send_do_not_delay_a_failover() {
     story.require_service("losing the leader");
     assert_eq!(Node::Keeper(story.leader()), other);
     assert!(story.world.cx.now - since < 3000 * MS);
+}
+
+/// The keepers cannot hear each other, so two of them never see the outage end.
+#[test]
+fn a_declaration_does_not_outlive_its_outage() {
+    let is_served = |world: &mut World| {
+        let mut statuses = world.keepers.iter().filter_map(|host| host.status(&world.cx));
+        statuses.any(|status| status.state == keeper::State::Leader)
+    };
+    let mut story = calm(Tuning::default(), |_| {});
+    story.require_service("the first start");
+    story.leave_a_slot_on_two_acceptors();
+    story.crash_for_good(&[acceptor(6), acceptor(7)]);
+    let keepers = [0, 1, 2].map(|id| Node::Keeper(KeeperId(id)));
+    let for_good = Cut { until: Duration::MAX, holds: false };
+    for (index, node) in keepers.into_iter().enumerate() {
+        story.world.kill(node);
+        story.world.keepers[index].wipe();
+        story.world.cx.oracle.votes.keeper_forgot();
+        let others = keepers.into_iter().filter(|&other| other != node);
+        others.for_each(|other| story.world.cx.cut(node, other, for_good));
+        story.world.start(node);
+    }
+    story.require("the operator to end the stall", is_served);
+    story.world.is_operator_away = true;
+
+    // The two come back whole, which leaves the budget to two liars.
+    std::mem::take(&mut story.world.condemned).into_iter().for_each(|it| story.world.start(it));
+    story.wait(5000 * MS);
+    [3, 4].into_iter().for_each(|number| story.corrupt(number, "serve-two-leaders"));
+    story.wait(2000 * MS);
+    let leader = story.leader();
+    [2, 5]
+        .into_iter()
+        .for_each(|id| story.world.cx.cut(Node::Keeper(leader), acceptor(id), for_good));
+    story.kill_the_leader_as_it_acknowledges();
+    story.crash_for_good(&[acceptor(6), acceptor(7)]);
+    story.wait(10_000 * MS);
+    assert!(!is_served(&mut story.world), "the last write has only one honest share in reach");
+
+    story.world.condemned.retain(|node| matches!(node, Node::Keeper(_)));
+    [6, 7].into_iter().for_each(|id| story.world.start(acceptor(id)));
+    story.require("a leader", is_served);
 }
 
 #[test]
@@ -199,6 +243,16 @@ fn busy(tuning: Tuning) -> Story {
 }
 
 impl Story {
+    /// No acceptor hears of the commit.
+    fn kill_the_leader_as_it_acknowledges(&mut self) {
+        let (leader, called_at) = (self.leader(), self.world.cx.now);
+        self.world.call(usize::from(leader.0), true);
+        while self.world.keepers[usize::from(leader.0)].served[0] < called_at {
+            self.wait(Duration::from_nanos(1));
+        }
+        self.crash_for_good(&[Node::Keeper(leader)]);
+    }
+
     fn corrupt(&mut self, number: usize, plot: &str) {
         self.enlist(number, Plot::named(plot).expect("there is such a plot"));
     }

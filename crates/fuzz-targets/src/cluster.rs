@@ -114,6 +114,7 @@ impl Scene {
         let settings = Settings {
             id: KeeperId(0),
             keepers: 3,
+            neighbours: Vec::new(),
             cluster: CLUSTER.id,
             shard: ShardId(0),
             is_only_shard: false,

@@ -36,9 +36,12 @@ pub(crate) fn settings(
     machine: Arc<dyn StateMachine>,
 ) -> Settings {
     let tuning = cluster.tuning_of(node);
+    let seats = (0..).map(KeeperId).zip(&cluster.shard(shard).keepers);
+    let is_near = |name| cluster.node(name).is_some_and(|other| other.zone == node.zone);
     Settings {
         id,
         keepers: cluster.shard(shard).keepers.len(),
+        neighbours: seats.filter(|(_, name)| is_near(name)).map(|(id, _)| id).collect(),
         cluster: cluster.id,
         shard,
         is_only_shard: cluster.shards().len() == 1,

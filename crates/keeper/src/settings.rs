@@ -13,6 +13,8 @@ use store::StateMachine;
 pub struct Settings {
     pub id: KeeperId,
     pub keepers: usize,
+    /// The keepers in this one's zone, which may fail together with it.
+    pub neighbours: Vec<KeeperId>,
     pub cluster: ClusterId,
     pub shard: ShardId,
     pub is_only_shard: bool,

@@ -30,6 +30,8 @@ pub struct Network {
     /// Added to all that is sent to this keeper by another.
     pub distant_keeper: Option<(KeeperId, Duration)>,
     pub uplinks: BTreeMap<Node, Uplink>,
+    /// The seats of the keepers that share a zone. Each of the others has one to itself.
+    pub site: Vec<KeeperId>,
 }
 
 /// What happens to all that a node sends, for as long as a story says.
@@ -79,7 +81,12 @@ impl Network {
             entries_appended: 0,
             distant_keeper: None,
             uplinks: BTreeMap::new(),
+            site: Vec::new(),
         }
+    }
+
+    pub fn neighbours_of(&self, seat: KeeperId) -> Vec<KeeperId> {
+        if self.site.contains(&seat) { self.site.clone() } else { Vec::new() }
     }
 
     fn link(&mut self, (from, to): (Node, Node)) -> &mut Link {

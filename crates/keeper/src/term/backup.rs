@@ -8,6 +8,8 @@
 //!
 //! One standby is the backup, and heads the feed's chain. It commits what it holds by
 //! reference, so the leader still sends each entry once. See [`crate::copies`] for its side.
+//!
+//! A standby in another zone is preferred, since a copy in the leader's own is lost with that zone.
 
 use std::time::Duration;
 
@@ -31,6 +33,7 @@ pub(super) struct Backups {
 #[derive(Default)]
 struct Standby {
     id: KeeperId,
+    is_neighbour: bool,
     /// The first slot not yet sent to it.
     next: Slot,
     /// It has our uncommitted entries below this, if only in memory.
@@ -61,6 +64,7 @@ impl Backups {
         // A keeper whose heartbeats have ceased is not waited for a second time.
         let standby = |id| Standby {
             id,
+            is_neighbour: cx.settings.neighbours.contains(&id),
             owes_since: cx.peers.silent_since(id, cx.now),
             ..Standby::default()
         };
@@ -143,6 +147,10 @@ impl Backups {
 
         // With no standby present, the leader goes on alone.
         let present = self.standbys.iter().filter(|standby| is_present(standby));
+        // A neighbour that is sent entries for its disk's sake does not stand in for the backup.
+        let has_remote_backup = !is_hedging
+            && self.standbys.iter().any(|it| self.chosen == Some(it.id) && !it.is_neighbour);
+        let present = present.filter(|standby| !(standby.is_neighbour && has_remote_backup));
         let held = present.map(|standby| standby.held).max().unwrap_or(end);
         // Our own disk is usually first, since a standby lets its writes gather.
         cx.log.sync_soon(end);
@@ -156,18 +164,27 @@ impl Backups {
 
     /// Every write waits for the backup. So one that is late, or much slower than another, is
     /// passed over, and for long enough that the choice does not swing with the load that it brings.
+    /// A neighbour sets no standard: the way to another zone is expected to be longer.
     fn choose(&mut self, cx: &Context) {
         let timing = cx.settings.timing();
-        let prompt = self.standbys.iter().filter(|standby| !standby.is_late(cx));
-        let quickest = prompt.map(|standby| standby.round_trip).min().unwrap_or_default();
+        let prompt = self.standbys.iter().filter(|it| !it.is_late(cx) && !it.is_neighbour);
+        let quickest = prompt.map(|standby| standby.round_trip).min();
         // 10 ms by default: several times what carrying a batch adds to a round trip.
-        let is_slow = |standby: &Standby| standby.round_trip > quickest + timing.heartbeat / 5;
+        let is_slow =
+            |it: &Standby| quickest.is_some_and(|best| it.round_trip > best + timing.heartbeat / 5);
         for standby in self.standbys.iter_mut().filter(|it| it.is_late(cx) || is_slow(it)) {
             standby.avoided_until = cx.now + timing.stall;
         }
         let rank = |it: &&Standby| {
             let is_behind = !cx.peers.can_relay(it.id, cx.now);
-            (it.is_late(cx), is_slow(it), cx.now < it.avoided_until, is_behind, it.id)
+            (
+                it.is_late(cx),
+                is_slow(it),
+                cx.now < it.avoided_until,
+                is_behind,
+                it.is_neighbour,
+                it.id,
+            )
         };
         self.chosen = self.standbys.iter().min_by_key(rank).map(|standby| standby.id);
     }

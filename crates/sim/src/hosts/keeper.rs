@@ -217,6 +217,7 @@ impl KeeperHost {
         let settings = Settings {
             id: scenario.seat_of(self.id),
             keepers: scenario.keepers,
+            neighbours: cx.network.neighbours_of(scenario.seat_of(self.id)),
             cluster: CLUSTER,
             shard: scenario.shard,
             is_only_shard: scenario.is_only_shard,

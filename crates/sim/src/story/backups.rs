@@ -141,6 +141,41 @@ fn a_backup_that_has_restarted_is_sent_its_copies_again() {
 }
 
 #[test]
+fn the_leaders_site_is_lost_with_its_neighbour_and_an_acceptor() {
+    for are_disks_slow in [false, true] {
+        let mut story = serving();
+        let site = [0, 1].map(KeeperId);
+        story.world.cx.network.site = site.to_vec();
+        for node in [0, 1, 2].map(KeeperId).map(Node::Keeper) {
+            story.world.kill(node);
+            story.world.start(node);
+        }
+        story.require_service("a restart in two sites");
+        story.world.cx.network.distant_keeper = Some((KeeperId(2), 20 * MS));
+        story.wait(5000 * MS);
+        let leader = story.leader();
+        assert!(site.contains(&leader));
+        if are_disks_slow {
+            // The neighbour is sent the entry too, and answers first.
+            let until = story.world.cx.now + 130 * MS;
+            story
+                .world
+                .keepers
+                .iter_mut()
+                .for_each(|host| host.machine.syncs_stalled_until = until);
+            story.world.call(usize::from(leader.0), true);
+            story.wait(120 * MS);
+            story.cut_the_leader_from(&[Node::Keeper(KeeperId(2))], 100 * MS);
+        }
+        story.cut_the_leader_from(&[1, 2, 5, 6, 7].map(acceptor), 100 * MS);
+        story.world.call(usize::from(leader.0), true);
+        story.wait(25 * MS);
+        story.crash_for_good(&[Node::Keeper(site[0]), Node::Keeper(site[1]), acceptor(1)]);
+        story.require_service("losing the leader's site");
+    }
+}
+
+#[test]
 fn each_standby_is_sent_each_entry_once() {
     let mut story = serving();
     story.require_one_copy_for_each_standby();

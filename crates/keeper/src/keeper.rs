@@ -148,7 +148,13 @@ impl Keeper {
                 self.lost_acceptors.forget(id);
                 self.term.iter_mut().for_each(|term| term.handle_replacement(id));
             }
-            Input::DeclareLost(lost) => self.lost_acceptors.declare(lost, self.settings.quorums),
+            Input::DeclareLost(lost) => {
+                self.lost_acceptors.declare(
+                    lost,
+                    self.election.highest_ballot(),
+                    self.settings.quorums,
+                );
+            }
             Input::KeeperLink { to, is_up } => {
                 self.writes.handle_link(to, is_up, now + self.settings.tuning.election_timeout);
             }
@@ -305,7 +311,7 @@ impl Keeper {
         let holds_on = self.holds_on(now);
         if let Some(term) = &mut self.term {
             term.hear_of_commit(self.peers.committed());
-            term.declare_lost(self.lost_acceptors.declared());
+            term.declare_lost(self.lost_acceptors.declared(term.leader()));
             term.poll(holds_on, wall_clock, context!(self, now));
             self.lost_acceptors.observe(term.leader(), now);
         }

@@ -2,15 +2,18 @@
 //! recovery waits for, and which the operator has given up.
 //!
 //! Both outlast a campaign, and end when a leader serves. A declaration is never stored: it is
-//! about one outage, and would weaken every later recovery.
+//! about one outage, and would weaken every later recovery. A keeper may never hear that the outage
+//! has ended, so a declaration is also void once recovery finds the opening of a later term.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use paxos::{AcceptorId, AcceptorSet, Leader, Quorums, Slot};
+use paxos::{AcceptorId, AcceptorSet, Ballot, Leader, Quorums, Slot};
 
 #[derive(Default)]
 pub(crate) struct LostAcceptors {
-    declared: AcceptorSet,
+    /// Each with the highest ballot that this keeper had seen when it was last told.
+    declared: BTreeMap<AcceptorId, Ballot>,
     stall: Option<Stall>,
 }
 
@@ -22,25 +25,28 @@ struct Stall {
 
 impl LostAcceptors {
     /// Adds to an earlier declaration if the budget has room for both, and else replaces it.
-    pub fn declare(&mut self, lost: AcceptorSet, quorums: Quorums) {
+    pub fn declare(&mut self, lost: AcceptorSet, highest: Ballot, quorums: Quorums) {
         // The command repeats itself, in case a keeper restarts.
-        if self.declared.includes(lost) {
-            return;
+        if lost.iter().any(|id| !self.declared.contains_key(&id)) {
+            tracing::warn!(acceptors = ?Vec::from_iter(lost.iter().map(|id| id.0)), "declared lost");
         }
-        tracing::warn!(acceptors = ?Vec::from_iter(lost.iter().map(|id| id.0)), "declared lost");
-        self.declared.merge(lost);
+        self.declared.extend(lost.iter().map(|id| (id, highest)));
         if self.declared.len() > quorums.losses_tolerated() {
-            self.declared = lost;
+            self.declared.retain(|&id, _| lost.contains(id));
         }
     }
 
     /// What was declared of a machine does not hold for its replacement.
     pub fn forget(&mut self, acceptor: AcceptorId) {
-        self.declared = self.declared.iter().filter(|&id| id != acceptor).collect();
+        self.declared.remove(&acceptor);
     }
 
-    pub fn declared(&self) -> AcceptorSet {
-        self.declared
+    /// What holds for the recovery of `leader`. The campaign that was stalled when the operator
+    /// spoke has a higher ballot than any opening, so one as high as that ended the outage.
+    pub fn declared(&self, leader: &Leader) -> AcceptorSet {
+        let holds =
+            |&(_, &told_at): &(&AcceptorId, &Ballot)| leader.latest_opening() < Some(told_at);
+        self.declared.iter().filter(holds).map(|(&id, _)| id).collect()
     }
 
     pub fn observe(&mut self, leader: &Leader, now: Duration) {

@@ -17,8 +17,8 @@ use super::inflow::Inflow;
 use super::link::Link;
 use super::{Leader, Phase};
 use crate::messages::Fetched;
-use crate::{AcceptorId, AcceptorSet, DealingId, Opening, Quorums, Request, Round, Session};
-use crate::{Share, Slot, Watermarks};
+use crate::{AcceptorId, AcceptorSet, Ballot, DealingId, Opening, Quorums, Request, Round};
+use crate::{Session, Share, Slot, Watermarks};
 
 /// What the keeper should do next. Whatever it is, a keeper's own copy of the next slot will do
 /// instead, if it has the dealing that [`Leader::candidate`] names and continues the chain.
@@ -153,6 +153,12 @@ impl Leader {
         {
             notes.declared_lost = lost;
         }
+    }
+
+    /// The latest term that any promise shows to have got past phase 1. None after recovery.
+    pub fn latest_opening(&self) -> Option<Ballot> {
+        let Phase::Recovering(notes) = &self.phase else { return None };
+        Some(notes.opening.ballot)
     }
 
     /// The acceptors that recovery waits for, if declaring them lost would end it.

@@ -22,8 +22,9 @@ pub struct Votes {
     voters: Vec<Voter>,
     /// By seat: the machine that it was last given to.
     holders: Vec<AcceptorId>,
-    /// The highest ballot past phase 1 when a keeper last lost part of its disk.
-    forgotten: Option<Ballot>,
+    /// The highest ballot past phase 1 when a keeper last lost part of its disk, and the end of
+    /// what had been dealt by then.
+    forgotten: Option<(Ballot, Slot)>,
 }
 
 struct Term {
@@ -72,16 +73,17 @@ impl Votes {
     }
 
     pub fn keeper_forgot(&mut self) {
-        self.forgotten = self.terms.last_key_value().map(|(&ballot, _)| ballot);
+        let latest = self.terms.last_key_value();
+        self.forgotten = latest.map(|(&ballot, term)| (ballot, Slot(term.proposed.len() as u64)));
     }
 
     pub fn keepers_caught_up(&mut self) {
         self.forgotten = None;
     }
 
-    /// Whether a keeper has lost part of its disk, and no later term has committed anything since.
+    /// Whether a keeper has lost part of its disk, and nothing dealt since then has committed.
     pub fn may_lack_a_copy(&self) -> bool {
-        self.forgotten.is_some() && self.forgotten >= self.log.last().map(|&(_, ballot)| ballot)
+        self.forgotten.is_some() && self.forgotten >= self.log.last().map(|it| (it.1, self.end()))
     }
 
     /// The end of what any keeper has committed.

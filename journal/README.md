@@ -85,3 +85,4 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [sharded-campaign](sharded-campaign.md): the same with shards, and while they move.
 - [two-cores](two-cores.md): tests that fail on a small machine, and the fault that we nearly hid.
 - [last-check](last-check.md): all of it again on 48 machines, four failures, and tests that had been loosened.
+- [checking-p7](checking-p7.md): an independent check; a lost site, and a declaration that outlived its outage.

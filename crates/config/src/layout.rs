@@ -169,7 +169,10 @@ impl Node {
     }
 
     pub fn member(&self) -> Member {
-        Member::new(&self.name, self.generation, &self.address)
+        Member {
+            zone: self.zone.clone(),
+            ..Member::new(&self.name, self.generation, &self.address)
+        }
     }
 
     pub fn host(&self) -> &str {

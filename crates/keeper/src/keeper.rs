@@ -155,7 +155,11 @@ impl Keeper {
                 let holders =
                     self.members.membership().positions().take(self.settings.quorums.acceptors());
                 let lost = holders.filter(|(_, it)| lost.contains(&it.id)).map(|(id, _)| id);
-                self.lost_acceptors.declare(lost.collect(), self.settings.quorums);
+                self.lost_acceptors.declare(
+                    lost.collect(),
+                    self.election.highest_ballot(),
+                    self.settings.quorums,
+                );
             }
             Input::KeeperLink { to, is_up } => {
                 self.writes.handle_link(to, is_up, now + self.settings.tuning.election_timeout);
@@ -331,7 +335,7 @@ impl Keeper {
         let holds_on = self.holds_on(now);
         if let Some(term) = &mut self.term {
             term.hear_of_commit(self.peers.committed());
-            term.declare_lost(self.lost_acceptors.declared());
+            term.declare_lost(self.lost_acceptors.declared(term.leader()));
             term.poll(holds_on, wall_clock, context!(self, now));
             self.lost_acceptors.observe(term.leader(), now);
         }

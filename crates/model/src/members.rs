@@ -5,7 +5,7 @@ use paxos::{AcceptorId, Member, MemberId, Membership, Opening, Quorums};
 /// Machines are numbered from 1, the founders first, each of which holds the share of that number.
 pub fn member(machine: AcceptorId) -> Member {
     let id = MemberId(machine.0.into());
-    Member { id, name: String::new(), generation: 0, address: String::new() }
+    Member { id, name: String::new(), generation: 0, address: String::new(), zone: String::new() }
 }
 
 /// What a keeper knows before it has seen any opening.

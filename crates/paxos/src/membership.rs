@@ -31,6 +31,8 @@ pub struct Member {
     pub generation: u32,
     /// So that a keeper which hears of this member only from an acceptor can reach it.
     pub address: String,
+    /// Members of one zone may fail together. Empty if it is not known.
+    pub zone: String,
 }
 
 /// An acceptor that is sent the shares of `number`, beside their present holder.
@@ -47,7 +49,7 @@ impl Member {
     pub fn new(name: impl Into<String>, generation: u32, address: impl Into<String>) -> Self {
         let name = name.into();
         let id = MemberId(xxh3_64_with_seed(name.as_bytes(), generation.into()));
-        Self { id, name, generation, address: address.into() }
+        Self { id, name, generation, address: address.into(), zone: String::new() }
     }
 }
 
@@ -106,6 +108,11 @@ impl Membership {
 
     pub fn places(&self) -> impl Iterator<Item = (KeeperId, &Member)> {
         (0..).map(KeeperId).zip(&self.keepers).filter_map(|(place, it)| Some((place, it.as_ref()?)))
+    }
+
+    pub fn are_in_one_zone(&self, one: KeeperId, other: KeeperId) -> bool {
+        let zone = |place| self.keeper(place).map(|it| &it.zone).filter(|zone| !zone.is_empty());
+        zone(one).is_some() && zone(one) == zone(other)
     }
 
     /// How many votes these positions make. A learner has none. In the joint step a share number

@@ -46,7 +46,10 @@ impl Keeper {
     pub(super) fn learn(&mut self, opening: Signed<Opening>, now: Duration) {
         let (Opening { ballot, membership: new, .. }, old) =
             (opening.unverified(), self.members.membership());
-        if opening.unverified().rank() <= self.members.rank() {
+        // The driver is about to start it anew, and needs the opening that gives it its place.
+        let is_displaced =
+            old.place_of(&self.settings.name).is_some_and(|it| it != self.settings.id);
+        if is_displaced || opening.unverified().rank() <= self.members.rank() {
             return;
         }
         self.election.saw(*ballot);

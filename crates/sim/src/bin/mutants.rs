@@ -37,7 +37,7 @@ struct Mutant {
     /// The safeguard that it lacks.
     rule: String,
     edit: Vec<Edit>,
-    /// Whether the rule matters only while seats move.
+    /// Whether the rule matters only while the membership changes.
     #[serde(default)]
     moves: bool,
     /// Whether it matters only if acceptors lie.

@@ -23,7 +23,8 @@ type Membership struct {
 	Incoming string // the acceptor that is joining, if any
 	Joint    bool   // whether that one votes yet
 	Keepers  []string
-	Leader   *Node // the first keeper to log it
+	Leader   *Node     // the first keeper to log it
+	At       time.Time // when that one did
 }
 
 // Steps follows the keepers' logs.
@@ -34,7 +35,7 @@ type Steps struct {
 	shard   string
 }
 
-var stepLine = regexp.MustCompile(`(?:shard=(\d+).*)?the membership has changed version=(\d+) incoming=(?:None|Some\(\("(.*)", (\w+)\)\)) keepers=\["(.*)"\]`)
+var stepLine = regexp.MustCompile(`(?m)^(\S+) (?:.*shard=(\d+))?.*the membership has changed version=(\d+) incoming=(?:None|Some\(\("(.*)", (\w+)\)\)) keepers=\["(.*)"\]`)
 
 // Steps begins to follow one shard.
 func (c *Cluster) Steps(shard int) *Steps {
@@ -45,12 +46,13 @@ func (c *Cluster) Steps(shard int) *Steps {
 func (s *Steps) Latest() Membership {
 	for _, keeper := range s.keepers {
 		for _, match := range stepLine.FindAllStringSubmatch(s.news(keeper.Log()), -1) {
-			version, _ := strconv.Atoi(match[2])
+			version, _ := strconv.Atoi(match[3]) // it is all digits
 			last := s.seen[len(s.seen)-1]
-			next := Membership{version, match[3], match[4] == "true", strings.Split(match[5], `", "`), last.Leader}
+			next := Membership{version, match[4], match[5] == "true", strings.Split(match[6], `", "`), last.Leader, last.At}
 			// A new leader may sign another step with the version of one that was never established.
-			if (match[1] == s.shard || match[1] == "") && version >= last.Version && !reflect.DeepEqual(next, last) {
+			if (match[2] == s.shard || match[2] == "") && version >= last.Version && !reflect.DeepEqual(next, last) {
 				next.Leader = keeper
+				next.At, _ = time.Parse(time.RFC3339Nano, match[1]) // if unreadable, it seems long past
 				s.seen = append(s.seen, next)
 			}
 		}

@@ -45,7 +45,7 @@ func Faults() (kinds []string) {
 }
 
 // SlowSteps is an uplink for acceptors. A step takes a round trip, so this leaves time to strike it.
-var SlowSteps = cluster.Uplink{Delay: 60 * time.Millisecond}
+var SlowSteps = cluster.Uplink{Delay: 100 * time.Millisecond}
 
 const (
 	trickle  = 8 << 10 // bytes a second, less than the load writes
@@ -69,7 +69,6 @@ func StrikeStep(t *trial.Trial, step Step, fault string) {
 		m := plan(t, step)
 		m.begin(step)
 		at, isMet := m.reach(step)
-		cluster.Nodes{t.Operator}.Kill()
 		if isMet {
 			t.Note("%s at %s, version %d, led by %s", fault, step, at.Version, at.Leader)
 			m.strike(step, fault, at)
@@ -114,30 +113,33 @@ func (m *move) reach(step Step) (at cluster.Membership, isMet bool) {
 	hasBegun := func(it cluster.Membership) bool {
 		return it.Incoming != "" || len(it.Keepers) > len(m.members.Keepers())
 	}
-	isCurrent := m.await(hasBegun)
+	m.await(hasBegun)
+	cluster.Nodes{m.Operator}.Kill()
 	switch step {
 	case Learner, KeeperAdded:
 		m.Pause(time.Second)
 		at = m.steps.Latest()
 		return at, hasBegun(at) && !at.Joint
-	case Joint:
-		isCurrent = m.await(func(it cluster.Membership) bool { return it.Joint })
-	case Final, KeeperLeaving:
-		isCurrent = m.await(m.hasEnded)
 	case Retire:
 		m.await(m.hasEnded)
 		// It is no member any more, so holding back the news is no fault.
 		m.CutOneWay(m.Machines().Keepers(), cluster.Nodes{m.old})
 		m.awaitArrival()
-		isCurrent = checkErased(m.old, 0) != nil
+		return m.steps.Latest(), checkErased(m.old, 0) != nil
 	}
-	return m.steps.Latest(), isCurrent
+	wanted := m.hasEnded
+	if step == Joint {
+		wanted = func(it cluster.Membership) bool { return it.Joint }
+	}
+	m.await(wanted)
+	// No acceptor's answer can have reached the leader yet.
+	at = m.steps.Latest()
+	return at, wanted(at) && time.Since(at.At) < SlowSteps.Delay/2
 }
 
-func (m *move) await(wanted func(cluster.Membership) bool) (isCurrent bool) {
-	isCurrent, err := m.steps.Await(m.since, wanted)
+func (m *move) await(wanted func(cluster.Membership) bool) {
+	_, err := m.steps.Await(m.since, wanted)
 	m.Must(err)
-	return isCurrent
 }
 
 func (m *move) hasEnded(it cluster.Membership) bool {

@@ -83,28 +83,25 @@ fn a_leader_that_is_deposed_keeps_the_only_copy() {
 #[test]
 fn a_leader_keeps_the_only_copy_until_its_own_chain_is_accepted() {
     let mut story = serving();
-    let leader = story.leader();
+    let (holder, [Node::Keeper(other), _]) = (story.leader(), story.standbys()) else {
+        unreachable!()
+    };
     story.crash_for_good(&story.standbys());
     story.wait(1000 * MS);
     story.leave_a_slot_on_two_acceptors();
-    let restart = |story: &mut Story, down: [u8; 2]| {
-        down.into_iter().for_each(|id| story.world.kill(acceptor(id)));
-        story.world.kill(Node::Keeper(leader));
-        story.world.start(Node::Keeper(leader));
-    };
+    [Node::Keeper(holder), acceptor(1), acceptor(2)]
+        .into_iter()
+        .for_each(|it| story.world.kill(it));
 
-    // Without the two holders the slot is free, but no acceptor ever hears of that.
-    restart(&mut story, [1, 2]);
-    let latest = story.world.cx.oracle.votes.latest_term();
-    while story.world.cx.oracle.votes.latest_term() == latest {
-        story.wait(Duration::from_nanos(1));
-    }
-    story.cut_the_leader_from(&[3, 4, 5, 6, 7].map(acceptor), 100 * MS);
-    story.wait(90 * MS);
+    // Another keeper finds the slot free, and tells one acceptor. The holder believes that one.
+    story.lead_briefly(other, &[4, 5, 6, 7]);
+    story.lead_briefly(holder, &[3, 4, 5, 6, 7]);
 
-    restart(&mut story, [6, 7]);
-    [1, 2].into_iter().for_each(|id| story.world.start(acceptor(id)));
-    story.require_service("a second restart, with the holders back");
+    story.crash_for_good(&[acceptor(3), acceptor(7), Node::Keeper(other)]);
+    [Node::Keeper(holder), acceptor(1), acceptor(2)]
+        .into_iter()
+        .for_each(|it| story.world.start(it));
+    story.require_service("the two holders have come back, and the slot is in doubt again");
 }
 
 #[test]
@@ -256,6 +253,22 @@ impl Story {
         let [slots, appended, fed] = [0, 1, 2].map(|index| after[index] - before[index]);
         let is_once = appended.abs_diff(slots) < 10 && fed.abs_diff(slots) < 10;
         assert!(slots > 400 && is_once, "{appended} appended and {fed} fed for {slots} slots");
+    }
+
+    /// The keeper starts, recovers the log and crashes. Its opening never reaches `unreached`.
+    fn lead_briefly(&mut self, keeper: KeeperId, unreached: &[u8]) {
+        self.world.condemned.retain(|&node| node != Node::Keeper(keeper));
+        self.world.start(Node::Keeper(keeper));
+        let latest = self.world.cx.oracle.votes.latest_term();
+        while self.world.cx.oracle.votes.latest_term() == latest {
+            self.wait(Duration::from_nanos(1));
+        }
+        self.cut_the_leader_from(
+            &Vec::from_iter(unreached.iter().copied().map(acceptor)),
+            100 * MS,
+        );
+        self.wait(90 * MS);
+        self.world.kill(Node::Keeper(keeper));
     }
 
     fn cut_the_leader_from(&mut self, nodes: &[Node], time: Duration) {

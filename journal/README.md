@@ -7,6 +7,7 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 
 - [one-dealing-id-per-term](one-dealing-id-per-term.md): why a whole log's tags fit in one promise.
 - [signed-statements](signed-statements.md): letting any two acceptors lie, with one signature a term for the votes.
+- [keepers-copies](keepers-copies.md): a standby and a disk have each batch before its shares leave, and what that costs.
 - [admission-and-cold-start](admission-and-cold-start.md): trusting acceptors again when all have restarted.
 - [elections](elections.md): why acceptors, and not keepers, notice a dead leader.
 - [slow-leaders](slow-leaders.md): replacing a leader that is slow and not dead, without passing the lead round under overload.

@@ -111,6 +111,8 @@ fn a_standby_that_is_catching_up_keeps_its_copy_while_it_starts_over() {
         scenario.keepers = 2;
         scenario.workload.pause_max = 4 * MS;
     });
+    // Starting over would otherwise excuse a stall.
+    story.world.is_operator_away = true;
     story.require_service("the first start");
     let standby = Node::Keeper(KeeperId(1 - story.leader().0));
     story.world.kill(standby);

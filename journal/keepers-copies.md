@@ -55,7 +55,7 @@ Timing each batch on the leader showed where the wait goes. At 15,000 writes/s t
   retires the file. Appends over 15 ms fell from about 24 in 8 s to 6, in two runs of three; the third had 50, in a stall of the whole disk.
 - **Two messages too many.** A notice of each commit, and its answer, helped to put CPU 19% over at 200
   writes/s. The commit point now travels with the next entries, or within 10 ms, or at once for a read.
-- **No gain:** batches of 1.5 ms in place of 3 (median 30.7 against 29.1, and 13% more CPU), and
+- **No gain:** batches of 1.5 ms in place of 3 (median 29.0 against 29.1, and 13% more CPU), and
   standbys that write 256 KiB at a time in place of 1 MiB (29.7).
 
 ## What it costs now
@@ -75,8 +75,9 @@ The aim was 2 ms and 5%. **It is missed** by the median at 20,000 (2.4 ms), and 
 15,000 (6%). On another VM, at 072b8ef, the load collapsed at 15,000 or 20,000 in two runs of three,
 with up to 57,000 writes failed, and with 391c1fb in one of three; we suspect its disk, and did not confirm that.
 
-These runs had the backup in the leader's site. One in the other site answers after 3.3 ms, not 1.5,
-which added about 1.5 ms to the median in the runs that had it.
+In these runs the backup was chosen without regard to its site, and so was usually in the leader's.
+One in the other site answers after 3.3 ms, not 1.5,
+and at 15,000 writes/s the two runs that had one were 1.8 ms slower than the one like them that did not.
 
 Not tried: syncing a run's clients' batch ahead of the cleaning batch behind it, which would halve the bytes that shares wait for.
 

@@ -159,12 +159,13 @@ impl Connection {
         let _operations = api.quota.operations(count).await?;
         match method {
             Method::Kv(decode) => {
-                let request = decode(message)?;
+                let request = decode(message.clone())?;
                 let permit = api.gate.check(caller, Need::Request(&request)).await?;
-                let read = request.is_read_only().then(|| request.clone());
+                // Kept as it came: decoded, a nested transaction is thirty times the size.
+                let read = request.is_read_only().then_some(message);
                 let answer = api.kv(request, permit, quota, meter).await;
-                if let Some(read) = &read {
-                    api.gate.check_again(caller, Need::Request(read))?;
+                if let Some(read) = read.filter(|_| api.gate.is_outdated(permit)) {
+                    api.gate.check_again(caller, Need::Request(&decode(read)?))?;
                 }
                 answer
             }

@@ -93,6 +93,11 @@ impl Gate {
         })
     }
 
+    /// Whether checking again could give another verdict.
+    pub fn is_outdated(&self, permit: Permit) -> bool {
+        self.host.identity().view().directory().version() != Some(permit.version)
+    }
+
     async fn catch_up(&self, caller: &Caller) -> Result<(), Refusal> {
         let (identity, arrived) = (self.host.identity(), Instant::now());
         await_configuration(identity, Some(0)).await?;

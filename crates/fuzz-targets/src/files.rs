@@ -39,8 +39,8 @@ pub const CONFIGURATION: Target = Target {
         let text = DEV.to_toml();
         let (layout, tuning) = text.split_once("[tuning]").unwrap();
         let layout = layout.lines().filter(|line| !line.starts_with('#')).collect::<Vec<_>>();
-        let moved = "trusted = false\nformer_shares = [3]\nformer_until = 9\nprovider = \"a\"";
-        let layout = layout.join("\n").replacen("trusted = false", moved, 1);
+        let shared = "trusted = false\nprovider = \"a\"";
+        let layout = layout.join("\n").replacen("trusted = false", shared, 1);
         let tuning = tuning.replace("\n# ", "\n") + "log_to_live_ratio = 2.0\n";
         vec![format!("{layout}\n[tuning]{tuning}").into()]
     },

@@ -62,14 +62,6 @@ fn acceptors_lie_and_every_promise_is_kept() {
     }
 }
 
-/// In these a Prepare and its Promise both went astray.
-#[test]
-fn a_promise_from_another_shard_is_not_believed() {
-    for seed in [48_967, 52_523, 150_523] {
-        sim::run_many(seed..seed + 1, Seating::Moving, 1, drop);
-    }
-}
-
 #[test]
 fn a_seed_always_takes_the_same_course() {
     let lying = Mode { seating: Seating::Fixed, liars: true };

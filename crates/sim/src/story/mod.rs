@@ -10,6 +10,8 @@ mod leader_transfers;
 mod liars;
 #[cfg(test)]
 mod moves;
+#[cfg(test)]
+mod neighbours;
 mod operator;
 #[cfg(test)]
 mod scripts;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use keeper::messages::{Append, Feed, Message};
 use paxos::messages::{Accept, Confirm, Promise};
-use paxos::{AcceptorId, KeeperId, Membership, Opening, Reply, Request, Signed, Slot, Watermarks};
+use paxos::{AcceptorId, KeeperId, Opening, Reply, Request, Signed, Slot, Watermarks};
 use rand::RngExt;
 use wire::Message as _;
 
@@ -30,8 +30,6 @@ pub struct Network {
     /// Added to all that is sent to this keeper by another.
     pub distant_keeper: Option<(KeeperId, Duration)>,
     pub uplinks: BTreeMap<Node, Uplink>,
-    /// The seats of the keepers that share a zone. Each of the others has one to itself.
-    pub site: Vec<KeeperId>,
 }
 
 /// What happens to all that a node sends, for as long as a story says.
@@ -82,18 +80,7 @@ impl Network {
             entries_appended: 0,
             distant_keeper: None,
             uplinks: BTreeMap::new(),
-            site: Vec::new(),
         }
-    }
-
-    /// Puts the keepers of the site in one zone.
-    pub fn locate(&self, mut founders: Membership) -> Membership {
-        for place in &self.site {
-            founders.keepers[usize::from(place.0)]
-                .iter_mut()
-                .for_each(|it| it.zone = "site".into());
-        }
-        founders
     }
 
     fn link(&mut self, (from, to): (Node, Node)) -> &mut Link {

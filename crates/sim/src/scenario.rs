@@ -44,6 +44,8 @@ pub struct Scenario {
     pub shard: ShardId,
     /// What the keepers are told. If it is false, the others need not be simulated.
     pub is_only_shard: bool,
+    /// The founding keepers that are in one zone.
+    pub site: Vec<KeeperId>,
     pub seating: Seating,
     pub quorums: Quorums,
     pub keepers: usize,
@@ -96,6 +98,7 @@ impl Scenario {
         Self {
             shard: SHARD,
             is_only_shard,
+            site: Vec::new(),
             seating,
             quorums: quorums(mode, dice),
             keepers: dice.pick(&[2, 3, 3, 3]),
@@ -143,7 +146,10 @@ impl Scenario {
     }
 
     pub fn founders(&self) -> Membership {
-        let keepers = (0..self.keepers as u8).map(|id| Node::Keeper(KeeperId(id)).member());
+        let keepers = (0..self.keepers as u8).map(KeeperId).map(|id| {
+            let zone = if self.site.contains(&id) { "site" } else { "" };
+            paxos::Member { zone: zone.into(), ..Node::Keeper(id).member() }
+        });
         let acceptors = self.quorums.acceptor_ids().map(|id| Node::Acceptor(id).member());
         Membership::founders(acceptors.collect(), keepers.collect())
     }

@@ -254,10 +254,6 @@ impl KeeperHost {
     }
 
     fn run(&mut self, bootstrap: Bootstrap, folder: Folder, store: Store, cx: &mut Context) {
-        let bootstrap = match bootstrap {
-            Bootstrap::Founders(founders) => Bootstrap::Founders(cx.network.locate(founders)),
-            other => other,
-        };
         let scenario = &cx.scenario;
         let (name, membership) =
             (Node::Keeper(self.id).to_string(), bootstrap.membership().clone());

@@ -221,13 +221,7 @@ fn serving() -> Story {
 }
 
 fn serving_with_a_site_of(keepers: &[KeeperId]) -> Story {
-    let mut story = calm(Tuning::default(), |_| {});
-    story.world.cx.network.site = keepers.to_vec();
-    // The founders' zones are read at the first start.
-    for node in keepers.iter().copied().map(Node::Keeper) {
-        story.world.kill(node);
-        story.world.start(node);
-    }
+    let mut story = calm(Tuning::default(), |scenario| scenario.site = keepers.to_vec());
     story.world.keepers.iter_mut().for_each(|host| host.machine.clock.rate = 1000);
     story.require_service("the first start");
     // Until no standby is avoided for having started late.

@@ -377,6 +377,7 @@ pub(super) fn calm(tuning: Tuning, adjust: impl FnOnce(&mut Scenario)) -> Story 
     let mut scenario = Scenario {
         shard: SHARD,
         is_only_shard: false,
+        site: Vec::new(),
         seating: Seating::Fixed,
         quorums: Quorums::new(7, 3, 5, 5).unwrap(),
         keepers: 3,

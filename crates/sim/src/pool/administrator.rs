@@ -81,9 +81,11 @@ impl World {
         let names = next.acceptors.iter().chain(&next.keepers).map(|it| &it.name);
         tracing::info!(version, members = ?Vec::from_iter(names), "a configuration was proposed");
         for node in self.nodes() {
-            // A machine that joins is installed from this file, and is listening.
+            // A machine that joins is listening, and is installed from this file unless it never left.
             if node.is_wanted_by(&next) && !node.is_wanted_by(self.cx.pool.wanted()) {
-                self.cx.pool.directory(node).file = version;
+                if !self.cx.is_seated(node) {
+                    self.cx.pool.directory(node).file = version;
+                }
                 self.cx.pool.deafen(node, Duration::ZERO);
             }
         }

@@ -10,6 +10,7 @@ mod balance;
 mod calls;
 mod driver;
 mod host;
+mod inquiry;
 mod key_file;
 mod links;
 mod machine;

@@ -12,8 +12,8 @@ use membership::View;
 use paxos::{KeeperId, Opening, ShardId, Signed};
 use store::StateMachine;
 
-use crate::Host;
 use crate::shard::Running;
+use crate::{Host, inquiry};
 
 /// What all of a host's shards are made from.
 pub(crate) struct ShardFactory {
@@ -28,16 +28,16 @@ pub(crate) struct ShardManager {
     factory: Arc<ShardFactory>,
     shard: ShardId,
     running: Option<Running>,
-    /// The opening that last displaced the keeper. It may never be established.
-    displaced_by: Option<Signed<Opening>>,
+    /// The opening that last displaced the keeper, or that an acceptor has shown since. It may never
+    /// be established.
+    shown: Option<Signed<Opening>>,
     is_erased: bool,
 }
 
 impl ShardManager {
     /// Returns once the shard is open, if this node is a member.
     pub async fn start(factory: Arc<ShardFactory>, shard: ShardId) -> Result<Self> {
-        let mut manager =
-            Self { factory, shard, running: None, displaced_by: None, is_erased: false };
+        let mut manager = Self { factory, shard, running: None, shown: None, is_erased: false };
         manager.settle().await?;
         Ok(manager)
     }
@@ -52,10 +52,16 @@ impl ShardManager {
             if let Some(running) = self.running.take() {
                 let ended = running.until_displaced().await;
                 host.set_keeper(self.shard, None);
-                self.displaced_by = Some(ended?);
+                self.shown = Some(ended?);
                 tracing::info!("this keeper has given up its place");
             } else {
-                views.changed().await?;
+                let (known, key) = (self.bootstrap(&views.borrow()), &self.factory.signing_key);
+                tokio::select! {
+                    changed = views.changed() => changed?,
+                    later = inquiry::later_opening(&host, key, self.shard, &known) => {
+                        self.shown = Some(later);
+                    }
+                }
             }
         }
     }
@@ -87,7 +93,7 @@ impl ShardManager {
     }
 
     fn bootstrap(&self, view: &View) -> Bootstrap {
-        let known = view.directory().opening(self.shard).into_iter().chain(&self.displaced_by);
+        let known = view.directory().opening(self.shard).into_iter().chain(&self.shown);
         if let Some(opening) = known.max_by_key(|it| it.unverified().rank()) {
             return Bootstrap::Known(opening.clone());
         }
@@ -98,14 +104,7 @@ impl ShardManager {
         {
             return Bootstrap::Founders(founders);
         }
-        let mut hint = view.latest().membership(self.shard);
-        // It has been a member, and has lost its directory. The acceptors know whether it still is.
-        if hint.place_of(&node.name).is_none()
-            && view.file().shard_dir(&node.name, self.shard).exists()
-        {
-            *hint.keepers.last_mut().expect("the spare place") = Some(node.member());
-        }
-        Bootstrap::Hint(hint)
+        Bootstrap::Hint(view.latest().membership(self.shard))
     }
 
     fn settings(&self, view: &View, bootstrap: Bootstrap, id: KeeperId) -> Settings {

@@ -127,7 +127,12 @@ impl Host {
         loop {
             let view = views.borrow_and_update().clone();
             for (&shard, server) in &*self.servers.lock() {
-                view.directory().opening(shard).inspect(|it| server.retire_if_unlisted(it));
+                // A learner that waits for its next turn keeps what it has been sent.
+                let (table, own) = (view.latest().membership(shard), self.identity.node().member());
+                let opening = view.directory().opening(shard);
+                if let Some(opening) = opening.filter(|_| table.position_of(own.id).is_none()) {
+                    server.retire_if_unlisted(opening);
+                }
             }
             tokio::select! {
                 Some(shard) = demands.recv() => self.ensure_open(shard).await?,

@@ -20,6 +20,11 @@ pub(crate) struct Members {
     pub step_at: Duration,
     /// When the incoming acceptor last had a session, or was first called.
     pub incoming_heard_at: Duration,
+    /// When the incoming acceptor's turn began.
+    pub turn_began_at: Duration,
+    /// Turns that have run out since no acceptor was last incoming. Each doubles the next, so that
+    /// an honest learner gets one that is long enough for any log.
+    pub turns_missed: u32,
     /// See [`Status::moving`](crate::Status::moving).
     pub moving: Option<String>,
 }
@@ -34,6 +39,8 @@ impl Members {
             reassigned,
             step_at,
             incoming_heard_at,
+            turn_began_at: Duration::ZERO,
+            turns_missed: 0,
             moving: None,
         }
     }

@@ -30,6 +30,8 @@ pub struct Observed<'a> {
 pub enum Health {
     Silent,
     CatchingUp,
+    /// An incoming acceptor that is still catching up at the end of its turn.
+    Overdue,
     Current,
     /// A keeper that has stopped leading and relaying, and that no other would miss.
     Retired,
@@ -86,6 +88,7 @@ fn move_acceptors(next: &mut Membership, desired: &Desired, health: Health) -> O
     };
     let Incoming { number, member, is_joint } = incoming.clone();
     let wait = format!("{} to catch up, and take over share {number}", member.name);
+    let turn = misplaced.iter().find(|&&it| it > number).or(misplaced.first());
     match (is_joint, health) {
         _ if member.id != desired.acceptors[number.index()].id => next.incoming = None,
         (false, Health::Current) => incoming.is_joint = true,
@@ -94,11 +97,12 @@ fn move_acceptors(next: &mut Membership, desired: &Desired, health: Health) -> O
         (true, Health::Silent) => incoming.is_joint = false,
         // A machine that has not been started must not hold up the other moves.
         (false, Health::Silent) => {
-            let turn = misplaced.iter().find(|&&it| it > number).or(misplaced.first());
             next.incoming = turn.map(learner);
             return Some(format!("{} (generation {}) to answer", member.name, member.generation));
         }
-        (_, Health::CatchingUp | Health::Retired) => {}
+        // Nor must one that lies, or has a thin link or a full disk.
+        (_, Health::Overdue) if turn != Some(&number) => next.incoming = turn.map(learner),
+        (_, Health::CatchingUp | Health::Overdue | Health::Retired) => {}
     }
     Some(wait)
 }
@@ -121,7 +125,7 @@ fn move_keepers(next: &mut Membership, desired: &Desired, health: &[Health]) -> 
         Health::Silent => {
             missing.is_some() || staying(leaver, |it| it != Health::Silent) >= desired.keepers.len()
         }
-        Health::CatchingUp | Health::Current => false,
+        Health::CatchingUp | Health::Overdue | Health::Current => false,
     });
     if let Some(leaver) = leaver {
         next.keepers[usize::from(leaver.0)] = None;
@@ -227,6 +231,13 @@ mod tests {
     #[test]
     fn learners_that_do_not_answer_take_turns() {
         let steps = trace(&mut founders(), ["xy3", "abc"], Silent, WELL);
+        assert_eq!(steps[..3], ["123+x abc-", "123+y abc-", "123+x abc-"]);
+    }
+
+    #[test]
+    fn a_learner_that_is_overdue_gives_way_only_to_another() {
+        assert_eq!(trace(&mut founders(), ["x23", "abc"], Overdue, WELL), ["123+x abc-"]);
+        let steps = trace(&mut founders(), ["xy3", "abc"], Overdue, WELL);
         assert_eq!(steps[..3], ["123+x abc-", "123+y abc-", "123+x abc-"]);
     }
 

@@ -133,7 +133,8 @@ impl Keeper {
         let members = &mut self.members;
         let Some(term) = self.term.as_mut().filter(|it| it.lead().serving && !it.lead().closing)
         else {
-            return (members.moving, members.incoming_heard_at) = (None, now);
+            (members.incoming_heard_at, members.turn_began_at) = (now, now);
+            return members.moving = None;
         };
         let leader = term.leader();
         // What was read from an older log may name an acceptor that must never be sent a share again.
@@ -150,9 +151,12 @@ impl Keeper {
         if state != AcceptorState::Down {
             members.incoming_heard_at = now;
         }
+        let stall = self.settings.timing().stall;
+        let turn = stall.saturating_mul(2_u32.saturating_pow(members.turns_missed));
         let incoming = match state {
             AcceptorState::Voting => Health::Current,
-            _ if now - members.incoming_heard_at > self.settings.timing().stall => Health::Silent,
+            _ if now - members.incoming_heard_at > stall => Health::Silent,
+            _ if now - members.turn_began_at > turn => Health::Overdue,
             _ => Health::CatchingUp,
         };
         let log = leader.chain().start()..leader.chain().end();
@@ -164,6 +168,14 @@ impl Keeper {
             Step::Change(next) => {
                 if next.incoming != current.incoming {
                     members.incoming_heard_at = now;
+                }
+                let learner = |it: &Membership| it.incoming.as_ref().map(|it| it.member.id);
+                if learner(&next) != learner(current) {
+                    members.turn_began_at = now;
+                    members.turns_missed = match learner(&next).and(learner(current)) {
+                        Some(_) => members.turns_missed + u32::from(incoming == Health::Overdue),
+                        None => 0,
+                    };
                 }
                 members.moving = Some("a quorum to take the next step".into());
                 term.reconfigure(next, now);

@@ -13,6 +13,7 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [slow-leaders](slow-leaders.md): replacing a leader that is slow and not dead, without passing the lead round under overload.
 - [slow-elections](slow-elections.md): electing a leader when a needed acceptor takes seconds to sync.
 - [honest-status](honest-status.md): going by what clients are told.
+- [after-a-partition](after-a-partition.md): why clients still waited after the network had recovered.
 - [handover](handover.md): changing the leader, and restarting every node, unnoticed by clients.
 - [catching-up-at-saturation](catching-up-at-saturation.md): slowing clients for a node that cannot gain, and no further.
 - [site-key](site-key.md): secrecy from all providers at once, and why the key is for life.
@@ -85,5 +86,6 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [fault-campaign](fault-campaign.md): every fault under recorded load, and what failed.
 - [sharded-campaign](sharded-campaign.md): the same with shards, and while they move.
 - [two-cores](two-cores.md): tests that fail on a small machine, and the fault that we nearly hid.
+- [loosened-tests](loosened-tests.md): giving tests their first limits back, and what then failed.
 - [last-check](last-check.md): all of it again on 48 machines, four failures, and tests that had been loosened.
 - [checking-p7](checking-p7.md): an independent check; a lost site, and a declaration that outlived its outage.

@@ -30,9 +30,23 @@ At d3994e2, after cleaning and the recycling of files had changed, two clients r
 to all ten; the last time every keeper's disk was emptied too. About 571,000 writes were
 acknowledged, no answer was wrong, and all 82,814 records read back.
 
+## With two acceptors staying down
+
+[`verify/machines`](../docs/separate-machines.md) now repeats such runs. At 4,500 requests/s all ten lost power, and eight were started 4 s later. In all but one cut
+the keepers were first partitioned from everyone, so that no packet under way arrived.
+
+| commit | acceptors that stayed down | every keeper saved a write after |
+|---|---|---|
+| 391c1fb | 1 and 2 | nothing in 20 s, and no record could be read |
+| c13b884 | 1 and 2; 3 and 4; 6 and 7 | 1.7, 1.5 and 1.4 s |
+| 0005166 | 1 and 2; 3 and 7; 2 and 5; 5 and 6 | 1.9, 1.8, 1.8 and 2.0 s |
+
+The two later runs had 694,000 acknowledged writes. No answer was wrong, and every record was read back from every keeper while the last pair was still down.
+The partition gives the disks some 200 ms more than a true cut would, so these runs say more about writes under way than about syncs.
+
 ## What this does not show
 
 - "All ten" was acceptors and keepers half a second apart, in both orders, not one instant.
 - These VMs keep direct writes and never tear a block. So the run tests the ledger, the index, file
   names and lengths, but hardly the sync of shares. The simulator's disk drops and tears those.
-- These are single runs, and there is no script for them here: it needs a way to cut machines' power.
+- The first two runs were made by hand, once each.

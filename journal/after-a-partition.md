@@ -1,0 +1,46 @@
+# After a partition or a cap
+
+An independent check healed a 30 s partition of site-a, and lifted a 50 Mbit/s cap on the leader. Some requests
+still timed out 16 s later, and it found no cause. The promise is the usual latency within 2 s.
+
+All figures are from ten VMs with the `larkspur` round trips and [`verify/machines`](../docs/separate-machines.md), at 4,500
+requests a second unless they say otherwise. Keepers had 4 cores and acceptors 2. The VMs used BBR and packets of up to 60 KB,
+through tunnels that take their CPU, and their speed varies. At 391c1fb the partition took 3.5 s to wear off, and the cap 14 s.
+
+## The causes
+
+| cause | how we knew | change |
+|---|---|---|
+| **A client's own TCP had backed off.** The capped link lost the same packet again and again. | `ss -ti` on the client, 2 s after the cap was lifted: `rto` of 8 to 16 s, with 2 MB unsent, on most connections shown. | The keeper pings, and sends GOAWAY after 750 ms without an answer (`etcd-api/keepalive.rs`). Open calls go on. |
+| **So had ours,** and a lost SYN waited a second. | Links came back 0.2 to 1 s after the heal, one by one. | A link is given up after 1.5 s, not 3, and dialled again every 250 ms (`net/hedge.rs`). TCP's pause is capped at 1 s where the kernel allows. |
+| **Writes were dropped.** The leader's heartbeats come over its link to us, and we sent writes before ours to it was up. | By reading; then `TestWritesWaitForTheLinkToTheLeader`. | Writes wait for that link. Those on a link that breaks time out after 700 ms, not 5 s. |
+| **Reads waited for a store that was far behind,** and were then refused. A standby took up to a second to notice. | Reads failed for 3 s after the heal, at 8,000 requests/s. | A standby that is 100 ms behind forwards its reads, including those that wait. Small ones need none of a connection's 16 lanes. |
+| **Catching up took the leader's links and cores.** Three nodes got the live load plus 200 MiB/s each. | At 8,000 requests/s the median write took 85 ms instead of 28, until they had caught up. | The extra rate falls when any keeper's writes meet a queue (`keeper/pace.rs`), to no less than half the live load. |
+| **The capped leader stayed.** When it heard no standby for 350 ms, it took all to have failed their link test, and paused before the next. | Both standbys had logged a pass. It stayed for 5 and for 19 s. | The test stays open while a standby's heartbeats are missing. |
+
+## What we tried and guessed
+
+- **Closing a stalled connection** would also end the calls and watches of a client that had only paused. GOAWAY costs that client one handshake.
+- **At first only silence counted as a stall.** Then some connections seemed to go on at a trickle, with 8 s of calls queued. Now a late answer to a ping is enough.
+- **A fixed, lower rate of catching up** would slow every rebuild of an idle cluster. The signal is the quickest write of each 100 ms, against the quickest of the last minute.
+- **Our first version lost news of a link** that came while the store was being emptied, and that keeper never sent a write again. A new scenario caught it.
+- **Our first scenario for reads passed at 391c1fb.** Go's client asks again when a read is refused. It now uses a bare call.
+- **Our first rule for "usual" failed a cluster with no fault.** In 3 of 116 half seconds, some pause doubled the p99. A doubled p99 now counts if it is there a second later too,
+  and a fivefold one at once. We changed that twice, after runs that it had failed; 391c1fb misses the final rule as well.
+
+## What is left
+
+[The results](../docs/separate-machines.md#results) keep the promise after a 30 s partition and a capped disk. These miss it:
+
+- **The capped keeper's own clients,** in three runs of four, and in one at 1,500 requests/s. Their median is back within about 2 s, but a few
+  percent of calls wait for 3.5 to 6.5 s more, as if on one connection of 32 that GOAWAY has not moved. We did not find which. Their traffic alone
+  is more than the cap allows, so their TCP loses packets whatever the keeper does.
+- **Replacing that leader** took 3.8 and 3.9 s in two runs of four. The call for the test, its result and the order to take over all cross the lossy link. A standby that has
+  passed the test could campaign without being told; that is not built.
+- **A leader that loses 10% of its packets was not replaced** in 12 s, in one run at 1,500 requests/s. The median was 45 to 500 ms meanwhile. One with 200 ms of delay was replaced in 1.8 s.
+  With all three keepers capped, the lead stayed put, and the latency was back in 2.0 s.
+- **Near saturation, catching up still shows.** With `blindlog bench` at 8,000 requests/s, nothing failed from the third second after the heal (the sixth at 391c1fb), but the median
+  write took 42 to 52 ms instead of 29 for 11 s. The leader sends each lagging standby its own copy; chaining them would halve that.
+- **After two short partitions of four** the median was over the limit at some time 3 to 9.5 s later, though nothing failed. It was 39 to 48 ms, and in the run that we looked at closely every node had caught up by then. We cannot tell that from the VMs' own swings.
+- **A client that was itself cut off,** and has no keepalive, waited 23 s after a 30 s partition. GOAWAY reached its kernel within a second, but Go's client
+  was not reading, since it could not write. Only a reset would wake it, and we send none.

@@ -10,17 +10,15 @@ impl World {
     pub fn declare_lost_if_asked(&mut self) {
         let may_lack_a_copy = self.cx.oracle.votes.may_lack_a_copy();
         let mut statuses = self.keepers.iter().filter_map(|host| host.status(&self.cx));
-        if self.is_operator_away
-            || !may_lack_a_copy
-            || statuses.all(|status| status.declare_lost.is_empty())
-        {
+        let asking = statuses.find(|status| !status.declare_lost.is_empty());
+        let Some(asking) = asking.filter(|_| may_lack_a_copy && !self.is_operator_away) else {
             return;
-        }
+        };
         // The operator is never wrong: no acceptor outside the declaration exceeds the budget.
         let (mut lost, mut lossy) = (Vec::new(), 0);
         for host in &mut self.acceptors {
             let node = Node::Acceptor(host.id);
-            if !self.cx.is_seated(node) {
+            if asking.membership.acceptors.iter().all(|it| it.id != node.id()) {
                 continue;
             }
             if self.condemned.contains(&node) || host.is_liar() {

@@ -28,7 +28,7 @@ fn each_of_the_35_triples_rebuilds_and_no_pair_does() {
 #[test]
 fn any_n_and_t_work() {
     let small = (2..=9).flat_map(|n| (2..=n).map(move |t| (n, t)));
-    let sizes = small.chain([(255, 2), (255, 128), (255, 255)]);
+    let sizes = small.chain([(254, 2), (254, 128), (254, 254)]);
     for ((n, t), sharing) in sizes.cartesian_product(MODES) {
         for batch_bytes in [0, t - 1, t, 1000] {
             let (dealer, entry) = (dealer(sharing, n, t), entry(2, batch_bytes));

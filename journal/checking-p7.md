@@ -20,6 +20,15 @@ in another zone is preferred, and is not passed over for being slower than the l
 | Narrow the promise | No: a site is the likeliest thing to lose. |
 | As chosen, but one distant acceptor gets its share at once | One holder leaves a slot decidable, so this could hide the cost. It needs to know whose vote is the fifth. Not built. |
 
+**It costs 1.6 ms a write, and with that the limit of 2 ms over 391c1fb is missed.** These are medians of
+`blindlog bench --rate 3000 --duration 12s` against `blindlog dev --wan larkspur`, on a quiet 32-core VM, in
+three alternating runs for each row. The first row's VM was the noisier.
+
+| against | its write, ms | with this fix, ms |
+|---|---|---|
+| 391c1fb | 25.0 (24.9 to 25.9) | 28.0 (27.2 to 30.1) |
+| 24ab6c7, just before the fix | 25.6 (25.1 to 25.8) | 27.2 (27.1 to 27.4) |
+
 The neighbour still takes over while the other site's standby is down, catching up, or was 50 ms late in
 the last 3.5 s. Losing site-a just then may need `declare-lost`, and so may any loss of it if the sites are
 more than 50 ms apart. A keeper learns who its neighbours are when it starts a shard.
@@ -56,8 +65,8 @@ intact honest acceptor cannot be made to send a bad signature, and with more tha
   acceptors that it knows to be lost, and not those that `status` names; only the command's own test does that.
 - **The failover's stage** may run `declare-lost`. It has four machines out of reach, which no promise
   covers, and the failovers that are judged get no help.
-- The 40 MiB backlog, the deadlines of `rebalance` and the 300 roots are back. Two rows of
-  `verify/PROMISES.md` about moves are still narrower than they were.
+- The 40 MiB backlog, the deadlines of `rebalance` and the 300 roots are back. The rows of
+  `verify/PROMISES.md` about moves have their full strength again, and say that they fail.
 - Without the second round, the model now shows a slot that recovery misses, where it showed one
   committed twice. Both fail the search.
 

@@ -78,8 +78,9 @@ impl Auditor {
                 State::Idle | State::Comparing => continue,
             };
             audit.sent_before = view.next.unwrap_or_default();
-            audit.due_at = cx.now + cx.settings.timing().silence;
+            // It stays due until one is sent, so reporting damage at that moment is no way out.
             if let Some(session) = leader.challenge(id, slot) {
+                audit.due_at = cx.now + cx.settings.timing().silence;
                 if audit.unanswered > REPEATS_MAX {
                     cx.liars.accuse(id, Offence::IgnoredChallenges);
                 }

@@ -108,3 +108,45 @@ administrator's signed order, and new keepers can take over when both sites are 
 Each node keeps a **directory** in its data folder: the latest committed configuration and established
 memberships that it has heard of, or for an acceptor the public part. Keepers pass it on. It tells a
 node which shards to run and whom to dial. It is a cache, and no safety rule rests on it.
+
+## Simulating it
+
+    cargo run --release -p sim -- --seating moving --liars --count 1000000
+
+Each share number has two or three machines, and each keeper's place has two. An administrator commits
+configurations through the log and waits for nothing: it replaces one member or all of them, cancels,
+and moves numbers back. Directories spread unreliably, and are restored with the disks. Retired machines
+keep running, and some never hear. Faults aim at the moment when a step is signed or established, and one
+plot restores a keeper and lets it reach only the acceptors that know least. A liar may be an old holder
+or a newcomer, and hides, replays or forges openings.
+
+The [oracle](../crates/sim/src/oracle/memberships.rs) counts quorums in its own way, by machine and by
+opening. It requires that a step follows only an established one, that each term begins from the last
+established membership or a later one, that no leader brings back a holder that had left before its
+recovery, and that `clean_since` is true. After the storm the shard must serve with any two acceptors
+down, and then finish the change. [Scripts](../crates/sim/src/story/moves.rs) replay the failures of the
+old design, and crash every pair of machines at every step.
+
+### What it found
+
+None of these lost a write or served a stale read. Each has a script and a mutant.
+
+| seen in | what happened | the fix |
+|---|---|---|
+| 1 seed in 35 | An acceptor had been called back when the news of its retirement arrived. It dropped its shares, and the leader's next heartbeat told it that it was caught up. | Retiring begins a new incarnation. |
+| 1 in 60 | A keeper with no directory was shown an opening from before it joined, and gave up its place. If it was the last keeper, one lagging or lying acceptor stopped the shard for good. | It goes on probing, apart from other keepers, and leaves only on an established opening. |
+| 1 in 5,000 | The same with two old openings in one poll, of which the first gave it another place. | It learns nothing more until it has been reopened. |
+| 1 in 2,000 | A step is sent as an empty Accept. If that was lost, the answer to the message before passed for its own. With no acceptor to spare, writes stopped. | An opening is owed an answer of its own. |
+| 1 in 6,000 | A standby skipped several steps, and sent a write to the new keeper in the place where it had heard the leader. That one handed it back, which means that the term is over. The standby refused writes until the next election. | A place that changes hands has no heartbeat. |
+
+Wrong guesses. We expected trouble in the quorums, and found all of it where a name or a place outlives
+what it stood for. The first scripts for the first two rows passed without their fixes. In one, the oracle
+did not hold a retired acceptor to the log; in the other, a spare keeper passed its directory on.
+
+### What it leaves out
+
+- **The budget of two holds for every membership that there has been.** A stale keeper may ask any of them. A retired
+  acceptor that is wiped and started again under its old certificate counts as lost, until it has heard of its retirement.
+- A keeper with no directory needs a `cluster.toml` that lists it, and acceptors of which one has joined.
+  The simulator restores only such files.
+- The configuration's own checks, certificates, rights and inquiries belong to the servers, and have tests there.

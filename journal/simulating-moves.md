@@ -1,5 +1,8 @@
 # Simulating a seat that moves
 
+*Superseded by [membership through consensus](membership.md#simulating-it). These rules, and the code
+that simulated them, are gone.*
+
 ## The problem
 
 While an acceptor's seat moves, the old holder may be alive, proven and in use by a keeper that has

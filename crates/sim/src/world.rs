@@ -156,6 +156,7 @@ impl World {
                 return self.acceptors[to.index()].handle(from, request, cx);
             }
             Packet::Reply(from, to, reply) => {
+                cx.oracle.votes.delivered(from, &reply);
                 if let Reply::Promise(promise) = &reply {
                     let moment = if promise.proven { Moment::Promise } else { Moment::Return };
                     cx.moments.push((moment, to, from));

@@ -294,6 +294,13 @@ impl Votes {
         self.check_hard_state(id, hard_state);
     }
 
+    /// `reply` reaches a keeper. A liar may have made it up while it was serving another shard.
+    pub fn delivered(&mut self, id: AcceptorId, reply: &Reply) {
+        if self.voters[id.index()].lies {
+            self.replied(id, reply);
+        }
+    }
+
     /// `reply` leaves an acceptor.
     pub fn replied(&mut self, id: AcceptorId, reply: &Reply) {
         let voter = &mut self.voters[id.index()];

@@ -129,13 +129,12 @@ old design, and crash every pair of machines at every step.
 
 ### What it found
 
-None of these lost a write or served a stale read. Each has a script and a mutant.
+None of these lost a write or served a stale read. Each has a script.
 
 | seen in | what happened | the fix |
 |---|---|---|
 | 1 seed in 35 | An acceptor had been called back when the news of its retirement arrived. It dropped its shares, and the leader's next heartbeat told it that it was caught up. | Retiring begins a new incarnation. |
-| 1 in 60 | A keeper with no directory was shown an opening from before it joined, and gave up its place. If it was the last keeper, one lagging or lying acceptor stopped the shard for good. | It goes on probing, apart from other keepers, and leaves only on an established opening. |
-| 1 in 5,000 | The same with two old openings in one poll, of which the first gave it another place. | It learns nothing more until it has been reopened. |
+| 1 in 60 | A keeper with no directory was shown an opening from before it joined, and gave up its place. If it was the last keeper, one lagging or lying acceptor stopped the shard for good. | A keeper with no place keeps asking the acceptors. |
 | 1 in 2,000 | A step is sent as an empty Accept. If that was lost, the answer to the message before passed for its own. With no acceptor to spare, writes stopped. | An opening is owed an answer of its own. |
 | 1 in 6,000 | A standby skipped several steps, and sent a write to the new keeper in the place where it had heard the leader. That one handed it back, which means that the term is over. The standby refused writes until the next election. | A place that changes hands has no heartbeat. |
 
@@ -143,10 +142,15 @@ Wrong guesses. We expected trouble in the quorums, and found all of it where a n
 what it stood for. The first scripts for the first two rows passed without their fixes. In one, the oracle
 did not hold a retired acceptor to the log; in the other, a spare keeper passed its directory on.
 
+For the second row we first kept such a keeper running, apart from the others. That needed another patch, for two
+old openings in one poll, and still failed when the old opening came from a restored directory (2 seeds in
+54,000). The server's inquiry cures all three, so both patches went.
+
 ### What it leaves out
 
 - **The budget of two holds for every membership that there has been.** A stale keeper may ask any of them. A retired
   acceptor that is wiped and started again under its old certificate counts as lost, until it has heard of its retirement.
 - A keeper with no directory needs a `cluster.toml` that lists it, and acceptors of which one has joined.
   The simulator restores only such files.
-- The configuration's own checks, certificates, rights and inquiries belong to the servers, and have tests there.
+- The configuration's own checks, certificates and rights belong to the servers, and have tests there. So does the
+  inquiry, of which the simulator has only a likeness.

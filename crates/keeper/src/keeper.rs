@@ -70,10 +70,9 @@ impl Keeper {
     /// `now`, here and below, is any clock that never runs backwards. `rng` draws the seeds of
     /// dealings, so outside tests it must be seeded by the operating system.
     pub fn new(settings: Settings, store: Store, mut rng: StdRng, now: Duration) -> Self {
-        let members = Members::new(settings.bootstrap.clone());
         Self {
-            out: Outbox::new(settings.id, &members.contacts(&settings)),
-            members,
+            out: Outbox::new(settings.id, settings.bootstrap.membership()),
+            members: Members::new(settings.bootstrap.clone()),
             log: Log::new(store, now),
             copies: Copies::default(),
             writes: Writes::default(),
@@ -150,7 +149,7 @@ impl Keeper {
                     self.members.desired = Some((desired, as_of));
                 }
             }
-            Input::Learn(opening) => self.learn_established(*opening, now),
+            Input::Learn(opening) => self.learn(*opening, now),
             Input::DeclareLost(lost) => {
                 let holders =
                     self.members.membership().positions().take(self.settings.quorums.acceptors());

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use membership::Desired;
-use paxos::{KeeperId, Member, Membership, Opening, Rank, Signed, Slot};
+use paxos::{KeeperId, Membership, Opening, Rank, Signed, Slot};
 
-use crate::settings::{Bootstrap, Settings};
+use crate::settings::Bootstrap;
 
 pub(crate) struct Members {
     pub latest: Bootstrap,
@@ -47,17 +47,6 @@ impl Members {
 
     pub fn membership(&self) -> &Membership {
         self.latest.membership()
-    }
-
-    /// Whom the keeper talks to. If it is not listed, that may be only because an acceptor has shown
-    /// it an opening from before it joined. So it goes on asking acceptors, apart from other keepers.
-    pub fn contacts(&self, settings: &Settings) -> Membership {
-        let mut contacts = self.membership().clone();
-        if contacts.place_of(&settings.name).is_none() {
-            contacts.keepers.fill(None);
-            contacts.keepers[usize::from(settings.id.0)] = Some(Member::new(&settings.name, 0, ""));
-        }
-        contacts
     }
 
     pub fn signed(&self) -> Option<&Signed<Opening>> {

@@ -32,24 +32,11 @@ impl Keeper {
         }
     }
 
-    /// Only such an opening makes a keeper leave: see [`Members::contacts`](crate::members::Members).
-    pub(super) fn learn_established(&mut self, opening: Signed<Opening>, now: Duration) {
-        let is_omitted = opening.unverified().membership.place_of(&self.settings.name).is_none();
-        self.learn(opening, now);
-        let latest = self.members.membership();
-        if is_omitted && latest.place_of(&self.settings.name).is_none() {
-            self.out.set_membership(latest);
-        }
-    }
-
     /// `opening` must be verified. A term under a lower ballot or another membership ends.
     pub(super) fn learn(&mut self, opening: Signed<Opening>, now: Duration) {
         let (Opening { ballot, membership: new, .. }, old) =
             (opening.unverified(), self.members.membership());
-        // The driver is about to start it anew, and needs the opening that gives it its place.
-        let is_displaced =
-            old.place_of(&self.settings.name).is_some_and(|it| it != self.settings.id);
-        if is_displaced || opening.unverified().rank() <= self.members.rank() {
+        if opening.unverified().rank() <= self.members.rank() {
             return;
         }
         self.election.saw(*ballot);
@@ -58,8 +45,7 @@ impl Keeper {
             tracing::info!(ballot = %term.leader().ballot(), "stepping down, to follow a later opening");
             term.end(context!(self, now));
         }
-        let has_changed = new != old;
-        if has_changed {
+        if new != old {
             let incoming = new.incoming.as_ref().map(|it| (&it.member.name, it.is_joint));
             let keepers = Vec::from_iter(new.places().map(|(_, it)| &it.name));
             let version = new.version;
@@ -74,11 +60,9 @@ impl Keeper {
             let reassigned = Vec::from_iter(others.filter(|&it| name(old, it) != name(new, it)));
             reassigned.iter().for_each(|&place| self.peers.forget(place));
             self.members.reassigned.extend(reassigned);
+            self.out.set_membership(new);
         }
         self.members.latest = Bootstrap::Known(opening);
-        if has_changed {
-            self.out.set_membership(&self.members.contacts(&self.settings));
-        }
     }
 
     /// Takes in what the term has signed or been shown. Call it before the term is polled, since

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use acceptor::{Contents, Options, Storage};
 use liar::{Liar, Loot, Outgoing, Plot};
-use paxos::Rank;
 use paxos::acceptor::{Effect, Seat, Write};
 use paxos::messages::Fetched;
 use paxos::{Acceptor, AcceptorId, Incarnation, KeeperId, Reply, Request, Session, Share, Slot};
+use paxos::{Opening, Rank, Signed};
 use rand::RngExt;
 use segments::{Disk, MemoryDisk};
 
@@ -126,10 +126,12 @@ impl AcceptorHost {
         Session { ballot, incarnation: self.incarnation }
     }
 
-    /// Of the opening that it has.
+    pub fn opening(&self) -> Option<&Signed<Opening>> {
+        Some(&self.process.as_ref()?.rules.hard_state().opening)
+    }
+
     pub fn rank(&self) -> Rank {
-        let hard_state = self.process.as_ref().map(|process| process.rules.hard_state());
-        hard_state.map(|it| it.opening.unverified().rank()).unwrap_or_default()
+        self.opening().map(|it| it.unverified().rank()).unwrap_or_default()
     }
 
     /// From now on it counts as a liar, for good. It tells no lie until it is given a plot.

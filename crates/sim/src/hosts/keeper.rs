@@ -34,8 +34,8 @@ pub struct KeeperHost {
     /// Whether the store has an excuse for being damaged.
     harmed: bool,
     backups: Vec<(MemoryDisk, MemoryIndex, bool)>,
-    /// The opening that last took its place away, since the server started.
-    displaced_by: Option<Signed<Opening>>,
+    /// The last opening, since the server started, that took its place away or answered an inquiry.
+    pub shown: Option<Signed<Opening>>,
     process: Option<Process>,
 }
 
@@ -75,14 +75,14 @@ impl KeeperHost {
             index: Arc::default(),
             harmed: false,
             backups: Vec::new(),
-            displaced_by: None,
+            shown: None,
             process: None,
         }
     }
 
     pub fn start(&mut self, cx: &mut Context) {
         if !self.machine.is_up {
-            (self.machine.is_up, self.displaced_by) = (true, None);
+            (self.machine.is_up, self.shown) = (true, None);
             self.follow_directory(cx);
         }
     }
@@ -96,7 +96,7 @@ impl KeeperHost {
                 .into_iter()
                 .for_each(|it| self.deliver(Input::Learn(it.into()), cx));
         }
-        let bootstrap = cx.pool.bootstrap(self.id, self.displaced_by.as_ref());
+        let bootstrap = cx.pool.bootstrap(self.id, self.shown.as_ref());
         if node.is_in(bootstrap.membership()) {
             self.open(bootstrap, cx);
         } else if cx.pool.may_erase(self.id)
@@ -336,7 +336,7 @@ impl KeeperHost {
                     if process.membership.keeper(process.place).map(keeper_machine) != Some(self.id)
                     {
                         tracing::info!("a keeper gave up its place");
-                        self.displaced_by = process.keeper.opening().cloned();
+                        self.shown = process.keeper.opening().cloned();
                         return self.follow_directory(cx);
                     }
                 }

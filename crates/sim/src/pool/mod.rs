@@ -52,10 +52,10 @@ impl Pool {
         self.deaf_until.insert(node, until);
     }
 
-    /// What the server starts a keeper with. `displaced_by` is the opening that last took its place.
-    pub fn bootstrap(&mut self, id: KeeperId, displaced_by: Option<&Signed<Opening>>) -> Bootstrap {
+    /// What the server starts a keeper with. `shown` need not be established.
+    pub fn bootstrap(&mut self, id: KeeperId, shown: Option<&Signed<Opening>>) -> Bootstrap {
         let (node, directory) = (Node::Keeper(id), self.directory(Node::Keeper(id)).clone());
-        let known = directory.established.iter().chain(displaced_by);
+        let known = directory.established.iter().chain(shown);
         if let Some(opening) = known.max_by_key(|it| it.unverified().rank()) {
             return Bootstrap::Known(opening.clone());
         }
@@ -66,11 +66,7 @@ impl Pool {
         if table(directory.file) == table(0) && node.is_in(&table(0)) {
             return Bootstrap::Founders(table(0));
         }
-        let mut hint = table(directory.latest());
-        if !node.is_in(&hint) && node.is_in(&table(directory.file)) {
-            *hint.keepers.last_mut().expect("the spare place") = Some(node.member());
-        }
-        Bootstrap::Hint(hint)
+        Bootstrap::Hint(table(directory.latest()))
     }
 
     /// Whether a keeper that has no place may erase its store.

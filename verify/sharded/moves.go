@@ -76,8 +76,8 @@ func awaitMove(t *trial.Trial) (moving cluster.Shard, isMoving bool) {
 	return moving, isMoving
 }
 
-// WithinBudget harms one keeper, acceptors of one share number, and perhaps the command. The move
-// is each shard's second failure, so all must go on serving. Most victims have a part in the move.
+// WithinBudget harms one keeper, acceptors of one share number, and perhaps the command. All
+// shards must go on serving. Most victims have a part in the move.
 func WithinBudget(t *trial.Trial, moving cluster.Shard) {
 	involved := t.Nodes.Where(func(n *cluster.Node) bool {
 		return n.Name == moving.Moving.From || n.Name == moving.Moving.To || n.Name == moving.Leader

@@ -23,7 +23,7 @@ pub enum Refusal {
     Unrevoked(String),
     #[error(
         "generation {generation} of {name} is over, and there is no replacement of it to cancel; \
-         a new machine needs generation {next} or later"
+         replace it again, with generation {next} or later"
     )]
     Generation { name: String, generation: u32, next: u32 },
     #[error(

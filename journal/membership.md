@@ -146,6 +146,9 @@ For the second row we first kept such a keeper running, apart from the others. T
 old openings in one poll, and still failed when the old opening came from a restored directory (2 seeds in
 54,000). The server's inquiry cures all three, so both patches went.
 
+With liars, about one seed in 13,000 seemed to commit on too few votes. That was the oracle's fault: it had missed a
+liar's vote that strayed in from the other shard.
+
 ### What it leaves out
 
 - **The budget of two holds for every membership that there has been.** A stale keeper may ask any of them. A retired

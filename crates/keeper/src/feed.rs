@@ -21,6 +21,10 @@ use crate::peers::Peers;
 use crate::retained_log::RetainedLog;
 use crate::settings::Settings;
 
+/// An acknowledgement only makes room in the upstream's window, of which this is a sixteenth. So
+/// until this much has been applied, the one at each heartbeat is enough.
+const ACKNOWLEDGE_AFTER_BYTES: u64 = 2 << 20;
+
 #[derive(Default)]
 pub(crate) struct Followers {
     each: BTreeMap<KeeperId, Follower>,
@@ -43,6 +47,7 @@ pub(crate) struct Subscription {
     /// The end of the last feed. A backup gets none, and so has nothing to acknowledge.
     fed: Slot,
     acknowledged: Slot,
+    acknowledged_bytes: u64,
     acknowledged_at: Duration,
     /// When an entry last came, or none was missing.
     satisfied_at: Duration,
@@ -204,6 +209,7 @@ impl Subscription {
             upstream: None,
             fed: Slot::default(),
             acknowledged: Slot::default(),
+            acknowledged_bytes: 0,
             acknowledged_at: now,
             satisfied_at: now,
             bypass_until: Duration::ZERO,
@@ -232,11 +238,14 @@ impl Subscription {
         let upstream = leader.map(|leader| relay.unwrap_or(leader));
 
         let moved = std::mem::replace(&mut self.upstream, upstream) != upstream;
-        let news = moved || log.applied().min(self.fed) > self.acknowledged;
+        let applied_bytes = log.committed_bytes() - log.backlog_bytes() as u64;
+        let makes_room = log.applied().min(self.fed) > self.acknowledged
+            && applied_bytes >= self.acknowledged_bytes + ACKNOWLEDGE_AFTER_BYTES;
         if let Some(upstream) = upstream
-            && (news || now - self.acknowledged_at >= timing.heartbeat)
+            && (moved || makes_room || now - self.acknowledged_at >= timing.heartbeat)
         {
             (self.acknowledged, self.acknowledged_at) = (log.applied(), now);
+            self.acknowledged_bytes = applied_bytes;
             let follow = Follow { subscription: self.id, received, applied: log.applied() };
             out.send(upstream, Message::Follow(follow));
         }

@@ -203,6 +203,11 @@ func (c *Cluster) Replace(old, onto *Node, flags ...string) error {
 	return errors.Join(c.handOut(successor), successor.Wipe(), successor.SaveImage(), successor.Start())
 }
 
+// Reissue starts the nodes again, empty, with the operator's cluster.toml and certificates as they are now.
+func (c *Cluster) Reissue(nodes Nodes) error {
+	return errors.Join(nodes.Wipe(), c.handOut(nodes), nodes.Start())
+}
+
 // Command runs one of the operator's commands past all cuts, and returns its output.
 func (c *Cluster) Command(arguments ...string) (string, error) {
 	output, err := exec.Command(Binary(), slices.Concat(arguments, []string{"--config", c.Config()})...).CombinedOutput()

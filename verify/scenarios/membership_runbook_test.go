@@ -3,6 +3,8 @@
 package scenarios
 
 import (
+	"errors"
+	"os"
 	"testing"
 	"time"
 
@@ -93,5 +95,28 @@ func TestBothSitesLostAfterKeepersHaveMoved(t *testing.T) {
 		time.Sleep(trial.SeveralElections)
 		t.Revive(t.Keepers())
 		followRunbook(t, t.Keepers())
+	})
+}
+
+// No node rewrites its cluster.toml, so the one that survives may not know how often the keepers
+// have been replaced. Here they were once, twice and never.
+func TestBothSitesLostWithTheAdministratorsLatestFile(t *testing.T) {
+	withSpares(t, 1, func(t *trial.Trial) {
+		surviving, err := os.ReadFile(t.Config())
+		t.Must(err)
+		replace(t, t.Keepers()[0])
+		replace(t, replace(t, t.Keepers()[1]))
+		replace(t, acceptor(t, 7))
+		t.Work(t.Keepers())
+
+		t.Inflict(trial.Wipe, t.Machines().Where(func(n *cluster.Node) bool { return n.Zone == "site-a" || n.Zone == "site-b" }))
+		t.Must(os.WriteFile(t.Config(), surviving, 0o600))
+		for _, keeper := range t.Keepers() {
+			cluster.Nodes{beginReplacing(t, keeper, "--old-is-dead")}.Kill()
+		}
+		// The runbook starts them after the last, each with a file that lists all three.
+		t.Must(t.Reissue(t.Keepers()))
+		followRunbook(t, t.Keepers())
+		t.Must(errors.Join(firstAdministrator(t).run("fetch"), firstAdministrator(t).run("apply")))
 	})
 }

@@ -5,7 +5,7 @@
 //! runs. If the command is interrupted, running it again starts over with a later generation.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use config::{Cluster, Node, Role};
@@ -21,6 +21,9 @@ use crate::output::say;
 
 /// With `--old-is-dead`, long enough for an election if any keeper is left.
 const SEARCH_MAX: Duration = Duration::from_secs(3);
+
+/// The start of 2025, from which a generation can count seconds until 2161.
+const CLOCK_ORIGIN: Duration = Duration::from_secs(1_735_689_600);
 
 /// All of a `[[node]]` that a replacement may change.
 const PLACEMENT: [&str; 8] =
@@ -125,7 +128,10 @@ fn replace_uncommitted(args: &Args, issuer: &Issuer) -> Result<()> {
     let _lock = editor::lock(&args.config)?;
     let mut file = ClusterFile::read(&args.config)?;
     let old = find_node(&file.parse()?, &args.node)?.clone();
-    move_node(&mut file, args, &old, old.generation + 1)?;
+    // The file may be of any age, and nobody is left to say which generations have been used. The
+    // count of seconds is beyond them all, since committed ones only rise by one at a time.
+    let seconds = SystemTime::now().duration_since(UNIX_EPOCH + CLOCK_ORIGIN).unwrap_or_default();
+    move_node(&mut file, args, &old, u32::try_from(seconds.as_secs())?.max(old.generation + 1))?;
     let cluster = file.save().context("nothing was changed")?;
     issuer.issue(&cluster, &[&old.name], pki::LIFETIME)?;
     explain_start(&cluster, find_node(&cluster, &old.name)?);

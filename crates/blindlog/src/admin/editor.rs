@@ -90,7 +90,12 @@ impl Editor {
         {
             Err(unknown @ admin::Error::Unknown(_)) => {
                 let latest = admin::fetch(&self.file, self.patience).await.ok();
-                latest.filter(|it| admin::is_own_change(&self.file, it)).ok_or(unknown)?
+                // Another command may have started from the same file, here or on a like machine.
+                let is_ours = |it: &Configuration| {
+                    admin::is_own_change(&self.file, it)
+                        && it.text == config::with_version(&text, it.version)
+                };
+                latest.filter(is_ours).ok_or(unknown)?
             }
             outcome => outcome?,
         };

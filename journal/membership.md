@@ -157,3 +157,42 @@ liar's vote that strayed in from the other shard.
   The simulator restores only such files.
 - The configuration's own checks, certificates and rights belong to the servers, and have tests there. So does the
   inquiry, of which the simulator has only a likeness.
+
+## The recipes, before and after
+
+An independent check wrote them as tests in `verify/scenarios/membership_*_test.go`, with stock commands only.
+Each runs under load, and every answer is checked. This is one run of each against 391c1fb. All pass now.
+
+| | test | at 391c1fb |
+|---|---|---|
+| M1 | `RestoredKeeperLosesNoWrite` | No leader in 90 s, with five acceptors up. The lost put of the first report did not recur under load: the shard stopped instead. |
+| M2 | `RestoredKeeperAnswersNothingStale` | Stale reads; not linearizable. |
+| M3 | `RestoredKeeperSendsAFormerHolderNothing` | `recover` made 5,436 revisions of provider-a's three folders. |
+| M4 | `SwappingTwoZonesGivesNoProviderAThirdShare` | Likewise, 232. Now `apply` is refused. |
+| M5 | `NoMachineIsGivenASecondShareNumber` | 200, from two machines. Now `replace` is refused. |
+| M6 | `LostRightsAreLostAtEveryKeeper` | Reads were served, in three cases of four. |
+| M7 | `TwoAcceptorsCrashDuringADrain`, `…AfterAnInterruptedDrain` | No write in 90 s, in both. |
+| M8 | `AKeeperIsLostInMidMoveAndThen` | In two rows of four a shard saved nothing. In the others the move never ended. |
+| M8 | `AnOlderCopyOfTheFileForksNothing` | **Passed.** It did not hit the instant at which the old design forked. |
+
+One row of M8 first failed on the new design too, and the test was wrong. It cuts the restored keeper from the
+others, and required writes through those. But the restored keeper had won the election, and was serving. The test now
+requires a write through each shard's leader during the cut, and through every keeper after it.
+
+## What the same check found in the new design
+
+It found no wrong answer, lost write or leaked share. It found three ways to be stuck, and one false success.
+
+- **A keeper that does not know that it is a member.** It was added by `rebalance`, and came back empty, with the
+  file of that day. Only keepers pass the directory on, so with no other left the shard stayed down. Now a keeper
+  that hears of no leader for a shard asks the acceptors for their openings.
+- **A learner that never catches up.** One that kept breaking its session was neither silent nor current, and held
+  the shard's only learner's place against every other move. Now learners take turns. Each turn is twice the last,
+  and a learner keeps its shares in between, so a long log is no obstacle. Judging by progress would have let a liar
+  crawl for ever.
+- **Both sites lost, with the administrator's latest file.** Nodes no longer rewrite theirs, so a surviving copy may
+  not know that a keeper was ever replaced. `replace --old-is-dead` then issued a generation that had been used. Now it
+  takes the number from the clock. Asking acceptors would trust them, and needs a certificate that may be lost too.
+- **Taking another's change for one's own.** After a timeout, a command looked only at which file the latest version
+  was made from. Two administrators can have the same text at the same path, and then `cert revoke` could report a
+  revocation that was never made. It now compares the text too. This was found by reading, and has no test.

@@ -193,6 +193,7 @@ It found no wrong answer, lost write or leaked share. It found three ways to be 
 - **Both sites lost, with the administrator's latest file.** Nodes no longer rewrite theirs, so a surviving copy may
   not know that a keeper was ever replaced. `replace --old-is-dead` then issued a generation that had been used. Now it
   takes the number from the clock. Asking acceptors would trust them, and needs a certificate that may be lost too.
+  The same test then showed `status` calling the new keepers down: it went by the committed file, which lists the dead ones.
 - **Taking another's change for one's own.** After a timeout, a command looked only at which file the latest version
   was made from. Two administrators can have the same text at the same path, and then `cert revoke` could report a
   revocation that was never made. It now compares the text too. This was found by reading, and has no test.

@@ -44,6 +44,12 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let (version, config) = (committed.version, args.config);
     if version > cluster.version {
+        // After `replace --old-is-dead`, only this file says where the new keepers are.
+        let generation = |name| committed.node(name).map(|it| it.generation);
+        if cluster.keepers().any(|it| generation(&it.name).is_some_and(|old| old < it.generation)) {
+            eprintln!("{config:?} has new keepers; run `blindlog fetch`, and then `apply`.");
+            return show(&census, Some(FileState::Behind), args.json);
+        }
         eprintln!("Going by version {version}; `blindlog fetch` brings {config:?} up to date.");
         return show(&Census::take(&committed).await, Some(FileState::Behind), args.json);
     }

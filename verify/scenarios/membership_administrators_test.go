@@ -100,7 +100,7 @@ func TestAReplacementIsCancelled(t *testing.T) {
 		steps := t.Steps(0)
 		for _, isJoint := range []bool{false, true} {
 			old, nodes, spares := acceptor(t, 7), t.Nodes, t.Spares
-			newcomer, after := cluster.Nodes{t.Twin(old)}, steps.Latest().Version
+			newcomer, leader, after := cluster.Nodes{t.Twin(old)}, cluster.Nodes{t.Leader()}, steps.Latest().Version
 			if isJoint {
 				slowDownSteps(t)
 			} else {
@@ -110,12 +110,15 @@ func TestAReplacementIsCancelled(t *testing.T) {
 			_, err := steps.Await(after, func(m cluster.Membership) bool { return m.Incoming != "" && m.Joint == isJoint })
 			t.Must(err)
 			if isJoint {
+				// This leader would end the move at once. The next waits for the newcomer.
 				t.Inflict(trial.Isolate, newcomer)
+				t.Inflict(trial.Kill, leader)
+				t.Revive(leader)
 			}
 			t.Machines().Shape(cluster.Uplink{})
 			if _, err := t.Command("replace", "--node", old.Name, "--cancel"); err != nil {
-				t.Require(isJoint, "%w", err)
-				requireRefusal(t, err, "replace it again") // the newcomer had voted before the cut
+				t.Require(isJoint && steps.Latest().Incoming == "", "the move had not ended, and yet: %w", err)
+				requireRefusal(t, err, old.Name)
 				return
 			}
 			t.Nodes, t.Spares = nodes, spares

@@ -12,8 +12,8 @@ import (
 	"blindlog/verify/trial"
 )
 
-// beginDraining starts to move the shards off acceptor-7, and returns once its twin has some of
-// their shares. A thin link keeps it from catching up soon.
+// beginDraining starts to move the shards off acceptor-7, and returns once a leader has called
+// its twin. A thin link keeps it from catching up soon.
 func beginDraining(t *trial.Trial) (newcomer cluster.Nodes) {
 	newcomer = cluster.Nodes{t.Twin(acceptor(t, 7))}
 	t.Spares = newcomer
@@ -23,8 +23,8 @@ func beginDraining(t *trial.Trial) (newcomer cluster.Nodes) {
 	t.Throttle(t.Keepers(), newcomer, 200<<10)
 	t.Must(t.BeginOperating("rebalance", "--drain", "acceptor-7"))
 	t.Eventually(func() error {
-		if shareBytes(newcomer[0]) == 0 {
-			return errors.New("the newcomer has been sent nothing")
+		if newcomer[0].DiskBytes() < 100<<10 {
+			return errors.New("the newcomer has no hard state yet")
 		}
 		return nil
 	})

@@ -1,12 +1,15 @@
 //! A [`Check`] is a size to search, and what must hold in every state of it.
 
-use paxos::{QuorumError, Slot};
+use itertools::Itertools;
+use paxos::{Membership, QuorumError, Slot};
 use stateright::{Model, Property};
 
+use crate::history::Record;
+use crate::members::{founders, holders};
 use crate::outlook::{Event, Outlook, Outlooks};
 use crate::rule::Rule;
 use crate::set::Set;
-use crate::size::{Setup, Size};
+use crate::size::{Role, Setup, Size};
 use crate::world::{Step, World};
 
 pub mod properties {
@@ -23,6 +26,8 @@ pub mod properties {
     pub const DECLARATION: &str = "within the budget, declaring the awaited lost ends a wait";
     pub const COPIES: &str = "with keepers' copies and an honest quorum, recovery never waits";
     pub const COMMITS: &str = "an open term commits with an honest quorum";
+    pub const ONE_LINE: &str = "established memberships form one line";
+    pub const DEPARTED: &str = "no share goes to a holder that left before the leader's phase 1";
 
     // These show that the search reaches the states where the rules matter.
     pub const RECOVERED: &str = "a leader commits a slot that it recovered";
@@ -31,18 +36,35 @@ pub mod properties {
     pub const READMITTED: &str = "a lost disk is admitted again";
     pub const VOUCHED: &str = "a liar or a lost disk vouches for a stale read";
     pub const STARTED_OVER: &str = "a keeper starts over at a trim point";
+    pub const MOVED: &str = "an acceptor retires after a move";
+    pub const RESUMED: &str = "a later leader finishes a move";
+    pub const CANCELLED: &str = "a joint step is cancelled";
+
+    /// Those that try a successor from every state, which takes most of the time.
+    pub const OF_OUTLOOK: [&str; 8] =
+        [RECOVERY, PROGRESS, REBUILDING, DECLARATION, COPIES, COMMITS, DECLARED, STARTED_OVER];
 }
 
 pub struct Check {
     setup: Setup,
     prepare_quorums: Vec<Set>,
     outlooks: Outlooks,
+    /// The properties that are left out.
+    skipped: Vec<&'static str>,
 }
 
 impl Check {
     pub fn new(size: Size, without: Option<Rule>) -> Result<Self, QuorumError> {
         let setup = Setup::new(size, without)?;
-        Ok(Self { setup, prepare_quorums: setup.prepare_quorums(), outlooks: Outlooks::default() })
+        let prepare_quorums = setup.prepare_quorums();
+        Ok(Self { setup, prepare_quorums, outlooks: Outlooks::default(), skipped: Vec::new() })
+    }
+
+    /// Checks only the properties whose names are `wanted`.
+    pub fn only(mut self, wanted: impl Fn(&str) -> bool) -> Self {
+        let names = self.properties().into_iter().map(|it| it.name);
+        self.skipped.extend(names.filter(|name| !wanted(name)));
+        self
     }
 
     pub(crate) fn for_walks(mut self) -> Self {
@@ -61,16 +83,15 @@ impl Check {
                 leaders.all(|leader| world.agrees_with(leader.chain(), leader.committed()))
             }),
             Property::<Self>::always(properties::SHARES, |check, world| {
-                is_held_by(world, check.setup.quorums.threshold(), Set::of(check.setup.honest()))
+                let (setup, liars) = (&check.setup, Set::of(check.setup.liars()));
+                is_held(world, setup, |holders| (setup.quorums.threshold(), holders.less(liars)))
             }),
             Property::<Self>::always(properties::VOTES, |check, world| {
-                let (setup, forgetful) = (&check.setup, world.forgetful());
-                let votes = setup.quorums.accept() - setup.size.liars - forgetful.count();
-                is_held_by(
-                    world,
-                    votes,
-                    Set::of(setup.honest().filter(|&id| !forgetful.contains(id))),
-                )
+                let setup = &check.setup;
+                is_held(world, setup, |holders| {
+                    let sound = holders.less(Set::of(setup.liars())).less(world.forgetful());
+                    (setup.quorums.accept() - (holders.count() - sound.count()), sound)
+                })
             }),
             Property::<Self>::always(properties::READS, |_, world| {
                 !world.terms.iter().any(|term| term.has_confirmed_stale_read())
@@ -91,6 +112,40 @@ impl Check {
                 !check.outlook(world).has(Event::LostASlot)
             }),
         ]
+    }
+
+    fn membership(&self) -> Vec<Property<Self>> {
+        let mut all = vec![
+            Property::<Self>::always(properties::ONE_LINE, |check, world| {
+                world.history().is_one_line(&founders(check.setup.quorums).membership)
+            }),
+            Property::<Self>::always(properties::DEPARTED, |_, world| {
+                !world.terms.iter().any(|term| term.has_leaked())
+            }),
+            Property::<Self>::sometimes(properties::CANCELLED, |check, world| {
+                let history = world.history();
+                history.0.iter().map(Record::membership).tuple_windows().any(|(one, next)| {
+                    one.incoming.as_ref().is_some_and(|it| it.is_joint)
+                        && next.incoming.is_none()
+                        && !has_moved(next, &check.setup)
+                })
+            }),
+        ];
+        all.extend((self.setup.size.terms > 1).then(|| {
+            Property::<Self>::sometimes(properties::RESUMED, |check, world| {
+                let records = world.terms[1].records().collect_vec();
+                let has_moved = |it: &Record| has_moved(it.membership(), &check.setup);
+                !records.iter().all(has_moved) && records.iter().any(has_moved)
+            })
+        }));
+        all.extend((self.setup.size.liar_is != Role::Leaver).then(|| {
+            Property::<Self>::sometimes(properties::MOVED, |check, world| {
+                let leaver = world.hosts[0].machine.acceptor();
+                let membership = &leaver.hard_state().opening.unverified().membership;
+                !world.acknowledged.is_empty() && has_moved(membership, &check.setup)
+            })
+        }));
+        if self.setup.has_moves() { all } else { Vec::new() }
     }
 
     fn progress() -> Vec<Property<Self>> {
@@ -116,6 +171,9 @@ impl Check {
     /// Only those that the size has the faults for.
     fn coverage(&self) -> Vec<Property<Self>> {
         let Size { liars, restores, trims, .. } = self.setup.size;
+        if self.setup.size.terms == 1 {
+            return Vec::new();
+        }
         let mut all = vec![
             Property::<Self>::sometimes(properties::RECOVERED, |_, world| {
                 world.terms[1].is_serving() && world.terms[1].opened_at() > Some(Slot(0))
@@ -169,15 +227,29 @@ impl Model for Check {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        [Self::safety(), Self::progress(), self.coverage()].into_iter().flatten().collect()
+        let all = [Self::safety(), Self::progress(), self.membership(), self.coverage()];
+        all.into_iter().flatten().filter(|it| !self.skipped.contains(&it.name)).collect()
     }
 }
 
-/// Whether each acknowledged slot that is still needed is on the disks of `count` of `among`.
-fn is_held_by(world: &World, count: usize, among: Set) -> bool {
+/// Whether a spare holds the first share.
+fn has_moved(membership: &Membership, setup: &Setup) -> bool {
+    setup.spares().take(1).any(|spare| holders(membership).contains(spare))
+}
+
+/// Whether each acknowledged slot that is still needed is held as it must be, under some membership
+/// in force. Given the holders, `needed` says how many of which must have it on their disks.
+fn is_held(world: &World, setup: &Setup, needed: impl Fn(Set) -> (usize, Set)) -> bool {
+    let tables = if setup.has_moves() {
+        world.history().in_force().iter().map(|record| holders(record.membership())).collect()
+    } else {
+        vec![Set::of(setup.machines())]
+    };
     let slots = (0..).map(Slot).zip(&world.acknowledged);
     slots.filter(|&(slot, _)| slot >= world.trim).all(|(slot, &dealing)| {
-        let disks = among.ids().map(|id| world.hosts[id.index()].machine.disk());
-        disks.filter(|disk| disk.dealing(slot) == Some(dealing)).count() >= count
+        tables.iter().map(|&holders| needed(holders)).any(|(count, among)| {
+            let disks = among.ids().map(|id| world.hosts[id.index()].machine.disk());
+            disks.filter(|disk| disk.dealing(slot) == Some(dealing)).count() >= count
+        })
     })
 }

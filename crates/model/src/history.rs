@@ -3,9 +3,12 @@
 
 use std::sync::Arc;
 
-use paxos::{Chain, DealingId, Opening, Signed, Slot, Tag};
+use paxos::{Chain, DealingId, Membership, Opening, Signed, Slot, Tag};
 
-/// One [`Record`] for each term that has opened, by ballot.
+use crate::members::listed;
+use crate::set::Set;
+
+/// One [`Record`] for each opening, by rank.
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 pub struct History(pub Vec<Record>);
 
@@ -33,13 +36,46 @@ impl History {
     /// The same, if a keeper still has it and it continues `chain`. Once a term is established,
     /// keepers drop the batches that are not in its log.
     pub fn copy(&self, chain: &Chain, dealing: DealingId) -> Option<Tag> {
-        let oldest = self.0.iter().rposition(|record| record.is_established).unwrap_or(0);
-        let tag = self.0[oldest..].iter().find_map(|record| record.tag(chain.end(), dealing));
+        let tag = self.in_force().iter().find_map(|record| record.tag(chain.end(), dealing));
         tag.filter(|tag| chain.is_continued_by(tag))
+    }
+
+    /// The latest established opening and all after it. A new leader may find any of them.
+    pub fn in_force(&self) -> &[Record] {
+        &self.0[self.0.iter().rposition(|record| record.is_established).unwrap_or(0)..]
+    }
+
+    /// The machines that were listed once, and are not in any opening that is in force.
+    pub fn departed(&self) -> Set {
+        let all = |records: &[Record]| {
+            Set::of(records.iter().flat_map(|record| listed(record.membership()).ids()))
+        };
+        all(&self.0).less(all(self.in_force()))
+    }
+
+    /// Whether each membership is at most a step on from the last established one before it.
+    pub fn is_one_line<'a>(&'a self, founders: &'a Membership) -> bool {
+        let mut last = founders;
+        self.0.iter().all(|record| {
+            let follows = last == record.membership() || last.is_next_to(record.membership());
+            if record.is_established {
+                last = record.membership();
+            }
+            follows
+        })
     }
 }
 
 impl Record {
+    /// For an opening from which its term has moved on. The term's last record has its slots.
+    pub fn of_step(opening: Arc<Signed<Opening>>) -> Self {
+        Self { opening, end: Slot(0), committed: Slot(0), trim: Slot(0), is_established: true }
+    }
+
+    pub fn membership(&self) -> &Membership {
+        &self.opening.unverified().membership
+    }
+
     fn tag(&self, slot: Slot, dealing: DealingId) -> Option<Tag> {
         let opening = self.opening.unverified();
         let previous = opening.previous(slot).unwrap_or_default();

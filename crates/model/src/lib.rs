@@ -1,5 +1,5 @@
-//! An exhaustive check, with `stateright`, of recovery and admission, with acceptors that lie and
-//! disks that are rolled back.
+//! An exhaustive check, with `stateright`, of recovery, admission and changes of membership, with
+//! acceptors that lie and disks that are rolled back.
 //!
 //! What is checked is the real [`paxos::Leader`] and [`paxos::Acceptor`], not a description of
 //! them. This crate adds only what stands around them: a disk ([`Machine`]), the keeper's part
@@ -28,7 +28,7 @@ mod world;
 pub use check::{Check, properties};
 pub use lies::signer;
 pub use machine::{Disk, Machine};
-pub use members::{founders, member};
+pub use members::{desired, founders, machine_of, member, share_number};
 pub use rule::Rule;
-pub use size::Size;
+pub use size::{Role, Size};
 pub use walk::Walker;

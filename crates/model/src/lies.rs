@@ -47,7 +47,7 @@ pub enum Lie {
 /// One for each liar.
 pub type Lies = [Option<Lie>; LIARS_MAX];
 
-/// Terms are numbered by their place in the [`History`].
+/// Openings are numbered by their place in the [`History`].
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Rumour {
     Opening { term: usize },

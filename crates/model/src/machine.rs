@@ -33,6 +33,7 @@ struct Stored {
 }
 
 impl Machine {
+    /// `id` is the number of the shares that it may hold.
     pub fn new(id: AcceptorId) -> Self {
         Self::boot(id, Incarnation(1), Disk::default(), Duration::ZERO)
     }
@@ -66,6 +67,10 @@ impl Machine {
             Effect::Send(reply) => (Vec::new(), Some(reply)),
             Effect::SyncThenSend { writes, reply } => {
                 writes.iter().for_each(|write| self.disk.write(write));
+                if let Reply::Lost(session) = reply {
+                    // It was told to retire, which begins a new incarnation.
+                    self.incarnation = session.incarnation;
+                }
                 (writes, Some(reply))
             }
             Effect::ReadThenSend { session, slots } => {

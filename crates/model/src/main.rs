@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use clap::Parser;
-use model::{Check, Rule, Size, Walker};
+use model::{Check, Rule, Size, Walker, properties};
 use stateright::{Checker, Expectation, HasDiscoveries, Model};
 
 /// Checks the real leader and acceptors in every state that they can reach at a small size.
@@ -19,14 +19,25 @@ struct Args {
     /// Take so many random walks, in place of a search to the end. Their seeds count from 0.
     #[arg(long)]
     walks: Option<u64>,
+    /// Try no successor from each state, and so check no progress. That is far faster.
+    #[arg(long)]
+    no_outlook: bool,
+    /// With `--without`, look for any run, and not for the shortest.
+    #[arg(long)]
+    depth_first: bool,
+    /// Check only the properties whose names contain this.
+    #[arg(long, default_value = "")]
+    only: String,
     #[arg(long, default_value_t = std::thread::available_parallelism().map_or(1, usize::from))]
     threads: usize,
 }
 
 fn main() -> ExitCode {
-    let Args { size, without, walks, threads } = Args::parse();
+    let Args { size, without, walks, no_outlook, only, depth_first, threads } = Args::parse();
     let check = match Check::new(size, without) {
-        Ok(check) => check,
+        Ok(check) => check.only(|name| {
+            name.contains(&only) && !(no_outlook && properties::OF_OUTLOOK.contains(&name))
+        }),
         Err(error) => {
             eprintln!("{error}");
             return ExitCode::FAILURE;
@@ -37,7 +48,11 @@ fn main() -> ExitCode {
     }
     let search = check.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
     // Breadth first finds a short run, and depth first needs far less memory.
-    if without.is_some() { report(search.spawn_bfs()) } else { report(search.spawn_dfs()) }
+    if without.is_some() && !depth_first {
+        report(search.spawn_bfs())
+    } else {
+        report(search.spawn_dfs())
+    }
 }
 
 fn walk(walker: &Walker, walks: u64, threads: usize) -> ExitCode {
@@ -45,7 +60,7 @@ fn walk(walker: &Walker, walks: u64, threads: usize) -> ExitCode {
     let find = || {
         let seeds = std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed));
         let mut seeds = seeds.take_while(|&seed| seed < walks);
-        let found = seeds.find_map(|seed| Some((seed, walker.walk(seed, |_| true)?)));
+        let found = seeds.find_map(|seed| Some((seed, walker.walk(seed)?)));
         next_seed.fetch_max(walks, Ordering::Relaxed);
         found
     };

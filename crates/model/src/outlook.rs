@@ -5,14 +5,16 @@
 //! the liars do nothing after their lies.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
 use itertools::{Itertools, iproduct};
 use parking_lot::RwLock;
-use paxos::{AcceptorId, AcceptorSet, Chain, Slot};
+use paxos::{AcceptorId, AcceptorSet, Chain, Membership, Opening, Signed, Slot};
 
 use crate::history::History;
 use crate::lies::{Lie, Lies, Rumour};
 use crate::machine::Machine;
+use crate::members::holders;
 use crate::rule::Rule;
 use crate::set::Set;
 use crate::size::Setup;
@@ -55,8 +57,8 @@ struct Trial<'a> {
     world: &'a World,
     history: &'a History,
     reach: Set,
-    /// Those that opened their terms with these logs have been followed to their first commit.
-    followed: HashSet<Chain>,
+    /// Those that opened their terms with these logs and members have been followed to their first commit.
+    followed: HashSet<(Chain, Membership)>,
     outlook: Outlook,
 }
 
@@ -100,8 +102,11 @@ impl Outlooks {
 impl Trial<'_> {
     fn run(mut self) -> Outlook {
         let liars = self.setup.size.liars;
-        let rumours = Rumour::last(self.history).filter(|_| liars > 0).map(Some).chain([None]);
-        let may_be_late = self.reach.count() + liars > self.setup.quorums.prepare();
+        let is_fine = !self.setup.is_coarse();
+        let is_heard = |rumour: &Rumour| liars > 0 && is_fine || self.known_from(*rumour).is_some();
+        let rumours = Rumour::last(self.history).filter(is_heard).map(Some).chain([None]);
+        let rumours = rumours.collect_vec();
+        let may_be_late = is_fine && self.reach.count() + liars > self.setup.quorums.prepare();
         let latecomers = self.reach.ids().filter(|_| may_be_late && self.has_honest_quorum());
         let latecomers = latecomers.unique_by(|id| self.world.hosts[id.index()].legacy);
         let latecomers = latecomers.map(Some).chain([None]).collect_vec();
@@ -114,7 +119,9 @@ impl Trial<'_> {
     }
 
     fn try_election(&mut self, election: Election) {
-        let (mut term, machines) = self.elect(election, Slot(0));
+        let known = election.rumour.and_then(|rumour| self.known_from(rumour));
+        let election = Election { rumour: election.rumour.filter(|_| known.is_none()), ..election };
+        let (mut term, machines) = self.elect(election, Slot(0), known.unwrap_or_default());
         self.outlook.note(Event::StartedOver, term.leader().chain().start() > Slot(0));
         let mut with_copies = term.clone();
         with_copies.recover((!self.setup.lacks(Rule::Copies)).then_some(self.history));
@@ -125,7 +132,7 @@ impl Trial<'_> {
         if self.inspect(&term, &machines) {
             return;
         }
-        let is_all_answered = self.reach.count() == self.world.hosts.len()
+        let is_all_answered = self.reach == Set::of(self.setup.honest())
             && election.latecomer.is_none()
             && !election.lies.contains(&Some(Lie::Withhold));
         self.outlook.note(Event::WaitedForNobody, is_all_answered);
@@ -133,7 +140,7 @@ impl Trial<'_> {
         if self.is_within_budget() {
             let is_short = term.leader().chain().end().0 < self.world.acknowledged.len() as u64;
             self.outlook.note(Event::CouldNotRebuild, is_short);
-            term.recover_without(term.leader().awaited().unwrap_or_default());
+            term.recover_without(term.awaited().unwrap_or_default());
             let has_opened = self.inspect(&term, &machines);
             self.outlook.note(Event::NeededDeclaration, has_opened);
             self.outlook.note(Event::WaitedAfterDeclaration, !has_opened);
@@ -143,7 +150,7 @@ impl Trial<'_> {
     /// Every declaration that an operator would be right to make, whether it was asked for or not.
     fn try_declarations(&mut self, term: &Term, machines: &[Machine]) {
         let reach = self.reach;
-        let suspects = self.setup.quorums.acceptor_ids().filter(|&id| !reach.contains(id));
+        let suspects = holders(term.leader().membership()).less(reach).ids();
         for lost in suspects.powerset().skip(1).map(AcceptorSet::from_iter) {
             if self.setup.may_declare(lost, self.world.forgetful()) {
                 let mut term = term.clone();
@@ -153,24 +160,42 @@ impl Trial<'_> {
         }
     }
 
+    /// In a move, a successor may begin from any opening, whether or not a liar tells it.
+    fn known_from(&self, rumour: Rumour) -> Option<Arc<Signed<Opening>>> {
+        let Rumour::Opening { term } = rumour else { return None };
+        self.setup.has_moves().then(|| self.history.0[term].opening.clone())
+    }
+
     /// A leader that has all the answers that it will get, and the machines that gave them.
-    fn elect(&self, election: Election, start: Slot) -> (Term, Vec<Machine>) {
+    fn elect(
+        &self,
+        election: Election,
+        start: Slot,
+        known: Arc<Signed<Opening>>,
+    ) -> (Term, Vec<Machine>) {
         let Election { rumour, lies, latecomer } = election;
-        let mut term = Term::new(self.setup.size.terms + 1, start, *self.setup);
+        let mut term = Term::new(self.setup.size.terms + 1, start, known, *self.setup);
         let mut machines = self.world.hosts.iter().map(|host| host.machine.clone()).collect_vec();
-        let mut prepare = |term: &mut Term, id: AcceptorId| {
-            term.prepare(id, &mut machines[id.index()]).expect("the highest ballot is not refused");
+        // A promise may send it on to another membership, under which it asks everyone again.
+        let mut prepare = |term: &mut Term, ids: Set| {
+            while let Some(id) = ids.ids().find(|&id| term.lists(id) && term.view(id).is_none()) {
+                let machine = &mut machines[id.index()];
+                term.prepare(id, machine).expect("the highest ballot is not refused");
+                if term.has_misjudged() {
+                    break;
+                }
+            }
         };
-        self.reach.ids().filter(|&id| Some(id) != latecomer).for_each(|id| prepare(&mut term, id));
+        prepare(&mut term, self.reach.less(Set::of(latecomer)));
         rumour.into_iter().for_each(|rumour| term.hear_rumour(rumour, self.history));
         term.hear_lies(lies, self.history);
         term.answer_for(self.reach.ids().chain(self.setup.liars()));
-        if let Some(id) = latecomer {
-            prepare(&mut term, id);
+        if latecomer.is_some() {
+            prepare(&mut term, self.reach);
             term.answer_for(self.reach.ids());
         }
         match term.must_start_over() {
-            Some(trim) => self.elect(election, trim),
+            Some(trim) => self.elect(election, trim, term.known()),
             None => (term, machines),
         }
     }
@@ -180,8 +205,14 @@ impl Trial<'_> {
         let (chain, has_opened) = (term.leader().chain(), term.opened_at().is_some());
         let end = if has_opened { Slot(self.world.acknowledged.len() as u64) } else { chain.end() };
         self.outlook.note(Event::LostASlot, !self.world.agrees_with(chain, end));
-        if has_opened && self.has_honest_quorum() && self.followed.insert(chain.clone()) {
+        if has_opened
+            && self.has_honest_quorum()
+            && self.followed.insert((chain.clone(), term.leader().membership().clone()))
+        {
             let mut term = term.clone();
+            while term.may_write() {
+                term.write();
+            }
             for id in self.reach.ids() {
                 let mut machine = machines[id.index()].clone();
                 while term.accept(id, &mut machine).is_some() {}
@@ -202,7 +233,7 @@ impl Trial<'_> {
     }
 
     fn out_of_reach_or_lying(&self) -> usize {
-        self.setup.quorums.acceptors() - self.reach.count()
+        self.world.hosts.len() - self.reach.count()
     }
 }
 

@@ -35,4 +35,14 @@ pub enum Rule {
     Copies,
     /// Without it, keepers drop their copies as soon as a term opens.
     Establishment,
+    /// Without it, a learner takes over in one step: nobody is sent the joint opening.
+    JointStep,
+    /// Without it, a new leader takes its first step before anyone has its opening.
+    EstablishedTerm,
+    /// Without it, votes cast under one step count under the next.
+    CurrentOpening,
+    /// Without it, a candidate takes a later opening's log, and stays with its own membership.
+    LaterMembership,
+    /// Without it, a retired acceptor erases its opening with its shares.
+    RetiredMemory,
 }

@@ -1,19 +1,23 @@
-//! A [`Set`] is up to eight acceptors in one byte, since a search keeps many steps in memory.
+//! A [`Set`] is up to sixteen machines in two bytes, since a search keeps many steps in memory.
 
 use std::fmt;
 
 use paxos::AcceptorId;
 
-#[derive(Clone, Copy, PartialEq)]
-pub struct Set(u8);
+#[derive(Clone, Copy, Default, PartialEq, Hash)]
+pub struct Set(u16);
 
 impl Set {
     pub fn of(ids: impl IntoIterator<Item = AcceptorId>) -> Self {
-        Self(ids.into_iter().map(|id| 1 << id.index()).sum())
+        Self(ids.into_iter().fold(0, |set, id| set | 1 << id.index()))
     }
 
     pub fn contains(self, id: AcceptorId) -> bool {
         self.0 & 1 << id.index() != 0
+    }
+
+    pub fn less(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
     }
 
     pub fn count(self) -> usize {
@@ -21,7 +25,7 @@ impl Set {
     }
 
     pub fn ids(self) -> impl Iterator<Item = AcceptorId> + Clone {
-        (0..8).map(AcceptorId::from_index).filter(move |&id| self.contains(id))
+        (0..16).map(AcceptorId::from_index).filter(move |&id| self.contains(id))
     }
 }
 

@@ -5,6 +5,7 @@ use itertools::Itertools;
 use paxos::{AcceptorId, AcceptorSet, QuorumError, Quorums};
 
 use crate::lies::LIARS_MAX;
+use crate::members::share_number;
 use crate::rule::Rule;
 use crate::set::Set;
 
@@ -22,7 +23,7 @@ pub struct Size {
     #[arg(long, default_value_t = 0, value_parser = RangedU64ValueParser::<usize>::new().range(..=LIARS_MAX as u64))]
     pub liars: usize,
     /// Ballots in all. Two are alive at any time.
-    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u64).range(2..))]
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u64).range(1..))]
     pub terms: u64,
     /// New slots that each term proposes.
     #[arg(long, default_value_t = 1, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
@@ -36,12 +37,28 @@ pub struct Size {
     /// Times that a leader trims all but the last slot that it has committed.
     #[arg(long, default_value_t = 0)]
     pub trims: usize,
+    /// Acceptors that may each take over a founder's share, and give it back.
+    #[arg(long, default_value_t = 0, value_parser = RangedU64ValueParser::<usize>::new().range(..=2))]
+    pub spares: usize,
+    /// Changes of membership in all. A move takes three.
+    #[arg(long, default_value_t = 0)]
+    pub steps: usize,
+    /// The part that one liar has in the first move. Any other is a bystander.
+    #[arg(long, default_value = "bystander", requires = "spares")]
+    pub liar_is: Role,
     /// Let every term use keepers' copies and `declare-lost`, and not only the one after the last.
     #[arg(long)]
     pub aided: bool,
     /// Begin with nobody proven, instead of with a leader that has admitted everyone.
     #[arg(long)]
     pub cold: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Role {
+    Bystander,
+    Leaver,
+    Newcomer,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -64,15 +81,47 @@ impl Setup {
         self.without == Some(rule)
     }
 
+    pub fn has_moves(&self) -> bool {
+        self.size.spares > 0
+    }
+
+    /// A search with moves takes larger steps, and leaves replayed watermarks, forged signatures
+    /// and late promises to the searches without moves, and to walks.
+    pub fn is_coarse(&self) -> bool {
+        self.has_moves() && !self.is_walk
+    }
+
+    /// The founders, and then the spares.
+    pub fn machines(&self) -> impl Iterator<Item = AcceptorId> + use<> {
+        (0..self.size.acceptors + self.size.spares).map(AcceptorId::from_index)
+    }
+
+    pub fn spares(&self) -> impl Iterator<Item = AcceptorId> + use<> {
+        self.machines().skip(self.size.acceptors)
+    }
+
+    /// Whether `id` has a part in a move, so that no other machine could stand in for it.
+    pub fn may_move(&self, id: AcceptorId) -> bool {
+        share_number(id, self.quorums).index() < self.size.spares
+    }
+
     pub fn honest(&self) -> impl Iterator<Item = AcceptorId> + use<> {
-        self.quorums.acceptor_ids().take(self.size.acceptors - self.size.liars)
+        let liars = Set::of(self.liars());
+        self.machines().filter(move |&id| !liars.contains(id))
     }
 
     pub fn liars(&self) -> impl Iterator<Item = AcceptorId> + use<> {
-        self.quorums.acceptor_ids().skip(self.size.acceptors - self.size.liars)
+        let Size { acceptors, liars, liar_is, .. } = self.size;
+        let mover = match liar_is {
+            Role::Bystander => None,
+            Role::Leaver => Some(0),
+            Role::Newcomer => Some(acceptors),
+        };
+        let bystanders = acceptors - liars + usize::from(mover.is_some())..acceptors;
+        mover.into_iter().chain(bystanders).take(liars).map(AcceptorId::from_index)
     }
 
-    /// Every set of honest acceptors that makes a prepare quorum with the liars.
+    /// Every set of honest acceptors that may make a prepare quorum with the liars.
     pub fn prepare_quorums(&self) -> Vec<Set> {
         let sets = self.honest().powerset();
         let enough = sets.filter(|set| set.len() + self.size.liars >= self.quorums.prepare());

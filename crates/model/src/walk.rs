@@ -1,7 +1,7 @@
 //! Random walks, for sizes that are too large to search to the end. `stateright` has its own, but
 //! they end at the first step that changes nothing, and most lies change nothing.
 
-use std::mem::discriminant;
+use std::mem::{Discriminant, discriminant};
 
 use itertools::Itertools;
 use stateright::{Expectation, Model};
@@ -20,16 +20,12 @@ impl Walker {
         Self(check.for_walks())
     }
 
-    /// Takes the walk that `seed` names. Returns the first of the `wanted` properties that it
-    /// breaks, and the steps up to there.
-    pub fn walk(
-        &self,
-        seed: u64,
-        wanted: impl Fn(&str) -> bool,
-    ) -> Option<(&'static str, Vec<Step>)> {
+    /// Takes the walk that `seed` names. Returns the first property that it breaks, and the
+    /// steps up to there.
+    pub fn walk(&self, seed: u64) -> Option<(&'static str, Vec<Step>)> {
         let Self(check) = self;
         let mut properties = check.properties();
-        properties.retain(|it| it.expectation == Expectation::Always && wanted(it.name));
+        properties.retain(|it| it.expectation == Expectation::Always);
         let (mut world, mut run) = (check.init_states().remove(0), Vec::new());
         let mut draws = (0u64..).map(|count| digest((seed, count)) as usize);
         while run.len() < STEPS_MAX {
@@ -54,19 +50,27 @@ impl Walker {
 
 /// Draws a kind of step first. Drawn evenly, nearly every step would be a lie or a lost disk.
 fn choose(steps: &[Step], draws: &mut impl Iterator<Item = usize>) -> Option<usize> {
-    let kinds = steps.iter().unique_by(|&step| discriminant(step));
+    let kinds = steps.iter().unique_by(|&step| kind_of(step));
     let kinds = kinds.flat_map(|step| std::iter::repeat_n(step, weight(step))).collect_vec();
-    let kind = discriminant(kinds[draws.next()?.checked_rem(kinds.len())?]);
-    let choices = steps.iter().positions(|step| discriminant(step) == kind).collect_vec();
+    let kind = kind_of(kinds[draws.next()?.checked_rem(kinds.len())?]);
+    let choices = steps.iter().positions(|step| kind_of(step) == kind).collect_vec();
     Some(choices[draws.next()? % choices.len()])
+}
+
+fn kind_of(step: &Step) -> (Discriminant<Step>, usize) {
+    (discriminant(step), weight(step))
 }
 
 /// A term needs about ten exchanges to commit, and the faults are soon used up.
 fn weight(step: &Step) -> usize {
     match step {
+        // Or few moves would get past the learner.
+        Step::Reconfigure(_, spares, is_silent) if spares.count() == 0 || *is_silent => 1,
         Step::Campaign(_) | Step::Restart(_) | Step::Restore(..) => 1,
         Step::Hear(..) | Step::Trim(_) | Step::Impersonate(..) => 3,
-        Step::Prepare(..) | Step::Recover(..) => 8,
+        Step::Write(_) | Step::Learn(..) | Step::Retire(..) => 3,
+        Step::Prepare(..) | Step::Recover(..) | Step::Round(_) | Step::Reconfigure(..) => 8,
         Step::Confirm(..) | Step::Accept(..) => 16,
+        Step::Replicate(..) | Step::Elect(..) => unreachable!("no walk is coarse"),
     }
 }

@@ -1,15 +1,17 @@
-//! A [`World`] is one state of the search: the honest acceptors, two keepers, and what was
+//! A [`World`] is one state of the search: the acceptors, two keepers, and what was
 //! acknowledged.
 
 use std::hash::{BuildHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use foldhash::quality::FixedState;
-use paxos::{AcceptorId, Chain, DealingId, Slot};
+use itertools::{Itertools, iproduct};
+use paxos::{AcceptorId, Chain, DealingId, Opening, Request, Slot};
 
 use crate::history::History;
 use crate::lies::{Lie, Lies, Rumour};
 use crate::machine::{Disk, Machine};
+use crate::members::{founders, listed, share_number};
 use crate::rule::Rule;
 use crate::set::Set;
 use crate::size::Setup;
@@ -18,6 +20,7 @@ use crate::term::{NOW, Term};
 /// Most of it is shared with the state before, since a step touches one keeper and one acceptor.
 #[derive(Clone, Debug, PartialEq)]
 pub struct World {
+    /// By machine. A liar's stays empty.
     pub hosts: Vec<Arc<Host>>,
     /// Each keeper's term, the lower ballot first.
     pub terms: [Arc<Term>; 2],
@@ -30,6 +33,7 @@ pub struct World {
     restores_left: usize,
     restarts_left: usize,
     trims_left: usize,
+    steps_left: usize,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -39,6 +43,8 @@ pub struct Host {
     backups: Vec<Disk>,
     /// It has lost something, and has not been admitted since.
     pub forgetful: bool,
+    /// The machine's number, if no other could stand in for it.
+    role: Option<AcceptorId>,
     /// Of all the above, less the machine's names.
     digest: u64,
     /// Of what a new leader could learn from it.
@@ -50,7 +56,22 @@ pub struct Host {
 pub enum Step {
     Prepare(usize, AcceptorId),
     Confirm(usize, AcceptorId),
+    /// A round that everyone answers who will.
+    Round(usize),
     Accept(usize, AcceptorId),
+    /// In a coarse search: a promise if there is none, an Accept, and the rounds that admit.
+    Replicate(usize, AcceptorId),
+    /// In a coarse search: all of phase 1, from the founders or from this opening of the
+    /// [`History`]. A promise that came sooner would only have kept the old leader out for longer.
+    Elect(usize, Option<usize>, Set, Lies),
+    /// Without moves, a term proposes all its slots as it opens.
+    Write(usize),
+    /// The next step toward the table with these spares, and whether the newcomer seems silent.
+    Reconfigure(usize, Set, bool),
+    /// Before it campaigns, the keeper hears of this opening of the [`History`].
+    Learn(usize, usize),
+    /// The acceptor hears of this established opening, which does not list it.
+    Retire(AcceptorId, usize),
     /// A round of phase 1, answered by the liars and by those in the set, and then as much recovery
     /// as that allows.
     Recover(usize, Set, Lies, Option<Aid>),
@@ -76,19 +97,22 @@ pub enum Aid {
 impl World {
     pub fn new(setup: &Setup) -> Self {
         let mut world = Self {
-            hosts: setup.honest().map(Host::new).map(Arc::new).collect(),
-            terms: [1, 2].map(|number| Arc::new(Term::new(number, Slot(0), *setup))),
+            hosts: setup.machines().map(|id| Arc::new(Host::new(id, setup))).collect(),
+            terms: [1, 2]
+                .map(|number| Arc::new(Term::new(number, Slot(0), Arc::default(), *setup))),
             acknowledged: Vec::new(),
             trim: Slot(0),
             past: History::default(),
             restores_left: setup.size.restores,
             restarts_left: setup.size.restarts,
             trims_left: setup.size.trims,
+            steps_left: setup.size.steps,
         };
         if !setup.size.cold {
+            let founders = Set::of(setup.honest()).less(Set::of(setup.spares()));
             let with_all =
-                |step: fn(usize, AcceptorId) -> Step| setup.honest().map(move |id| step(0, id));
-            let recovery = Step::Recover(0, Set::of(setup.honest()), [Some(Lie::Deny); _], None);
+                |step: fn(usize, AcceptorId) -> Step| founders.ids().map(move |id| step(0, id));
+            let recovery = Step::Recover(0, founders, [Some(Lie::Deny); _], None);
             // An acceptor that is believed at once would be sent a share with its opening.
             let openings = with_all(Step::Accept).filter(|_| !setup.lacks(Rule::Admission));
             let admission = openings.chain(with_all(Step::Confirm));
@@ -96,15 +120,17 @@ impl World {
                 world.take(step, setup).expect("nothing has gone wrong yet");
             }
             assert!(world.acknowledged.is_empty());
-            assert!(world.hosts.iter().all(|host| host.machine.acceptor().is_proven()));
+            assert!(
+                founders.ids().all(|id| world.hosts[id.index()].machine.acceptor().is_proven())
+            );
         }
         world
     }
 
     pub fn history(&self) -> History {
         let mut records = self.past.0.clone();
-        records.extend(self.terms.iter().filter_map(|term| term.record()));
-        records.sort_by_key(|record| record.opening.unverified().ballot);
+        records.extend(self.terms.iter().flat_map(|term| term.records()));
+        records.sort_by_key(|record| record.opening.unverified().rank());
         History(records)
     }
 
@@ -124,19 +150,34 @@ impl World {
     /// `prepare_quorums` are those of `setup`.
     pub fn offer_steps(&self, setup: &Setup, prepare_quorums: &[Set], steps: &mut Vec<Step>) {
         let history = self.history();
-        for (keeper, term) in self.terms.iter().enumerate() {
+        for (keeper, term) in self.terms.iter().enumerate().take(setup.size.terms as usize) {
             self.offer_exchanges(keeper, setup, steps);
-            if term.opened_at().is_none() {
-                let has_promised = |id| term.leader().acceptor(id).is_some();
+            if setup.has_moves() {
+                self.offer_changes(keeper, setup, &history, steps);
+            }
+            if term.opened_at().is_none() && setup.is_coarse() {
+                let known = term.news(&history).map(Some).chain([None]).collect_vec();
+                let lies = Lie::all(setup.size.liars, Slot(0), &history);
+                let founders = founders(setup.quorums);
+                for (known, &set) in iproduct!(known, prepare_quorums) {
+                    if self.may_promise(
+                        set,
+                        known.map_or(&founders, |it| history.0[it].opening.unverified()),
+                    ) {
+                        steps.extend(lies.iter().map(|&it| Step::Elect(keeper, known, set, it)));
+                    }
+                }
+            } else if term.opened_at().is_none() {
+                let has_promised = |id| term.view(id).is_some();
                 let sets = prepare_quorums.iter().filter(|set| set.ids().all(has_promised));
                 let lies = Lie::all(setup.size.liars, term.leader().chain().end(), &history);
                 let aids = [None, Some(Aid::Copies), Some(Aid::DeclareLost)];
                 let aids = &aids[..if setup.size.aided { 3 } else { 1 }];
-                for (&set, &lies, &aid) in itertools::iproduct!(sets, &lies, aids) {
+                for (&set, &lies, &aid) in iproduct!(sets, &lies, aids) {
                     steps.push(Step::Recover(keeper, set, lies, aid));
                 }
             }
-            if setup.size.liars > 0 {
+            if setup.size.liars > 0 && !setup.is_coarse() {
                 steps.extend(Rumour::all(&history).into_iter().map(|it| Step::Hear(keeper, it)));
             }
             steps.extend(
@@ -147,7 +188,8 @@ impl World {
 
         let budget = setup.quorums.losses_tolerated() + usize::from(setup.lacks(Rule::Budget));
         let within_budget = setup.size.liars + self.forgetful().count() < budget;
-        for (id, host) in setup.honest().zip(&self.hosts) {
+        for (id, host) in self.honest(setup) {
+            steps.extend(host.dismissals(id, &history).map(|opening| Step::Retire(id, opening)));
             steps.extend((self.restarts_left > 0).then_some(Step::Restart(id)));
             if within_budget || host.forgetful {
                 steps.extend((0..host.backups.len()).map(|backup| Step::Restore(id, backup)));
@@ -160,6 +202,28 @@ impl World {
         match step {
             Step::Prepare(keeper, id) => self.exchange(keeper, id, Term::prepare)?,
             Step::Confirm(keeper, id) => self.exchange(keeper, id, Term::confirm)?,
+            Step::Round(keeper) => self.round(keeper, setup),
+            Step::Replicate(keeper, id) => self.replicate(keeper, id, setup)?,
+            Step::Elect(keeper, known, set, lies) => self.elect(keeper, known, set, lies, setup)?,
+            Step::Write(keeper) => self.term(keeper).write(),
+            Step::Reconfigure(keeper, spares, is_silent) => {
+                self.steps_left -= 1;
+                let held = self.holdings(self.terms[keeper].leader().chain());
+                self.term(keeper).step(spares, is_silent, &|id| held[id.index()])?;
+            }
+            Step::Learn(keeper, opening) => {
+                let known = self.history().0[opening].opening.clone();
+                self.term(keeper).follow(known);
+            }
+            Step::Retire(id, opening) => {
+                let opening = Box::new((*self.history().0[opening].opening).clone());
+                let mut machine = self.hosts[id.index()].machine.clone();
+                machine.handle(Request::Retire(opening), NOW);
+                if setup.lacks(Rule::RetiredMemory) {
+                    machine.restart(Disk::default(), NOW);
+                }
+                self.set_machine(id, machine);
+            }
             Step::Accept(keeper, id) => self.exchange(keeper, id, Term::accept)?,
             Step::Recover(keeper, set, lies, aid) => self.recover(keeper, set, lies, aid, setup)?,
             Step::Hear(keeper, rumour) => {
@@ -172,8 +236,9 @@ impl World {
                 self.term(keeper).trim(to);
             }
             Step::Campaign(keeper) => {
-                self.past.0.extend(self.terms[keeper].record());
-                let next = Arc::new(Term::new(self.last_ballot() + 1, Slot(0), *setup));
+                self.past.0.extend(self.terms[keeper].records());
+                let next =
+                    Arc::new(Term::new(self.last_ballot() + 1, Slot(0), Arc::default(), *setup));
                 self.terms = [self.terms[1 - keeper].clone(), next];
             }
             Step::Restart(id) => {
@@ -199,16 +264,78 @@ impl World {
             self.term(keeper).settle_liars();
         }
         self.acknowledge();
+        if setup.has_moves() && !setup.is_coarse() {
+            self.note_departures();
+        }
         Some(())
+    }
+
+    /// Whether all of `set` are members under `known`. One that has a later opening is left to the
+    /// election that begins from there.
+    fn may_promise(&self, set: Set, known: &Opening) -> bool {
+        set.ids().all(|id| {
+            let held = &self.hosts[id.index()].machine.acceptor().hard_state().opening;
+            listed(&known.membership).contains(id) && held.unverified().rank() <= known.rank()
+        })
+    }
+
+    fn honest(&self, setup: &Setup) -> impl Iterator<Item = (AcceptorId, &Host)> {
+        setup.honest().map(|id| (id, &*self.hosts[id.index()]))
+    }
+
+    /// The administrator may want any table at any time, and so may also change back.
+    fn offer_changes(
+        &self,
+        keeper: usize,
+        setup: &Setup,
+        history: &History,
+        steps: &mut Vec<Step>,
+    ) {
+        let term = &self.terms[keeper];
+        steps.extend(term.awaits_stale_read().then_some(Step::Round(keeper)));
+        steps.extend(term.may_write().then_some(Step::Write(keeper)));
+        if term.is_unheard() && !setup.is_coarse() {
+            steps.extend(term.news(history).map(|opening| Step::Learn(keeper, opening)));
+        }
+        if self.steps_left > 0 && term.may_step() {
+            let choices = iproduct!(setup.spares().powerset().map(Set::of), [false, true]);
+            let changes = choices.filter_map(|(spares, is_silent)| {
+                let next = term.next_membership(spares, is_silent)?;
+                Some((next, Step::Reconfigure(keeper, spares, is_silent)))
+            });
+            steps.extend(changes.unique_by(|(next, _)| digest(next)).map(|(_, step)| step));
+        }
+    }
+
+    /// How much of what is acknowledged each machine holds, as `chain` has it.
+    fn holdings(&self, chain: &Chain) -> Vec<Slot> {
+        let end = chain.end().min(Slot(self.acknowledged.len() as u64));
+        let held = |host: &Arc<Host>| {
+            let mut slots = (chain.start().0..end.0).map(Slot);
+            slots.find(|&slot| host.machine.disk().dealing(slot) != chain.dealing(slot))
+        };
+        self.hosts.iter().map(|host| held(host).unwrap_or(end)).collect()
+    }
+
+    fn note_departures(&mut self) {
+        let departed = self.history().departed();
+        for term in self.terms.iter_mut().filter(|it| it.is_unheard() && it.departed() != departed)
+        {
+            Arc::make_mut(term).set_departed(departed);
+        }
     }
 
     fn offer_exchanges(&self, keeper: usize, setup: &Setup, steps: &mut Vec<Step>) {
         let term = &self.terms[keeper];
-        for (id, host) in setup.honest().zip(&self.hosts) {
+        for (id, host) in self.honest(setup).filter(|&(id, _)| term.lists(id)) {
             // Most of the time goes into copying leaders, so of the steps that should be
             // refused, only the one that could do harm is tried.
             let outbid = host.machine.acceptor().hard_state().promised() > term.leader().ballot();
-            if !term.is_in_session(id, &host.machine) {
+            if setup.is_coarse() {
+                let has_news = term.has_accept_for(id) || !term.is_in_session(id, &host.machine);
+                let is_due = term.opened_at().is_some() && has_news && !outbid;
+                steps.extend(is_due.then_some(Step::Replicate(keeper, id)));
+            } else if !term.is_in_session(id, &host.machine) {
                 steps.extend((!outbid).then_some(Step::Prepare(keeper, id)));
             } else if term.opened_at().is_some() {
                 steps.extend((!outbid).then_some(Step::Confirm(keeper, id)));
@@ -218,6 +345,49 @@ impl World {
                 }
             }
         }
+    }
+
+    fn round(&mut self, keeper: usize, setup: &Setup) {
+        for (id, confirm) in self.term(keeper).begin_round() {
+            if setup.honest().contains(&id) {
+                self.exchange(keeper, id, |term, id, to| term.exchange(id, confirm, to));
+            }
+        }
+    }
+
+    fn replicate(&mut self, keeper: usize, id: AcceptorId, setup: &Setup) -> Option<()> {
+        if !self.terms[keeper].is_in_session(id, &self.hosts[id.index()].machine) {
+            self.exchange(keeper, id, Term::prepare)?;
+        }
+        self.exchange(keeper, id, Term::accept)?;
+        // One round confirms it, and the next tells it so.
+        for _ in 0..2 {
+            if !self.hosts[id.index()].machine.acceptor().is_proven() {
+                self.round(keeper, setup);
+                self.term(keeper).settle_liars();
+            }
+        }
+        Some(())
+    }
+
+    fn elect(
+        &mut self,
+        keeper: usize,
+        known: Option<usize>,
+        set: Set,
+        lies: Lies,
+        setup: &Setup,
+    ) -> Option<()> {
+        let history = self.history();
+        if let Some(opening) = known {
+            self.term(keeper).follow(history.0[opening].opening.clone());
+        }
+        self.term(keeper).set_departed(history.departed());
+        for id in set.ids() {
+            self.exchange(keeper, id, Term::prepare)?;
+        }
+        self.recover(keeper, set, lies, Some(Aid::Copies), setup)?;
+        self.terms[keeper].opened_at().map(drop)
     }
 
     fn recover(
@@ -241,8 +411,7 @@ impl World {
         term.answer_for(setup.liars());
         term.recover((aid == Some(Aid::Copies)).then_some(&history));
         if aid == Some(Aid::DeclareLost) {
-            let lost =
-                term.leader().awaited().filter(|&lost| setup.may_declare(lost, forgetful))?;
+            let lost = term.awaited().filter(|&lost| setup.may_declare(lost, forgetful))?;
             term.recover_without(lost);
         }
         // A round that leads nowhere would multiply the states by who has answered it.
@@ -268,10 +437,15 @@ impl World {
         &mut self,
         keeper: usize,
         id: AcceptorId,
-        exchange: fn(&mut Term, AcceptorId, &mut Machine) -> Option<()>,
+        exchange: impl FnOnce(&mut Term, AcceptorId, &mut Machine) -> Option<()>,
     ) -> Option<()> {
         let mut machine = self.hosts[id.index()].machine.clone();
         exchange(self.term(keeper), id, &mut machine)?;
+        self.set_machine(id, machine);
+        Some(())
+    }
+
+    fn set_machine(&mut self, id: AcceptorId, machine: Machine) {
         if machine != self.hosts[id.index()].machine {
             let keeps_backups = self.restores_left > 0;
             self.change_host(id.index(), |host| {
@@ -283,7 +457,6 @@ impl World {
                 host.machine = machine;
             });
         }
-        Some(())
     }
 
     fn acknowledge(&mut self) {
@@ -299,17 +472,29 @@ impl World {
 }
 
 impl Host {
-    fn new(id: AcceptorId) -> Self {
-        let machine = Machine::new(id);
+    fn new(id: AcceptorId, setup: &Setup) -> Self {
+        let machine = Machine::new(share_number(id, setup.quorums));
+        let role = (setup.may_move(id) || setup.liars().contains(&id)).then_some(id);
         let mut host =
-            Self { machine, backups: Vec::new(), forgetful: false, digest: 0, legacy: 0 };
+            Self { machine, backups: Vec::new(), forgetful: false, role, digest: 0, legacy: 0 };
         host.rehash();
         host
     }
 
+    /// The openings that would make it retire. One that was never called upon has nothing to drop.
+    fn dismissals(&self, id: AcceptorId, history: &History) -> impl Iterator<Item = usize> {
+        let hard_state = self.machine.acceptor().hard_state();
+        history.0.iter().positions(move |record| {
+            record.is_established
+                && !listed(record.membership()).contains(id)
+                && record.opening.unverified().rank() > hard_state.opening.unverified().rank()
+                && hard_state.promised().number > 0
+        })
+    }
+
     fn rehash(&mut self) {
-        self.digest = digest((self.machine.essence(), &self.backups, self.forgetful));
-        self.legacy = digest((self.machine.legacy(), self.forgetful));
+        self.digest = digest((self.machine.essence(), &self.backups, self.forgetful, self.role));
+        self.legacy = digest((self.machine.legacy(), self.forgetful, self.role));
     }
 }
 
@@ -319,12 +504,18 @@ impl Step {
         match self {
             Self::Prepare(keeper, _)
             | Self::Confirm(keeper, _)
+            | Self::Round(keeper)
+            | Self::Replicate(keeper, _)
+            | Self::Elect(keeper, ..)
             | Self::Accept(keeper, _)
+            | Self::Write(keeper)
+            | Self::Reconfigure(keeper, ..)
+            | Self::Learn(keeper, _)
             | Self::Recover(keeper, ..)
             | Self::Hear(keeper, _)
             | Self::Trim(keeper)
             | Self::Impersonate(keeper, _) => Some(keeper),
-            Self::Campaign(_) | Self::Restart(_) | Self::Restore(..) => None,
+            Self::Campaign(_) | Self::Restart(_) | Self::Restore(..) | Self::Retire(..) => None,
         }
     }
 }
@@ -338,7 +529,7 @@ impl Hash for World {
             (host.digest, self.terms.each_ref().map(|term| term.essence_of_line(id, &host.machine)))
         });
         let terms = self.terms.each_ref().map(|term| term.essence());
-        let faults = (self.restores_left, self.restarts_left, self.trims_left);
+        let faults = (self.restores_left, self.restarts_left, self.trims_left, self.steps_left);
         let log = (&self.acknowledged, self.trim, &self.past);
         digest((digest_unordered(acceptors), terms, log, faults)).hash(hasher);
     }

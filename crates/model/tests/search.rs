@@ -1,6 +1,6 @@
 //! The sizes that are searched on every run of the tests, and proof that the search can fail.
 
-use model::{Check, Rule, Size, Walker, properties};
+use model::{Check, Role, Rule, Size, Walker, properties};
 use stateright::{Checker, HasDiscoveries, Model};
 
 /// The smallest cluster that survives both a crash and a liar, or a lost disk.
@@ -15,6 +15,9 @@ const FOUR: Size = Size {
     restores: 0,
     restarts: 0,
     trims: 0,
+    spares: 0,
+    steps: 0,
+    liar_is: Role::Bystander,
     aided: false,
     cold: false,
 };
@@ -26,6 +29,13 @@ const TWO_LIARS: Size = Size { liars: 2, ..SEVEN };
 const ONE_LOST_DISK: Size = Size { restores: 1, ..FOUR };
 /// One lost disk does no more harm than a liar. Admission is what lets another follow it.
 const IN_TURN: Size = Size { restores: 2, ..FOUR };
+
+/// One leader moves a share, or begins to and turns back. The next is tried from every state.
+const MOVE: Size = Size { spares: 1, steps: 3, terms: 1, ..FOUR };
+const MOVE_WITH_A_LIAR: Size = Size { liars: 1, ..MOVE };
+const MANY_MOVES: Size =
+    Size { spares: 2, steps: 8, terms: 4, writes: 2, trims: 1, aided: true, ..FOUR };
+const MOVE_OVER_THREE_TERMS: Size = Size { steps: 5, terms: 3, ..MOVE_WITH_A_LIAR };
 
 const THREADS: usize = 2;
 
@@ -156,6 +166,64 @@ fn if_copies_are_dropped_before_a_term_is_established_the_log_stops() {
     assert_broken(FOUR, Rule::Establishment, properties::COPIES);
 }
 
+#[test]
+fn a_move() {
+    assert_holds(MOVE);
+}
+
+#[test]
+fn a_move_while_a_bystander_lies() {
+    assert_holds(MOVE_WITH_A_LIAR);
+}
+
+#[test]
+fn a_move_from_a_liar() {
+    assert_holds(Size { liar_is: Role::Leaver, ..MOVE_WITH_A_LIAR });
+}
+
+#[test]
+fn a_move_to_a_liar() {
+    assert_holds(Size { liar_is: Role::Newcomer, ..MOVE_WITH_A_LIAR });
+}
+
+#[test]
+fn moves_under_overlapping_leaders() {
+    for size in [Size { liars: 1, ..MANY_MOVES }, Size { restores: 3, restarts: 1, ..MANY_MOVES }] {
+        let check = Check::new(size, None).unwrap();
+        let walker = Walker::new(check.only(|name| !properties::OF_OUTLOOK.contains(&name)));
+        assert_eq!((0..500).find_map(|seed| walker.walk(seed)), None);
+    }
+}
+
+#[test]
+fn without_the_joint_step_a_slot_is_missed_or_committed_twice() {
+    assert_broken_in_depth(MOVE_WITH_A_LIAR, Rule::JointStep, properties::RECOVERY);
+    assert_broken_on_a_walk(MOVE_OVER_THREE_TERMS, Rule::JointStep, properties::AGREEMENT);
+}
+
+#[test]
+fn if_a_new_leader_steps_at_once_the_membership_forks() {
+    assert_broken_on_a_walk(MOVE_OVER_THREE_TERMS, Rule::EstablishedTerm, properties::ONE_LINE);
+}
+
+#[test]
+fn if_votes_under_the_last_step_count_recovery_misses_a_slot() {
+    assert_broken_in_depth(MOVE_WITH_A_LIAR, Rule::CurrentOpening, properties::RECOVERY);
+}
+
+#[test]
+fn a_candidate_that_keeps_its_membership_breaks_every_promise() {
+    use properties::{AGREEMENT, DEPARTED, ONE_LINE, READS};
+    for property in [AGREEMENT, READS, ONE_LINE, DEPARTED] {
+        assert_broken_on_a_walk(MOVE_OVER_THREE_TERMS, Rule::LaterMembership, property);
+    }
+}
+
+#[test]
+fn if_a_retired_acceptor_forgets_recovery_misses_a_slot() {
+    assert_broken_in_depth(MOVE_WITH_A_LIAR, Rule::RetiredMemory, properties::RECOVERY);
+}
+
 fn assert_holds(size: Size) {
     let search = Check::new(size, None).unwrap().checker().threads(THREADS);
     search.finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join().assert_properties();
@@ -167,8 +235,15 @@ fn assert_broken(size: Size, without: Rule, property: &'static str) {
     search.assert_any_discovery(property);
 }
 
+/// For a run that is too long to reach breadth first. With one thread, the order is always the same.
+fn assert_broken_in_depth(size: Size, without: Rule, property: &'static str) {
+    let check = Check::new(size, Some(without)).unwrap().only(|name| name == property);
+    check.checker().spawn_dfs().join().assert_any_discovery(property);
+}
+
 /// For a run so long that a search would take minutes to reach it.
 fn assert_broken_on_a_walk(size: Size, without: Rule, property: &'static str) {
-    let walker = Walker::new(Check::new(size, Some(without)).unwrap());
-    assert!((0..1_000_000).any(|seed| walker.walk(seed, |name| name == property).is_some()));
+    let walker =
+        Walker::new(Check::new(size, Some(without)).unwrap().only(|name| name == property));
+    assert!((0..1_000_000).any(|seed| walker.walk(seed).is_some()));
 }

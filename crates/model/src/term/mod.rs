@@ -3,13 +3,17 @@
 //! A request, the acceptor's writes and the reply are one step. Whatever else the leader wanted to
 //! send is lost, and is sent afresh by a later step. A step gives `None` if it cannot be taken, or
 //! is refused: a leader that never learns of a refusal is the more dangerous one.
+//!
+//! An acceptor is named here by its machine. Only the leader knows it by its position.
+
+mod reconfiguration;
 
 use std::hash::Hash;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use paxos::leader::{Recovery, Standing, Timing};
+use paxos::leader::{AcceptorView, Recovery, Standing, Timing};
 use paxos::messages::{Confirmed, Promise};
 use paxos::{AcceptorId, AcceptorSet, Ballot, Chain, Incarnation, Leader, Opening, Reply, Request};
 use paxos::{Round, Session, ShardId, Share, Signed, Slot, Tag, TestKey, Watermarks};
@@ -17,8 +21,9 @@ use paxos::{Round, Session, ShardId, Share, Signed, Slot, Tag, TestKey, Watermar
 use crate::history::{History, Record};
 use crate::lies::{Lies, Rumour, Statement, signer};
 use crate::machine::Machine;
-use crate::members::founders;
+use crate::members::{founders, share_number};
 use crate::rule::Rule;
+use crate::set::Set;
 use crate::size::Setup;
 
 /// No clock decides safety, so none runs.
@@ -30,8 +35,10 @@ const TIMING: Timing = Timing { heartbeat: NOW, silence: Duration::MAX, stall: D
 pub struct Term {
     leader: Leader,
     setup: Setup,
-    /// Its own, once recovery is over.
+    /// Its own latest, once recovery is over.
     opening: Option<Arc<Signed<Opening>>>,
+    /// Its own before that.
+    steps: Vec<Record>,
     /// The latest that it has been shown, which is the one that liars claim to hold slots under.
     shown: Arc<Signed<Opening>>,
     lines: Vec<Line>,
@@ -39,6 +46,9 @@ pub struct Term {
     stale_read: Option<Round>,
     /// It has taken a true signature for a forged one, or the other way round.
     has_misjudged: bool,
+    /// The machines that had left when its phase 1 began.
+    departed: Set,
+    has_leaked: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -52,19 +62,24 @@ struct Line {
 
 impl Term {
     /// The keeper starts empty, and so depends on the acceptors for everything from `start` on.
-    pub fn new(number: u64, start: Slot, setup: Setup) -> Self {
+    /// If `known` is blank, it knows only the founders.
+    pub fn new(number: u64, start: Slot, known: Arc<Signed<Opening>>, setup: Setup) -> Self {
         let ballot = Ballot { number, nonce: number };
         let own_key = || TestKey(number).signer(ShardId::default());
         let key = if setup.lacks(Rule::OneKey) { own_key() } else { signer() };
-        let (known, log) = (founders(setup.quorums), Chain::empty_at(start));
+        let (founders, log) = (founders(setup.quorums), Chain::empty_at(start));
+        let latest = if *known == Signed::default() { &founders } else { known.unverified() };
         Self {
-            leader: Leader::new(setup.quorums, TIMING, key, ballot, &known, log, NOW),
+            leader: Leader::new(setup.quorums, TIMING, key, ballot, latest, log, NOW),
             setup,
             opening: None,
-            shown: Arc::default(),
-            lines: vec![Line::default(); setup.quorums.acceptors()],
+            steps: Vec::new(),
+            shown: known,
+            lines: vec![Line::default(); setup.machines().count()],
             stale_read: None,
             has_misjudged: false,
+            departed: Set::default(),
+            has_leaked: false,
         }
     }
 
@@ -72,19 +87,24 @@ impl Term {
         &self.leader
     }
 
-    /// The first slot that this term dealt, once recovery is over.
-    pub fn opened_at(&self) -> Option<Slot> {
-        self.opening.as_ref().map(|opening| opening.unverified().recovered.end())
+    pub fn view(&self, id: AcceptorId) -> Option<AcceptorView<'_>> {
+        self.leader.acceptor(self.position(id)?)
     }
 
-    pub fn record(&self) -> Option<Record> {
-        Some(Record {
-            opening: self.opening.clone()?,
+    /// The first slot that this term dealt, once recovery is over.
+    pub fn opened_at(&self) -> Option<Slot> {
+        self.opening.as_ref().map(|_| self.leader.recovered_end())
+    }
+
+    pub fn records(&self) -> impl Iterator<Item = Record> {
+        let last = self.opening.clone().map(|opening| Record {
+            opening,
             end: self.leader.chain().end(),
             committed: self.leader.committed(),
             trim: self.leader.chain().start(),
             is_established: self.leader.is_established() || self.setup.lacks(Rule::Establishment),
-        })
+        });
+        self.steps.iter().cloned().chain(last)
     }
 
     pub fn is_serving(&self) -> bool {
@@ -112,6 +132,10 @@ impl Term {
         promise.proven |= self.setup.lacks(Rule::Admission);
         self.handle_promise(id, promise);
         self.has_misjudged |= !self.leader.take_forgers().is_empty();
+        if self.leader.superseded_by().is_some() {
+            self.follow_if_superseded();
+            return Some(());
+        }
         self.next_fetch(id).map_or(Some(()), |fetch| self.exchange(id, fetch, machine))
     }
 
@@ -121,6 +145,13 @@ impl Term {
         self.exchange(id, confirm, machine)
     }
 
+    /// Begins a round. Returns what it asks of each machine.
+    pub fn begin_round(&mut self) -> Vec<(AcceptorId, Request)> {
+        self.leader.begin_round(NOW);
+        let requests = self.leader.take_requests().into_iter();
+        requests.map(|(position, request)| (self.machine_at(position), request)).collect()
+    }
+
     /// Begins a round, and answers it in the name of those among `ids` that have a session.
     pub fn answer_for(&mut self, ids: impl IntoIterator<Item = AcceptorId>) {
         let round = self.leader.next_round();
@@ -128,7 +159,7 @@ impl Term {
         for id in ids {
             if let Some(session) = self.lines[id.index()].session {
                 let answer = Confirmed { round, damaged: Vec::new(), low_on_space: false };
-                self.leader.handle(id, Reply::Confirmed(session, answer), NOW);
+                self.hear(id, Reply::Confirmed(session, answer));
             }
         }
         self.post();
@@ -142,7 +173,7 @@ impl Term {
     }
 
     pub fn has_accept_for(&self, id: AcceptorId) -> bool {
-        self.lines[id.index()].accept_by_tag.is_some() || self.leader.wanted_by(id).is_some()
+        self.lines[id.index()].accept_by_tag.is_some() || self.wanted_by(id).is_some()
     }
 
     /// Sends the next thing that the acceptor needs: the prefix by tag, then one slot at a time.
@@ -152,15 +183,29 @@ impl Term {
             self.exchange(id, Arc::unwrap_or_clone(accept), machine)?;
             // An empty prefix is no vote, and unless it admits the acceptor, no step of its own.
             let has_trim = self.leader.chain().start() > Slot(0);
-            if self.standing_and_vote(id) != before || has_trim || !self.has_accept_for(id) {
+            // In a move, it matters who has which opening.
+            let matters = has_trim || self.setup.has_moves();
+            if self.standing_and_vote(id) != before || matters || !self.has_accept_for(id) {
                 return Some(());
             }
         }
-        let slot = self.leader.wanted_by(id)?;
+        let slot = self.wanted_by(id)?;
         let tag = Tag { dealing: self.leader.chain().dealing(slot)?, ..self.blank_tag(slot) };
-        self.leader.send_shares(id, vec![Share::new(tag, id, Bytes::new())], NOW);
+        let share = Share::new(tag, share_number(id, self.setup.quorums), Bytes::new());
+        self.leader.send_shares(self.position(id)?, vec![share], NOW);
+        self.has_leaked |= self.departed.contains(id);
         let accept = self.take_request(id)?;
         self.exchange(id, accept, machine)
+    }
+
+    pub fn may_write(&self) -> bool {
+        let writes = self.setup.size.writes as u64;
+        self.opened_at().is_some_and(|first| self.leader.chain().end() < first + writes)
+    }
+
+    pub fn write(&mut self) {
+        let dealing = self.leader.ballot().dealing();
+        self.leader.extend(&Tag { dealing, ..self.blank_tag(self.leader.chain().end()) });
     }
 
     /// The highest trim point that it may set, if that is a new one.
@@ -187,7 +232,7 @@ impl Term {
                 Recovery::Rebuild(slots) => self.rebuild(&slots[0]),
                 Recovery::Wait(_) | Recovery::Fetching => return,
                 Recovery::StartOver(trim) => {
-                    *self = Self::new(self.leader.ballot().number, trim, self.setup);
+                    *self = Self::new(self.leader.ballot().number, trim, self.known(), self.setup);
                 }
                 Recovery::Done => self.open(),
             }
@@ -200,9 +245,19 @@ impl Term {
         Some(trim)
     }
 
+    /// What it would start over with. Without moves, every opening has the same members.
+    pub fn known(&self) -> Arc<Signed<Opening>> {
+        if self.setup.has_moves() { self.shown.clone() } else { Arc::default() }
+    }
+
+    /// See [`Leader::awaited`].
+    pub fn awaited(&self) -> Option<AcceptorSet> {
+        Some(self.leader.awaited()?.iter().map(|position| self.machine_at(position)).collect())
+    }
+
     /// The declaration is withdrawn at once, since it need not stay true.
     pub fn recover_without(&mut self, lost: AcceptorSet) {
-        self.leader.declare_lost(lost);
+        self.leader.declare_lost(lost.iter().filter_map(|id| self.position(id)).collect());
         self.recover(None);
         self.leader.declare_lost(AcceptorSet::default());
     }
@@ -210,45 +265,49 @@ impl Term {
     /// The liars promise, and answer the leader's Fetch.
     pub fn hear_lies(&mut self, lies: Lies, history: &History) {
         for (liar, lie) in self.setup.liars().zip(lies.into_iter().flatten()) {
+            let Some(position) = self.position(liar) else { continue };
             let shown = self.shown.clone();
             self.promise_as(liar, (*shown).clone(), Signed::default(), lie.end(history));
             if let Some(Request::Fetch(session, slots)) = self.next_fetch(liar)
-                && let Some(fetched) = lie.fetched(liar, slots, shown.unverified(), history)
+                && let Some(fetched) = lie.fetched(position, slots, shown.unverified(), history)
             {
-                self.leader.handle(liar, Reply::Fetched(session, fetched), NOW);
+                self.hear(liar, Reply::Fetched(session, fetched));
             }
         }
     }
 
     pub fn hear_rumour(&mut self, rumour: Rumour, history: &History) {
         let liar = rumour.teller(self.setup.liars());
+        let Some(position) = self.position(liar) else { return };
         match rumour.statement(&self.leader, history, self.setup.without) {
             Statement::Opening(it) => self.promise_as(liar, it, Signed::default(), Slot(0)),
             Statement::Watermarks(it) => self.promise_as(liar, Signed::default(), it, Slot(0)),
             Statement::Ballot(promised) => {
                 self.ask_for_promise(liar);
-                self.leader.handle(liar, Reply::Outbid { promised }, NOW);
+                self.hear(liar, Reply::Outbid { promised });
             }
         }
         let is_forged = rumour.stopped_by().is_some_and(|rule| !self.setup.lacks(rule));
-        self.has_misjudged |= self.leader.take_forgers().contains(liar) != is_forged;
-        self.leader.end_session(liar);
+        self.has_misjudged |= self.leader.take_forgers().contains(position) != is_forged;
+        self.leader.end_session(position);
+        self.follow_if_superseded();
     }
 
     /// Liars say yes to all that a leader has proposed and asked, and hang up on one that is still
     /// recovering. Either way no state depends on what they last said.
     pub fn settle_liars(&mut self) {
         for liar in self.setup.liars() {
+            let Some(position) = self.position(liar) else { continue };
             if self.opening.is_none() {
-                self.leader.end_session(liar);
+                self.leader.end_session(position);
                 continue;
             }
-            if self.leader.acceptor(liar).is_none() {
+            if self.view(liar).is_none() {
                 self.promise_as(liar, Signed::default(), Signed::default(), Slot(0));
             }
             let session = self.lines[liar.index()].session.expect("it has promised");
             let (version, matched) = (self.leader.membership().version, Slot::LIMIT);
-            self.leader.handle(liar, Reply::Accepted { session, version, matched }, NOW);
+            self.hear(liar, Reply::Accepted { session, version, matched });
         }
         if self.opening.is_some() && self.setup.size.liars > 0 {
             self.answer_for(self.setup.liars());
@@ -260,16 +319,19 @@ impl Term {
         self.stale_read = Some(self.leader.next_round());
     }
 
+    pub fn awaits_stale_read(&self) -> bool {
+        self.stale_read.is_some()
+    }
+
     pub fn would_read_stale(&self, acknowledged: Slot) -> bool {
         self.stale_read.is_none() && self.is_serving() && self.leader.committed() < acknowledged
     }
 
     pub fn has_confirmed_stale_read(&self) -> bool {
         let quorums = self.setup.quorums;
-        let is_voting =
-            |id| self.leader.acceptor(id).is_some_and(|it| it.standing == Standing::Voting);
+        let is_voting = |id| self.view(id).is_some_and(|it| it.standing == Standing::Voting);
         let answers =
-            quorums.acceptor_ids().filter(|&id| is_voting(id) && self.has_answered_stale_read(id));
+            self.setup.machines().filter(|&id| is_voting(id) && self.has_answered_stale_read(id));
         self.stale_read.is_some_and(|round| match self.setup.without {
             Some(Rule::ConfirmedReads) => true,
             Some(Rule::FullConfirmation) => answers.count() + 1 >= quorums.confirm(),
@@ -278,12 +340,13 @@ impl Term {
     }
 
     pub fn has_answered_stale_read(&self, id: AcceptorId) -> bool {
-        let answered = self.leader.acceptor(id).map(|view| view.answered);
+        let answered = self.view(id).map(|view| view.answered);
         self.stale_read.is_some() && answered >= self.stale_read
     }
 
     pub fn essence(&self) -> impl Hash {
-        (self.leader.essence(), self.stale_read.is_some(), self.has_misjudged, self.is_misled())
+        let faults = (self.has_misjudged, self.is_misled(), self.has_leaked);
+        (self.leader.essence(), &self.steps, self.departed, self.stale_read.is_some(), faults)
     }
 
     pub fn essence_of_line(&self, id: AcceptorId, machine: &Machine) -> impl Hash {
@@ -296,11 +359,12 @@ impl Term {
             _ => None,
         };
         let open = self.is_in_session(id, machine).then_some(accept_by_tag);
-        (self.leader.essence_of_peer(id), open, self.has_answered_stale_read(id), is_impersonated)
+        let peer = self.position(id).map(|position| self.leader.essence_of_peer(position));
+        (peer, open, self.has_answered_stale_read(id), is_impersonated)
     }
 
     fn ask_for_promise(&mut self, id: AcceptorId) -> Request {
-        self.leader.end_session(id);
+        self.leader.end_session(self.position(id).expect("it is listed"));
         self.leader.tick(true, NOW);
         self.take_request(id).expect("an acceptor with no session is sent a Prepare")
     }
@@ -319,13 +383,18 @@ impl Term {
         self.handle_promise(liar, Box::new(promise));
     }
 
-    fn handle_promise(&mut self, id: AcceptorId, promise: Box<Promise>) {
-        let is_later = promise.opening.unverified().ballot > self.shown.unverified().ballot;
+    fn handle_promise(&mut self, id: AcceptorId, mut promise: Box<Promise>) {
+        let is_later = promise.opening.unverified().rank() > self.shown.unverified().rank();
+        if is_later && self.setup.lacks(Rule::LaterMembership) {
+            let membership = self.leader.membership().clone();
+            let opening = Opening { membership, ..promise.opening.unverified().clone() };
+            promise.opening = signer().sign(opening);
+        }
         let later = is_later.then(|| promise.opening.clone());
         let line = &mut self.lines[id.index()];
         (line.session, line.accept_by_tag) = (Some(promise.session), None);
-        self.leader.handle(id, Reply::Promise(promise), NOW);
-        if let Some(opening) = later.filter(|_| self.leader.acceptor(id).is_some()) {
+        self.hear(id, Reply::Promise(promise));
+        if let Some(opening) = later.filter(|_| self.view(id).is_some()) {
             self.shown = Arc::new(opening);
         }
         self.post();
@@ -351,34 +420,64 @@ impl Term {
     fn open(&mut self) {
         self.post();
         self.opening = self.leader.opening().cloned().map(Arc::new);
-        for _ in 0..self.setup.size.writes {
-            let dealing = self.leader.ballot().dealing();
-            self.leader.extend(&Tag { dealing, ..self.blank_tag(self.leader.chain().end()) });
+        // In a move, it matters under which step a slot is proposed.
+        while self.may_write() && !self.setup.has_moves() {
+            self.write();
         }
     }
 
+    fn hear(&mut self, id: AcceptorId, reply: Reply) {
+        self.leader.handle(self.position(id).expect("it is listed"), reply, NOW);
+    }
+
+    fn wanted_by(&self, id: AcceptorId) -> Option<Slot> {
+        self.leader.wanted_by(self.position(id)?)
+    }
+
     fn standing_and_vote(&self, id: AcceptorId) -> Option<(Standing, Slot)> {
-        self.leader.acceptor(id).map(|view| (view.standing, view.matched))
+        self.view(id).map(|view| (view.standing, view.matched))
     }
 
     /// Keeps the Accepts by tag that the leader has sent, and loses all else.
     fn post(&mut self) {
-        for (id, request) in self.leader.take_requests() {
+        for (position, request) in self.leader.take_requests() {
             if let Request::Accept(..) = request {
-                self.lines[id.index()].accept_by_tag = Some(Arc::new(request));
+                let id = self.machine_at(position);
+                self.lines[id.index()].accept_by_tag = Some(Arc::new(self.coarsen(request)));
             }
         }
     }
 
     fn take_request(&mut self, id: AcceptorId) -> Option<Request> {
-        self.leader.take_requests().into_iter().find(|(to, _)| *to == id).map(|(_, it)| it)
+        let position = self.position(id)?;
+        self.leader
+            .take_requests()
+            .into_iter()
+            .find(|(to, _)| *to == position)
+            .map(|(_, it)| self.coarsen(it))
     }
 
-    fn exchange(&mut self, id: AcceptorId, request: Request, machine: &mut Machine) -> Option<()> {
+    /// A coarse search tells acceptors no commit point, which could only help a later leader.
+    fn coarsen(&self, mut request: Request) -> Request {
+        if let Request::Accept(_, accept) = &mut request
+            && self.setup.is_coarse()
+            && accept.watermarks.unverified().trim == Slot(0)
+        {
+            accept.watermarks = Signed::default();
+        }
+        request
+    }
+
+    pub fn exchange(
+        &mut self,
+        id: AcceptorId,
+        request: Request,
+        machine: &mut Machine,
+    ) -> Option<()> {
         let request = if self.setup.is_walk { request } else { thin(request, machine) };
         let reply = machine.handle(request, NOW).1?;
         let refused = matches!(reply, Reply::Outbid { .. } | Reply::Lost(_));
-        (!refused).then(|| self.leader.handle(id, reply, NOW))
+        (!refused).then(|| self.hear(id, reply))
     }
 
     fn blank_tag(&self, slot: Slot) -> Tag {

@@ -1,11 +1,14 @@
 //! A [`Keeper`] does for a real leader what a real keeper would, with shares that hold no secret.
+//! It knows acceptors by their machines, where its leader knows them by position.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use paxos::leader::{Recovery, Shortfall, Timing};
+use membership::{Health, Observed, Step};
+use paxos::Opening;
+use paxos::leader::{Recovery, Shortfall, Standing, Timing};
 use paxos::{AcceptorId, Ballot, Chain, Leader, Quorums, Reply, Request, Round, Share, Slot, Tag};
 
 use crate::liars::FORGED;
@@ -20,6 +23,8 @@ pub struct Keeper {
     /// Batches of earlier terms that it holds whole.
     pub copies: Vec<Tag>,
     quorums: Quorums,
+    /// The opening that it began from.
+    known: Opening,
     recovering: bool,
     /// Why it last said that it was waiting.
     complaint: Option<String>,
@@ -40,9 +45,14 @@ pub enum Until {
 }
 
 impl Keeper {
-    pub fn new(quorums: Quorums, ballot: Ballot, log: Chain, now: Duration) -> Self {
+    pub fn new(
+        quorums: Quorums,
+        ballot: Ballot,
+        known: Opening,
+        log: Chain,
+        now: Duration,
+    ) -> Self {
         let timing = Timing::for_election_timeout(ELECTION_TIMEOUT);
-        let known = model::founders(quorums);
         Self {
             committed: log.end(),
             leader: Leader::new(quorums, timing, model::signer(), ballot, &known, log, now),
@@ -50,11 +60,12 @@ impl Keeper {
             diary: Vec::new(),
             copies: Vec::new(),
             quorums,
+            known,
             recovering: true,
             complaint: None,
             read: None,
             filler: Bytes::new(),
-            waiting: quorums.acceptor_ids().map(|id| (id, VecDeque::new())).collect(),
+            waiting: crate::machines().map(|id| (id, VecDeque::new())).collect(),
             delivered: Vec::new(),
             delayed: Vec::new(),
         }
@@ -64,6 +75,11 @@ impl Keeper {
         let mut log = self.leader.chain().clone();
         log.truncate(self.leader.committed());
         log
+    }
+
+    pub fn latest_opening(&self) -> Opening {
+        let latest = self.leader.opening().or(self.leader.superseded_by());
+        latest.map_or(&self.known, |it| it.unverified()).clone()
     }
 
     pub fn proposals(&self) -> Vec<Tag> {
@@ -107,8 +123,10 @@ impl Keeper {
     }
 
     pub fn release(&mut self, now: Duration) {
-        for (id, reply) in self.delayed.drain(..) {
-            self.leader.handle(id, reply, now);
+        for (id, reply) in std::mem::take(&mut self.delayed) {
+            if let Some(position) = self.position(id) {
+                self.leader.handle(position, reply, now);
+            }
         }
     }
 
@@ -126,7 +144,7 @@ impl Keeper {
     pub fn reconnect(&mut self, ids: &Ids) {
         for id in ids.iter() {
             self.queue(id).clear();
-            self.leader.end_session(id);
+            self.leader.end_session(self.position(id).expect("it is listed"));
         }
     }
 
@@ -136,6 +154,36 @@ impl Keeper {
         for _ in 0..slots {
             let dealing = self.leader.ballot().dealing();
             self.leader.extend(&Tag { dealing, ..self.tag(self.leader.chain().end()) });
+        }
+    }
+
+    pub fn reconfigure(&mut self, spares: Option<&Ids>, now: Duration) {
+        if !self.leader.is_established() {
+            return self.diary.push("waits for its opening to be established".into());
+        }
+        let desired = model::desired(spares.into_iter().flat_map(Ids::iter), self.quorums);
+        let (current, chain) = (self.leader.membership(), self.leader.chain());
+        let incoming = match self.leader.acceptor(current.incoming_position()) {
+            Some(view) if view.standing == Standing::Voting => Health::Current,
+            Some(_) => Health::CatchingUp,
+            None => Health::Silent,
+        };
+        let observed = Observed { incoming, keepers: &[], log: chain.start()..chain.end() };
+        match membership::next_step(current, &desired, &observed) {
+            Step::Change(next) => {
+                self.diary.push(format!("steps to {}", notation::membership(&next)));
+                self.leader.reconfigure(next, now);
+            }
+            Step::Wait(_) => self.diary.push("waits for the newcomer".into()),
+            Step::Done => self.diary.push("has nothing to change".into()),
+        }
+    }
+
+    pub fn retire(&mut self, ids: &Ids, acceptors: &mut Acceptors) {
+        let opening = self.leader.opening().expect("recovery is over");
+        for id in ids.iter() {
+            assert!(self.leader.is_established() && self.position(id).is_none());
+            acceptors.handle(id, &Request::Retire(Box::new(opening.clone())));
         }
     }
 
@@ -150,9 +198,9 @@ impl Keeper {
     pub fn poll(&mut self, now: Duration) {
         self.diary.extend(notation::forgers(self.leader.take_forgers()));
         while self.recovering && (self.use_copy() || self.recover(now)) {}
-        for id in self.quorums.acceptor_ids() {
-            while let Some(slot) = self.leader.wanted_by(id) {
-                self.leader.send_shares(id, vec![self.share(slot, id)], now);
+        for (position, id) in self.positions() {
+            while let Some(slot) = self.leader.wanted_by(position) {
+                self.leader.send_shares(position, vec![self.share(slot, id)], now);
             }
         }
         self.leader.tick(true, now);
@@ -173,7 +221,8 @@ impl Keeper {
         lines.extend(self.read.map(|_| "a read is waiting".into()));
         let awaited = self.leader.awaited().map(|awaited| Ids(awaited.iter().collect()));
         lines.extend(awaited.map(|ids| format!("would stop waiting if {ids} were declared lost")));
-        let views = self.quorums.acceptor_ids().map(|id| (id, self.leader.acceptor(id)));
+        let views = self.positions().into_iter().map(|(at, id)| (id, self.leader.acceptor(at)));
+        let views = views.sorted_by_key(|&(id, _)| id);
         lines.extend(notation::grouped(views.map(|(id, view)| (id, notation::view(view)))));
         lines
     }
@@ -206,13 +255,19 @@ impl Keeper {
             }
             Recovery::StartOver(trim) => {
                 self.diary.push(format!("starts over, empty, at slot {trim}"));
-                let restarted =
-                    Self::new(self.quorums, self.leader.ballot(), Chain::empty_at(trim), now);
+                let (ballot, known) = (self.leader.ballot(), self.known.clone());
+                let restarted = Self::new(self.quorums, ballot, known, Chain::empty_at(trim), now);
                 *self = Self { diary: std::mem::take(&mut self.diary), ..restarted };
                 return false;
             }
             Recovery::Fetching => "waits for shares".into(),
-            Recovery::Wait(Shortfall::Promises) => "waits for promises".into(),
+            Recovery::Wait(Shortfall::Promises) => match self.leader.superseded_by() {
+                Some(later) => {
+                    let membership = notation::membership(&later.unverified().membership);
+                    format!("is sent onward to {membership}")
+                }
+                None => "waits for promises".into(),
+            },
             Recovery::Wait(Shortfall::Shares(slot)) => {
                 format!("waits: slot {slot} can be neither rebuilt nor ruled out")
             }
@@ -224,7 +279,7 @@ impl Keeper {
     fn rebuild(&mut self, shares: Vec<Share>) {
         let tag = shares.iter().map(|share| share.tag).all_equal_value().expect("one dealing");
         let sound = shares.iter().filter(|share| share.body != FORGED);
-        let from = Ids(sound.map(|share| share.number).collect());
+        let from = Ids(sound.map(|share| self.machine_at(share.number)).sorted().collect());
         if from.0.len() >= self.quorums.threshold() {
             let dealing = notation::letter(tag.dealing);
             self.diary.push(format!("rebuilds slot {} as {dealing}, from {from}", tag.slot));
@@ -236,9 +291,22 @@ impl Keeper {
     }
 
     fn post(&mut self) {
-        for (id, request) in self.leader.take_requests() {
-            self.queue(id).push_back(request);
+        for (position, request) in self.leader.take_requests() {
+            self.queue(self.machine_at(position)).push_back(request);
         }
+    }
+
+    /// Each position, and the machine that has it.
+    fn positions(&self) -> Vec<(AcceptorId, AcceptorId)> {
+        self.leader.membership().positions().map(|(at, it)| (at, model::machine_of(it))).collect()
+    }
+
+    fn position(&self, id: AcceptorId) -> Option<AcceptorId> {
+        self.leader.membership().position_of(model::member(id).id)
+    }
+
+    fn machine_at(&self, position: AcceptorId) -> AcceptorId {
+        self.positions()[position.index()].1
     }
 
     fn has_mail_for(&self, ids: &Ids) -> bool {
@@ -257,6 +325,6 @@ impl Keeper {
     }
 
     fn share(&self, slot: Slot, id: AcceptorId) -> Share {
-        Share::new(self.tag(slot), id, self.filler.clone())
+        Share::new(self.tag(slot), model::share_number(id, self.quorums), self.filler.clone())
     }
 }

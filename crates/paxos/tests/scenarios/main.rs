@@ -1,5 +1,6 @@
 //! Runs the stories in `tests/scripts` on real leaders and seven real acceptors (t = 3, quorums
 //! of 5). [`Command`] lists what a script can say, and `notation` how to read the answers.
+//! Acceptor 8 is a spare, which may take over share 1, and 9 may take over share 2.
 //!
 //! A term is named by a letter, and so are its ballot and the dealings that it makes. `a: talk 1-5`
 //! is a command to term `a`. Its messages to 6 and 7 are not lost: they wait until it talks to them.
@@ -27,10 +28,14 @@ const ELECTION_TIMEOUT: Duration = Duration::from_millis(700);
 
 test_each_file::test_each_path! { in "crates/paxos/tests/scripts" as script => run }
 
+fn machines() -> impl Iterator<Item = AcceptorId> {
+    (1..=9).map(AcceptorId)
+}
+
 fn run(script: &Path) {
     let quorums = Quorums::new(7, 3, 5, 5).unwrap();
     let acceptors = Acceptors {
-        machines: quorums.acceptor_ids().map(Machine::new).collect(),
+        machines: machines().map(|id| Machine::new(model::share_number(id, quorums))).collect(),
         liars: Liars::default(),
         now: Duration::ZERO,
     };
@@ -42,12 +47,15 @@ fn run(script: &Path) {
 #[derive(goldenscript::Command)]
 enum Command {
     /// Begins a term, with the next ballot number unless given one. Its keeper is empty, or has
-    /// what the term named by `log` committed.
+    /// what the term named by `log` committed. It knows only the founders, or the latest opening
+    /// that the term named by `knows` signed or was sent onward to.
     Campaign {
         #[arg(key)]
         log: Option<char>,
         #[arg(key)]
         number: Option<u64>,
+        #[arg(key)]
+        knows: Option<char>,
     },
     /// Sends a heartbeat, and exchanges messages with these acceptors until nothing more happens.
     /// With the tag `[trace]`, shows the messages too.
@@ -79,6 +87,10 @@ enum Command {
     DeclareLost(Ids),
     /// A standby that can reach only these acceptors asks whether it should campaign.
     Probe(Ids),
+    /// Takes one step toward the table in which these spares, or none, have replaced founders.
+    Reconfigure(Option<Ids>),
+    /// These acceptors hear of the term's opening, which is established and does not list them.
+    Retire(Ids),
     Status,
 
     Restart(Ids),
@@ -121,11 +133,13 @@ impl goldenscript::Runner for Stage {
 impl Stage {
     fn direct_term(&mut self, name: char, command: &Command, trace: bool) -> Option<Vec<String>> {
         let (now, acceptors) = (self.acceptors.now, &mut self.acceptors);
-        if let &Command::Campaign { log, number } = command {
+        if let &Command::Campaign { log, number, knows } = command {
             let number = number.unwrap_or(self.keepers.len() as u64 + 1);
             let ballot = Ballot { number, nonce: name.into() };
             let log = log.map_or_else(Chain::default, |term| self.keepers[&term].committed_log());
-            self.keepers.insert(name, Keeper::new(self.quorums, ballot, log, now));
+            let founders = || model::founders(self.quorums);
+            let known = knows.map_or_else(founders, |term| self.keepers[&term].latest_opening());
+            self.keepers.insert(name, Keeper::new(self.quorums, ballot, known, log, now));
         }
         if let Command::Copy(term) = command {
             let copies = self.keepers.get(term)?.proposals();
@@ -150,6 +164,8 @@ impl Stage {
             Command::Repair(ids, slot) => keeper.repair(ids, Slot(*slot)),
             Command::Hear(committed) => keeper.leader.hear_of_commit(Slot(*committed)),
             Command::DeclareLost(ids) => keeper.leader.declare_lost(ids.iter().collect()),
+            Command::Reconfigure(spares) => keeper.reconfigure(spares.as_ref(), now),
+            Command::Retire(ids) => keeper.retire(ids, acceptors),
             Command::Status => return Some(keeper.status()),
             _ => return None,
         }
@@ -175,8 +191,10 @@ impl Stage {
             Command::Wait(ms) => self.acceptors.now += Duration::from_millis(*ms),
             Command::Probe(ids) => return Some(self.probe(ids)),
             Command::Show => {
-                let machines = self.acceptors.machines.iter().map(notation::machine);
-                return Some(notation::grouped(self.quorums.acceptor_ids().zip(machines)));
+                let used = machines().zip(&self.acceptors.machines).filter(|(id, machine)| {
+                    id.index() < self.quorums.acceptors() || *machine.disk() != Disk::default()
+                });
+                return Some(notation::grouped(used.map(|(id, it)| (id, notation::machine(it)))));
             }
             _ => return None,
         }

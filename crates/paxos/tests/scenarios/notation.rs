@@ -7,6 +7,8 @@
 //! [. a b | c]    !    a damaged share      |    a leader's commit point
 //!                @c   the acceptor has c's opening, so it votes for all of this at c's ballot
 //! ```
+//!
+//! A membership is its version and its acceptors, by share number: `v3 8/2-7`.
 
 use std::fmt;
 use std::num::ParseIntError;
@@ -18,7 +20,8 @@ use model::Machine;
 use paxos::acceptor::Write;
 use paxos::leader::{AcceptorView, Standing};
 use paxos::{
-    AcceptorId, AcceptorSet, Ballot, DealingId, Leader, Opening, Reply, Request, Share, Slot,
+    AcceptorId, AcceptorSet, Ballot, DealingId, Leader, Membership, Opening, Reply, Request, Share,
+    Slot,
 };
 
 /// Written as `1-3/6`, which is 1, 2, 3 and 6.
@@ -80,11 +83,23 @@ pub fn machine(machine: &Machine) -> String {
     let hard_state = machine.acceptor().hard_state();
     let opening = hard_state.opening.unverified();
     let log = log(opening, hard_state.span(), |slot| machine.disk().dealing(slot).is_none());
+    let has_changed = opening.membership.version > 0;
+    let under = has_changed.then(|| format!(" under {}", membership(&opening.membership)));
+    let under = under.unwrap_or_default();
     format!(
-        "promised {}, {log}{}",
+        "promised {}, {log}{under}{}",
         term(hard_state.promised()),
         doubt(machine.acceptor().is_proven())
     )
+}
+
+pub fn membership(membership: &Membership) -> String {
+    let acceptors = Ids(membership.acceptors.iter().map(model::machine_of).collect());
+    let incoming = membership.incoming.as_ref().map(|it| {
+        let role = if it.is_joint { "jointly with" } else { "and learner" };
+        format!(" {role} {}", model::machine_of(&it.member))
+    });
+    format!("v{} {acceptors}{}", membership.version, incoming.unwrap_or_default())
 }
 
 pub fn leader(leader: &Leader) -> String {

@@ -91,6 +91,12 @@ fn without_the_second_round_recovery_misses_a_slot() {
 }
 
 #[test]
+fn without_the_second_round_a_slot_is_committed_twice() {
+    let three = Size { acceptors: 3, prepare_quorum: 2, ..IN_TURN };
+    assert_broken_in_depth(three, Rule::SecondRound, properties::AGREEMENT);
+}
+
+#[test]
 fn without_confirmation_a_read_is_stale() {
     assert_broken(FOUR, Rule::ConfirmedReads, properties::READS);
 }

@@ -53,6 +53,30 @@ The first port had 212,811 states for seven acceptors, where there had been 17,7
 recoveries that now wait, and pruning them saved 424. The cause was in the model: its heartbeats
 carried blank watermarks, which replaced equal signed ones, and that doubled each acceptor's states.
 
+## Adding changes of membership
+
+`--spares` adds machines that may take over share 1 or 2, and `--steps` bounds the changes. The real
+`membership::next_step` chooses each step. The administrator may want any table at any moment, and the
+newcomer may always seem silent, so moves are also cancelled and begun again. A slot may be proposed
+under any step. A candidate begins from the founders or from any opening that was ever signed. An
+acceptor may hear at any time of an established opening that omits it, and then stays up. The liar
+is a bystander, the one that leaves, or the newcomer (`--liar-is`).
+
+Everything above is checked as before, with the crashes counted among all machines, spares included.
+Two properties are new:
+
+- Each opening's membership is at most one step on from the last established one before it. So there is no fork.
+- No share goes to a machine that had left before the leader's phase 1, unless it is asked for again.
+
+With the steps of the other searches, one change and two terms did not end in 40 s. The two holders of a
+share are not interchangeable, and each acceptor may have any of the openings. So a search with moves
+is *coarse*. Phase 1 is one step, since an earlier promise would only have kept the old leader out for
+longer. Admission follows an Accept at once. Acceptors are told no commit point before a trim. Liars
+hide openings and lie about slots, but replay no watermarks and forge no signatures. Walks keep the fine steps and all the lies.
+
+With `--terms 1`, one leader makes the changes, and the next is tried from every state, as far as its
+first commit. Only with two terms or more does a second leader take steps of its own, or overlap with the first.
+
 ## What it found
 
 **Two liars could stop the log with no other fault.** Recovery asked only the round with the most
@@ -66,7 +90,11 @@ the rules above within 1,526 states. One liar cannot do it, because its round on
 honest one, so the four-acceptor layout would never have shown it. Stories:
 `liars_cannot_shut_out_a_latecomer` and `liars_cannot_hide_a_latecomers_share`.
 
-The search itself has found nothing else.
+The search itself has found nothing else, with moves or without.
+
+When memberships came, the same sizes grew two hundredfold and did not end. The protocol was not at fault:
+an acceptor is now admitted only once it has the opening, so the searches began with nobody proven.
+They now assert where they begin.
 
 ## What was exhausted
 
@@ -101,7 +129,7 @@ They are slow, because nearly every state needs its successors tried afresh. So 
 
 ## That it can fail
 
-The tests defeat sixteen safeguards from outside (`--without`; see `src/rule.rs`), and each gives a
+The tests defeat twenty-one safeguards from outside (`--without`; see `src/rule.rs`), and each gives a
 counterexample.
 
 | defeated | what the model finds | story |
@@ -117,9 +145,14 @@ counterexample.
 | Confirming a read; by five and not four | stale read, for each | `reads`, `liars_vote_for_two_leaders` |
 | Admission | slot missed; with two lost disks in turn, slot committed twice and stale read | `admission` |
 | Admission by a full count, not one fewer | slot missed, at n = 4 | `liar_helps_to_admit_nobody` |
-| The second round | slot missed, with two lost disks in turn | `forgotten_promise` |
+| The second round | slot missed, and slot committed twice, with two lost disks in turn | `forgotten_promise` |
 | Keepers' copies; keeping them until a term is established | recovery waits, for each | `keepers_copy_ends_the_wait` |
 | The budget | shares lost | `beyond_the_budget_*` |
+| The joint step | slot missed; slot committed twice | `move` |
+| A new leader's first step waits until its term is established | a fork | `move_survives_its_leaders` |
+| A vote counts only with the current opening | slot missed | `vote_counts_only_with_the_current_opening` |
+| A candidate follows a later membership | slot committed twice, stale read, a fork, a share for a former holder | `restored_keeper_cannot_use_a_replaced_acceptor`, `liars_cannot_hide_a_step` |
+| A retired acceptor keeps its opening | slot missed | `retired_acceptor_sends_a_stale_keeper_onward` |
 
 Now that every denial is doubted, one lost disk does no more harm than a liar. What admission and the
 second round add is that another disk may be lost after it.
@@ -171,5 +204,8 @@ with q2 = 3 every commit needs everyone, and too little can go wrong.
 - Watermarks in heartbeats, and the list of veterans, except on walks.
 - The keeper. Its part is played by `src/term.rs`, and it always starts empty. That a standby has each
   batch first, and that a new leader serves nothing until its first slot commits, are assumed.
+- Of moves: keepers' places, the configuration and its history of share numbers, and `clean_since`. A
+  former member counts against the budget for good, as [the threat model](../docs/threat-model.md)
+  requires. `beyond_the_budget_a_former_member_forgets` shows what happens otherwise.
 - States are known by a 64-bit hash: at 2 million, about one chance in ten million of any collision.
   That the essence, the larger steps and the choice of lies lose nothing is an argument, not a proof.

@@ -57,7 +57,7 @@ carried blank watermarks, which replaced equal signed ones, and that doubled eac
 
 `--spares` adds machines that may take over share 1 or 2, and `--steps` bounds the changes. The real
 `membership::next_step` chooses each step. The administrator may want any table at any moment, and the
-newcomer may always seem silent, so moves are also cancelled and begun again. A slot may be proposed
+newcomer may always seem silent or overdue, so moves are also cancelled and begun again. A slot may be proposed
 under any step. A candidate begins from the founders or from any opening that was ever signed. An
 acceptor may hear at any time of an established opening that omits it, and then stays up. The liar
 is a bystander, the one that leaves, or the newcomer (`--liar-is`).

@@ -65,7 +65,7 @@ fn kind_of(step: &Step) -> (Discriminant<Step>, usize) {
 fn weight(step: &Step) -> usize {
     match step {
         // Or few moves would get past the learner.
-        Step::Reconfigure(_, spares, is_silent) if spares.count() == 0 || *is_silent => 1,
+        Step::Reconfigure(_, spares, trouble) if spares.count() == 0 || trouble.is_some() => 1,
         Step::Campaign(_) | Step::Restart(_) | Step::Restore(..) => 1,
         Step::Hear(..) | Step::Trim(_) | Step::Impersonate(..) => 3,
         Step::Write(_) | Step::Learn(..) | Step::Retire(..) => 3,

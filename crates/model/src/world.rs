@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use foldhash::quality::FixedState;
 use itertools::{Itertools, iproduct};
+use membership::Health;
 use paxos::{AcceptorId, Chain, DealingId, Opening, Request, Slot};
 
 use crate::history::History;
@@ -66,8 +67,8 @@ pub enum Step {
     Elect(usize, Option<usize>, Set, Lies),
     /// Without moves, a term proposes all its slots as it opens.
     Write(usize),
-    /// The next step toward the table with these spares, and whether the newcomer seems silent.
-    Reconfigure(usize, Set, bool),
+    /// The next step toward the table with these spares, and any trouble with the newcomer.
+    Reconfigure(usize, Set, Option<Health>),
     /// Before it campaigns, the keeper hears of this opening of the [`History`].
     Learn(usize, usize),
     /// The acceptor hears of this established opening, which does not list it.
@@ -206,10 +207,10 @@ impl World {
             Step::Replicate(keeper, id) => self.replicate(keeper, id, setup)?,
             Step::Elect(keeper, known, set, lies) => self.elect(keeper, known, set, lies, setup)?,
             Step::Write(keeper) => self.term(keeper).write(),
-            Step::Reconfigure(keeper, spares, is_silent) => {
+            Step::Reconfigure(keeper, spares, trouble) => {
                 self.steps_left -= 1;
                 let held = self.holdings(self.terms[keeper].leader().chain());
-                self.term(keeper).step(spares, is_silent, &|id| held[id.index()])?;
+                self.term(keeper).step(spares, trouble, &|id| held[id.index()])?;
             }
             Step::Learn(keeper, opening) => {
                 let known = self.history().0[opening].opening.clone();
@@ -298,10 +299,11 @@ impl World {
             steps.extend(term.news(history).map(|opening| Step::Learn(keeper, opening)));
         }
         if self.steps_left > 0 && term.may_step() {
-            let choices = iproduct!(setup.spares().powerset().map(Set::of), [false, true]);
-            let changes = choices.filter_map(|(spares, is_silent)| {
-                let next = term.next_membership(spares, is_silent)?;
-                Some((next, Step::Reconfigure(keeper, spares, is_silent)))
+            let troubles = [None, Some(Health::Silent), Some(Health::Overdue)];
+            let choices = iproduct!(setup.spares().powerset().map(Set::of), troubles);
+            let changes = choices.filter_map(|(spares, trouble)| {
+                let next = term.next_membership(spares, trouble)?;
+                Some((next, Step::Reconfigure(keeper, spares, trouble)))
             });
             steps.extend(changes.unique_by(|(next, _)| digest(next)).map(|(_, step)| step));
         }

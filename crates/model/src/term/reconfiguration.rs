@@ -39,14 +39,17 @@ impl Term {
     }
 
     /// Where the real rules go next, if the administrator wants `spares` in the founders' places.
-    pub fn next_membership(&self, spares: Set, is_silent: bool) -> Option<Membership> {
+    pub fn next_membership(&self, spares: Set, trouble: Option<Health>) -> Option<Membership> {
         let (current, chain) = (self.leader.membership(), self.leader.chain());
         let incoming = match self.leader.acceptor(current.incoming_position()) {
-            _ if is_silent => Health::Silent,
             Some(view) if view.standing == Standing::Voting => Health::Current,
             _ => Health::CatchingUp,
         };
-        let observed = Observed { incoming, keepers: &[], log: chain.start()..chain.end() };
+        let observed = Observed {
+            incoming: trouble.unwrap_or(incoming),
+            keepers: &[],
+            log: chain.start()..chain.end(),
+        };
         match next_step(current, &desired(spares.ids(), self.setup.quorums), &observed) {
             Step::Change(next) => Some(next),
             Step::Wait(_) | Step::Done => None,
@@ -61,13 +64,13 @@ impl Term {
     pub fn step(
         &mut self,
         spares: Set,
-        is_silent: bool,
+        trouble: Option<Health>,
         held: &impl Fn(AcceptorId) -> Slot,
     ) -> Option<()> {
         if self.is_hasty() {
             self.carry_votes_over(held);
         }
-        let next = self.next_membership(spares, is_silent)?;
+        let next = self.next_membership(spares, trouble)?;
         let is_joint = next.incoming.as_ref().is_some_and(|it| it.is_joint);
         self.reconfigure(next)?;
         if self.setup.lacks(Rule::CurrentOpening) {
@@ -75,7 +78,7 @@ impl Term {
         }
         if self.setup.lacks(Rule::JointStep) && is_joint {
             self.carry_votes_over(held);
-            self.step(spares, is_silent, held)?;
+            self.step(spares, trouble, held)?;
         }
         Some(())
     }

@@ -67,9 +67,9 @@ impl History {
 }
 
 impl Record {
-    /// For an opening from which its term has moved on. The term's last record has its slots.
-    pub fn of_step(opening: Arc<Signed<Opening>>) -> Self {
-        Self { opening, end: Slot(0), committed: Slot(0), trim: Slot(0), is_established: true }
+    /// For an opening from which its term has moved on. The term's last record has its watermarks.
+    pub fn of_step(opening: Arc<Signed<Opening>>, end: Slot) -> Self {
+        Self { opening, end, committed: Slot(0), trim: Slot(0), is_established: true }
     }
 
     pub fn membership(&self) -> &Membership {

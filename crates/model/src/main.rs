@@ -1,5 +1,6 @@
 //! Searches one size to the end, or to the first run that breaks a promise.
 
+use std::ops::Range;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
@@ -16,9 +17,12 @@ struct Args {
     /// Defeat a safeguard, to see the run that then goes wrong.
     #[arg(long)]
     without: Option<Rule>,
-    /// Take so many random walks, in place of a search to the end. Their seeds count from 0.
+    /// Take so many random walks, in place of a search to the end.
     #[arg(long)]
     walks: Option<u64>,
+    /// The seed of the first walk.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
     /// Try no successor from each state, and so check no progress. That is far faster.
     #[arg(long)]
     no_outlook: bool,
@@ -33,7 +37,7 @@ struct Args {
 }
 
 fn main() -> ExitCode {
-    let Args { size, without, walks, no_outlook, only, depth_first, threads } = Args::parse();
+    let Args { size, without, walks, seed, no_outlook, only, depth_first, threads } = Args::parse();
     let check = match Check::new(size, without) {
         Ok(check) => check.only(|name| {
             name.contains(&only) && !(no_outlook && properties::OF_OUTLOOK.contains(&name))
@@ -44,7 +48,7 @@ fn main() -> ExitCode {
         }
     };
     if let Some(walks) = walks {
-        return walk(&Walker::new(check), walks, threads);
+        return walk(&Walker::new(check), seed..seed + walks, threads);
     }
     let search = check.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
     // Breadth first finds a short run, and depth first needs far less memory.
@@ -55,13 +59,13 @@ fn main() -> ExitCode {
     }
 }
 
-fn walk(walker: &Walker, walks: u64, threads: usize) -> ExitCode {
-    let (started, next_seed) = (Instant::now(), AtomicU64::new(0));
+fn walk(walker: &Walker, seeds: Range<u64>, threads: usize) -> ExitCode {
+    let (started, next_seed) = (Instant::now(), AtomicU64::new(seeds.start));
     let find = || {
-        let seeds = std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed));
-        let mut seeds = seeds.take_while(|&seed| seed < walks);
-        let found = seeds.find_map(|seed| Some((seed, walker.walk(seed)?)));
-        next_seed.fetch_max(walks, Ordering::Relaxed);
+        let ours = std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed));
+        let mut ours = ours.take_while(|&seed| seed < seeds.end);
+        let found = ours.find_map(|seed| Some((seed, walker.walk(seed)?)));
+        next_seed.fetch_max(seeds.end, Ordering::Relaxed);
         found
     };
     let found = std::thread::scope(|scope| {
@@ -72,7 +76,7 @@ fn walk(walker: &Walker, walks: u64, threads: usize) -> ExitCode {
         println!("BROKEN on walk {seed}: {property}\n{steps:?}");
         return ExitCode::FAILURE;
     }
-    println!("nothing broken on {walks} walks in {:.0?}", started.elapsed());
+    println!("nothing broken on {} walks in {:.0?}", seeds.count(), started.elapsed());
     ExitCode::SUCCESS
 }
 

@@ -208,9 +208,7 @@ impl World {
             Step::Elect(keeper, known, set, lies) => self.elect(keeper, known, set, lies, setup)?,
             Step::Write(keeper) => self.term(keeper).write(),
             Step::Reconfigure(keeper, spares, trouble) => {
-                self.steps_left -= 1;
-                let held = self.holdings(self.terms[keeper].leader().chain());
-                self.term(keeper).step(spares, trouble, &|id| held[id.index()])?;
+                self.reconfigure(keeper, spares, trouble)?
             }
             Step::Learn(keeper, opening) => {
                 let known = self.history().0[opening].opening.clone();
@@ -347,6 +345,20 @@ impl World {
                 }
             }
         }
+    }
+
+    fn reconfigure(&mut self, keeper: usize, spares: Set, trouble: Option<Health>) -> Option<()> {
+        self.steps_left -= 1;
+        let leader = self.terms[keeper].leader();
+        let (before, held) = (listed(leader.membership()), self.holdings(leader.chain()));
+        self.term(keeper).step(spares, trouble, &|id| held[id.index()])?;
+        // The administrator has asked for these again, and a candidate may find this very step.
+        let invited = listed(self.terms[keeper].leader().membership()).less(before);
+        for keeper in 0..self.terms.len() {
+            let departed = self.terms[keeper].departed().less(invited);
+            self.term(keeper).set_departed(departed);
+        }
+        Some(())
     }
 
     fn round(&mut self, keeper: usize, setup: &Setup) {

@@ -9,7 +9,7 @@ use paxos::{AcceptorId, Membership, Opening, Reply, Signed, Slot};
 
 use super::{Line, NOW, Term};
 use crate::history::{History, Record};
-use crate::members::{desired, listed, machine_of, member};
+use crate::members::{desired, machine_of, member};
 use crate::rule::Rule;
 use crate::set::Set;
 
@@ -112,15 +112,13 @@ impl Term {
 
     fn reconfigure(&mut self, next: Membership) -> Option<()> {
         let last = self.opening.clone().filter(|_| self.leader.is_established())?;
-        self.steps.push(Record::of_step(last));
+        self.steps.push(Record::of_step(last, self.leader.chain().end()));
         let before = self.leader.membership().clone();
         for id in self.setup.machines() {
             if before.position_of(member(id).id) != next.position_of(member(id).id) {
                 self.lines[id.index()] = Line::default();
             }
         }
-        // The administrator has asked for these again.
-        self.departed = self.departed.less(listed(&next).less(listed(&before)));
         self.leader.reconfigure(next, NOW);
         self.opening = self.leader.opening().cloned().map(Arc::new);
         self.post();

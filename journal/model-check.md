@@ -96,6 +96,9 @@ When memberships came, the same sizes grew two hundredfold and did not end. The 
 an acceptor is now admitted only once it has the opening, so the searches began with nobody proven.
 They now assert where they begin.
 
+Walks with moves broke two properties, both through faults of the model. A step made keepers forget their
+copies too soon. And a machine that one leader had asked for again still counted as departed for its rival.
+
 ## What was exhausted
 
 Nothing was broken at any size below. `cargo run --release -p model -- <flags>`, at `6e9bcee`, on a
@@ -149,7 +152,7 @@ counterexample.
 | Keepers' copies; keeping them until a term is established | recovery waits, for each | `keepers_copy_ends_the_wait` |
 | The budget | shares lost | `beyond_the_budget_*` |
 | The joint step | slot missed; slot committed twice | `move` |
-| A new leader's first step waits until its term is established | a fork | `move_survives_its_leaders` |
+| A new leader's first step waits until its term is established | a fork; after 28,000 walks, which the tests do not take, slot committed twice | `move_survives_its_leaders` |
 | A vote counts only with the current opening | slot missed | `vote_counts_only_with_the_current_opening` |
 | A candidate follows a later membership | slot committed twice, stale read, a fork, a share for a former holder | `restored_keeper_cannot_use_a_replaced_acceptor`, `liars_cannot_hide_a_step` |
 | A retired acceptor keeps its opening | slot missed | `retired_acceptor_sends_a_stale_keeper_onward` |
@@ -204,6 +207,7 @@ with q2 = 3 every commit needs everyone, and too little can go wrong.
 - Watermarks in heartbeats, and the list of veterans, except on walks.
 - The keeper. Its part is played by `src/term.rs`, and it always starts empty. That a standby has each
   batch first, and that a new leader serves nothing until its first slot commits, are assumed.
+  So is that a copy outlasts a trim, until a later opening is established.
 - Of moves: keepers' places, the configuration and its history of share numbers, and `clean_since`. A
   former member counts against the budget for good, as [the threat model](../docs/threat-model.md)
   requires. `beyond_the_budget_a_former_member_forgets` shows what happens otherwise.

@@ -104,7 +104,7 @@ copies too soon. And a machine that one leader had asked for again still counted
 Nothing was broken at any size below. `cargo run --release -p model -- <flags>`, at `6e9bcee`, on a
 busy 32-core VM. Without flags: n = 4, t = 2, quorums of 3, two terms that propose a slot each, and no
 fault. *Seven* stands for `--acceptors 7 --threshold 3 --prepare-quorum 5 --accept-quorum 5`. The tests
-run those marked ✓, and take three minutes of CPU in all.
+run those marked ✓.
 
 | flags | states | CPU |
 |---|---|---|
@@ -129,6 +129,37 @@ They are slow, because nearly every state needs its successors tried afresh. So 
 |---|---|---|
 | *seven* `--liars 1 --restores 2 --restarts 1 --terms 3 --trims 1 --aided` | 40 | 32 s |
 | `--restores 3 --restarts 2 --terms 4 --writes 2 --trims 2 --aided` | 2,000 | 15 s |
+
+### With moves
+
+On 8-core VMs. *Move* stands for `--spares 1 --steps 3`. `--no-outlook` tries no successor, and so checks
+safety alone. With these, the tests take about seven minutes of CPU, and two minutes on 8 cores. The rows above
+were not measured again.
+
+| flags | states | CPU |
+|---|---|---|
+| *move* `--terms 1` ✓ | 18,671 | 6 s |
+| *move* `--terms 1 --liars 1` ✓ | 9,233 | 10 s |
+| the same, `--liar-is leaver` ✓ and `newcomer` ✓ | 4,060 and 4,285 | 4 s each |
+| `--spares 1 --steps 4 --terms 1 --liars 1` | 30,022 | 33 s |
+| *move* `--terms 1 --liars 1 --writes 2 --trims 1` | 379,285 | 249 s |
+| *move* `--terms 1 --restores 1` | 494,715 | 112 s |
+| *move* `--liars 1 --liar-is leaver --no-outlook`, two overlapping leaders | 14,755,312 | 718 s |
+| *seven move* `--terms 1 --no-outlook` | 193,482 | 15 s |
+| *seven move* `--terms 1 --liars 2` | 76,535 | 342 s |
+
+With two leaders and a lying bystander, the search had not ended after nine minutes on four threads. So
+overlapping leaders are mostly walked. *Many* stands for `--spares 2 --steps 8 --terms 4 --writes 2
+--trims 1 --aided`. The tests take 500 walks of the first row, and 500 of the third with a bystander.
+
+| flags | walks | CPU |
+|---|---|---|
+| *many* `--restores 3 --restarts 1 --no-outlook` | 40,000 | 209 s |
+| the same, with successors | 200 | 216 s |
+| *many* `--liars 1 --no-outlook`, in each of the three parts | 3 × 15,000 | 262 s |
+| `--spares 1 --steps 5 --terms 3 --trims 1 --aided --liars 1`, likewise | 3 × 200 | 363 s |
+| *seven many* `--liars 2 --no-outlook` | 5,000 | 73 s |
+| *seven many* `--liars 1 --restores 2 --no-outlook` | 10,000 | 80 s |
 
 ## That it can fail
 

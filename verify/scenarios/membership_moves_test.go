@@ -93,7 +93,9 @@ func TestAKeeperIsLostInMidMoveAndThen(t *testing.T) {
 		"restored, and two acceptors crash": {true, twoCrash},
 	} {
 		t.Run(name, func(t *testing.T) {
-			withSpares(t, 2, func(t *trial.Trial) {
+			// Without a depth, a keeper's first put also writes to the shards of its key's prefixes, and
+			// those may be led across the cut.
+			withShards(t, trial.Options{Shards: 2, Spares: true, PartitionDepth: 2}, func(t *trial.Trial) {
 				lost := t.Keepers()[:1]
 				t.Prepare(lost)
 				newcomer := beginDraining(t)

@@ -18,7 +18,7 @@ use tonic::Status;
 use crate::answer::Answer;
 use crate::cork::Cork;
 use crate::grpc::{self, Incoming, Responder, decode};
-use crate::keepalive::{self, Keepalive};
+use crate::keepalive::{self, Keepalive, Stalled};
 use crate::metering;
 use crate::quota::ConnectionQuota;
 use crate::rights::{Caller, Need};
@@ -57,7 +57,8 @@ pub async fn serve(
     address: SocketAddr,
 ) -> anyhow::Result<()> {
     tcp.set_nodelay(true)?;
-    let tcp = TcpStream::from_std(tcp)?;
+    // The HTTP server takes the stream for good, and a reset is asked for on the socket.
+    let (socket, tcp) = (tcp.try_clone()?, TcpStream::from_std(tcp)?);
     net::limit_backoff(&tcp, keepalive::VANISHED)?;
     let handshakes = async {
         timeout(HELLO_TIMEOUT, tcp.readable()).await.context("no hello")??;
@@ -115,7 +116,12 @@ pub async fn serve(
     };
     tokio::select! {
         closed = calls => closed,
-        vanished = keepalive.watch(pings) => vanished,
+        stalled = keepalive.watch(pings, || connection.api.host.link_is_congested()) => {
+            if stalled.as_ref().is_err_and(|error| error.is::<Stalled>()) {
+                net::reset_on_close(&socket)?;
+            }
+            stalled
+        }
         error = connection.api.host.identity().distrusts(&connection.caller.proof) => Err(error.into()),
     }
 }

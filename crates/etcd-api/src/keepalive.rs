@@ -4,11 +4,19 @@
 //! its pause each time. It can then stay silent for 15 s after the link has recovered, or go on at
 //! a trickle, and every new call queues behind the old ones. The cure is a new connection, which
 //! GOAWAY asks for. Open calls and watches go on, so a client that had merely paused loses nothing.
+//!
+//! While the overloaded link is our own, that must wait. A new connection would lose its SYNs and
+//! back off in the same way, where we cannot reach it. And a client that has long been unable to
+//! write stops reading, so it never sees GOAWAY. Once our link has recovered, it gets a reset.
 
+use std::fmt;
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use futures_util::FutureExt;
+use futures_util::future::FusedFuture;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -16,10 +24,28 @@ const INTERVAL: Duration = Duration::from_millis(500);
 /// A connection has stalled if a ping takes this long. That leaves TCP time to send a packet again
 /// twice, and a client time to reconnect within 2 s.
 const STALL: Duration = Duration::from_millis(750);
+/// How often a stalled connection looks at our own link.
+const TICK: Duration = Duration::from_millis(50);
+/// Our link is to blame for a stall if it was slow for a second of it. Counted rather than timed,
+/// so that a keeper which was itself frozen resets nobody.
+const SLOW_TICKS_MIN: u32 = 20;
+/// How long our link must be well again before GOAWAY, and before the reset.
+const GOAWAY_TICKS: u32 = 2;
+const RESET_TICKS: u32 = 5;
 /// With no call for this long, nobody is likely to be waiting, and pings become rare.
 const IDLE: Duration = Duration::from_secs(30);
 /// How rare. A client that leaves one unanswered this long has vanished.
 pub const VANISHED: Duration = Duration::from_secs(120);
+
+/// The error that calls for a reset.
+#[derive(Debug)]
+pub struct Stalled;
+
+impl fmt::Display for Stalled {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("still stalled after our link has recovered")
+    }
+}
 
 #[derive(Default)]
 pub struct Keepalive {
@@ -36,8 +62,12 @@ impl Keepalive {
         self.stall.notified().await;
     }
 
-    /// Returns an error once the client has vanished.
-    pub async fn watch(&self, mut pings: h2::PingPong) -> anyhow::Result<()> {
+    /// Returns an error once the client has vanished, or is [`Stalled`].
+    pub async fn watch(
+        &self,
+        mut pings: h2::PingPong,
+        link_is_congested: impl Fn() -> bool,
+    ) -> anyhow::Result<()> {
         let (mut called_at, mut pinged_at) = (Instant::now(), Instant::now());
         loop {
             sleep(INTERVAL).await;
@@ -46,12 +76,69 @@ impl Keepalive {
             }
             if called_at.elapsed() < IDLE || pinged_at.elapsed() > VANISHED {
                 pinged_at = Instant::now();
-                let mut pong = std::pin::pin!(pings.ping(h2::Ping::opaque()));
+                let mut pong = pin!(pings.ping(h2::Ping::opaque()));
                 if timeout(STALL, &mut pong).await.ok().transpose()?.is_none() {
-                    self.stall.notify_one();
-                    timeout(VANISHED, pong).await.context("no pong")??;
+                    let pong = async { Ok(_ = timeout(VANISHED, pong).await.context("no pong")??) };
+                    self.end_stall(pong, &link_is_congested).await?;
                 }
             }
         }
+    }
+
+    async fn end_stall(
+        &self,
+        pong: impl Future<Output = anyhow::Result<()>>,
+        link_is_congested: impl Fn() -> bool,
+    ) -> anyhow::Result<()> {
+        let mut pong = pin!(pong.fuse());
+        let (mut slow_ticks, mut well_ticks) = (0, 0);
+        while well_ticks < RESET_TICKS || slow_ticks < SLOW_TICKS_MIN && !pong.is_terminated() {
+            (slow_ticks, well_ticks) = if link_is_congested() {
+                (slow_ticks + 1, 0)
+            } else {
+                (slow_ticks, well_ticks + 1)
+            };
+            if well_ticks == GOAWAY_TICKS {
+                self.stall.notify_one();
+            }
+            tokio::select! {
+                answer = &mut pong => answer?,
+                () = sleep(TICK) => {}
+            }
+        }
+        ensure!(pong.is_terminated(), Stalled);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NEVER: u64 = 60_000;
+
+    /// When GOAWAY and the reset come, in milliseconds from the stall.
+    async fn stall(link_recovers_at: u64, pong_at: u64) -> (u64, Option<u64>) {
+        let (keepalive, began) = (Keepalive::default(), Instant::now());
+        let now = || began.elapsed().as_millis() as u64;
+        let pong = sleep(Duration::from_millis(pong_at)).map(Ok);
+        tokio::join!(
+            keepalive.until_stalled().map(|()| now()),
+            keepalive
+                .end_stall(pong, || now() < link_recovers_at)
+                .map(|end| end.err().map(|_| now())),
+        )
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_client_that_has_only_paused_is_never_reset() {
+        assert!(matches!(stall(0, NEVER).await, (..=100, None)));
+        assert!(matches!(stall(500, NEVER).await, (500..=600, None)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_client_is_sent_to_reconnect_over_a_link_that_is_still_overloaded() {
+        assert!(matches!(stall(5000, 1000).await, (5000..=5100, None)));
+        assert!(matches!(stall(5000, NEVER).await, (5000..=5100, Some(5100..=5300))));
     }
 }

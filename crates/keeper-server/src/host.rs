@@ -171,6 +171,11 @@ impl Host {
         own.or_else(|| self.remote_ballot(shard)).unwrap_or(0)
     }
 
+    /// Whether this machine's link is congested or cut, going by its pings to the acceptors.
+    pub fn link_is_congested(&self) -> bool {
+        self.0.shards.read().values().any(|keeper| keeper.status().link_is_congested)
+    }
+
     pub fn identity(&self) -> &Identity {
         &self.0.identity
     }

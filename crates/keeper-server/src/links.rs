@@ -112,7 +112,13 @@ impl Links {
     fn dial_keeper(&self, to: KeeperId, member: &Member) -> KeeperLinks {
         let peer = Peer::new(Role::Keeper, member.clone());
         // Each keeper speaks on the connections that it dialled, so nothing comes back on these.
-        let dial = || net::dial(&self.identity, &peer, self.topic, |_: Event<Message>| {});
+        let backup = net::dial(&self.identity, &peer, self.topic, |_: Event<Message>| {});
+        let (mailbox, mut is_first) = (self.mailbox.clone(), true);
+        let urgent = net::dial(&self.identity, &peer, self.topic, move |event: Event<Message>| {
+            if matches!(event, Event::Connected) && !std::mem::take(&mut is_first) {
+                _ = mailbox.send(Mail::Input(Input::KeeperReconnected(to)));
+            }
+        });
         let mailbox = self.mailbox.clone();
         let report = move |is_up| _ = mailbox.send(Mail::Input(Input::KeeperLink { to, is_up }));
         report(false);
@@ -121,6 +127,6 @@ impl Links {
             Event::Disconnected => report(false),
             Event::<Message>::Message(_) => {}
         });
-        KeeperLinks { name: member.name.clone(), urgent: dial(), backup: dial(), bulk, peer }
+        KeeperLinks { name: member.name.clone(), urgent, backup, bulk, peer }
     }
 }

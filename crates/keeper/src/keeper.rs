@@ -57,6 +57,8 @@ pub enum Input {
         to: KeeperId,
         is_up: bool,
     },
+    /// The link that carries outcomes to this keeper was made anew.
+    KeeperReconnected(KeeperId),
     Done(Done),
     /// Passes leadership to this keeper, or to the best. Does nothing unless we lead, and it is
     /// among [`Status::successors`](crate::Status::successors).
@@ -163,6 +165,7 @@ impl Keeper {
             Input::KeeperLink { to, is_up } => {
                 self.writes.handle_link(to, is_up, now + self.settings.tuning.election_timeout);
             }
+            Input::KeeperReconnected(to) => self.out.send(to, Message::Reconnected),
             Input::FromKeeper(from, _) if self.members.reassigned.contains(&from) => {}
             Input::FromKeeper(from, message) => self.handle_message(from, message, now),
             Input::Done(Done { lane, begun_at, result }) => {
@@ -244,6 +247,9 @@ impl Keeper {
                 for (request_id, outcome) in outcomes {
                     self.writes.handle_outcome(request_id, outcome, now, &mut self.out);
                 }
+            }
+            (Message::Reconnected, _) => {
+                self.writes.expect_losses(from, now + self.settings.tuning.election_timeout);
             }
             (Message::AskReadIndex { ask }, Some(term)) => term.handle_ask(from, ask),
             (Message::ReadIndex(point), _) => self.reads.handle_read_index(point),

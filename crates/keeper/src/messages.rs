@@ -39,6 +39,8 @@ pub enum Message {
     /// A recovering leader asks for this entry and those after it, committed or not.
     Fetch(Slot, DealingId),
     Fetched(Vec<Entry>),
+    /// The sender's link broke and was made anew, so outcomes that it sent may be lost.
+    Reconnected,
 }
 
 /// Names one request of a client. A keeper never repeats one, even across restarts.
@@ -111,6 +113,8 @@ pub struct LinkTest {
     pub duration: Duration,
     /// What the leader gets through to each acceptor.
     pub bytes_per_second: u64,
+    /// The acceptors that are slow to answer the leader. None if no result would make it give way.
+    pub slow: Option<AcceptorSet>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -272,6 +276,7 @@ impl wire::Message for Message {
             | Self::ReadIndex(_)
             | Self::Follow(_)
             | Self::TakeOver(_)
+            | Self::Reconnected
             | Self::Appended(_)
             | Self::Fetch(..) => {}
         }

@@ -42,6 +42,9 @@ pub struct Status {
     pub refusing: Option<Trouble>,
     /// What is slow on the way of a write sent here, whether or not any has been refused.
     pub bottleneck: Option<Trouble>,
+    /// Its own pings to the acceptors have just been lost, or held up.
+    #[serde(default)]
+    pub link_is_congested: bool,
     /// What is much worse here than at another keeper. It leads only if no sound keeper can.
     pub impairment: Option<Trouble>,
     /// The acceptors that do not answer this keeper.

@@ -15,6 +15,11 @@ const PAUSE_MAX: Duration = Duration::from_secs(1);
 
 sockopt_impl!(RtoMaxMs, SetOnly, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, usize);
 
+/// Unlike a FIN, a reset also wakes a peer that is waiting to write.
+pub fn reset_on_close(tcp: &std::net::TcpStream) -> io::Result<()> {
+    Ok(sockopt::set_socket_linger(tcp, Some(Duration::ZERO))?)
+}
+
 /// Has the kernel try every second until `patience` runs out, so that what we send arrives within
 /// a second of the network's recovery. An older kernel goes on doubling its pauses.
 pub fn limit_backoff(tcp: &TcpStream, patience: Duration) -> io::Result<()> {

@@ -32,7 +32,7 @@ mod stripes;
 mod tls;
 mod view;
 
-pub use backoff::limit_backoff;
+pub use backoff::{limit_backoff, reset_on_close};
 pub use cert_identity::CertIdentity;
 pub use dial::{Event, ask_status, dial, request};
 pub use error::{Error, Result};

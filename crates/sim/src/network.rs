@@ -351,6 +351,7 @@ fn describe_message(message: &Message, f: &mut fmt::Formatter<'_>) -> fmt::Resul
         Message::Outcomes(outcomes) => write!(f, "{} outcomes", outcomes.len()),
         Message::AskReadIndex { .. } => write!(f, "asks for a read index"),
         Message::ReadIndex(point) => write!(f, "read index {}", point.committed),
+        Message::Reconnected => write!(f, "reconnected"),
         Message::TakeOver(ballot) => write!(f, "take over from {ballot}"),
         Message::Append(Append { ballot, committed, first, entries, .. }) => {
             let end = *first + entries.len() as u64;

@@ -46,7 +46,7 @@ impl DiskMonitor {
             (*longest, *until) = (took, now + took.min(limits.tolerable_disk));
         }
         if is_common(lane) && (took >= self.worst.0 || now >= self.worst.1) {
-            self.worst = (took, now + (took * 2).min(limits.probation));
+            self.worst = (took, now + (took * 4).min(limits.probation));
         }
     }
 
@@ -95,11 +95,12 @@ impl DiskMonitor {
         self.longest_wait > limits.hung
     }
 
-    /// Whether it is slow, and a disk with `other_delay` does the same work far better.
+    /// Whether it is slow, and a disk with `other_delay` does the same work far better. A leader
+    /// also reads, so near saturation it waits several times as long as a standby with an equal disk.
     pub fn is_much_worse_than(&self, other_delay: Duration, limits: &Limits) -> bool {
         self.is_slow(limits)
             && other_delay < limits.tolerable_disk
-            && self.common_delay() > other_delay * 4 + limits.tick
+            && self.common_delay() > other_delay * 8 + limits.tick
             && self.written.bytes_per_second(0) < BUSY_BYTES_PER_SECOND
     }
 }

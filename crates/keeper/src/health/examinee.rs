@@ -26,7 +26,8 @@ struct Attempt {
     id: Duration,
     begun_at: Duration,
     result: Option<LinkTestResult>,
-    /// The rate at which it ended.
+    /// When it ended, and at what rate.
+    ended_at: Duration,
     bytes_per_second: u64,
 }
 
@@ -58,6 +59,11 @@ impl Examinee {
 
     pub fn result(&self) -> Option<LinkTestResult> {
         self.attempt.as_ref()?.result
+    }
+
+    /// The result if it has passed, and since when.
+    pub fn pass(&self) -> Option<(LinkTestResult, Duration)> {
+        Some((self.result().filter(|result| result.passed)?, self.attempt.as_ref()?.ended_at))
     }
 
     /// Takes the test that `leader` calls for, or else a retest that is due. Returns the rate to pad at.
@@ -96,6 +102,7 @@ impl Examinee {
             id,
             begun_at: now,
             result: None,
+            ended_at: now,
             bytes_per_second: rate,
         });
 
@@ -104,7 +111,7 @@ impl Examinee {
         if attempt.result.is_none() && (has_failed || now - attempt.begun_at >= duration) {
             let passed = delay < limits.slow_network * 3 / 2;
             attempt.result = Some(LinkTestResult { id, passed, slow: AcceptorSet::default() });
-            attempt.bytes_per_second = rate;
+            (attempt.ended_at, attempt.bytes_per_second) = (now, rate);
             tracing::debug!(passed, bytes_per_second = rate, ?delay, "tested the link");
         }
         let Some(result) = &mut attempt.result else { return rate };

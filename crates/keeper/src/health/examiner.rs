@@ -9,6 +9,9 @@
 //! ```
 //!
 //! With equal links the standby fails. If it is the standbys that are slow, the leader passes too.
+//!
+//! The result and the order to take over both cross the slow link, and may be lost there for
+//! seconds. So a standby that has passed, and hears no more, draws the conclusion itself.
 
 use std::time::Duration;
 
@@ -103,7 +106,7 @@ impl Examiner {
         } else if is_lasting && is_due {
             // Under lasting overload the leader's rate has dips, which one of many tests would meet.
             let duration = limits.test * if self.last.is_some() { 2 } else { 1 };
-            self.open = Some(LinkTest { id: now, duration, bytes_per_second });
+            self.open = Some(LinkTest { id: now, duration, bytes_per_second, slow: None });
         }
     }
 

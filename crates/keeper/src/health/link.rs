@@ -17,6 +17,7 @@ pub(super) struct LinkMonitor {
     quorums: Quorums,
     routes: Vec<Route>,
     pinged_at: Duration,
+    congested_until: Duration,
 }
 
 #[derive(Clone, Default)]
@@ -25,6 +26,7 @@ struct Route {
     answered: Duration,
     heard_at: Option<Duration>,
     round_trip: Duration,
+    quickest: Option<Duration>,
     /// No ping that it has yet to answer is older than this.
     owes_since: Option<Duration>,
     delay: Smoothed,
@@ -33,7 +35,7 @@ struct Route {
 impl LinkMonitor {
     pub fn new(quorums: Quorums) -> Self {
         let routes = vec![Route::default(); quorums.acceptors()];
-        Self { quorums, routes, pinged_at: Duration::ZERO }
+        Self { quorums, routes, pinged_at: Duration::ZERO, congested_until: Duration::ZERO }
     }
 
     pub fn handle_pong(
@@ -47,6 +49,7 @@ impl LinkMonitor {
         if route.answered < sent_at && sent_at <= self.pinged_at {
             (route.answered, route.heard_at, route.round_trip) =
                 (sent_at, Some(now), now - sent_at);
+            route.quickest = Some(route.quickest.unwrap_or(Duration::MAX).min(route.round_trip));
             let next = (sent_at + limits.tick * 2).min(self.pinged_at);
             route.owes_since = (sent_at < self.pinged_at).then_some(next);
         }
@@ -62,6 +65,10 @@ impl LinkMonitor {
     ) {
         // Capped, so that one long silence is soon forgotten.
         self.routes.iter_mut().for_each(|it| it.delay.add(it.delay(now).min(limits.hung)));
+        let excess = |it: &Route| it.delay(now).saturating_sub(it.quickest.unwrap_or_default());
+        if self.of_quorum(excess) > limits.slow_network {
+            self.congested_until = now + limits.lull;
+        }
         let elapsed = now - self.pinged_at;
         if bytes_per_second == 0 && elapsed < limits.tick * 3 / 2 {
             return;
@@ -86,6 +93,11 @@ impl LinkMonitor {
     /// The same, at this instant.
     pub fn present_delay(&self, now: Duration) -> Duration {
         self.of_quorum(|route| route.delay(now))
+    }
+
+    /// Whether a quorum has just taken much longer than it can.
+    pub fn is_congested(&self, now: Duration) -> bool {
+        now < self.congested_until
     }
 
     /// The last round trip that was completed with a quorum.
@@ -113,11 +125,16 @@ impl LinkMonitor {
         slow
     }
 
-    /// Whether too many acceptors for a quorum are slow from here, leaving out those that are
+    /// The acceptors that are slow from here, or silent.
+    pub fn late_acceptors(&self, limits: &Limits) -> AcceptorSet {
+        let is_late = |id: &AcceptorId| self.routes[id.index()].delay.0 > limits.slow_network;
+        self.quorums.acceptor_ids().filter(is_late).collect()
+    }
+
+    /// Whether too many acceptors for a quorum are `late` for a leader, leaving out those that are
     /// `slow_for_all`. Two liars are not enough, whatever else is slow.
-    pub fn is_slow(&self, slow_for_all: AcceptorSet, limits: &Limits) -> bool {
-        let others = self.quorums.acceptor_ids().filter(|&id| !slow_for_all.contains(id));
-        let slow = others.filter(|id| self.routes[id.index()].delay.0 > limits.slow_network);
+    pub fn is_slow(&self, late: AcceptorSet, slow_for_all: AcceptorSet) -> bool {
+        let slow = late.iter().filter(|&id| !slow_for_all.contains(id));
         slow.count() > self.quorums.acceptors() - self.quorums.accept()
     }
 

@@ -5,7 +5,7 @@
 //!
 //! | trouble | the leader | the standby |
 //! |---|---|---|
-//! | disk | a job has hung, or jobs are slow | writes, applies and scrubs four times as fast |
+//! | disk | a job has hung, or jobs are slow | writes, applies and scrubs eight times as fast |
 //! | space | is low on it | has a good deal more than the reserve |
 //! | link | its pings are slow | passes a test at twice the leader's load |
 

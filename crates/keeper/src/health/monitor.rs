@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use paxos::{AcceptorId, KeeperId, Leader, Slot};
+use paxos::{AcceptorId, Ballot, KeeperId, Leader, Slot};
 
 use super::disk::DiskMonitor;
 use super::examinee::Examinee;
@@ -13,7 +13,7 @@ use super::limits::Limits;
 use super::link::LinkMonitor;
 use crate::job::{Job, Lane};
 use crate::log::Log;
-use crate::messages::{Heartbeat, Vitals};
+use crate::messages::{Heartbeat, LinkTest, Vitals};
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::settings::Settings;
@@ -115,11 +115,43 @@ impl Monitor {
 
     /// Whether its link has just been shown to be good for more than the leader's load.
     pub fn has_passed_a_test(&self) -> bool {
-        self.examinee.result().is_some_and(|result| result.passed)
+        self.examinee.pass().is_some()
+    }
+
+    /// The ballot of a leader that should by now have given way to this standby. The rule is the
+    /// leader's own, in `choose_heir`.
+    pub fn overdue_leader(
+        &self,
+        log: &Log,
+        peers: &Peers,
+        settings: &Settings,
+        now: Duration,
+    ) -> Option<Ballot> {
+        let (limits, (result, passed_at)) = (&self.limits, self.examinee.pass()?);
+        let heard = peers.heard_within(limits.hung, now);
+        let (leader, age) = heard.max_by_key(|(it, _)| it.lead.map(|lead| lead.ballot))?;
+        let late = leader.vitals.test.filter(|test| test.id == result.id)?.slow?;
+        // If it fell silent, its figures are from before the worst.
+        let is_worse = age > settings.tuning.election_timeout
+            || self.link.is_slow(late, result.slow)
+                && self.link.delay() * 3 < leader.vitals.link_delay;
+        let is_fit = self.vitals.impairment.is_none_or(|it| it == Trouble::SlowLink)
+            && log.reader().usage().low_on_space <= leader.low_on_space
+            && log.committed().end() + settings.tuning.window_slots as u64 >= leader.committed;
+        // Those that passed take turns, once the leader has had time for a transfer.
+        let ahead = peers.others(now).filter(|&(id, it)| {
+            id < settings.id && it.vitals.test_result.is_some_and(|it| it.passed)
+        });
+        let wait = limits.transfer * (1 + ahead.count() as u32);
+        (is_worse && is_fit && self.clock - passed_at > wait).then_some(leader.lead?.ballot)
     }
 
     pub fn is_answering(&self, id: AcceptorId) -> bool {
         self.link.is_answering(id, &self.limits, self.clock)
+    }
+
+    pub fn link_is_congested(&self) -> bool {
+        self.link.is_congested(self.clock)
     }
 
     /// How long ago a quorum of acceptors answered a ping, and how long that had taken.
@@ -148,7 +180,12 @@ impl Monitor {
             examiner.sample((leader, log, peers), scene.held, &self.link, settings, elapsed, now);
             examiner.open().map_or(0, |test| test.bytes_per_second)
         } else {
-            self.examiner = None;
+            // A standby may have taken over before its result got here.
+            if let Some(test) = self.examiner.take().and_then(|it| it.open())
+                && self.link.delay() > limits.slow_network * 2
+            {
+                self.examinee = Examinee::after_giving_way(test.bytes_per_second, &limits, now);
+            }
             // The heartbeats of a leader whose link is slow come with gaps.
             let leaders = peers.heard_within(limits.hung, scene.now).map(|(it, _)| it.vitals);
             let leader = leaders.filter(|it| it.test.is_some()).last();
@@ -209,10 +246,11 @@ impl Monitor {
             it.vitals.impairment.is_none() && it.vitals.disk_delay < limits.tolerable_disk
         };
         let heir = match found {
-            // Any keeper whose disk works is better than none at all.
+            // Any keeper whose disk works is better than none at all. But a long wait may be only
+            // the queue of a saturated disk, and one that has really hung soon passes any ratio.
             Some(Trouble::SlowDisk) if self.disk.is_hung(&limits) => first(&|it| {
                 it.vitals.impairment != Some(Trouble::SlowDisk)
-                    && it.vitals.disk_delay < self.disk.longest_wait() / 4
+                    && it.vitals.disk_delay < self.disk.longest_wait() / 16
             }),
             Some(Trouble::SlowDisk) if distrusted != found => first(&|it| {
                 is_sound(it)
@@ -222,16 +260,18 @@ impl Monitor {
             Some(Trouble::LowOnSpace) => first(&|it| is_sound(it) && it.vitals.has_room),
             _ => None,
         };
-        if heir.is_some() {
+        if let Some((_, heartbeat)) = heirs.iter().find(|&&(id, _)| Some(id) == heir) {
+            let (common_delay, longest_wait) = (self.disk.common_delay(), self.disk.longest_wait());
+            tracing::debug!(?common_delay, ?longest_wait, ?heartbeat.vitals.disk_delay, "found a better disk");
             return heir.zip(found);
         }
 
         let examiner = self.examiner.as_mut()?;
         let test = examiner.open()?;
         let result = |it: &Heartbeat| it.vitals.test_result.filter(|result| result.id == test.id);
+        let late = self.link.late_acceptors(&limits);
         let heir = first(&|it| {
-            result(it)
-                .is_some_and(|result| result.passed && self.link.is_slow(result.slow, &limits))
+            result(it).is_some_and(|result| result.passed && self.link.is_slow(late, result.slow))
                 && it.vitals.link_delay * 3 < self.link.delay()
                 && it.vitals.impairment.is_none_or(|it| it == Trouble::SlowLink)
                 && it.low_on_space <= scene.log.reader().usage().low_on_space
@@ -279,13 +319,16 @@ impl Monitor {
             (commit_delay > limits.lasting, Trouble::SlowAcceptors),
         ];
         let impairment = self.probation.map(|(trouble, _)| trouble);
+        let test = self.examiner.as_ref().and_then(Examiner::open);
+        let is_binding = self.inherited.as_ref().is_none_or(|it| it.trouble != Trouble::SlowLink);
+        let slow = is_binding.then(|| self.link.late_acceptors(limits));
         Vitals {
             impairment: impairment.or(self.examinee.is_suspect().then_some(Trouble::SlowLink)),
             bottleneck: bottlenecks.into_iter().find_map(|(is_so, it)| is_so.then_some(it)),
             disk_delay: self.disk.reputation(self.clock),
             link_delay: self.link.delay(),
             has_room: usage.has_room,
-            test: self.examiner.as_ref().and_then(Examiner::open),
+            test: test.map(|test| LinkTest { slow, ..test }),
             test_result: self.examinee.result(),
         }
     }

@@ -28,6 +28,14 @@ impl Keeper {
                 self.out.request(id, Request::Probe(self.members.rank()));
             }
         }
+        let overdue = self.health.overdue_leader(&self.log, &self.peers, &self.settings, now);
+        if let Some(ballot) = overdue.filter(|&ballot| ballot >= self.election.highest_ballot())
+            && self.is_eligible(now)
+        {
+            tracing::warn!(%ballot, "taking over from a leader whose link is much worse");
+            self.election.saw(ballot);
+            return self.campaign(Some(Trouble::SlowLink), now);
+        }
         // Keepers take turns, so that they rarely duel.
         let is_sound = self.health.vitals().impairment.is_none();
         let turn = self.peers.better_candidates(is_sound, self.log.committed().end(), now) as u32;

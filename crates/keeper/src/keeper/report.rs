@@ -39,6 +39,7 @@ impl Keeper {
             waiting_for: self.waiting_for(now),
             refusing: self.refusing(now),
             bottleneck: self.bottleneck(now),
+            link_is_congested: self.health.link_is_congested(),
             impairment: self.health.vitals().impairment,
             unheard: self.unheard(now),
             liars: self.liars.list(),

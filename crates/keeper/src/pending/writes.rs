@@ -70,12 +70,18 @@ impl Writes {
         }
     }
 
-    /// Writes that were on a link when it broke may be lost, and until they are answered they hold
-    /// places that later ones need. Those that did arrive have until `deadline` for their outcome.
     pub fn handle_link(&mut self, to: KeeperId, is_up: bool, deadline: Duration) {
         if is_up {
             self.unlinked.remove(&to);
-        } else if self.unlinked.insert(to) && to == self.sent_to_keeper {
+        } else if self.unlinked.insert(to) {
+            self.expect_losses(to, deadline);
+        }
+    }
+
+    /// Writes or outcomes that were on a link when it broke may be lost, and until they are answered
+    /// they hold places that later ones need. The rest have until `deadline` for their outcome.
+    pub fn expect_losses(&mut self, peer: KeeperId, deadline: Duration) {
+        if peer == self.sent_to_keeper {
             self.sent.values_mut().for_each(|it| it.deadline = it.deadline.min(deadline));
         }
     }

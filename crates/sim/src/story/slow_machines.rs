@@ -86,6 +86,50 @@ fn a_gap_in_the_standbys_heartbeats_does_not_end_their_test() {
     assert!(story.highest_ballot() > ballot);
 }
 
+/// An overloaded link can lose a connection's packets for seconds, in either direction.
+#[test]
+fn a_standby_that_passed_its_test_need_not_be_told_to_take_over() {
+    let mut story = busy();
+    let [leader, standbys @ ..] = story.keepers();
+    story.afflict([Node::Keeper(leader)], Delay(250 * MS));
+    let cut = Cut { until: story.world.cx.now + 4 * SECOND, holds: true };
+    for standby in standbys {
+        story.world.cx.cut(Node::Keeper(standby), Node::Keeper(leader), cut);
+    }
+    story.require_heir(&standbys, Delay(250 * MS));
+    story.require_no_election(10 * SECOND, Delay(250 * MS));
+}
+
+/// Until they are answered, they hold places that later writes need.
+#[test]
+fn writes_whose_outcomes_were_lost_with_a_link_are_soon_given_up() {
+    let mut story = calm(Tuning::default(), |scenario| scenario.is_only_shard = true);
+    story.require_service("the first start");
+    story.wait(2 * SECOND);
+    let [leader, _, standby] = story.keepers();
+    let cut = Cut { until: story.world.cx.now + SECOND, holds: false };
+    story.world.cx.cut(Node::Keeper(leader), Node::Keeper(standby), cut);
+    story.world.call(usize::from(standby.0), true);
+    story.wait(SECOND);
+    let waiting = |story: &Story| story.world.keepers[usize::from(standby.0)].clients_waiting();
+    assert_eq!(waiting(&story), 1);
+    let news = Input::KeeperReconnected(standby);
+    story.world.keepers[usize::from(leader.0)].deliver(news, &mut story.world.cx);
+    story.wait(SECOND);
+    assert_eq!(waiting(&story), 0);
+}
+
+#[test]
+fn a_link_is_congested_only_while_it_is_slower_than_it_has_been() {
+    let mut story = busy();
+    let [_, standby, _] = story.keepers();
+    for (fault, expected) in [(Cured, 0), (Delay(200 * MS), 1), (Cured, 0)] {
+        story.afflict([Node::Keeper(standby)], fault);
+        story.wait(SECOND);
+        assert_eq!(story.statuses().filter(|it| it.link_is_congested).count(), expected);
+    }
+}
+
 #[test]
 fn a_leader_that_is_cut_off_from_the_acceptors_alone_is_replaced() {
     let mut story = busy();

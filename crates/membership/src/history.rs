@@ -52,7 +52,14 @@ impl History {
         self.placements.retain(|it| it.left_in.is_none_or(|left_in| left_in > clean_since));
 
         // Whoever runs a zone now has the disks that were there before.
-        let taken_over = self.placements.iter().filter_map(|it| Some(it.run_by(zone(&it.zone)?)));
+        // A zone that is gone while one of its acceptors stays has only been renamed.
+        let renamed = |old: &str| {
+            let mut stayed =
+                self.placements.iter().filter(|it| it.zone == old && it.left_in.is_none());
+            stayed.find_map(|it| zone(&cluster.node(&it.acceptor.name)?.zone))
+        };
+        let taken_over = (self.placements.iter())
+            .filter_map(|it| Some(it.run_by(zone(&it.zone).or_else(|| renamed(&it.zone))?)));
         let listed = cluster.nodes().iter().filter_map(|node| {
             let zone = zone(&node.zone)?;
             Some(Placement {
@@ -100,7 +107,8 @@ impl History {
 
 impl Placement {
     fn run_by(&self, zone: &Zone) -> Self {
-        Self { provider: zone.provider().to_owned(), is_trusted: zone.trusted, ..self.clone() }
+        let (provider, is_trusted) = (zone.provider().to_owned(), zone.trusted);
+        Self { zone: zone.name.clone(), provider, is_trusted, ..self.clone() }
     }
 
     fn machine_shared_with(&self, other: &Self) -> Option<&str> {

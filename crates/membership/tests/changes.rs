@@ -122,7 +122,7 @@ fn a_name_keeps_its_number_and_its_generations_even_after_it_was_removed() {
     (0..2).for_each(|shard| log.trim(shard));
     assert_refused(log.substitute("acceptor-1", "acceptor-2"), "cannot change its role or share");
     assert_refused(log.substitute("keeper-a2", "acceptor-2"), "cannot change its role or share");
-    assert_refused(log.substitute("acceptor-8", "acceptor-2"), "needs generation 1");
+    assert_refused(log.substitute("acceptor-8", "acceptor-2"), "with generation 1 or later");
     let back = log.edited(&[("acceptor-8", "generation", "1")]);
     log.propose(back.replace("acceptor-8", "acceptor-2")).unwrap();
 }
@@ -131,13 +131,13 @@ fn a_name_keeps_its_number_and_its_generations_even_after_it_was_removed() {
 fn a_generation_goes_back_only_to_cancel_the_replacement_of_an_acceptor() {
     let log = &mut Log::new();
     log.edit(&[("keeper-a1", "generation", "1"), ("acceptor-7", "generation", "1")]).unwrap();
-    assert_refused(log.edit(&[("keeper-a1", "generation", "0")]), "needs generation 2");
+    assert_refused(log.edit(&[("keeper-a1", "generation", "0")]), "with generation 2 or later");
     log.edit(&[("acceptor-7", "generation", "0")]).unwrap();
     // A certificate of generation 1 is out there.
-    assert_refused(log.edit(&[("acceptor-7", "generation", "1")]), "needs generation 2");
+    assert_refused(log.edit(&[("acceptor-7", "generation", "1")]), "with generation 2 or later");
     log.replace("acceptor-7", "provider-c").unwrap();
     (0..2).for_each(|shard| log.trim(shard));
-    assert_refused(log.edit(&[("acceptor-7", "generation", "0")]), "needs generation 3");
+    assert_refused(log.edit(&[("acceptor-7", "generation", "0")]), "with generation 3 or later");
 }
 
 #[test]
@@ -206,6 +206,14 @@ fn a_change_of_a_zones_trust_or_provider_forgets_nothing() {
     assert_refused(log.edit(&sale), "share 7 (acceptor-7 in provider-c, until version 1)");
     (0..2).for_each(|shard| log.trim(shard));
     log.edit(&sale).unwrap();
+}
+
+#[test]
+fn a_zone_keeps_its_former_shares_under_a_new_name() {
+    let log = &mut Log::new();
+    log.replace("acceptor-3", "provider-c").unwrap();
+    log.substitute("provider-a", "cloud-a").unwrap();
+    assert_refused(log.replace("acceptor-5", "cloud-a"), "share 3 (acceptor-3 in cloud-a");
 }
 
 #[test]

@@ -104,7 +104,9 @@ impl Driver {
                 mail_lately += 1;
             }
             let outputs = self.keeper.poll(now, SystemTime::now());
-            let is_status_due = now >= self.status_at;
+            // Whoever is refused a read looks at the status, to see whether to ask the leader.
+            let refuses_read = outputs.iter().any(|it| matches!(it, Output::MayRead(_, Err(_))));
+            let is_status_due = now >= self.status_at || refuses_read;
             if is_status_due {
                 self.status_at = now + self.settings.timing().heartbeat / 2;
                 let status = self.keeper.status(now);

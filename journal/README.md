@@ -85,6 +85,7 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [power-loss](power-loss.md): cutting the power of separate machines.
 - [fault-campaign](fault-campaign.md): every fault under recorded load, and what failed.
 - [sharded-campaign](sharded-campaign.md): the same with shards, and while they move.
+- [moves-campaign](moves-campaign.md): every kind of fault at every step of a move.
 - [two-cores](two-cores.md): tests that fail on a small machine, and the fault that we nearly hid.
 - [loosened-tests](loosened-tests.md): giving tests their first limits back, and what then failed.
 - [last-check](last-check.md): all of it again on 48 machines, four failures, and tests that had been loosened.

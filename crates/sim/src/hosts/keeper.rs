@@ -432,7 +432,7 @@ impl KeeperHost {
 
     /// Shows the oracle what a poll has proposed and committed, before any of it takes effect.
     fn overhear(&self, process: &mut Process, outputs: &[Output], now: Duration, cx: &mut Context) {
-        let since = process.membership.version;
+        let (since, former) = (process.membership.version, process.ballot);
         let own = process.keeper.opening().map(Signed::unverified);
         for output in outputs {
             if let Output::ToKeeper(to, Message::TakeOver(_)) = output {
@@ -481,7 +481,8 @@ impl KeeperHost {
             cx.oracle.signed(opening);
         }
         let status = process.keeper.status(now);
-        if cx.oracle.votes.committed(ballot, status.committed) {
+        // One poll may commit, step down and campaign. The campaign has had no answer yet.
+        if cx.oracle.votes.committed(former.unwrap_or(ballot), status.committed) {
             let any =
                 AcceptorId::from_index(cx.dice.random_range(0..cx.scenario.quorums.acceptors()));
             cx.moments.push((Moment::Commit, self.id, any));

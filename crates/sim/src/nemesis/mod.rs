@@ -318,6 +318,9 @@ impl World {
             }
             Node::Acceptor(id) => {
                 let host = &mut self.acceptors[id.index()];
+                if matches!(fault, Fault::Wipe | Fault::RollBack) {
+                    cx.oracle.accusations.rolled_back(id);
+                }
                 match fault {
                     Fault::Wipe => host.wipe(),
                     Fault::RollBack => host.roll_back(cx),

@@ -1,15 +1,21 @@
 //! [`Accusations`] knows what each acceptor is guilty of, so that no keeper names it for more.
 
+use std::collections::BTreeMap;
+
 use keeper::{Offence, Status};
 use paxos::{AcceptorId, AcceptorSet};
 
 use crate::context::acceptor_machine;
+
+/// A rollback loses acknowledged shares, and can fail one challenge. A keeper must forgive this many.
+const ROLLBACKS_FORGIVEN: u32 = 4;
 
 #[derive(Default)]
 pub struct Accusations {
     liars: AcceptorSet,
     forgers: AcceptorSet,
     damaged: AcceptorSet,
+    rollbacks: BTreeMap<AcceptorId, u32>,
 }
 
 /// The machines that a keeper names.
@@ -33,6 +39,15 @@ impl Accusations {
     /// Its disk lost shares behind its back. From outside, that is the same as discarding them.
     pub fn has_damage(&mut self, machine: AcceptorId) {
         self.damaged.insert(machine);
+    }
+
+    /// It came back with an old or empty disk.
+    pub fn rolled_back(&mut self, machine: AcceptorId) {
+        let rollbacks = self.rollbacks.entry(machine).or_default();
+        *rollbacks += 1;
+        if *rollbacks > ROLLBACKS_FORGIVEN {
+            self.has_damage(machine);
+        }
     }
 
     pub fn check(&self, status: &Status) {

@@ -118,7 +118,7 @@ func TestAReplacementIsCancelled(t *testing.T) {
 			t.Machines().Shape(cluster.Uplink{})
 			if _, err := t.Command("replace", "--node", old.Name, "--cancel"); err != nil {
 				t.Require(isJoint && steps.Latest().Incoming == "", "the move had not ended, and yet: %w", err)
-				requireRefusal(t, err, old.Name)
+				requireRefusal(t, err, old.Name, "replace it again")
 				return
 			}
 			t.Nodes, t.Spares = nodes, spares

@@ -85,17 +85,18 @@ func TestAKeeperIsLostInMidMoveAndThen(t *testing.T) {
 	twoCrash := func(t *trial.Trial) { t.Inflict(trial.Kill, acceptors(t, 3, 5)) }
 	for name, row := range map[string]struct {
 		isRestored bool
+		depth      int
 		then       func(*trial.Trial)
 	}{
-		"dead, and the power is cut":        {false, powerCut},
-		"restored, and the power is cut":    {true, powerCut},
-		"dead, and two acceptors restart":   {false, twoRestart},
-		"restored, and two acceptors crash": {true, twoCrash},
+		"dead, and the power is cut":                      {false, 0, powerCut},
+		"restored, and the power is cut":                  {true, 0, powerCut},
+		"restored, and the power is cut, with a depth":    {true, 2, powerCut},
+		"dead, and two acceptors restart":                 {false, 0, twoRestart},
+		"restored, and two acceptors crash":               {true, 0, twoCrash},
+		"restored, and two acceptors crash, with a depth": {true, 2, twoCrash},
 	} {
 		t.Run(name, func(t *testing.T) {
-			// Without a depth, a keeper's first put also writes to the shards of its key's prefixes, and
-			// those may be led across the cut.
-			withShards(t, trial.Options{Shards: 2, Spares: true, PartitionDepth: 2}, func(t *trial.Trial) {
+			withShards(t, trial.Options{Shards: 2, Spares: true, PartitionDepth: row.depth}, func(t *trial.Trial) {
 				lost := t.Keepers()[:1]
 				t.Prepare(lost)
 				newcomer := beginDraining(t)
@@ -115,8 +116,11 @@ func TestAKeeperIsLostInMidMoveAndThen(t *testing.T) {
 					awaitMoved(t)
 					shards, err := t.Shards()
 					t.Must(err)
-					for _, shard := range shards {
-						t.Probe(cluster.Nodes{t.Named(shard.Leader)}, shard.ID)
+					// Without a depth, a keeper's first put also writes to the shards of its key's prefixes.
+					if row.depth > 0 || (shards[0].Leader == lost[0].Name) == (shards[1].Leader == lost[0].Name) {
+						for _, shard := range shards {
+							t.Probe(cluster.Nodes{t.Named(shard.Leader)}, shard.ID)
+						}
 					}
 					t.Heal()
 				}

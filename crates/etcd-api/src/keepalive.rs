@@ -76,37 +76,53 @@ impl Keepalive {
             }
             if called_at.elapsed() < IDLE || pinged_at.elapsed() > VANISHED {
                 pinged_at = Instant::now();
-                let mut pong = pin!(pings.ping(h2::Ping::opaque()));
-                if timeout(STALL, &mut pong).await.ok().transpose()?.is_none() {
-                    let pong = async { Ok(_ = timeout(VANISHED, pong).await.context("no pong")??) };
-                    self.end_stall(pong, &link_is_congested).await?;
-                }
+                self.check(&mut pings, &link_is_congested).await?;
             }
         }
     }
 
-    async fn end_stall(
+    async fn check(
         &self,
-        pong: impl Future<Output = anyhow::Result<()>>,
+        pings: &mut impl Pings,
         link_is_congested: impl Fn() -> bool,
     ) -> anyhow::Result<()> {
-        let mut pong = pin!(pong.fuse());
-        let (mut slow_ticks, mut well_ticks) = (0, 0);
-        while well_ticks < RESET_TICKS || slow_ticks < SLOW_TICKS_MIN && !pong.is_terminated() {
-            (slow_ticks, well_ticks) = if link_is_congested() {
-                (slow_ticks + 1, 0)
-            } else {
-                (slow_ticks, well_ticks + 1)
-            };
-            if well_ticks == GOAWAY_TICKS {
-                self.stall.notify_one();
+        {
+            let mut pong = pin!(timeout(VANISHED, pings.round_trip()).fuse());
+            if let Ok(answer) = timeout(STALL, &mut pong).await {
+                return answer?;
             }
-            tokio::select! {
-                answer = &mut pong => answer?,
-                () = sleep(TICK) => {}
+            let (mut slow_ticks, mut well_ticks) = (0, 0);
+            while well_ticks < RESET_TICKS || slow_ticks < SLOW_TICKS_MIN && !pong.is_terminated() {
+                (slow_ticks, well_ticks) = if link_is_congested() {
+                    (slow_ticks + 1, 0)
+                } else {
+                    (slow_ticks, well_ticks + 1)
+                };
+                if well_ticks == GOAWAY_TICKS {
+                    self.stall.notify_one();
+                }
+                tokio::select! {
+                    answer = &mut pong => answer.context("no pong")??,
+                    () = sleep(TICK) => {}
+                }
+            }
+            ensure!(pong.is_terminated(), Stalled);
+            if slow_ticks < SLOW_TICKS_MIN {
+                return Ok(());
             }
         }
-        ensure!(pong.is_terminated(), Stalled);
+        // That answer may be many seconds old, and the connection stalled again since.
+        timeout(STALL / 2, pings.round_trip()).await.context(Stalled)?
+    }
+}
+
+trait Pings {
+    async fn round_trip(&mut self) -> anyhow::Result<()>;
+}
+
+impl Pings for h2::PingPong {
+    async fn round_trip(&mut self) -> anyhow::Result<()> {
+        self.ping(h2::Ping::opaque()).await?;
         Ok(())
     }
 }
@@ -117,28 +133,33 @@ mod tests {
 
     const NEVER: u64 = 60_000;
 
-    /// When GOAWAY and the reset come, in milliseconds from the stall.
-    async fn stall(link_recovers_at: u64, pong_at: u64) -> (u64, Option<u64>) {
-        let (keepalive, began) = (Keepalive::default(), Instant::now());
+    /// How long each ping takes, in milliseconds.
+    impl Pings for std::slice::Iter<'_, u64> {
+        async fn round_trip(&mut self) -> anyhow::Result<()> {
+            sleep(Duration::from_millis(*self.next().expect("too many pings"))).await;
+            Ok(())
+        }
+    }
+
+    /// When GOAWAY and the reset come, in milliseconds from the first ping.
+    async fn stall(link_recovers_at: u64, pings: &[u64]) -> (u64, Option<u64>) {
+        let (keepalive, began, mut pings) = (Keepalive::default(), Instant::now(), pings.iter());
         let now = || began.elapsed().as_millis() as u64;
-        let pong = sleep(Duration::from_millis(pong_at)).map(Ok);
-        tokio::join!(
-            keepalive.until_stalled().map(|()| now()),
-            keepalive
-                .end_stall(pong, || now() < link_recovers_at)
-                .map(|end| end.err().map(|_| now())),
-        )
+        let end = keepalive.check(&mut pings, || now() < link_recovers_at);
+        let reset = end.map(|end| end.err().filter(|error| error.is::<Stalled>()).map(|_| now()));
+        tokio::join!(keepalive.until_stalled().map(|()| now()), reset)
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_client_that_has_only_paused_is_never_reset() {
-        assert!(matches!(stall(0, NEVER).await, (..=100, None)));
-        assert!(matches!(stall(500, NEVER).await, (500..=600, None)));
+        assert!(matches!(stall(0, &[NEVER]).await, (750..=850, None)));
+        assert!(matches!(stall(1250, &[NEVER]).await, (1250..=1350, None)));
     }
 
     #[tokio::test(start_paused = true)]
-    async fn no_client_is_sent_to_reconnect_over_a_link_that_is_still_overloaded() {
-        assert!(matches!(stall(5000, 1000).await, (5000..=5100, None)));
-        assert!(matches!(stall(5000, NEVER).await, (5000..=5100, Some(5100..=5300))));
+    async fn clients_are_moved_only_once_our_link_has_recovered() {
+        assert!(matches!(stall(5000, &[1000, 10]).await, (5000..=5100, None)));
+        assert!(matches!(stall(5000, &[NEVER]).await, (5000..=5100, Some(5100..=5300))));
+        assert!(matches!(stall(5000, &[1000, NEVER]).await, (5000..=5100, Some(5500..=5700))));
     }
 }

@@ -255,6 +255,7 @@ impl Story {
             world.condemned.push(Node::Keeper(id));
         }
         let fresh = world.condemned.pop().expect("there are keepers");
+        world.replace_useless_file(fresh);
         world.start(fresh);
         self.require_service("losing every keeper");
     }

@@ -1,12 +1,28 @@
-//! The operator runs `declare-lost`, but only where the design allows a stall: keepers that may
-//! have had the only copies of a slot in flight have lost them.
+//! The operator steps in, but only where the design allows a stall.
 
 use keeper::Input;
+use paxos::Rank;
 
 use crate::context::Node;
 use crate::world::World;
 
 impl World {
+    /// The last keeper gets the current `cluster.toml` if its own lists nobody that it could ask.
+    pub fn replace_useless_file(&mut self, keeper: Node) {
+        let pool = &mut self.cx.pool;
+        let (file, current) = (pool.directory(keeper).file, pool.configurations.len() - 1);
+        let mut listed = self.acceptors.iter().filter(|host| {
+            let node = Node::Acceptor(host.id);
+            node.is_wanted_by(&pool.configurations[file]) && !self.condemned.contains(&node)
+        });
+        if listed.all(|host| host.has_plot() || host.is_running() && host.rank() == Rank::default())
+        {
+            tracing::info!("story: the operator fetches the current cluster.toml");
+            pool.directory(keeper).file = current;
+        }
+    }
+
+    /// Only if keepers that may have had the only copies of a slot in flight have lost them.
     pub fn declare_lost_if_asked(&mut self) {
         let may_lack_a_copy = self.cx.oracle.votes.may_lack_a_copy();
         let mut statuses = self.keepers.iter().filter_map(|host| host.status(&self.cx));

@@ -58,7 +58,7 @@ Timing each batch on the leader showed where the wait goes. At 15,000 writes/s t
 - **No gain:** batches of 1.5 ms in place of 3 (median 29.0 against 29.1, and 13% more CPU), and
   standbys that write 256 KiB at a time in place of 1 MiB (29.7).
 
-## What it costs now
+## What it cost with the backup next door
 
 Five alternating runs on a 32-core VM with all ten nodes on one disk, 391c1fb against 83ea1cd, which also
 signs statements and watches for slow leaders. Medians and ranges, from
@@ -79,7 +79,43 @@ In these runs the backup was chosen without regard to its site, and so was usual
 One in the other site answers after 3.3 ms, not 1.5,
 and at 15,000 writes/s the two runs that had one were 1.8 ms slower than the one like them that did not.
 
-Not tried: syncing a run's clients' batch ahead of the cleaning batch behind it, which would halve the bytes that shares wait for.
+## What it costs now
+
+The backup is now in the other site, since losing a site must not stall the log, and
+[membership](membership.md) goes through consensus. The same command and kind of VM, 391c1fb against d0d583b.
+No write failed in any run.
+
+| writes/s | median ms: before | after | p99 ms: before | after | CPU µs a write: before | after |
+|---|---|---|---|---|---|---|
+| 200 | 22.3 (22.0–22.5) | 24.8 (24.6–25.3) | 27 (25–41) | 30 (28–89) | 6,467 (6,164–6,953) | 6,946 (6,794–7,496) |
+| 2,000 | 24.1 (24.0–24.3) | 27.0 (26.8–27.4) | 28 (28–29) | 33 (31–34) | 1,787 (1,710–1,828) | 1,898 (1,837–2,115) |
+| 15,000 | 27.8 (27.4–28.3) | 30.9 (30.8–31.7) | 76 (66–100) | 43 (41–135) | 557 (524–577) | 574 (549–590) |
+| 20,000 | 29.9 (29.6–32.7) | 33.4 (32.8–34.2) | 64 (55–73) | 84 (53–118) | 474 (456–517) | 477 (463–503) |
+
+**The 2 ms are missed at every rate**, by a median that is 2.5, 2.9, 3.1 and 3.5 ms longer. The round trip
+to the other site is 2 ms, and no share leaves before it ends, so it uses up the allowance by itself. The rest
+grows with the batch, which must be carried there and synced here.
+
+**The 5% are missed at 200 and 2,000 writes/s** (7% and 6%), and met at 15,000 and 20,000 (3% and 1%). That is
+close to the noise: three shorter pairs just before, on a busier host, had 7% at 2,000 and **6% at 15,000**, with
+medians 3.3 and 2.9 ms longer. Those counted by thread, from `/proc/PID/task`. Their medians at 2,000 writes/s:
+
+| threads | CPU ms a second: before | after | wake-ups a second: before | after | why |
+|---|--:|--:|--:|--:|---|
+| for clients | 398 | 467 | 3,802 | 4,408 | each of 300 connections is pinged twice a second, to find those that stall |
+| the leader's disk | 34 | 100 | 227 | 1,961 | a sync for every batch, not one in 20 ms |
+| the leader's own | 233 | 291 | 5,354 | 4,215 | not broken down; it now signs, and tends the backup |
+| the standbys' links | 579 | 556 | 9,248 | 7,555 | see below |
+| all ten nodes | 3,800 | 4,060 | 60,164 | 55,136 | |
+
+We had suspected the polling for membership and health, the pings to acceptors, and dealing that waits for the backup.
+The first two run at most a hundred times a second, and shares are already dealt during that wait. We found one
+needless message: a standby acknowledged its feed for every slot, though that only makes room in a window of 32 MiB. It
+now does so every 2 MiB, or at the heartbeat (d0d583b). Its gain was not measured alone. The clients' pings and the
+leader's syncs each cure a stall, so they stay.
+
+Not tried: syncing a run's clients' batch ahead of the cleaning batch behind it, which would halve the bytes that shares wait for;
+leaving the leader's thread asleep while a batch gathers; and sparing the copy that puts the configuration's version before each command.
 
 ## What is left
 

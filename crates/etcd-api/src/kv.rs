@@ -75,7 +75,7 @@ impl Api {
         mut permit: Permit<'_>,
         quota: &ConnectionQuota,
     ) -> Outcome<Answer> {
-        self.mark_branches(&request, &mut permit).await?;
+        self.mark_branches(shard, &request, &mut permit).await?;
         let (command, response_bytes_max) = (request.encode_short(), request.response_bytes_max());
         let whole = records::lift_response_limit(&command);
         drop(request);

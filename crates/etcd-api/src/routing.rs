@@ -1,6 +1,7 @@
 //! Finds the one shard that a request is for.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
 use keeper_server::Outdated;
 use parking_lot::RwLock;
@@ -15,6 +16,8 @@ use crate::{Api, errors};
 const BRANCH_BYTES_MAX: usize = 16 << 20;
 /// About what remembering one takes besides its name.
 const BRANCH_BYTES: usize = 64;
+/// Several commits across the WAN.
+const MARK_PATIENCE: Duration = Duration::from_millis(200);
 
 /// Partitions that are known to be marked as branches, as are all above them.
 #[derive(Default)]
@@ -35,9 +38,10 @@ impl Api {
         first.filter(|_| shards.all(|shard| shard == first)).ok_or(Rejection::SpansShards)
     }
 
-    /// Must succeed before `request` is written. [`records::mark_branch`] says why.
+    /// Must succeed before `request` is written to `shard`. [`records::mark_branch`] says why.
     pub async fn mark_branches(
         &self,
+        shard: ShardId,
         request: &Request,
         permit: &mut Permit<'_>,
     ) -> Result<(), Status> {
@@ -50,16 +54,37 @@ impl Api {
             let branches = partitioning.branches_above(put.key);
             let known = branches.iter().rposition(|branch| self.branches.contains(branch));
             for branch in &branches[known.map_or(0, |at| at + 1)..] {
-                let (shard, mark) = (self.shard_map.shard_of(branch), records::mark_branch(branch));
-                while let Err(Outdated(_)) =
-                    self.host.write(shard, permit.version, &mark).await.map_err(errors::refused)?
-                {
+                while let Err(Outdated(_)) = self.mark(branch, shard, permit.version).await? {
                     *permit = self.gate.check_again(permit.caller, Need::Request(request))?;
                 }
                 self.branches.insert(branch);
             }
         }
         Ok(())
+    }
+
+    /// If the branch's own shard is slow or down, `ours` may be able to prove an earlier mark.
+    async fn mark(
+        &self,
+        branch: &[u8],
+        ours: ShardId,
+        version: u64,
+    ) -> Result<Result<(), Outdated>, Status> {
+        let (home, mark) = (self.shard_map.shard_of(branch), records::mark_branch(branch));
+        let mut marking = std::pin::pin!(self.host.write(home, version, &mark));
+        let prompt = tokio::time::timeout(MARK_PATIENCE, &mut marking).await.ok();
+        if home != ours && !matches!(prompt, Some(Ok(_))) {
+            match self.host.write(ours, version, &records::find_below(branch)).await {
+                Ok(Ok(reply)) if records::is_found_below(&reply) => return Ok(Ok(())),
+                Ok(Err(outdated)) => return Ok(Err(outdated)),
+                Ok(Ok(_)) | Err(_) => {}
+            }
+        }
+        let marked = match prompt {
+            Some(marked) => marked,
+            None => marking.await,
+        };
+        Ok(marked.map_err(errors::refused)?.map(drop))
     }
 }
 

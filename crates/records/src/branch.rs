@@ -8,14 +8,32 @@
 use bytes::Bytes;
 use store::{Transaction, View};
 
-use crate::{Failure, Rejection, Request};
+use crate::rows::Latest;
+use crate::{Failure, Rejection, Request, rejection};
 
 /// Opens the command, and the row's key.
 pub(crate) const BRANCH: u8 = b'b';
+pub(crate) const FIND_BELOW: u8 = b'f';
 
 /// The command that marks `partition`. It changes no record and takes no revision.
 pub fn mark_branch(partition: &[u8]) -> Bytes {
     [&[BRANCH], partition].concat().into()
+}
+
+/// The command that asks whether the shard has a key that starts with `branch`. In any shard but
+/// that of `branch` such a key lies below it, and so proves that it was marked.
+pub fn find_below(branch: &[u8]) -> Bytes {
+    [&[FIND_BELOW], branch].concat().into()
+}
+
+/// What the reply to [`find_below`] says.
+pub fn is_found_below(reply: &[u8]) -> bool {
+    reply == rejection::accept(&true)
+}
+
+pub(crate) fn find(branch: Bytes, view: &impl View) -> Result<Bytes, store::Error> {
+    let first = Latest::scan(view, &branch, &[0]).next().transpose()?;
+    Ok(rejection::accept(&first.is_some_and(|(key, _)| key.starts_with(&branch))))
 }
 
 pub(crate) fn mark(command: &[u8], tx: &mut Transaction) -> Result<(), store::Error> {

@@ -24,7 +24,7 @@ use dealing::ShardKey;
 use prost::Message;
 use store::{StateMachine, Transaction, View};
 
-pub use branch::{check_range, mark_branch};
+pub use branch::{check_range, find_below, is_found_below, mark_branch};
 pub use range::{Budget, merge_range, names_a_revision};
 pub use rejection::{Failure, Rejection, decode_reply};
 pub use request::{
@@ -69,6 +69,9 @@ impl Records {
         if command.first() == Some(&branch::BRANCH) {
             branch::mark(&command, tx)?;
             return Ok(rejection::accept(&()));
+        }
+        if command.first() == Some(&branch::FIND_BELOW) {
+            return Ok(branch::find(command.slice(1..), tx)?);
         }
         let (command, response_bytes) = request::take_response_limit(command);
         let request = Request::decode(command)?;

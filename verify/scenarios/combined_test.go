@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"flag"
 	"fmt"
 	"slices"
 	"strings"
@@ -249,18 +248,12 @@ func TestLiarsAndTheLeaderAreReplacedUnderFullLoad(t *testing.T) {
 	})
 }
 
-var knownFailures = flag.Bool("known-failures", false, "also run the scenarios that are known to fail")
-
 func TestARestartedKeeperNeedsNoOtherShard(t *testing.T) {
 	restartBesideAStuckShard(t, 2)
 }
 
-// Known to fail: a keeper's first put under `a/b/` waits for the shard of `a/`, even if `a/b/` has
-// had records for long. See journal/checking-membership.md.
+// A put under `a/b/` must not wait for the shard of `a/`, if `a/b/` has had records before.
 func TestWithoutADepthARestartedKeeperNeedsNoOtherShard(t *testing.T) {
-	if !*knownFailures {
-		t.Skip("known to fail, and so runs only with -known-failures")
-	}
 	restartBesideAStuckShard(t, 0)
 }
 

@@ -114,6 +114,8 @@ needless message: a standby acknowledged its feed for every slot, though that on
 now does so every 2 MiB, or at the heartbeat (d0d583b). Its gain was not measured alone. The clients' pings and the
 leader's syncs each cure a stall, so they stay.
 
+[Three runs at the peak](../docs/performance.md#since-the-last-full-run) met a busy host, on which both builds missed 50 ms.
+
 Not tried: syncing a run's clients' batch ahead of the cleaning batch behind it, which would halve the bytes that shares wait for;
 leaving the leader's thread asleep while a batch gathers; and sparing the copy that puts the configuration's version before each command.
 

@@ -57,7 +57,7 @@ have stories now.
   transfer threw the half-sent share away, for ever. The estimate now errs high, and counts catching up too.
 - **An idle disk looks well.** With all three disks capped, the lead moved twice in 12 s. One standby is
   sent only what has committed, and nothing was committing. Now all get the entries once syncs are slow,
-  and a long job counts against a disk for twice its length.
+  and a long job counts against a disk for four times its length.
 - **Deep queues.** With all three links capped behind that 1.4 s queue, a lost packet silenced the leader
   for longer than an election timeout: two elections in 15 s. A congested leader now gets four of its round
   trips, unless the standby has passed a test. The price: if it really dies then, failover takes up to 6 s.
@@ -65,6 +65,12 @@ have stories now.
   of the disks. Now only slow pings do, or an entry that is slow to reach a standby.
 - **Dips.** With all links capped and the whole cluster starved on two cores, the leader's rate dipped, and a
   test 11 s in was passed. Every test after the first now lasts twice as long.
+- **A saturated disk is not a hung one.** With all three disks capped and four clusters on two cores, the lead moved in 10 runs of 36.
+  In all seven that logged their figures, the leader had a job out for 1.4 to 2.4 s, and a standby's took 260 to 380 ms: the leader also reads. A standby must now be 16 times as quick as
+  a hung job and 8 times as quick as slow ones, not 4, and is remembered as slow for twice as long. The lead then stayed in 24 runs of 24. That is a wider margin, and no proof.
+  On separate machines a capped disk is still replaced in 1.9 s. To repeat it, run four of these at once:
+
+      cd verify && taskset -c 0,1 go test ./scenarios -count 3 -run "TestEqual/keepers'_disks"
 
 ## What is left
 

@@ -226,10 +226,11 @@ impl Leader {
     /// Whether the next slot, which cannot be rebuilt, may have been committed.
     fn is_needed(&self, notes: &Notes, declared_lost: AcceptorSet) -> bool {
         // A forger has shown that it takes a place in the budget, as the operator's word would.
-        let mut lost = declared_lost;
-        lost.merge(notes.forgers);
-        let lost = Some(lost).filter(|it| it.len() <= self.quorums.losses_tolerated());
-        let lost = lost.unwrap_or_default();
+        // If there is no room for both, the proof outweighs the word.
+        let mut both = declared_lost;
+        both.merge(notes.forgers);
+        let fits = |lost: &AcceptorSet| lost.len() <= self.quorums.losses_tolerated();
+        let lost = [both, notes.forgers].into_iter().find(fits).unwrap_or_default();
         let mut counts = self.witnesses().map(|witnesses| self.votes(notes, &witnesses));
         self.chain.end() < self.known_committed()
             || counts.all(|votes| votes.most(self.quorums, lost) >= self.quorums.accept())

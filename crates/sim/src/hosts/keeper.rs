@@ -33,6 +33,8 @@ pub struct KeeperHost {
     index: Arc<MemoryIndex>,
     /// Whether the store has an excuse for being damaged.
     harmed: bool,
+    /// Its disk has rotted since it last opened its store.
+    has_unread_rot: bool,
     backups: Vec<(MemoryDisk, MemoryIndex, bool)>,
     /// The last opening, since the server started, that took its place away or answered an inquiry.
     pub shown: Option<Signed<Opening>>,
@@ -74,6 +76,7 @@ impl KeeperHost {
             longest_wait: Duration::ZERO,
             index: Arc::default(),
             harmed: false,
+            has_unread_rot: false,
             backups: Vec::new(),
             shown: None,
             process: None,
@@ -109,6 +112,10 @@ impl KeeperHost {
 
     fn open(&mut self, bootstrap: Bootstrap, cx: &mut Context) {
         self.machine.boot(cx);
+        // Rot costs a running keeper nothing yet. It is now that the log is cut short at the damage.
+        if std::mem::take(&mut self.has_unread_rot) {
+            cx.oracle.votes.keeper_forgot();
+        }
         let options = cx.scenario.store.clone();
         let folder = Folder::new(self.machine.disk.clone(), self.index.clone(), options);
         match folder.open() {
@@ -219,7 +226,7 @@ impl KeeperHost {
     }
 
     pub fn rot(&mut self, cx: &mut Context) {
-        self.harmed = true;
+        (self.harmed, self.has_unread_rot) = (true, true);
         self.machine.disk.rot(&mut *cx.dice);
     }
 

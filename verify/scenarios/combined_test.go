@@ -276,3 +276,37 @@ func restartBesideAStuckShard(t *testing.T, depth int) {
 		}
 	})
 }
+
+// A keeper that cannot mark a branch looks for proof of an earlier mark in the put's own shard.
+// Keys beside the branch, or in it but not below it, must not pass for that.
+func TestNoKeyIsSavedBelowAnUnmarkedBranch(t *testing.T) {
+	withSpares(t, 2, func(t *trial.Trial) {
+		drained := t.Spares.Except(t.Spares[5:8]...)
+		t.Must(t.Enlarge())
+		t.Must(t.AwaitHealthy())
+		sharded.Rebalance(t, drained)
+		shards, err := t.Shards()
+		t.Must(err)
+		keeper := t.Keepers()[:1]
+		for stuck, shard := range shards {
+			branch := t.Partitions[stuck]
+			for _, key := range []string{branch + "own", strings.TrimSuffix(branch, "/")} {
+				t.Put(keeper[0], key, "")
+			}
+			for i := range 16 {
+				t.Put(keeper[0], fmt.Sprintf("%s0/%d/after", strings.TrimSuffix(branch, "/")+"x", i), "")
+			}
+			t.Inflict(trial.Kill, t.Acceptors().Where(shard.Seats).Except(t.Acceptors().Where(shards[1-stuck].Seats)...).And(keeper...))
+			t.Revive(keeper)
+			t.Probe(keeper, 1-stuck)
+			t.SideBySide(16, func(t *trial.Trial) {
+				ctx, cancel := context.WithTimeout(context.Background(), trial.SeveralElections)
+				defer cancel()
+				key := branch + rand.Text() + "/below"
+				_, err := t.ClientOf(keeper[0]).Put(ctx, key, "")
+				t.Require(err != nil, "%q was saved, though %q cannot have been marked", key, branch)
+			})
+			t.Restore()
+		}
+	})
+}

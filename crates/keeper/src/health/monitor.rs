@@ -129,12 +129,11 @@ impl Monitor {
     ) -> Option<Ballot> {
         let (limits, (result, passed_at)) = (&self.limits, self.examinee.pass()?);
         let heard = peers.heard_within(limits.hung, now);
-        let (leader, age) = heard.max_by_key(|(it, _)| it.lead.map(|lead| lead.ballot))?;
+        let (leader, _) = heard.max_by_key(|(it, _)| it.lead.map(|lead| lead.ballot))?;
         let late = leader.vitals.test.filter(|test| test.id == result.id)?.slow?;
-        // If it fell silent, its figures are from before the worst.
-        let is_worse = age > settings.tuning.election_timeout
-            || self.link.is_slow(late, result.slow)
-                && self.link.delay() * 3 < leader.vitals.link_delay;
+        // Silence alone proves nothing: the slow link may be the one that leads here.
+        let is_worse = self.link.is_slow(late, result.slow)
+            && self.link.delay() * 3 < leader.vitals.link_delay;
         let is_fit = self.vitals.impairment.is_none_or(|it| it == Trouble::SlowLink)
             && log.reader().usage().low_on_space <= leader.low_on_space
             && log.committed().end() + settings.tuning.window_slots as u64 >= leader.committed;

@@ -100,6 +100,22 @@ fn a_standby_that_passed_its_test_need_not_be_told_to_take_over() {
     story.require_no_election(10 * SECOND, Delay(250 * MS));
 }
 
+/// The leader waits for its backup, calls for a test, and then falls silent for one standby alone.
+#[test]
+fn a_standby_that_stops_hearing_the_leader_in_a_test_does_not_take_over() {
+    for after in (0..=1000).step_by(100) {
+        let mut story = busy();
+        let ([leader, standbys @ ..], ballot) = (story.keepers(), story.highest_ballot());
+        let (leader, now) = (Node::Keeper(leader), story.world.cx.now);
+        let unanswered = Cut { until: now + 3 * SECOND, holds: true };
+        standbys.iter().for_each(|&id| story.world.cx.cut(Node::Keeper(id), leader, unanswered));
+        story.wait(after * MS);
+        story.world.cx.cut(leader, Node::Keeper(standbys[0]), unanswered);
+        story.wait(2 * SECOND);
+        assert_eq!(story.highest_ballot(), ballot, "silent after {after} ms");
+    }
+}
+
 /// Until they are answered, they hold places that later writes need.
 #[test]
 fn writes_whose_outcomes_were_lost_with_a_link_are_soon_given_up() {

@@ -49,8 +49,14 @@ func (s *Steps) Latest() Membership {
 			version, _ := strconv.Atoi(match[3]) // it is all digits
 			last := s.seen[len(s.seen)-1]
 			next := Membership{version, match[4], match[5] == "true", strings.Split(match[6], `", "`), last.Leader, last.At}
-			// A new leader may sign another step with the version of one that was never established.
-			if (match[2] == s.shard || match[2] == "") && version >= last.Version && !reflect.DeepEqual(next, last) {
+			if match[2] != s.shard && match[2] != "" {
+				continue
+			}
+			if version < last.Version {
+				// A keeper that skipped this step may have had its log read first.
+				s.seen = slices.Insert(s.seen, len(s.seen)-1, next)
+			} else if !reflect.DeepEqual(next, last) {
+				// A new leader may sign another step with the version of one that was never established.
 				next.Leader = keeper
 				next.At, _ = time.Parse(time.RFC3339Nano, match[1]) // if unreadable, it seems long past
 				s.seen = append(s.seen, next)

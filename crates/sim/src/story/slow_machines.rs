@@ -359,6 +359,19 @@ fn an_election_finishes_however_slow_a_needed_acceptor_is() {
 }
 
 #[test]
+fn keepers_that_cannot_hear_each_other_back_off_for_as_long_as_it_takes() {
+    for sync in [1, 3, 5, 8].map(|it| it * SECOND) {
+        let mut story = busy();
+        story.afflict(acceptors(3..=7), Sync(sync));
+        let (keepers, cut) = (story.keepers(), Cut { until: NEVER, holds: false });
+        for (from, to) in keepers.into_iter().flat_map(|from| keepers.map(|to| (from, to))) {
+            story.world.cx.cut(Node::Keeper(from), Node::Keeper(to), cut);
+        }
+        story.elect_without(acceptors(1..=2), sync * 30, Sync(sync));
+    }
+}
+
+#[test]
 fn keepers_that_cannot_hear_each_other_back_off_until_an_election_fits() {
     let mut story = busy();
     story.afflict(acceptors(3..=7), Sync(2 * SECOND));

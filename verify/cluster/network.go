@@ -110,7 +110,7 @@ func startRelay(listener net.Listener, dialer, target *Node) *relay {
 	r := &relay{listener: listener, dialer: dialer, target: target}
 	go func() {
 		for {
-			conn, err := listener.Accept()
+			conn, err := accept(listener)
 			if err != nil {
 				return
 			}

@@ -41,7 +41,7 @@ func (c *Cluster) openSwitchboard(config string) error {
 		}
 		go func() {
 			for {
-				conn, err := listener.Accept()
+				conn, err := accept(listener)
 				if err != nil {
 					return
 				}

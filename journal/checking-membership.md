@@ -15,3 +15,41 @@ that of `a/`, can only have been written after the mark. So when a mark fails or
 now asks the put's shard for such a key, and `TestWithoutADepthARestartedKeeperNeedsNoOtherShard` passes.
 Saving the marks on the keeper's disk would not have helped a keeper that is rebuilt, or has never had
 that put. A shard's very first key under a prefix still needs the prefix's shard.
+
+## What was run
+
+On 8-core VMs, some shared with a simulator's soak. Every request and answer was recorded, and held to
+[the promises](../verify/PROMISES.md). No answer was wrong, no acknowledged write was lost, and no record could be read on an acceptor.
+
+| commit | run | faults | requests | failed |
+|---|---|---|---|---|
+| 122147e | `pairs`, `leader-and-two`, `zones`, `beyond-budget`, `soak` | 423 | 463,335 | 0 of 20 rounds |
+| 122147e | `liars`, `liars-soak` | 132 | 124,052 | 0 of 10 |
+| 122147e | `steps`, each cell once | 69 | 249,795 | 0 of 6 |
+| 122147e | four shards: `soak`, `liars-soak`, `ghosts`, `power-cuts` | 95 | 208,499 | **1 of 6** |
+| 122147e | the new scenarios, and others of membership and slow machines | | 327,507 | 0 of 65 trials |
+| bdb490b | four shards: `nesting`, `ranges`, `stuck-shard`; four scenarios of shards | | 305,386 | 0 of 9 |
+| d2a2178 | `liars`, `liars-soak` | 93 | 86,327 | 0 of 8 |
+| d2a2178 | the new scenarios but two, and others of membership and slow leaders | | 149,926 | 0 of 26 trials |
+
+Held to its 3 s, a slow leader was replaced after 1.5 to 2.3 s in the six kinds of slowness, at both 122147e and d2a2178.
+
+**The failed round** was `-seed 1519 -soak 15 -shards 4 -only '^ghosts/1$'`, at a load average of 70. After ten machines had been cut
+off for up to 142 s, eight nodes stayed `down` in `status` for 90 s. Its history was correct. The harness is the likely cause, but that is
+not proved. Its relays stopped accepting for good after any error, and calls pile up behind a cut. Alone, at twice the speed, the round
+peaks at 10,000 to 12,000 descriptors, of 20,000 allowed, and the failed one shared them with two other clusters. The keepers that seemed
+down logged no election. A relay now waits and says so. The round passed alone with either relay, but neither
+run reached the limit, so that shows little.
+
+## The changed tests
+
+- The vote oracle was at fault in its four named seeds. With and without the change, each has enough honest votes to make a quorum with the liars.
+- Two changes went further than their cause, and were undone. M8 had moved all its rows to `partition_depth`, which hid the fault above.
+  The test of a late cancellation had stopped asking for the advice.
+- Three changes to the simulator narrow what it claims, with cause: a keeper's file must list an acceptor that it can ask,
+  an acceptor that loses its disk five times may be named, and rot in a keeper's log counts as a loss when it next starts.
+
+## Not covered
+
+A killed process keeps its page cache, so these power cuts do not test syncs. Nor was the time to recover from a healed
+partition measured, or the secrecy audit, the mutants or the model check run. The simulator's soaks were not repeated.

@@ -4,10 +4,12 @@ package scenarios
 
 import (
 	"bytes"
+	"errors"
 	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -65,11 +67,20 @@ func TestRestoredKeeperSendsAFormerHolderNothing(t *testing.T) {
 
 		t.Inflict(trial.Kill, t.Keepers())
 		t.Inflict(trial.RollBack, restored)
+		// An acceptor that starts may seal its last segment, which then grows. No keeper runs yet.
+		t.Revive(cluster.Nodes{old})
+		t.Eventually(func() error {
+			log, err := os.ReadFile(old.Log())
+			if _, since, _ := strings.Cut(string(log), "signal: killed"); err == nil && !strings.Contains(since, "starts unproven") {
+				return errors.New("it has not opened its files")
+			}
+			return err
+		})
 		// It may be told to erase what it has, and the others trim. So provider-a copies all three
 		// folders whenever that one has grown.
 		providerA, most := acceptors(t, 4, 5).And(old), shareBytes(old)
 		kept := [][]string{copies(t, providerA...)}
-		t.Revive(restored.And(old))
+		t.Revive(restored)
 		for began := time.Now(); time.Since(began) < 2*trial.SeveralElections; time.Sleep(50 * time.Millisecond) {
 			if size := shareBytes(old); size > most && len(kept) < 10 {
 				kept, most = append(kept, copies(t, providerA...)), size

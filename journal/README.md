@@ -90,4 +90,5 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [loosened-tests](loosened-tests.md): giving tests their first limits back, and what then failed.
 - [last-check](last-check.md): all of it again on 48 machines, four failures, and tests that had been loosened.
 - [checking-p7](checking-p7.md): an independent check; a lost site, and a declaration that outlived its outage.
+- [two-million-seeds](two-million-seeds.md): the long runs with liars and moves, and the seven seeds that failed.
 - [checking-membership](checking-membership.md): an independent check; faults in combination, and one shard that can hold up another.

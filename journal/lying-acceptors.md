@@ -74,6 +74,7 @@ an old round, to keep the farthest honest acceptor from counting. Scripts cover 
 | check | result |
 |---|---|
 | `sim --liars`, at 2c41dde | Seeds 0 to 484,499 clean, about 20 ms each. The run was then stopped, short of the million. It had the lenient operator. |
+| [At d2a2178](two-million-seeds.md) | 1,000,000 seeds clean with liars, and as many with liars and moves |
 | With the strict operator | 20,000 seeds clean with liars, 10,000 without |
 | The same with `--seating moving` | 2,400 of each. One failed, as told above, and the 2,400 with liars were clean after that fix. |
 | `go run ./campaign -only '^liars' -soak 100`, at 45eae81 | 11 rounds, 165 faults, 158,548 requests, none failed. Writes resumed within 1.2 s. |

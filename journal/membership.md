@@ -179,7 +179,7 @@ One row of M8 first failed on the new design too, and the test was wrong. It cut
 others, and required writes through those. But the restored keeper had won the election, and was serving. The test now
 requires a write through each shard's leader during the cut, and through every keeper after it. That failed once more,
 with the two shards led on opposite sides: a keeper's first put under a prefix also marks that prefix in its own shard.
-The test now sets `partition_depth`, under which nothing is marked. That dependence between shards is older than this design, and remains.
+The test now sets `partition_depth`, under which nothing is marked. That dependence between shards was older than this design. [It is mended](checking-membership.md), and the test runs both ways.
 
 ## What the same check found in the new design
 

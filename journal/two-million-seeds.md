@@ -33,7 +33,7 @@ Both millions then ran clean at 6a5487c, and again at d2a2178.
 - **The campaign missed a step,** because it read a standby's log before the leader's, and waited for a move that had ended. After that fix
   it ran 1,100 faults at the steps of moves, under 5.9 million requests, and no round of 77 failed.
 - **The test of M3 took a former holder's own writing for new shares.** The acceptor sealed its last segment as it started, before any keeper had
-  connected. The test now measures it after that.
+  connected. The test now measures it after that, and an independent check found it as strict. It sees only shares that are stored.
 - **All 145 mutants were run again.** One no longer compiled. Two had outlived their scripts, as other changes had made the
   scripts easier, and are caught again by stricter ones. **`idle-disk-looks-well` is caught by nothing.** It may have become needless when
   the ratios between disks were widened; we did not find out.

@@ -155,6 +155,28 @@ fn an_old_opening_does_not_stop_the_last_keeper() {
     story.require_service("hearing the laggard first");
 }
 
+/// The first made it reopen the shard in another place, and it tried that with the second.
+#[test]
+fn two_old_openings_at_once_do_not_stop_the_last_keeper() {
+    let mut story = pool();
+    let mut openings = Vec::new();
+    for (from, to) in [(0, 3), (3, 4), (4, 3)] {
+        story.world.replace(keeper(from), keeper(to));
+        story.settle();
+        let latest = story.world.cx.pool.directory(Node::Keeper(story.leader())).clone();
+        openings.extend(latest.established);
+    }
+    story.crash_for_good(&[0, 1, 2, 4, 5].map(keeper));
+    story.world.kill(keeper(3));
+    *story.world.cx.pool.directory(keeper(3)) = Directory { file: 3, ..Directory::default() };
+    story.world.start(keeper(3));
+    for opening in openings.drain(..2) {
+        let reply = Reply::Opening(opening.into());
+        story.world.deliver(Packet::Reply(AcceptorId(2), KeeperId(3), reply));
+    }
+    story.require_service("two old openings");
+}
+
 #[test]
 fn an_old_directory_does_not_stop_the_last_keeper() {
     let mut story = pool();

@@ -220,14 +220,17 @@ fn equal_keepers_keep_their_leader() {
 }
 
 /// One standby is normally sent only what has committed, so its disk would seem idle, and well.
+/// Whether that shows depends on where the write falls between two heartbeats.
 #[test]
 fn a_first_write_to_equally_slow_disks_unseats_nobody() {
-    let mut story = calm(Tuning::default(), |scenario| scenario.is_only_shard = true);
-    story.require_service("the first start");
-    story.wait(2 * SECOND);
-    story.afflict(story.keepers().map(Node::Keeper), Sync(3 * SECOND));
-    story.world.call(0, true);
-    story.require_no_election(10 * SECOND, Sync(3 * SECOND));
+    for phase in (0..50).step_by(10) {
+        let mut story = calm(Tuning::default(), |scenario| scenario.is_only_shard = true);
+        story.require_service("the first start");
+        story.wait(2 * SECOND + phase * MS);
+        story.afflict(story.keepers().map(Node::Keeper), Sync(3 * SECOND));
+        story.world.call(0, true);
+        story.require_no_election(10 * SECOND, Sync(3 * SECOND));
+    }
 }
 
 /// Behind a deep queue, one lost packet silences a connection for longer than an election timeout.

@@ -132,8 +132,8 @@ func TestAReplacementIsCancelled(t *testing.T) {
 }
 
 func TestADrainIsCancelled(t *testing.T) {
-	withSpares(t, 2, func(t *trial.Trial) {
-		newcomer := beginDraining(t)
+	atEachDrainStage(t, trial.Options{Shards: 2, Spares: true}, func(t *trial.Trial, stage drainStage) {
+		newcomer := beginDraining(t, stage)
 		t.Throttle(t.Keepers(), newcomer, 20<<10)
 		t.Inflict(trial.Kill, cluster.Nodes{t.Operator, t.Leader()})
 		t.Must(t.Operate("rebalance", "--cancel"))

@@ -12,9 +12,26 @@ import (
 	"blindlog/verify/trial"
 )
 
-// beginDraining starts to move the shards off acceptor-7, and returns once a leader has called
-// its twin. A thin link keeps it from catching up soon.
-func beginDraining(t *trial.Trial) (newcomer cluster.Nodes) {
+// drainStage tells whether a newcomer has come far enough for the faults to begin.
+type drainStage func(newcomer *cluster.Node) bool
+
+// atEachDrainStage runs the script once with a newcomer that a leader has only called, so that it
+// has a hard state, and once with one that has some shares.
+func atEachDrainStage(t *testing.T, options trial.Options, script func(*trial.Trial, drainStage)) {
+	parallelIfItFits(t, options)
+	for name, stage := range map[string]drainStage{
+		"called":  func(n *cluster.Node) bool { return n.DiskBytes() >= 100<<10 },
+		"filling": func(n *cluster.Node) bool { return shareBytes(n) > 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withShards(t, options, func(t *trial.Trial) { script(t, stage) })
+		})
+	}
+}
+
+// beginDraining starts to move the shards off acceptor-7, and returns once its twin has reached
+// the stage. A thin link keeps it from catching up soon.
+func beginDraining(t *trial.Trial, hasReached drainStage) (newcomer cluster.Nodes) {
 	newcomer = cluster.Nodes{t.Twin(acceptor(t, 7))}
 	t.Spares = newcomer
 	t.Must(t.Enlarge())
@@ -23,8 +40,8 @@ func beginDraining(t *trial.Trial) (newcomer cluster.Nodes) {
 	t.Throttle(t.Keepers(), newcomer, 200<<10)
 	t.Must(t.BeginOperating("rebalance", "--drain", "acceptor-7"))
 	t.Eventually(func() error {
-		if newcomer[0].DiskBytes() < 100<<10 {
-			return errors.New("the newcomer has no hard state yet")
+		if !hasReached(newcomer[0]) {
+			return errors.New("the newcomer has not come far enough")
 		}
 		return nil
 	})
@@ -33,8 +50,8 @@ func beginDraining(t *trial.Trial) (newcomer cluster.Nodes) {
 
 // M7.
 func TestTwoAcceptorsCrashDuringADrain(t *testing.T) {
-	withSpares(t, 2, func(t *trial.Trial) {
-		newcomer := beginDraining(t)
+	atEachDrainStage(t, trial.Options{Shards: 2, Spares: true}, func(t *trial.Trial, stage drainStage) {
+		newcomer := beginDraining(t, stage)
 		t.Inflict(trial.Kill, acceptors(t, 3, 5))
 		t.Rejoin(t.Keepers(), newcomer)
 		t.ExpectService(t.Keepers())
@@ -44,8 +61,8 @@ func TestTwoAcceptorsCrashDuringADrain(t *testing.T) {
 
 // M7. Once `status` shows two to spare, there must be.
 func TestTwoAcceptorsCrashAfterAnInterruptedDrain(t *testing.T) {
-	withSpares(t, 2, func(t *trial.Trial) {
-		newcomer := beginDraining(t)
+	atEachDrainStage(t, trial.Options{Shards: 2, Spares: true}, func(t *trial.Trial, stage drainStage) {
+		newcomer := beginDraining(t, stage)
 		t.Inflict(trial.Kill, cluster.Nodes{t.Operator})
 		t.Rejoin(t.Keepers(), newcomer)
 		t.Eventually(func() error {
@@ -96,10 +113,10 @@ func TestAKeeperIsLostInMidMoveAndThen(t *testing.T) {
 		"restored, and two acceptors crash, with a depth": {true, 2, twoCrash},
 	} {
 		t.Run(name, func(t *testing.T) {
-			withShards(t, trial.Options{Shards: 2, Spares: true, PartitionDepth: row.depth}, func(t *trial.Trial) {
+			atEachDrainStage(t, trial.Options{Shards: 2, Spares: true, PartitionDepth: row.depth}, func(t *trial.Trial, stage drainStage) {
 				lost := t.Keepers()[:1]
 				t.Prepare(lost)
-				newcomer := beginDraining(t)
+				newcomer := beginDraining(t, stage)
 				t.Inflict(trial.Kill, lost.And(t.Operator))
 				t.Inflict(trial.Kill, newcomer)
 				t.Rejoin(t.Keepers(), newcomer)

@@ -16,11 +16,15 @@ import (
 	"blindlog/verify/trial"
 )
 
-func withShards(t *testing.T, options trial.Options, script func(*trial.Trial)) {
-	// With spares there are twenty nodes, which a small machine must run alone.
+// With spares there are twenty nodes, which a small machine must run alone.
+func parallelIfItFits(t *testing.T, options trial.Options) {
 	if !options.Spares || runtime.NumCPU() >= 16 {
 		t.Parallel()
 	}
+}
+
+func withShards(t *testing.T, options trial.Options, script func(*trial.Trial)) {
+	parallelIfItFits(t, options)
 	options.Load = load.Options{Teams: 4, Pause: 30 * time.Millisecond}
 	report, err := trial.Run(options, script)
 	t.Logf("%+v", report)

@@ -36,4 +36,4 @@ Both millions then ran clean at 6a5487c, and again at d2a2178.
   connected. The test now measures it after that, and an independent check found it as strict. It sees only shares that are stored.
 - **All 145 mutants were run again.** One no longer compiled. Two had outlived their scripts, as other changes had made the
   scripts easier, and are caught again by stricter ones. **`idle-disk-looks-well` is caught by nothing.** It may have become needless when
-  the ratios between disks were widened; we did not find out.
+  the ratios between disks were widened; we did not find out. ([It had not](loosened-tests.md#a-second-review), and is caught again.)

@@ -9,7 +9,8 @@ use bytesize::ByteSize;
 use humantime::parse_duration;
 
 use crate::mix::Mix;
-use crate::record::{ValueSize, patients_for};
+use crate::record::patients_for;
+use crate::value_size::ValueSize;
 
 /// Offers load to any etcd endpoint at a fixed rate, checks every answer, and reports latency.
 #[derive(clap::Args)]
@@ -67,7 +68,8 @@ pub struct Args {
     /// Weights of overwrite, insert, cas, txn, delete, read and patient (all of one's records)
     #[arg(long, default_value = "overwrite=56,insert=8,cas=3,read=33", help_heading = "What")]
     pub(crate) mix: Mix,
-    /// One size, or a range such as 16..1MiB, in which each doubling is equally likely
+    /// One size; a range such as 16..1MiB, in which each doubling is equally likely; or fhir, which
+    /// has a median of 836 bytes and a long tail
     #[arg(long, value_name = "SIZE", default_value = "8KiB", help_heading = "What")]
     pub(crate) value_size: ValueSize,
     /// Records to choose from, ten to a patient [default: as --load or --verify, else 100000]
@@ -76,6 +78,12 @@ pub struct Args {
     /// The Zipf exponent by which patients are chosen; 0 is uniform
     #[arg(long, default_value_t = 0.99, help_heading = "What")]
     pub(crate) skew: f64,
+    /// Choose among only N records at a time, in a window that slides over the rest
+    #[arg(long, value_name = "N", help_heading = "What")]
+    pub(crate) hot_set: Option<NonZero<u64>>,
+    /// How many requests a record gets, on average, before that window has passed it
+    #[arg(long, value_name = "N", default_value = "20", help_heading = "What")]
+    pub(crate) hot_requests: NonZero<u64>,
     /// Keys that compare-and-swap competes for
     #[arg(long, value_name = "N", default_value = "100", help_heading = "What")]
     pub(crate) hot_keys: NonZero<usize>,
@@ -89,7 +97,7 @@ pub struct Args {
     /// First check that the N records of a --load are all there and intact (so delete none between)
     #[arg(long, value_name = "N", help_heading = "Before and after")]
     pub(crate) verify: Option<NonZero<u64>>,
-    /// At the end, read back every record that the timed run wrote
+    /// At the end, read back every record that was loaded, or that the timed run wrote
     #[arg(long, help_heading = "Before and after")]
     pub(crate) read_back: bool,
 

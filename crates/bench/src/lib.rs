@@ -22,6 +22,7 @@ mod referee;
 mod report;
 mod sweep;
 mod tally;
+mod value_size;
 mod workload;
 
 use anyhow::ensure;
@@ -80,9 +81,15 @@ pub fn measure(args: &Args) -> anyhow::Result<Report> {
     }
     if args.read_back {
         let sweeper = Sweeper { client: &client, checker: &mut checker, value_size };
-        sweeps.push(runtime.block_on(sweep::read_back(sweeper)));
+        sweeps.push(runtime.block_on(sweep::read_back(sweeper, args.load)));
     }
 
     let findings = checker.finish();
-    Ok(Report { run, sweeps, wrong_answers: findings.count, first_wrong_answers: findings.first })
+    Ok(Report {
+        run,
+        sweeps,
+        value_bytes_mean: value_size.bytes_mean(),
+        wrong_answers: findings.count,
+        first_wrong_answers: findings.first,
+    })
 }

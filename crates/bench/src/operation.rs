@@ -46,6 +46,16 @@ impl Operation {
         (0..count).map(move |steps| first.sibling(steps))
     }
 
+    /// The size of each value that this writes, if it writes any.
+    pub fn value_bytes(self) -> Option<usize> {
+        match self {
+            Self::Put { bytes, .. } | Self::Swap { bytes, .. } | Self::Txn { bytes, .. } => {
+                Some(bytes)
+            }
+            Self::Get(_) | Self::Scan { .. } | Self::Delete(_) => None,
+        }
+    }
+
     /// How many values may travel for this, there and back.
     pub fn values_max(self) -> usize {
         match self {

@@ -73,7 +73,9 @@ impl Pacer<'_> {
         due: Duration,
         memory: &Arc<Semaphore>,
     ) {
-        let bytes = REQUEST_OVERHEAD_BYTES + operation.values_max() * self.value_bytes(operation);
+        // A read is charged the mean size: its real one comes only with its answer.
+        let value_bytes = operation.value_bytes().unwrap_or(self.args.value_size.bytes_mean());
+        let bytes = REQUEST_OVERHEAD_BYTES + operation.values_max() * value_bytes;
         let room = Arc::clone(memory).try_acquire_many_owned(bytes as u32);
         let (client, events, start) = (Arc::clone(self.client), self.events.clone(), self.start);
         events.send(Event::Began(operation)).expect("the referee outlives every sender");
@@ -89,15 +91,5 @@ impl Pacer<'_> {
             let ended = Event::Ended { id, operation, outcome, timing };
             events.send(ended).expect("the referee outlives every sender");
         });
-    }
-
-    /// A read is charged the mean size: its real one comes only with its answer.
-    fn value_bytes(&self, operation: Operation) -> usize {
-        match operation {
-            Operation::Put { bytes, .. }
-            | Operation::Swap { bytes, .. }
-            | Operation::Txn { bytes, .. } => bytes,
-            _ => self.args.value_size.bytes_mean(),
-        }
     }
 }

@@ -6,19 +6,13 @@
 
 use std::fmt;
 use std::num::NonZero;
-use std::str::FromStr;
 
-use anyhow::{anyhow, ensure};
 use bytes::Bytes;
-use bytesize::ByteSize;
-use rand::{Rng, RngExt};
 
 pub const RECORDS_PER_PATIENT: u8 = 10;
 
 /// Eight bytes of id, and eight that check it.
-const VALUE_BYTES_MIN: usize = 16;
-/// Past etcd's limit of 1.5 MiB, so that refusals can be measured too.
-const VALUE_BYTES_MAX: usize = 2 << 20;
+pub const VALUE_BYTES_MIN: usize = 16;
 
 /// Names one operation, and so the values that it writes. No two runs share one.
 pub type OperationId = u64;
@@ -100,40 +94,6 @@ fn scramble(mut word: u64) -> u64 {
 /// How many patients it takes to hold `records`.
 pub fn patients_for(records: NonZero<u64>) -> u64 {
     records.get().div_ceil(RECORDS_PER_PATIENT.into())
-}
-
-/// One size, or a range in which each doubling is equally likely.
-#[derive(Clone, Copy)]
-pub struct ValueSize {
-    pub bytes_min: usize,
-    pub bytes_max: usize,
-}
-
-impl ValueSize {
-    pub fn draw(self, rng: &mut impl Rng) -> usize {
-        let ratio = self.bytes_max as f64 / self.bytes_min as f64;
-        (self.bytes_min as f64 * ratio.powf(rng.random())).round() as usize
-    }
-
-    pub fn bytes_mean(self) -> usize {
-        let (min, max) = (self.bytes_min as f64, self.bytes_max as f64);
-        if min == max { self.bytes_min } else { ((max - min) / (max / min).ln()) as usize }
-    }
-}
-
-impl FromStr for ValueSize {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> anyhow::Result<Self> {
-        let parse = |size: &str| size.parse::<ByteSize>().map_err(|error| anyhow!(error));
-        let (min, max) = text.split_once("..").unwrap_or((text, text));
-        let (bytes_min, bytes_max) = (parse(min)?.0 as usize, parse(max)?.0 as usize);
-        ensure!(
-            [VALUE_BYTES_MIN, bytes_min, bytes_max, VALUE_BYTES_MAX].is_sorted(),
-            "sizes run from 16 bytes to 2 MiB, the smaller first"
-        );
-        Ok(Self { bytes_min, bytes_max })
-    }
 }
 
 #[cfg(test)]

@@ -14,6 +14,7 @@ pub struct Report {
     #[serde(flatten)]
     pub run: Option<Run>,
     pub sweeps: Vec<Sweep>,
+    pub value_bytes_mean: usize,
     pub wrong_answers: u64,
     pub first_wrong_answers: Vec<String>,
 }
@@ -27,6 +28,9 @@ pub struct Run {
     /// Only acknowledged writes that changed the store. A transaction counts once.
     pub writes_per_second: f64,
     pub reads_per_second: f64,
+    /// Of the values in acknowledged writes.
+    pub saved_bytes: u64,
+    pub warm_up_saved_bytes: u64,
     /// Compares that failed, and deletes of nothing. They do count in the writes' latency.
     pub writes_without_effect: u64,
     pub longest_write_gap_ms: f64,
@@ -69,6 +73,8 @@ pub struct Sweep {
     pub name: &'static str,
     /// Records written, or found and checked.
     pub records: u64,
+    /// Those that were found as the timed run had written them.
+    pub records_from_run: u64,
     pub seconds: f64,
     /// Requests that were left when the store stopped answering.
     pub unanswered: u64,

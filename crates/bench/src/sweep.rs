@@ -1,6 +1,7 @@
 //! Going once through many records, as fast as the store allows: to load them, to verify an
 //! earlier load, or to read back what the timed run wrote. Sweeps outlast faults by trying again.
 
+use std::collections::BTreeSet;
 use std::num::NonZero;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,8 +13,9 @@ use crate::checker::{Checker, Wrong};
 use crate::client::Client;
 use crate::operation::{Failure, Operation, Outcome};
 use crate::progress::Progress;
-use crate::record::{Key, OperationId, RECORDS_PER_PATIENT, ValueSize, patients_for};
+use crate::record::{Key, OperationId, RECORDS_PER_PATIENT, patients_for};
 use crate::report::Sweep;
+use crate::value_size::ValueSize;
 
 /// A sweep keeps about this much in flight: enough for 1 GB/s at a round trip of 30 ms.
 const IN_FLIGHT_BYTES: usize = 32 << 20;
@@ -27,7 +29,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// memory does not grow, and later takes them for an earlier run's.
 pub async fn load(sweeper: Sweeper<'_>, records: NonZero<u64>) -> Sweep {
     let size = sweeper.value_size;
-    let count = if size.bytes_max <= SMALL_VALUE_BYTES { RECORDS_PER_PATIENT } else { 1 };
+    let count = if size.bytes_max() <= SMALL_VALUE_BYTES { RECORDS_PER_PATIENT } else { 1 };
     let total = patients_for(records) * u64::from(RECORDS_PER_PATIENT / count);
     let mut rng: SmallRng = rand::make_rng();
     let operations = (0..total).map(|number| Operation::Txn {
@@ -44,8 +46,9 @@ pub async fn verify(sweeper: Sweeper<'_>, records: NonZero<u64>) -> Sweep {
     sweeper.sweep(Purpose::Verify, total, operations).await
 }
 
-pub async fn read_back(sweeper: Sweeper<'_>) -> Sweep {
-    let patients = sweeper.checker.patients();
+pub async fn read_back(sweeper: Sweeper<'_>, loaded: Option<NonZero<u64>>) -> Sweep {
+    let mut patients = BTreeSet::from_iter(0..loaded.map_or(0, patients_for));
+    patients.extend(sweeper.checker.patients());
     let operations = patients.iter().map(|&patient| Operation::Scan { patient });
     sweeper.sweep(Purpose::ReadBack, patients.len() as u64, operations).await
 }
@@ -79,7 +82,7 @@ impl Sweeper<'_> {
         let in_flight_max = (IN_FLIGHT_BYTES / request_bytes).clamp(16, IN_FLIGHT_MAX);
         let progress = Progress::new(name, total, "requests");
         let (start, mut shown) = (Instant::now(), 0);
-        let (mut answered, mut records) = (0, 0);
+        let (mut answered, mut records, mut records_from_run) = (0, 0, 0);
         let mut in_flight = JoinSet::new();
         loop {
             for operation in operations.by_ref().take(in_flight_max - in_flight.len()) {
@@ -100,6 +103,9 @@ impl Sweeper<'_> {
                 }
                 Ok(Some((id, operation, outcome))) => {
                     answered += 1;
+                    let found = outcome.iter().flat_map(|it| &it.seen).filter_map(|seen| seen.1);
+                    records_from_run +=
+                        found.filter(|it| self.checker.has_begun(it.writer)).count() as u64;
                     records += self.judge(purpose, id, operation, outcome);
                 }
                 Err(_) => {}
@@ -114,6 +120,7 @@ impl Sweeper<'_> {
         Sweep {
             name,
             records,
+            records_from_run,
             seconds: start.elapsed().as_secs_f64(),
             unanswered: total - answered,
         }

@@ -31,6 +31,8 @@ pub struct Tally {
     recent: Period,
     lateness: Latencies,
     failures: BTreeMap<String, u64>,
+    saved_bytes: u64,
+    warm_up_saved_bytes: u64,
     last_write: Duration,
     longest_write_gap: Duration,
 }
@@ -55,6 +57,8 @@ impl Tally {
             recent: Period::with_significant_digits(2),
             lateness: Latencies::with_significant_digits(3),
             failures: BTreeMap::new(),
+            saved_bytes: 0,
+            warm_up_saved_bytes: 0,
             last_write: Duration::ZERO,
             longest_write_gap: Duration::ZERO,
         }
@@ -79,7 +83,13 @@ impl Tally {
 
         let Ok(answer) = outcome else { return };
         self.recent.add_answer(operation, answer.changed);
+        let value_bytes = operation.value_bytes().filter(|_| answer.changed).unwrap_or(0);
+        let saved_bytes = (operation.puts().count() * value_bytes) as u64;
+        if timing.ended < self.warm_up {
+            self.warm_up_saved_bytes += saved_bytes;
+        }
         if let Some(ended) = self.measured(timing.ended) {
+            self.saved_bytes += saved_bytes;
             self.whole.add_answer(operation, answer.changed);
             self.seconds[ended.as_secs() as usize].add_answer(operation, answer.changed);
             if answer.changed {
@@ -120,6 +130,8 @@ impl Tally {
             offered_per_second: (writes.requests + reads.requests) as f64 / seconds,
             writes_per_second: self.whole.writes_acknowledged as f64 / seconds,
             reads_per_second: self.whole.reads_answered as f64 / seconds,
+            saved_bytes: self.saved_bytes,
+            warm_up_saved_bytes: self.warm_up_saved_bytes,
             writes_without_effect: self.whole.writes_without_effect,
             longest_write_gap_ms: self.longest_write_gap.as_secs_f64() * 1000.0,
             writes,

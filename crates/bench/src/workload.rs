@@ -9,7 +9,8 @@ use rand_distr::Zipf;
 use crate::Args;
 use crate::mix::{Kind, Mix};
 use crate::operation::{Answer, Operation};
-use crate::record::{Key, RECORDS_PER_PATIENT, ValueSize};
+use crate::record::{Key, RECORDS_PER_PATIENT, patients_for};
+use crate::value_size::ValueSize;
 
 /// Two values of this size fit within etcd's 1.5 MiB a request.
 const TXN_VALUE_BYTES_MAX: usize = 512 << 10;
@@ -20,7 +21,7 @@ pub struct Workload<'a> {
     rng: SmallRng,
     mix: Mix,
     value_size: ValueSize,
-    popularity: Zipf<f64>,
+    popularity: Popularity,
     next_insert: u64,
     hot_keys: &'a HotKeys,
 }
@@ -31,7 +32,7 @@ impl<'a> Workload<'a> {
         Ok(Self {
             mix: args.mix.clone(),
             value_size: args.value_size,
-            popularity: Zipf::new(args.patients() as f64, args.skew)?,
+            popularity: Popularity::new(args, &mut rng)?,
             next_insert: rng.random_range(1 << 62..1 << 63),
             hot_keys,
             rng,
@@ -41,7 +42,7 @@ impl<'a> Workload<'a> {
     pub fn draw(&mut self) -> Operation {
         let bytes = self.value_size.draw(&mut self.rng);
         let key = Key {
-            patient: self.rng.sample(self.popularity) as u64 - 1,
+            patient: self.popularity.draw(&mut self.rng),
             record: self.rng.random_range(0..RECORDS_PER_PATIENT),
         };
         match self.mix.draw(&mut self.rng) {
@@ -58,6 +59,36 @@ impl<'a> Workload<'a> {
             Kind::Read => Operation::Get(key),
             Kind::Patient => Operation::Scan { patient: key.patient },
         }
+    }
+}
+
+/// Chooses patients: by rank among all, or within a hot set that slides over them. It slides with
+/// the requests and not with time, so that every rate leaves the same garbage.
+struct Popularity {
+    rank: Zipf<f64>,
+    patients: u64,
+    /// The patient of the first rank.
+    first: f64,
+    /// How far that moves with each request.
+    step: f64,
+}
+
+impl Popularity {
+    fn new(args: &Args, rng: &mut SmallRng) -> anyhow::Result<Self> {
+        let patients = args.patients();
+        let (ranks, first, step) = match args.hot_set {
+            None => (patients, 0, 0.0),
+            Some(records) => {
+                let requests = args.hot_requests.get() as f64 * f64::from(RECORDS_PER_PATIENT);
+                (patients_for(records), rng.random_range(0..patients), 1.0 / requests)
+            }
+        };
+        Ok(Self { rank: Zipf::new(ranks as f64, args.skew)?, patients, first: first as f64, step })
+    }
+
+    fn draw(&mut self, rng: &mut SmallRng) -> u64 {
+        self.first += self.step;
+        (self.first as u64 + rng.sample(self.rank) as u64 - 1) % self.patients
     }
 }
 

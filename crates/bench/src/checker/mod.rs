@@ -82,6 +82,11 @@ impl Checker {
         self.next_id
     }
 
+    /// Whether `begin` gave out this id.
+    pub fn has_begun(&self, id: OperationId) -> bool {
+        (self.first_id..self.next_id).contains(&id)
+    }
+
     pub fn begin(&mut self, operation: Operation) -> OperationId {
         let id = self.next_id;
         self.next_id += 1;
@@ -168,7 +173,7 @@ impl Checker {
         as_of: Revision,
     ) -> Result<(), Wrong> {
         let Version { written_at, writer } = version;
-        if !(self.first_id..self.next_id).contains(&writer) {
+        if !self.has_begun(writer) {
             return self.claim(shard, key, |history| history.inherited(version, as_of));
         }
         self.take_effect(writer, shard, written_at)?;

@@ -34,6 +34,13 @@ func (c *Cluster) ThrottleCalls(from Nodes, to *Node, bytesPerSecond int64) {
 	}
 }
 
+// Lag makes all that `from` sends to `to` arrive this much later, until it is set to 0.
+func (c *Cluster) Lag(from, to Nodes, lag time.Duration) {
+	for _, g := range c.gates(from, to) {
+		g.lag.Store(int64(lag))
+	}
+}
+
 // Cut separates two groups in both directions. Clients still reach every keeper.
 func (c *Cluster) Cut(these, those Nodes) {
 	c.CutOneWay(these, those)
@@ -164,7 +171,11 @@ func (r *relay) pump(sender *Node, source, sink net.Conn, g *gate, resets int64)
 		if r.resets.Load() != resets {
 			return
 		}
-		if arrival := sender.send(n); readErr == nil && time.Until(arrival) > 0 {
+		arrival := sender.send(n)
+		if lag := time.Duration(g.lag.Load()); lag > 0 {
+			arrival = time.Now().Add(max(time.Until(arrival), 0) + lag)
+		}
+		if readErr == nil && time.Until(arrival) > 0 {
 			before, done, bytes := delayed, make(chan struct{}), slices.Clone(buffer[:n])
 			delayed = done
 			time.AfterFunc(time.Until(arrival), func() {
@@ -188,6 +199,7 @@ func (r *relay) pump(sender *Node, source, sink net.Conn, g *gate, resets int64)
 // gate holds up one direction of a link while it is cut or throttled.
 type gate struct {
 	bytesPerSecond atomic.Int64 // 0 unless throttled
+	lag            atomic.Int64 // a time.Duration
 
 	mutex  sync.Mutex
 	healed chan struct{} // nil unless cut

@@ -110,10 +110,14 @@ func anotherAdministrator(t *trial.Trial) administrator {
 
 func (a administrator) config() string { return filepath.Join(string(a), "cluster.toml") }
 
-func (a administrator) run(arguments ...string) error {
+func (a administrator) output(arguments ...string) ([]byte, error) {
 	arguments = slices.Concat([]string{fmt.Sprint(cluster.Patience.Seconds()), cluster.Binary()}, arguments, []string{"--config", a.config()})
-	if output, err := exec.Command("timeout", arguments...).CombinedOutput(); err != nil {
-		return fmt.Errorf("`blindlog %v` (%w): %s", arguments[2:], err, output)
+	return exec.Command("timeout", arguments...).CombinedOutput()
+}
+
+func (a administrator) run(arguments ...string) error {
+	if output, err := a.output(arguments...); err != nil {
+		return fmt.Errorf("`blindlog %v` (%w): %s", arguments, err, output)
 	}
 	return nil
 }

@@ -32,6 +32,7 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [keeper-index](keeper-index.md): merge trees against a B-tree.
 - [uncommitted-suffix](uncommitted-suffix.md): syncing a batch before it commits, without writing it twice.
 - [record-rows](record-rows.md): how records and their history lie in the store.
+- [stale-rights](stale-rights.md): what a keeper may say before it has heard of a revocation.
 - [watch](watch.md): where watchers get their events, so that writes pay nothing.
 - [cleaning](cleaning.md): when to rewrite the log, and how fast.
 - [oldest-or-emptiest](oldest-or-emptiest.md): which part of the log to clean first.

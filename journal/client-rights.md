@@ -2,6 +2,7 @@
 
 Rights are key prefixes, and keys are as secret as values: `patient/4711/` in a portal's rights
 names a patient. They must also change within seconds, on open connections. Settled by argument.
+Rights have since moved [into the log](membership.md), and are [confirmed for every answer](stale-rights.md).
 
 | where | for | against |
 |---|---|---|

@@ -64,14 +64,15 @@ impl Api {
     }
 
     /// The sizes are of all the shards here, and the rest is of the first. If no revision can be
-    /// confirmed, it gives none, and says why.
+    /// confirmed, nor can the caller's rights, and it says only why.
     pub async fn status(&self, quota: &ConnectionQuota) -> Answer {
         let keepers = self.host.shards();
         let shard = keepers.keys().next().copied().unwrap_or_default();
         let header =
             tokio::time::timeout(STATUS_PATIENCE, self.confirmed_header(shard, quota)).await;
         let header = header.unwrap_or_else(|_| Err(errors::refused(Refusal::NoLeader)));
-        let all = Vec::from_iter(keepers.values().map(keeper_server::Handle::status));
+        let shown = keepers.values().filter(|_| header.is_ok());
+        let all = Vec::from_iter(shown.map(keeper_server::Handle::status));
         let (status, cluster) =
             (all.first().cloned().unwrap_or_default(), self.host.identity().cluster());
         let leader = status.leader.and_then(|id| status.membership.keeper(id));

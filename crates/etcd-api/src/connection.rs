@@ -175,8 +175,15 @@ impl Connection {
                 }
                 answer
             }
-            Method::MemberList => Ok(Answer::of(&api.member_list())),
-            Method::Alarm => api.alarm(decode(message)?, quota).await,
+            Method::MemberList => {
+                api.host.confirm_rights().await.map_err(errors::refused)?;
+                api.gate.check_again(caller, Need::Admission)?;
+                Ok(Answer::of(&api.member_list()))
+            }
+            Method::Alarm => {
+                let alarms = api.alarm(decode(message)?, quota).await;
+                api.gate.check_again(caller, Need::Admission).and(alarms)
+            }
             Method::Status => {
                 api.gate.check(caller, Need::Administration).await?;
                 let status = api.status(quota).await;

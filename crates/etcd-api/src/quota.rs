@@ -13,6 +13,7 @@ use paxos::ShardId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tonic::Status;
 
+use crate::answer::SHORT_READ;
 use crate::errors;
 use crate::throttle::{Party, Throttle};
 
@@ -39,7 +40,7 @@ const KEEPER_LONG_READS: usize = 4;
 /// Room for some 30,000 watches, and about what one takes besides its request.
 const CONNECTION_WATCH_BYTES: usize = 128 << 20;
 const WATCH_BYTES: usize = 4 << 10;
-const CONNECTION_WATCH_PAGES: usize = 16;
+const CONNECTION_PAGE_BYTES: usize = 16 * SHORT_READ.response_bytes;
 
 /// With this many calls under way, a short pause adds little to the time that each takes.
 const BUSY_CALLS: usize = 128;
@@ -70,7 +71,7 @@ pub struct ConnectionQuota {
     pub short_reads: Lanes,
     pub long_reads: Lanes,
     watch_bytes: Arc<Semaphore>,
-    pub watch_pages: Lanes,
+    pub page_bytes: Lanes,
     pub scatters: Lanes,
     remote_reads: Mutex<HashMap<ShardId, Lanes>>,
 }
@@ -116,7 +117,7 @@ impl ConnectionQuota {
             short_reads: Lanes::new(CONNECTION_SHORT_READS),
             long_reads: Lanes::new(1),
             watch_bytes: Arc::new(Semaphore::new(CONNECTION_WATCH_BYTES)),
-            watch_pages: Lanes::new(CONNECTION_WATCH_PAGES),
+            page_bytes: Lanes::new(CONNECTION_PAGE_BYTES),
             scatters: Lanes::new(1),
             remote_reads: Mutex::default(),
         }
@@ -164,7 +165,12 @@ impl Lanes {
 
     /// For a watch, which has no deadline.
     pub async fn wait(&self) -> Lane {
-        self.0.clone().acquire_owned().await.expect("lanes are never closed")
+        self.wait_for_many(1).await
+    }
+
+    pub async fn wait_for_many(&self, count: usize) -> Lane {
+        let count = u32::try_from(count).expect("the callers bound it");
+        self.0.clone().acquire_many_owned(count).await.expect("lanes are never closed")
     }
 }
 

@@ -1,8 +1,8 @@
 //! Checks each call against its client's rights, as the committed configuration has them.
 //!
 //! This keeper may have been away, so a check alone proves nothing. A write takes the version that
-//! it was checked under to its shard, which refuses it if it has a later one. A read, and each page
-//! of a watch, is checked again once this keeper has the version of the state that it came from.
+//! it was checked under to its shard, which refuses it if it has a later one. Any other answer, and
+//! each page of a watch, is checked again after a read index has confirmed this keeper's version.
 //!
 //! The rules are etcd's. Every key and range counts, in both branches of a transaction and at any
 //! depth. A comparison reads, and so does a write that asks for what it replaced.
@@ -16,7 +16,7 @@ use config::Client;
 use etcd_proto::request_op::Request as Operation;
 use etcd_proto::{DeleteRangeRequest, PutRequest, TxnRequest, WatchCreateRequest};
 use keeper::Refusal;
-use keeper_server::{Host, await_configuration};
+use keeper_server::{CONFIGURATION_SHARD, Host, await_configuration};
 use net::Proof;
 use parking_lot::Mutex;
 use records::Request;
@@ -43,9 +43,6 @@ pub enum Need<'a> {
 
 pub struct Gate {
     host: Host,
-    /// When the last one began, and how it ended. One at a time, so that refused clients cannot
-    /// crowd out reads.
-    confirmation: tokio::sync::Mutex<(Instant, Result<(), Refusal>)>,
     /// By client, so that one cannot hide another. Only an authority can add a name.
     refusals: Mutex<HashMap<Option<String>, Refusals>>,
 }
@@ -67,7 +64,7 @@ type Verdict = Result<(), &'static str>;
 
 impl Gate {
     pub fn new(host: Host) -> Self {
-        Self { host, confirmation: (Instant::now(), Ok(())).into(), refusals: Mutex::default() }
+        Self { host, refusals: Mutex::default() }
     }
 
     /// A denial is final to a client. So it is given only under a version that is confirmed to be
@@ -99,17 +96,13 @@ impl Gate {
     }
 
     async fn catch_up(&self, caller: &Caller) -> Result<(), Refusal> {
-        let (identity, arrived) = (self.host.identity(), Instant::now());
+        let identity = self.host.identity();
         await_configuration(identity, Some(0)).await?;
         // No later version can undo a revocation.
         if identity.view().committed_or_file().revoked_keys.contains(&caller.proof.cert.key) {
             return Ok(());
         }
-        let mut last = self.confirmation.lock().await;
-        if last.0 < arrived {
-            *last = (Instant::now(), self.host.confirm_configuration().await);
-        }
-        last.1
+        self.host.confirm_configuration(CONFIGURATION_SHARD).await
     }
 
     /// `None` until this keeper has heard of a committed configuration.

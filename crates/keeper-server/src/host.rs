@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow};
 use bytes::Bytes;
 use config::{Cluster, Role};
+use futures_util::future::select_ok;
 use keeper::{Refusal, State, Status, Trouble};
 use net::{Identity, Topic};
 use parking_lot::{Mutex, RwLock};
@@ -19,13 +20,14 @@ use tokio::task::JoinSet;
 use tracing::Instrument;
 
 use crate::calls::{self, Answerer, Forwarder};
+use crate::confirmations::Confirmations;
 use crate::machine::{self, Configured, Outdated};
 use crate::manager::{ShardFactory, ShardManager};
 use crate::{Handle, WriteResult, admin, announcer, await_configuration, balance};
 use crate::{signing_key, site_key};
 
 /// Its log decides the configuration. The others copy it.
-pub(crate) const CONFIGURATION_SHARD: ShardId = ShardId(0);
+pub const CONFIGURATION_SHARD: ShardId = ShardId(0);
 
 /// How often a read that waits here looks again at whether the leader would answer it sooner.
 const READ_REVIEW_INTERVAL: Duration = Duration::from_millis(50);
@@ -37,6 +39,7 @@ struct Shared {
     identity: Identity,
     shards: RwLock<BTreeMap<ShardId, Handle>>,
     forwarder: Forwarder,
+    confirmations: Confirmations,
     /// The last in each shard that no keeper here has seen, and when.
     refusals: Mutex<BTreeMap<ShardId, (Trouble, Instant)>>,
     is_retired: AtomicBool,
@@ -59,6 +62,7 @@ pub async fn start<M: StateMachine>(
     let host = Host(Arc::new(Shared {
         shards: RwLock::default(),
         forwarder: Forwarder::new(&identity),
+        confirmations: Confirmations::default(),
         refusals: Mutex::default(),
         is_retired: AtomicBool::new(false),
         stop: watch::Sender::new(None),
@@ -117,12 +121,27 @@ impl Host {
         self.submit(shard, machine::execute(checked_under, command)).await
     }
 
-    /// Returns once this keeper has every configuration that was committed before the call.
-    pub async fn confirm_configuration(&self) -> Result<(), Refusal> {
-        match self.shard(CONFIGURATION_SHARD) {
-            Some(keeper) => keeper.read().await.map(drop),
-            None => self.0.forwarder.confirm(CONFIGURATION_SHARD).await,
-        }
+    /// Returns once this keeper has every configuration that was in the log of `shard` before the
+    /// call. Shard 0 has each first.
+    pub async fn confirm_configuration(&self, shard: ShardId) -> Result<(), Refusal> {
+        let confirm = || {
+            let host = self.clone();
+            async move {
+                match host.read(shard).await {
+                    Some(snapshot) => snapshot.map(drop),
+                    None => host.0.forwarder.confirm(shard).await,
+                }
+            }
+        };
+        self.0.confirmations.join(shard, confirm).await
+    }
+
+    /// Returns once this keeper has every change of rights whose command had returned before the
+    /// call. A command waits for every shard, so any that has a quorum can tell.
+    pub async fn confirm_rights(&self) -> Result<(), Refusal> {
+        let file = self.identity().view().file().clone();
+        let each = file.shards().iter().map(|it| Box::pin(self.confirm_configuration(it.id)));
+        select_ok(each).await.map(drop)
     }
 
     /// The keeper here that can answer reads of `shard`. If there is none, [`Host::ask`] another.

@@ -8,6 +8,7 @@ pub mod admin;
 mod announcer;
 mod balance;
 mod calls;
+mod confirmations;
 mod driver;
 mod host;
 mod inquiry;
@@ -33,7 +34,7 @@ use store::{Reader, Snapshot};
 use tokio::sync::{oneshot, watch};
 
 pub use calls::Answerer;
-pub use host::{Host, start};
+pub use host::{CONFIGURATION_SHARD, Host, start};
 use keeper::{Input, Refusal, Status};
 pub use machine::Outdated;
 use mailbox::Mail;

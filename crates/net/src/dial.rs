@@ -55,9 +55,8 @@ pub fn dial<Out: Message, In: Message + 'static>(
     Sender::new(outbox, dialer)
 }
 
-/// Asks a node how it is, with the cluster's client certificate. The answer is the node's own
-/// status, plus its `generation`, its `certificate`, and the `configuration_version` that it has
-/// heard of.
+/// Asks an acceptor how it is, with the cluster's client certificate. See also
+/// [`Identity::add_to_status`].
 pub async fn ask_status(cluster: &Cluster, node: &Node) -> Result<Value> {
     let tls = Credentials::load(cluster, pki::CLIENT)?.for_dialing()?;
     ask(tls, cluster, node, Purpose::Status).await
@@ -71,7 +70,7 @@ pub async fn request(cluster: &Cluster, keeper: &Node, request: Value) -> Result
 }
 
 impl Identity {
-    /// [`ask_status`], with a keeper's own certificate.
+    /// [`ask_status`], with a keeper's own certificate. Other keepers answer that too.
     pub async fn ask_status(&self, cluster: &Cluster, node: &Node) -> Result<Value> {
         ask(self.keyring.now().dialing.clone(), cluster, node, Purpose::Status).await
     }

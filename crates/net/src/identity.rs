@@ -5,6 +5,7 @@ use std::sync::Arc;
 use config::{Cluster, Node};
 use membership::{Directory, View};
 use rustls::ServerConfig;
+use serde_json::Value;
 use tokio::sync::watch;
 
 use crate::keyring::{Keyring, Proof};
@@ -49,6 +50,18 @@ impl Identity {
     /// Adds to the directory. All of `heard` must be committed, or established.
     pub fn learn(&self, heard: &Directory) {
         self.view.learn(heard);
+    }
+
+    /// Adds what every node says of itself: its `generation`, its `certificate`, and the
+    /// `configuration_version` that it has heard of.
+    pub fn add_to_status(&self, mut status: Value) -> Value {
+        if let Some(fields) = status.as_object_mut() {
+            fields.insert("generation".to_owned(), self.node.generation.into());
+            fields.insert("certificate".to_owned(), serde_json::json!(self.certificate()));
+            let version = self.view().directory().version();
+            fields.insert("configuration_version".to_owned(), version.into());
+        }
+        status
     }
 
     /// The certificate that it shows now.

@@ -4,8 +4,8 @@
 //! each checks the other's certificate against its [view](membership::View) as it stands *now*, so:
 //!
 //! - a message goes only to the very node that it was meant for, whoever answers at its address;
-//! - only a keeper can make a node hear a message; an administrator can [`ask_status`], and make a
-//!   [`request`] of a keeper;
+//! - only a keeper can make a node hear a message; an administrator can [`ask_status`] of an acceptor,
+//!   and make a [`request`] of a keeper;
 //! - each [`Topic`] has connections of its own;
 //! - a keeper that was replaced or removed, and any key that was revoked, is cut off as soon as the
 //!   node hears of it.

@@ -38,7 +38,13 @@ pub struct Answer {
 
 impl<'a> Census<'a> {
     pub async fn take(cluster: &'a Cluster) -> Self {
-        Self::gather(cluster, |node| async move { net::ask_status(cluster, &node).await }).await
+        let ask = |node: Node| async move {
+            match node.role {
+                Role::Keeper => admin::status(cluster, &node).await,
+                Role::Acceptor => net::ask_status(cluster, &node).await,
+            }
+        };
+        Self::gather(cluster, ask).await
     }
 
     pub async fn take_as(keeper: &'a net::Identity, cluster: &'a Cluster) -> Self {
@@ -49,7 +55,7 @@ impl<'a> Census<'a> {
     pub async fn of_keepers(cluster: &'a Cluster) -> Self {
         let ask = |node: Node| async move {
             match node.role {
-                Role::Keeper => net::ask_status(cluster, &node).await,
+                Role::Keeper => admin::status(cluster, &node).await,
                 Role::Acceptor => Err(net::Error::Silent),
             }
         };

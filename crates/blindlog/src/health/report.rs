@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use config::Role;
 use keeper::{AcceptorState, Lag, Trouble};
+use keeper_server::admin;
 use net::pki;
 use paxos::ShardId;
 use serde::{Deserialize, Serialize};
@@ -110,6 +111,7 @@ impl NodeReport {
         let offences = places.iter().flat_map(|(survey, seen)| survey.offences(seen.node));
         let offences = Vec::from_iter(BTreeSet::from_iter(offences));
         let mut warnings = match &answer.said {
+            Ok(said) if said["unconfirmed"] == true => vec![admin::Error::Unconfirmed.to_string()],
             Ok(_) => {
                 progress.iter().map(Progress::describe).chain(troubles(answer, &places)).collect()
             }

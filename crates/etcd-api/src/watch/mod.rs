@@ -6,7 +6,8 @@
 //! ```
 //!
 //! A watch is only a range and the next revision that it needs. It waits for news, then for room
-//! to send a page, and only then reads that page. So nothing queues up for a slow client: its
+//! to send a page, and only then reads that page and has its rights confirmed.
+//! So nothing queues up for a slow client: its
 //! watches just fall behind, and are cancelled as compacted if history overtakes them.
 
 mod sleepers;
@@ -28,6 +29,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::{AbortHandle, JoinError, JoinSet};
 use tonic::{Code, Status};
 
+use crate::answer::SHORT_READ;
 use crate::connection::Connection;
 use crate::grpc::{self, Outgoing, Requests, Responder};
 use crate::quota::{Lane, Lanes};
@@ -42,8 +44,8 @@ const SPANS_SHARDS: &str = "blindlog: the watch spans shards, whose changes are 
                             watch each partition by itself";
 const PERMISSION_DENIED: &str =
     "rpc error: code = PermissionDenied desc = etcdserver: permission denied";
-/// Pages that one call may have in hand. A stalled call leaves room for its connection's others.
-const CALL_PAGES: usize = 4;
+/// For the pages that one call has in hand. A stalled call leaves room for its connection's others.
+const CALL_PAGE_BYTES: usize = 4 * SHORT_READ.response_bytes;
 
 /// What the watches of one call share.
 struct Call {
@@ -51,7 +53,7 @@ struct Call {
     /// Whether the client wants to be told that there is no leader.
     requires_leader: bool,
     outbox: mpsc::Sender<Letter>,
-    pages: Lanes,
+    page_bytes: Lanes,
     progress_requests: watch::Sender<()>,
     /// Each watch holds a copy while its shard answers.
     served: Arc<()>,
@@ -61,6 +63,7 @@ struct Call {
 }
 
 /// Responses that go out back to back, and the room that they take.
+#[derive(Default)]
 struct Letter {
     shard: ShardId,
     responses: Vec<Bytes>,
@@ -95,7 +98,7 @@ pub async fn serve(connection: Arc<Connection>, request: http::Request<RecvStrea
         connection: connection.clone(),
         requires_leader,
         outbox,
-        pages: Lanes::new(CALL_PAGES),
+        page_bytes: Lanes::new(CALL_PAGE_BYTES),
         progress_requests: watch::Sender::new(()),
         served: Arc::new(()),
         long_pages: Arc::new(()),
@@ -258,21 +261,34 @@ impl Call {
         api.gate.check_again(caller, Need::Watch(watch)).map(drop).map_err(|_| PERMISSION_DENIED)
     }
 
-    async fn tell(&self, shard: ShardId, response: WatchResponse) {
-        self.send(shard, vec![response], Vec::new(), false).await;
+    /// Room for the largest short page. What a page does not need of it is given back.
+    async fn room_for_page(&self) -> [Lane; 2] {
+        let (bytes, shared) = (SHORT_READ.response_bytes, &self.connection.quota.page_bytes);
+        [self.page_bytes.wait_for_many(bytes).await, shared.wait_for_many(bytes).await]
     }
 
+    async fn tell(&self, shard: ShardId, response: WatchResponse) {
+        let responses = vec![response.encode_to_vec().into()];
+        // If the client has gone, the call is about to be dropped.
+        _ = self.outbox.send(Letter { shard, responses, ..Letter::default() }).await;
+    }
+
+    /// The rights are checked last, since a client may keep us waiting as long as it likes.
     async fn send(
         &self,
         shard: ShardId,
+        watch: &WatchCreateRequest,
         responses: Vec<WatchResponse>,
         lanes: Vec<Lane>,
         is_long: bool,
-    ) {
+    ) -> Result<(), &'static str> {
         let responses = responses.into_iter().map(|it| it.encode_to_vec().into()).collect();
         let _long_page = is_long.then(|| self.long_pages.clone());
-        // If the client has gone, the call is about to be dropped.
-        _ = self.outbox.send(Letter { shard, responses, _lanes: lanes, _long_page }).await;
+        if let Ok(place) = self.outbox.reserve().await {
+            self.check_rights(watch)?;
+            place.send(Letter { shard, responses, _lanes: lanes, _long_page });
+        }
+        Ok(())
     }
 
     fn unavailable(&self) -> Status {

@@ -1,4 +1,4 @@
-//! The three questions that a watch asks of its shard: here if this keeper holds the shard, and
+//! The questions that a watch asks of its shard: here if this keeper holds the shard, and
 //! else at its leader. No answer depends on an earlier one, since all that a watch has seen is in
 //! its start revision. So each may come from another keeper.
 
@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use etcd_proto::{WatchCreateRequest, WatchResponse};
 use keeper::Refusal;
-use keeper_server::{Handle, await_configuration};
+use keeper_server::Handle;
 use parking_lot::Mutex;
 use paxos::ShardId;
 use prost::Message;
@@ -113,7 +113,7 @@ impl<'a> Source<'a> {
                 page => Ok(page),
             },
         };
-        let mut lanes = vec![quota.watch_pages.wait().await];
+        let mut lanes = Vec::new();
         let mut page = read(false, SHORT_READ).await?;
         let is_long = matches!(page, Err(Rejection::ResponseTooLarge));
         if is_long {
@@ -121,6 +121,11 @@ impl<'a> Source<'a> {
             page = read(true, LONG_READ).await?;
         }
         Ok(Page { response: page.unwrap_or_else(refusal), lanes, is_long })
+    }
+
+    /// Returns once this keeper has the rights that were in the shard's log before the call.
+    pub async fn confirm_rights(self) -> Result<(), Status> {
+        self.api.host.confirm_configuration(self.shard).await.map_err(errors::refused)
     }
 
     /// The other end of [`Self::ask`].
@@ -199,8 +204,6 @@ impl Local<'_> {
         lanes: &Lanes,
     ) -> Outcome<WatchResponse> {
         let (snapshot, recent) = self.tail().await?.since(watch.start_revision)?;
-        let heard = await_configuration(self.api.host.identity(), snapshot.configuration_version());
-        heard.await.map_err(errors::refused)?;
         let watch = watch.clone();
         let page = move || records::watch::page(&snapshot, recent.as_ref(), &watch, budget);
         sorted_out(self.read(lanes, page).await)

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use etcd_proto::{ResponseHeader, WatchCreateRequest, WatchResponse};
+use futures_util::FutureExt;
 use paxos::ShardId;
 use prost::Message;
 use tokio::sync::watch;
@@ -83,7 +84,7 @@ impl Watcher {
         }
     }
 
-    /// Waits for news and sends a page of it. Returns the watch's last response, if it has ended.
+    /// Waits for news and sends some pages of it. Returns the watch's last response, if it has ended.
     async fn step(&mut self, source: Source<'_>) -> Result<Option<WatchResponse>, Status> {
         if self.progress_requests.borrow_and_update().has_changed() {
             self.progress_goal = Some(revision(&source.begin(&self.watch).await?));
@@ -91,24 +92,82 @@ impl Watcher {
         let mut requests = self.progress_requests.clone();
         let nudge = async { _ = requests.changed().await };
         let lull = source.wait(&self.watch, self.patience(), nudge).await?;
-        let mut through = lull.quiet_until;
-        self.watch.start_revision = self.watch.start_revision.max(through + 1);
-        if lull.has_news {
-            let turn = self.call.pages.wait().await;
-            let mut page = source.page(&self.watch, &self.call.connection.quota).await?;
-            if let Err(reason) = self.call.check_rights(&self.watch) {
-                page.response = cancelled(reason);
-            }
-            page.response.watch_id = self.watch.watch_id;
-            if page.response.canceled {
-                return Ok(Some(page.response));
-            }
-            page.lanes.push(turn);
-            through = revision(&page.response);
-            self.send(page).await;
+        self.watch.start_revision = self.watch.start_revision.max(lull.quiet_until + 1);
+        let mut pages = if lull.has_news { self.read_pages(source).await? } else { Vec::new() };
+        let through = pages.last().map_or(lull.quiet_until, |page| revision(&page.response));
+        pages.retain(|page| page.response.canceled || !page.response.events.is_empty());
+        if pages.is_empty() && !self.owes_progress(through) {
+            self.watch.start_revision = self.watch.start_revision.max(through + 1);
+            return Ok(None);
         }
-        self.pass(through).await;
+
+        // This keeper may be far behind. The pages are in hand first, so that however long they
+        // took to come, the client still had its rights after that.
+        source.confirm_rights().await?;
+        let last = self.tell(pages, through).await.unwrap_or_else(|reason| Some(cancelled(reason)));
+        Ok(last.map(|last| WatchResponse { watch_id: self.watch.watch_id, ..last }))
+    }
+
+    /// Reads on while pages are full and there is room, so that they share one confirmation. It
+    /// waits for room only while it holds none, since other watches may be doing the same.
+    async fn read_pages(&self, source: Source<'_>) -> Result<Vec<Page>, Status> {
+        let (mut watch, mut pages) = (self.watch.clone(), Vec::new());
+        let mut room = Some(self.call.room_for_page().await);
+        while let Some(mut lanes) = room.take() {
+            let mut page = source.page(&watch, &self.call.connection.quota).await?;
+            let bytes = records::watch::bytes_of(&page.response);
+            for lane in &mut lanes {
+                drop(lane.split(lane.num_permits().saturating_sub(bytes)));
+            }
+            page.lanes.extend(lanes);
+            watch.start_revision = revision(&page.response) + 1;
+            if bytes >= records::watch::PAGE_BYTES && !page.is_long {
+                room = self.call.room_for_page().now_or_never();
+            }
+            pages.push(page);
+        }
+        Ok(pages)
+    }
+
+    /// Sends what has been confirmed. Returns the watch's last response, or why it may have none.
+    async fn tell(
+        &mut self,
+        pages: Vec<Page>,
+        through: i64,
+    ) -> Result<Option<WatchResponse>, &'static str> {
+        // A long page's lanes are held while those before it are sent.
+        let is_long = pages.iter().any(|page| page.is_long);
+        for Page { mut response, lanes, .. } in pages {
+            if response.canceled {
+                return self.call.check_rights(&self.watch).map(|()| Some(response));
+            }
+            response.watch_id = self.watch.watch_id;
+            self.meter.sent(response.events.len());
+            let responses = if self.watch.fragment { fragments(response) } else { vec![response] };
+            self.call.send(self.shard, &self.watch, responses, lanes, is_long).await?;
+            self.spoke_at = Instant::now();
+        }
+        // Each watch answers for itself, since revisions differ from shard to shard.
+        if self.owes_progress(through) {
+            self.progress_goal.take_if(|goal| *goal <= through);
+            self.spoke_at = Instant::now();
+            // A client resumes after the revision it was last told, even if it had asked for a
+            // later one.
+            if through + 1 >= self.watch.start_revision {
+                let header = Some(ResponseHeader { revision: through, ..Default::default() });
+                let progress =
+                    WatchResponse { header, watch_id: self.watch.watch_id, ..Default::default() };
+                self.call.send(self.shard, &self.watch, vec![progress], Vec::new(), false).await?;
+            }
+        }
+        self.watch.start_revision = self.watch.start_revision.max(through + 1);
         Ok(None)
+    }
+
+    /// For a client that has all events up to `revision`.
+    fn owes_progress(&self, revision: i64) -> bool {
+        self.progress_goal.is_some_and(|goal| goal <= revision)
+            || self.watch.progress_notify && self.spoke_at.elapsed() >= PROGRESS_INTERVAL
     }
 
     /// How long until there may be progress to report.
@@ -119,36 +178,6 @@ impl Watcher {
                 PROGRESS_INTERVAL.saturating_sub(self.spoke_at.elapsed())
             }
             None => Duration::MAX,
-        }
-    }
-
-    async fn send(&mut self, Page { response, lanes, is_long }: Page) {
-        if !response.events.is_empty() {
-            self.meter.sent(response.events.len());
-            let responses = if self.watch.fragment { fragments(response) } else { vec![response] };
-            self.call.send(self.shard, responses, lanes, is_long).await;
-            self.spoke_at = Instant::now();
-        }
-    }
-
-    /// Moves past `revision`, of which the client has all events, and says so if that is due.
-    /// Each watch answers for itself, since revisions differ from shard to shard.
-    async fn pass(&mut self, revision: i64) {
-        let is_asked = self.progress_goal.take_if(|goal| *goal <= revision).is_some();
-        let is_due = self.watch.progress_notify && self.spoke_at.elapsed() >= PROGRESS_INTERVAL;
-        if is_asked || is_due {
-            self.spoke_at = Instant::now();
-        }
-        // A client resumes after the revision it was last told, even if it had asked for a later one.
-        if revision + 1 < self.watch.start_revision {
-            return;
-        }
-        self.watch.start_revision = revision + 1;
-        if is_asked || is_due {
-            let header = Some(ResponseHeader { revision, ..Default::default() });
-            let progress =
-                WatchResponse { header, watch_id: self.watch.watch_id, ..Default::default() };
-            self.call.tell(self.shard, progress).await;
         }
     }
 }

@@ -9,9 +9,10 @@ use futures_util::stream::FuturesUnordered;
 use membership::{Configuration, Proposal, Refusal};
 use paxos::ShardId;
 use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Error, Request};
+use super::{Error, Request, Voucher};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -22,9 +23,18 @@ pub async fn fetch(file: &Cluster, patience: Duration) -> Result<Configuration, 
     Ok(configuration)
 }
 
-/// The latest configuration that one keeper has heard of. It needs no quorum, and may be old.
+/// As [`net::ask_status`]. A keeper that cannot confirm the caller's rights says only that it is
+/// `unconfirmed`.
+pub async fn status(file: &Cluster, keeper: &Node) -> net::Result<Value> {
+    let answer = net::request(file, keeper, json!(Request::Status(Voucher::make(file)))).await?;
+    let answer: Result<_, Error> = serde_json::from_value(answer).map_err(|_| wire::Malformed)?;
+    answer.map_err(|error| net::Error::Refused(error.to_string()))
+}
+
+/// The latest configuration that one keeper has heard of, which may be old. With the signing key
+/// it needs no quorum.
 pub async fn last_heard(file: &Cluster, keeper: &Node) -> Result<Configuration, Error> {
-    ask(file, keeper, Request::LastHeard).await
+    ask(file, keeper, Request::LastHeard(Voucher::make(file))).await
 }
 
 /// Commits `text` as the version after the one that it names, and returns that. If `text` is what
@@ -65,14 +75,15 @@ pub fn is_own_change(file: &Cluster, latest: &Configuration) -> bool {
     latest.version == file.version + 1 && latest.origin == origin(file)
 }
 
-/// Gives one keeper the operator's word that these acceptors' disks are gone. It needs no quorum.
+/// Gives one keeper the operator's word that these acceptors' disks are gone. With the signing key
+/// it needs no quorum.
 pub async fn declare_lost(
     file: &Cluster,
     keeper: &Node,
     shard: ShardId,
     acceptors: Vec<String>,
 ) -> Result<(), Error> {
-    ask(file, keeper, Request::DeclareLost { shard, acceptors }).await
+    ask(file, keeper, Request::DeclareLost { shard, acceptors, voucher: Voucher::make(file) }).await
 }
 
 /// The path counts too, since two administrators may start from the same text.
@@ -113,7 +124,7 @@ async fn ask<T: DeserializeOwned>(
     keeper: &Node,
     request: Request,
 ) -> Result<T, Error> {
-    let asking = net::request(file, keeper, serde_json::json!(request));
+    let asking = net::request(file, keeper, json!(request));
     let answer = timeout(file.tuning.request_timeout * 2, asking).await;
     match answer.unwrap_or(Err(net::Error::Silent)) {
         Ok(answer) => serde_json::from_value(answer)

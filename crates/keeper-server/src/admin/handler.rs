@@ -1,43 +1,68 @@
 //! The keeper's end.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use keeper::Input;
 use membership::{Configuration, Proposal};
 use net::CertIdentity;
 use paxos::ShardId;
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
-use super::{Error, Request};
+use super::{Error, Request, Voucher};
 use crate::host::{CONFIGURATION_SHARD, Host};
 use crate::machine::{self, Change};
 
+/// `blindlog status` takes a node that is silent for a second to be down.
+const CONFIRM_PATIENCE: Duration = Duration::from_millis(600);
+
 pub(crate) async fn answer(host: Host, caller: CertIdentity, request: Value) -> Value {
+    let admit = async |voucher| admit(&host, &caller, voucher).await;
     match serde_json::from_value(request) {
         Ok(Request::Fetch) => json!(fetch(&host, &caller).await),
-        Ok(Request::LastHeard) => json!(last_heard(&host, &caller)),
         Ok(Request::Propose(proposal)) => json!(propose(&host, &caller, proposal).await),
-        Ok(Request::DeclareLost { shard, acceptors }) => {
-            json!(declare_lost(&host, &caller, shard, &acceptors).map_err(Error::Rejected))
+        Ok(Request::Status(voucher)) => json!(match admit(voucher).await {
+            Ok(()) => Ok(host.identity().add_to_status(host.status())),
+            Err(Error::Unconfirmed) => Ok(json!({ "shards": {}, "unconfirmed": true })),
+            Err(error) => Err(error),
+        }),
+        Ok(Request::LastHeard(voucher)) => json!(admit(voucher).await.and_then(|()| latest(&host))),
+        Ok(Request::DeclareLost { shard, acceptors, voucher }) => {
+            let declare = |()| declare_lost(&host, shard, &acceptors).map_err(Error::Rejected);
+            json!(admit(voucher).await.and_then(declare))
         }
         Err(_) => json!(Err::<(), _>(Error::Rejected("the request is malformed".into()))),
     }
 }
 
-async fn fetch(host: &Host, caller: &CertIdentity) -> Result<Arc<Configuration>, Error> {
-    host.confirm_configuration().await.map_err(unavailable)?;
-    last_heard(host, caller)
+/// For the requests that an outage calls for.
+async fn admit(host: &Host, caller: &CertIdentity, voucher: Option<Voucher>) -> Result<(), Error> {
+    check_rights(host, caller)?;
+    if voucher.is_some_and(|it| it.is_for(caller.key, host.identity().view().file())) {
+        return Ok(());
+    }
+    match timeout(CONFIRM_PATIENCE, host.confirm_rights()).await {
+        Ok(Ok(())) => check_rights(host, caller),
+        _ => Err(Error::Unconfirmed),
+    }
 }
 
-fn last_heard(host: &Host, caller: &CertIdentity) -> Result<Arc<Configuration>, Error> {
-    let view = host.identity().view();
-    let (Some(committed), Some(configuration)) =
-        (view.committed(), view.directory().configuration())
-    else {
-        return Err(unavailable("the first configuration is not committed yet"));
-    };
-    caller.administrator(committed).map_err(|error| Error::Rejected(error.to_string()))?;
-    Ok(configuration.clone())
+fn check_rights(host: &Host, caller: &CertIdentity) -> Result<(), Error> {
+    let verdict = caller.administrator(host.identity().view().committed_or_file());
+    verdict.map_err(|error| Error::Rejected(error.to_string()))
+}
+
+async fn fetch(host: &Host, caller: &CertIdentity) -> Result<Arc<Configuration>, Error> {
+    host.confirm_configuration(CONFIGURATION_SHARD).await.map_err(unavailable)?;
+    // In this order, so that the rights are no older than the version that a proposal names.
+    let configuration = latest(host)?;
+    check_rights(host, caller).map(|()| configuration)
+}
+
+fn latest(host: &Host) -> Result<Arc<Configuration>, Error> {
+    let configuration = host.identity().view().directory().configuration().cloned();
+    configuration.ok_or_else(|| unavailable("the first configuration is not committed yet"))
 }
 
 async fn propose(
@@ -55,15 +80,7 @@ async fn propose(
     }
 }
 
-/// It is for a shard without a leader, so the caller's rights cannot be confirmed first.
-fn declare_lost(
-    host: &Host,
-    caller: &CertIdentity,
-    shard: ShardId,
-    names: &[String],
-) -> Result<(), String> {
-    let view = host.identity().view();
-    caller.administrator(view.committed_or_file()).map_err(|error| error.to_string())?;
+fn declare_lost(host: &Host, shard: ShardId, names: &[String]) -> Result<(), String> {
     let keeper = host.shards().remove(&shard);
     let keeper = keeper.ok_or_else(|| format!("this keeper is no member of shard {shard}"))?;
     let status = keeper.status();
@@ -76,7 +93,7 @@ fn declare_lost(
     let mut lost = names.iter().map(id_of).collect::<Result<Vec<_>, _>>()?;
     lost.sort();
     lost.dedup();
-    let budget = view.file().quorums().losses_tolerated();
+    let budget = host.identity().cluster().quorums().losses_tolerated();
     if lost.len() > budget {
         return Err(format!("at most {budget} acceptors can be declared lost"));
     }

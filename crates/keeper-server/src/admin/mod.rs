@@ -3,12 +3,14 @@
 
 mod client;
 pub(crate) mod handler;
+mod voucher;
 
 use membership::{Proposal, Refusal};
 use paxos::ShardId;
 use serde::{Deserialize, Serialize};
 
-pub use client::{declare_lost, fetch, is_own_change, last_heard, propose};
+pub use client::{declare_lost, fetch, is_own_change, last_heard, propose, status};
+use voucher::Voucher;
 
 #[derive(Debug, Serialize, Deserialize, thiserror::Error)]
 pub enum Error {
@@ -19,6 +21,11 @@ pub enum Error {
     Rejected(String),
     #[error("no keeper with a quorum could be reached, and nothing was changed: {0}")]
     Unavailable(String),
+    #[error(
+        "that keeper has no quorum with which to confirm your rights; without one it serves only \
+         a folder that has pki/signing.key"
+    )]
+    Unconfirmed,
     #[error("the change may or may not have been committed; run the command again: {0}")]
     Unknown(String),
 }
@@ -27,11 +34,13 @@ pub enum Error {
 #[serde(rename_all = "kebab-case")]
 enum Request {
     Fetch,
-    LastHeard,
+    Status(Option<Voucher>),
+    LastHeard(Option<Voucher>),
     Propose(Proposal),
     /// By name, since the keeper may know a later membership than the operator.
     DeclareLost {
         shard: ShardId,
         acceptors: Vec<String>,
+        voucher: Option<Voucher>,
     },
 }

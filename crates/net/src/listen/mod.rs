@@ -31,8 +31,8 @@ pub struct Service {
     _alive: watch::Sender<()>,
 }
 
-/// Answers at the node's address, and takes in the directories that keepers send. Administrators
-/// get `status`, a JSON object, which must not block.
+/// Answers at the node's address, and takes in the directories that keepers send. `status` gives a
+/// JSON object, and must not block.
 pub async fn listen(
     identity: &Identity,
     status: impl Fn() -> Value + Send + Sync + 'static,

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use config::Role;
 use futures_util::future::BoxFuture;
 use membership::View;
 use parking_lot::Mutex;
@@ -153,17 +154,15 @@ impl Server {
         Ok((stream, cert, purpose))
     }
 
+    /// A keeper confirms a client's rights first, and so takes its question as a request.
     fn status(&self, view: &View, cert: &CertIdentity) -> Result<Value> {
-        if cert.keeper(view, "ask for status").is_err() {
-            cert.administrator(view.committed_or_file())?;
+        match cert.keeper(view, "ask for status") {
+            Err(_) if self.identity.node.role == Role::Acceptor => {
+                cert.administrator(view.committed_or_file())?;
+            }
+            admitted => _ = admitted?,
         }
-        let mut status = (self.status)();
-        if let Some(fields) = status.as_object_mut() {
-            fields.insert("generation".to_owned(), self.identity.node.generation.into());
-            fields.insert("certificate".to_owned(), serde_json::json!(self.identity.certificate()));
-            fields.insert("configuration_version".to_owned(), view.directory().version().into());
-        }
-        Ok(status)
+        Ok(self.identity.add_to_status((self.status)()))
     }
 
     async fn request(&self, cert: CertIdentity, request: Value) -> Result<Value> {

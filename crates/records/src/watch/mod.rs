@@ -18,7 +18,7 @@ use crate::{Budget, Failure, check_range};
 pub use recent::{Recent, Run};
 
 /// A page ends with the first revision that takes it past either of these.
-const PAGE_BYTES: usize = 1 << 20;
+pub const PAGE_BYTES: usize = 1 << 20;
 const PAGE_CHANGES: usize = 4096;
 /// In a range of no more keys, asking each when it next changed beats passing over all changes.
 const FEW_KEYS: usize = 256;
@@ -125,6 +125,15 @@ pub fn page(
     page.fill(changes, counters.revision)
 }
 
+/// About the memory that a page takes, as [`PAGE_BYTES`] counts it.
+pub fn bytes_of(page: &WatchResponse) -> usize {
+    page.events.iter().map(event_bytes).sum()
+}
+
+fn event_bytes(event: &Event) -> usize {
+    size_of::<Event>() + prost::Message::encoded_len(event)
+}
+
 struct Page<'a, V> {
     view: &'a V,
     watch: &'a WatchCreateRequest,
@@ -151,7 +160,7 @@ impl<V: View> Page<'_, V> {
                 // As in etcd, the previous value is left out once its revision is compacted.
                 let event =
                     change.event(self.view, self.watch.prev_kv && revision > self.compacted)?;
-                let event_bytes = size_of::<Event>() + prost::Message::encoded_len(&event);
+                let event_bytes = event_bytes(&event);
                 self.budget.respond(event_bytes)?;
                 bytes += event_bytes;
                 events.push(event);

@@ -19,6 +19,7 @@ pub fn try_every_door(stage: &Stage) {
     let link =
         heard.hellos.iter().find(|it| purpose(it)["link"]["topic"]["shard"].is_number()).unwrap();
     let status = &with_purpose(link, json!("status"));
+    let status_request = &with_purpose(link, json!({ "request": { "status": null } }));
     let replay = |wanted: fn(&Request) -> bool| {
         Some(wire::encode(heard.requests().find(wanted).unwrap()).concat())
     };
@@ -34,7 +35,8 @@ pub fn try_every_door(stage: &Stage) {
         ("acceptor-1", link, fetch, "keeper-a2"),
         ("acceptor-1", status, None, net::pki::CLIENT),
         ("keeper-a1", link, follow, "keeper-a2"),
-        ("keeper-a1", status, None, net::pki::CLIENT),
+        ("keeper-a1", status, None, "keeper-a2"),
+        ("keeper-a1", status_request, None, net::pki::CLIENT),
     ] {
         try_door(stage, target, hello, message.as_deref(), rightful);
     }
@@ -50,7 +52,7 @@ pub fn try_the_doors_of_a_pool(stage: &Stage) {
         ("acceptor-1", link("directory"), "keeper-a2"),
         ("keeper-b1", link("directory"), "keeper-a2"),
         ("keeper-b1", json!({ "request": "fetch" }), net::pki::CLIENT),
-        ("keeper-b1", json!({ "request": "last-heard" }), net::pki::CLIENT),
+        ("keeper-b1", json!({ "request": { "last-heard": null } }), net::pki::CLIENT),
         ("keeper-b1", link("calls"), "keeper-a2"),
     ] {
         try_door(stage, target, &with_purpose(&heard, purpose), None, rightful);

@@ -1,8 +1,14 @@
 //! Two administrators, each with a copy of `cluster.toml`, and commands that are cut short.
 
 use std::fs;
+use std::sync::Mutex;
 
+use config::Cluster;
+use keeper_server::admin;
+use membership::{Configuration, Proposal};
 use rustix::process::Signal;
+use serde::Deserialize;
+use serde_json::{Value, json};
 
 use crate::harness::{Site, assert_refused};
 
@@ -123,4 +129,31 @@ fn a_keepers_certificate_changes_nothing() {
         assert_refused(other.run(&format!("{words} --timeout 1s")), "may not");
     }
     assert_eq!(site.status_without(&[])["configuration_version"], 0);
+}
+
+/// The keeper is a stand-in: it loses our proposal, and then shows another from the same file.
+#[test]
+fn after_a_timeout_anothers_change_is_not_taken_for_ours() {
+    let site = Site::new();
+    drop(site.dev(""));
+    let file = Cluster::load(site.path("cluster.toml")).unwrap();
+    let latest = Mutex::new(Configuration::first(&file));
+    let answer = move |request: Value| {
+        let mut latest = latest.lock().unwrap();
+        let Ok(ours) = Proposal::deserialize(&request["propose"]) else {
+            return json!({ "Ok": *latest });
+        };
+        let theirs = Proposal { text: ours.text + "# Another's.\n", nonce: !ours.nonce, ..ours };
+        *latest = latest.change(&theirs, &Default::default()).unwrap();
+        json!({ "Err": admin::Error::Unavailable("timed out".into()) })
+    };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let keeper = net::Identity::load(&file, "keeper-a1").unwrap();
+    let listener = runtime.block_on(net::listen(&keeper, Value::default)).unwrap();
+    listener.serve_requests(move |_, request| std::future::ready(answer(request)));
+
+    let edited = site.config() + "# Ours.\n";
+    write(&site, edited.clone());
+    assert_refused(site.run("apply --timeout 0s"), "may or may not have been committed");
+    assert_eq!(site.config(), edited);
 }

@@ -49,13 +49,11 @@ mod entry;
 mod keys;
 mod polynomial;
 mod rebuild;
-mod shard_key;
+mod secret;
 mod signing;
-mod site_key;
 
 pub use dealer::Dealer;
 pub use entry::{Entry, Plaintext, Seed};
 pub use rebuild::{RebuildError, Rebuilt};
-pub use shard_key::ShardKey;
+pub use secret::{ShardKey, SiteKey};
 pub use signing::{SigningKey, VerifyingKey};
-pub use site_key::SiteKey;

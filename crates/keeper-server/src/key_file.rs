@@ -13,6 +13,24 @@ pub fn create(path: &Path, key: &[u8]) -> Result<()> {
     Ok(net::pki::write_whole(path, &Zeroizing::new(hex::encode(key) + "\n"), 0o600)?)
 }
 
+/// Reads a key that the cluster cannot do without. `fits` holds it against `cluster.toml`.
+pub fn require<Key>(
+    path: &Path,
+    what: &str,
+    from_bytes: fn(&[u8]) -> Option<Key>,
+    fits: impl Fn(&Key) -> bool,
+) -> Result<Key> {
+    const ADVICE: &str = "Copy it from another keeper, the administrator's folder or escrow. If \
+                          every copy is lost, `blindlog recover` needs none";
+    let file = path.display();
+    let key = read(path, from_bytes)?;
+    let key = key.with_context(|| {
+        format!("{file} is missing, and no keeper runs without the {what}. {ADVICE}")
+    })?;
+    ensure!(fits(&key), "{file} is not this cluster's {what}, going by cluster.toml. {ADVICE}");
+    Ok(key)
+}
+
 /// `None` if there is no such file.
 pub fn read<Key>(path: &Path, from_bytes: fn(&[u8]) -> Option<Key>) -> Result<Option<Key>> {
     let text = match fs::read(path) {

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result};
 use config::{Cluster, KeyCheck, Partitioning};
 use dealing::ShardKey;
 use paxos::ShardId;
@@ -53,23 +53,13 @@ impl ShardMap {
 }
 
 fn load_key(cluster: &Cluster) -> Result<ShardKey> {
-    const ADVICE: &str = "Copy it from another keeper, the administrator's folder or escrow. If \
-                          every copy is lost, `blindlog recover` finds it in the log";
-    let path = path(cluster);
-    let (file, config) = (path.display(), cluster.path().display());
+    let config = cluster.path().display();
     let wanted = cluster.shard_key_check.with_context(|| {
         format!(
             "{config} has several shards but no shard_key_check. Put that line back from another \
              node's copy"
         )
     })?;
-    let Some(key) = key_file::read(&path, ShardKey::from_bytes)? else {
-        bail!("{file} is missing, and no record can be found without the shard key. {ADVICE}");
-    };
-    ensure!(
-        key.check() == wanted.0,
-        "{file} is not this cluster's shard key: it does not match the shard_key_check in \
-         {config}. {ADVICE}"
-    );
-    Ok(key)
+    let fits = |key: &ShardKey| key.check() == wanted.0;
+    key_file::require(&path(cluster), "shard key", ShardKey::from_bytes, fits)
 }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::Result;
 use config::{Cluster, FoundersSignature, PublicKey};
 use dealing::SigningKey;
 
@@ -23,17 +23,7 @@ pub fn create(cluster: &Cluster) -> Result<(PublicKey, FoundersSignature)> {
 /// Fails unless the file holds the key that `cluster` names. With any other, a keeper would take
 /// honest acceptors for liars.
 pub fn load(cluster: &Cluster) -> Result<SigningKey> {
-    const ADVICE: &str = "Copy it from another keeper, the administrator's folder or escrow. If \
-                          every copy is lost, `blindlog recover` needs none";
-    let (wanted, path) = (cluster.public_key()?, path(cluster));
-    let (file, config) = (path.display(), cluster.path().display());
-    let Some(key) = key_file::read(&path, SigningKey::from_bytes)? else {
-        bail!("{file} is missing, and no keeper runs without the cluster's signing key. {ADVICE}");
-    };
-    ensure!(
-        key.verifying_key().0 == wanted.0,
-        "{file} is not this cluster's signing key: it does not match the public_key in {config}. \
-         {ADVICE}"
-    );
-    Ok(key)
+    let wanted = cluster.public_key()?;
+    let fits = |key: &SigningKey| key.verifying_key().0 == wanted.0;
+    key_file::require(&path(cluster), "signing key", SigningKey::from_bytes, fits)
 }

@@ -1,6 +1,8 @@
 //! The things that a liar can do. Several may be in force at once.
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+use strum::VariantArray;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, VariantArray)]
 pub enum Lie {
     // About anything.
     /// Says nothing.
@@ -83,42 +85,6 @@ pub enum Lie {
 }
 
 impl Lie {
-    /// But for those that only real processes can show.
-    pub const ALL: [Self; 32] = {
-        use Lie::*;
-        [
-            Silence,
-            Delay,
-            Replay,
-            Garble,
-            Lost,
-            Outbid,
-            StolenBallot,
-            Vacant,
-            Occupied,
-            Agree,
-            AgreeWithoutStoring,
-            Overclaim,
-            StaleRound,
-            Lag,
-            Damaged,
-            LowOnSpace,
-            Proven,
-            Wiped,
-            ShortLog,
-            EndlessLog,
-            StolenOpening,
-            StolenWatermarks,
-            TrimmedToEnd,
-            TrimmedToCommit,
-            ForgedCommit,
-            ForgedOpening,
-            Withhold,
-            ForgedShares,
-            StolenShares,
-            EmptyShares,
-            NoProgress,
-            IgnoreFetches,
-        ]
-    };
+    /// But for the last two, which only real processes can show.
+    pub const ALL: [Self; Self::VARIANTS.len() - 2] = *Self::VARIANTS.first_chunk().unwrap();
 }

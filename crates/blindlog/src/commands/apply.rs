@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 
 use crate::admin::editor::{Editor, Timeout};
 
@@ -13,16 +13,9 @@ pub struct Args {
     config: PathBuf,
     #[command(flatten)]
     timeout: Timeout,
-    #[arg(long, hide = true)]
-    minority: bool,
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    ensure!(
-        !args.minority,
-        "--minority is gone: a change is committed like a write, so one keeper and a quorum of \
-         acceptors are enough. If every keeper is lost, use `blindlog replace --old-is-dead`"
-    );
     let mut editor = Editor::begin(&args.config, args.timeout.get()).await?;
     editor.commit(editor.draft()?).await?;
     editor.await_shards().await

@@ -35,6 +35,8 @@ async fn each_certificate_opens_only_its_own_doors() {
         ("acceptor-4", false, false),
     ] {
         for target in ["acceptor-1", "keeper-b1"] {
+            // A keeper must confirm a client's rights, and so takes its question as a request.
+            let may_ask = may_ask && (holder, target) != ("client", "keeper-b1");
             for (hello, may) in [(LINK, may_link), (STATUS, may_ask)] {
                 let answer = raw::call(&fixture, holder, target, hello).await.map(|(_, a)| a);
                 assert_eq!(answer.is_ok(), may, "{holder} to {target}, {hello}: {answer:?}");

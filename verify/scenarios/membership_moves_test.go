@@ -133,11 +133,8 @@ func TestAKeeperIsLostInMidMoveAndThen(t *testing.T) {
 					awaitMoved(t)
 					shards, err := t.Shards()
 					t.Must(err)
-					// Without a depth, a keeper's first put also writes to the shards of its key's prefixes.
-					if row.depth > 0 || (shards[0].Leader == lost[0].Name) == (shards[1].Leader == lost[0].Name) {
-						for _, shard := range shards {
-							t.Probe(cluster.Nodes{t.Named(shard.Leader)}, shard.ID)
-						}
+					for _, shard := range shards {
+						t.Probe(cluster.Nodes{t.Named(shard.Leader)}, shard.ID)
 					}
 					t.Heal()
 				}

@@ -16,6 +16,12 @@ now asks the put's shard for such a key, and `TestWithoutADepthARestartedKeeperN
 Saving the marks on the keeper's disk would not have helped a keeper that is rebuilt, or has never had
 that put. A shard's very first key under a prefix still needs the prefix's shard.
 
+**That much cannot be mended while a partition runs to the last `/`.** Let `a/` be in one shard and `a/b/` in another, with
+a cut between them. A put of `a/b/c` arrives on one side, and after its answer a range over `a/` on the other. That side sees the
+same whether or not the put was made. So either the put waits for the shard of `a/`, or every range waits for every other shard,
+or the range may miss a key in silence. The first holds up the least. A majority of shards could hold the marks, but each range
+would then need that majority. With a depth, as `init` writes, no request needs a second shard.
+
 ## What was run
 
 On 8-core VMs, some shared with a simulator's soak. Every request and answer was recorded, and held to
@@ -35,11 +41,22 @@ On 8-core VMs, some shared with a simulator's soak. Every request and answer was
 Held to its 3 s, a slow leader was replaced after 1.5 to 2.3 s in the six kinds of slowness, at both 122147e and d2a2178.
 
 **The failed round** was `-seed 1519 -soak 15 -shards 4 -only '^ghosts/1$'`, at a load average of 70. After ten machines had been cut
-off for up to 142 s, eight nodes stayed `down` in `status` for 90 s. Its history was correct. The harness is the likely cause, but that is
-not proved. Its relays stopped accepting for good after any error, and calls pile up behind a cut. Alone, at twice the speed, the round
+off for up to 142 s, eight nodes stayed `down` in `status` for 90 s. Its history was correct. The cause we found was in the harness.
+Its relays stopped accepting for good after any error, and calls pile up behind a cut. Alone, at twice the speed, the round
 peaks at 10,000 to 12,000 descriptors, of 20,000 allowed, and the failed one shared them with two other clusters. The keepers that seemed
-down logged no election. A relay now waits and says so. The round passed alone with either relay, but neither
-run reached the limit, so that shows little.
+down logged no election. Since 95c4346 a relay waits and says so.
+
+Later we ran that round at 48ba53e under `ulimit -n`, once for each cell. The old relay was made to log its error. In both,
+the harness was made to try `status` again if it had no descriptor to start it with, which otherwise ends the round first.
+
+| descriptors | a relay that stops | a relay that waits |
+|--:|---|---|
+| 6,000 | Passed; never short | Passed; never short |
+| 4,500 | **All 20 relays stopped with "too many open files", and their nodes were `down` for 90 s** | Short 1,659 times, and **passed** |
+| 3,000 | The harness could not start a command | Short for good during the cuts, so a drain did not end |
+
+So a shortage gives this very failure with the old relay, and not with the new. There it struck eight relays and here all,
+and that run kept no record of their errors, so that it was short too remains an inference.
 
 ## The changed tests
 

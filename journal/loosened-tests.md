@@ -43,8 +43,8 @@ Three had cost a test some of its reach. Each of those is restored, and passes.
 | 71f26e3 | M7 and M8 strike when the newcomer is called, not when it has shares. The cancelled drain moved with them, unmentioned. | **Weaker in part.** The earlier moment was needed, but the later one was lost. All now run at both: 18 trials of 18 passed. |
 | 4300908 | Two patches went, with their mutants and the script of two old openings. | **Weaker.** That fault can still happen, so the script is back. It fails without the simulator's inquiry. Without the server's, `BothSitesLostAfterKeepersHaveMoved` fails. |
 | a0bcff0 | Wider ratios between disks; a mutant follows its line; new scripts. | **Weaker by accident.** `idle-disk-looks-well` escaped its script, and is caught with the old ratios. The safeguard is still needed: with the write 20 ms later, the mutant moves the lead. The script now tries five phases. |
-| 273fc01 | M8 has its first layout back, but skips the write during the cut if the shards are led on opposite sides. | **Weaker** than at 4cca412, though stricter than just before. The old test was right: the skipped write meets a real fault. Not restored by this review. |
-| ac6c4d4 | "A shard without a quorum holds up no other" gained an exception for a shard's first key under a prefix. | **A promise narrowed** to fit that same fault. It is a miss. Not restored by this review. |
+| 273fc01 | M8 has its first layout back, but skips the write during the cut if the shards are led on opposite sides. | **Weaker** than at 4cca412, though stricter than just before. The old test was right: the skipped write meets a real fault. Since restored: every row requires that write, and passes. |
+| ac6c4d4 | "A shard without a quorum holds up no other" gained an exception for a shard's first key under a prefix. | **A promise narrowed** to fit that same fault. It is a miss, and stays: [no design can avoid it](checking-membership.md#what-it-found) without a depth. |
 | 60ea0d9 | New scenarios, one skipped as known to fail. | No older test changed, and the failure was reported. Its edit dropped a scenario's name from a promise, which ac6c4d4 put back. |
 | 9cd2201 | That skip is removed, after the fix in bdb490b. | Stricter. It covers a restart, not a shard's first key. |
 | 8442007 | A new scenario for that fix. | Stricter. It fails if any later key passes for proof of a mark. |
@@ -55,7 +55,10 @@ Three had cost a test some of its reach. Each of those is restored, and passes.
 | 9b207c3 | Eleven mutants went with their code, ten follow their lines, and others are new. | As strict. All ten are still caught. |
 | 067b82c | `retire-and-forget` keeps its promise; a fuzzing seed drops two fields that are gone. | As strict. The mutant is harder to notice, and is caught at seed 44. |
 | 816b391 | A mutant follows its line. | As strict: caught 12 times of 12. The product was fixed to meet the memory limit. |
-| 95c4346 | A relay waits when it is out of descriptors. | As strict, and the relay was wrong. But that it caused [the failed `ghosts/1`](checking-membership.md#what-was-run) is not proved, so that failure stays open. |
+| 95c4346 | A relay waits when it is out of descriptors. | As strict, and the relay was wrong. Under a low limit [`ghosts/1` fails as it did](checking-membership.md#what-was-run) with the old relay, and passes with the new. |
+
+Someone who wrote none of the three restorations read them. 08f1ada keeps its first phase and its limits, and adds four. de46175
+keeps the earlier moment with the same threshold, and adds the later. 3448067 is the removed script, line for line. Each is stricter.
 
 One more failure is unexplained. The last run of all mutants credited `read-by-old-rights` to
 `an_open_watch_is_sent_no_event_from_after_the_change`, which that mutant should not affect. So that test failed once

@@ -21,10 +21,11 @@ type fault struct {
 
 func readFaults(input io.Reader, l *load.Load) (faults []fault, err error) {
 	for lines := bufio.NewScanner(input); ; {
-		word, at := "end", l.Now()
+		line := "end"
 		if lines.Scan() {
-			word, at = parse(lines.Text(), l)
+			line = lines.Text()
 		}
+		word, at := parse(line, l)
 		isInForce := len(faults) > 0 && faults[len(faults)-1].lifted == 0
 		if isInForce != (word == "lifted") {
 			return nil, fmt.Errorf("%q is out of place: each fault must be followed by one \"lifted\"", word)

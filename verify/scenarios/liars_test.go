@@ -3,6 +3,7 @@
 package scenarios
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -145,5 +146,32 @@ func TestTwoLiarsFollowRandomPlotsAcrossElections(t *testing.T) {
 		t.DeposeLeader(liars)
 		t.ReplaceLeader()
 		t.ExpectNoneNamedBut(liars)
+	})
+}
+
+// The liar is honest again before the keepers restart, so none can catch it a second time.
+func TestALiarStaysNamedUntilItIsReplaced(t *testing.T) {
+	withSpares(t, 1, func(t *trial.Trial) {
+		liar := acceptors(t, 3)
+		expect := func(isNamed bool, spare int) {
+			t.Eventually(func() error {
+				offences, counted, err := t.Offences()
+				t.Must(err)
+				if len(offences[liar[0].Name]) > 0 != isNamed || counted != spare {
+					return fmt.Errorf("%d to spare, with the offences %v", counted, offences)
+				}
+				return nil
+			})
+		}
+		t.Corrupt("outbid", liar)
+		expect(true, 1)
+		t.Restore()
+		t.Inflict(trial.Kill, t.Keepers())
+		t.Restore()
+		expect(true, 1)
+		t.ExpectNoneNamedBut(liar)
+		beginReplacing(t, liar[0])
+		awaitMoved(t)
+		expect(false, 2)
 	})
 }

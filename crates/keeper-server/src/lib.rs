@@ -13,6 +13,7 @@ mod driver;
 mod host;
 mod inquiry;
 mod key_file;
+mod liars;
 mod links;
 mod machine;
 mod mailbox;

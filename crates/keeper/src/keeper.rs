@@ -51,6 +51,8 @@ pub enum Input {
     /// An operator vouches that these acceptors' disks are gone, and that the others are sound.
     /// It holds until a leader serves. See [`Status::declare_lost`](crate::Status::declare_lost).
     DeclareLost(Vec<MemberId>),
+    /// This acceptor was caught lying in an earlier run, or in another shard.
+    Accuse(MemberId, Offence),
     FromKeeper(KeeperId, Message),
     /// The link that carries writes to this keeper broke, or was made. It is taken to be up at first.
     KeeperLink {
@@ -161,6 +163,11 @@ impl Keeper {
                     self.election.highest_ballot(),
                     self.settings.quorums,
                 );
+            }
+            Input::Accuse(id, offence) => {
+                if let Some(position) = self.members.membership().position_of(id) {
+                    self.liars.accuse(position, offence);
+                }
             }
             Input::KeeperLink { to, is_up } => {
                 self.writes.handle_link(to, is_up, now + self.settings.tuning.election_timeout);

@@ -49,7 +49,7 @@ pub struct Status {
     pub impairment: Option<Trouble>,
     /// The acceptors that do not answer this keeper.
     pub unheard: Vec<AcceptorId>,
-    /// The acceptors that this keeper has caught since it started. None of them is a spare.
+    /// The acceptors that this keeper has caught lying. None of them is a spare.
     pub liars: Vec<Liar>,
     /// If not empty, recovery cannot end until one of these answers, or they are declared lost.
     pub declare_lost: Vec<AcceptorId>,

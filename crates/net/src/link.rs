@@ -18,6 +18,7 @@ use tokio::net::TcpStream;
 use crate::delay::FineTimer;
 use crate::frame::{self, Frame};
 use crate::keyring::Proof;
+use crate::loss::LossMonitor;
 use crate::outbox::{Opened, Outbox};
 use crate::renewal::{Challenge, is_renewal};
 use crate::tls::Credentials;
@@ -79,6 +80,9 @@ impl<'a> Link<'a> {
         *self.proofs.lock() =
             proofs.collect::<Result<_>>().expect("their badges have been checked");
         let challenge = Challenge::of(&streams).expect("their handshakes are over");
+        // Without a descriptor to spare, a stream goes unwatched.
+        let sockets = streams.iter().map(|stream| stream.get_ref().0.get_ref());
+        let monitors = sockets.flat_map(LossMonitor::new).collect();
         let (reader, writer, tasks) = stripes::split(streams);
         let fails = |result: Result<Infallible>| result.unwrap_err();
         // Unlike `select!`, this polls only the one that was woken. Reading would otherwise wait
@@ -87,7 +91,7 @@ impl<'a> Link<'a> {
             self.read(reader, &challenge, deliver).map(fails).boxed(),
             self.write(writer).map(fails).boxed(),
             tasks.failure().boxed(),
-            self.ping().boxed(),
+            self.ping(monitors).boxed(),
             self.outbox.failure().boxed(),
             self.identity.view.until_broken(|view| self.check(view)).boxed(),
             self.follow_keyring(&challenge).boxed(),
@@ -129,10 +133,12 @@ impl<'a> Link<'a> {
         }
     }
 
-    async fn ping(&self) -> Error {
+    async fn ping(&self, mut monitors: Vec<LossMonitor>) -> Error {
         while self.silent_intervals.fetch_add(1, Relaxed) < SILENT_INTERVALS_MAX {
             tokio::time::sleep(PING_INTERVAL).await;
             self.outbox.push(Frame::ping());
+            // A socket that has failed is for its reader and writer to report.
+            monitors.iter_mut().flat_map(LossMonitor::sample).for_each(|it| self.outbox.count(it));
         }
         Error::Silent
     }

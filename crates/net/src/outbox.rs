@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 use wire::Message;
 
 use crate::frame::Frame;
-use crate::{Error, Result};
+use crate::{Error, Result, Segments};
 
 /// Four times a leader's default window, so only a peer that has stopped reading gets here.
 const QUEUE_BYTES_MAX: usize = 256 << 20;
@@ -31,6 +31,11 @@ impl<M: Message> Sender<M> {
     /// broken if the peer has fallen too far behind.
     pub fn send(&self, message: M) {
         self.outbox.push(Frame::new(wire::encode(message)));
+    }
+
+    /// What TCP has sent for this link since the last call. It is counted four times a second.
+    pub fn take_segments(&self) -> Segments {
+        std::mem::take(&mut self.outbox.segments.lock())
     }
 
     /// Drops every message.
@@ -54,6 +59,7 @@ pub struct Outbox {
     state: Mutex<State>,
     news: Notify,
     failed: Notify,
+    segments: Mutex<Segments>,
 }
 
 #[derive(Default)]
@@ -108,6 +114,12 @@ impl Opened<'_> {
     /// For what the link itself has to say.
     pub fn push(&self, frame: Frame) {
         self.0.push(Ok(frame));
+    }
+
+    pub fn count(&self, new: Segments) {
+        let mut total = self.0.segments.lock();
+        total.sent = total.sent.saturating_add(new.sent);
+        total.resent = total.resent.saturating_add(new.resent);
     }
 
     /// Waits for a frame, and returns when it falls due.

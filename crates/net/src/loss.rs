@@ -1,0 +1,118 @@
+//! Watches how much of a link's traffic TCP has to send again, and has TCP forget a loss that is over.
+//!
+//! BBR takes heavy loss for a policer, and then keeps to the rate that got through for 48 round
+//! trips. At a low rate and with large packets, that has lasted 7 s beyond the loss, and a link is only as
+//! fast as its slowest stream. See `journal/after-a-partition.md`.
+
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+
+use nix::sys::socket::getsockopt;
+use nix::{getsockopt_impl, libc, sockopt_impl};
+use rustix::net::sockopt::{set_tcp_congestion, tcp_congestion};
+
+/// The part of `struct tcp_info` that Linux has had since 4.6. nix insists on getting all that it
+/// asks for, so libc's longer struct will not do.
+type InfoWords = [u32; 40];
+const RESENT: usize = std::mem::offset_of!(libc::tcp_info, tcpi_total_retrans) / 4;
+const UNSENT_BYTES: usize = std::mem::offset_of!(libc::tcp_info, tcpi_notsent_bytes) / 4;
+const SENT: usize = std::mem::offset_of!(libc::tcp_info, tcpi_data_segs_out) / 4;
+
+sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, InfoWords);
+
+/// One segment in this many is heavy loss: half of what BBR takes for a policer.
+const HEAVY_LOSS_ONE_IN: u32 = 10;
+
+/// TCP segments that carried data. Those that were `resent` are among those `sent`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Segments {
+    pub sent: u32,
+    pub resent: u32,
+}
+
+pub(crate) struct LossMonitor {
+    /// A second descriptor, since the tasks that read and write own the stream.
+    socket: OwnedFd,
+    total: Segments,
+    episode: LossEpisode,
+}
+
+#[derive(Default)]
+struct LossEpisode {
+    has_begun: bool,
+}
+
+impl LossMonitor {
+    pub fn new(socket: impl AsFd) -> io::Result<Self> {
+        let (total, episode) = Default::default();
+        Ok(Self { socket: socket.as_fd().try_clone_to_owned()?, total, episode })
+    }
+
+    /// Returns the segments since the last call.
+    pub fn sample(&mut self) -> io::Result<Segments> {
+        let info = getsockopt(&self.socket, TcpInfo)?;
+        let total = Segments { sent: info[SENT], resent: info[RESENT] };
+        let last = std::mem::replace(&mut self.total, total);
+        let new = Segments {
+            sent: total.sent.wrapping_sub(last.sent),
+            resent: total.resent.wrapping_sub(last.resent),
+        };
+        if self.episode.has_ended(new, info[UNSENT_BYTES] > 0) {
+            self.restart_bbr()?;
+        }
+        Ok(new)
+    }
+
+    /// Only a change of algorithm clears its state. Every process may choose Reno, and the default.
+    fn restart_bbr(&self) -> io::Result<()> {
+        if tcp_congestion(&self.socket)? == "bbr" {
+            set_tcp_congestion(&self.socket, "reno")?;
+            set_tcp_congestion(&self.socket, "bbr")?;
+        }
+        Ok(())
+    }
+}
+
+impl LossEpisode {
+    /// True once after heavy loss, when segments get through again and more are being held back.
+    fn has_ended(&mut self, new: Segments, has_backlog: bool) -> bool {
+        self.has_begun |= new.resent > new.sent / HEAVY_LOSS_ONE_IN;
+        let has_ended = self.has_begun && has_backlog && new.sent > 0 && new.resent == 0;
+        self.has_begun &= !has_ended;
+        has_ended
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[test]
+    fn only_the_end_of_heavy_loss_restarts_a_stream_and_only_once() {
+        let mut episode = LossEpisode::default();
+        let mut ends =
+            |sent, resent, backlog| episode.has_ended(Segments { sent, resent }, backlog);
+        assert!(!ends(100, 5, true) && !ends(100, 0, true), "light loss");
+        assert!(!ends(100, 30, true) && !ends(10, 1, true), "the loss goes on");
+        assert!(!ends(0, 0, true), "it waits for a timeout");
+        assert!(!ends(3, 0, false), "its rate is enough");
+        assert!(ends(3, 0, true));
+        assert!(!ends(3, 0, true));
+    }
+
+    #[test]
+    fn segments_are_counted_and_a_restart_keeps_the_algorithm() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut monitor = LossMonitor::new(&stream).unwrap();
+        stream.write_all(b"one").unwrap();
+        assert_eq!(monitor.sample().unwrap(), Segments { sent: 1, resent: 0 });
+        assert_eq!(monitor.sample().unwrap(), Segments::default());
+        let algorithm = tcp_congestion(&stream).unwrap();
+        monitor.restart_bbr().unwrap();
+        assert_eq!(tcp_congestion(&stream).unwrap(), algorithm);
+    }
+}

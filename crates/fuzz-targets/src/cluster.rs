@@ -62,7 +62,7 @@ pub const KEEPER_MESSAGES: Target = Target {
         let lead = Some(Lead { ballot: session(2).ballot, serving: true, closing: false });
         let (request_id, committed) = (RequestId(1), Slot(1));
         let script = [
-            Message::Heartbeat(Heartbeat {
+            Message::Heartbeat(Box::new(Heartbeat {
                 holds_on: true,
                 lacks_space: false,
                 vitals: Default::default(),
@@ -71,7 +71,7 @@ pub const KEEPER_MESSAGES: Target = Target {
                 eligible: true,
                 current: true,
                 ..Heartbeat::default()
-            }),
+            })),
             Message::Feed(Feed {
                 subscription: 1,
                 trim: Slot(0),

@@ -75,7 +75,7 @@ fn a_write_submitted_to_a_candidate_does_not_stop_it() {
     scene.mail = vec![submit; STEPS].into();
     // A commit point that is out of reach keeps it a candidate.
     let heartbeat = Heartbeat { committed: Slot(9), ..Heartbeat::default() };
-    scene.mail.push_front(Message::Heartbeat(heartbeat));
+    scene.mail.push_front(Message::Heartbeat(Box::new(heartbeat)));
     scene.play(Some);
     assert!(!scene.wrote);
 }

@@ -109,6 +109,7 @@ impl Driver {
             let is_status_due = now >= self.status_at || refuses_read;
             if is_status_due {
                 self.status_at = now + self.settings.timing().heartbeat / 2;
+                self.links.take_segments().for_each(|input| self.keeper.handle(input, now));
                 let status = self.keeper.status(now);
                 let gathers = mail_lately > BUSY_MAIL && status.state == keeper::State::Standby;
                 interval = if gathers { BUSY_STANDBY_INTERVAL } else { Duration::ZERO };

@@ -81,6 +81,14 @@ impl Links {
         self.keepers.iter().find(|(_, links)| links.name == name).map(|(&place, _)| place)
     }
 
+    /// What TCP has sent to each acceptor since the last call.
+    pub fn take_segments(&self) -> impl Iterator<Item = Input> {
+        self.acceptors.iter().filter_map(|(&to, (_, sender))| {
+            let net::Segments { sent, resent } = sender.take_segments();
+            (sent > 0).then_some(Input::Segments { to, sent, resent })
+        })
+    }
+
     pub fn send_to_acceptor(&self, id: MemberId, request: Request) {
         self.acceptors[&id].1.send(request);
     }

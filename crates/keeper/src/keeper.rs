@@ -43,6 +43,12 @@ pub enum Input {
     FromAcceptor(MemberId, Reply),
     /// The connection to an acceptor broke, or was made anew.
     AcceptorReconnected(MemberId),
+    /// TCP has sent so many more segments to an acceptor, and so many of them not for the first time.
+    Segments {
+        to: MemberId,
+        sent: u32,
+        resent: u32,
+    },
     /// What the configuration in this keeper's store wants, with the log applied up to the slot.
     /// Repeat it several times a second: a new leader acts only on one that is as late as its log.
     Desire(Desired, Slot),
@@ -148,6 +154,11 @@ impl Keeper {
                     term.handle_reconnection(position);
                 }
             }
+            Input::Segments { to, sent, resent } => {
+                if let Some(to) = self.members.membership().position_of(to) {
+                    self.health.handle_segments(to, sent, resent, now);
+                }
+            }
             Input::Desire(desired, as_of) => {
                 if self.members.desired.as_ref().is_none_or(|(_, last)| *last <= as_of) {
                     self.members.desired = Some((desired, as_of));
@@ -227,6 +238,7 @@ impl Keeper {
     fn handle_reply(&mut self, from: AcceptorId, reply: Reply, now: Duration) {
         match (reply, &mut self.term) {
             (Reply::Probed(probed), _) => {
+                self.health.handle_probed(from, probed.leaderless_for, now);
                 if self.election.handle_probed(from, probed, now) == Err(Unverified::Forged) {
                     self.liars.accuse(from, Offence::ForgedSignature);
                 }
@@ -241,7 +253,7 @@ impl Keeper {
     fn handle_message(&mut self, from: KeeperId, message: Message, now: Duration) {
         let may_take_over = !self.retired && self.may_lead();
         match (message, &mut self.term) {
-            (Message::Heartbeat(heartbeat), _) => self.handle_heartbeat(from, heartbeat, now),
+            (Message::Heartbeat(heartbeat), _) => self.handle_heartbeat(from, *heartbeat, now),
             (Message::Submit { ballot, writes }, Some(term))
                 if term.lead() == Lead { ballot, serving: true, closing: false } =>
             {
@@ -423,7 +435,7 @@ impl Keeper {
                 || now - at >= self.settings.timing().heartbeat
         }) {
             for id in self.settings.keeper_ids() {
-                self.out.send(id, Message::Heartbeat(heartbeat));
+                self.out.send(id, Message::Heartbeat(Box::new(heartbeat)));
             }
         }
     }

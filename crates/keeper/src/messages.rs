@@ -18,7 +18,7 @@ pub(crate) const MESSAGE_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Message {
-    Heartbeat(Heartbeat),
+    Heartbeat(Box<Heartbeat>),
     /// Writes for the leader of `ballot` to execute.
     Submit {
         ballot: Ballot,
@@ -100,6 +100,16 @@ pub struct Vitals {
     pub disk_delay: Duration,
     /// The round trip to a quorum of acceptors.
     pub link_delay: Duration,
+    /// The acceptors that are slow to answer it, or silent.
+    pub late: AcceptorSet,
+    /// The acceptors to which it loses many packets, once there have for a while been too many for a quorum.
+    pub lossy: AcceptorSet,
+    /// The acceptors to which it has lately lost more than a very few.
+    pub unclean: AcceptorSet,
+    /// One acceptor's part of what it has lately committed.
+    pub load_bytes_per_second: u64,
+    /// The last leader's link was slow too, so no test would make this one give way.
+    pub distrusts_tests: bool,
     pub has_room: bool,
     /// A leader calls on the standbys to test their links.
     pub test: Option<LinkTest>,
@@ -113,8 +123,6 @@ pub struct LinkTest {
     pub duration: Duration,
     /// What the leader gets through to each acceptor.
     pub bytes_per_second: u64,
-    /// The acceptors that are slow to answer the leader. None if no result would make it give way.
-    pub slow: Option<AcceptorSet>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -205,6 +213,11 @@ pub struct Appended {
     /// The end of its log, and how much of that is on its disk.
     pub position: Position,
     pub synced: Slot,
+}
+
+impl LinkTest {
+    /// The id of a test that a standby takes without having been called.
+    pub(crate) const UNASKED: Duration = Duration::MAX;
 }
 
 impl Position {

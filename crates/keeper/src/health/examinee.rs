@@ -5,10 +5,9 @@ use std::time::Duration;
 use paxos::AcceptorSet;
 
 use super::examiner::BYTES_PER_SECOND_MAX;
-use super::gauges::Rate;
 use super::limits::Limits;
 use super::link::LinkMonitor;
-use crate::messages::{LinkTestResult, Vitals};
+use crate::messages::{LinkTest, LinkTestResult, Vitals};
 
 /// In `ssms` a leader sends seven thirds of its log to acceptors, and up to twice the log to
 /// standbys. So four times its shares is a little over twice all that it sends.
@@ -18,8 +17,6 @@ const STANDBY_FACTOR: u64 = 4;
 pub(super) struct Examinee {
     attempt: Option<Attempt>,
     retest: Option<Retest>,
-    /// One acceptor's part of what is being committed.
-    load: Rate,
 }
 
 struct Attempt {
@@ -61,27 +58,29 @@ impl Examinee {
         self.attempt.as_ref()?.result
     }
 
-    /// The result if it has passed, and since when.
-    pub fn pass(&self) -> Option<(LinkTestResult, Duration)> {
-        Some((self.result().filter(|result| result.passed)?, self.attempt.as_ref()?.ended_at))
+    /// When it passed the present test, if it has.
+    pub fn passed_at(&self) -> Option<Duration> {
+        let attempt = self.attempt.as_ref()?;
+        attempt.result?.passed.then_some(attempt.ended_at)
     }
 
     /// Takes the test that `leader` calls for, or else a retest that is due. Returns the rate to pad at.
     pub fn sample(
         &mut self,
         leader: Option<Vitals>,
-        share_bytes: u64,
+        is_current: bool,
         link: &LinkMonitor,
         limits: &Limits,
         now: Duration,
     ) -> u64 {
-        self.load.add(share_bytes, limits.hung, now);
         let called = leader.and_then(|it| Some((it.test?, it.link_delay)));
         let (id, duration, rate, rivals_delay) = match (called, &self.retest) {
             (Some((test, delay)), _) => (test.id, test.duration, test.bytes_per_second, delay),
             // Its rate then may have been one shard's part of its link, so the present load counts too.
-            (None, Some(retest)) if now >= retest.at => {
-                let rate = retest.failed_at_bytes_per_second.max(self.load.bytes_per_second(0) / 2);
+            // A retest does not begin while it catches up, which leaves clients little room as it is.
+            (None, Some(retest)) if now >= retest.at && (is_current || !self.is_idle()) => {
+                let load_bytes_per_second = leader.map_or(0, |it| it.load_bytes_per_second);
+                let rate = retest.failed_at_bytes_per_second.max(load_bytes_per_second / 2);
                 (retest.at, limits.test, rate, limits.long)
             }
             _ => {
@@ -97,6 +96,14 @@ impl Examinee {
                 && rate < it.bytes_per_second / 2
                 && delay < limits.slow_network
         };
+        // A call that comes late does not make it begin again.
+        if let Some(attempt) = &mut self.attempt
+            && attempt.id == LinkTest::UNASKED
+            && rate <= attempt.bytes_per_second
+        {
+            attempt.id = id;
+            attempt.result.iter_mut().for_each(|result| result.id = id);
+        }
         self.attempt.take_if(|attempt| attempt.id != id || deserves_another(attempt));
         let attempt = self.attempt.get_or_insert(Attempt {
             id,

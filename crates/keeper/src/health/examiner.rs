@@ -10,8 +10,9 @@
 //!
 //! With equal links the standby fails. If it is the standbys that are slow, the leader passes too.
 //!
-//! The result and the order to take over both cross the slow link, and may be lost there for
-//! seconds. So a standby that has passed, and hears no more, draws the conclusion itself.
+//! The call, the result and the order to take over all cross the slow link, and may be held up there
+//! for seconds. So a standby can do without the first (`witnesses.rs`) and the others: it applies
+//! the same rule, in `comparison.rs`, to the last that it knows of the leader.
 
 use std::time::Duration;
 
@@ -76,7 +77,7 @@ impl Examiner {
         &mut self,
         (leader, log, peers): (&Leader, &Log, &Peers),
         held: Option<Slot>,
-        link: &LinkMonitor,
+        (link, is_lossy): (&LinkMonitor, bool),
         settings: &Settings,
         elapsed: Duration,
         now: Duration,
@@ -86,7 +87,7 @@ impl Examiner {
         self.backup_delay = self.unheld.age(held.unwrap_or(log.end()), log.end(), now);
         // A slow link has its queue on the way to the acceptors, or on the way to the standby.
         let is_slow = self.backup_delay.max(link.present_delay(now)) > limits.slow_network;
-        let is_lasting = self.slowness.add(is_slow, elapsed, limits.tick * 4);
+        let is_lasting = self.slowness.add(is_slow || is_lossy, elapsed, limits.tick * 4);
         if self.is_calm() {
             (self.throughput, self.open) = Default::default();
             self.last.take_if(|last| now - last.at > limits.probation);
@@ -99,14 +100,15 @@ impl Examiner {
                 || link.delay() > last.delay * 2 + limits.slow_network;
             now - last.at > if is_worse { limits.test } else { last.pause }
         });
-        if bytes_per_second > BYTES_PER_SECOND_MAX {
+        // Loss need not lower its rate. Up to this one, the longest test is still more than it sends.
+        if bytes_per_second > BYTES_PER_SECOND_MAX * if is_lossy { 2 } else { 1 } {
             self.open = None;
         } else if let Some(test) = &mut self.open {
             test.bytes_per_second = bytes_per_second;
         } else if is_lasting && is_due {
             // Under lasting overload the leader's rate has dips, which one of many tests would meet.
             let duration = limits.test * if self.last.is_some() { 2 } else { 1 };
-            self.open = Some(LinkTest { id: now, duration, bytes_per_second, slow: None });
+            self.open = Some(LinkTest { id: now, duration, bytes_per_second });
         }
     }
 

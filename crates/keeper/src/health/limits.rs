@@ -11,6 +11,8 @@ pub(super) struct Limits {
     pub tick: Duration,
     /// 100 ms, for a commit or a round trip: three times Larkspur's longest.
     pub slow_network: Duration,
+    /// 200 ms without a heartbeat: the least that TCP waits before it sends a lost packet again.
+    pub gap: Duration,
     /// 250 ms, for a job or a sync.
     pub slow_disk: Duration,
     /// 350 ms. A standby whose disk takes longer than this is no improvement on any other.
@@ -37,6 +39,7 @@ impl Limits {
         Self {
             tick,
             slow_network: tick * 2,
+            gap: tick * 4,
             slow_disk: tick * 5,
             tolerable_disk: timeout / 2,
             lasting: timeout * 3 / 2,

@@ -131,13 +131,6 @@ impl LinkMonitor {
         self.quorums.acceptor_ids().filter(is_late).collect()
     }
 
-    /// Whether too many acceptors for a quorum are `late` for a leader, leaving out those that are
-    /// `slow_for_all`. Two liars are not enough, whatever else is slow.
-    pub fn is_slow(&self, late: AcceptorSet, slow_for_all: AcceptorSet) -> bool {
-        let slow = late.iter().filter(|&id| !slow_for_all.contains(id));
-        slow.count() > self.quorums.acceptors() - self.quorums.accept()
-    }
-
     fn of_quorum(&self, figure: impl Fn(&Route) -> Duration) -> Duration {
         let mut figures = Vec::from_iter(self.routes.iter().map(figure));
         *figures.select_nth_unstable(self.quorums.accept() - 1).1

@@ -8,14 +8,18 @@
 //! | disk | a job has hung, or jobs are slow | writes, applies and scrubs eight times as fast |
 //! | space | is low on it | has a good deal more than the reserve |
 //! | link | its pings are slow | passes a test at twice the leader's load |
+//! | link | loses packets | passes that test, and loses next to none |
 
+mod comparison;
 mod disk;
 mod examinee;
 mod examiner;
 mod gauges;
 mod limits;
 mod link;
+mod loss;
 mod monitor;
 mod throughput;
+mod witnesses;
 
 pub(crate) use monitor::{Monitor, Scene};

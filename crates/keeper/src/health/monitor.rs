@@ -5,15 +5,18 @@ use std::time::Duration;
 
 use paxos::{AcceptorId, Ballot, KeeperId, Leader, Slot};
 
+use super::comparison::{has_much_better_link, loses_far_more};
 use super::disk::DiskMonitor;
 use super::examinee::Examinee;
 use super::examiner::Examiner;
-use super::gauges::Persistence;
+use super::gauges::{Persistence, Rate};
 use super::limits::Limits;
 use super::link::LinkMonitor;
+use super::loss::Loss;
+use super::witnesses::Witnesses;
 use crate::job::{Job, Lane};
 use crate::log::Log;
-use crate::messages::{Heartbeat, LinkTest, Vitals};
+use crate::messages::{Heartbeat, Vitals};
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::settings::Settings;
@@ -28,6 +31,10 @@ pub(crate) struct Monitor {
     sampled_at: Duration,
     disk: DiskMonitor,
     link: LinkMonitor,
+    loss: Loss,
+    /// One acceptor's part of what is being committed.
+    load: Rate,
+    witnesses: Witnesses,
     worse_disk: Persistence,
     less_space: Persistence,
     worse_link: Persistence,
@@ -70,6 +77,9 @@ impl Monitor {
             sampled_at: Duration::ZERO,
             disk: DiskMonitor::default(),
             link: LinkMonitor::new(settings.quorums),
+            loss: Loss::new(settings.quorums),
+            load: Rate::default(),
+            witnesses: Witnesses::new(settings.quorums),
             worse_disk: Persistence::default(),
             less_space: Persistence::default(),
             worse_link: Persistence::default(),
@@ -106,6 +116,15 @@ impl Monitor {
         self.link.handle_pong(from, sent_at, &self.limits, self.clock);
     }
 
+    pub fn handle_segments(&mut self, to: AcceptorId, sent: u32, resent: u32, now: Duration) {
+        self.set_clock(now);
+        self.loss.count(to, sent, resent, self.clock);
+    }
+
+    pub fn handle_probed(&mut self, from: AcceptorId, leaderless_for: Duration, now: Duration) {
+        self.witnesses.hear(from, leaderless_for, &self.limits, now);
+    }
+
     /// A term begins. `trouble` is what made the last leader give way, if it did.
     pub fn begin_term(&mut self, trouble: Option<Trouble>) {
         let (since, seen_at) = (self.clock, self.clock);
@@ -115,11 +134,10 @@ impl Monitor {
 
     /// Whether its link has just been shown to be good for more than the leader's load.
     pub fn has_passed_a_test(&self) -> bool {
-        self.examinee.pass().is_some()
+        self.examinee.passed_at().is_some()
     }
 
-    /// The ballot of a leader that should by now have given way to this standby. The rule is the
-    /// leader's own, in `choose_heir`.
+    /// The ballot of a leader that should by now have given way to this standby.
     pub fn overdue_leader(
         &self,
         log: &Log,
@@ -127,15 +145,10 @@ impl Monitor {
         settings: &Settings,
         now: Duration,
     ) -> Option<Ballot> {
-        let (limits, (result, passed_at)) = (&self.limits, self.examinee.pass()?);
-        let heard = peers.heard_within(limits.hung, now);
-        let (leader, _) = heard.max_by_key(|(it, _)| it.lead.map(|lead| lead.ballot))?;
-        let late = leader.vitals.test.filter(|test| test.id == result.id)?.slow?;
-        // Silence alone proves nothing: the slow link may be the one that leads here.
-        let is_worse = self.link.is_slow(late, result.slow)
-            && self.link.delay() * 3 < leader.vitals.link_delay;
-        let is_fit = self.vitals.impairment.is_none_or(|it| it == Trouble::SlowLink)
-            && log.reader().usage().low_on_space <= leader.low_on_space
+        let (limits, passed_at) = (&self.limits, self.examinee.passed_at()?);
+        let leader = self.leaders_heartbeat(peers, now).filter(|it| !it.vitals.distrusts_tests)?;
+        let is_worse = has_much_better_link(&self.vitals, &leader.vitals, settings.quorums, limits);
+        let is_fit = log.reader().usage().low_on_space <= leader.low_on_space
             && log.committed().end() + settings.tuning.window_slots as u64 >= leader.committed;
         // Those that passed take turns, once the leader has had time for a transfer.
         let ahead = peers.others(now).filter(|&(id, it)| {
@@ -174,22 +187,31 @@ impl Monitor {
         self.sampled_at = now;
         self.disk.sample(scene.log, scene.log.jammed_for(scene.now).min(now), &limits, now);
         let Scene { settings, log, peers, .. } = *scene;
+        self.loss.sample(elapsed, &limits, now);
+        let is_lossy = !self.loss.lossy().is_empty();
+        let share_bytes = log.committed_bytes() / settings.dealer.batch_to_share_ratio();
+        self.load.add(share_bytes, limits.hung, now);
         let padding = if let Some(leader) = scene.leader {
             let examiner = self.examiner.get_or_insert_default();
-            examiner.sample((leader, log, peers), scene.held, &self.link, settings, elapsed, now);
+            examiner.sample(
+                (leader, log, peers),
+                scene.held,
+                (&self.link, is_lossy),
+                settings,
+                elapsed,
+                now,
+            );
             examiner.open().map_or(0, |test| test.bytes_per_second)
         } else {
             // A standby may have taken over before its result got here.
             if let Some(test) = self.examiner.take().and_then(|it| it.open())
-                && self.link.delay() > limits.slow_network * 2
+                && (is_lossy || self.link.delay() > limits.slow_network * 2)
             {
                 self.examinee = Examinee::after_giving_way(test.bytes_per_second, &limits, now);
             }
-            // The heartbeats of a leader whose link is slow come with gaps.
-            let leaders = peers.heard_within(limits.hung, scene.now).map(|(it, _)| it.vitals);
-            let leader = leaders.filter(|it| it.test.is_some()).last();
-            let share_bytes = log.committed_bytes() / settings.dealer.batch_to_share_ratio();
-            self.examinee.sample(leader, share_bytes, &self.link, &limits, now)
+            let leader = self.leaders_heartbeat(peers, scene.now).map(|it| it.vitals);
+            let is_current = peers.own_heartbeat().is_some_and(|(it, _)| it.current);
+            self.examinee.sample(leader, is_current, &self.link, &limits, now)
         };
         self.link.sample(padding, &limits, now, out);
 
@@ -202,6 +224,17 @@ impl Monitor {
         }
         self.probation.take_if(|(_, until)| *until <= now);
         self.vitals = self.measure(scene);
+    }
+
+    /// Those of a leader whose link is slow come with gaps, which the acceptors may fill.
+    fn leaders_heartbeat(&self, peers: &Peers, now: Duration) -> Option<Heartbeat> {
+        let leaders =
+            peers.heard_within(self.limits.probation, now).filter(|it| it.0.lead.is_some());
+        let (last, age) = leaders.max_by_key(|(it, _)| it.lead.map(|lead| lead.ballot))?;
+        Some(Heartbeat {
+            vitals: self.witnesses.amend(last.vitals, age, &self.limits, now)?,
+            ..last
+        })
     }
 
     fn set_clock(&mut self, now: Duration) {
@@ -217,9 +250,11 @@ impl Monitor {
         let less_space = scene.log.reader().usage().low_on_space && others().any(|it| it.has_room);
         // A leader's link has a load on it, and a tested one too, so neither can be compared.
         let is_idle = scene.leader.is_none() && self.examinee.is_idle();
-        let worse_link = is_idle
-            && self.link.delay() > limits.slow_network
+        let is_slower = self.link.delay() > limits.slow_network
             && others().any(|it| it.link_delay * 3 < self.link.delay());
+        let loses_more =
+            others().any(|it| loses_far_more(&self.vitals, &it, scene.settings.quorums));
+        let worse_link = is_idle && (is_slower || loses_more);
         let worse_disk = self.worse_disk.add(worse_disk, elapsed, limits.lasting);
         let found = [
             (worse_disk || self.disk.is_hung(limits), Trouble::SlowDisk),
@@ -265,14 +300,11 @@ impl Monitor {
             return heir.zip(found);
         }
 
-        let examiner = self.examiner.as_mut()?;
-        let test = examiner.open()?;
+        let own = self.measure(scene);
+        let (examiner, test) = self.examiner.as_mut().zip(own.test)?;
         let result = |it: &Heartbeat| it.vitals.test_result.filter(|result| result.id == test.id);
-        let late = self.link.late_acceptors(&limits);
         let heir = first(&|it| {
-            result(it).is_some_and(|result| result.passed && self.link.is_slow(late, result.slow))
-                && it.vitals.link_delay * 3 < self.link.delay()
-                && it.vitals.impairment.is_none_or(|it| it == Trouble::SlowLink)
+            has_much_better_link(&it.vitals, &own, scene.settings.quorums, &limits)
                 && it.low_on_space <= scene.log.reader().usage().low_on_space
         });
         if let Some(heir) = heir.filter(|_| distrusted != Some(Trouble::SlowLink)) {
@@ -318,16 +350,21 @@ impl Monitor {
             (commit_delay > limits.lasting, Trouble::SlowAcceptors),
         ];
         let impairment = self.probation.map(|(trouble, _)| trouble);
-        let test = self.examiner.as_ref().and_then(Examiner::open);
-        let is_binding = self.inherited.as_ref().is_none_or(|it| it.trouble != Trouble::SlowLink);
-        let slow = is_binding.then(|| self.link.late_acceptors(limits));
         Vitals {
             impairment: impairment.or(self.examinee.is_suspect().then_some(Trouble::SlowLink)),
             bottleneck: bottlenecks.into_iter().find_map(|(is_so, it)| is_so.then_some(it)),
             disk_delay: self.disk.reputation(self.clock),
             link_delay: self.link.delay(),
+            late: self.link.late_acceptors(limits),
+            lossy: self.loss.lossy(),
+            unclean: self.loss.unclean(),
+            load_bytes_per_second: self.load.bytes_per_second(0),
+            distrusts_tests: self
+                .inherited
+                .as_ref()
+                .is_some_and(|it| it.trouble == Trouble::SlowLink),
             has_room: usage.has_room,
-            test: test.map(|test| LinkTest { slow, ..test }),
+            test: self.examiner.as_ref().and_then(Examiner::open),
             test_result: self.examinee.result(),
         }
     }

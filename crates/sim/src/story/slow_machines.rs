@@ -116,6 +116,57 @@ fn a_standby_that_stops_hearing_the_leader_in_a_test_does_not_take_over() {
     }
 }
 
+/// One lost packet after another holds up the heartbeats from the first instant.
+#[test]
+fn a_leader_whose_call_for_a_test_never_arrives_is_replaced() {
+    let mut story = busy();
+    let leader = story.leader();
+    story.stall_heartbeats(REPLACEMENT_MAX - 500 * MS);
+    assert!(story.world.leader().is_some_and(|id| id != leader));
+}
+
+#[test]
+fn stalled_heartbeats_on_equally_capped_links_unseat_nobody() {
+    let mut story = busy();
+    let ballot = story.highest_ballot();
+    story.afflict(story.keepers().map(Node::Keeper), CappedLink);
+    story.stall_heartbeats(REPLACEMENT_MAX);
+    assert_eq!(story.highest_ballot(), ballot);
+}
+
+/// The first standby in line loses as many.
+#[test]
+fn a_leader_that_loses_packets_is_replaced_and_impaired() {
+    let mut story = busy();
+    let ([leader, _, healthy], ballot) = (story.keepers(), story.highest_ballot());
+    let loses = |keeper, _| keeper != healthy;
+    story.lose_a_tenth(REPLACEMENT_MAX - 500 * MS, loses);
+    assert_eq!(story.world.leader(), Some(healthy));
+    story.lose_a_tenth(15 * SECOND, loses);
+    assert_eq!(story.highest_ballot(), ballot + 1);
+    let status = story.world.keepers[usize::from(leader.0)].status(&story.world.cx);
+    assert_eq!(status.unwrap().impairment, Some(Trouble::SlowLink));
+}
+
+#[test]
+fn loss_that_is_not_the_leaders_own_unseats_nobody() {
+    let mut story = busy();
+    let (leader, ballot) = (story.leader(), story.highest_ballot());
+    story.lose_a_tenth(10 * SECOND, |_, _| true);
+    assert_eq!(story.highest_ballot(), ballot, "all lose as many");
+    story.wait(10 * SECOND);
+    story.lose_a_tenth(10 * SECOND, |keeper, to| to.0 == 7 || keeper == leader && to.0 >= 5);
+    assert_eq!(story.highest_ballot(), ballot, "two liars drop them, beside one bad route");
+    story.wait(10 * SECOND);
+    story.lose_a_tenth(500 * MS, |keeper, _| keeper == leader);
+    story.lose_a_tenth(5 * SECOND, |_, _| false);
+    assert_eq!(story.highest_ballot(), ballot, "one burst");
+    // Only the leader's is overloaded, and so only it loses any.
+    story.afflict(story.keepers().map(Node::Keeper), CappedLink);
+    story.lose_a_tenth(10 * SECOND, |keeper, _| keeper == leader);
+    assert_eq!(story.highest_ballot(), ballot, "equal links");
+}
+
 /// Until they are answered, they hold places that later writes need.
 #[test]
 fn writes_whose_outcomes_were_lost_with_a_link_are_soon_given_up() {
@@ -477,6 +528,35 @@ impl Story {
             machine.slow_disk = disk;
             machine.disk.set_capacity(capacity);
             cx.network.uplinks.insert(node, uplink);
+        }
+    }
+
+    /// No standby hears the leader for `time`, and acceptors hear it only every 450 ms.
+    fn stall_heartbeats(&mut self, time: Duration) {
+        let ([leader, standbys @ ..], until) =
+            (self.keepers().map(Node::Keeper), self.world.cx.now + time);
+        standbys
+            .into_iter()
+            .for_each(|to| self.world.cx.cut(leader, to, Cut { until, holds: true }));
+        while self.world.cx.now < until {
+            let cut = Cut { until: self.world.cx.now + 450 * MS, holds: true };
+            acceptors(1..=7).for_each(|to| self.world.cx.cut(leader, to, cut));
+            self.wait((451 * MS).min(until - self.world.cx.now));
+        }
+    }
+
+    /// TCP repairs each loss too soon for a ping to show it, so only its counts tell.
+    fn lose_a_tenth(&mut self, time: Duration, loses: impl Fn(KeeperId, AcceptorId) -> bool) {
+        let membership = self.statuses().next().unwrap().membership;
+        for _ in 0..time.as_millis() / 250 {
+            self.wait(250 * MS);
+            for (keeper, host) in (0..).map(KeeperId).zip(&mut self.world.keepers) {
+                for (position, member) in membership.positions() {
+                    let resent = if loses(keeper, position) { 10 } else { 0 };
+                    let segments = Input::Segments { to: member.id, sent: 100, resent };
+                    host.deliver(segments, &mut self.world.cx);
+                }
+            }
         }
     }
 

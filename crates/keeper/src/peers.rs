@@ -8,6 +8,9 @@ use paxos::{KeeperId, Slot};
 use crate::messages::{Heartbeat, Lead};
 use crate::settings::Settings;
 
+/// Delays that are heard of get multiplied, and a faulty keeper's must not overflow.
+const DELAY_MAX: Duration = Duration::from_hours(24);
+
 pub(crate) struct Peers {
     id: KeeperId,
     max_age: Duration,
@@ -20,7 +23,10 @@ impl Peers {
         Self { id: settings.id, max_age, heartbeats: vec![None; settings.keeper_ids().count()] }
     }
 
-    pub fn hear(&mut self, from: KeeperId, heartbeat: Heartbeat, now: Duration) {
+    pub fn hear(&mut self, from: KeeperId, mut heartbeat: Heartbeat, now: Duration) {
+        for delay in [&mut heartbeat.vitals.disk_delay, &mut heartbeat.vitals.link_delay] {
+            *delay = DELAY_MAX.min(*delay);
+        }
         self.heartbeats[usize::from(from.0)] = Some((heartbeat, now));
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use paxos::acceptor::Seat;
 use paxos::{HardState, Signed, Slot, Tag, Watermarks};
 use segments::{Disk, Reader};
+use values::Values;
 
 use crate::entry::Entry;
 use crate::hard_state_file::Copies;
@@ -23,12 +24,18 @@ impl Contents {
     /// Reads a folder as its acceptor would on starting, and changes nothing.
     pub fn read(disk: Arc<dyn Disk>) -> Result<Self> {
         let (seat, hard_state) = read_hard_state(&*disk)?;
-        Self::reconcile(seat, hard_state, Reader::open(disk)?)
+        let fragments = Values::open_read_only(disk.clone(), fragment_options(seat, 0))?;
+        Self::reconcile(seat, hard_state, Reader::open(disk)?, fragments)
     }
 
     /// The hard state is written before the first share of each term and not after, so a crash can
     /// leave it ahead of the log, and it is usually far behind.
-    pub(crate) fn reconcile(seat: Seat, mut hard_state: HardState, log: Reader) -> Result<Self> {
+    pub(crate) fn reconcile(
+        seat: Seat,
+        mut hard_state: HardState,
+        log: Reader,
+        fragments: Values,
+    ) -> Result<Self> {
         let last = last_entry(&log, hard_state.span().start)?.filter(|it| seat.owns(&it.share));
 
         // Up to its own end, the hard state vouches even for shares that no longer read back.
@@ -43,9 +50,14 @@ impl Contents {
         let saved = hard_state.watermarks;
         let watermarks =
             last.filter(|it| it.unverified().cover(saved.unverified())).unwrap_or(saved);
-        let share_reader = ShareReader::new(seat, hard_state.chain(), log);
+        let share_reader = ShareReader::new(seat, hard_state.chain(), log, fragments);
         Ok(Self { seat, hard_state, watermarks, share_reader })
     }
+}
+
+pub(crate) fn fragment_options(seat: Seat, file_bytes: u64) -> values::Options {
+    let owner = seat.cluster.0 ^ (u64::from(seat.shard.0) << 8 | u64::from(seat.number.0));
+    values::Options { file_bytes, owner }
 }
 
 /// As it was last written, and so not yet made to agree with the log.

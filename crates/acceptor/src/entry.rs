@@ -6,12 +6,20 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
 pub struct Entry {
+    /// Its fragments lie in the value files.
     pub share: Share,
+    /// How many came with it.
+    pub fragments: u32,
     /// The latest when the share was written. Those of a repaired share claim nothing.
     pub watermarks: Signed<Watermarks>,
 }
 
 impl Entry {
+    pub fn encode(mut share: Share, watermarks: Signed<Watermarks>) -> Vec<Bytes> {
+        let fragments = std::mem::take(&mut share.fragments).len() as u32;
+        wire::encode(Self { share, fragments, watermarks })
+    }
+
     /// `None` unless `payload` is an intact share of `slot`.
     pub fn decode(slot: u64, payload: Bytes) -> Option<Self> {
         let entry: Self = wire::decode(payload).ok()?;

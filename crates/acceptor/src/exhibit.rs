@@ -53,5 +53,5 @@ pub fn exhibits(file: Bytes) -> Result<Vec<(usize, Exhibit)>> {
 pub fn is_own_file(path: &Path) -> bool {
     hard_state_file::NAMES.iter().any(|name| path.ends_with(name))
         || path.ends_with(net::DIRECTORY_FILE)
-        || path.extension().is_some_and(|it| it == "segment" || it == "spare")
+        || path.extension().is_some_and(|it| it == "segment" || it == "values" || it == "spare")
 }

@@ -1,4 +1,4 @@
-//! An acceptor: it keeps one share of each slot, and can read none of them.
+//! An acceptor: it keeps one share of each slot and one fragment of each live value, and can read none.
 //!
 //! The rules are in [`paxos::acceptor`]. [`Storage`] carries out what they decide, on any
 //! [`segments::Disk`], and [`start`] puts both behind a port. Nothing here links the code that
@@ -8,6 +8,7 @@
 //! beyond that: a share is handed out only if it is intact, ours, and the one that the hard state
 //! names. Any other is reported as damaged, for the leader to deal again.
 
+mod collector;
 mod contents;
 mod entry;
 mod exhibit;
@@ -22,6 +23,7 @@ use std::io;
 
 use paxos::acceptor::Seat;
 
+pub use collector::Collector;
 pub use contents::{Contents, read_hard_state};
 pub use entry::Entry;
 pub use exhibit::{Exhibit, exhibits, is_own_file};

@@ -1,10 +1,11 @@
 //! The acceptor as a process. Each shard's rules run on the network's threads, under one lock, and never
-//! wait for the disk; that is left to three threads, so that none holds up another:
+//! wait for the disk; that is left to four threads, so that none holds up another:
 //!
 //! ```text
 //! request -> rules -+-> reply                          Probe, Ping, Confirm, refusals
 //!                   +-> writer -+-> reply              Prepare, Accept, Repair
 //!                               +-> fetcher -> reply   Fetch, after the writes before it
+//!                               +-> collector          Release
 //!                       scrubber
 //! ```
 //!
@@ -46,8 +47,8 @@ struct Server {
     share_reader: ShareReader,
     writer: mpsc::Sender<Job>,
     queued_bytes: Arc<AtomicU64>,
-    /// The scrubber ends when this is dropped.
-    _scrubbing: mpsc::Sender<()>,
+    /// The scrubber and the collector end when these are dropped.
+    _running: [mpsc::Sender<()>; 2],
 }
 
 type Servers = Arc<Mutex<BTreeMap<ShardId, Arc<Server>>>>;
@@ -162,15 +163,19 @@ impl Host {
         let seat = Seat { cluster: cluster.id, shard, number: node.share.expect("an acceptor") };
         let folder = cluster.shard_dir(&node.name, shard);
         let tuning = cluster.tuning_of(cluster.node(&node.name).unwrap_or(node));
-        // A file then spans as many slots as a keeper's does, and is freed by as few trims.
-        let segment_bytes = match cluster.sharing {
-            Sharing::Ssms => tuning.segment_bytes.div_ceil(cluster.quorums().threshold() as u64),
-            Sharing::Shamir => tuning.segment_bytes,
-        };
-        let options = Options {
+        let own_part = |bytes: u64| {
+            // A file then spans as many slots as a keeper's does.
+            let bytes = match cluster.sharing {
+                Sharing::Ssms => bytes.div_ceil(cluster.quorums().threshold() as u64),
+                Sharing::Shamir => bytes,
+            };
             // Moving to the next file takes a few milliseconds. With sizes that differ a little,
             // acceptors seldom do so at once, and a quorum need not wait for any of them.
-            segment_bytes: segment_bytes - segment_bytes / 50 * (seat.number.index() % 8) as u64,
+            bytes - bytes / 50 * (seat.number.index() % 8) as u64
+        };
+        let options = Options {
+            segment_bytes: own_part(tuning.header_segment_bytes()),
+            value_file_bytes: own_part(tuning.segment_bytes),
             reserve_bytes: tuning.reserve_bytes,
             quota_bytes: tuning.quota_bytes,
         };
@@ -194,7 +199,9 @@ impl Host {
         };
         let (writer, jobs) = mpsc::channel();
         let (fetcher, fetches) = mpsc::sync_channel(FETCHES_MAX);
-        let (_scrubbing, stopped) = mpsc::channel();
+        let ((scrubbing, stopped), (collecting, halted)) = (mpsc::channel(), mpsc::channel());
+        let collector = storage.collector().clone();
+        spawn("collector", Box::new(move || workers::collect(collector, halted)))?;
         let (to_fetch, to_scrub) = (share_reader.clone(), share_reader.clone());
         spawn("writer", Box::new(move || workers::write(storage, jobs, fetcher)))?;
         spawn("fetcher", Box::new(move || workers::fetch(to_fetch, fetches)))?;
@@ -204,7 +211,8 @@ impl Host {
         let rules =
             Mutex::new(Acceptor::new(seat, incarnation, hard_state, watermarks, Duration::ZERO));
         let (member, started, queued_bytes) = (node.member().id, Instant::now(), Arc::default());
-        Ok(Server { member, rules, started, share_reader, writer, queued_bytes, _scrubbing })
+        let _running = [scrubbing, collecting];
+        Ok(Server { member, rules, started, share_reader, writer, queued_bytes, _running })
     }
 }
 

@@ -4,12 +4,14 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
-use paxos::acceptor::{DiskHealth, Seat};
-use paxos::messages::Fetched;
-use paxos::{Chain, Request, Share, Slot};
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+use paxos::acceptor::{DiskHealth, Read, Seat};
+use paxos::messages::{Accept, Fetched, Fragments};
+use paxos::{Address, Chain, Fragment, Reply, Request, Session, Share, Slot};
 use rangemap::RangeSet;
 use segments::{Found, Reader};
+use values::Values;
 
 use crate::Result;
 use crate::entry::Entry;
@@ -32,6 +34,7 @@ const FULL_ROOM_BYTES: u64 = 32 << 20;
 pub struct ShareReader {
     seat: Seat,
     log: Reader,
+    pub(crate) fragments: Values,
     state: Arc<Mutex<State>>,
 }
 
@@ -40,6 +43,8 @@ struct State {
     chain: Chain,
     /// Within the chain.
     damaged: RangeSet<Slot>,
+    /// The slots, trimmed or not, of which a fragment is damaged or missing.
+    incomplete: RangeSet<Slot>,
     space: Space,
 }
 
@@ -51,9 +56,53 @@ pub(crate) struct Space {
 }
 
 impl ShareReader {
-    pub(crate) fn new(seat: Seat, chain: Chain, log: Reader) -> Self {
-        let state = State { chain, damaged: RangeSet::new(), space: Space::default() };
-        Self { seat, log, state: Arc::new(Mutex::new(state)) }
+    pub(crate) fn new(seat: Seat, chain: Chain, log: Reader, fragments: Values) -> Self {
+        let (damaged, incomplete) = Default::default();
+        let state = State { chain, damaged, incomplete, space: Space::default() };
+        Self { seat, log, fragments, state: Arc::new(Mutex::new(state)) }
+    }
+
+    pub fn answer(&self, session: Session, read: Read) -> Result<Reply> {
+        Ok(match read {
+            Read::Shares { slots, with_fragments: false } => {
+                Reply::Fetched(session, self.fetch(slots)?)
+            }
+            Read::Shares { slots, .. } => {
+                Reply::Fetched(session, self.fetch_with_fragments(slots)?)
+            }
+            Read::Fragments { addresses, end } => {
+                let mut fetched = self.fetch_fragments(&Vec::from_iter(addresses.iter()))?;
+                fetched.fragments.retain(|fragment| fragment.address.slot < end);
+                Reply::Fragments(session, fetched)
+            }
+        })
+    }
+
+    /// Like [`ShareReader::fetch`], and each share comes with the fragments that are still there.
+    pub fn fetch_with_fragments(&self, slots: Range<Slot>) -> Result<Fetched> {
+        // These are read first. If a share is then still of the same dealing, they are its own.
+        let stored = slots.start.max(self.span().start)..slots.end;
+        let page = self.fragments.read(Address::all_of(stored), |_| true, FETCH_BYTES)?;
+        let mut fetched = self.fetch(slots.start..slots.end.min(page.end.slot))?;
+        let mut fragments = page.values.into_iter().map(fragment).peekable();
+        for Share { tag, fragments: own, .. } in &mut fetched.shares {
+            let reached =
+                std::iter::from_fn(|| fragments.next_if(|it| it.address.slot <= tag.slot));
+            own.extend(reached.filter(|it| it.address.slot == tag.slot));
+        }
+        Ok(fetched)
+    }
+
+    /// The fragments of a prefix of the ascending `addresses`.
+    pub fn fetch_fragments(&self, addresses: &[Address]) -> Result<Fragments> {
+        let page = self.fragments.read_listed(addresses, FETCH_BYTES)?;
+        let range = addresses.first().copied().unwrap_or_default()..page.end;
+        Ok(Fragments { range, fragments: page.values.into_iter().map(fragment).collect() })
+    }
+
+    /// Checks about `bytes_max` of fragments. Returns where to go on from, or None after the last.
+    pub fn scrub_fragments(&self, from: Address, bytes_max: usize) -> Result<Option<Address>> {
+        Ok(Some(self.fragments.scrub(from, bytes_max)?).filter(|&next| next < Address::END))
     }
 
     /// The usable shares of a prefix of `slots`, which is empty only if `slots` is.
@@ -74,31 +123,36 @@ impl ShareReader {
 
     /// What to tell [`paxos::Acceptor::set_disk_health`] before each request.
     pub fn health(&self) -> DiskHealth {
-        let state = self.state.lock();
-        let damaged = state.damaged.iter().take(REPORTED_RANGES_MAX).cloned().collect();
+        let state = self.state_with_news();
+        let damaged = state.damaged.union(&state.incomplete).take(REPORTED_RANGES_MAX).collect();
         let Space { is_low, room_bytes } = state.space;
         DiskHealth { damaged, low_on_space: is_low, full: is_low && room_bytes < FULL_ROOM_BYTES }
     }
 
     pub fn damaged_slots(&self) -> u64 {
-        self.state.lock().damaged.iter().map(|slots| slots.end - slots.start).sum()
+        let state = self.state_with_news();
+        state.damaged.union(&state.incomplete).map(|slots| slots.end - slots.start).sum()
     }
 
     pub fn bytes_on_disk(&self) -> u64 {
-        self.log.bytes_on_disk()
+        self.log.bytes_on_disk() + self.fragments.bytes_on_disk()
     }
 
     /// Takes the shares out of a request if they would not fit after `queued_bytes` more. To be
     /// called before the acceptor sees it: a write that failed later would stop the node, whereas
     /// this way it goes on taking promises, and the trim points that free its disk.
     pub fn shed_shares_if_full(&self, request: &mut Request, queued_bytes: u64) {
-        let shares = match request {
-            Request::Accept(_, accept) => &mut accept.shares,
-            Request::Repair(_, shares) => shares,
-            _ => return,
-        };
-        if queued_bytes + stored_bytes(shares) > self.state.lock().space.room_bytes {
-            shares.clear();
+        let room_bytes = self.state.lock().space.room_bytes.saturating_sub(queued_bytes);
+        match request {
+            Request::Accept(_, Accept { shares, .. }) | Request::Repair(_, shares)
+                if stored_bytes(shares) > room_bytes =>
+            {
+                shares.clear();
+            }
+            Request::Backfill(_, it) if fragment_bytes(&it.fragments) > room_bytes => {
+                (it.slots.end, it.fragments) = (it.slots.start, Vec::new());
+            }
+            _ => {}
         }
     }
 
@@ -114,6 +168,7 @@ impl ShareReader {
                 state.damaged.remove(outside);
             }
         }
+        state.incomplete.remove(state.chain.end()..Slot(u64::MAX));
     }
 
     pub(crate) fn is_repaired_by(&self, share: &Share) -> bool {
@@ -125,6 +180,32 @@ impl ShareReader {
         self.state.lock().damaged.remove(slots);
     }
 
+    /// Every live fragment of `slots` is there, or is in a gap that will be filled.
+    pub(crate) fn note_complete(&self, slots: Range<Slot>) {
+        if !slots.is_empty() {
+            self.state_with_news().incomplete.remove(slots);
+        }
+    }
+
+    pub(crate) fn note_missing(&self, addresses: impl IntoIterator<Item = Address>) {
+        self.state.lock().note_missing(addresses);
+    }
+
+    /// Finds out which of `slots`, none of which has been released, have lost a fragment.
+    pub(crate) fn count_fragments(&self, slots: Range<Slot>) -> Result<()> {
+        for slot in (slots.start.0..slots.end.0).map(Slot) {
+            let entry = self.log.read(slot.0).ok().and_then(|it| Entry::decode(slot.0, it));
+            if let Some(expected) = entry.map(|entry| entry.fragments).filter(|&count| count > 0) {
+                let found =
+                    self.fragments.read(Address::all_of(slot..slot + 1), |_| true, usize::MAX)?;
+                self.note_missing(
+                    (found.values.len() < expected as usize).then_some(Address::first_of(slot)),
+                );
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn note_damaged(&self, entries: Range<u64>) {
         let mut state = self.state.lock();
         let slots =
@@ -132,6 +213,12 @@ impl ShareReader {
         if !slots.is_empty() && state.damaged.len() < DAMAGED_RANGES_MAX {
             state.damaged.insert(slots);
         }
+    }
+
+    fn state_with_news(&self) -> MutexGuard<'_, State> {
+        let mut state = self.state.lock();
+        state.note_missing(self.fragments.take_damaged());
+        state
     }
 
     fn read(
@@ -172,7 +259,25 @@ impl ShareReader {
     }
 }
 
+impl State {
+    fn note_missing(&mut self, addresses: impl IntoIterator<Item = Address>) {
+        for Address { slot, .. } in addresses {
+            if slot < self.chain.end() && self.incomplete.len() < DAMAGED_RANGES_MAX {
+                self.incomplete.insert(slot..slot + 1);
+            }
+        }
+    }
+}
+
+fn fragment((address, body): (Address, Bytes)) -> Fragment {
+    Fragment { address, body }
+}
+
+pub(crate) fn fragment_bytes(fragments: &[Fragment]) -> u64 {
+    fragments.iter().map(|fragment| fragment.weight() as u64).sum()
+}
+
 /// About how much of the disk `shares` take up.
 pub(crate) fn stored_bytes(shares: &[Share]) -> u64 {
-    shares.iter().map(|share| share.body.len() as u64 + SHARE_OVERHEAD_BYTES).sum()
+    shares.iter().map(|share| share.weight() as u64 + SHARE_OVERHEAD_BYTES).sum()
 }

@@ -1,21 +1,25 @@
 //! [`Storage`] carries out an acceptor's effects on a disk. It is synchronous, and the same in
 //! the server and the simulator.
 
+use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use paxos::acceptor::{Effect, Seat, Write};
-use paxos::{HardState, Reply, Share, Signed, Slot, Watermarks};
+use paxos::{Fragment, HardState, Reply, Share, Signed, Slot, Watermarks};
 use segments::{Disk, Log, Reader};
+use values::{Appender, Values};
 
 use crate::contents::{self, Contents};
 use crate::entry::Entry;
 use crate::hard_state_file::{Copies, HardStateFile};
 use crate::share_reader::Space;
-use crate::{Error, Result, ShareReader};
+use crate::{Collector, Error, Result, ShareReader};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
     pub segment_bytes: u64,
+    pub value_file_bytes: u64,
     /// With less free space than this the disk is reported as low, and with an eighth of it, full.
     pub reserve_bytes: u64,
     /// Pretends that the disk has room for no more than this, and the reserve.
@@ -28,7 +32,14 @@ pub struct Storage {
     options: Options,
     hard_state_file: HardStateFile,
     log: Log,
+    /// Shares that join the log once their fragments are synced.
+    unwritten: Vec<Vec<Bytes>>,
+    new_fragments: Appender,
+    /// For backfill and repair.
+    old_fragments: Appender,
+    gap: Range<Slot>,
     share_reader: ShareReader,
+    collector: Collector,
 }
 
 impl Storage {
@@ -48,23 +59,45 @@ impl Storage {
         }
         let segment_bytes = options.segment_bytes;
         let mut log = Log::open(disk.clone(), segments::Options { segment_bytes })?;
+        let fragments =
+            Values::open(disk.clone(), contents::fragment_options(seat, options.value_file_bytes))?;
         let Contents { hard_state, watermarks, share_reader, .. } =
-            Contents::reconcile(seat, hard_state, log.reader())?;
+            Contents::reconcile(seat, hard_state, log.reader(), fragments.clone())?;
 
         // The log is cut first: the hard state must never be found with shares that it has disowned.
         let span = hard_state.span();
         log.expect_from(span.start.0);
         log.truncate(span.end.0)?;
+        // With no share past a gap, a crash may have come before the fragments in it were dropped.
+        let gap = hard_state.gap.clone();
+        fragments.truncate(if span.end == gap.end { gap.start } else { span.end })?;
         let hard_state_file = HardStateFile::create(&*disk, &copies, seat, &hard_state)?;
         log.trim(span.start.0)?;
         log.damage_at_open().into_iter().for_each(|entries| share_reader.note_damaged(entries));
-        let storage = Self { disk, options, hard_state_file, log, share_reader };
+        share_reader
+            .count_fragments(span.start.max(watermarks.unverified().committed)..span.end)?;
+        let storage = Self {
+            disk,
+            options,
+            hard_state_file,
+            log,
+            unwritten: Vec::new(),
+            new_fragments: fragments.appender(),
+            old_fragments: fragments.appender(),
+            gap,
+            collector: Collector::new(share_reader.clone()),
+            share_reader,
+        };
         storage.measure_space()?;
         Ok((storage, hard_state, watermarks))
     }
 
     pub fn share_reader(&self) -> &ShareReader {
         &self.share_reader
+    }
+
+    pub fn collector(&self) -> &Collector {
+        &self.collector
     }
 
     /// Carries out `effects` in order, with as few syncs as they allow, and returns the replies
@@ -81,9 +114,9 @@ impl Storage {
                     writes.into_iter().try_for_each(|write| self.write(write))?;
                     reply
                 }
-                Effect::ReadThenSend { session, slots } => {
-                    self.log.sync()?;
-                    Reply::Fetched(session, self.share_reader.fetch(slots)?)
+                Effect::ReadThenSend { session, read } => {
+                    self.sync()?;
+                    self.share_reader.answer(session, read)?
                 }
                 Effect::Repair(shares) => {
                     self.repair(shares)?;
@@ -93,7 +126,10 @@ impl Storage {
             replies.pop_if(|(_, earlier)| supersedes(&reply, earlier));
             replies.push((to, reply));
         }
-        self.log.sync()?;
+        self.sync()?;
+        if self.gap.is_empty() {
+            self.old_fragments.close()?;
+        }
         self.measure_space()?;
         Ok(replies)
     }
@@ -111,12 +147,20 @@ impl Storage {
     fn write(&mut self, write: Write) -> Result<()> {
         match write {
             Write::Truncate(from) => {
+                self.sync()?;
                 self.share_reader.change_chain(|chain| chain.truncate(from));
                 self.log.truncate(from.0)?;
+                self.truncate_fragments(from)?;
             }
             Write::HardState(hard_state) => {
-                self.log.sync()?;
+                self.sync()?;
                 self.hard_state_file.save(&hard_state)?;
+                let (old, gap) =
+                    (std::mem::replace(&mut self.gap, hard_state.gap.clone()), &hard_state.gap);
+                if !gap.is_empty() && (gap.start < old.start || gap.end > old.end) {
+                    self.truncate_fragments(gap.start)?;
+                    self.share_reader.note_complete(gap.clone());
+                }
                 self.share_reader.change_chain(|chain| *chain = hard_state.chain());
                 self.log.trim(hard_state.span().start.0)?;
             }
@@ -127,21 +171,62 @@ impl Storage {
                     tags.filter(|tag| tag.slot >= end).for_each(|tag| chain.push(tag));
                 });
                 for share in shares {
-                    assert_eq!(share.tag.slot.0, self.log.span().end, "the log is contiguous");
-                    self.log.append(&wire::encode(Entry { share, watermarks }))?;
+                    let end = self.log.span().end + self.unwritten.len() as u64;
+                    assert_eq!(share.tag.slot.0, end, "the log is contiguous");
+                    for Fragment { address, body } in &share.fragments {
+                        self.new_fragments.append(*address, &[body])?;
+                    }
+                    self.unwritten.push(Entry::encode(share, watermarks));
                 }
+            }
+            Write::Backfill { slots, fragments } => self.restore(slots, &fragments)?,
+            Write::Release(release) => {
+                self.sync()?;
+                self.collector.enqueue(*release, self.gap.clone(), Slot(self.log.span().end));
             }
         }
         Ok(())
     }
 
+    /// A share that is found after a crash is a vote, so its fragments must be there before it.
+    fn sync(&mut self) -> Result<()> {
+        self.new_fragments.sync()?;
+        self.unwritten.drain(..).try_for_each(|entry| self.log.append(&entry))?;
+        Ok(self.log.sync()?)
+    }
+
+    fn truncate_fragments(&mut self, from: Slot) -> Result<()> {
+        if self.share_reader.fragments.end() > from {
+            self.new_fragments.close()?;
+            self.old_fragments.close()?;
+            self.share_reader.fragments.truncate(from)?;
+        }
+        Ok(())
+    }
+
+    /// `fragments` are all that live in `slots`.
+    fn restore(&mut self, slots: Range<Slot>, fragments: &[Fragment]) -> Result<()> {
+        let addresses = Vec::from_iter(fragments.iter().map(|fragment| fragment.address));
+        // Damage that is found from now on is reported anew.
+        self.share_reader.note_complete(slots);
+        let absent = self.share_reader.fragments.absent(&addresses)?;
+        for Fragment { address, body } in fragments {
+            if absent.binary_search(address).is_ok() {
+                self.old_fragments.append(*address, &[body])?;
+            }
+        }
+        Ok(self.old_fragments.sync()?)
+    }
+
     fn repair(&mut self, mut shares: Vec<Share>) -> Result<()> {
+        self.sync()?;
+        for Share { tag, fragments, .. } in &shares {
+            self.restore(tag.slot..tag.slot + 1, fragments)?;
+        }
         shares.retain(|share| self.share_reader.is_repaired_by(share));
         for run in shares.chunk_by(|a, b| a.tag.slot + 1 == b.tag.slot) {
             let first = run[0].tag.slot;
-            let encode = |share: &Share| {
-                wire::encode(Entry { share: share.clone(), watermarks: Signed::default() })
-            };
+            let encode = |share: &Share| Entry::encode(share.clone(), Signed::default());
             self.log.repair(first.0, &run.iter().map(encode).collect::<Vec<_>>())?;
             self.share_reader.note_repaired(first..first + run.len() as u64);
         }

@@ -1,17 +1,16 @@
-//! The server's three threads that wait for the disk. Each ends when its channel closes.
+//! The server's four threads that wait for the disk. Each ends when its channel closes.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant};
 
 use config::Tuning;
-use paxos::acceptor::{Effect, Write};
-use paxos::{Reply, Session, Slot};
+use paxos::acceptor::{Effect, Read, Write};
+use paxos::{Address, Reply, Session};
 
-use crate::share_reader::stored_bytes;
-use crate::{Result, ShareReader, Storage};
+use crate::share_reader::{fragment_bytes, stored_bytes};
+use crate::{Collector, Result, ShareReader, Storage};
 
 /// A backlog is acknowledged in steps of this size, which a disk writes in a few milliseconds.
 const GROUP_BYTES_MAX: u64 = 8 << 20;
@@ -21,6 +20,9 @@ const JOB_BYTES: u64 = 1 << 10;
 
 /// How often an idle writer looks at the free space, and any writer takes a step of purging.
 const TICK: Duration = Duration::from_millis(100);
+
+/// How often an idle collector looks for releases.
+const COLLECTOR_TICK: Duration = Duration::from_millis(25);
 
 /// How long the trim point must have stood still before trimmed shares are purged.
 const PURGE_AFTER: Duration = Duration::from_secs(10);
@@ -44,7 +46,7 @@ struct Weight {
 
 pub struct Fetch {
     session: Session,
-    slots: Range<Slot>,
+    read: Read,
     replies: net::Sender<Reply>,
 }
 
@@ -52,6 +54,10 @@ impl Job {
     pub fn new(effect: Effect, replies: net::Sender<Reply>, queued_bytes: &Arc<AtomicU64>) -> Self {
         let appended = |write: &Write| match write {
             Write::Append { shares, .. } => stored_bytes(shares),
+            Write::Backfill { fragments, .. } => fragment_bytes(fragments),
+            Write::Release(release) => {
+                release.live.iter().map(|it| it.encoded_bytes() as u64).sum()
+            }
             Write::Truncate(_) | Write::HardState(_) => 0,
         };
         let bytes = JOB_BYTES
@@ -81,8 +87,8 @@ pub fn write(mut storage: Storage, jobs: Receiver<Job>, fetcher: SyncSender<Fetc
         for Job { effect, replies, weight } in group {
             weights.push(weight);
             match effect {
-                Effect::ReadThenSend { session, slots } => {
-                    fetches.push(Fetch { session, slots, replies });
+                Effect::ReadThenSend { session, read } => {
+                    fetches.push(Fetch { session, read, replies });
                 }
                 effect => effects.push((replies, effect)),
             }
@@ -109,30 +115,42 @@ pub fn write(mut storage: Storage, jobs: Receiver<Job>, fetcher: SyncSender<Fetc
 }
 
 pub fn fetch(share_reader: ShareReader, fetches: Receiver<Fetch>) -> Result<()> {
-    for Fetch { session, slots, replies } in fetches {
+    for Fetch { session, read, replies } in fetches {
         let damaged_before = share_reader.damaged_slots();
-        replies.send(Reply::Fetched(session, share_reader.fetch(slots)?));
+        replies.send(share_reader.answer(session, read)?);
         report_damage(&share_reader, damaged_before);
     }
     Ok(())
 }
 
-/// Reads the whole log back, again and again. The first pass starts at once.
-pub fn scrub(share_reader: ShareReader, tuning: &Tuning, stopped: Receiver<()>) -> Result<()> {
-    let pace = SCRUB_STEP_BYTES as f64 / tuning.scrub_bytes_per_second as f64;
-    let mut pass = share_reader.span();
-    report_damage(&share_reader, 0);
+pub fn collect(collector: Collector, stopped: Receiver<()>) -> Result<()> {
     loop {
-        let damaged_before = share_reader.damaged_slots();
-        pass.start = share_reader.scrub(pass.clone(), SCRUB_STEP_BYTES)?;
-        report_damage(&share_reader, damaged_before);
-        let pause =
-            if pass.is_empty() { tuning.scrub_interval } else { Duration::from_secs_f64(pace) };
+        let pause = if collector.step()? { Duration::ZERO } else { COLLECTOR_TICK };
         if stopped.recv_timeout(pause) != Err(RecvTimeoutError::Timeout) {
             return Ok(());
         }
-        if pass.is_empty() {
-            pass = share_reader.span();
+    }
+}
+
+/// Reads all shares and then all fragments back, again and again. The first pass starts at once.
+pub fn scrub(share_reader: ShareReader, tuning: &Tuning, stopped: Receiver<()>) -> Result<()> {
+    let pace = SCRUB_STEP_BYTES as f64 / tuning.scrub_bytes_per_second as f64;
+    let (mut slots, mut address) = (share_reader.span(), Some(Address::default()));
+    report_damage(&share_reader, 0);
+    loop {
+        let damaged_before = share_reader.damaged_slots();
+        slots.start = share_reader.scrub(slots.clone(), SCRUB_STEP_BYTES)?;
+        if let Some(from) = address.filter(|_| slots.is_empty()) {
+            address = share_reader.scrub_fragments(from, SCRUB_STEP_BYTES)?;
+        }
+        report_damage(&share_reader, damaged_before);
+        let pause =
+            if address.is_none() { tuning.scrub_interval } else { Duration::from_secs_f64(pace) };
+        if stopped.recv_timeout(pause) != Err(RecvTimeoutError::Timeout) {
+            return Ok(());
+        }
+        if address.is_none() {
+            (slots, address) = (share_reader.span(), Some(Address::default()));
         }
     }
 }

@@ -67,7 +67,10 @@ async fn lead(cluster: &Cluster) {
         let accept = Accept { opening, watermarks: watermarks(first), first, shares: vec![share] };
         link.send(Request::Accept(session, accept));
     }
-    while reply().await != (Reply::Accepted { session, version: 0, matched: Slot(SLOTS) }) {}
+    while reply().await
+        != (Reply::Accepted { session, version: 0, matched: Slot(SLOTS), gap: Default::default() })
+    {
+    }
 
     let files = std::fs::read_dir(cluster.data_dir(NAME).join("shard-0")).unwrap();
     let mut paths = files.map(|file| file.unwrap().path());

@@ -17,7 +17,7 @@ use config::Cluster;
 
 /// Raised whenever anything that a node stores changes its format: segments, hard state and shares,
 /// a keeper's entries, batches and rows, or its index, by a new release of that library too.
-const DATA_FORMAT: &str = "v3";
+const DATA_FORMAT: &str = "v4";
 const EXTENSION: &str = ".stamp";
 
 /// Checks the folder, and stamps it if it has no stamp.

@@ -38,7 +38,14 @@ pub struct Tuning {
     /// The pace at which a node that fell behind is sent old slots.
     #[serde(deserialize_with = "units::size")]
     pub catch_up_bytes_per_second: u64,
-    /// The size of a log's files, and so the step in which trimming frees space.
+    /// The pace at which `blindlog redeal` sends values again.
+    #[serde(deserialize_with = "units::size")]
+    pub redeal_bytes_per_second: u64,
+    /// A value of this size or more is dealt by itself, and sent only once. A smaller one stays in
+    /// its slot's header, which hides its size, and is sent again with every pass over the headers.
+    #[serde(deserialize_with = "units::size")]
+    pub separate_value_bytes: usize,
+    /// The size of the files that hold values, and so the step in which space is freed.
     #[serde(deserialize_with = "units::size")]
     pub segment_bytes: u64,
     /// TCP connections from a keeper to each acceptor, for networks that cap each one's speed.
@@ -85,6 +92,8 @@ impl Default for Tuning {
             window_bytes: 64 * MIB,
             queue_bytes: 64 * MIB,
             catch_up_bytes_per_second: 200 * MIB as u64,
+            redeal_bytes_per_second: 64 * MIB as u64,
+            separate_value_bytes: 1024,
             segment_bytes: 64 * MIB as u64,
             streams_per_link: 1,
             log_bytes_floor: 2_000_000_000,
@@ -101,6 +110,11 @@ impl Default for Tuning {
 }
 
 impl Tuning {
+    /// The size of the log's files. Headers may be a fiftieth of the data, and get as little room.
+    pub fn header_segment_bytes(&self) -> u64 {
+        (self.segment_bytes / 8).max(self.segment_bytes.min(MIB as u64))
+    }
+
     /// The budgets above are a machine's. Each shard gets a fixed part, so that one that is stuck
     /// cannot fill the others' room.
     pub(crate) fn divided_among(self, shards: usize) -> Self {

@@ -54,5 +54,10 @@ fn recover(dealer: &Dealer) {
 fn entry(batch_bytes: usize) -> Entry {
     let (mut rng, mut batch) = (rand::rng(), vec![0; batch_bytes]);
     rng.fill_bytes(&mut batch);
-    Entry { tag: Tag::default(), seed: Seed::random(&mut rng), batch: Plaintext::new(batch) }
+    Entry {
+        tag: Tag::default(),
+        seed: Seed::random(&mut rng),
+        batch: Plaintext::new(batch),
+        values: Default::default(),
+    }
 }

@@ -46,16 +46,13 @@ impl Dealer {
 
     /// Every acceptor's share, by acceptor index. No share keeps another's memory alive.
     pub fn deal(&self, entry: &Entry) -> Vec<Share> {
-        let dealing = Dealing::new(self, self.keys(&entry.seed, entry.tag), entry.batch.expose());
-        let share = |number| Share::new(entry.tag, number, dealing.body(number));
-        self.quorums.acceptor_ids().map(share).collect()
+        self.deal_to(entry, &Vec::from_iter(self.quorums.acceptor_ids()))
     }
 
     /// The share that [`deal`](Self::deal) gives this acceptor, without the work for the others.
     pub fn deal_one(&self, entry: &Entry, number: AcceptorId) -> Share {
         assert!(self.is_share_number(number), "there is no acceptor {number}");
-        let dealing = Dealing::new(self, self.keys(&entry.seed, entry.tag), entry.batch.expose());
-        Share::new(entry.tag, number, dealing.body(number))
+        self.deal_to(entry, &[number]).remove(0)
     }
 
     /// How many times larger a batch is than a share of it, give or take a few bytes.
@@ -80,13 +77,22 @@ impl Dealer {
     }
 
     /// The stripes, and after them as many anchors of noise as make t.
-    fn anchors(&self) -> RangeInclusive<u8> {
+    pub(crate) fn anchors(&self) -> RangeInclusive<u8> {
         let first = *self.stripes().start();
         first..=first + (self.threshold() - 1)
     }
 
-    fn threshold(&self) -> u8 {
+    pub(crate) fn threshold(&self) -> u8 {
         self.quorums.threshold().try_into().expect("at most 255 acceptors")
+    }
+
+    fn deal_to(&self, entry: &Entry, numbers: &[AcceptorId]) -> Vec<Share> {
+        let dealing = Dealing::new(self, self.keys(&entry.seed, entry.tag), entry.batch.expose());
+        let share = |(&number, fragments)| Share {
+            fragments,
+            ..Share::new(entry.tag, number, dealing.body(number))
+        };
+        numbers.iter().zip(self.deal_values(&entry.values, numbers)).map(share).collect()
     }
 }
 

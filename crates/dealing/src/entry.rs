@@ -1,10 +1,14 @@
 //! An [`Entry`] is a slot as keepers know it: all that is needed to deal the same shares again.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use paxos::Tag;
+use paxos::{Address, Tag};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use zeroize::ZeroizeOnDrop;
+
+use crate::Value;
 
 pub const SEED_BYTES: usize = 32;
 
@@ -15,6 +19,8 @@ pub struct Entry {
     pub seed: Seed,
     #[serde(skip)]
     pub batch: Plaintext,
+    /// Those that the batch creates, ascending. Only a committed entry may lack some.
+    pub values: Arc<Vec<Value>>,
 }
 
 /// The secret from which a dealing's key and all its polynomials derive. Draw one for each
@@ -24,7 +30,18 @@ pub struct Seed(pub(crate) [u8; SEED_BYTES]);
 
 /// Client bytes, which must never reach an acceptor or a log line.
 #[derive(Clone, Default)]
-pub struct Plaintext(Bytes);
+pub struct Plaintext(pub(crate) Bytes);
+
+impl Entry {
+    pub fn value(&self, address: Address) -> Option<&Value> {
+        self.values.binary_search_by_key(&address, |it| it.address).ok().map(|at| &self.values[at])
+    }
+
+    /// About what its batch and values take in memory or in a message.
+    pub fn weight(&self) -> usize {
+        self.batch.len() + self.values.iter().map(Value::weight).sum::<usize>()
+    }
+}
 
 impl Seed {
     pub fn random(rng: &mut impl CryptoRng) -> Self {
@@ -56,5 +73,6 @@ impl Plaintext {
 impl wire::Message for Entry {
     fn visit_bulk(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
         visit(&mut self.batch.0);
+        Arc::make_mut(&mut self.values).visit_bulk(visit);
     }
 }

@@ -51,9 +51,11 @@ mod polynomial;
 mod rebuild;
 mod secret;
 mod signing;
+mod value;
 
 pub use dealer::Dealer;
 pub use entry::{Entry, Plaintext, Seed};
 pub use rebuild::{RebuildError, Rebuilt};
 pub use secret::{ShardKey, SiteKey};
 pub use signing::{SigningKey, VerifyingKey};
+pub use value::{RebuiltValue, Value, ValueKey, ValueRef, size_class};

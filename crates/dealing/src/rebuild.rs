@@ -1,5 +1,7 @@
 //! Finds an entry in a heap of shares, of which any may be stale, damaged or forged.
 
+use std::sync::Arc;
+
 use paxos::{AcceptorId, Share};
 use zeroize::Zeroizing;
 
@@ -11,7 +13,7 @@ use crate::{Dealer, Entry, Plaintext, Seed};
 
 /// Keeps forgers from holding a keeper for ever. Up to 16 acceptors, it covers every subset;
 /// for any number, it gets past one forged share.
-const SUBSETS_MAX: usize = 16_384;
+pub(crate) const SUBSETS_MAX: usize = 16_384;
 
 pub struct Rebuilt {
     pub entry: Entry,
@@ -31,6 +33,7 @@ pub enum RebuildError {
 impl Dealer {
     /// Takes any number of shares, in any order. Those with a bad checksum are left out, and a
     /// share number counts once. If several tags can be rebuilt, the one that appears first is.
+    /// The entry has no values yet: only its batch can say which to [rebuild](Self::rebuild_value).
     pub fn rebuild(&self, shares: &[Share]) -> Result<Rebuilt, RebuildError> {
         let need = self.quorums.threshold();
         let mut have = 0;
@@ -94,7 +97,7 @@ impl Dealer {
             batch.truncate(start + opened_bytes);
         }
         batch.truncate(unpadded_len(&batch)?);
-        Some((Entry { tag, seed, batch: Plaintext::new(batch) }, keys))
+        Some((Entry { tag, seed, batch: Plaintext::new(batch), values: Arc::default() }, keys))
     }
 
     /// Checks the shares that were combined as well as the spare ones: two forgeries can cancel
@@ -115,7 +118,7 @@ fn distinct_numbers(shares: &[&Share]) -> Vec<AcceptorId> {
 
 /// Every choice of `size` indices below `count`, using up the low ones before it adds a higher
 /// one. So a single bad share costs at most `size` failures, however many spares there are.
-fn subsets(count: usize, size: usize) -> impl Iterator<Item = Vec<usize>> {
+pub(crate) fn subsets(count: usize, size: usize) -> impl Iterator<Item = Vec<usize>> {
     let first = (size <= count).then(|| Vec::from_iter(0..size));
     std::iter::successors(first, move |last| {
         let movable = (0..size).find(|&at| last[at] + 1 < *last.get(at + 1).unwrap_or(&count))?;

@@ -92,7 +92,7 @@ fn the_format_is_the_one_already_on_disks() {
             Some(sharing) => dealer(sharing.parse().unwrap(), n, t).with_site_key(site_key),
             None => dealer(sharing.parse().unwrap(), n, t),
         };
-        let shares = dealer.deal(&Entry { tag: TAG, seed, batch });
+        let shares = dealer.deal(&Entry { tag: TAG, seed, batch, values: Default::default() });
         let stored = shares.iter().map(|s| [&s.checksum.to_be_bytes(), &s.body[..]].concat());
         let hash = digest(&SHA256, &stored.concat());
         assert_eq!(format!("{:02x}", hash.as_ref().iter().format("")), expected, "{vector}");

@@ -133,12 +133,12 @@ impl Driver {
 
     /// Passes on how far the store has come, and the configuration in it.
     fn follow_store(&mut self, is_desire_due: bool, now: Duration) {
-        let (is_whole, snapshot) = (self.reader.is_whole(), self.reader.snapshot());
+        let (has_all_rows, snapshot) = (self.reader.has_all_rows(), self.reader.snapshot());
         let (end, configuration) = (snapshot.applied(), snapshot.configuration_version());
         let is_read = |desired: &Option<(u64, _)>| desired.as_ref().map(|it| it.0) == configuration;
         // The store remembers a fault, and the keeper acts on it.
         if !is_read(&self.desired)
-            && is_whole
+            && has_all_rows
             && let Ok(Some(row)) = snapshot.configuration()
         {
             let committed = machine::configuration(&row);

@@ -54,7 +54,9 @@ impl ReplyQuota {
     /// A reply that does not fit is lost, as any may be.
     pub fn admit(&self, reply: Reply) -> Option<Mail> {
         let is_large = match &reply {
-            Reply::Opening(_) | Reply::Promise(_) | Reply::Fetched(..) => true,
+            Reply::Opening(_) | Reply::Promise(_) | Reply::Fetched(..) | Reply::Fragments(..) => {
+                true
+            }
             Reply::Confirmed(_, confirmed) => confirmed.damaged.len() > DAMAGED_RANGES_MAX,
             Reply::Probed(_)
             | Reply::Pong(_)

@@ -3,10 +3,11 @@
 //! The results are plain data, and are all defined here so that the parts which start jobs need
 //! not import each other.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use dealing::{Entry, Rebuilt};
-use paxos::{Ballot, Chain, KeeperId, MemberId, Share, Slot};
+use dealing::{Entry, Rebuilt, Value, ValueRef};
+use paxos::{AcceptorId, Address, Ballot, Chain, Fragment, KeeperId, MemberId, Share, Slot};
 use store::gc::Scanned;
 use store::{Applier, Executed, Executor, Flusher, Maintainer, Prefetched, Snapshot};
 
@@ -41,6 +42,8 @@ pub(crate) enum Finished {
     Rescued(Rescued),
     /// Stored entries, read for a keeper that is recovering.
     Copies(KeeperId, Vec<Entry>),
+    /// Stored values, read for a keeper that lacks them.
+    Values(KeeperId, Range<Address>, Vec<Value>),
     Term(Ballot, TermResult),
 }
 
@@ -72,6 +75,16 @@ pub(crate) enum TermResult {
     Scanned(Scanned),
     Replicator(ReplicatorResult),
     Audited(MemberId, Finding),
+    Values(ValueResult),
+}
+
+pub(crate) enum ValueResult {
+    /// What the headers say about values that are missing.
+    Found(Vec<ValueRef>),
+    Rebuilt {
+        values: Vec<Value>,
+        forgers: Vec<MemberId>,
+    },
 }
 
 /// How an acceptor's answer to a challenge compares with the share that it was dealt.
@@ -95,7 +108,15 @@ pub(crate) struct Run {
 
 pub(crate) enum ReplicatorResult {
     Dealt(Vec<Vec<Share>>),
-    Redealt { to: MemberId, purpose: Purpose, shares: Vec<Share>, bytes_read: usize },
+    Redealt { to: MemberId, purpose: Purpose, redealt: Redealt, bytes_read: usize },
+}
+
+pub(crate) enum Redealt {
+    Shares(Vec<Share>),
+    /// Of the live values of slots that have been trimmed.
+    Fragments(Range<Slot>, AcceptorId, Vec<Fragment>),
+    /// The slots have been trimmed since, or this keeper lacks one of their values.
+    Nothing,
 }
 
 /// Why shares were dealt again.

@@ -32,6 +32,7 @@ use crate::progress::Progress;
 use crate::settings::Settings;
 use crate::status::Offence;
 use crate::term::{self, Context, Term};
+use crate::value_fetcher::{ValueFetcher, ValueServer};
 use backoff::Backoff;
 pub use parts::Keeper;
 use parts::context;
@@ -92,6 +93,8 @@ impl Keeper {
             followers: Followers::default(),
             catch_up_rate: CatchUpRate::new(settings.tuning.catch_up_bytes_per_second, now),
             subscription: Subscription::new(rng.next_u64(), now),
+            value_fetcher: ValueFetcher::default(),
+            value_server: ValueServer::default(),
             progress: Progress::default(),
             election: Election::new(
                 settings.quorums,
@@ -190,6 +193,8 @@ impl Keeper {
                 self.health.end_job(lane, begun_at, now);
                 match result {
                     Ok(finished) => self.finish(finished, now),
+                    // It was a job of a term, which cannot go on without the job's parts.
+                    Err(store::Error::Missing) => self.step_down("a value is missing", now),
                     Err(error) => self.job_failure = Some(error),
                 }
             }
@@ -291,6 +296,10 @@ impl Keeper {
             (Message::Fetched(entries), Some(term)) if term.is_recovering() => {
                 self.copies.keep(entries);
             }
+            (Message::AskValues(addresses), _) => self.value_server.handle_ask(from, addresses),
+            (Message::Values(range, values), _) => {
+                self.value_fetcher.handle_values(from, range, values, &self.log);
+            }
             // One that was delayed must not unseat a later leader.
             (Message::TakeOver(ballot), None)
                 if may_take_over && ballot >= self.election.highest_ballot() =>
@@ -331,6 +340,10 @@ impl Keeper {
             (Finished::Rescued(rescued), _) => self.followers.keep(rescued),
             (Finished::Copies(to, entries), _) => {
                 self.copies.finish_loading(to, entries, &mut self.out);
+            }
+            (Finished::Values(to, range, values), _) => {
+                let allowance = self.catch_up_rate.allowance();
+                self.value_server.finish(to, (range, values), allowance, &mut self.out);
             }
             (Finished::Term(ballot, finished), Some(term)) if term.lead().ballot == ballot => {
                 term.finish(finished, context!(self, now));
@@ -404,19 +417,23 @@ impl Keeper {
         self.copies.release(log);
         self.followers.poll(log, self.catch_up_rate.allowance(), settings, now, out);
         self.subscription.poll(log, peers, settings, now, out);
+        self.value_fetcher.poll(log, peers, settings, now, out);
+        self.value_server.poll(log, peers, self.catch_up_rate.allowance(), now, out);
         log.poll(now, out);
         self.announce(now);
     }
 
     fn announce(&mut self, now: Duration) {
         let leader = self.peers.leader(now);
+        let lacks_values = !self.log.reader().is_whole();
         let heartbeat = Heartbeat {
             lead: self.term.as_ref().map(Term::lead),
             backup: self.term.as_ref().and_then(Term::backup),
             committed: self.log.committed().end(),
-            committed_bytes: self.log.committed_bytes(),
+            committed_bytes: self.log.committed_bytes() + self.value_fetcher.received_bytes(),
+            lacks_values,
             eligible: self.is_eligible(now),
-            current: self.progress.is_keeping_up() && leader.is_some(),
+            current: self.progress.is_keeping_up() && leader.is_some() && !lacks_values,
             lacks_votes: self.term.as_ref().is_some_and(|term| !term.leader().has_quorum()),
             lacks_space: self.term.is_some() && self.is_low_on_space(),
             low_on_space: self.log.reader().usage().low_on_space,

@@ -34,6 +34,7 @@ mod retained_log;
 mod settings;
 mod status;
 mod term;
+mod value_fetcher;
 
 pub use job::{Done, Job, Lane};
 pub use keeper::{Input, Keeper, restart_point};

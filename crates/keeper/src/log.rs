@@ -109,11 +109,25 @@ impl Log {
         self.backlog_bytes
     }
 
-    /// Whether replaying up to `end` yields the whole state. See [`Reader::is_whole`].
-    pub fn is_whole(&self, end: Slot) -> bool {
+    /// Whether replaying up to `end` yields every row. See [`Reader::has_all_rows`].
+    pub fn has_all_rows(&self, end: Slot) -> bool {
         let mut newest_first = self.tail.range(..(end - self.applied) as usize).rev();
-        self.reader.is_whole()
+        self.reader.has_all_rows()
             || newest_first.find_map(store::trim_point) >= Some(self.committed.start())
+    }
+
+    /// The slot after the unapplied entry below `end` that moved the trim point to `trim`, or else 0. A trim
+    /// point is passed on only once that entry is committed. Knowing so lets a leader apply it, and
+    /// then give values to acceptors that cannot vote without them.
+    pub fn end_of_trimming(&self, trim: Slot, end: Slot) -> Slot {
+        let is_applied = self.reader.has_all_rows() && self.committed.start() >= trim;
+        let has_trimmed = |entry: &&Entry| store::trim_point(entry) >= Some(trim);
+        let setter = self
+            .tail
+            .range(..(end - self.applied) as usize)
+            .find(has_trimmed)
+            .filter(|_| !is_applied);
+        setter.map_or(Slot(0), |entry| entry.tag.slot + 1)
     }
 
     /// How long the store has taken nothing from the backlog.
@@ -297,6 +311,19 @@ impl Excerpt {
         Self::InMemory(entries.take(count).cloned().collect())
     }
 
+    /// Like [`Excerpt::load`], but only up to the first entry that lacks a live value. Whoever is
+    /// sent an entry's share takes its fragments for all that there are.
+    pub fn load_complete(self) -> Result<Vec<Entry>, store::Error> {
+        let snapshot =
+            if let Self::Stored { snapshot, .. } = &self { Some(snapshot.clone()) } else { None };
+        let is_complete = |entry: &Entry| {
+            snapshot
+                .as_ref()
+                .map_or_else(|| store::has_all_values(entry), |it| it.has_live_values(entry))
+        };
+        Ok(self.load()?.into_iter().take_while(is_complete).collect())
+    }
+
     /// Gives nothing if the entries have been trimmed.
     pub fn load(self) -> Result<Vec<Entry>, store::Error> {
         match self {
@@ -311,5 +338,5 @@ impl Excerpt {
 }
 
 pub(crate) fn weight(entry: &Entry) -> usize {
-    entry.batch.len() + ENTRY_BYTES
+    entry.weight() + ENTRY_BYTES
 }

@@ -4,11 +4,12 @@
 //! Any message may be lost, delayed or overtaken, but none is delivered twice. They carry
 //! plaintext, so none has `Debug`.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dealing::Entry;
-use paxos::{AcceptorSet, Ballot, Chain, DealingId, KeeperId, Slot, Tag};
+use dealing::{Entry, Value};
+use paxos::{AcceptorSet, Address, Addresses, Ballot, Chain, DealingId, KeeperId, Slot, Tag};
 use serde::{Deserialize, Serialize};
 
 use crate::status::Trouble;
@@ -41,6 +42,10 @@ pub enum Message {
     Fetched(Vec<Entry>),
     /// The sender's link broke and was made anew, so outcomes that it sent may be lost.
     Reconnected,
+    /// Asks for committed values that the sender lacks.
+    AskValues(Addresses),
+    /// Those that the sender has, of the ones in this range that were asked for.
+    Values(Range<Address>, Vec<Value>),
 }
 
 /// Names one request of a client. A keeper never repeats one, even across restarts.
@@ -67,8 +72,10 @@ pub struct Heartbeat {
     /// The standby to which it sends its entries first, if it leads.
     pub backup: Option<KeeperId>,
     pub committed: Slot,
-    /// All that it has committed since it started.
+    /// All that it has committed or fetched since it started.
     pub committed_bytes: u64,
+    /// Its store is not whole.
+    pub lacks_values: bool,
     /// It reaches enough acceptors to lead, and its disk keeps up.
     pub eligible: bool,
     /// It is keeping up with a leader, and so can relay the feed.
@@ -234,7 +241,7 @@ impl Message {
     /// Whether it may hold megabytes, which heartbeats and short replies must not wait behind.
     pub fn is_bulk(&self) -> bool {
         match self {
-            Self::Submit { .. } | Self::Feed(_) => true,
+            Self::Submit { .. } | Self::Feed(_) | Self::Values(..) => true,
             Self::Outcomes(outcomes) => {
                 outcomes.iter().map(|(_, outcome)| outcome.weight()).sum::<usize>() > 1 << 20
             }
@@ -284,7 +291,9 @@ impl wire::Message for Message {
             Self::Feed(Feed { entries, .. })
             | Self::Append(Append { entries, .. })
             | Self::Fetched(entries) => entries.visit_bulk(visit),
+            Self::Values(_, values) => values.visit_bulk(visit),
             Self::Heartbeat(_)
+            | Self::AskValues(_)
             | Self::AskReadIndex { .. }
             | Self::ReadIndex(_)
             | Self::Follow(_)

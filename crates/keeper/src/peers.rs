@@ -126,7 +126,10 @@ impl Peers {
             .filter(|&(id, heartbeat)| {
                 id != self.id && heartbeat.eligible && heartbeat.lead.is_none()
             })
-            .filter(|&(id, it)| (it.vitals.impairment.is_none(), it.committed, Reverse(id)) > own)
+            .filter(|&(id, it)| {
+                (it.vitals.impairment.is_none() && !it.lacks_values, it.committed, Reverse(id))
+                    > own
+            })
             .count()
     }
 

@@ -87,6 +87,11 @@ impl RetainedLog {
         {
             self.trimmed_bytes -= weight(&oldest);
         }
+        // An old snapshot would also keep dead values on the disk.
+        let latest = log.reader().snapshot();
+        if latest.trim() == self.pin.trim() {
+            self.pin = latest;
+        }
         if self.rescuing_since.is_none() && self.pin.trim() < log.committed().start() {
             self.rescuing_since = Some(log.committed_bytes());
             let (pin, to) = (self.pin.clone(), log.reader().snapshot());

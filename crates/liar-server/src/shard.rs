@@ -32,8 +32,12 @@ impl Shard {
         plots: &Plots,
         loot: &Loot,
     ) -> Result<Self> {
-        let options =
-            Options { segment_bytes: tuning.segment_bytes, reserve_bytes: 0, quota_bytes: None };
+        let options = Options {
+            segment_bytes: tuning.header_segment_bytes(),
+            value_file_bytes: tuning.segment_bytes,
+            reserve_bytes: 0,
+            quota_bytes: None,
+        };
         let (storage, hard_state, watermarks) =
             Storage::open(Arc::new(RealDisk::open(folder)?), seat, options)?;
         let incarnation = Incarnation(rand::random());

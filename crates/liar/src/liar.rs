@@ -111,7 +111,10 @@ impl Liar {
             Request::Probe(_) | Request::Ping { .. } | Request::Retire(_) => {}
             Request::Prepare(prepare) => self.session.ballot = *prepare.ballot.unverified(),
             Request::Confirm(session, _) | Request::Fetch(session, _) => self.session = *session,
-            Request::Repair(session, _) => self.session = *session,
+            Request::Repair(session, _)
+            | Request::FetchFragments(session, _)
+            | Request::Backfill(session, _)
+            | Request::Release(session, _) => self.session = *session,
             Request::Accept(session, accept) => {
                 self.session = *session;
                 if let Some(opening) = &accept.opening {
@@ -170,6 +173,7 @@ impl Liar {
                             session: self.session,
                             version: self.memory.opening.unverified().membership.version,
                             matched: self.memory.end,
+                            gap: Default::default(),
                         },
                         Reply::Outbid { promised: self.invent_ballot(rng) },
                     ];
@@ -225,9 +229,20 @@ impl Liar {
             }
             Request::Accept(session, _) => {
                 let version = self.memory.opening.unverified().membership.version;
-                Reply::Accepted { session: *session, version, matched: self.memory.end }
+                Reply::Accepted {
+                    session: *session,
+                    version,
+                    matched: self.memory.end,
+                    gap: Default::default(),
+                }
             }
-            Request::Probe(_) | Request::Ping { .. } | Request::Repair(..) | Request::Retire(_) => {
+            Request::Probe(_)
+            | Request::Ping { .. }
+            | Request::Repair(..)
+            | Request::Retire(_)
+            | Request::FetchFragments(..)
+            | Request::Backfill(..)
+            | Request::Release(..) => {
                 return None;
             }
         })

@@ -41,8 +41,13 @@ impl Loot {
                 accept.shares.iter().for_each(|share| piles.shares.add(share));
             }
             Request::Retire(opening) => piles.openings.add(opening),
-            Request::Probe(_) | Request::Ping { .. } | Request::Fetch(..) | Request::Repair(..) => {
-            }
+            Request::Backfill(_, backfill) => piles.watermarks.add(&backfill.watermarks),
+            Request::Release(_, release) => piles.watermarks.add(&release.watermarks),
+            Request::Probe(_)
+            | Request::Ping { .. }
+            | Request::Fetch(..)
+            | Request::FetchFragments(..)
+            | Request::Repair(..) => {}
         }
     }
 }

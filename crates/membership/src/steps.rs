@@ -22,7 +22,7 @@ pub struct Observed<'a> {
     pub incoming: Health,
     /// By place.
     pub keepers: &'a [Health],
-    /// From the trim point to the end of what has been proposed.
+    /// From the oldest slot of which a share or a fragment is still needed, to the end of what has been proposed.
     pub log: Range<Slot>,
 }
 

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use prometheus::core::Collector;
 use prometheus::{Histogram, HistogramVec, IntCounter, IntCounterVec, exponential_buckets};
-use prometheus::{IntGauge, IntGaugeVec, register_int_gauge_vec};
+use prometheus::{IntGauge, IntGaugeVec, register_int_counter, register_int_gauge_vec};
 use prometheus::{register_histogram, register_histogram_vec, register_int_counter_vec};
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +32,11 @@ pub static WRITE_SECONDS: LazyLock<Histogram> = LazyLock::new(|| {
     let bounds = exponential_buckets(0.000_125, 2.0, 16).expect("they rise");
     register_histogram!("blindlog_disk_write_seconds", "How long a write to a file takes.", bounds)
         .expect(UNIQUE)
+});
+
+pub static COMPACTED_BYTES: LazyLock<IntCounter> = LazyLock::new(|| {
+    let help = "Live values or fragments that this node has copied in order to free their files.";
+    register_int_counter!("blindlog_compacted_bytes_total", help).expect(UNIQUE)
 });
 
 static REQUESTS: LazyLock<IntCounterVec> = LazyLock::new(|| {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use paxos::acceptor::{DiskHealth, Effect, Seat, Write};
+use paxos::acceptor::{DiskHealth, Effect, Read, Seat, Write};
 use paxos::messages::Fetched;
 use paxos::{Acceptor, AcceptorId, ClusterId, DealingId, HardState, Incarnation, Reply, Request};
 use paxos::{ShardId, Share, Signed, Slot, Tag, Watermarks};
@@ -73,7 +73,8 @@ impl Machine {
                 }
                 (writes, Some(reply))
             }
-            Effect::ReadThenSend { session, slots } => {
+            Effect::ReadThenSend { read: Read::Fragments { .. }, .. } => (Vec::new(), None),
+            Effect::ReadThenSend { session, read: Read::Shares { slots, .. } } => {
                 (Vec::new(), Some(Reply::Fetched(session, self.fetch(slots))))
             }
             Effect::Repair(shares) => {
@@ -97,10 +98,10 @@ impl Machine {
 
     /// The same, less the ballot that it has promised, which a higher one replaces.
     pub(crate) fn legacy(&self) -> impl Hash {
-        let HardState { opening, watermarks, end, promised: _ } = self.acceptor.hard_state();
+        let HardState { opening, watermarks, end, gap, promised: _ } = self.acceptor.hard_state();
         let shares: Vec<_> = self.disk.shares.values().map(|it| (it.tag, it.rotten)).collect();
         let trim = watermarks.unverified().trim;
-        (self.acceptor.is_proven(), self.acceptor.watermarks(), opening, trim, end, shares)
+        (self.acceptor.is_proven(), self.acceptor.watermarks(), opening, trim, end, gap, shares)
     }
 
     fn boot(id: AcceptorId, incarnation: Incarnation, mut disk: Disk, now: Duration) -> Self {
@@ -130,6 +131,7 @@ impl Disk {
                 self.hard_state = (**hard_state).clone();
                 self.shares.retain(|&slot, _| slot >= hard_state.span().start);
             }
+            Write::Backfill { .. } | Write::Release(_) => {}
             &Write::Append { ref shares, watermarks } => {
                 for &Share { tag, .. } in shares {
                     let end = self.hard_state.span().start + self.shares.len() as u64;

@@ -4,11 +4,12 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use crate::address::Addresses;
 use crate::hard_state::HardState;
 use crate::ids::{AcceptorId, ClusterId, Incarnation, ShardId, Slot};
-use crate::messages::{Accept, Confirm, Confirmed, Prepare, Probed, Promise};
-use crate::messages::{Reply, Request, Session};
-use crate::share::Share;
+use crate::messages::{Accept, Backfill, Confirm, Confirmed, Prepare, Probed, Promise};
+use crate::messages::{Release, Reply, Request, Session};
+use crate::share::{Fragment, Share};
 use crate::signed::Signed;
 use crate::statements::{Opening, Rank, Watermarks};
 
@@ -38,25 +39,38 @@ pub enum Effect {
         writes: Vec<Write>,
         reply: Reply,
     },
-    /// Answer with [`Reply::Fetched`].
     ReadThenSend {
         session: Session,
-        slots: Range<Slot>,
+        read: Read,
     },
     /// Put these in place of damaged shares, where the hard state still has their dealing.
     Repair(Vec<Share>),
 }
 
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Read {
+    /// Answer with [`Reply::Fetched`].
+    Shares { slots: Range<Slot>, with_fragments: bool },
+    /// Answer with [`Reply::Fragments`], but none from `end` on: those may be of a dealing that lost.
+    Fragments { addresses: Addresses, end: Slot },
+}
+
 /// Writes must reach the disk in order. Only consecutive appends may share a sync.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Write {
-    /// Drops the shares of this slot and all after it.
+    /// Drops the shares and fragments of this slot and all after it.
     Truncate(Slot),
     /// Replaces the hard state. Shares below the start of its chain can then be dropped, and the
-    /// next append may leave a gap up to there.
+    /// next append may skip to there. If its gap has grown, all fragments from the gap's start
+    /// on must be dropped, since some may be of dealings that lost.
     HardState(Box<HardState>),
     /// `watermarks` are stored beside the shares, for [`Acceptor::new`].
     Append { shares: Vec<Share>, watermarks: Signed<Watermarks> },
+    /// Stores those of the fragments that are not there. The values of `slots` are then undamaged.
+    Backfill { slots: Range<Slot>, fragments: Vec<Fragment> },
+    /// Lets the other fragments in its range go, at any pace. It also shows which are missing,
+    /// outside the hard state's gap and below its end.
+    Release(Box<Release>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -141,6 +155,9 @@ impl Acceptor {
             | Request::Accept(session, _)
             | Request::Fetch(session, _)
             | Request::Repair(session, _)
+            | Request::FetchFragments(session, _)
+            | Request::Backfill(session, _)
+            | Request::Release(session, _)
                 if session != self.session() =>
             {
                 let outbid = session.ballot < self.hard_state.promised();
@@ -148,7 +165,22 @@ impl Acceptor {
             }
             Request::Confirm(_, confirm) => self.handle_confirm(confirm, now),
             Request::Accept(_, accept) => self.handle_accept(accept),
-            Request::Fetch(session, slots) => Effect::ReadThenSend { session, slots },
+            Request::Fetch(session, slots) => {
+                let read = Read::Shares { slots, with_fragments: !self.has_opening() };
+                Effect::ReadThenSend { session, read }
+            }
+            Request::FetchFragments(session, addresses) => {
+                let committed =
+                    self.watermarks.unverified().committed.max(self.hard_state.span().start);
+                let end = self.hard_state.end.min(if self.has_opening() {
+                    Slot::LIMIT
+                } else {
+                    committed
+                });
+                Effect::ReadThenSend { session, read: Read::Fragments { addresses, end } }
+            }
+            Request::Backfill(_, backfill) => self.handle_backfill(backfill),
+            Request::Release(_, release) => self.handle_release(release),
             Request::Repair(_, shares) => self.handle_repair(shares),
             Request::Retire(opening) => self.handle_retire(*opening),
         }
@@ -226,22 +258,88 @@ impl Acceptor {
             writes.push(Write::Append { shares, watermarks: self.watermarks });
         }
         self.hard_state = next;
-        let (Rank(_, version), matched) = (self.rank(), self.hard_state.end);
-        let reply = Reply::Accepted { session: self.session(), version, matched };
-        Effect::SyncThenSend { writes, reply }
+        self.acknowledge(writes)
+    }
+
+    fn handle_backfill(&mut self, backfill: Backfill) -> Effect {
+        let Backfill { watermarks, slots, number, fragments } = backfill;
+        let is_in_order = fragments.is_sorted_by(|a, b| a.address < b.address)
+            && fragments.iter().all(|it| slots.contains(&it.address.slot));
+        if !self.has_opening() || number != self.seat.number || !is_in_order {
+            return Effect::Send(Reply::Lost(self.session()));
+        }
+        // The gap is filled from its start, and one that was sent early will be sent again.
+        let gap = self.hard_state.gap.clone();
+        if slots.end > self.hard_state.span().start
+            || slots.start > gap.start && gap.contains(&slots.start)
+        {
+            return self.acknowledge(Vec::new());
+        }
+        let mut next = self.hard_state_with(watermarks);
+        if slots.contains(&gap.start) && !gap.is_empty() {
+            next.gap.start = slots.end.min(next.gap.end);
+        }
+        let mut writes = vec![Write::Backfill { slots, fragments }];
+        writes.extend(self.save(next));
+        self.acknowledge(writes)
+    }
+
+    fn handle_release(&mut self, release: Release) -> Effect {
+        if !self.has_opening() {
+            return Effect::Send(Reply::Lost(self.session()));
+        }
+        let mut writes = Vec::new();
+        if self.hard_state.watermarks.unverified().committed < release.as_of {
+            writes.extend(self.save(self.hard_state_with(release.watermarks)));
+        }
+        if self.hard_state.watermarks.unverified().committed >= release.as_of {
+            writes.push(Write::Release(Box::new(release)));
+        }
+        self.acknowledge(writes)
+    }
+
+    fn acknowledge(&self, writes: Vec<Write>) -> Effect {
+        let (Rank(_, version), HardState { end: matched, gap, .. }) =
+            (self.rank(), &self.hard_state);
+        let (session, matched, gap) = (self.session(), *matched, gap.clone());
+        Effect::SyncThenSend { writes, reply: Reply::Accepted { session, version, matched, gap } }
+    }
+
+    fn save(&mut self, next: HardState) -> Option<Write> {
+        self.learn(next.watermarks);
+        (next != self.hard_state).then(|| {
+            self.hard_state = next.clone();
+            Write::HardState(Box::new(next))
+        })
+    }
+
+    /// The hard state with `watermarks`, which are those of the opening's ballot, if they are later.
+    fn hard_state_with(&self, watermarks: Signed<Watermarks>) -> HardState {
+        let mut next = self.hard_state.clone();
+        if watermarks.unverified().cover(next.watermarks.unverified()) {
+            next.watermarks = watermarks;
+            next.skip_to_start(next.end);
+        }
+        next
     }
 
     /// The hard state with the opening and the trim point of `accept`. None if we lack the
     /// opening, or if it contradicts a slot that we know to be committed.
     fn hard_state_under(&self, accept: &Accept) -> Option<HardState> {
         let mut next = self.hard_state.clone();
+        let mut known_end = next.end;
         let later = accept.opening.as_deref().filter(|it| self.may_take(it));
         if let Some(opening) = later.filter(|it| it.unverified().ballot == next.promised()) {
             // Only a different dealing displaces anything. The rest are now votes at this ballot.
-            let parting = opening.unverified().log(next.span()).parts_from(&next.chain());
-            if parting < self.watermarks.unverified().committed.min(next.end) {
+            let log = opening.unverified().log(next.span());
+            let parting = log.parts_from(&next.chain());
+            let committed = self.watermarks.unverified().committed.min(next.end);
+            if parting < committed {
                 return None;
             }
+            // If the two logs share no slot, those that the leader has trimmed cannot be compared.
+            known_end =
+                if parting > log.start() { parting } else { committed.max(next.span().start) };
             (next.opening, next.end) = (opening.clone(), parting);
         } else if !self.has_opening() {
             return None;
@@ -250,7 +348,7 @@ impl Acceptor {
         if new.trim > old.trim || new.cover(old) && new.veterans != old.veterans {
             next.watermarks = accept.watermarks;
         }
-        next.set_end(next.end);
+        next.skip_to_start(known_end);
         (next.end < Slot::LIMIT).then_some(next)
     }
 
@@ -263,16 +361,14 @@ impl Acceptor {
                     && (share.tag.slot < start || hard_state.expects(&share.tag))
                     && opening.previous(Slot(slot)).is_none_or(|it| it == share.tag.previous)
                     && self.seat.owns(share)
-                    && share.is_intact()
+                    && is_sound(share)
             })
     }
 
     fn handle_repair(&self, mut shares: Vec<Share>) -> Effect {
         shares.retain(|share| {
             let held = self.hard_state.span().contains(&share.tag.slot);
-            held && self.hard_state.expects(&share.tag)
-                && self.seat.owns(share)
-                && share.is_intact()
+            held && self.hard_state.expects(&share.tag) && self.seat.owns(share) && is_sound(share)
         });
         Effect::Repair(shares)
     }
@@ -280,11 +376,12 @@ impl Acceptor {
     fn handle_retire(&mut self, opening: Signed<Opening>) -> Effect {
         let mut writes = Vec::new();
         if self.may_take(&opening) {
-            writes.push(Write::Truncate(self.hard_state.span().start));
+            writes.push(Write::Truncate(Slot(0)));
             (self.hard_state.opening, self.proven) = (opening, false);
             // It may have been called back since. What that leader knows of it is no longer true.
             self.incarnation.0 = self.incarnation.0.wrapping_add(1);
-            self.hard_state.set_end(Slot(0));
+            (self.hard_state.end, self.hard_state.gap) = Default::default();
+            self.hard_state.skip_to_start(Slot(0));
             writes.push(Write::HardState(Box::new(self.hard_state.clone())));
         }
         Effect::SyncThenSend { writes, reply: Reply::Lost(self.session()) }
@@ -312,4 +409,10 @@ impl Acceptor {
             self.watermarks = watermarks;
         }
     }
+}
+
+fn is_sound(share: &Share) -> bool {
+    share.is_intact()
+        && share.fragments.is_sorted_by(|a, b| a.address < b.address)
+        && share.fragments.iter().all(|it| it.address.slot == share.tag.slot)
 }

@@ -10,7 +10,7 @@ use crate::share::Tag;
 use crate::signed::Signed;
 use crate::statements::{Opening, Watermarks};
 
-/// Written only for a new ballot, opening, trim point or veteran. A share needs no more than its
+/// Written only for a new ballot, opening, trim point, veteran, gap or release. A share needs no more than its
 /// own record on disk (see [`HardState::fit_to_log`]).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct HardState {
@@ -21,6 +21,8 @@ pub struct HardState {
     pub watermarks: Signed<Watermarks>,
     /// The end of that prefix.
     pub end: Slot,
+    /// Slots that were trimmed before the acceptor had them, and whose live values it still lacks.
+    pub gap: Range<Slot>,
 }
 
 impl wire::Message for HardState {}
@@ -61,6 +63,17 @@ impl HardState {
             && self.span().start <= self.end
             && self.end < Slot::LIMIT
             && self.chain().end() == self.end
+    }
+
+    /// Moves on to the trim point, if the log is not known to be the leader's up to there. That is
+    /// known only below `known_end`.
+    pub(crate) fn skip_to_start(&mut self, known_end: Slot) {
+        let start = self.span().start;
+        if known_end < start {
+            let first = if self.gap.is_empty() { known_end } else { self.gap.start.min(known_end) };
+            self.gap = first..start;
+        }
+        self.set_end(self.end);
     }
 
     /// Goes no lower than the trim point.

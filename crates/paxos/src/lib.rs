@@ -12,6 +12,7 @@
 
 pub mod acceptor;
 mod acceptor_set;
+mod address;
 mod chain;
 mod election;
 mod hard_state;
@@ -28,6 +29,7 @@ mod statements;
 
 pub use acceptor::Acceptor;
 pub use acceptor_set::AcceptorSet;
+pub use address::{Address, Addresses};
 pub use chain::Chain;
 pub use election::Election;
 pub use hard_state::HardState;
@@ -38,7 +40,7 @@ pub use leader::Leader;
 pub use membership::{Incoming, Member, Membership};
 pub use messages::{Reply, Request, Session};
 pub use quorums::{QuorumError, Quorums};
-pub use share::{Share, Sharing, Tag};
+pub use share::{Fragment, Share, Sharing, Tag};
 #[cfg(feature = "test-key")]
 pub use signed::TestKey;
 pub use signed::{Sign, Signature, Signed, Signer, Statement, Unverified, Verify};

@@ -9,8 +9,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{Ballot, Incarnation, Round, Slot};
-use crate::share::Share;
+use crate::address::{Address, Addresses};
+use crate::ids::{AcceptorId, Ballot, Incarnation, Round, Slot};
+use crate::share::{Fragment, Share};
 use crate::signed::Signed;
 use crate::statements::{Opening, Rank, Watermarks};
 
@@ -31,7 +32,7 @@ pub enum Request {
     Confirm(Session, Confirm),
     Accept(Session, Accept),
     /// Asks for the shares of as many of these slots as fit in one reply: to recover them, or to
-    /// check that the acceptor still has them.
+    /// check that the acceptor still has them. They come with fragments only during recovery.
     Fetch(Session, Range<Slot>),
     /// Replaces shares that the acceptor reported as damaged.
     Repair(Session, Vec<Share>),
@@ -44,6 +45,10 @@ pub enum Request {
     /// An established opening that does not list this acceptor. Unless it has a later one, it drops
     /// its shares and keeps this, to send stale keepers onward.
     Retire(Box<Signed<Opening>>),
+    /// Asks for the fragments of as many of these values as fit in one reply.
+    FetchFragments(Session, Addresses),
+    Backfill(Session, Backfill),
+    Release(Session, Release),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -52,12 +57,14 @@ pub enum Reply {
     Opening(Box<Signed<Opening>>),
     Promise(Box<Promise>),
     Confirmed(Session, Confirmed),
-    /// Every slot below `matched` is the leader's, accepted at its ballot, and on disk.
+    /// Every slot below `matched` is the leader's, accepted at its ballot, and on disk. So are the
+    /// live values of those slots, except in `gap`. It votes for nothing from the gap on.
     Accepted {
         session: Session,
         /// Of the membership in the opening that it has.
         version: u64,
         matched: Slot,
+        gap: Range<Slot>,
     },
     Fetched(Session, Fetched),
     /// The acceptor has promised a higher ballot.
@@ -68,6 +75,7 @@ pub enum Reply {
     Lost(Session),
     /// Repeats a ping's `sent_at`.
     Pong(Duration),
+    Fragments(Session, Fragments),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -112,7 +120,7 @@ pub struct Confirm {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Confirmed {
     pub round: Round,
-    /// Slots that the acceptor voted for, but whose shares no longer read back.
+    /// Slots that the acceptor voted for, but whose shares or live fragments no longer read back.
     pub damaged: Vec<Range<Slot>>,
     pub low_on_space: bool,
 }
@@ -134,12 +142,49 @@ pub struct Fetched {
     pub shares: Vec<Share>,
 }
 
+/// Every live value of some trimmed slots, for an acceptor that skipped them or reported damage.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Backfill {
+    /// They cover the death of each value that is left out.
+    pub watermarks: Signed<Watermarks>,
+    pub slots: Range<Slot>,
+    pub number: AcceptorId,
+    /// Ascending.
+    pub fragments: Vec<Fragment>,
+}
+
+/// Of the values in `range`, only these live. It states a fact that stays true, so it may be
+/// repeated, overtaken or lost.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Release {
+    /// They cover `as_of`. An acceptor stores them before it drops anything, so that a keeper which
+    /// finds a fragment gone also learns that the value's death was committed.
+    pub watermarks: Signed<Watermarks>,
+    /// Every value that is left out died in a slot below this.
+    pub as_of: Slot,
+    pub range: Range<Address>,
+    /// Ascending, one list after another.
+    pub live: Vec<Addresses>,
+    /// How much that is released may stay on the disk. More means less compaction.
+    pub garbage_bytes_max: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fragments {
+    /// From the first address asked for. The acceptor has no usable fragment for those it left out.
+    pub range: Range<Address>,
+    pub fragments: Vec<Fragment>,
+}
+
 impl wire::Message for Request {
     fn visit_bulk(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
-        if let Self::Accept(_, Accept { shares, .. }) | Self::Repair(_, shares) = self {
-            shares.visit_bulk(visit);
-        } else if let Self::Ping { padding, .. } = self {
-            visit(padding);
+        match self {
+            Self::Accept(_, Accept { shares, .. }) | Self::Repair(_, shares) => {
+                shares.visit_bulk(visit);
+            }
+            Self::Backfill(_, backfill) => backfill.fragments.visit_bulk(visit),
+            Self::Ping { padding, .. } => visit(padding),
+            _ => {}
         }
     }
 }
@@ -149,8 +194,10 @@ impl wire::Message for Reply {
     const HEAD_BYTES_MAX: usize = 2 << 20;
 
     fn visit_bulk(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
-        if let Self::Fetched(_, fetched) = self {
-            fetched.shares.visit_bulk(visit);
+        match self {
+            Self::Fetched(_, fetched) => fetched.shares.visit_bulk(visit),
+            Self::Fragments(_, fetched) => fetched.fragments.visit_bulk(visit),
+            _ => {}
         }
     }
 }

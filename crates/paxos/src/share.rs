@@ -1,4 +1,4 @@
-//! A [`Share`] is all that an acceptor ever sees of a slot.
+//! A [`Share`] is all that an acceptor ever sees of a slot, and a [`Fragment`] of a value.
 
 use std::fmt;
 use std::str::FromStr;
@@ -6,7 +6,7 @@ use std::str::FromStr;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{AcceptorId, ClusterId, DealingId, ShardId, Slot};
+use crate::{AcceptorId, Address, ClusterId, DealingId, ShardId, Slot};
 
 /// How a sealed batch is spread over the acceptors. Fixed when a cluster is created.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -36,6 +36,17 @@ pub struct Share {
     pub number: AcceptorId,
     /// Catches accidents only. Anyone can forge it; the seal inside the dealing catches that.
     pub checksum: u32,
+    #[serde(skip)]
+    pub body: Bytes,
+    /// Of the values that the slot creates, ascending. A vote for the slot is a vote for them too.
+    /// Those that have been released may be left out, and the checksum covers none.
+    pub fragments: Vec<Fragment>,
+}
+
+/// One acceptor's part of a value. It is of no use without the key in the value's header.
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fragment {
+    pub address: Address,
     #[serde(skip)]
     pub body: Bytes,
 }
@@ -76,7 +87,12 @@ impl Tag {
 
 impl Share {
     pub fn new(tag: Tag, number: AcceptorId, body: Bytes) -> Self {
-        Self { tag, number, checksum: checksum(&tag, number, &body), body }
+        Self { tag, number, checksum: checksum(&tag, number, &body), body, fragments: Vec::new() }
+    }
+
+    /// About what it takes in memory, in a message or on a disk, apart from its tag.
+    pub fn weight(&self) -> usize {
+        self.body.len() + self.fragments.iter().map(Fragment::weight).sum::<usize>()
     }
 
     pub fn is_intact(&self) -> bool {
@@ -84,9 +100,31 @@ impl Share {
     }
 }
 
+impl Fragment {
+    /// What it takes besides its body, at most.
+    pub const OVERHEAD_BYTES: usize = 64;
+
+    pub fn weight(&self) -> usize {
+        self.body.len() + Self::OVERHEAD_BYTES
+    }
+}
+
 impl wire::Message for Share {
     fn visit_bulk(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
         visit(&mut self.body);
+        self.fragments.visit_bulk(visit);
+    }
+}
+
+impl wire::Message for Fragment {
+    fn visit_bulk(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
+        visit(&mut self.body);
+    }
+}
+
+impl fmt::Debug for Fragment {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "fragment of {} ({} bytes)", self.address, self.body.len())
     }
 }
 

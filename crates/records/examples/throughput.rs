@@ -98,9 +98,14 @@ impl Leader<'_> {
             let first = self.reader.applied() + self.in_flight.iter().flatten().count() as u64;
             let executed = timed(&mut executing, || self.executor.run(work))?;
             let entries = executed.into_iter().zip(0..).map(|(executed, n)| {
-                *logged.entry(done / BURST_PUTS).or_default() += executed.batch.len() as u64;
+                *logged.entry(done / BURST_PUTS).or_default() += executed.sealed.weight() as u64;
                 let tag = Tag { slot: first + n, ..Tag::default() };
-                Entry { tag, seed: Seed::random(&mut rand::rng()), batch: executed.batch }
+                Entry {
+                    tag,
+                    seed: Seed::random(&mut rand::rng()),
+                    batch: executed.sealed.batch,
+                    values: executed.sealed.values,
+                }
             });
             self.in_flight.push_back(entries.collect());
             if self.in_flight.len() > RUNS_IN_FLIGHT {
@@ -167,8 +172,12 @@ fn main() -> Result<()> {
 fn load(args: &Args, options: &Options, retention: Retention) -> Result<()> {
     let folder = Folder::lock(&args.dir, options.clone())?;
     let Store { applier, mut flusher, mut maintainer, reader, .. } = folder.open()?;
-    let executor =
-        Executor::new(reader.clone(), Arc::new(Records::new(retention)), options.clone());
+    let executor = Executor::new(
+        reader.clone(),
+        Arc::new(Records::new(retention)),
+        options.clone(),
+        rand::make_rng(),
+    );
     let (done, flusher_micros) = (AtomicBool::new(false), &AtomicU64::new(0));
     let (gc_scanner, in_flight) = (Scanner::new(&executor), VecDeque::new());
     let mut leader =

@@ -37,8 +37,8 @@ pub trait Disk: Send + Sync {
     /// durable on return, even if a killed process had left it unsynced.
     fn open_to_write(&self, name: &str) -> io::Result<Arc<dyn File>>;
 
-    /// Makes a new file that is going to be large. It may come with a retired file's bytes in it.
-    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+    /// Makes a new file that will grow to about `_bytes`. It may come with a retired file's bytes in it.
+    fn create(&self, name: &str, _bytes: u64) -> io::Result<Arc<dyn File>> {
         self.open_to_write(name)
     }
 

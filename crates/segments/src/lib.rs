@@ -48,6 +48,7 @@ mod reclaimer;
 mod recover;
 mod seal;
 mod table;
+mod writer;
 
 use std::io;
 use std::ops::Range;
@@ -59,6 +60,7 @@ pub use disk::{Disk, File, RealDisk, WriteBuffer};
 pub use log::{Log, Options};
 pub use reader::{Found, Reader};
 pub use reclaimer::Reclaimer;
+pub use writer::FileWriter;
 
 pub type Result<T> = std::result::Result<T, Error>;
 

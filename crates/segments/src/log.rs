@@ -1,6 +1,5 @@
 //! The [`Log`] is the one writer of a folder.
 
-use std::io::Write;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,12 +7,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::catalog::{Segment, Tail};
-use crate::disk::WriteBuffer;
 use crate::frame::{self, PAYLOAD_BYTES_MAX, Spot};
 use crate::name::Name;
 use crate::recover::Recovered;
 use crate::seal::{add_table, settle, write_copy};
-use crate::{Disk, Error, File, Reader, Reclaimer, Result};
+use crate::{Disk, Error, FileWriter, Reader, Reclaimer, Result};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -25,10 +23,7 @@ pub struct Log {
     reader: Reader,
     segment_bytes: u64,
     tail: Name,
-    file: Arc<dyn File>,
-    written_bytes: u32,
-    buffer: WriteBuffer,
-    buffered_bytes: usize,
+    writer: FileWriter,
     /// Where each entry lies that readers cannot see yet.
     unsynced: Vec<Range<u32>>,
     /// The synced entries.
@@ -47,13 +42,10 @@ impl Log {
         recovered.catalog.next_serial = tail.serial + 1;
         let span = recovered.catalog.span.clone();
         Ok(Self {
-            buffer: disk.write_buffer()?,
-            buffered_bytes: 0,
+            writer: FileWriter::new(&*disk, file)?,
             reader: Reader { disk, catalog: Arc::new(Mutex::new(recovered.catalog)) },
             segment_bytes: options.segment_bytes.min(PAYLOAD_BYTES_MAX as u64),
             tail,
-            file,
-            written_bytes: 0,
             unsynced: Vec::new(),
             span,
             damage_in_tail: recovered.damaged,
@@ -82,14 +74,14 @@ impl Log {
     /// Adds one entry, of at most 1 GiB: the concatenation of `pieces`.
     pub fn append(&mut self, pieces: &[impl AsRef<[u8]>]) -> Result<()> {
         self.change(|log| {
-            if u64::from(log.tail_bytes()) >= log.segment_bytes {
+            if u64::from(log.writer.offset()) >= log.segment_bytes {
                 log.roll()?;
             }
-            let (offset, number) = (log.tail_bytes(), log.span().end);
+            let (offset, number) = (log.writer.offset(), log.span().end);
             let spot = Spot { serial: log.tail.serial, offset };
-            log.put(&frame::header(spot, number, log.span.end, pieces))?;
-            pieces.iter().try_for_each(|piece| log.put(piece.as_ref()))?;
-            log.unsynced.push(offset..log.tail_bytes());
+            log.writer.put(&frame::header(spot, number, log.span.end, pieces))?;
+            pieces.iter().try_for_each(|piece| log.writer.put(piece.as_ref()))?;
+            log.unsynced.push(offset..log.writer.offset());
             Ok(())
         })
     }
@@ -175,8 +167,8 @@ impl Log {
             if log.tail.first < log.span.start {
                 log.roll()?;
             }
-            if log.file.length()? > log.written_bytes.into() {
-                log.file.shorten(log.written_bytes.into())?;
+            if log.writer.file().length()? > log.writer.offset().into() {
+                log.writer.file().shorten(log.writer.offset().into())?;
             }
             Ok(())
         })
@@ -192,44 +184,16 @@ impl Log {
         result
     }
 
-    fn tail_bytes(&self) -> u32 {
-        self.written_bytes + self.buffered_bytes as u32
-    }
-
-    fn put(&mut self, mut bytes: &[u8]) -> Result<()> {
-        loop {
-            let mut room = &mut (*self.buffer).as_mut()[self.buffered_bytes..];
-            let count = room.write(bytes)?;
-            self.buffered_bytes += count;
-            bytes = &bytes[count..];
-            if bytes.is_empty() {
-                return Ok(());
-            }
-            self.write_buffer()?;
-        }
-    }
-
-    fn write_buffer(&mut self) -> Result<()> {
-        let padded_bytes = self.buffered_bytes.next_multiple_of(self.reader.disk.block_bytes());
-        let blocks = &mut (*self.buffer).as_mut()[..padded_bytes];
-        blocks[self.buffered_bytes..].fill(0);
-        self.file.write_at(self.written_bytes.into(), blocks)?;
-        self.written_bytes += padded_bytes as u32;
-        self.buffered_bytes = 0;
-        Ok(())
-    }
-
     fn sync_tail(&mut self) -> Result<()> {
         if self.unsynced.is_empty() {
             return Ok(());
         }
-        self.write_buffer()?;
-        self.file.sync()?;
+        self.writer.sync()?;
         self.span = self.span();
         let mut catalog = self.reader.catalog.lock();
         catalog.span.end = self.span.end;
         let tail = catalog.tail.as_mut().expect("a log has a tail");
-        tail.bytes = self.written_bytes.into();
+        tail.bytes = self.writer.offset().into();
         self.unsynced.drain(..).for_each(|place| tail.opened.table.push(place));
         Ok(())
     }
@@ -237,7 +201,7 @@ impl Log {
     /// Seals the tail, unless it is empty, and begins the next.
     fn roll(&mut self) -> Result<()> {
         self.sync_tail()?;
-        if self.written_bytes == 0 {
+        if self.writer.offset() == 0 {
             return Ok(());
         }
         let (disk, end) = (self.reader.disk.clone(), self.span.end);
@@ -251,17 +215,19 @@ impl Log {
             .opened
             .table
             .clone();
-        let segment =
-            Segment { name: self.tail, end, bytes: add_table(&*disk, &*self.file, &table)? };
+        let segment = Segment {
+            name: self.tail,
+            end,
+            bytes: add_table(&*disk, &**self.writer.file(), &table)?,
+        };
         let segment = settle(&*disk, segment)?.expect("the tail has entries");
 
         self.tail = Name { first: end, end: None, serial: self.take_serial() };
-        self.file = disk.create(&self.tail.to_string())?;
-        self.written_bytes = 0;
+        self.writer.switch_to(disk.create(&self.tail.to_string(), self.segment_bytes)?);
         disk.sync_names()?;
         let mut catalog = self.reader.catalog.lock();
         catalog.insert(segment);
-        catalog.tail = Some(Tail::empty(self.tail, self.file.clone()));
+        catalog.tail = Some(Tail::empty(self.tail, self.writer.file().clone()));
         Ok(())
     }
 
@@ -275,7 +241,7 @@ impl Log {
             self.tail = moved;
         }
         let mut catalog = self.reader.catalog.lock();
-        catalog.tail = Some(Tail::empty(self.tail, self.file.clone()));
+        catalog.tail = Some(Tail::empty(self.tail, self.writer.file().clone()));
         // A jump ahead must not show readers the entries that it skips as damaged.
         self.span = if end > self.span.end { end..end } else { self.span.start..end };
         catalog.span = self.span.clone();

@@ -95,7 +95,7 @@ fn a_retired_file_is_recycled_unless_someone_can_still_see_it() {
     names.iter().for_each(|name| disk.retire(name).unwrap());
     assert_eq!(disk.list().unwrap(), []);
 
-    let files = ["a", "b", "c"].map(|name| disk.create(name).unwrap());
+    let files = ["a", "b", "c"].map(|name| disk.create(name, 8192).unwrap());
     assert_eq!(files.each_ref().map(|file| file.length().unwrap()), [8192, 0, 0]);
     files.iter().for_each(|file| file.write_at(0, &[8; 8192]).unwrap());
     assert_eq!(reading.read_at(0, 8192).unwrap(), [7; 8192]);

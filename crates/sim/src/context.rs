@@ -67,7 +67,7 @@ pub enum AcceptorTask {
     Write,
     /// The same, once a slow disk has been waited for.
     SlowWrite,
-    Fetch(KeeperId, Session, std::ops::Range<Slot>),
+    Fetch(KeeperId, Session, paxos::acceptor::Read),
     Scrub,
 }
 

@@ -288,6 +288,15 @@ fn describe_request(request: &Request, f: &mut fmt::Formatter<'_>) -> fmt::Resul
         }
         Request::Fetch(_, slots) => write!(f, "fetch {}..{}", slots.start, slots.end),
         Request::Repair(_, shares) => write!(f, "repair {shares:?}"),
+        Request::FetchFragments(_, addresses) => write!(f, "fetch fragments of {addresses:?}"),
+        Request::Backfill(_, it) => {
+            write!(f, "backfill {}..{} with {:?}", it.slots.start, it.slots.end, it.fragments)
+        }
+        Request::Release(_, it) => write!(
+            f,
+            "release {}..{} as of {}, but for {:?}",
+            it.range.start, it.range.end, it.as_of, it.live
+        ),
     }
 }
 
@@ -302,9 +311,11 @@ fn describe_reply(reply: &Reply, f: &mut fmt::Formatter<'_>) -> fmt::Result {
             describe_opening(&promise.opening, f)
         }
         Reply::Confirmed(session, confirmed) => write!(f, "{} {confirmed:?}", session.ballot),
-        Reply::Accepted { session, version, matched } => {
-            write!(f, "accepted {} v{version} ..{matched}", session.ballot)
+        Reply::Accepted { session, version, matched, gap } => {
+            write!(f, "accepted {} v{version} ..{matched}", session.ballot)?;
+            if gap.is_empty() { Ok(()) } else { write!(f, ", gap {}..{}", gap.start, gap.end) }
         }
+        Reply::Fragments(_, it) => write!(f, "fetched {:?}", it.fragments),
         Reply::Opening(opening) => describe_opening(opening, f),
         Reply::Fetched(_, fetched) => {
             let (slots, shares) = (&fetched.slots, fetched.shares.len());
@@ -351,6 +362,10 @@ fn describe_message(message: &Message, f: &mut fmt::Formatter<'_>) -> fmt::Resul
         Message::Outcomes(outcomes) => write!(f, "{} outcomes", outcomes.len()),
         Message::AskReadIndex { .. } => write!(f, "asks for a read index"),
         Message::ReadIndex(point) => write!(f, "read index {}", point.committed),
+        Message::AskValues(addresses) => write!(f, "asks for {addresses:?}"),
+        Message::Values(range, values) => {
+            write!(f, "{} values of {}..{}", values.len(), range.start, range.end)
+        }
         Message::Reconnected => write!(f, "reconnected"),
         Message::TakeOver(ballot) => write!(f, "take over from {ballot}"),
         Message::Append(Append { ballot, committed, first, entries, .. }) => {

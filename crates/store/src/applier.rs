@@ -18,11 +18,16 @@ pub struct Applier {
 
 impl Applier {
     /// `entries` must be committed, and follow the last one applied. Readers see all or none.
-    /// They need not have been appended first.
+    /// They need not have been appended first, nor come with all their values.
     pub fn apply(&mut self, entries: Vec<Entry>) -> Result<()> {
         self.shared.check()?;
         let updated = self.shared.update(|state| {
-            entries.iter().try_for_each(|entry| apply(state, entry))?;
+            for entry in &entries {
+                if !batch::has_all_values(entry) {
+                    state.note_lack(entry.tag.slot);
+                }
+                apply(state, entry)?;
+            }
             self.shared.entries.append_committed(entries);
             Ok(())
         });
@@ -43,6 +48,9 @@ pub(crate) fn apply(state: &mut State, entry: &Entry) -> Result<()> {
         mark.chain.trim(totals.trim);
     }
     mark.totals.log_bytes = mark.totals.log_bytes.saturating_add(batch.log_bytes);
+    if mark.totals.value_bytes == 0 && mark.totals.trim >= mark.chain.start() {
+        state.lacks_values = false;
+    }
     state.replay_cost +=
         batch::entry_bytes(entry.batch.len()) + ROW_REPLAY_COST * (1 + batch.writes.len() as u64);
     state.recent.add(tag.slot, &batch.writes);

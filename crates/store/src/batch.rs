@@ -1,8 +1,8 @@
-//! The format of a batch: the rows that one slot writes.
+//! The format of a batch, which is a slot's header: the rows that it writes, less their values.
 //!
 //! ```text
-//! format | totals | padding | lengths key head body checksum | lengths key | ...
-//!                             a put                            a delete
+//! preamble | lengths key head body checksum | lengths address key head value's key | lengths key
+//!            a put                            a put with a value                     a delete
 //! ```
 //!
 //! Keys are in order and appear at most once, so a key and a slot name one write. The leader sums
@@ -10,16 +10,18 @@
 //! No bytes at all are a valid batch too, which changes nothing.
 
 use bytes::Bytes;
-use paxos::{ClusterId, Slot};
+use dealing::{Entry, ValueKey, ValueRef};
+use paxos::{Address, Addresses, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::entries::ENTRY_OVERHEAD_BYTES;
-use crate::row::{Body, Place};
-use crate::{Error, Result, Row, View};
+use crate::row::{Body, Place, fingerprint};
+use crate::totals::Totals;
+use crate::{COMMAND_BYTES_MAX, Error, Result, Row, View};
 
 /// Also raised when the state machine spells its rows in a new way. Batches outlive the folder of
 /// any one keeper, and a row that is misread would pass for damage, or for a record.
-const FORMAT: u8 = 3;
+const FORMAT: u8 = 4;
 
 /// The index takes keys of up to 64 KiB, less its own prefix.
 pub const KEY_BYTES_MAX: usize = 60 << 10;
@@ -27,18 +29,16 @@ pub const KEY_BYTES_MAX: usize = 60 << 10;
 /// The row that holds the cluster's configuration. Keys that begin with 0xff are not for state machines.
 pub(crate) const CONFIGURATION_KEY: &[u8] = b"\xffconfiguration";
 
-/// The leader's account of the log, as it stands after a batch. Stating the totals spares every
-/// applier a lookup per row, and keeps them exact on one that began at the trim point.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Totals {
-    pub trim: Slot,
-    /// The bytes of all entries from `trim` on, not counting this batch's own.
-    pub log_bytes: u64,
-    /// The bytes that the rows of the map take up in their batches.
-    pub live_bytes: u64,
-    /// Whose configuration is in [`CONFIGURATION_KEY`], and its version. Every request asks for
-    /// that, and here it costs no lookup.
-    pub configuration: Option<(ClusterId, u64)>,
+/// What comes before the rows, after the format's number.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Preamble {
+    pub totals: Totals,
+    /// What disks may waste after the entry. It is counted, not written.
+    pub padding: u32,
+    /// How many values the batch creates.
+    pub created: usize,
+    /// The values that no row refers to from now on.
+    pub died: Addresses,
 }
 
 pub(crate) struct Batch<'a> {
@@ -46,6 +46,7 @@ pub(crate) struct Batch<'a> {
     pub totals: Option<Totals>,
     /// What its entry adds to the log's bytes.
     pub log_bytes: u64,
+    pub died: Addresses,
     pub writes: Vec<Write<'a>>,
 }
 
@@ -60,35 +61,56 @@ pub(crate) struct Put<'a> {
     pub place: Place,
 }
 
-/// Of the key, and of the head and the body if there are any.
-type Lengths = (usize, Option<(usize, usize)>);
+/// Of the key, and of the head and the body if there are any. A value's address follows them.
+type Lengths = (usize, Option<(usize, usize, Option<Address>)>);
 
-impl Totals {
-    /// None too in a log that was salvaged from another cluster, until its own is set.
-    pub fn configuration_version(&self, cluster: ClusterId) -> Option<u64> {
-        self.configuration.filter(|&(owner, _)| owner == cluster).map(|(_, version)| version)
-    }
-
-    /// False only for totals that were decoded from bad bytes. The trim point must not pass `slot`.
-    pub fn are_plausible(&self, slot: Slot) -> bool {
-        self.trim <= slot && self.log_bytes.max(self.live_bytes) < 1 << 60
+impl Put<'_> {
+    /// `batch` is the one that it was decoded from.
+    pub fn value(&self, batch: &[u8]) -> Option<ValueRef> {
+        let address = self.place.value?;
+        let key = batch[self.place.offset as usize..].first_chunk().expect("it was parsed");
+        Some(ValueRef { address, key: ValueKey::from_bytes(key), len: self.place.len })
     }
 }
 
 /// The trim point in force after `entry`, if it says.
-pub fn trim_point(entry: &dealing::Entry) -> Option<Slot> {
-    Some(decode(entry.tag.slot, entry.batch.expose()).ok()?.totals?.trim)
+pub fn trim_point(entry: &Entry) -> Option<Slot> {
+    Some(parse_preamble(entry.tag.slot, entry.batch.expose())?.0.totals.trim)
 }
 
-/// A key, with the head and the body of its new row unless it was deleted.
-pub type Written<'a> = (&'a [u8], Option<(&'a [u8], Bytes)>);
+/// Whether `entry` comes with every value that it creates.
+pub fn has_all_values(entry: &Entry) -> bool {
+    let preamble = parse_preamble(entry.tag.slot, entry.batch.expose());
+    preamble.is_none_or(|(preamble, _)| preamble.created == entry.values.len())
+}
 
-/// What `entry` writes, in the order of the keys. That includes the old rows that cleaning moves.
-pub fn writes(entry: &dealing::Entry) -> Result<impl Iterator<Item = Written<'_>>> {
+/// The values that `entry` creates, ascending.
+pub fn created_values(entry: &Entry) -> Result<Vec<ValueRef>> {
+    let mut values = referred_values(entry)?;
+    values.retain(|value| value.address.slot == entry.tag.slot);
+    values.sort_unstable_by_key(|value| value.address);
+    Ok(values)
+}
+
+/// The values of the rows that `entry` writes, new or old.
+pub(crate) fn referred_values(entry: &Entry) -> Result<Vec<ValueRef>> {
     let batch = entry.batch.expose();
     let writes = decode(entry.tag.slot, batch)?.writes.into_iter();
-    Ok(writes
-        .map(|Write { key, put }| (key, put.map(|put| (put.head, batch.slice(put.place.span()))))))
+    Ok(writes.filter_map(|write| write.put?.value(batch)).collect())
+}
+
+/// A key, with the head and the body of its new row unless it was deleted. A value that does not
+/// come with the entry is left out.
+pub type Written<'a> = (&'a [u8], Option<(&'a [u8], Option<Bytes>)>);
+
+/// What `entry` writes, in the order of the keys. That includes the old rows that cleaning moves.
+pub fn writes(entry: &Entry) -> Result<impl Iterator<Item = Written<'_>>> {
+    let writes = decode(entry.tag.slot, entry.batch.expose())?.writes.into_iter();
+    let body = |place: Place| match place.value {
+        Some(address) => entry.value(address).map(|value| value.body.expose().clone()),
+        None => Some(entry.batch.expose().slice(place.span())),
+    };
+    Ok(writes.map(move |Write { key, put }| (key, put.map(|put| (put.head, body(put.place))))))
 }
 
 /// The body of the row that the totals of `view` say exists.
@@ -104,31 +126,36 @@ pub(crate) fn entry_bytes(batch_bytes: usize) -> u64 {
 /// What writing `row`, or deleting `key` if there is none, adds to a batch.
 pub(crate) fn write_bytes(key: &[u8], row: Option<&Row>) -> usize {
     let prefix = postcard::experimental::serialized_size(&lengths(key, row));
+    let body_bytes = |row: &Row| match row.address() {
+        Some(_) => ValueKey::BYTES,
+        None => row.body_len() + checksum_bytes(row.body_len()),
+    };
     prefix.expect("lengths serialize")
         + key.len()
-        + row.map_or(0, |row| row.head.len() + row.body_len() + checksum_bytes(row.body_len()))
+        + row.map_or(0, |it| it.head.len() + body_bytes(it))
 }
 
 /// `writes_bytes` is the sum of [`write_bytes`], so that each body is copied only once.
-/// `padding` is what disks may waste after the entry. It is counted, not written.
 pub(crate) fn encode<'a>(
-    totals: Totals,
-    padding: u32,
+    preamble: &Preamble,
     writes: impl Iterator<Item = (&'a [u8], Option<&'a Row>)>,
     writes_bytes: usize,
 ) -> Vec<u8> {
-    let mut batch = postcard::to_stdvec(&(FORMAT, totals, padding)).expect("a Vec has room");
+    let mut batch = postcard::to_stdvec(&(FORMAT, preamble)).expect("a Vec has room");
     batch.reserve_exact(writes_bytes);
     for (key, row) in writes {
         batch = postcard::to_extend(&lengths(key, row), batch).expect("a Vec has room");
         batch.extend_from_slice(key);
-        if let Some(Row { head, body }) = row {
-            let Body::InMemory(body) = body else { unreachable!("a transaction holds its bodies") };
-            batch.extend_from_slice(head);
-            batch.extend_from_slice(body);
-            if !body.is_empty() {
+        let Some(Row { head, body }) = row else { continue };
+        batch.extend_from_slice(head);
+        match body {
+            Body::InMemory(body) if body.is_empty() => {}
+            Body::InMemory(body) => {
+                batch.extend_from_slice(body);
                 batch.extend_from_slice(&crc32fast::hash(body).to_le_bytes());
             }
+            Body::Separate(value, _) => batch.extend_from_slice(value.key.expose()),
+            Body::Logged(_) => unreachable!("a transaction holds its bodies"),
         }
     }
     batch
@@ -136,17 +163,21 @@ pub(crate) fn encode<'a>(
 
 pub(crate) fn decode(slot: Slot, bytes: &[u8]) -> Result<Batch<'_>> {
     if bytes.is_empty() {
-        return Ok(Batch { totals: None, log_bytes: entry_bytes(0), writes: Vec::new() });
+        let (died, writes) = Default::default();
+        return Ok(Batch { totals: None, log_bytes: entry_bytes(0), died, writes });
     }
     parse(slot, bytes).ok_or(Error::UnknownFormat(slot))
 }
 
+fn parse_preamble(slot: Slot, bytes: &[u8]) -> Option<(Preamble, &[u8])> {
+    let (preamble, rest) =
+        postcard::take_from_bytes::<Preamble>(bytes.strip_prefix(&[FORMAT])?).ok()?;
+    (preamble.totals.are_plausible(slot) && u32::try_from(bytes.len()).is_ok())
+        .then_some((preamble, rest))
+}
+
 fn parse(slot: Slot, bytes: &[u8]) -> Option<Batch<'_>> {
-    let ((format, totals, padding), mut rest) =
-        postcard::take_from_bytes::<(u8, Totals, u32)>(bytes).ok()?;
-    if format != FORMAT || !totals.are_plausible(slot) || u32::try_from(bytes.len()).is_err() {
-        return None;
-    }
+    let (Preamble { totals, padding, died, .. }, mut rest) = parse_preamble(slot, bytes)?;
     let mut writes = Vec::<Write>::new();
     while !rest.is_empty() {
         let (key_len, put_lens);
@@ -156,18 +187,27 @@ fn parse(slot: Slot, bytes: &[u8]) -> Option<Batch<'_>> {
             return None;
         }
         let mut put = None;
-        if let Some((head_len, body_len)) = put_lens {
+        if let Some((head_len, body_len, value)) = put_lens {
             let head = rest.split_off(..head_len)?;
-            let offset = (bytes.len() - rest.len()) as u32;
-            let len = rest.split_off(..body_len)?.len() as u32;
-            let checksum = rest.split_off(..checksum_bytes(body_len))?;
-            let checksum = checksum.try_into().map_or(0, u32::from_le_bytes);
-            put = Some(Put { head, place: Place { slot, offset, len, checksum } });
+            let (offset, len) = ((bytes.len() - rest.len()) as u32, body_len.try_into().ok()?);
+            let check = match value {
+                Some(address) if address.slot > slot || body_len > COMMAND_BYTES_MAX => {
+                    return None;
+                }
+                Some(_) => fingerprint(rest.split_off(..ValueKey::BYTES)?.try_into().ok()?),
+                None => {
+                    rest.split_off(..body_len)?;
+                    rest.split_off(..checksum_bytes(body_len))?
+                        .try_into()
+                        .map_or(0, u32::from_le_bytes)
+                }
+            };
+            put = Some(Put { head, place: Place { slot, offset, len, check, value } });
         }
         writes.push(Write { key, put });
     }
     let log_bytes = entry_bytes(bytes.len()) + u64::from(padding);
-    Some(Batch { totals: Some(totals), log_bytes, writes })
+    Some(Batch { totals: Some(totals), log_bytes, died, writes })
 }
 
 fn checksum_bytes(body_len: usize) -> usize {
@@ -175,7 +215,7 @@ fn checksum_bytes(body_len: usize) -> usize {
 }
 
 fn lengths(key: &[u8], row: Option<&Row>) -> Lengths {
-    (key.len(), row.map(|row| (row.head.len(), row.body_len())))
+    (key.len(), row.map(|row| (row.head.len(), row.body_len(), row.address())))
 }
 
 #[cfg(test)]
@@ -186,9 +226,9 @@ mod tests {
     fn a_batch_cut_inside_a_write_is_refused() {
         let (key, row) = (&b"key"[..], Row::in_memory(b"head", vec![7; 8192].into()));
         let bytes = write_bytes(key, Some(&row));
-        assert_eq!(bytes, 3 + 4 + 8192 + 9, "a row costs nine bytes beyond its own");
+        assert_eq!(bytes, 3 + 4 + 8192 + 10, "a row costs ten bytes beyond its own");
 
-        let batch = encode(Totals::default(), 0, [(key, Some(&row))].into_iter(), bytes);
+        let batch = encode(&Preamble::default(), [(key, Some(&row))].into_iter(), bytes);
         let put = decode(Slot(0), &batch).unwrap().writes.remove(0).put.unwrap();
         assert_eq!((put.head, &batch[put.place.span()]), (&b"head"[..], &[7; 8192][..]));
         for cut in batch.len() - bytes + 1..batch.len() {

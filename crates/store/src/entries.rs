@@ -1,4 +1,5 @@
-//! The log's entries: the newest in memory, and all that were written in the segments.
+//! The log's entries: the newest in memory, and all that were written in the segments and the
+//! value files.
 //!
 //! The commit point and the end of what is synced move independently, and either may be ahead.
 //! An entry leaves memory only once both have passed it.
@@ -9,11 +10,12 @@ use std::ops::Range;
 use bytes::Bytes;
 use dealing::Entry;
 use parking_lot::RwLock;
-use paxos::Slot;
+use paxos::{Address, Slot};
 
 use crate::batch::entry_bytes;
 use crate::record::{self, PREFIX_BYTES};
 use crate::row::Place;
+use crate::value_files::ValueFiles;
 use crate::{Error, Result};
 
 /// The prefix, and an allowance for the frame that the segments add.
@@ -22,6 +24,7 @@ pub(crate) const ENTRY_OVERHEAD_BYTES: usize = PREFIX_BYTES + 32;
 pub(crate) struct Entries {
     tail: RwLock<Tail>,
     log: segments::Reader,
+    pub values: ValueFiles,
 }
 
 /// Every entry that is uncommitted or not yet in the segments, after some others.
@@ -48,7 +51,12 @@ pub(crate) struct Unwritten {
 
 impl Entries {
     /// `uncommitted` lies in the segments from `committed` on. Whatever follows it there is dropped.
-    pub fn new(log: segments::Reader, committed: Slot, uncommitted: VecDeque<Entry>) -> Self {
+    pub fn new(
+        log: segments::Reader,
+        values: ValueFiles,
+        committed: Slot,
+        uncommitted: VecDeque<Entry>,
+    ) -> Self {
         let synced = committed + uncommitted.len() as u64;
         let tail = Tail {
             start: committed,
@@ -60,7 +68,7 @@ impl Entries {
             unwritten_bytes: 0,
             entries: uncommitted,
         };
-        Self { tail: RwLock::new(tail), log }
+        Self { tail: RwLock::new(tail), log, values }
     }
 
     pub fn append(&self, entry: Entry) {
@@ -116,7 +124,7 @@ impl Entries {
     }
 
     pub fn bytes_on_disk(&self) -> u64 {
-        self.log.bytes_on_disk()
+        self.log.bytes_on_disk() + self.values.files.bytes_on_disk()
     }
 
     /// The next entries for the segments, of about `bytes_max` in all.
@@ -137,13 +145,14 @@ impl Entries {
         while tail.start < tail.synced.min(tail.committed) && tail.bytes > keep_bytes {
             let entry = tail.entries.pop_front().expect("the tail reaches the log's end");
             tail.start = tail.start + 1;
-            tail.bytes -= entry_bytes(entry.batch.len());
+            tail.bytes -= weight(&entry);
             evicted.push(entry);
         }
     }
 
-    /// A prefix of `slots`, which must all be applied. Not empty unless `slots` is.
-    pub fn run(&self, slots: Range<Slot>, bytes_max: usize) -> Result<Vec<Entry>> {
+    /// A prefix of `slots`, which must all be applied. Not empty unless `slots` is. Those that are
+    /// read from the disk come without their values.
+    pub fn headers(&self, slots: Range<Slot>, bytes_max: usize) -> Result<Vec<Entry>> {
         if slots.is_empty() {
             return Ok(Vec::new());
         }
@@ -157,14 +166,22 @@ impl Entries {
     }
 
     pub fn announce(&self, place: Place) {
-        if place.slot < self.tail.read().start {
+        let start = self.tail.read().start;
+        if let Some(address) = place.value {
+            if address.slot < start {
+                self.values.files.announce(address);
+            }
+        } else if place.slot < start {
             let offset = PREFIX_BYTES + place.offset as usize;
             self.log.announce_part(place.slot.0, offset, place.len as usize);
         }
     }
 
     pub fn body(&self, place: Place) -> Result<Bytes> {
-        let Place { slot, checksum, .. } = place;
+        if let Some(address) = place.value {
+            return self.value(address, place.check);
+        }
+        let Place { slot, check, .. } = place;
         let (offset, len) = (place.offset as usize, place.len as usize);
         if len == 0 {
             return Ok(Bytes::new());
@@ -176,10 +193,22 @@ impl Entries {
         }
         drop(tail);
         let body = self.log.read_part(slot.0, PREFIX_BYTES + offset, len)?;
-        if crc32fast::hash(&body) != checksum {
+        if crc32fast::hash(&body) != check {
             return Err(Error::damaged(format!("a row of slot {slot} fails its checksum")));
         }
         Ok(body)
+    }
+
+    /// `address` must be applied.
+    pub fn value(&self, address: Address, fingerprint: u32) -> Result<Bytes> {
+        let tail = self.tail.read();
+        let entry =
+            tail.entries.get(tail.position(address.slot)).filter(|_| address.slot >= tail.start);
+        if let Some(value) = entry.and_then(|entry| entry.value(address)) {
+            return Ok(value.body.expose().clone());
+        }
+        drop(tail);
+        self.values.get(address, fingerprint)
     }
 }
 
@@ -204,7 +233,7 @@ impl Tail {
         let mut bytes = 0;
         let fits = |entry: &&Entry| {
             let first = bytes == 0;
-            bytes += entry_bytes(entry.batch.len());
+            bytes += weight(entry);
             first || bytes <= bytes_max as u64
         };
         self.range(slots).take_while(fits).cloned().collect()
@@ -212,8 +241,8 @@ impl Tail {
 
     fn append(&mut self, entry: Entry) {
         assert_eq!(entry.tag.slot, self.end());
-        self.bytes += entry_bytes(entry.batch.len());
-        self.unwritten_bytes += entry_bytes(entry.batch.len());
+        self.bytes += weight(&entry);
+        self.unwritten_bytes += weight(&entry);
         self.entries.push_back(entry);
     }
 
@@ -233,7 +262,11 @@ impl Tail {
 }
 
 fn total_bytes<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> u64 {
-    entries.into_iter().map(|entry| entry_bytes(entry.batch.len())).sum()
+    entries.into_iter().map(weight).sum()
+}
+
+pub(crate) fn weight(entry: &Entry) -> u64 {
+    entry_bytes(entry.weight())
 }
 
 #[cfg(test)]
@@ -248,12 +281,21 @@ mod tests {
 
     #[test]
     fn a_write_in_progress_does_not_count_for_the_entries_that_replace_its_own() {
-        let log = segments::Reader::open(Arc::new(MemoryDisk::new())).unwrap();
-        let entries = Entries::new(log, Slot(0), VecDeque::new());
+        let disk = Arc::new(MemoryDisk::new());
+        let options =
+            crate::Options::new(Default::default(), Default::default(), &Default::default());
+        let values = ValueFiles::open(disk.clone(), &options).unwrap();
+        let entries =
+            Entries::new(segments::Reader::open(disk).unwrap(), values, Slot(0), VecDeque::new());
         let append = |slot| {
             let tag = Tag { slot: Slot(slot), ..Tag::default() };
             let seed = Seed::random(&mut rand::rng());
-            entries.append(Entry { tag, seed, batch: Default::default() });
+            entries.append(Entry {
+                tag,
+                seed,
+                batch: Default::default(),
+                values: Default::default(),
+            });
         };
         (0..3).for_each(append);
         assert_eq!(entries.begin_write(usize::MAX).entries.len(), 3);

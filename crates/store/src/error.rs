@@ -26,6 +26,9 @@ pub enum Error {
     /// Not a fault: the slot that was asked for lies below the trim point.
     #[error("the slot has been trimmed")]
     Trimmed,
+    /// Not a fault: the store lacks a value that was asked for, and is not whole until it has it.
+    #[error("a value is missing here, and is being fetched again")]
+    Missing,
     /// This handle outlived its store, which was opened again or started over.
     #[error("the store has been replaced")]
     Replaced,

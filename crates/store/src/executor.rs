@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use dealing::Plaintext;
+use rand::rngs::StdRng;
 
-use crate::gc::{Chunk, Pacer, Run};
-use crate::{Options, Prefetched, Reader, Result, StateMachine, Transaction};
+use crate::gc::{Chunk, Rewriter, Run};
+use crate::{Options, Prefetched, Reader, Result, Sealed, StateMachine, Transaction};
 
 /// The most that one command may write, and the most that its reply may hold. With what shares its
 /// batch and its message, that is well within the 128 MiB of a link's frame and an acceptor's queue.
@@ -26,7 +26,7 @@ pub struct Executor {
     pub(crate) machine: Arc<dyn StateMachine>,
     pub(crate) options: Options,
     tx: Transaction,
-    pub(crate) gc_pacer: Pacer,
+    pub(crate) rewriter: Rewriter,
 }
 
 pub struct Work {
@@ -50,7 +50,7 @@ pub struct Work {
 
 /// One slot's batch, and the replies that may leave once it is committed.
 pub struct Executed {
-    pub batch: Plaintext,
+    pub sealed: Sealed,
     pub replies: Vec<Reply>,
 }
 
@@ -61,10 +61,16 @@ pub type Reply = Result<Bytes, TooLarge>;
 pub struct TooLarge;
 
 impl Executor {
-    pub fn new(reader: Reader, machine: Arc<dyn StateMachine>, options: Options) -> Self {
-        let tx = Transaction::new(reader.snapshot());
-        let gc_pacer = Pacer::new(options.clone(), tx.totals());
-        Self { reader, machine, options, tx, gc_pacer }
+    /// `rng` draws the keys of values, so outside tests it must stem from the operating system.
+    pub fn new(
+        reader: Reader,
+        machine: Arc<dyn StateMachine>,
+        options: Options,
+        rng: StdRng,
+    ) -> Self {
+        let tx = Transaction::new(reader.snapshot(), Some(rng));
+        let rewriter = Rewriter::new(options.clone(), tx.totals());
+        Self { reader, machine, options, tx, rewriter }
     }
 
     /// Runs the first command, and as many after it as fit: a small command may write, return or
@@ -80,7 +86,7 @@ impl Executor {
 
     /// Whether the log is at its limit, so that commands must wait for the next chunk.
     pub fn clients_must_wait(&self) -> bool {
-        self.gc_pacer.clients_must_wait(self.tx.totals())
+        self.rewriter.pacer.clients_must_wait(self.tx.totals())
     }
 
     fn try_run(&mut self, work: Work) -> Result<Vec<Executed>> {
@@ -89,19 +95,18 @@ impl Executor {
         self.machine.prepare(unforeseen, &mut self.tx)?;
         let before = self.tx.totals();
         let mut executed = self.execute(work.commands, work.bytes_max)?;
-        self.gc_pacer.count(Run {
+        let run = Run {
             now: work.now,
             before,
             after: self.tx.totals(),
             history_bytes: self.machine.history_bytes(&self.tx)?,
             pressure: work.pressure,
-        });
+            is_tight: work.low_on_space || work.standby_low_on_space,
+        };
         // In slots after the commands', so that no reply waits for a chunk's bytes.
-        if let Some(chunk) = work.chunk {
-            self.rewrite(chunk, &mut executed)?;
-        }
-        let is_tight = work.low_on_space || work.standby_low_on_space;
-        self.gc_pacer.squeeze(is_tight, self.tx.totals(), self.tx.slot());
+        let rewritten = self.rewriter.rewrite(run, work.chunk, &mut self.tx)?;
+        executed
+            .extend(rewritten.into_iter().map(|sealed| Executed { sealed, replies: Vec::new() }));
         Ok(executed)
     }
 
@@ -151,31 +156,7 @@ impl Executor {
         Ok(())
     }
 
-    fn rewrite(&mut self, chunk: Chunk, executed: &mut Vec<Executed>) -> Result<()> {
-        let (trim, before) = (self.gc_pacer.advance(&chunk), self.tx.totals());
-        // In smaller batches the entries' own overhead would be garbage enough to clean for ever.
-        let bytes_max =
-            self.options.batch_bytes_max.max(4096 + 32 * self.options.block_bytes as usize);
-        for row in chunk.rows {
-            if self.tx.open_bytes() >= bytes_max {
-                executed.push(self.seal(Vec::new())?);
-            }
-            self.tx.rewrite(row)?;
-        }
-        if let Some((to, bytes)) = trim {
-            self.tx.trim(to, bytes);
-        }
-        if trim.is_some() || self.tx.open_bytes() > 0 {
-            executed.push(self.seal(Vec::new())?);
-        }
-        let (after, trimmed) = (self.tx.totals(), trim.map_or(0, |(_, bytes)| bytes));
-        let rewritten = after.log_bytes + trimmed - before.log_bytes;
-        self.gc_pacer.count_rewritten(rewritten, after);
-        meters::cleaned_bytes(self.options.shard.0).inc_by(rewritten);
-        Ok(())
-    }
-
     fn seal(&mut self, replies: Vec<Reply>) -> Result<Executed> {
-        Ok(Executed { batch: self.tx.seal(self.options.block_bytes)?, replies })
+        Ok(Executed { sealed: self.tx.seal(self.options.block_bytes)?, replies })
     }
 }

@@ -8,7 +8,7 @@ use segments::Log;
 
 use crate::entries::Unwritten;
 use crate::reader::Shared;
-use crate::{Error, Result, record};
+use crate::{Error, Result, record, value_files};
 
 /// A sync takes a block in any case.
 const STEP_BYTES_MIN: usize = 4096;
@@ -19,6 +19,8 @@ pub(crate) type Lease = Arc<Mutex<Option<Log>>>;
 pub struct Flusher {
     pub(crate) shared: Arc<Shared>,
     pub(crate) lease: Lease,
+    /// Used only while the lease is held.
+    pub(crate) values: values::Appender,
 }
 
 impl Flusher {
@@ -27,14 +29,14 @@ impl Flusher {
     }
 
     /// Writes and syncs what has been appended so far. While there is log to trim, it stops after
-    /// a quarter of a segment: a backlog written all at once would take the folder past its bound.
+    /// a quarter of a file: a backlog written all at once would take the folder past its bound.
     pub fn work(&mut self) -> Result<()> {
         let mut log = self.lease.lock();
         self.shared.check()?;
         let result = log.as_mut().ok_or(Error::Replaced).and_then(|log| {
             let goal = self.shared.entries.end();
             loop {
-                self.write_step(log)?;
+                write_step(&self.shared, log, &mut self.values)?;
                 if self.shared.entries.synced() >= goal.min(self.shared.entries.end())
                     || self.shared.state().mark.chain.start().0 > log.span().start
                 {
@@ -44,18 +46,20 @@ impl Flusher {
         });
         self.shared.watch(result)
     }
+}
 
-    fn write_step(&self, log: &mut Log) -> Result<()> {
-        let Shared { options, entries, .. } = &*self.shared;
-        let step_bytes = (options.segment_bytes as usize / 4).max(STEP_BYTES_MIN);
-        let Unwritten { first, entries: step, committed } = entries.begin_write(step_bytes);
-        // Durable before anything is appended, so no crash leaves old entries behind new ones.
-        log.truncate(first.0)?;
-        for entry in &step {
-            log.append(&[&record::prefix(entry, committed)[..], entry.batch.expose()])?;
-        }
-        log.sync()?;
-        entries.finish_write(options.recent_bytes);
-        Ok(())
+fn write_step(shared: &Shared, log: &mut Log, values: &mut values::Appender) -> Result<()> {
+    let Shared { options, entries, .. } = shared;
+    let step_bytes = (options.value_file_bytes as usize / 4).max(STEP_BYTES_MIN);
+    let Unwritten { first, entries: step, committed } = entries.begin_write(step_bytes);
+    // Durable before anything is appended, so no crash leaves old entries behind new ones.
+    log.truncate(first.0)?;
+    entries.values.truncate(first, values)?;
+    value_files::write(step.iter().flat_map(|entry| entry.values.iter()), values)?;
+    for entry in &step {
+        log.append(&[&record::prefix(entry, committed)[..], entry.batch.expose()])?;
     }
+    log.sync()?;
+    entries.finish_write(options.recent_bytes);
+    Ok(())
 }

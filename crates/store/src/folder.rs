@@ -8,13 +8,14 @@ use parking_lot::Mutex;
 use paxos::{Chain, Slot};
 use segments::{Disk, Log, RealDisk};
 
-use crate::batch::Totals;
 use crate::commit_file::CommitFile;
 use crate::entries::Entries;
 use crate::flusher::Lease;
 use crate::index::{Checkpoint, Index, LsmIndex, Mark};
 use crate::reader::Shared;
 use crate::replay::{Replayed, replay};
+use crate::totals::Totals;
+use crate::value_files::{self, ValueFiles};
 use crate::{Appender, Applier, Error, Flusher, Maintainer, Options, Reader, Result};
 
 /// An open store. Each part may work on a thread of its own.
@@ -80,8 +81,9 @@ impl Folder {
         self.resume(log, checkpoint, &mut opened)
     }
 
-    /// Erases the store, and opens an empty one whose first entry will be `start`. That must be
-    /// a committed trim point, and the map is whole once the batch that set it has been applied.
+    /// Erases the log and the map, and opens a store whose first entry will be `start`. That must be
+    /// a committed trim point, and the map has all rows once the batch that set it has been applied.
+    /// The values of committed slots are kept, so only those that it has missed must be fetched.
     pub fn start_over(&self, start: Slot) -> Result<Store> {
         let mut opened = self.opened.lock();
         close(&mut opened);
@@ -92,8 +94,11 @@ impl Folder {
     /// The index goes first and comes back last: without it, nothing here passes for a store.
     fn create(&self, start: Slot) -> Result<(Log, Arc<dyn Checkpoint>)> {
         self.index.erase()?;
+        ValueFiles::open(self.disk.clone(), &self.options)?.keep_only_committed()?;
         for (name, _) in self.disk.list()? {
-            self.disk.remove(&name)?;
+            if !value_files::is_own(&name) {
+                self.disk.remove(&name)?;
+            }
         }
         self.disk.sync_names()?;
         let mut log = self.open_log()?;
@@ -120,8 +125,10 @@ impl Folder {
         opened: &mut Option<Opened>,
     ) -> Result<Store> {
         let commit_file = CommitFile::find(&*self.disk)?;
-        let Replayed { state, uncommitted } = replay(checkpoint, &log, commit_file)?;
-        let entries = Entries::new(log.reader(), state.mark.chain.end(), uncommitted);
+        let values = ValueFiles::open(self.disk.clone(), &self.options)?;
+        let Replayed { state, uncommitted } = replay(checkpoint, &log, &values, commit_file)?;
+        let appender = values.files.appender();
+        let entries = Entries::new(log.reader(), values, state.mark.chain.end(), uncommitted);
         let shared = Arc::new(Shared::new(self.options.clone(), entries, state));
         let lease = Arc::new(Mutex::new(Some(log)));
         *opened = Some(Opened { shared: shared.clone(), lease: lease.clone() });
@@ -129,7 +136,7 @@ impl Folder {
         Ok(Store {
             appender: Appender { shared: shared.clone() },
             applier: Applier { shared: shared.clone() },
-            flusher: Flusher { shared: shared.clone(), lease: lease.clone() },
+            flusher: Flusher { shared: shared.clone(), lease: lease.clone(), values: appender },
             maintainer: Maintainer::new(shared.clone(), lease, disk, index, commit_file),
             reader: Reader { shared },
         })

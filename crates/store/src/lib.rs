@@ -9,9 +9,9 @@
 //! ```
 //!
 //! Only the leader runs a [`StateMachine`]. Its [`Executor`] turns what that writes into batches
-//! of rows, so every other keeper needs nothing but an [`Applier`]. A row's body is written once,
-//! inside its batch; the [`Index`] says where. The executor also rewrites the oldest rows that
-//! still live, so that the log can be trimmed: replaying from the trim point yields the state.
+//! of rows, so every other keeper needs nothing but an [`Applier`]. A small body lies inside its
+//! batch. A large one is a *value*: it lies in files of its own, and the batch holds its address
+//! and its key. The [`Index`] says where each is. [`gc`] frees the space of both kinds.
 //!
 //! The log may end in entries that are not committed yet. They are written like any other, and can
 //! be truncated; no reader, checkpoint or trim rests on them.
@@ -41,14 +41,16 @@ mod record;
 mod replay;
 mod row;
 mod snapshot;
+mod totals;
 mod transaction;
+mod value_files;
 
 use bytes::Bytes;
 
 pub use appender::Appender;
 pub use applier::Applier;
 pub use batch::KEY_BYTES_MAX;
-pub use batch::{Written, trim_point, writes};
+pub use batch::{Written, created_values, has_all_values, trim_point, writes};
 pub use error::{Error, Result};
 pub use executor::{COMMAND_BYTES_MAX, Executed, Executor, Reply, TooLarge, Work};
 pub use flusher::Flusher;
@@ -60,7 +62,8 @@ pub use prefetcher::{PrefetchJob, Prefetched, Prefetcher};
 pub use reader::{Reader, Usage};
 pub use row::{Footprint, Row};
 pub use snapshot::Snapshot;
-pub use transaction::Transaction;
+pub use totals::{Pass, PassProgress};
+pub use transaction::{Sealed, Transaction};
 
 /// Code that reads and writes the map. It runs only on the leader, and only what it writes is
 /// replicated, so it is free to use clocks and randomness.

@@ -1,10 +1,11 @@
-//! The [`Maintainer`] does the store's slow work, beside the flusher: checkpoints, merges, trimming
-//! and the scrub. It acts only on entries that are both applied and synced, in an order that any
+//! The [`Maintainer`] does the store's slow work, beside the flusher: checkpoints, merges, trimming,
+//! the [`Collector`]'s and the scrub. It acts only on entries that are both applied and synced, in an order that any
 //! crash may interrupt:
 //!
 //! 1. A checkpoint begins only once all that it covers is synced.
 //! 2. A trim point counts only once the commit file covers the batch that set it.
 //! 3. Only what no durable checkpoint or live snapshot needs is trimmed.
+//! 4. A value leaves the disk only once the commit file and the value files' mark cover its death.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -15,13 +16,17 @@ use segments::{Disk, Found, Log, Reclaimer};
 
 use crate::commit_file::CommitFile;
 use crate::flusher::Lease;
+use crate::gc::Collector;
 use crate::index::{Index, Mark, Memtable};
 use crate::reader::Shared;
 use crate::snapshot::State;
-use crate::{Error, Result, trim_point};
+use crate::{Error, Result, trim_point, value_files};
 
 /// The scrub reads this much at a time, so that trimming never waits long for it.
 const SCRUB_STEP_BYTES: u64 = 1 << 20;
+
+/// Opening the store reads again the values that were written since their mark was last moved.
+const MARK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Trimmed entries are copied out of their segment once the trim point has rested this long.
 const REST_BEFORE_PURGE: Duration = Duration::from_secs(30);
@@ -33,6 +38,8 @@ pub struct Maintainer {
     reclaimer: Reclaimer,
     disk: Arc<dyn Disk>,
     index: Arc<dyn Index>,
+    collector: Collector,
+    since_mark: Duration,
     /// The end of the checkpoint that is on its way, or was saved last.
     saving_to: Slot,
     /// That checkpoint, while it waits for its entries to be synced.
@@ -47,6 +54,7 @@ pub struct Maintainer {
     /// How long ago that was.
     rested: Duration,
     scrubbed: Slot,
+    is_scrubbing_values: bool,
     scrub_credit_bytes: u64,
     ticked: bool,
 }
@@ -63,6 +71,8 @@ impl Maintainer {
         let handles = lease.lock().as_ref().map(|log| (log.reader(), log.reclaimer()));
         let (log, reclaimer) = handles.expect("the store is being opened");
         Self {
+            collector: Collector::new(shared.clone()),
+            since_mark: Duration::ZERO,
             saving_to: saved.end(),
             unsynced_mark: None,
             commit_file,
@@ -72,6 +82,7 @@ impl Maintainer {
             trimmed: Slot(0),
             rested: Duration::ZERO,
             scrubbed: Slot(0),
+            is_scrubbing_values: false,
             scrub_credit_bytes: 0,
             ticked: true,
             shared,
@@ -89,6 +100,7 @@ impl Maintainer {
         self.scrub_credit_bytes =
             self.scrub_credit_bytes.saturating_add(earned as u64).min(8 * SCRUB_STEP_BYTES);
         self.rested += elapsed;
+        self.since_mark += elapsed;
         self.ticked = true;
     }
 
@@ -98,6 +110,7 @@ impl Maintainer {
         self.shared.check().is_ok()
             && (self.ticked
                 || self.can_free_space()
+                || self.collector.has_work(self.durable_end(&state))
                 || self.checkpoint_is_due(&state)
                 || state.recent.large_merge_is_due()
                 || self.scrub_credit_bytes >= SCRUB_STEP_BYTES)
@@ -124,7 +137,9 @@ impl Maintainer {
     fn try_work(&mut self) -> Result<()> {
         self.adopt_checkpoint()?;
         self.save_checkpoint()?;
+        self.collector.learn(self.durable_end(&self.shared.state()), self.ticked)?;
         self.record_commit()?;
+        self.collector.compact()?;
         self.trim()?;
         self.merge_recent()?;
         self.scrub()?;
@@ -179,7 +194,8 @@ impl Maintainer {
         Ok(())
     }
 
-    /// Moves the commit file on if that allows a trim, or if the log has come to rest.
+    /// Moves the commit file on if that allows a trim or a compaction, if the log has come to rest,
+    /// and now and then. The value files' mark follows it.
     fn record_commit(&mut self) -> Result<()> {
         let state = self.shared.state();
         let (chain, end) = (&state.mark.chain, self.durable_end(&state));
@@ -187,16 +203,23 @@ impl Maintainer {
         let is_unrecorded = end > state.checkpoint.mark().chain.end()
             && self.commit_file.is_none_or(|file| file.slot < Slot(end.0 - 1));
         let may_trim = chain.start() > self.recorded_trim && end > self.searched;
-        if !(may_trim || is_resting && is_unrecorded) {
+        let values = &self.shared.entries.values;
+        let mark = value_files::Mark { end, is_complete: !state.lacks_values };
+        let is_mark_due = self.collector.awaits_mark()
+            || self.since_mark >= MARK_INTERVAL
+                && values.mark().is_behind(mark)
+                && end > chain.start();
+        if !(may_trim || is_resting && is_unrecorded || is_mark_due) {
             return Ok(());
         }
         self.searched = end;
-        let last = self.shared.entries.run(Slot(end.0 - 1)..end, 0)?.remove(0);
+        let last = self.shared.entries.headers(Slot(end.0 - 1)..end, 0)?.remove(0);
         let trim = if end == chain.end() { Some(chain.start()) } else { trim_point(&last) };
         let trim = trim.unwrap_or_default().max(self.recorded_trim);
-        if is_resting || trim > self.recorded_trim {
+        if is_resting || is_mark_due || trim > self.recorded_trim {
             self.commit_file = Some(CommitFile::write(&*self.disk, self.commit_file, &last.tag)?);
-            self.recorded_trim = trim;
+            values.advance_mark(mark)?;
+            (self.recorded_trim, self.since_mark) = (trim, Duration::ZERO);
         }
         Ok(())
     }
@@ -212,7 +235,8 @@ impl Maintainer {
 
     fn trimmable(&self, state: &State) -> Slot {
         let replay_from = state.checkpoint.mark().chain.end();
-        self.recorded_trim.min(replay_from).min(self.shared.lowest_pin())
+        let needed_from = self.shared.oldest_pin().trim.min(self.collector.needs_log_from());
+        self.recorded_trim.min(replay_from).min(needed_from)
     }
 
     fn trim(&mut self) -> Result<()> {
@@ -229,12 +253,16 @@ impl Maintainer {
         Ok(())
     }
 
-    /// Reads the log round and round, to find rot before a client does.
+    /// Reads the log and then the values, round and round, to find rot before a client does.
     fn scrub(&mut self) -> Result<()> {
         if self.scrub_credit_bytes < SCRUB_STEP_BYTES {
             return Ok(());
         }
         self.scrub_credit_bytes -= SCRUB_STEP_BYTES;
+        if self.is_scrubbing_values {
+            self.is_scrubbing_values = self.collector.scrub(SCRUB_STEP_BYTES as usize)?;
+            return Ok(());
+        }
         let state = self.shared.state();
         let mut next = self.scrubbed.max(state.mark.chain.start()).0;
         let end = self.durable_end(&state).0;
@@ -245,6 +273,8 @@ impl Maintainer {
             }
         }
         self.scrubbed = Slot(if next < end { next } else { 0 });
+        self.is_scrubbing_values =
+            next >= end && self.shared.entries.values.files.bytes_on_disk() > 0;
         Ok(())
     }
 
@@ -253,11 +283,11 @@ impl Maintainer {
         let options = &self.shared.options;
         // Merging the index takes room for a second copy of it.
         let reserve = options.reserve_bytes + self.shared.state().checkpoint.bytes_on_disk();
-        let (free, used) = (self.disk.free_bytes()?, self.log.bytes_on_disk());
+        let (free, used) = (self.disk.free_bytes()?, self.shared.entries.bytes_on_disk());
         let quota = options.quota_bytes.unwrap_or(u64::MAX);
         self.shared.low_on_space.store(free < reserve || used > quota, Ordering::Relaxed);
         // Equal disks differ by what each has yet to trim, which is a few files.
-        let margin = |of: u64| (options.segment_bytes * 4).clamp(of / 4, of / 2);
+        let margin = |of: u64| (options.value_file_bytes * 4).clamp(of / 4, of / 2);
         let has_room = free.saturating_sub(margin(reserve)) > reserve
             && used < quota.saturating_sub(margin(quota));
         self.shared.has_room.store(has_room, Ordering::Relaxed);

@@ -13,7 +13,10 @@ pub struct Options {
     pub shard: ShardId,
     pub batch_bytes_max: usize,
     pub batch_commands_max: usize,
+    pub separate_value_bytes: usize,
+    /// Of the files of headers.
     pub segment_bytes: u64,
+    pub value_file_bytes: u64,
     /// Each sync starts on a fresh block, and under a light load each entry has a sync of its
     /// own. So entries count in whole blocks, or small ones would outgrow the bound unseen.
     pub block_bytes: u32,
@@ -23,6 +26,7 @@ pub struct Options {
     pub gc_job_bytes: usize,
     /// How fast cleaning goes on top of the pace that clients set.
     pub idle_cleaning_bytes_per_second: u64,
+    pub redeal_bytes_per_second: u64,
     /// How much log gathers before the index saves it. A restart replays up to three times this.
     pub checkpoint_bytes: u64,
     /// How much of the log's end stays in memory, for standbys, catch-up and hot rows.
@@ -42,7 +46,10 @@ impl Options {
             shard,
             batch_bytes_max: tuning.batch_bytes_max,
             batch_commands_max: tuning.batch_commands_max,
-            segment_bytes: tuning.segment_bytes,
+            separate_value_bytes: tuning.separate_value_bytes.max(1),
+            segment_bytes: tuning.header_segment_bytes(),
+            value_file_bytes: tuning.segment_bytes,
+            redeal_bytes_per_second: tuning.redeal_bytes_per_second,
             block_bytes: (tuning.segment_bytes / 1024).clamp(1, 4096) as u32,
             log_bytes_floor: tuning.log_bytes_floor,
             log_to_live_ratio: tuning.log_to_live_ratio,

@@ -94,7 +94,7 @@ impl Prefetcher {
 
 impl PrefetchJob {
     pub fn run(self) -> Result<Prefetched> {
-        let mut tx = Transaction::new(self.snapshot.clone());
+        let mut tx = Transaction::new(self.snapshot.clone(), None);
         self.machine.prepare(&self.commands, &mut tx)?;
         let rows = tx.into_prefetched().collect();
         Ok(Prefetched { snapshot: self.snapshot, commands: self.commands.len(), rows })

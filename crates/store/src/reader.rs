@@ -4,13 +4,14 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 
-use dealing::Entry;
+use dealing::{Entry, Value};
 use parking_lot::Mutex;
-use paxos::{Chain, Slot};
+use paxos::{Address, Chain, Slot};
 
 use crate::entries::Entries;
-use crate::snapshot::State;
-use crate::{Error, Options, Result, Snapshot};
+use crate::gc::Requests;
+use crate::snapshot::{Pin, State};
+use crate::{Error, Options, PassProgress, Result, Snapshot};
 
 #[derive(Clone)]
 pub struct Reader {
@@ -19,7 +20,7 @@ pub struct Reader {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
-    /// The entries from the trim point on.
+    /// The entries from the trim point on, and the value files.
     pub log_bytes: u64,
     /// The part of the log that holds the map's present rows.
     pub live_bytes: u64,
@@ -28,6 +29,10 @@ pub struct Usage {
     pub low_on_space: bool,
     /// It would take a good deal more to be low on space.
     pub has_room: bool,
+    /// Nothing that lives was dealt before this slot.
+    pub dealt_from: Slot,
+    /// The pass that was [asked for](crate::Transaction::begin_pass), until it is done.
+    pub pass: Option<PassProgress>,
 }
 
 /// What the parts of one store have in common.
@@ -36,13 +41,14 @@ pub(crate) struct Shared {
     pub entries: Entries,
     pub low_on_space: AtomicBool,
     pub has_room: AtomicBool,
+    pub requests: Mutex<Requests>,
     /// Held while the maintainer works, so that closing the store can wait for it.
     pub maintenance: Mutex<()>,
     state: Mutex<Arc<State>>,
     /// Held from reading a state to publishing its successor.
     turn: Mutex<()>,
-    /// The trim points of the states that may still be in use, lowest first.
-    pins: Mutex<VecDeque<Weak<Slot>>>,
+    /// Those of the states that may still be in use, oldest first.
+    pins: Mutex<VecDeque<Weak<Pin>>>,
     fault: OnceLock<Error>,
 }
 
@@ -54,9 +60,47 @@ impl Reader {
 
     /// False from starting over at a trim point until the batch that set it has been applied:
     /// rows written before that point are missing until their rewriting has been replayed.
+    pub fn has_all_rows(&self) -> bool {
+        self.shared.state().has_all_rows()
+    }
+
+    /// Whether it has all rows, and is known to have the value of each.
     pub fn is_whole(&self) -> bool {
-        let mark = &self.shared.state().mark;
-        mark.totals.trim >= mark.chain.start()
+        let state = self.shared.state();
+        state.has_all_rows() && !state.lacks_values
+    }
+
+    /// The first `count` live values from `from` on that the store lacks. See [`Reader::supply`].
+    pub fn missing(&self, from: Address, count: usize) -> Vec<Address> {
+        let missing = self.shared.requests.lock().missing.clone();
+        missing.iter_from(from).take(count).collect()
+    }
+
+    /// Gives the maintainer values that were missing, from a source that is trusted.
+    pub fn supply(&self, values: Vec<Value>) {
+        self.shared.requests.lock().supply(values);
+    }
+
+    /// How much of that it has yet to write.
+    pub fn supplied_bytes(&self) -> usize {
+        self.shared.requests.lock().supplied_bytes
+    }
+
+    /// Those of the ascending `addresses` that are on the disk, up to about `bytes_max`, and where
+    /// it stopped looking.
+    pub fn values(&self, addresses: &[Address], bytes_max: usize) -> Result<(Vec<Value>, Address)> {
+        // Later ones may be of a dealing that lost.
+        let end = self.applied().min(self.shared.entries.synced());
+        let (mut values, next) =
+            self.shared.watch(self.shared.entries.values.read_listed(addresses, bytes_max))?;
+        values.retain(|value| value.address.slot < end);
+        Ok((values, next))
+    }
+
+    /// Has the values that died below `slot` released soon, without waiting for more to die.
+    pub fn release_soon(&self, slot: Slot) {
+        let mut requests = self.shared.requests.lock();
+        requests.release_to = requests.release_to.max(slot);
     }
 
     pub fn applied(&self) -> Slot {
@@ -67,7 +111,7 @@ impl Reader {
         Snapshot { state: self.shared.state(), shared: self.shared.clone() }
     }
 
-    /// Consecutive entries of about `bytes_max` in all, and at least one if `from` was applied.
+    /// See [`Snapshot::entries`].
     pub fn entries(&self, from: Slot, bytes_max: usize) -> Result<Vec<Entry>> {
         self.snapshot().entries(from, bytes_max)
     }
@@ -76,11 +120,15 @@ impl Reader {
         let state = self.shared.state();
         // One checkpoint may be gathering while another is saved. More means the index lags.
         let overdue = state.replay_cost.saturating_sub(2 * self.shared.options.checkpoint_bytes);
+        let (totals, value_bytes) =
+            (&state.mark.totals, self.shared.entries.values.files.bytes_on_disk());
         Usage {
-            log_bytes: state.mark.totals.log_bytes,
-            live_bytes: state.mark.totals.live_bytes,
+            log_bytes: totals.log_bytes + totals.value_bytes.max(value_bytes),
+            live_bytes: totals.live_bytes + totals.value_bytes,
+            dealt_from: totals.dealt_from,
+            pass: totals.pass(),
             unwritten_bytes: self.shared.entries.unwritten_bytes() + overdue,
-            low_on_space: self.shared.low_on_space.load(Ordering::Relaxed),
+            low_on_space: self.shared.is_low_on_space(),
             has_room: self.shared.has_room.load(Ordering::Relaxed),
         }
     }
@@ -105,6 +153,7 @@ impl Shared {
             has_room: AtomicBool::new(false),
             pins: Mutex::new([Arc::downgrade(&state.pin)].into()),
             state: Mutex::new(Arc::new(state)),
+            requests: Mutex::default(),
             maintenance: Mutex::new(()),
             turn: Mutex::new(()),
             fault: OnceLock::new(),
@@ -123,8 +172,11 @@ impl Shared {
         before = self.state();
         let mut state = State::clone(&before);
         change(&mut state)?;
-        if state.mark.chain.start() > *state.pin {
-            state.pin = Arc::new(state.mark.chain.start());
+        if state.mark.chain.start() > state.pin.trim {
+            state.pin =
+                Arc::new(Pin { trim: state.mark.chain.start(), live: state.pin.live.clone() });
+        }
+        if !Arc::ptr_eq(&state.pin, &before.pin) {
             self.pins.lock().push_back(Arc::downgrade(&state.pin));
         }
         let state = Arc::new(state);
@@ -132,15 +184,19 @@ impl Shared {
         Ok(state)
     }
 
-    /// The lowest slot that any snapshot may still read.
-    pub fn lowest_pin(&self) -> Slot {
+    /// It covers all that any snapshot may still read.
+    pub fn oldest_pin(&self) -> Arc<Pin> {
         let mut pins = self.pins.lock();
         loop {
             match pins.front().expect("the present state holds a pin").upgrade() {
-                Some(pin) => return *pin,
+                Some(pin) => return pin,
                 None => pins.pop_front(),
             };
         }
+    }
+
+    pub fn is_low_on_space(&self) -> bool {
+        self.low_on_space.load(Ordering::Relaxed)
     }
 
     pub fn check(&self) -> Result<()> {
@@ -153,7 +209,7 @@ impl Shared {
     }
 
     pub fn fail(&self, error: &Error) {
-        if !matches!(error, Error::Trimmed) {
+        if !matches!(error, Error::Trimmed | Error::Missing) {
             self.fault.get_or_init(|| error.clone());
         }
     }

@@ -1,4 +1,4 @@
-//! A [`Record`] is an entry as it lies in the segments.
+//! A [`Record`] is an entry as it lies in the segments, without its values.
 //!
 //! ```text
 //! tag | seed | zeros | lag | batch
@@ -10,7 +10,7 @@
 
 use bytes::Bytes;
 use dealing::{Entry, Plaintext};
-use paxos::Slot;
+use paxos::{Slot, Tag};
 
 use crate::{Error, Result};
 
@@ -29,7 +29,8 @@ pub(crate) fn prefix(entry: &Entry, committed: Slot) -> [u8; PREFIX_BYTES] {
     let lag = (entry.tag.slot.0 + 1).saturating_sub(committed.0);
     let lag = u32::try_from(lag).expect("the uncommitted entries are all in memory");
     let mut prefix = [0; PREFIX_BYTES];
-    postcard::to_slice(entry, &mut prefix[..LAG_OFFSET]).expect("a tag and a seed fit");
+    postcard::to_slice(&(entry.tag, &entry.seed), &mut prefix[..LAG_OFFSET])
+        .expect("a tag and a seed fit");
     prefix[LAG_OFFSET..].copy_from_slice(&lag.to_le_bytes());
     prefix
 }
@@ -50,8 +51,9 @@ pub(crate) fn read(
 
 fn decode(slot: Slot, bytes: Bytes) -> Option<Record> {
     let (head, lag) = bytes.get(..PREFIX_BYTES)?.split_last_chunk()?;
-    let entry = postcard::from_bytes(head).ok().filter(|entry: &Entry| entry.tag.slot == slot)?;
+    let (tag, seed) =
+        postcard::from_bytes(head).ok().filter(|(tag, _): &(Tag, _)| tag.slot == slot)?;
     let committed = Slot((slot.0 + 1).checked_sub(u32::from_le_bytes(*lag).into())?);
     let batch = Plaintext::new(bytes.slice(PREFIX_BYTES..));
-    Some(Record { entry: Entry { batch, ..entry }, committed })
+    Some(Record { entry: Entry { tag, seed, batch, values: Default::default() }, committed })
 }

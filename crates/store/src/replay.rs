@@ -14,7 +14,8 @@ use crate::applier::apply;
 use crate::commit_file::CommitFile;
 use crate::index::{Checkpoint, Mark, Memtable};
 use crate::record::{self, Record};
-use crate::snapshot::State;
+use crate::snapshot::{Pin, State};
+use crate::value_files::ValueFiles;
 use crate::{Error, Result};
 
 const STEP_BYTES: usize = 4 << 20;
@@ -28,6 +29,7 @@ pub(crate) struct Replayed {
 pub(crate) fn replay(
     checkpoint: Arc<dyn Checkpoint>,
     log: &Log,
+    values: &ValueFiles,
     commit_file: Option<CommitFile>,
 ) -> Result<Replayed> {
     let (start, end) = (Slot(log.span().start), Slot(log.span().end));
@@ -49,7 +51,16 @@ pub(crate) fn replay(
     }
 
     let (recent, saving) = (Memtable::default(), Memtable::default());
-    let state = State { recent, saving, checkpoint, mark, replay_cost: 0, pin: Arc::default() };
+    let state = State {
+        recent,
+        saving,
+        checkpoint,
+        mark,
+        replay_cost: 0,
+        pin: Arc::default(),
+        lacks_values: false,
+        complete_from: Slot(0),
+    };
     let mut replayed = Replayed { state, uncommitted: VecDeque::new() };
     match replayed.read_on(log, &mut committed) {
         Err(Error::Damaged(_)) if replayed.state.mark.chain.end() >= committed => {}
@@ -68,11 +79,41 @@ pub(crate) fn replay(
             return Err(Error::damaged("the index was made from another log"));
         }
     }
-    replayed.state.pin = Arc::new(trim);
+    replayed.state.pin = Arc::new(Pin { trim, live: None });
+    replayed.check_values(log, values)?;
     Ok(replayed)
 }
 
 impl Replayed {
+    /// Compares the values that the files do not vouch for with their headers. The two are written
+    /// and truncated one after the other, so a crash can leave them at odds.
+    fn check_values(&mut self, log: &Log, values: &ValueFiles) -> Result<()> {
+        let (state, mark) = (&mut self.state, values.mark());
+        let applied = state.mark.chain.end();
+        let mut is_complete = mark.is_complete && mark.end <= applied;
+        let mut slot = mark.end;
+        if slot < Slot(log.span().start) {
+            values.truncate(slot, &mut values.files.appender())?;
+            (slot, is_complete) = (applied, false);
+        }
+        while slot < applied {
+            for record in record::read(&log.reader(), slot, applied, STEP_BYTES)? {
+                is_complete &= values.verify(&mut record?.entry)?;
+                slot = slot + 1;
+            }
+        }
+        // Only a committed entry may lack values, and the log will bring that again.
+        for index in 0..self.uncommitted.len() {
+            if !values.verify(&mut self.uncommitted[index])? {
+                self.uncommitted.truncate(index);
+                break;
+            }
+        }
+        let has_no_values = state.has_all_rows() && state.mark.totals.value_bytes == 0;
+        state.lacks_values = !(is_complete || has_no_values);
+        Ok(())
+    }
+
     /// Raises `committed` as records vouch for more.
     fn read_on(&mut self, log: &Log, committed: &mut Slot) -> Result<()> {
         let (reader, end) = (log.reader(), Slot(log.span().end));

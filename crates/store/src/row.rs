@@ -1,4 +1,4 @@
-//! A [`Row`] is the value of one key: a small head, and a body that stays in the log.
+//! A [`Row`] is the value of one key: a small head, and a body that stays on the disk.
 
 use std::borrow::Borrow;
 use std::cmp::Ordering;
@@ -7,7 +7,8 @@ use std::ops::{Deref, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use paxos::Slot;
+use dealing::{ValueKey, ValueRef};
+use paxos::{Address, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::write_bytes;
@@ -21,24 +22,33 @@ pub struct Row {
 
 #[derive(Clone)]
 pub(crate) enum Body {
-    /// Not yet in a batch.
+    /// A small body that is not yet in a batch.
     InMemory(Bytes),
+    /// A value whose row is not yet in a batch. With its bytes, unless an earlier slot created it.
+    Separate(Arc<ValueRef>, Option<Bytes>),
     Logged(Place),
 }
 
-/// Where in which batch a body lies. The checksum lets it be read without the rest of the batch.
+/// Which batch wrote a row, and where its body lies.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Place {
     pub slot: Slot,
+    /// In the batch: of a small body, or of a value's key.
     pub offset: u32,
     pub len: u32,
+    /// Lets the body be read without the batch: its checksum, or the [`fingerprint`] of its key.
     #[serde(with = "postcard::fixint::le")]
-    pub checksum: u32,
+    pub check: u32,
+    pub value: Option<Address>,
 }
 
-/// How much of the log a row takes up. The default is that of a key without a row.
+/// What replacing a row frees. The default is that of a key without a row.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub struct Footprint(usize);
+pub struct Footprint {
+    pub(crate) header_bytes: usize,
+    /// With its length.
+    pub(crate) value: Option<(Address, u32)>,
+}
 
 /// A key or a head. Most are short enough to lie inline, so that a map of them can be searched
 /// and copied without following pointers.
@@ -59,13 +69,29 @@ impl Row {
     pub fn body_len(&self) -> usize {
         match &self.body {
             Body::InMemory(bytes) => bytes.len(),
+            Body::Separate(value, _) => value.len as usize,
             Body::Logged(place) => place.len as usize,
         }
     }
 
     /// `key` is the row's own.
     pub fn footprint(&self, key: &[u8]) -> Footprint {
-        Footprint(write_bytes(key, Some(self)))
+        let value = self.address().map(|address| (address, self.body_len() as u32));
+        Footprint { header_bytes: write_bytes(key, Some(self)), value }
+    }
+
+    /// Of its value, if it has one.
+    pub(crate) fn address(&self) -> Option<Address> {
+        match &self.body {
+            Body::InMemory(_) => None,
+            Body::Separate(value, _) => Some(value.address),
+            Body::Logged(place) => place.value,
+        }
+    }
+
+    /// A row that keeps a value which an earlier slot created.
+    pub(crate) fn referring(head: &[u8], value: ValueRef) -> Self {
+        Self { head: head.into(), body: Body::Separate(Arc::new(value), None) }
     }
 
     pub(crate) fn in_memory(head: &[u8], body: Bytes) -> Self {
@@ -88,7 +114,7 @@ impl Row {
 }
 
 impl Place {
-    pub const PACKED_BYTES_MAX: usize = 10 + 5 + 5 + 4;
+    pub const PACKED_BYTES_MAX: usize = 10 + 5 + 5 + 4 + (1 + 10 + 5);
 
     /// Appends the row as the index keeps it.
     pub fn pack(&self, head: &[u8], to: &mut Vec<u8>) {
@@ -104,8 +130,13 @@ impl Place {
 
 impl Footprint {
     pub fn bytes(self) -> usize {
-        self.0
+        self.header_bytes + self.value.map_or(0, |(_, len)| len as usize)
     }
+}
+
+/// Tells a value from one that a losing dealing had at the same address.
+pub(crate) fn fingerprint(key: &[u8; ValueKey::BYTES]) -> u32 {
+    crc32fast::hash(key)
 }
 
 impl From<&[u8]> for Short {

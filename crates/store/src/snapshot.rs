@@ -1,19 +1,24 @@
 //! A [`Snapshot`] is the committed map at one slot.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dealing::Entry;
-use paxos::Slot;
+use dealing::{Entry, Value, ValueRef};
+use paxos::{Address, Slot};
 
+use crate::batch::{created_values, has_all_values, referred_values};
+use crate::entries::weight;
+use crate::gc::Live;
 use crate::index::{Checkpoint, Mark};
 use crate::memtable::Memtable;
 use crate::merge::{KeyRange, Layer, merge};
 use crate::reader::Shared;
-use crate::row::Body;
+use crate::row::{Body, fingerprint};
 use crate::{Error, Result, Row, Scan, View};
 
-/// Cheap to take and to clone. While it lives, the segments that it may read stay on disk.
+/// Cheap to take and to clone. While it lives, the segments and values that it may read stay on disk.
 #[derive(Clone)]
 pub struct Snapshot {
     pub(crate) state: Arc<State>,
@@ -30,8 +35,30 @@ pub(crate) struct State {
     pub mark: Mark,
     /// What it would take to replay `recent`, in bytes of log or their worth in rows.
     pub replay_cost: u64,
-    /// The trim point, below which no row of this state has its body. The maintainer watches it.
-    pub pin: Arc<Slot>,
+    pub pin: Arc<Pin>,
+    /// Whether some row may refer to a value that is not here.
+    pub lacks_values: bool,
+    /// Every entry from this slot on has come with all its values.
+    pub complete_from: Slot,
+}
+
+/// What a state needs of the disk. The maintainer watches it.
+#[derive(Default)]
+pub(crate) struct Pin {
+    /// No row of the state lies below this.
+    pub trim: Slot,
+    /// It may be older than the state. None until the values have been counted: any may live.
+    pub live: Option<Live>,
+}
+
+impl State {
+    pub fn has_all_rows(&self) -> bool {
+        self.mark.totals.trim >= self.mark.chain.start()
+    }
+
+    pub fn note_lack(&mut self, slot: Slot) {
+        (self.lacks_values, self.complete_from) = (true, self.complete_from.max(slot + 1));
+    }
 }
 
 impl Snapshot {
@@ -51,7 +78,7 @@ impl Snapshot {
     }
 
     /// What [`Transaction::set_configuration`](crate::Transaction::set_configuration) last wrote
-    /// in this cluster. The store must be [whole](crate::Reader::is_whole).
+    /// in this cluster. The store must [have all rows](crate::Reader::has_all_rows).
     pub fn configuration(&self) -> Result<Option<Bytes>> {
         let read = self.configuration_version().map(|_| crate::batch::configuration(self));
         self.shared.watch(read.transpose())
@@ -62,13 +89,100 @@ impl Snapshot {
         self.state.mark.chain.start()
     }
 
-    /// Like [`Reader::entries`](crate::Reader::entries), but back to this snapshot's trim point.
+    /// Consecutive entries of about `bytes_max` in all, and at least one if `from` was applied.
+    /// They come with those of their values that are here and may still live.
     pub fn entries(&self, from: Slot, bytes_max: usize) -> Result<Vec<Entry>> {
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        loop {
+            // Headers may be a small part of the bytes, and those that do not fit are read in vain.
+            let mut headers = self.headers(from + entries.len() as u64, bytes_max / 8)?;
+            let mut wanted = Vec::new();
+            let count = headers.len();
+            for (index, entry) in headers.iter().enumerate() {
+                let lacking = self.shared.watch(self.lacking(entry))?;
+                bytes += weight(entry) as usize
+                    + lacking.iter().map(|it| it.len as usize).sum::<usize>();
+                if bytes > bytes_max && entries.len() + index > 0 {
+                    headers.truncate(index);
+                    break;
+                }
+                wanted.extend(lacking);
+            }
+            self.shared.watch(self.shared.entries.values.attach(&wanted, &mut headers))?;
+            let is_done = headers.is_empty() || headers.len() < count || bytes >= bytes_max;
+            entries.extend(headers);
+            if is_done {
+                return Ok(entries);
+            }
+        }
+    }
+
+    /// Whether `entry` comes with every value of its own that may still live.
+    pub fn has_live_values(&self, entry: &Entry) -> bool {
+        self.lacking(entry).is_ok_and(|lacking| lacking.is_empty())
+    }
+
+    /// The values that live in a prefix of `slots`, about `bytes_max` of them, and where that prefix
+    /// ends. [`Error::Missing`] unless it is certain that these are all.
+    pub fn live_values(&self, slots: Range<Slot>, bytes_max: usize) -> Result<(Vec<Value>, Slot)> {
+        let live = self.live().filter(|live| live.end() >= slots.end).ok_or(Error::Missing)?;
+        // The list may be older than that, and must not send a new holder what a former one has.
+        let first = self.state.mark.totals.dealt_from.clamp(slots.start, slots.end);
+        let range = Address::all_of(first..slots.end);
+        let mut ahead = live.iter_from(range.start).peekable();
+        let is_live = |address| {
+            while ahead.next_if(|&it| it < address).is_some() {}
+            ahead.peek() == Some(&address)
+        };
+        let files = &self.shared.entries.values;
+        let (values, end) = self.shared.watch(files.read(range.clone(), is_live, bytes_max))?;
+        let expected = live.iter_from(range.start).take_while(|&address| address < end);
+        files.check_found(expected, &values)?;
+        Ok((values, end.slot))
+    }
+
+    /// What the headers say about each of the ascending `addresses` that still lives.
+    pub fn find_values(&self, addresses: &[Address]) -> Result<Vec<ValueRef>> {
+        let mut found = BTreeMap::new();
+        let mut slot = self.trim().max(addresses.first().map_or(Slot::LIMIT, |first| first.slot));
+        while slot < self.applied() && found.len() < addresses.len() {
+            for entry in self.headers(slot, 4 << 20)? {
+                slot = slot + 1;
+                let values = self.shared.watch(referred_values(&entry))?.into_iter();
+                let wanted = values.filter(|it| addresses.binary_search(&it.address).is_ok());
+                found.extend(wanted.map(|value| (value.address, value)));
+            }
+        }
+        Ok(found.into_values().collect())
+    }
+
+    /// Which values live, as far as that has been released. None until they have been counted.
+    pub fn live(&self) -> Option<&Live> {
+        self.state.pin.live.as_ref()
+    }
+
+    /// Like [`Snapshot::entries`], but it reads no value.
+    pub(crate) fn headers(&self, from: Slot, bytes_max: usize) -> Result<Vec<Entry>> {
         if from < self.trim() {
             return Err(Error::Trimmed);
         }
         let applied = self.shared.state().mark.chain.end();
-        self.shared.watch(self.shared.entries.run(from..applied, bytes_max))
+        self.shared.watch(self.shared.entries.headers(from..applied, bytes_max))
+    }
+
+    /// The values of its own that `entry` does not come with, and that may still live.
+    fn lacking(&self, entry: &Entry) -> Result<Vec<ValueRef>> {
+        if has_all_values(entry) {
+            return Ok(Vec::new());
+        }
+        let (mut values, slot) = (created_values(entry)?, entry.tag.slot);
+        values.retain(|value| entry.value(value.address).is_none());
+        if let Some(live) = self.live().filter(|live| slot < live.end()) {
+            let own = live.iter_from(Address::first_of(slot)).take_while(|it| it.slot == slot);
+            let own = Vec::from_iter(own);
+            values.retain(|value| own.binary_search(&value.address).is_ok());
+        }
+        Ok(values)
     }
 
     /// Like [`View::get`] for each key, and much sooner if many of them must come from the disk.
@@ -123,14 +237,19 @@ impl View for Snapshot {
 
     fn body(&self, row: &Row) -> Result<Bytes> {
         match &row.body {
-            Body::InMemory(bytes) => Ok(bytes.clone()),
+            Body::InMemory(bytes) | Body::Separate(_, Some(bytes)) => Ok(bytes.clone()),
+            Body::Separate(value, None) => self
+                .shared
+                .watch(self.shared.entries.value(value.address, fingerprint(value.key.expose()))),
             Body::Logged(place) => self.shared.watch(self.shared.entries.body(*place)),
         }
     }
 
     fn announce(&self, row: &Row) {
-        if let Body::Logged(place) = row.body {
-            self.shared.entries.announce(place);
+        match &row.body {
+            Body::Logged(place) => self.shared.entries.announce(*place),
+            Body::Separate(value, None) => self.shared.entries.values.files.announce(value.address),
+            Body::InMemory(_) | Body::Separate(_, Some(_)) => {}
         }
     }
 }

@@ -4,18 +4,21 @@
 use std::cell::Cell;
 use std::collections::{BTreeMap, HashMap, VecDeque, btree_map};
 use std::mem;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use dealing::Plaintext;
-use paxos::Slot;
+use dealing::{Plaintext, Value, ValueKey, ValueRef};
+use paxos::{Address, Slot};
+use rand::rngs::StdRng;
 
-use crate::batch::{self, CONFIGURATION_KEY, KEY_BYTES_MAX, Totals, entry_bytes, write_bytes};
+use crate::batch::{self, CONFIGURATION_KEY, KEY_BYTES_MAX, Preamble, entry_bytes, write_bytes};
 use crate::gc::OldRow;
 use crate::memtable::Memtable;
 use crate::merge::bounds;
 use crate::row::{Body, Footprint, Short};
-use crate::{Prefetched, Result, Row, Scan, Snapshot, View};
+use crate::totals::Totals;
+use crate::{Error, Pass, Prefetched, Result, Row, Scan, Snapshot, View};
 
 /// Batches in flight are soon forgotten, so merging their runs pays only if there are more.
 const UNMERGED_BATCHES_MAX: usize = 32;
@@ -26,16 +29,25 @@ const ROW_SCAN_COST: usize = 256;
 /// Room to undo this many writes is kept from one command to the next.
 const UNDO_KEPT_MAX: usize = 4096;
 
+/// Later bodies of the batch stay in its header, so that a share lists a bounded number.
+const VALUES_PER_BATCH_MAX: u32 = 1 << 15;
+
 pub struct Transaction {
     open: BTreeMap<Short, Pending>,
+    /// Its rows, and the values that it creates.
     open_bytes: usize,
+    /// The index of its next value, and what that was before the running command.
+    next_index: u32,
+    undo_index: u32,
+    /// Draws the keys of values. None in a transaction that only reads.
+    rng: Option<StdRng>,
     /// What `open` held for each key before the running command wrote to it, oldest first.
     undo: Vec<(Short, Option<Pending>)>,
     command_bytes: usize,
     /// What this run has read, in bytes of bodies or their worth in scanned rows.
     read_bytes: Cell<usize>,
     /// The batches in flight, which end at `slot`, and what they write.
-    in_flight: VecDeque<Bytes>,
+    in_flight: VecDeque<Sealed>,
     ahead: Memtable,
     committed: Snapshot,
     /// Answers from `committed` that were asked for ahead of time.
@@ -45,6 +57,13 @@ pub struct Transaction {
     totals: Totals,
     now: SystemTime,
     low_on_space: bool,
+}
+
+/// What a slot holds.
+#[derive(Clone, Default)]
+pub struct Sealed {
+    pub batch: Plaintext,
+    pub values: Arc<Vec<Value>>,
 }
 
 /// What the open batch does to one key.
@@ -60,7 +79,8 @@ impl Transaction {
     /// The state machine must see to it that no key is longer than [`KEY_BYTES_MAX`], or begins
     /// with the byte 0xff.
     pub fn put(&mut self, key: &[u8], head: &[u8], body: Bytes) {
-        self.write(key, Some(Row::in_memory(head, body)), None);
+        let row = self.new_row(head, body);
+        self.write(key, Some(row), None);
     }
 
     pub fn delete(&mut self, key: &[u8]) {
@@ -68,9 +88,9 @@ impl Transaction {
     }
 
     /// Like `put`, for a caller that knows what the key holds now, which spares a lookup.
-    /// A wrong footprint spoils no answer, only the count of live bytes that paces cleaning.
+    /// `old` must be a footprint of this very key: it names the value that the write frees.
     pub fn replace(&mut self, key: &[u8], old: Footprint, head: &[u8], body: Bytes) -> Footprint {
-        let row = Row::in_memory(head, body);
+        let row = self.new_row(head, body);
         let footprint = row.footprint(key);
         self.write(key, Some(row), Some(old));
         footprint
@@ -98,12 +118,12 @@ impl Transaction {
     /// Undoes all that this command has written.
     pub fn discard(&mut self) {
         while let Some((key, before)) = self.undo.pop() {
-            let bytes = |pending: &Pending| write_bytes(&key, pending.row.as_ref());
+            let bytes = |pending: &Pending| weight(&key, pending.row.as_ref());
             self.open_bytes += before.as_ref().map_or(0, bytes);
             self.open_bytes -= self.open.remove(&key).as_ref().map_or(0, bytes);
             self.open.extend(before.map(|before| (key, before)));
         }
-        self.command_bytes = 0;
+        (self.command_bytes, self.next_index) = (0, self.undo_index);
     }
 
     /// How much this command has written.
@@ -134,11 +154,21 @@ impl Transaction {
     /// For the keeper, and not for state machines. [`Self::discard`] must not follow it.
     pub fn set_configuration(&mut self, version: u64, body: Bytes) {
         self.totals.configuration = Some((self.committed.shared.options.cluster, version));
-        self.put(CONFIGURATION_KEY, &[], body);
+        // Never a value, since a store that lacks values must still be able to read it.
+        self.write(CONFIGURATION_KEY, Some(Row::in_memory(&[], body)), None);
     }
 
-    pub(crate) fn new(committed: Snapshot) -> Self {
+    /// Has garbage collection go over all that the log holds, this batch included, whether or not
+    /// it needs the space. For the keeper, like [`Self::set_configuration`].
+    pub fn begin_pass(&mut self, pass: Pass) {
+        self.totals.begin_pass(pass, self.slot + 1);
+    }
+
+    pub(crate) fn new(committed: Snapshot, rng: Option<StdRng>) -> Self {
         Self {
+            next_index: 0,
+            undo_index: 0,
+            rng,
             open: BTreeMap::new(),
             open_bytes: 0,
             undo: Vec::new(),
@@ -175,7 +205,7 @@ impl Transaction {
     pub(crate) fn end_command(&mut self) {
         self.undo.clear();
         self.undo.shrink_to(UNDO_KEPT_MAX);
-        self.command_bytes = 0;
+        (self.command_bytes, self.undo_index) = (0, self.next_index);
     }
 
     pub(crate) fn open_bytes(&self) -> usize {
@@ -196,58 +226,99 @@ impl Transaction {
 
     /// Has the open batch move the trim point, past entries of `bytes` in all.
     pub(crate) fn trim(&mut self, to: Slot, bytes: u64) {
-        self.totals.trim = to;
-        self.totals.log_bytes = self.totals.log_bytes.saturating_sub(bytes);
+        self.totals.trim_to(to, bytes, self.slot + 1);
+    }
+
+    pub(crate) fn allow_garbage(&mut self, bytes_max: u64) {
+        self.totals.garbage_bytes_max = bytes_max;
     }
 
     /// Writes a row again that was alive when it was scanned, unless it has died since: a delete in
-    /// flight must not be undone.
-    pub(crate) fn rewrite(&mut self, old: OldRow) -> Result<()> {
-        let OldRow { slot, key, row, judged_at } = old;
+    /// flight must not be undone. If `is_redealt`, its value gets a new key and address.
+    pub(crate) fn rewrite(&mut self, old: OldRow, is_redealt: bool) -> Result<()> {
+        let OldRow { slot, key, mut row, judged_at } = old;
         let is_alive = match self.ahead.get(&key) {
             Some(last) => last.is_some_and(|last| last.is_from(slot)),
             None => self.committed.still_holds(&key, slot, judged_at)?,
         };
-        let footprint = row.footprint(&key);
-        if is_alive && let btree_map::Entry::Vacant(untouched) = self.open.entry(key) {
-            self.open_bytes += footprint.bytes();
-            untouched.insert(Pending { row: Some(row), replaced: Some(footprint) });
+        if !is_alive || self.open.contains_key(&key) {
+            return Ok(());
         }
+        let replaced = Some(row.footprint(&key));
+        match is_redealt.then(|| self.committed.body(&row)) {
+            Some(Ok(body)) => row = self.new_row(&row.head.clone(), body),
+            // It is left to the next lap.
+            None | Some(Err(Error::Missing)) => {}
+            Some(Err(error)) => return Err(error),
+        }
+        if let Some(address) = row.address() {
+            self.totals.note_kept(address.slot);
+        }
+        self.open_bytes += weight(&key, Some(&row));
+        self.open.insert(key, Pending { row: Some(row), replaced });
         Ok(())
     }
 
     /// Closes the open batch, which is in flight from now on.
-    pub(crate) fn seal(&mut self, block_bytes: u32) -> Result<Plaintext> {
+    pub(crate) fn seal(&mut self, block_bytes: u32) -> Result<Sealed> {
+        self.next_index = 0;
         self.end_command();
-        let (open, open_bytes) = (mem::take(&mut self.open), mem::take(&mut self.open_bytes));
+        self.open_bytes = 0;
+        let open = mem::take(&mut self.open);
+        let (mut died, mut writes_bytes) = (Vec::new(), 0);
         for (key, Pending { row, replaced }) in &open {
-            let bytes =
-                |row: &Option<Row>| row.as_ref().map_or(0, |row| row.footprint(key).bytes());
-            let freed = match replaced {
-                Some(replaced) => replaced.bytes(),
-                None => bytes(&self.under_open(key)?),
+            let footprint =
+                |row: &Option<Row>| row.as_ref().map(|it| it.footprint(key)).unwrap_or_default();
+            // A value that has been dealt afresh is no longer where its footprint says.
+            let old = match replaced.filter(|it| !self.totals.may_be_redealt(it)) {
+                Some(old) => old,
+                None => footprint(&self.under_open(key)?),
             };
-            self.totals.live_bytes =
-                (self.totals.live_bytes + bytes(row) as u64).saturating_sub(freed as u64);
+            died.extend(self.totals.replace(old, footprint(row)));
+            writes_bytes += write_bytes(key, row.as_ref());
         }
-        let unpadded = entry_bytes(open_bytes);
+        died.sort_unstable();
+        died.dedup();
+
+        let values = created_values(open.values().filter_map(|pending| pending.row.as_ref()));
+        let unpadded = entry_bytes(writes_bytes);
         let padding = unpadded.next_multiple_of(block_bytes.into()) - unpadded;
+        let preamble = Preamble {
+            totals: self.totals,
+            padding: padding as u32,
+            created: values.len(),
+            died: died.into_iter().collect(),
+        };
         let writes = open.iter().map(|(key, pending)| (&key[..], pending.row.as_ref()));
-        let batch = Bytes::from(batch::encode(self.totals, padding as u32, writes, open_bytes));
+        let batch = Bytes::from(batch::encode(&preamble, writes, writes_bytes));
         self.totals.log_bytes += entry_bytes(batch.len()) + padding;
 
         self.ahead.add(self.slot, &batch::decode(self.slot, &batch)?.writes);
         if self.in_flight.len() >= UNMERGED_BATCHES_MAX {
             self.ahead.merge_small();
         }
-        self.in_flight.push_back(batch.clone());
+        let sealed = Sealed { batch: Plaintext::new(batch), values: Arc::new(values) };
+        self.in_flight.push_back(sealed.clone());
         self.slot = self.slot + 1;
-        Ok(Plaintext::new(batch))
+        Ok(sealed)
+    }
+
+    /// A large body becomes a value.
+    fn new_row(&mut self, head: &[u8], body: Bytes) -> Row {
+        let is_large = body.len() >= self.committed.shared.options.separate_value_bytes
+            && self.next_index < VALUES_PER_BATCH_MAX;
+        let Some(rng) = self.rng.as_mut().filter(|_| is_large) else {
+            return Row::in_memory(head, body);
+        };
+        let address = Address { slot: self.slot, index: self.next_index };
+        self.next_index += 1;
+        let value = ValueRef { address, key: ValueKey::random(rng), len: body.len() as u32 };
+        Row { head: head.into(), body: Body::Separate(Arc::new(value), Some(body)) }
     }
 
     fn write(&mut self, key: &[u8], row: Option<Row>, replaced: Option<Footprint>) {
         assert!(key.len() <= KEY_BYTES_MAX, "a key of {} bytes", key.len());
-        let bytes = write_bytes(key, row.as_ref());
+        let bytes = weight(key, row.as_ref());
         self.command_bytes += bytes;
         self.open_bytes += bytes;
         let before = match self.open.entry(key.into()) {
@@ -256,7 +327,7 @@ impl Transaction {
                 None
             }
             btree_map::Entry::Occupied(mut earlier) => {
-                self.open_bytes -= write_bytes(key, earlier.get().row.as_ref());
+                self.open_bytes -= weight(key, earlier.get().row.as_ref());
                 Some(earlier.insert(Pending { row, replaced: earlier.get().replaced }))
             }
         };
@@ -279,16 +350,51 @@ impl View for Transaction {
 
     fn body(&self, row: &Row) -> Result<Bytes> {
         self.read_bytes.update(|bytes| bytes + row.body_len());
-        match &row.body {
-            Body::Logged(place) if place.slot >= self.committed.applied() => {
-                let batch = self.in_flight.len() - (self.slot - place.slot) as usize;
-                Ok(self.in_flight[batch].slice(place.span()))
-            }
-            _ => self.committed.body(row),
+        let Body::Logged(place) = &row.body else { return self.committed.body(row) };
+        let slot = place.value.map_or(place.slot, |address| address.slot);
+        if slot < self.committed.applied() {
+            return self.committed.body(row);
         }
+        let Sealed { batch, values } =
+            &self.in_flight[self.in_flight.len() - (self.slot - slot) as usize];
+        Ok(match place.value {
+            Some(address) => {
+                values[values.partition_point(|it| it.address < address)].body.expose().clone()
+            }
+            None => batch.expose().slice(place.span()),
+        })
     }
 
     fn announce(&self, row: &Row) {
         self.committed.announce(row);
     }
+}
+
+impl Sealed {
+    pub fn weight(&self) -> usize {
+        self.batch.len() + self.values.iter().map(Value::weight).sum::<usize>()
+    }
+}
+
+/// What writing `row` adds to a slot.
+fn weight(key: &[u8], row: Option<&Row>) -> usize {
+    let created = row.filter(|row| matches!(row.body, Body::Separate(_, Some(_))));
+    write_bytes(key, row) + created.map_or(0, Row::body_len)
+}
+
+/// Ascending. They are copied together, since each may keep a far larger request in memory.
+fn created_values<'a>(rows: impl Iterator<Item = &'a Row>) -> Vec<Value> {
+    let created = rows.filter_map(|row| match &row.body {
+        Body::Separate(value, Some(body)) => Some((value, &body[..])),
+        _ => None,
+    });
+    let mut created = Vec::from_iter(created);
+    created.sort_unstable_by_key(|(value, _)| value.address);
+    let mut bodies = Bytes::from(Vec::from_iter(created.iter().map(|(_, body)| *body)).concat());
+    let values = created.into_iter().map(|(value, body)| Value {
+        address: value.address,
+        key: value.key.clone(),
+        body: Plaintext::new(bodies.split_to(body.len())),
+    });
+    values.collect()
 }

@@ -39,6 +39,7 @@ fn run(seed: u64) {
         let after = node.rules.hard_state().clone();
         if let Ok(replies) = &replies {
             let accepted = Reply::Accepted {
+                gap: after.gap.clone(),
                 session: leader.session(),
                 version: 0,
                 matched: Slot(end as u64),

@@ -230,7 +230,10 @@ fn a_full_disk_lets_the_leader_stall_and_takes_the_trim_from_an_accept_beyond_it
     node.handle([leader.accept(40..41)]).unwrap();
     (leader.committed, leader.trim) = (Slot(42), Slot(39));
     let replies = node.handle([leader.accept(41..42)]).unwrap();
-    assert_eq!(replies, [Reply::Accepted { session, version: 0, matched: Slot(40) }]);
+    assert_eq!(
+        replies,
+        [Reply::Accepted { session, version: 0, matched: Slot(40), gap: Default::default() }]
+    );
     assert_eq!(node.shares(), leader.shares[39..40]);
 
     disk.set_capacity(12_000);

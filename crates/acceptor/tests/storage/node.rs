@@ -12,7 +12,8 @@ use paxos::{Chain, Opening, Session, ShardId, Share, Slot, Tag, TestKey, Waterma
 use segments::MemoryDisk;
 
 pub const SEAT: Seat = Seat { cluster: ClusterId(7), shard: ShardId(0), number: AcceptorId(3) };
-pub const OPTIONS: Options = Options { segment_bytes: 700, reserve_bytes: 4000, quota_bytes: None };
+pub const OPTIONS: Options =
+    Options { segment_bytes: 700, value_file_bytes: 700, reserve_bytes: 4000, quota_bytes: None };
 
 pub struct Node {
     pub rules: Acceptor,

@@ -116,8 +116,12 @@ fn deal_other_batches(it: &mut Forgery) {
     let quorums = paxos::Quorums::new(7, 3, 5, 5).unwrap();
     let seed = Seed::random(&mut rand::rngs::StdRng::seed_from_u64(1));
     for share in &mut it.shares {
-        let entry =
-            Entry { tag: share.tag, seed: seed.clone(), batch: Plaintext::new(vec![7; 99]) };
+        let entry = Entry {
+            tag: share.tag,
+            seed: seed.clone(),
+            batch: Plaintext::new(vec![7; 99]),
+            values: Default::default(),
+        };
         *share = Dealer::new(paxos::Sharing::Ssms, quorums).deal_one(&entry, share.number);
     }
 }
@@ -147,7 +151,12 @@ fn forge(site: &Site, folder: &Path, edit: fn(&mut Forgery)) {
     let Forgery { seat, hard_state, watermarks, shares, .. } = forgery;
     fs::remove_dir_all(folder).unwrap();
     let disk = Arc::new(RealDisk::open(folder).unwrap());
-    let options = acceptor::Options { segment_bytes: 1 << 20, reserve_bytes: 0, quota_bytes: None };
+    let options = acceptor::Options {
+        segment_bytes: 1 << 20,
+        value_file_bytes: 1 << 20,
+        reserve_bytes: 0,
+        quota_bytes: None,
+    };
     let (mut storage, ..) = Storage::open(disk, seat, options).unwrap();
     let writes = vec![Write::HardState(hard_state.into()), Write::Append { shares, watermarks }];
     let reply = Reply::Lost(Session { ballot: Ballot::default(), incarnation: Incarnation(0) });

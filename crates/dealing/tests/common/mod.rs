@@ -24,7 +24,12 @@ pub fn entry(draw: u64, batch_bytes: usize) -> Entry {
     let mut rng = StdRng::seed_from_u64(draw);
     let mut batch = vec![0; batch_bytes];
     rng.fill_bytes(&mut batch);
-    Entry { tag: TAG, seed: Seed::random(&mut rng), batch: Plaintext::new(batch) }
+    Entry {
+        tag: TAG,
+        seed: Seed::random(&mut rng),
+        batch: Plaintext::new(batch),
+        values: Default::default(),
+    }
 }
 
 /// Compares tag, seed and batch.

@@ -37,7 +37,7 @@ impl Keeper {
             return self.campaign(Some(Trouble::SlowLink), now);
         }
         // Keepers take turns, so that they rarely duel.
-        let is_sound = self.health.vitals().impairment.is_none();
+        let is_sound = self.health.vitals().impairment.is_none() && self.log.reader().is_whole();
         let turn = self.peers.better_candidates(is_sound, self.log.committed().end(), now) as u32;
         // A candidate that can be heard speaks for itself.
         let hears_all = self.peers.alive(now).count() == self.members.membership().places().count();
@@ -115,8 +115,14 @@ impl Keeper {
         } else {
             return;
         };
-        tracing::warn!(ballot = %leader.ballot(), reason, "stepping down");
-        self.end_term(now);
+        self.step_down(reason, now);
+    }
+
+    pub(super) fn step_down(&mut self, reason: &str, now: Duration) {
+        if let Some(term) = &self.term {
+            tracing::warn!(ballot = %term.leader().ballot(), reason, "stepping down");
+            self.end_term(now);
+        }
     }
 
     /// See [`Heartbeat::holds_on`](crate::messages::Heartbeat::holds_on).

@@ -20,6 +20,7 @@ use crate::pending::{Reads, Refusals, Writes};
 use crate::progress::Progress;
 use crate::settings::Settings;
 use crate::term::Term;
+use crate::value_fetcher::{ValueFetcher, ValueServer};
 
 pub struct Keeper {
     pub(super) settings: Settings,
@@ -35,6 +36,8 @@ pub struct Keeper {
     pub(super) followers: Followers,
     pub(super) catch_up_rate: CatchUpRate,
     pub(super) subscription: Subscription,
+    pub(super) value_fetcher: ValueFetcher,
+    pub(super) value_server: ValueServer,
     pub(super) progress: Progress,
     pub(super) election: Election,
     pub(super) liars: Liars,

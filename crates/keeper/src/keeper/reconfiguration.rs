@@ -143,7 +143,8 @@ impl Keeper {
             _ if now - members.turn_began_at > turn => Health::Overdue,
             _ => Health::CatchingUp,
         };
-        let log = leader.chain().start()..leader.chain().end();
+        let log =
+            self.log.reader().usage().dealt_from.min(leader.chain().start())..leader.chain().end();
         match membership::next_step(
             current,
             desired,

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use paxos::AcceptorId;
 use paxos::leader::Shortfall;
+use paxos::{AcceptorId, Address};
 
 use super::parts::Keeper;
 use crate::status::{AcceptorState, State, Status, Trouble};
@@ -13,9 +13,10 @@ impl Keeper {
     pub fn status(&self, now: Duration) -> Status {
         let leader = self.peers.leader(now);
         let usage = self.log.reader().usage();
+        let is_whole = self.log.reader().is_whole();
         let state = match &self.term {
             Some(term) if term.lead().serving => State::Leader,
-            None if self.progress.is_keeping_up() => State::Standby,
+            None if self.progress.is_keeping_up() && is_whole => State::Standby,
             _ => State::CatchingUp,
         };
         Status {
@@ -30,7 +31,9 @@ impl Keeper {
             applied: self.log.applied(),
             in_flight: self.log.end() - self.log.committed().end(),
             lag: self.progress.lag(),
-            delayed: self.term.is_none() && leader.is_some() && self.progress.is_delayed(),
+            delayed: self.term.is_none()
+                && leader.is_some()
+                && (self.progress.is_delayed() || !is_whole),
             log_bytes: usage.log_bytes,
             live_bytes: usage.live_bytes,
             disk_bytes: self.log.reader().bytes_on_disk(),
@@ -107,6 +110,9 @@ impl Keeper {
                  neither rebuild it nor rule that out"
             ),
             None if term.is_recovering() => "the log to be rebuilt from the acceptors".into(),
+            None if !self.log.reader().missing(Address::default(), 1).is_empty() => {
+                "values that it lacks, from another keeper or from the acceptors".into()
+            }
             None if !term.leader().has_quorum() => format!("{} voting acceptors", quorums.accept()),
             None if !term.lead().serving => "the recovered slots to commit".into(),
             None => return None,

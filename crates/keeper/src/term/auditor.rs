@@ -149,7 +149,8 @@ impl Audit {
 }
 
 fn compare(returned: Option<Share>, dealt: Option<Share>) -> Finding {
-    match (returned, dealt) {
+    let header = |share: Share| Share { fragments: Vec::new(), ..share };
+    match (returned.map(header), dealt.map(header)) {
         (_, None) => Finding::Trimmed,
         (Some(returned), Some(dealt)) if returned == dealt => {
             Finding::Sound { bytes: dealt.body.len() }

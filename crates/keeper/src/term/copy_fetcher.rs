@@ -32,6 +32,7 @@ impl CopyFetcher {
             && let Some(entry) =
                 leader.candidate(slot).and_then(|dealing| cx.copies.find(slot, dealing, cx.log))
             && leader.chain().is_continued_by(&entry.tag)
+            && (slot < leader.committed_before() || store::has_all_values(&entry))
         {
             leader.extend(&entry.tag);
             cx.log.overwrite(entry);

@@ -10,16 +10,19 @@ mod leader_transfer;
 mod proposer;
 mod read_index_queue;
 mod rebuilder;
+mod releases;
 mod replicator;
 mod throttle;
+mod value_rebuilder;
 
 use std::time::{Duration, SystemTime};
 
-use dealing::{Entry, Plaintext, Rebuilt, Seed};
+use dealing::{Entry, Rebuilt, Seed};
 use paxos::leader::{Recovery, Shortfall};
 use paxos::{
     AcceptorId, AcceptorSet, Ballot, KeeperId, Leader, Membership, Opening, Reply, Slot, Tag,
 };
+use store::Sealed;
 
 use crate::job::{Run, TermResult};
 use crate::log::Log;
@@ -36,8 +39,10 @@ use proposer::Proposer;
 pub(crate) use proposer::hand_back;
 use read_index_queue::ReadIndexQueue;
 use rebuilder::Rebuilder;
+use releases::Releases;
 use replicator::Replicator;
 use throttle::Node;
+use value_rebuilder::ValueRebuilder;
 
 pub(crate) struct Term {
     leader: Leader,
@@ -46,6 +51,8 @@ pub(crate) struct Term {
     transfer: Option<LeaderTransfer>,
     replicator: Replicator,
     auditor: Auditor,
+    releases: Releases,
+    value_rebuilder: ValueRebuilder,
     /// None during recovery.
     backups: Option<Backups>,
 }
@@ -59,7 +66,7 @@ enum Stage {
     /// Waiting for a quorum to accept the recovered chain. Until then a later leader may still need
     /// the entries beyond it, so they stay in the log.
     Establishing,
-    /// Waiting until all that was recovered is committed and applied.
+    /// Waiting until all that was recovered is committed and applied, and the store has its values.
     Settling,
     Serving {
         proposer: Box<Proposer>,
@@ -98,6 +105,8 @@ impl Term {
             transfer: None,
             replicator: Replicator::new(settings.quorums),
             auditor: Auditor::new(settings.quorums),
+            releases: Releases::default(),
+            value_rebuilder: ValueRebuilder::default(),
             backups: None,
         }
     }
@@ -145,6 +154,9 @@ impl Term {
             Reply::Fetched(session, fetched) if !self.is_recovering() => {
                 self.auditor.handle_fetched(from, session, fetched, &self.leader, cx);
             }
+            Reply::Fragments(_, fragments) => {
+                self.value_rebuilder.handle_fragments(from, fragments)
+            }
             reply => self.leader.handle(from, reply, cx.now),
         }
         for forger in self.leader.take_forgers().iter() {
@@ -161,6 +173,7 @@ impl Term {
         for id in self.leader.membership().positions_changed(&next).iter() {
             self.replicator.forget(id);
             self.auditor.forget(id);
+            self.value_rebuilder.forget(id);
         }
         self.leader.reconfigure(next, now);
     }
@@ -235,18 +248,22 @@ impl Term {
             self.stage = Stage::Settling;
             cx.log.truncate(self.leader.chain().end());
             // Once this commits, nothing that an older leader left behind can come back.
-            self.propose(vec![Plaintext::default()], cx);
+            self.propose(vec![Sealed::default()], cx);
         }
         if let Some(backups) = &mut self.backups {
             self.leader.trim(cx.log.committed().start(), cx.now);
             self.auditor.poll(&mut self.leader, cx);
+            self.value_rebuilder.poll(&mut self.leader, cx);
             if self.transfer.is_some() {
                 backups.announce_soon(self.leader.committed());
             }
             backups.poll(&self.leader, cx);
             self.replicator.poll(&mut self.leader, backups.released(), cx);
         }
-        if matches!(self.stage, Stage::Settling) && cx.log.applied() == cx.log.end() {
+        if matches!(self.stage, Stage::Settling)
+            && cx.log.applied() == cx.log.end()
+            && cx.log.reader().is_whole()
+        {
             tracing::info!(ballot = %self.leader.ballot(), slot = %cx.log.end(), "leading");
             let proposer = Box::new(Proposer::new(cx));
             self.stage = Stage::Serving { proposer, read_index_queue: ReadIndexQueue::default() };
@@ -260,6 +277,7 @@ impl Term {
             proposer.observe(&self.leader, laggards, cx.now);
             proposer.poll(&self.leader, wall_clock, cx);
             read_index_queue.poll(&mut self.leader, cx);
+            self.releases.poll(&mut self.leader, cx);
         }
 
         self.leader.tick(holds_on && self.stuck().is_none(), cx.now);
@@ -279,6 +297,8 @@ impl Term {
                     self.leader.extend(&entry.tag);
                     cx.log.overwrite(entry);
                 }
+                // An entry that lacks values must not be left uncommitted.
+                self.leader.learn_commit(self.leader.committed_before());
                 self.leader.rebuild_failed(&failed);
             }
             (TermResult::Executed { executor, batches }, Stage::Serving { proposer, .. }) => {
@@ -298,6 +318,9 @@ impl Term {
                 if let Some(id) = self.leader.membership().position_of(member) {
                     self.auditor.finish(id, finding, cx);
                 }
+            }
+            (TermResult::Values(result), _) => {
+                self.value_rebuilder.finish(result, &self.leader, cx)
             }
             _ => unreachable!("a stage outlasts its jobs"),
         }
@@ -323,13 +346,13 @@ impl Term {
             *stuck = None;
         }
         let end = self.leader.chain().end();
-        if !cx.log.is_whole(end) {
+        if !cx.log.has_all_rows(end) {
             // The batch that set our trim point was committed, and is still to come.
             self.leader.hear_of_commit(end + 1);
         }
         let since = stuck.take().map_or(cx.now, |(_, since)| since);
         match self.leader.recover(rebuilder::SLOTS_MAX, cx.now) {
-            Recovery::Rebuild(slots) => rebuilder.begin(slots, self.leader.ballot(), cx),
+            Recovery::Rebuild(slots) => rebuilder.begin(slots, &self.leader, cx),
             Recovery::Fetching => copy_fetcher.ask(false, &self.leader, cx),
             Recovery::Wait(shortfall) => {
                 *stuck = Some((shortfall, since));
@@ -337,6 +360,7 @@ impl Term {
             }
             Recovery::StartOver(trim) => cx.out.push(Output::StartOver(trim)),
             Recovery::Done => {
+                self.leader.learn_commit(cx.log.end_of_trimming(self.leader.chain().start(), end));
                 let in_flight = end - self.leader.committed();
                 tracing::info!(%end, in_flight, "recovered the log");
                 (self.stage, self.backups) = (Stage::Establishing, Some(Backups::new(cx)));
@@ -344,9 +368,9 @@ impl Term {
         }
     }
 
-    fn propose(&mut self, batches: Vec<Plaintext>, cx: &mut Context) {
+    fn propose(&mut self, batches: Vec<Sealed>, cx: &mut Context) {
         let mut entries = Vec::with_capacity(batches.len());
-        for batch in batches {
+        for Sealed { batch, values } in batches {
             let slot = cx.log.end();
             let tag = Tag {
                 cluster: cx.settings.cluster,
@@ -355,7 +379,7 @@ impl Term {
                 dealing: self.leader.ballot().dealing(),
                 previous: self.leader.chain().previous(slot).unwrap_or_default(),
             };
-            let entry = Entry { tag, seed: Seed::random(cx.rng), batch };
+            let entry = Entry { tag, seed: Seed::random(cx.rng), batch, values };
             self.leader.extend(&tag);
             cx.log.append(entry.clone());
             entries.push(entry);

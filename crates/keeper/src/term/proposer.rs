@@ -5,10 +5,11 @@ use std::collections::VecDeque;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use dealing::Plaintext;
 use paxos::{Ballot, KeeperId, Leader, Slot};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use store::gc::{Scanned, Scanner};
-use store::{Executed, Executor, Prefetched, Prefetcher, Reply, TooLarge, Work};
+use store::{Executed, Executor, Prefetched, Prefetcher, Reply, Sealed, TooLarge, Work};
 
 use super::backpressure::Backpressure;
 use super::context::Context;
@@ -69,9 +70,14 @@ impl Queued {
 }
 
 impl Proposer {
-    pub fn new(cx: &Context) -> Self {
+    pub fn new(cx: &mut Context) -> Self {
         let (machine, options) = (cx.settings.machine.clone(), cx.settings.store.clone());
-        let executor = Box::new(Executor::new(cx.log.reader().clone(), machine, options));
+        let executor = Box::new(Executor::new(
+            cx.log.reader().clone(),
+            machine,
+            options,
+            StdRng::from_rng(cx.rng),
+        ));
         Self {
             queue: VecDeque::new(),
             queue_bytes: 0,
@@ -160,25 +166,25 @@ impl Proposer {
         executor: Box<Executor>,
         batches: Vec<Executed>,
         first: Slot,
-    ) -> Vec<Plaintext> {
+    ) -> Vec<Sealed> {
         self.gc_scanner.consult(&executor);
         self.executor = Some(executor);
         self.was_productive = !batches.is_empty();
         self.requeue_after(batches.iter().map(|executed| executed.replies.len()).sum());
         if !batches.is_empty() {
-            let bytes = batches.iter().map(|executed| executed.batch.len() + ENTRY_BYTES).sum();
+            let bytes = batches.iter().map(|executed| executed.sealed.weight() + ENTRY_BYTES).sum();
             let end = first + batches.len() as u64;
             self.throttle.count_run(self.executed_at, end, self.executing.len(), bytes);
         }
         let mut clients = self.executing.drain(..).map(|queued| queued.client());
         let mut proposals = Vec::with_capacity(batches.len());
-        for Executed { batch, replies } in batches {
+        for Executed { sealed, replies } in batches {
             let slot = first + proposals.len() as u64;
             for reply in replies {
                 self.reply_bytes += reply.as_ref().map_or(0, Bytes::len);
                 self.replies.push_back((slot, clients.next().expect("one reply each"), reply));
             }
-            proposals.push(batch);
+            proposals.push(sealed);
         }
         proposals
     }

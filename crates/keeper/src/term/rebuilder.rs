@@ -1,7 +1,9 @@
 //! The [`Rebuilder`] turns fetched shares back into entries, on several cores and in slot order.
 
-use dealing::Dealer;
-use paxos::{Ballot, Share};
+use std::sync::Arc;
+
+use dealing::{Dealer, Rebuilt};
+use paxos::{Leader, Share, Slot};
 
 use super::context::Context;
 use crate::job::{Lane, Run, TermResult};
@@ -23,18 +25,21 @@ impl Rebuilder {
     }
 
     /// `slots` holds the shares of consecutive slots.
-    pub fn begin(&mut self, mut slots: Vec<Vec<Share>>, ballot: Ballot, cx: &mut Context) {
+    pub fn begin(&mut self, mut slots: Vec<Vec<Share>>, leader: &Leader, cx: &mut Context) {
         // The first shares are tried first, and each forgery among them costs another try.
         for shares in &mut slots {
             shares.sort_by_key(|share| cx.liars.contains(share.number));
         }
+        let (ballot, committed) = (leader.ballot(), leader.committed_before());
         let slots_each = slots.len().div_ceil(JOBS_MAX);
         let mut slots = slots.into_iter();
         while slots.len() > 0 {
             let (part, dealer) = (self.parts.len(), cx.settings.dealer.clone());
             let own = slots.by_ref().take(slots_each).collect();
             self.parts.push(None);
-            cx.run(Lane::Any, ballot, move || Ok(TermResult::Rebuilt(part, rebuild(&dealer, own))));
+            cx.run(Lane::Any, ballot, move || {
+                Ok(TermResult::Rebuilt(part, rebuild(&dealer, own, committed)?))
+            });
         }
     }
 
@@ -55,17 +60,36 @@ impl Rebuilder {
     }
 }
 
-fn rebuild(dealer: &Dealer, slots: Vec<Vec<Share>>) -> Run {
+/// A slot below `committed` may lack values: they have been released, or can be fetched later. Any
+/// other is proposed again, so it must have all of them.
+fn rebuild(dealer: &Dealer, slots: Vec<Vec<Share>>, committed: Slot) -> store::Result<Run> {
     let mut rebuilt = Vec::with_capacity(slots.len());
     for shares in slots {
         let slot = shares[0].tag.slot;
-        match dealer.rebuild(&shares) {
-            Ok(slot) => rebuilt.push(slot),
-            Err(error) => {
-                tracing::warn!(%slot, %error, "the shares fetched so far do not rebuild");
-                return Run { slots: rebuilt, failed: shares };
+        let error = match dealer.rebuild(&shares) {
+            Ok(mut it) => {
+                rebuild_values(dealer, &mut it, &shares)?;
+                if slot < committed || store::has_all_values(&it.entry) {
+                    rebuilt.push(it);
+                    continue;
+                }
+                "a value has too few sound fragments".into()
             }
+            Err(error) => error.to_string(),
+        };
+        tracing::warn!(%slot, error, "the shares fetched so far do not rebuild");
+        return Ok(Run { slots: rebuilt, failed: shares });
+    }
+    Ok(Run { slots: rebuilt, failed: Vec::new() })
+}
+
+fn rebuild_values(dealer: &Dealer, rebuilt: &mut Rebuilt, shares: &[Share]) -> store::Result<()> {
+    let sources = Vec::from_iter(shares.iter().map(|share| (share.number, &share.fragments[..])));
+    for wanted in store::created_values(&rebuilt.entry)? {
+        if let Some(it) = dealer.rebuild_value(&wanted, &sources) {
+            Arc::make_mut(&mut rebuilt.entry.values).push(it.value);
+            rebuilt.forged.extend(it.forged);
         }
     }
-    Run { slots: rebuilt, failed: Vec::new() }
+    Ok(())
 }

@@ -3,18 +3,23 @@
 //! A new slot is dealt once for everyone, and its shares are kept for a moment. An acceptor that
 //! needs anything older gets its share dealt again from the entry, which yields the same bytes.
 //! So a slow acceptor costs the leader no memory, only work, and that work is paced.
+//!
+//! Of slots that have been trimmed only some values are left. An acceptor that skipped those slots,
+//! or reports damage in them, is *backfilled* with its fragments of the ones that live.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use dealing::Entry;
+use dealing::{Entry, Value};
 use paxos::leader::{AcceptorView, Standing};
-use paxos::{AcceptorId, Ballot, Leader, Quorums, Round, Share, Slot};
+use paxos::{
+    AcceptorId, Ballot, Fragment, Inflights, Leader, Quorums, Round, Session, Share, Slot,
+};
 
 use super::context::Context;
 use super::throttle::Node;
-use crate::job::{Lane, Purpose, ReplicatorResult, TermResult};
+use crate::job::{Lane, Purpose, Redealt, ReplicatorResult, TermResult};
 use crate::log::weight;
 use crate::messages::{MESSAGE_BYTES, fill};
 use crate::pace::Pace;
@@ -28,6 +33,9 @@ const DEALT_BYTES_MAX: usize = 64 << 20;
 /// in one message and cost each acceptor one sync.
 const DEALING_JOB_BYTES: usize = 1 << 20;
 
+/// Even a slow link carries this much before it is taken for stalled.
+const BACKFILL_BYTES: usize = 1 << 20;
+
 pub(super) struct Replicator {
     /// Recent slots' shares, by acceptor. Empty while the slot is being dealt.
     dealt: BTreeMap<Slot, Vec<Share>>,
@@ -38,6 +46,11 @@ pub(super) struct Replicator {
 #[derive(Default)]
 struct Route {
     redealing: bool,
+    /// The last job found nothing to send, so the next waits until then.
+    retry_at: Duration,
+    /// What has been sent of its gap, in this session.
+    backfill: Option<(Session, Inflights)>,
+    backfilled_bytes: u64,
     pace: Pace,
     progress: Progress,
     /// Damage below this slot has been sent a repair, perhaps not yet written.
@@ -87,13 +100,17 @@ impl Replicator {
             let wanted = leader
                 .wanted_by(id)
                 .filter(|slot| *slot < released && !self.dealt.contains_key(slot));
-            let errand = route
-                .next_repair(&view, leader.chain().start(), cx)
-                .map(|slots| (Purpose::Repair, slots))
-                .or(wanted.map(|first| (Purpose::CatchUp, first..released)));
+            // The trim point may overtake one that lags, whereas its gap can wait.
+            let backfill = route.next_backfill(&view, cx);
+            let errand =
+                route.next_repair(&view, cx).map(|slots| (Purpose::Repair, slots)).or(wanted
+                    .map(|first| first..released)
+                    .or(backfill)
+                    .map(|it| (Purpose::CatchUp, it)));
             // Pacing protects clients, so it is off when they are waiting for this very work.
             if let Some((purpose, slots)) = errand
                 && !route.redealing
+                && cx.out.is_due(route.retry_at, cx.now)
                 && (route.pace.permits(cx.catch_up_rate.allowance())
                     || slots.start >= leader.committed()
                     || !leader.has_current_quorum())
@@ -119,21 +136,12 @@ impl Replicator {
                     self.dealt.insert(shares[0].tag.slot, shares);
                 }
             }
-            ReplicatorResult::Redealt { to, purpose, shares, bytes_read } => {
+            ReplicatorResult::Redealt { to, purpose, redealt, bytes_read } => {
                 let Some(to) = leader.membership().position_of(to) else { return };
                 let route = &mut self.routes[to.index()];
                 route.redealing = false;
                 route.pace.spend(bytes_read, cx.catch_up_rate.allowance());
-                match (purpose, shares.last()) {
-                    (_, None) => {}
-                    (Purpose::CatchUp, _) => leader.send_shares(to, shares, cx.now),
-                    (Purpose::Repair, Some(last)) => {
-                        tracing::info!(acceptor = %to, first = %shares[0].tag.slot, slots = shares.len(), "repairing");
-                        (route.repaired_to, route.repaired_at) = (last.tag.slot + 1, cx.now);
-                        route.repair_round = leader.next_round();
-                        leader.send_repair(to, shares);
-                    }
-                }
+                route.send(to, purpose, redealt, leader, cx);
             }
         }
     }
@@ -143,7 +151,12 @@ impl Replicator {
         let ratio = cx.settings.dealer.batch_to_share_ratio();
         let ids = cx.settings.quorums.positions();
         ids.filter(|id| !self.routes[id.index()].progress.is_keeping_up()).filter_map(move |id| {
-            Some((Node::Acceptor(id), leader.acceptor(id)?.acknowledged_bytes * ratio))
+            Some((
+                Node::Acceptor(id),
+                (leader.acceptor(id)?.acknowledged_bytes
+                    + self.routes[id.index()].backfilled_bytes)
+                    * ratio,
+            ))
         })
     }
 
@@ -171,42 +184,112 @@ impl Replicator {
                 .dealt
                 .range(first..released)
                 .map_while(|(_, shares)| shares.get(number.index()));
-            let count = fill(ready.clone().map(|share| share.body.len()), MESSAGE_BYTES);
+            let count = fill(ready.clone().map(Share::weight), MESSAGE_BYTES);
             leader.send_shares(id, ready.take(count).cloned().collect(), now);
         }
     }
 }
 
 impl Route {
-    fn next_repair(
-        &mut self,
-        view: &AcceptorView,
-        trim: Slot,
-        cx: &Context,
-    ) -> Option<Range<Slot>> {
+    fn next_repair(&mut self, view: &AcceptorView, cx: &Context) -> Option<Range<Slot>> {
         if cx.now - self.repaired_at > cx.settings.timing().silence {
             // Whatever is still reported by now did not arrive, or has rotted anew.
             self.repaired_to = Slot::default();
         }
-        let first = self.repaired_to.max(trim);
+        let first = self.repaired_to;
         let mut damage =
             view.damaged.iter().map(|slots| slots.start.max(first)..slots.end.min(view.matched));
         damage.find(|slots| !slots.is_empty()).filter(|_| view.answered >= self.repair_round)
+    }
+
+    fn next_backfill(&mut self, view: &AcceptorView, cx: &Context) -> Option<Range<Slot>> {
+        if let Some((_, inflights)) = &mut self.backfill {
+            let before = inflights.acknowledged_bytes();
+            inflights.acknowledge(view.gap.start, cx.now);
+            inflights.resume_if_idle(view.gap.start);
+            self.backfilled_bytes += inflights.acknowledged_bytes() - before;
+        }
+        self.backfill.take_if(|(session, inflights)| {
+            *session != view.session
+                || view.gap.is_empty()
+                || inflights.stalled_for(cx.now) > cx.settings.timing().stall
+        });
+        let gap = Some(&view.gap).filter(|gap| !gap.is_empty() && view.has_opening)?;
+        let (_, inflights) = self.backfill.get_or_insert((view.session, Inflights::new(gap.start)));
+        Some(inflights.next()..gap.end).filter(|slots| !slots.is_empty() && inflights.has_room())
+    }
+
+    fn send(
+        &mut self,
+        to: AcceptorId,
+        purpose: Purpose,
+        redealt: Redealt,
+        leader: &mut Leader,
+        cx: &Context,
+    ) {
+        let slots = match &redealt {
+            Redealt::Shares(shares) => shares[0].tag.slot..shares[0].tag.slot + shares.len() as u64,
+            Redealt::Fragments(slots, ..) => slots.clone(),
+            Redealt::Nothing => return self.retry_at = cx.now + cx.settings.timing().heartbeat / 5,
+        };
+        if let Purpose::Repair = purpose {
+            tracing::info!(acceptor = %to, first = %slots.start, slots = slots.end - slots.start, "repairing");
+            (self.repaired_to, self.repaired_at, self.repair_round) =
+                (slots.end, cx.now, leader.next_round());
+        }
+        match (redealt, purpose) {
+            (Redealt::Shares(shares), Purpose::CatchUp) => leader.send_shares(to, shares, cx.now),
+            (Redealt::Shares(shares), Purpose::Repair) => leader.send_repair(to, shares),
+            (Redealt::Fragments(_, number, fragments), _) => {
+                if let (Some((_, inflights)), Purpose::CatchUp) = (&mut self.backfill, purpose)
+                    && inflights.next() == slots.start
+                {
+                    inflights.sent(slots.end, fragments.iter().map(Fragment::weight).sum(), cx.now);
+                }
+                leader.send_backfill(to, number, slots, fragments);
+            }
+            (Redealt::Nothing, _) => {}
+        }
     }
 }
 
 fn redeal(id: AcceptorId, purpose: Purpose, slots: Range<Slot>, leader: &Leader, cx: &mut Context) {
     let (to, number) = leader.membership().holder(id).expect("it has a session");
-    let (dealer, excerpt) = (cx.settings.dealer.clone(), cx.log.excerpt(slots.start, cx.log.end()));
+    let (dealer, trim) = (cx.settings.dealer.clone(), leader.chain().start());
+    let done = move |redealt, bytes_read| {
+        Ok(TermResult::Replicator(ReplicatorResult::Redealt { to, purpose, redealt, bytes_read }))
+    };
+    if slots.start >= trim {
+        let excerpt = cx.log.excerpt(slots.start, cx.log.end());
+        return cx.run(Lane::Any, leader.ballot(), move || {
+            let entries = excerpt.load_complete()?;
+            let wanted = entries.iter().take_while(|entry| entry.tag.slot < slots.end);
+            let shares = Vec::from_iter(wanted.map(|entry| dealer.deal_one(entry, number)));
+            let redealt =
+                if shares.is_empty() { Redealt::Nothing } else { Redealt::Shares(shares) };
+            done(redealt, entries.iter().map(weight).sum())
+        });
+    }
+    let snapshot = cx.log.reader().snapshot();
     cx.run(Lane::Any, leader.ballot(), move || {
-        let entries = excerpt.load()?;
-        let bytes_read = entries.iter().map(weight).sum();
-        let wanted = entries.iter().take_while(|entry| entry.tag.slot < slots.end);
-        let shares = wanted.map(|entry| dealer.deal_one(entry, number)).collect();
-        Ok(TermResult::Replicator(ReplicatorResult::Redealt { to, purpose, shares, bytes_read }))
+        // An older store may not know that its values have been dealt afresh, for other holders.
+        if snapshot.trim() < trim {
+            return done(Redealt::Nothing, 0);
+        }
+        let bytes_max = BACKFILL_BYTES * dealer.batch_to_share_ratio() as usize;
+        let (values, end) = match snapshot.live_values(slots.start..slots.end.min(trim), bytes_max)
+        {
+            Err(store::Error::Missing) => return done(Redealt::Nothing, 0),
+            result => result?,
+        };
+        let fragments = dealer.deal_values(&values, &[number]).remove(0);
+        done(
+            Redealt::Fragments(slots.start..end, number, fragments),
+            values.iter().map(Value::weight).sum(),
+        )
     });
 }
 
 fn size(shares: &[Share]) -> usize {
-    shares.iter().map(|share| share.body.len()).sum()
+    shares.iter().map(Share::weight).sum()
 }

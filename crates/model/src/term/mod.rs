@@ -307,7 +307,7 @@ impl Term {
             }
             let session = self.lines[liar.index()].session.expect("it has promised");
             let (version, matched) = (self.leader.membership().version, Slot::LIMIT);
-            self.hear(liar, Reply::Accepted { session, version, matched });
+            self.hear(liar, Reply::Accepted { session, version, matched, gap: Default::default() });
         }
         if self.opening.is_some() && self.setup.size.liars > 0 {
             self.answer_for(self.setup.liars());

@@ -135,7 +135,15 @@ impl Term {
         for id in self.setup.machines() {
             if let Some(session) = self.lines[id.index()].session {
                 let version = self.leader.membership().version;
-                self.hear(id, Reply::Accepted { session, version, matched: held(id) });
+                self.hear(
+                    id,
+                    Reply::Accepted {
+                        session,
+                        version,
+                        matched: held(id),
+                        gap: Default::default(),
+                    },
+                );
             }
         }
     }

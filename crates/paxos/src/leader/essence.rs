@@ -65,6 +65,7 @@ impl Leader {
             inflights,
             has_opening,
             matched,
+            gap,
             admission_end,
             id: _,
             session: _,
@@ -87,6 +88,7 @@ impl Leader {
         (
             (standing, counts(*first_round), promised_before, answered_after),
             (inflights.as_ref().map(|inflights| inflights.next()), has_opening, matched, damaged),
+            (!gap.is_empty()).then_some(gap),
             recovering.then_some(evidence),
             (!link.is_voting()).then_some((admission_end, link.came_empty())),
         )

@@ -61,7 +61,7 @@ impl Inflow {
         if self.asked.take_if(|(first, _)| *first == slots.start).is_none() {
             return;
         }
-        let bytes = shares.iter().map(|share| share.body.len() + SHARE_BYTES).sum();
+        let bytes = shares.iter().map(|share| share.weight() + SHARE_BYTES).sum();
         let (mut next, mut last) = (slots.start, None);
         for share in shares {
             if (next..slots.end).contains(&share.tag.slot) && expected(&share) {
@@ -97,7 +97,7 @@ mod tests {
         while let Some(asked) = inflow.next_fetch(Slot(0)..Slot::LIMIT, Duration::ZERO) {
             let shares = bodies.iter().zip(asked.start.0..).map(|(body, slot)| {
                 let tag = Tag { slot: Slot(slot), ..Tag::default() };
-                Share { tag, number: AcceptorId(1), checksum: 0, body: body.clone() }
+                Share { body: body.clone(), ..Share::new(tag, AcceptorId(1), Bytes::new()) }
             });
             let slots = asked.start..asked.start + bodies.len() as u64;
             inflow.receive(Fetched { slots, shares: shares.collect() }, &expected);

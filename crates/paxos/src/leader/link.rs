@@ -32,7 +32,10 @@ pub(super) struct Link {
     pub inflights: Option<Inflights>,
     /// Whether it has acknowledged the current opening. Its votes count only then.
     pub has_opening: bool,
+    /// It has the slots below this, and their live values.
     pub matched: Slot,
+    /// As it last said. See [`HardState::gap`](crate::HardState::gap).
+    pub gap: Range<Slot>,
     /// An earlier incarnation may have voted for any slot below this, and for none above.
     pub admission_end: Slot,
 }
@@ -72,6 +75,7 @@ impl Link {
             inflights: None,
             has_opening: false,
             matched: Slot::default(),
+            gap: Range::default(),
             admission_end: Slot::default(),
         };
         link.set_damaged(&promise.damaged);

@@ -2,7 +2,7 @@
 //!
 //! This file keeps the sessions with the acceptors. `admission` decides who may vote,
 //! `recovery` finds what earlier leaders may have committed, `replication` commits more,
-//! and `reconfiguration` changes the membership.
+//! `values` looks after what outlives its slot, and `reconfiguration` changes the membership.
 
 mod admission;
 #[cfg(feature = "model")]
@@ -13,6 +13,7 @@ mod patience;
 mod reconfiguration;
 mod recovery;
 mod replication;
+mod values;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -99,6 +100,10 @@ pub struct AcceptorView<'a> {
     pub acknowledged_bytes: u64,
     pub answered: Round,
     pub damaged: &'a [Range<Slot>],
+    /// Trimmed slots whose live values it needs before it can vote.
+    pub gap: Range<Slot>,
+    pub session: Session,
+    pub has_opening: bool,
 }
 
 impl AcceptorView<'_> {
@@ -181,6 +186,9 @@ impl Leader {
             acknowledged_bytes: link.inflights.as_ref().map_or(0, |it| it.acknowledged_bytes()),
             answered: link.answered,
             damaged: &link.damaged,
+            gap: link.gap.start..link.gap.end.min(self.chain.start()),
+            session: link.session,
+            has_opening: link.has_opening,
         })
     }
 
@@ -213,7 +221,7 @@ impl Leader {
                     link.low_on_space = confirmed.low_on_space;
                 }
             }
-            Reply::Accepted { session, version, matched } => {
+            Reply::Accepted { session, version, matched, gap } => {
                 let is_current = version == self.membership.version;
                 let matched = matched.min(self.chain.end());
                 if let Some(link) = self.heard(from, session, now)
@@ -224,7 +232,12 @@ impl Leader {
                     if !link.has_opening {
                         inflights.await_more(now);
                     }
-                    link.matched = link.matched.max(matched);
+                    let complete = if gap.is_empty() { matched } else { gap.start.min(matched) };
+                    link.matched = link.matched.max(complete);
+                    // An answer from before it skipped ahead may have been overtaken.
+                    if matched >= link.gap.end {
+                        link.gap = gap;
+                    }
                 }
             }
             Reply::Fetched(session, fetched) => self.handle_fetched(from, session, fetched, now),
@@ -234,7 +247,7 @@ impl Leader {
                 }
             }
             Reply::Outbid { promised } => self.handle_outbid(from, promised),
-            Reply::Opening(_) | Reply::Probed(_) | Reply::Pong(_) => {}
+            Reply::Opening(_) | Reply::Probed(_) | Reply::Pong(_) | Reply::Fragments(..) => {}
         }
         self.admit();
         self.count_votes();

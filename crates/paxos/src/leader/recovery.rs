@@ -177,6 +177,18 @@ impl Leader {
         self.committed.max(notes.committed).max(notes.committed_elsewhere)
     }
 
+    /// How far earlier leaders have said that the log is committed. Unlike another keeper's word,
+    /// this holds for the very slots that are being recovered.
+    pub fn committed_before(&self) -> Slot {
+        let Phase::Recovering(notes) = &self.phase else { return self.committed };
+        self.committed.max(notes.committed)
+    }
+
+    /// The keeper knows that the recovered slots below `end` were committed in an earlier term.
+    pub fn learn_commit(&mut self, end: Slot) {
+        self.committed = self.committed.max(end.min(self.chain.end()));
+    }
+
     /// The notes, once there are witnesses under the membership of the latest opening.
     fn evidence(&self) -> Option<&Notes> {
         let Phase::Recovering(notes) = &self.phase else { return None };

@@ -22,7 +22,7 @@ impl Leader {
         let Some(next) = self.wanted_by(id) else { return };
         shares.retain(|share| share.tag.slot >= next);
         if shares.first().is_some_and(|share| share.tag.slot == next) {
-            for parcel in Inflights::parcels(shares, |share| share.body.len()) {
+            for parcel in Inflights::parcels(shares, Share::weight) {
                 self.send_accept(id, parcel, now);
             }
         }
@@ -138,7 +138,7 @@ impl Leader {
         };
         let Some(inflights) = &mut link.inflights else { return };
         let first = inflights.next().max(self.chain.start());
-        let bytes = shares.iter().map(|share| share.body.len()).sum();
+        let bytes = shares.iter().map(Share::weight).sum();
         inflights.sent(first + shares.len() as u64, bytes, now);
         let opening = (!link.has_opening).then(|| Box::new(opening.clone()));
         let accept = Accept { opening, watermarks, first, shares };

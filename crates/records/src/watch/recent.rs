@@ -34,7 +34,7 @@ pub struct Run {
 impl Run {
     /// `revision` is the last one before `entry`. Gives `None` if the entry adds none.
     pub fn read(entry: &Entry, revision: i64) -> Result<Option<Self>, Error> {
-        let mut run = Self { changes: Vec::new(), last: revision, bytes: entry.batch.len() };
+        let mut run = Self { changes: Vec::new(), last: revision, bytes: entry.weight() };
         for (row_key, row) in store::writes(entry)? {
             // An older version is only being moved or swept.
             let stamp = Stamp::from_row_key(row_key).filter(|stamp| stamp.revision > revision);
@@ -42,7 +42,11 @@ impl Run {
             run.last = stamp.revision;
             let (head, value) = row.ok_or_else(inconsistent)?;
             run.bytes += size_of::<Change>() + head.len();
-            run.changes.push(Change::new(stamp, Version::from_head(head)?, Some(value)));
+            run.changes.push(Change::new(
+                stamp,
+                Version::from_head(head)?,
+                Some(value.ok_or(Error::Missing)?),
+            ));
         }
         Ok((run.last > revision).then_some(run))
     }

@@ -46,7 +46,12 @@ impl Rig {
         let folder = TempDir::new().unwrap();
         let store = Folder::lock(folder.path(), options.clone()).unwrap().open().unwrap();
         let reader = store.reader.clone();
-        let executor = Executor::new(reader.clone(), Arc::new(Records::new(retention)), options);
+        let executor = Executor::new(
+            reader.clone(),
+            Arc::new(Records::new(retention)),
+            options,
+            rand::make_rng(),
+        );
         Self {
             now: SystemTime::UNIX_EPOCH + Duration::from_secs(1_800_000_000),
             low_on_space: false,
@@ -81,9 +86,14 @@ impl Rig {
             let tag =
                 Tag { cluster: ClusterId(1), shard: ShardId(0), slot, dealing, previous: dealing };
             self.next_slot = slot + 1;
-            self.logged_bytes += executed.batch.len();
+            self.logged_bytes += executed.sealed.weight();
             let seed = Seed::random(&mut rand::rng());
-            self.in_flight.push_back(Entry { tag, seed, batch: executed.batch });
+            self.in_flight.push_back(Entry {
+                tag,
+                seed,
+                batch: executed.sealed.batch,
+                values: executed.sealed.values,
+            });
             replies.extend(executed.replies.into_iter().map(Result::unwrap));
         }
         replies.into_iter().map(|reply| records::decode_reply(reply).unwrap()).collect()

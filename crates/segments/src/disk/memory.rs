@@ -173,7 +173,7 @@ impl Disk for MemoryDisk {
         Ok(self.file(inode))
     }
 
-    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+    fn create(&self, name: &str, _bytes: u64) -> io::Result<Arc<dyn File>> {
         let file = self.open_to_write(name)?;
         let folder = &mut *self.0.lock();
         let spare = std::mem::take(&mut folder.spare);

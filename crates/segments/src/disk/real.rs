@@ -116,8 +116,8 @@ impl Disk for RealDisk {
         Ok(Arc::new(file))
     }
 
-    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        self.spares()?.take(&self.path.join(name))?;
+    fn create(&self, name: &str, bytes: u64) -> io::Result<Arc<dyn File>> {
+        self.spares()?.take(&self.path.join(name), bytes)?;
         self.open_to_write(name)
     }
 

@@ -18,12 +18,12 @@ const EXTENSION: &str = "spare";
 
 /// Longer than the pauses between a busy log's trims. A log that shrinks or rests gives its space
 /// back, and the deleted records in it.
-const SHARE_READER_LIFE: Duration = Duration::from_secs(5);
+const LIFE: Duration = Duration::from_secs(5);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 
-/// A busy log's size swings by about so many files. With fewer, it frees one at each low and makes
-/// a new one at each high.
-const IN_CIRCULATION: usize = 3;
+/// A busy folder's size swings by a few files of each size. With fewer spares, it frees one at each
+/// low and makes a new one at each high. More would count against the folder's bound.
+const IN_CIRCULATION: usize = 6;
 
 /// Spares are freed at once unless the disk has room for this many more like them.
 const ROOM_FACTOR: u64 = 32;
@@ -32,22 +32,33 @@ const ROOM_FACTOR: u64 = 32;
 const FREE_STEP_BYTES: u64 = 4 << 20;
 const FREE_PAUSE: Duration = Duration::from_millis(4);
 
-/// Oldest first, each with the time at which it will be freed.
-type ShareReader = Mutex<VecDeque<(PathBuf, Instant)>>;
+/// Oldest first.
+type Queue = Mutex<VecDeque<Spare>>;
 
-pub struct Spares(Arc<ShareReader>);
+struct Spare {
+    path: PathBuf,
+    bytes: u64,
+    /// When it will be freed.
+    until: Instant,
+}
+
+pub struct Spares(Arc<Queue>);
 
 impl Spares {
     /// Those that an earlier run left in `folder` are only freed.
     pub fn new(folder: &Path) -> io::Result<Self> {
-        let share_reader = Arc::new(ShareReader::default());
+        let queue = Arc::new(Queue::default());
         for entry in fs::read_dir(folder)? {
             let path = entry?.path();
-            share_reader.lock().extend(is_spare(&path).then(|| (path, Instant::now())));
+            queue.lock().extend(is_spare(&path).then(|| Spare {
+                path,
+                bytes: 0,
+                until: Instant::now(),
+            }));
         }
-        let swept = Arc::downgrade(&share_reader);
+        let swept = Arc::downgrade(&queue);
         std::thread::Builder::new().name("spares".into()).spawn(move || sweep(&swept))?;
-        Ok(Self(share_reader))
+        Ok(Self(queue))
     }
 
     pub fn give(&self, path: &Path) -> io::Result<()> {
@@ -59,26 +70,27 @@ impl Spares {
         _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
         let spare = path.with_file_name(format!("{}.{EXTENSION}", file.metadata()?.ino()));
         fs::rename(path, &spare)?;
-        self.0.lock().push_back((spare, Instant::now() + SHARE_READER_LIFE));
+        let (mut queue, now) = (self.0.lock(), Instant::now());
+        queue.push_back(Spare { path: spare, bytes: file.metadata()?.len(), until: now + LIFE });
+        queue.iter_mut().rev().skip(IN_CIRCULATION).for_each(|surplus| surplus.until = now);
         Ok(())
     }
 
     /// The present ones will only be freed.
     pub fn expire(&self) {
-        self.0.lock().iter_mut().for_each(|(_, until)| *until = Instant::now());
+        self.0.lock().iter_mut().for_each(|spare| spare.until = Instant::now());
     }
 
-    /// Moves a spare to `path`, if there is one. Only the newest few are taken, so that a surplus
-    /// grows old and is freed. Taken in turn, all would go round for as long as the log is busy.
-    pub fn take(&self, path: &Path) -> io::Result<()> {
-        let mut share_reader = self.0.lock();
-        let usable = |&index: &usize| {
-            let (spare, until) = &share_reader[index];
-            *until > Instant::now() && open_alone(spare).is_some()
+    /// Moves a spare to `path`, if there is one that a file of about `bytes` would fill.
+    pub fn take(&self, path: &Path, bytes: u64) -> io::Result<()> {
+        let mut queue = self.0.lock();
+        let is_usable = |spare: &Spare| {
+            spare.until > Instant::now()
+                && (bytes / 2..=bytes + bytes / 4).contains(&spare.bytes)
+                && open_alone(&spare.path).is_some()
         };
-        let chosen = (0..share_reader.len()).rev().filter(usable).take(IN_CIRCULATION).last();
-        match chosen.and_then(|index| share_reader.remove(index)) {
-            Some((spare, _)) => fs::rename(spare, path),
+        match queue.iter().position(is_usable).and_then(|index| queue.remove(index)) {
+            Some(spare) => fs::rename(spare.path, path),
             None => Ok(()),
         }
     }
@@ -88,12 +100,12 @@ pub fn is_spare(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == EXTENSION)
 }
 
-fn sweep(share_reader: &Weak<ShareReader>) {
-    while let Some(share_reader) = share_reader.upgrade() {
-        let stale = share_reader.lock().pop_front_if(|(_, until)| *until <= Instant::now());
+fn sweep(queue: &Weak<Queue>) {
+    while let Some(queue) = queue.upgrade() {
+        let stale = queue.lock().pop_front_if(|spare| spare.until <= Instant::now());
         match stale {
             // One that cannot be freed now is tried again after the next start.
-            Some((spare, _)) => _ = free(&spare),
+            Some(spare) => _ = free(&spare.path),
             None => std::thread::sleep(SWEEP_INTERVAL),
         }
     }
@@ -129,14 +141,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_surplus_is_left_to_expire() {
+    fn neither_a_surplus_nor_one_of_another_size_is_taken() {
         let folder = tempfile::tempdir().unwrap();
         let (spares, path) = (Spares::new(folder.path()).unwrap(), folder.path().join("file"));
-        for content in ["surplus", "next", "later", "last"] {
+        for content in ["over", "far too long", "next", "then", "then", "then", "last"] {
             fs::write(&path, content).unwrap();
             spares.give(&path).unwrap();
         }
-        spares.take(&path).unwrap();
+        spares.take(&path, 4).unwrap();
         assert_eq!(fs::read(&path).unwrap(), b"next");
     }
 }

@@ -1,11 +1,10 @@
 //! An [`AcceptorHost`] runs an acceptor's rules and storage, and knows what its disk has suffered.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use acceptor::{Contents, Options, Storage};
 use liar::{Liar, Loot, Outgoing, Plot};
-use paxos::acceptor::{Effect, Seat, Write};
+use paxos::acceptor::{Effect, Read, Seat, Write};
 use paxos::messages::Fetched;
 use paxos::{Acceptor, AcceptorId, Incarnation, KeeperId, Reply, Request, Session, Share, Slot};
 use paxos::{Opening, Rank, Signed};
@@ -75,7 +74,12 @@ impl AcceptorHost {
         self.machine.boot(cx);
         let seat = self.seat(cx);
         let segment_bytes = cx.scenario.tuning.segment_bytes;
-        let options = Options { segment_bytes, reserve_bytes: 0, quota_bytes: None };
+        let options = Options {
+            segment_bytes,
+            value_file_bytes: segment_bytes,
+            reserve_bytes: 0,
+            quota_bytes: None,
+        };
         let (storage, hard_state, watermarks) =
             match Storage::open(self.machine.disk.clone(), seat, options) {
                 Ok(opened) => opened,
@@ -237,7 +241,7 @@ impl AcceptorHost {
                 Ok(())
             }
             AcceptorTask::Write | AcceptorTask::SlowWrite => self.write(&mut process, cx),
-            AcceptorTask::Fetch(to, session, slots) => self.fetch(&process, to, session, slots, cx),
+            AcceptorTask::Fetch(to, session, read) => self.fetch(&process, to, session, read, cx),
             AcceptorTask::Scrub => self.scrub(&mut process, cx),
         };
         match result {
@@ -339,8 +343,8 @@ impl AcceptorHost {
         let mut effects = Vec::new();
         for (to, effect) in process.queue.drain(..group) {
             match effect {
-                Effect::ReadThenSend { session, slots } => {
-                    self.later(AcceptorTask::Fetch(to, session, slots), cx);
+                Effect::ReadThenSend { session, read } => {
+                    self.later(AcceptorTask::Fetch(to, session, read), cx);
                 }
                 effect => effects.push((to, effect)),
             }
@@ -359,14 +363,14 @@ impl AcceptorHost {
         process: &Process,
         to: KeeperId,
         session: Session,
-        slots: Range<Slot>,
+        read: Read,
         cx: &mut Context,
     ) -> acceptor::Result<()> {
-        let mut fetched = process.storage.share_reader().fetch(slots)?;
-        if self.forges {
-            forge(&mut fetched, cx);
+        let mut reply = process.storage.share_reader().answer(session, read)?;
+        if let (Reply::Fetched(_, fetched), true) = (&mut reply, self.forges) {
+            forge(fetched, cx);
         }
-        self.reply(to, Reply::Fetched(session, fetched), cx);
+        self.reply(to, reply, cx);
         Ok(())
     }
 

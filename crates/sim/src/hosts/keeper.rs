@@ -472,8 +472,9 @@ impl KeeperHost {
                 Request::Accept(session, accept) => {
                     cx.oracle.votes.proposed(session.ballot, accept)
                 }
-                Request::Fetch(..) => Some(Moment::Fetch),
-                Request::Repair(..) => Some(Moment::Repair),
+                Request::Release(..) => None,
+                Request::Fetch(..) | Request::FetchFragments(..) => Some(Moment::Fetch),
+                Request::Repair(..) | Request::Backfill(..) => Some(Moment::Repair),
                 Request::Probe(_)
                 | Request::Ping { .. }
                 | Request::Confirm(..)

@@ -310,7 +310,7 @@ impl Votes {
                 *vote = matched.max(*vote);
             }
             Reply::Promise(promise) => voter.promised = voter.promised.max(promise.session.ballot),
-            &Reply::Accepted { session, version, matched } => {
+            &Reply::Accepted { session, version, matched, .. } => {
                 voter.voted = voter.voted.max((Rank(session.ballot, version), matched));
                 // An earlier incarnation may have promised that later leader not to cast this vote.
                 if session.ballot >= voter.started_after.0 {

@@ -2,11 +2,12 @@
 //! to serve. One kind reads the oldest entries, and the other drops those of their rows that are
 //! already dead. Together they fill a core not far above the peak, so they run side by side.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use paxos::Slot;
 
-use crate::batch::{self, Put};
+use crate::batch;
 use crate::row::Short;
 use crate::{Result, Row, Snapshot};
 
@@ -35,7 +36,7 @@ pub struct Chunk {
     pub(crate) slots: Range<Slot>,
     /// The size of the entries in `slots`.
     pub(crate) bytes: u64,
-    pub(crate) rows: Vec<OldRow>,
+    pub(crate) rows: VecDeque<OldRow>,
 }
 
 pub(crate) struct OldRow {
@@ -57,15 +58,18 @@ impl ScanJob {
 
 fn read(pin: &Snapshot, from: Slot, bytes_max: usize) -> Result<Vec<Chunk>> {
     let (mut chunks, mut bytes, mut row_count) = (Vec::new(), 0, 0);
-    for entry in pin.entries(from, bytes_max)? {
+    for entry in pin.headers(from, bytes_max)? {
         let (slot, contents) = (entry.tag.slot, entry.batch.expose());
         let batch = batch::decode(slot, contents)?;
         // A delete is never rewritten: the put that it undid is trimmed no later than it.
         let puts = batch.writes.into_iter().filter_map(|write| Some((write.key, write.put?)));
-        let rows = Vec::from_iter(puts.map(|(key, Put { head, place })| OldRow {
+        let rows = VecDeque::from_iter(puts.map(|(key, put)| OldRow {
             slot,
             key: key.into(),
-            row: Row::in_memory(head, contents.slice(place.span())),
+            row: match put.value(contents) {
+                Some(value) => Row::referring(put.head, value),
+                None => Row::in_memory(put.head, contents.slice(put.place.span())),
+            },
             judged_at: slot + 1,
         }));
         (bytes, row_count) = (bytes + batch.log_bytes, row_count + rows.len());

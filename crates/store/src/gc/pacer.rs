@@ -16,10 +16,11 @@ use std::time::SystemTime;
 
 use paxos::Slot;
 
+use super::budget::Budget;
 use super::forecast::Forecast;
 use super::job::Chunk;
 use crate::Options;
-use crate::batch::Totals;
+use crate::totals::Totals;
 
 /// Bytes cleaned per client byte, at most. Even past the limit clients keep a share, which lets
 /// the log overshoot by 1/32 of the live bytes at worst.
@@ -57,12 +58,15 @@ pub(crate) struct Pacer {
     last_run: Option<SystemTime>,
     /// While space is low: the slot at which the present pass over the log ends.
     squeeze_to: Slot,
+    /// The same for a pass that was asked for.
+    pass_to: Slot,
     /// Garbage that clients made since that pass began. Rewriting leaves a little of its own,
     /// and must not chase it round the log for ever.
     fresh_garbage_bytes: u64,
 }
 
 /// One run of clients' commands.
+#[derive(Clone, Copy)]
 pub(crate) struct Run {
     pub now: SystemTime,
     pub before: Totals,
@@ -71,6 +75,8 @@ pub(crate) struct Run {
     pub history_bytes: u64,
     /// See [`Work::pressure`](crate::Work::pressure).
     pub pressure: f64,
+    /// Whether any node is low on space.
+    pub is_tight: bool,
 }
 
 impl Pacer {
@@ -86,12 +92,14 @@ impl Pacer {
             history_bytes: 0,
             last_run: None,
             squeeze_to: Slot(0),
+            pass_to: Slot(0),
             fresh_garbage_bytes: garbage_bytes,
         }
     }
 
     /// Counts the time that has passed, and what clients did to the totals in it.
-    pub fn count(&mut self, Run { now, before, after, history_bytes, pressure }: Run) {
+    pub fn count(&mut self, Run { now, before, after, history_bytes, pressure, .. }: Run) {
+        self.pass_to = after.pass().map_or(Slot(0), |_| after.lap.end);
         // A longer history is kept for its own sake, and deserves room like any record.
         self.history_bytes = history_bytes.min(self.options.log_bytes_floor / 14);
         let effort = if self.is_squeezing() { 1.0 } else { 1.0 - pressure };
@@ -107,7 +115,7 @@ impl Pacer {
         self.forecast.append(written, garbage, limit);
 
         let most = self.owed_max();
-        self.owed_bytes = if is_over_aim || self.is_squeezing() {
+        self.owed_bytes = if is_over_aim || self.is_squeezing() || self.cursor < self.pass_to {
             let for_time = self.options.idle_cleaning_bytes_per_second as f64
                 * effort
                 * elapsed.unwrap_or_default().as_secs_f64();
@@ -155,6 +163,16 @@ impl Pacer {
         self.log_bytes(totals) >= self.ceiling && self.owed_bytes > self.owed_max()
     }
 
+    /// Whether clients would soon have to wait, unless the pass speeds up.
+    pub fn is_near_limit(&self, totals: Totals) -> bool {
+        let margin = self.margin(self.ceiling.saturating_sub(totals.live_bytes));
+        self.log_bytes(totals) + margin / 2 > self.ceiling
+    }
+
+    pub fn budget(&self, totals: Totals) -> Budget {
+        Budget::new(&self.options, totals, self.history_bytes)
+    }
+
     /// Moves past a chunk. Returns a new trim point, and the bytes that it drops, about once per
     /// segment: each costs every acceptor a write to its hard state.
     pub fn advance(&mut self, chunk: &Chunk) -> Option<(Slot, u64)> {
@@ -164,7 +182,8 @@ impl Pacer {
         self.owed_bytes -= chunk.bytes as i64;
         self.ceiling = self.ceiling.saturating_sub(chunk.bytes / CLEANED_PER_LOWERING);
         self.forecast.drop_oldest(chunk.bytes);
-        (self.cleaned_bytes >= self.options.segment_bytes)
+        let ends_pass = chunk.slots.start < self.pass_to && self.pass_to <= self.cursor;
+        (self.cleaned_bytes >= self.options.segment_bytes || ends_pass)
             .then(|| (self.cursor, std::mem::take(&mut self.cleaned_bytes)))
     }
 
@@ -205,17 +224,8 @@ impl Pacer {
         self.log_bytes(totals).saturating_sub(totals.live_bytes)
     }
 
-    /// The slack under the bound is a fourteenth, for the index, padding, overshoot and disks that
-    /// lag, and three segments: one cleaned but not trimmed, one trimmed in part, and the rest of a
-    /// recycled one.
     fn limit(&self, totals: Totals) -> u64 {
-        let Options { log_bytes_floor, log_to_live_ratio, segment_bytes, .. } = self.options;
-        let live = totals.live_bytes;
-        let records = live.saturating_sub(self.history_bytes);
-        let bound = log_bytes_floor.max((records as f64 * log_to_live_ratio) as u64);
-        // Whatever the options say, leave room enough for cleaning to come to an end.
-        let least = live + live / 4 + segment_bytes;
-        (bound - bound / 14).saturating_sub(3 * segment_bytes).max(least)
+        self.budget(totals).log_bytes_max
     }
 }
 
@@ -227,13 +237,19 @@ mod tests {
     fn clients_never_wait_for_more_than_one_pass_over_the_log() {
         let tuning =
             config::Tuning { segment_bytes: 600, log_bytes_floor: 0, ..Default::default() };
-        let before =
-            Totals { trim: Slot(0), log_bytes: 2_000, live_bytes: 1_000, configuration: None };
+        let before = Totals { log_bytes: 2_000, live_bytes: 1_000, ..Totals::default() };
         let after = Totals { log_bytes: 100_000, ..before };
         let options = Options::new(Default::default(), Default::default(), &tuning);
         let mut gc_pacer = Pacer::new(options, before);
         let now = SystemTime::UNIX_EPOCH;
-        gc_pacer.count(Run { now, before, after, history_bytes: 0, pressure: 0.0 });
+        gc_pacer.count(Run {
+            now,
+            before,
+            after,
+            history_bytes: 0,
+            pressure: 0.0,
+            is_tight: false,
+        });
         assert!(gc_pacer.clients_must_wait(after));
         assert!(gc_pacer.owed_bytes() <= after.log_bytes);
     }

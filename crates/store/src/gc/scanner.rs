@@ -28,6 +28,8 @@ pub struct Scanner {
     read_bytes: u64,
     unjudged: VecDeque<Vec<Chunk>>,
     is_judging: bool,
+    /// The executor is part of the way through a chunk, and takes no other.
+    is_executor_busy: bool,
     ready: VecDeque<Chunk>,
 }
 
@@ -36,18 +38,20 @@ impl Scanner {
         Self {
             reader: executor.reader.clone(),
             gc_job_bytes: executor.options.gc_job_bytes as u64,
-            next: Some(executor.gc_pacer.cursor()),
+            next: Some(executor.rewriter.pacer.cursor()),
             owed_bytes: 0,
             read_bytes: 0,
             unjudged: VecDeque::new(),
             is_judging: false,
+            is_executor_busy: false,
             ready: VecDeque::new(),
         }
     }
 
     /// Learns how much cleaning is owed after a run.
     pub fn consult(&mut self, executor: &Executor) {
-        self.owed_bytes = executor.gc_pacer.owed_bytes();
+        self.owed_bytes = executor.rewriter.pacer.owed_bytes();
+        self.is_executor_busy = executor.rewriter.is_busy();
     }
 
     /// A job that is due. One of each kind may be out at a time.
@@ -72,13 +76,13 @@ impl Scanner {
     }
 
     pub fn has_chunk(&self) -> bool {
-        !self.ready.is_empty()
+        !self.ready.is_empty() && !self.is_executor_busy
     }
 
     /// About half of what is ready, so that a late job is spread over the next few runs.
     pub fn take_chunk(&mut self) -> Option<Chunk> {
         let bytes_max = (self.read_bytes / 2).max(self.gc_job_bytes);
-        let mut chunk = self.ready.pop_front()?;
+        let mut chunk = self.ready.pop_front_if(|_| !self.is_executor_busy)?;
         while chunk.bytes < bytes_max
             && chunk.rows.len() < CHUNK_ROWS_MAX
             && let Some(next) = self.ready.pop_front()

@@ -19,9 +19,9 @@ pub(crate) use lsm::LsmIndex;
 #[cfg(feature = "sim")]
 pub use memory::MemoryIndex;
 
-use crate::batch::Totals;
 pub use crate::memtable::Memtable;
 use crate::merge::{KeyRange, Layer};
+use crate::totals::Totals;
 use crate::{Result, Row};
 
 pub trait Index: Send + Sync {

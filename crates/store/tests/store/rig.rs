@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use config::Tuning;
-use dealing::{Entry, Plaintext, Seed};
+use dealing::{Entry, Seed};
 use paxos::{ClusterId, DealingId, ShardId, Slot, Tag};
 use segments::MemoryDisk;
 use store::gc::{Chunk, Scanner};
 use store::index::MemoryIndex;
-use store::{Executor, Folder, Options, Reader, Reply, Store, Work};
+use store::{Executor, Folder, Options, Reader, Reply, Sealed, Store, Work};
 
 use crate::script::{Map, Script, Step, contents, encode, follow};
 
@@ -59,7 +59,8 @@ impl Rig {
     pub fn new(folder: Folder, options: Options) -> Self {
         let store = folder.open().unwrap();
         let reader = store.reader.clone();
-        let executor = Executor::new(reader.clone(), Arc::new(Script), options.clone());
+        let executor =
+            Executor::new(reader.clone(), Arc::new(Script), options.clone(), rand::make_rng());
         Self {
             gc_scanner: Scanner::new(&executor),
             executor,
@@ -105,9 +106,14 @@ impl Rig {
         self.store.appender.truncate(Slot(self.log.len() as u64));
         self.ahead = self.committed.clone();
         self.term += 1;
-        self.propose(Plaintext::default(), Vec::new());
+        self.propose(Sealed::default(), Vec::new());
         self.commit(1);
-        self.executor = Executor::new(self.reader.clone(), Arc::new(Script), self.options.clone());
+        self.executor = Executor::new(
+            self.reader.clone(),
+            Arc::new(Script),
+            self.options.clone(),
+            rand::make_rng(),
+        );
         self.gc_scanner = Scanner::new(&self.executor);
     }
 
@@ -140,7 +146,7 @@ impl Rig {
                     batched.push(steps);
                 }
             }
-            self.propose(executed.batch, batched);
+            self.propose(executed.sealed, batched);
             replies.extend(executed.replies);
         }
         self.gc_scanner.consult(&self.executor);
@@ -199,7 +205,7 @@ impl Rig {
         jobs
     }
 
-    fn propose(&mut self, batch: Plaintext, commands: Vec<Vec<Step>>) {
+    fn propose(&mut self, Sealed { batch, values }: Sealed, commands: Vec<Vec<Step>>) {
         let last = self.in_flight.back().map(|(entry, _)| entry).or(self.log.last());
         let tag = Tag {
             cluster: self.options.cluster,
@@ -208,7 +214,7 @@ impl Rig {
             dealing: DealingId(self.term),
             previous: last.map_or(DealingId(0), |last| last.tag.dealing),
         };
-        let entry = Entry { tag, seed: Seed::random(&mut rand::rng()), batch };
+        let entry = Entry { tag, seed: Seed::random(&mut rand::rng()), batch, values };
         self.store.appender.append(entry.clone());
         self.in_flight.push_back((entry, commands));
     }

@@ -187,9 +187,9 @@ fn replay(
     let progress = ProgressBar::new(remains.committed().max(start) - start);
     let dealing = DealingId(rand::random());
     let (mut replay, mut committed_revision, mut committed_end) = (remains.replay(start), 0, start);
-    while let Some(Entry { tag, batch, .. }) = replay.next_entry() {
+    while let Some(Entry { tag, batch, values, .. }) = replay.next_entry() {
         let tag = Tag { cluster, dealing, previous: dealing, ..tag };
-        let entry = Entry { tag, seed: Seed::random(&mut rand::rng()), batch };
+        let entry = Entry { tag, seed: Seed::random(&mut rand::rng()), batch, values };
         store.applier.apply(vec![entry])?;
         if remains.is_committed(tag.slot) {
             committed_end = tag.slot + 1;

@@ -1,0 +1,66 @@
+//! The [`Collector`] is an acceptor's garbage collection. It takes in the leader's releases, and
+//! compacts the files of fragments at its own pace.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use paxos::messages::Release;
+use paxos::{Addresses, Slot};
+use values::Compactor;
+
+use crate::{Result, ShareReader};
+
+/// One too many is lost, like any message. The leader says the same again later.
+const QUEUED_MAX: usize = 64;
+
+#[derive(Clone)]
+pub struct Collector(Arc<Shared>);
+
+struct Shared {
+    share_reader: ShareReader,
+    queue: Mutex<VecDeque<Queued>>,
+    /// With the garbage that the leader allows.
+    compactor: Mutex<(Compactor, u64)>,
+}
+
+/// A release, with the acceptor's gap and the end of its log when that came.
+struct Queued {
+    release: Release,
+    gap: Range<Slot>,
+    end: Slot,
+}
+
+impl Collector {
+    pub(crate) fn new(share_reader: ShareReader) -> Self {
+        let compactor = Mutex::new((share_reader.fragments.compactor(), u64::MAX));
+        Self(Arc::new(Shared { share_reader, queue: Mutex::default(), compactor }))
+    }
+
+    pub(crate) fn enqueue(&self, release: Release, gap: Range<Slot>, end: Slot) {
+        let mut queue = self.0.queue.lock();
+        if queue.len() < QUEUED_MAX {
+            queue.push_back(Queued { release, gap, end });
+        }
+    }
+
+    /// Does a few milliseconds' work, and returns whether there was any.
+    pub fn step(&self) -> Result<bool> {
+        let Shared { share_reader, queue, compactor } = &*self.0;
+        let (compactor, allowed) = &mut *compactor.lock();
+        let queued = queue.lock().pop_front();
+        if let Some(Queued { release: Release { range, live, garbage_bytes_max, .. }, gap, end }) =
+            queued
+        {
+            let live = live.iter().flat_map(Addresses::iter).filter(|it| range.contains(it));
+            let absent = compactor.release(range.clone(), &Vec::from_iter(live))?.into_iter();
+            share_reader.note_missing(absent.filter(|it| it.slot < end && !gap.contains(&it.slot)));
+            *allowed = garbage_bytes_max;
+        }
+        compactor.allow_garbage(if share_reader.health().low_on_space { 0 } else { *allowed });
+        let has_work = compactor.has_work();
+        compactor.step()?;
+        Ok(has_work)
+    }
+}

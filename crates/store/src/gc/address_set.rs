@@ -1,0 +1,120 @@
+//! An [`AddressSet`] holds hundreds of millions of addresses in about as many bytes, and costs
+//! nothing to copy.
+
+use std::ops::Bound::{Excluded, Unbounded};
+
+use imbl::OrdMap;
+use itertools::Itertools;
+use paxos::{Address, Addresses};
+
+/// Each change rewrites a block, which takes about a microsecond.
+const BLOCK_ADDRESSES_MAX: usize = 256;
+
+/// A smaller block joins the next, since each costs some 80 bytes.
+const BLOCK_ADDRESSES_MIN: usize = 64;
+
+/// Blocks, by their first address.
+#[derive(Clone, Default)]
+pub(crate) struct AddressSet(OrdMap<Address, Addresses>);
+
+impl AddressSet {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn block_count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn contains(&self, address: Address) -> bool {
+        self.iter_from(address).next() == Some(address)
+    }
+
+    pub fn iter_from(&self, from: Address) -> impl Iterator<Item = Address> {
+        let addresses = self.blocks_from(from).flat_map(|(_, block)| block.iter());
+        addresses.skip_while(move |&address| address < from)
+    }
+
+    /// Each with its first address. The first block may begin before `from`.
+    pub fn blocks_from(&self, from: Address) -> impl Iterator<Item = (&Address, &Addresses)> {
+        self.0.range(self.0.get_prev(&from).map_or(from, |(&first, _)| first)..)
+    }
+
+    /// `addresses` are ascending.
+    pub fn insert(&mut self, addresses: &[Address]) {
+        self.edit(addresses, |block, added| {
+            block.iter().merge(added.iter().copied()).dedup().collect()
+        });
+    }
+
+    /// `addresses` are ascending. Returns whether any was there.
+    pub fn remove(&mut self, addresses: &[Address]) -> bool {
+        let mut has_changed = false;
+        self.edit(addresses, |block, removed| {
+            let mut removed = removed.iter().copied().peekable();
+            let is_kept = |address: &Address| {
+                while removed.next_if(|it| it < address).is_some() {}
+                has_changed |= removed.peek() == Some(address);
+                removed.peek() != Some(address)
+            };
+            block.iter().filter(is_kept).collect()
+        });
+        has_changed
+    }
+
+    /// Gives `change` each block that `addresses` fall into, with those that do.
+    fn edit(
+        &mut self,
+        mut addresses: &[Address],
+        mut change: impl FnMut(&Addresses, &[Address]) -> Vec<Address>,
+    ) {
+        while let Some(&address) = addresses.first() {
+            let first = self.0.get_prev(&address).map_or(address, |(&first, _)| first);
+            let block = self.0.remove(&first).unwrap_or_default();
+            let next = self.0.range((Excluded(first), Unbounded)).next().map(|(&next, _)| next);
+            let count = addresses.partition_point(|&it| next.is_none_or(|next| it < next));
+            let mut changed = change(&block, addresses.split_off(..count).expect("they are there"));
+            if let Some(next) = next.filter(|_| (1..BLOCK_ADDRESSES_MIN).contains(&changed.len())) {
+                changed.extend(self.0.remove(&next).expect("it was just found").iter());
+            }
+            let blocks = changed.len().div_ceil(BLOCK_ADDRESSES_MAX).max(1);
+            for block in changed.chunks(changed.len().div_ceil(blocks).max(1)) {
+                self.0.insert(block[0], block.iter().copied().collect());
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use paxos::Slot;
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn it_agrees_with_a_plain_set_and_keeps_its_blocks_well_filled() {
+        let (mut set, mut model) = (AddressSet::default(), BTreeSet::new());
+        let mut rng = StdRng::seed_from_u64(0);
+        for round in 0..300 {
+            let count = rng.random_range(0..600);
+            let mut random =
+                || Address { slot: Slot(rng.random_range(0..200)), index: rng.random_range(0..50) };
+            let (probe, some) =
+                (random(), Vec::from_iter((0..count).map(|_| random()).sorted().dedup()));
+            if round % 100 < 30 {
+                set.insert(&some);
+                model.extend(some);
+            } else {
+                let removed = some.iter().filter(|it| model.remove(*it)).count();
+                assert_eq!(set.remove(&some), removed > 0);
+            }
+            assert!(set.iter_from(probe).eq(model.range(probe..).copied()));
+            assert_eq!(set.contains(probe), model.contains(&probe));
+            assert!(set.block_count() <= 8 + 2 * model.len() / BLOCK_ADDRESSES_MIN);
+        }
+    }
+}

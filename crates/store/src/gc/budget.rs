@@ -1,0 +1,51 @@
+//! The [`Budget`] divides a keeper's disk between headers and values.
+//!
+//! ```text
+//! |-- live headers --|---- live values ----|- room: headers -|---- room: values ----|- slack -|
+//!                                                                                          bound
+//! ```
+
+use super::live::{LAPS_PER_TURN, release_batch_bytes};
+use crate::Options;
+use crate::totals::Totals;
+
+/// A header that is rewritten crosses the WAN to every node, and a value that is compacted does
+/// not. So a live byte of header earns this many times the room.
+const HEADER_WEIGHT: f64 = 4.0;
+
+/// However few headers live, they get this part of the room: every write brings a new one.
+const HEADER_PART_MIN: f64 = 1.0 / 16.0;
+
+pub(crate) struct Budget {
+    /// For the headers from the trim point on.
+    pub log_bytes_max: u64,
+    /// For values that have been released.
+    pub garbage_bytes_max: u64,
+}
+
+impl Budget {
+    /// `history_bytes` is the part of the live bytes that earns no room.
+    pub fn new(options: &Options, totals: Totals, history_bytes: u64) -> Self {
+        let Options { log_bytes_floor, log_to_live_ratio, segment_bytes, value_file_bytes, .. } =
+            *options;
+        let (headers, values) = (totals.live_bytes, totals.value_bytes);
+        let records = (headers + values).saturating_sub(history_bytes);
+        let bound = log_bytes_floor.max((records as f64 * log_to_live_ratio) as u64);
+        // A fourteenth is for the index, padding, overshoot and disks that lag. Of each kind of
+        // file, one is being written, one is partly freed, and one waits to be recycled.
+        let files = 3 * (segment_bytes + if values > 0 { value_file_bytes } else { 0 });
+        let room = (bound - bound / 14).saturating_sub(files + headers + values);
+
+        let weighted = HEADER_WEIGHT * headers as f64;
+        let part = if values == 0 { 1.0 } else { weighted / (weighted + values as f64) };
+        // Whatever the options say, leave room enough for cleaning to come to an end.
+        let header_room =
+            ((room as f64 * part.max(HEADER_PART_MIN)) as u64).max(headers / 4 + segment_bytes);
+        let taken = header_room.max(totals.log_bytes.saturating_sub(headers));
+        let unreleased = values / LAPS_PER_TURN + release_batch_bytes(options);
+        Self {
+            log_bytes_max: headers + header_room,
+            garbage_bytes_max: room.saturating_sub(taken + unreleased).max(values / 8),
+        }
+    }
+}

@@ -1,0 +1,337 @@
+//! The [`Collector`] keeps a keeper's value files in line with its map: it drops the values that
+//! have died, and finds those that are missing.
+//!
+//! Which values live is never stored, so it cannot go wrong for long. After each opening a census
+//! of the index finds out, beside all other work. From there on, each header says what it changes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use dealing::Value;
+use paxos::{Address, Addresses, Slot};
+
+use super::address_set::AddressSet;
+use super::live::{Live, Releaser, release_batch_bytes};
+use crate::reader::Shared;
+use crate::snapshot::Pin;
+use crate::totals::Totals;
+use crate::{Result, Snapshot, View, batch, value_files};
+
+/// Some tens of milliseconds each.
+const CENSUS_STEP_ROWS: usize = 1 << 16;
+const FOLLOW_STEP_BYTES: usize = 16 << 20;
+
+/// What others ask of the collector, and what it asks of them.
+#[derive(Default)]
+pub(crate) struct Requests {
+    pub missing: AddressSet,
+    supplied: Vec<Value>,
+    pub supplied_bytes: usize,
+    pub release_to: Slot,
+}
+
+pub(crate) struct Collector {
+    shared: Arc<Shared>,
+    stage: Stage,
+    old_values: values::Appender,
+    compactor: values::Compactor,
+    releaser: Releaser,
+    /// The files have been told of deaths below this.
+    released_to: Slot,
+    scrubbed: Address,
+}
+
+enum Stage {
+    /// Until the store has all rows.
+    Waiting,
+    Counting {
+        snapshot: Snapshot,
+        next_key: Bytes,
+        set: AddressSet,
+    },
+    Following(Box<Ledger>),
+}
+
+/// The values as of the end of `live`.
+struct Ledger {
+    live: Live,
+    /// Those that have died since the last batch was released.
+    died: Vec<Address>,
+    totals: Totals,
+    /// Those that live and are not in the files.
+    missing: AddressSet,
+    /// Until the files have been compared with the census: where to go on from.
+    unchecked: Option<Address>,
+}
+
+impl Requests {
+    pub fn supply(&mut self, values: Vec<Value>) {
+        self.supplied_bytes += values.iter().map(Value::weight).sum::<usize>();
+        self.supplied.extend(values);
+    }
+}
+
+impl Collector {
+    pub fn new(shared: Arc<Shared>) -> Self {
+        let files = &shared.entries.values.files;
+        Self {
+            stage: Stage::Waiting,
+            old_values: files.appender(),
+            compactor: files.compactor(),
+            releaser: Releaser::default(),
+            released_to: Slot(0),
+            scrubbed: Address::default(),
+            shared,
+        }
+    }
+
+    /// The headers from here on must not be trimmed.
+    pub fn needs_log_from(&self) -> Slot {
+        if let Stage::Following(ledger) = &self.stage { ledger.live.end } else { Slot::LIMIT }
+    }
+
+    /// Whether it has work that should not wait for the next tick. `end` is the log's durable end.
+    pub fn has_work(&self, end: Slot) -> bool {
+        let state = self.shared.state();
+        let ledger = match &self.stage {
+            Stage::Waiting => return state.has_all_rows(),
+            Stage::Counting { .. } => return true,
+            Stage::Following(ledger) => ledger,
+        };
+        let requests = self.shared.requests.lock();
+        let is_awaited = state.lacks_values
+            || requests.release_to > ledger.live.as_of
+            || state.mark.chain.start() > ledger.live.end;
+        is_awaited && ledger.live.end < end
+            || ledger.live.end <= end && (ledger.unchecked.is_some() || requests.supplied_bytes > 0)
+            || (ledger.live.as_of + 1..ledger.live.end + 1).contains(&requests.release_to)
+            || self.compactor.has_work()
+            || self.releasable(end).is_some()
+    }
+
+    /// Whether the next step may delete values whose deaths the files' mark does not cover.
+    pub fn awaits_mark(&self) -> bool {
+        self.compactor.is_about_to_begin()
+            && self.shared.entries.values.mark().end < self.released_to
+    }
+
+    /// Takes a step toward knowing the values of the log below `end`, which is applied and synced.
+    pub fn learn(&mut self, end: Slot, has_ticked: bool) -> Result<()> {
+        self.count()?;
+        let mut absent = self.release(end)?;
+        let (shared, Stage::Following(ledger)) = (&*self.shared, &mut self.stage) else {
+            return Ok(());
+        };
+        if ledger.live.end > end {
+            return Ok(());
+        }
+        let before = (ledger.live.end, ledger.live.as_of);
+        let state = shared.state();
+        let release_to = shared.requests.lock().release_to;
+        let dealt_from = ledger.totals.dealt_from;
+        let mut is_due = ledger.follow(
+            shared,
+            end,
+            has_ticked
+                || state.lacks_values
+                || release_to > before.1
+                || state.mark.chain.start() > before.0,
+        )?;
+        absent.extend(ledger.check(shared)?);
+        absent.extend(shared.entries.values.take_not_found());
+        is_due |= !absent.is_empty()
+            || ledger.totals.dead_value_bytes.saturating_sub(ledger.live.dead_value_bytes)
+                >= release_batch_bytes(&shared.options)
+            || ledger.totals.dealt_from > dealt_from
+            || (before.1 + 1..ledger.live.end + 1).contains(&release_to)
+            || shared.is_low_on_space() && !ledger.died.is_empty();
+        if is_due {
+            ledger.release();
+        }
+        let unfollowed = ledger.note_absent(absent, shared)?;
+        ledger.take_supplied(shared, &mut self.old_values)?;
+        ledger.publish(shared, before, unfollowed)
+    }
+
+    pub fn compact(&mut self) -> Result<()> {
+        if self.awaits_mark() {
+            return Ok(());
+        }
+        Ok(self.compactor.step()?)
+    }
+
+    /// Returns false at the end of a pass over the values.
+    pub fn scrub(&mut self, bytes_max: usize) -> Result<bool> {
+        self.scrubbed = self.shared.entries.values.files.scrub(self.scrubbed, bytes_max)?;
+        if self.scrubbed < Address::END {
+            return Ok(true);
+        }
+        // That finds a file which has gone altogether.
+        self.releaser.repeat();
+        self.scrubbed = Address::default();
+        Ok(false)
+    }
+
+    fn count(&mut self) -> Result<()> {
+        let state = self.shared.state();
+        if matches!(self.stage, Stage::Waiting) && state.has_all_rows() {
+            let snapshot = Snapshot { state, shared: self.shared.clone() };
+            self.stage =
+                Stage::Counting { snapshot, next_key: Bytes::new(), set: AddressSet::default() };
+        }
+        let Stage::Counting { snapshot, next_key, set } = &mut self.stage else { return Ok(()) };
+        let totals = snapshot.state.mark.totals;
+        let mut rows =
+            snapshot.scan(next_key, None).take(if totals.value_bytes > 0 { usize::MAX } else { 0 });
+        let found = rows
+            .by_ref()
+            .take(CENSUS_STEP_ROWS)
+            .filter_map(|it| it.map(|(_, row)| row.address()).transpose());
+        let mut addresses = found.collect::<Result<Vec<_>>>()?;
+        addresses.sort_unstable();
+        set.insert(&addresses);
+        if let Some((key, _)) = rows.next().transpose()? {
+            *next_key = key;
+            return Ok(());
+        }
+        drop(rows);
+        let live = Live { set: std::mem::take(set), end: snapshot.applied(), ..Live::default() };
+        let (died, missing) = Default::default();
+        let mut ledger =
+            Ledger { live, died, totals, missing, unchecked: Some(Address::default()) };
+        ledger.release();
+        self.stage = Stage::Following(Box::new(ledger));
+        Ok(())
+    }
+
+    /// What every snapshot can do without, if the files are due to be told of it.
+    fn releasable(&self, end: Slot) -> Option<Live> {
+        let pin = self.shared.oldest_pin();
+        let is_due = |live: &&Live| {
+            live.end <= end && self.releaser.is_due(live, self.shared.is_low_on_space())
+        };
+        pin.live.as_ref().filter(is_due).cloned()
+    }
+
+    /// Returns the values that the files should have had.
+    fn release(&mut self, end: Slot) -> Result<Vec<Address>> {
+        let is_low = self.shared.is_low_on_space();
+        let allowed = self.shared.state().mark.totals.garbage_bytes_max;
+        let Some(live) = self.releasable(end) else {
+            if is_low {
+                self.compactor.allow_garbage(0);
+            }
+            return Ok(Vec::new());
+        };
+        let (range, lists) = self.releaser.next(&live, is_low).expect("it is due");
+        self.released_to = self.released_to.max(live.as_of);
+        self.compactor.allow_garbage(if is_low { 0 } else { allowed });
+        let live =
+            Vec::from_iter(lists.iter().flat_map(Addresses::iter).filter(|it| range.contains(it)));
+        Ok(self.compactor.release(range, &live)?)
+    }
+}
+
+impl Ledger {
+    /// Reads on in the headers. Returns whether a missing value has died: the store may then be whole,
+    /// and must no longer say that this value lives.
+    fn follow(&mut self, shared: &Shared, end: Slot, is_due: bool) -> Result<bool> {
+        let (complete_from, mut bytes) = (shared.state().complete_from, 0);
+        let (mut created, mut doubtful, mut died) = (Vec::new(), Vec::new(), Vec::new());
+        while is_due && self.live.end < end && bytes < FOLLOW_STEP_BYTES {
+            for entry in shared.entries.headers(self.live.end..end, FOLLOW_STEP_BYTES / 4)? {
+                let (slot, first) = (entry.tag.slot, created.len());
+                let batch = batch::decode(slot, entry.batch.expose())?;
+                let values =
+                    batch.writes.iter().filter_map(|write| write.put.as_ref()?.place.value);
+                created.extend(values.filter(|address| address.slot == slot));
+                created[first..].sort_unstable();
+                doubtful.extend(created[first..].iter().filter(|_| slot < complete_from));
+                died.extend(batch.died.iter());
+                self.totals = batch.totals.unwrap_or(self.totals);
+                (self.live.end, bytes) = (slot + 1, bytes + entry.batch.len());
+            }
+        }
+        self.live.set.insert(&created);
+        self.missing.insert(&shared.entries.values.files.absent(&doubtful)?);
+        died.sort_unstable();
+        self.died.extend(&died);
+        Ok(!self.missing.is_empty() && self.missing.remove(&died))
+    }
+
+    /// Compares a part of the census with the files.
+    fn check(&mut self, shared: &Shared) -> Result<Vec<Address>> {
+        let Some(from) = self.unchecked else { return Ok(Vec::new()) };
+        let ((range, _), is_last) = self.live.statement(from);
+        self.unchecked = (!is_last).then_some(range.end);
+        let addresses = self.live.iter_from(from).take_while(|&address| address < range.end);
+        Ok(shared.entries.values.files.absent(&Vec::from_iter(addresses))?)
+    }
+
+    fn release(&mut self) {
+        self.died.sort_unstable();
+        self.live.set.remove(&std::mem::take(&mut self.died));
+        self.live.as_of = self.live.end;
+        self.live.value_bytes = self.totals.value_bytes;
+        self.live.dead_value_bytes = self.totals.dead_value_bytes;
+        self.live.garbage_bytes_max = self.totals.garbage_bytes_max;
+    }
+
+    /// `addresses` may be dead, or back by now. Returns the last slot among those that it has not
+    /// come to yet.
+    fn note_absent(
+        &mut self,
+        mut addresses: Vec<Address>,
+        shared: &Shared,
+    ) -> Result<Option<Slot>> {
+        addresses.sort_unstable();
+        addresses.dedup();
+        let unfollowed = addresses.last().map(|it| it.slot).filter(|&slot| slot >= self.live.end);
+        addresses.retain(|&address| self.live.set.contains(address));
+        self.missing.insert(&shared.entries.values.files.absent(&addresses)?);
+        Ok(unfollowed)
+    }
+
+    fn take_supplied(&mut self, shared: &Shared, appender: &mut values::Appender) -> Result<()> {
+        let mut values = std::mem::take(&mut shared.requests.lock().supplied);
+        let bytes: usize = values.iter().map(Value::weight).sum();
+        values.sort_by_key(|value| value.address);
+        values.dedup_by_key(|value| value.address);
+        values.retain(|value| self.missing.contains(value.address));
+        value_files::write(values.iter(), appender)?;
+        self.missing.remove(&Vec::from_iter(values.iter().map(|value| value.address)));
+        if self.missing.is_empty() {
+            appender.close()?;
+        }
+        let mut requests = shared.requests.lock();
+        requests.supplied_bytes -= bytes;
+        requests.missing = self.missing.clone();
+        Ok(())
+    }
+
+    fn publish(
+        &self,
+        shared: &Shared,
+        before: (Slot, Slot),
+        unfollowed: Option<Slot>,
+    ) -> Result<()> {
+        let state = shared.state();
+        let is_news = before != (self.live.end, self.live.as_of) || state.pin.live.is_none();
+        if !is_news && unfollowed.is_none() && !state.lacks_values && self.missing.is_empty() {
+            return Ok(());
+        }
+        let updated = shared.update(|state| {
+            if is_news {
+                state.pin = Arc::new(Pin { trim: state.pin.trim, live: Some(self.live.clone()) });
+            }
+            if !self.missing.is_empty() && !state.lacks_values {
+                tracing::warn!("some values are missing or damaged, and will be fetched again");
+            }
+            unfollowed.into_iter().for_each(|slot| state.note_lack(slot));
+            let is_known = self.unchecked.is_none() && state.complete_from <= self.live.end;
+            state.lacks_values = !self.missing.is_empty() || state.lacks_values && !is_known;
+            Ok(())
+        });
+        updated.map(drop)
+    }
+}

@@ -1,0 +1,112 @@
+//! The [`Rewriter`] is the executor's part of garbage collection. It writes the rows of old headers
+//! again, and moves the trim point past them. A value stays where it is, unless a
+//! [`Pass::Values`](crate::Pass::Values) wants it dealt afresh.
+
+use std::time::SystemTime;
+
+use super::job::Chunk;
+use super::pacer::{Pacer, Run};
+use crate::totals::Totals;
+use crate::{Options, Result, Sealed, Transaction, View};
+
+/// What a pause saves up for dealing values afresh, in batches.
+const CREDIT_BATCHES_MAX: i64 = 2;
+
+/// About as many reads as a solid-state disk serves at once.
+const READ_AHEAD_ROWS: usize = 32;
+
+pub(crate) struct Rewriter {
+    pub pacer: Pacer,
+    options: Options,
+    /// The rest of a chunk whose values are being dealt afresh.
+    unfinished: Option<Chunk>,
+    redeal_credit_bytes: i64,
+    last_run: Option<SystemTime>,
+}
+
+impl Rewriter {
+    pub fn new(options: Options, totals: Totals) -> Self {
+        let pacer = Pacer::new(options.clone(), totals);
+        Self { pacer, options, unfinished: None, redeal_credit_bytes: 0, last_run: None }
+    }
+
+    /// Whether it must not be given another chunk yet.
+    pub fn is_busy(&self) -> bool {
+        self.unfinished.is_some()
+    }
+
+    /// Follows each run of clients' commands. Returns the batches that it has added to `tx`.
+    pub fn rewrite(
+        &mut self,
+        run: Run,
+        chunk: Option<Chunk>,
+        tx: &mut Transaction,
+    ) -> Result<Vec<Sealed>> {
+        assert!(chunk.is_none() || !self.is_busy());
+        self.pacer.count(run);
+        self.earn_credit(run.now);
+        tx.allow_garbage(self.pacer.budget(run.after).garbage_bytes_max);
+        let mut batches = Vec::new();
+        if let Some(chunk) = chunk.or(self.unfinished.take()) {
+            self.rewrite_chunk(chunk, tx, &mut batches)?;
+            meters::cleaned_bytes(self.options.shard.0)
+                .inc_by(batches.iter().map(|it| it.weight() as u64).sum());
+        }
+        self.pacer.squeeze(run.is_tight, tx.totals(), tx.slot());
+        Ok(batches)
+    }
+
+    fn earn_credit(&mut self, now: SystemTime) {
+        let elapsed = self.last_run.replace(now).and_then(|last| now.duration_since(last).ok());
+        let earned =
+            self.options.redeal_bytes_per_second as f64 * elapsed.unwrap_or_default().as_secs_f64();
+        let most = CREDIT_BATCHES_MAX * self.options.batch_bytes_max as i64;
+        self.redeal_credit_bytes = self.redeal_credit_bytes.saturating_add(earned as i64).min(most);
+    }
+
+    fn rewrite_chunk(
+        &mut self,
+        mut chunk: Chunk,
+        tx: &mut Transaction,
+        batches: &mut Vec<Sealed>,
+    ) -> Result<()> {
+        let (before, block_bytes) = (tx.totals(), self.options.block_bytes);
+        // In smaller batches the entries' own overhead would be garbage enough to clean for ever.
+        let bytes_max = self.options.batch_bytes_max.max(4096 + 32 * block_bytes as usize);
+        // Clients must not wait for values to be dealt afresh. Those passed over get another lap.
+        let may_pause = !self.pacer.is_near_limit(before);
+        let is_wanted =
+            |old: &super::OldRow| old.row.address().is_some_and(|it| before.is_to_be_redealt(it));
+        let mut announced = 0;
+        while let Some(old) = chunk
+            .rows
+            .pop_front_if(|old| !(may_pause && is_wanted(old) && self.redeal_credit_bytes <= 0))
+        {
+            let is_redealt = is_wanted(&old) && self.redeal_credit_bytes > 0;
+            if is_redealt {
+                self.redeal_credit_bytes -= old.row.body_len() as i64;
+                if announced == 0 {
+                    let next = chunk.rows.iter().filter(|it| is_wanted(it)).take(READ_AHEAD_ROWS);
+                    announced = 1 + next.inspect(|it| tx.announce(&it.row)).count();
+                }
+                announced -= 1;
+            }
+            if tx.open_bytes() >= bytes_max {
+                batches.push(tx.seal(block_bytes)?);
+            }
+            tx.rewrite(old, is_redealt)?;
+        }
+        let trim = if chunk.rows.is_empty() { self.pacer.advance(&chunk) } else { None };
+        if let Some((to, bytes)) = trim {
+            tx.trim(to, bytes);
+        }
+        if trim.is_some() || tx.open_bytes() > 0 {
+            batches.push(tx.seal(block_bytes)?);
+        }
+        let (after, trimmed) = (tx.totals(), trim.map_or(0, |(_, bytes)| bytes));
+        self.pacer
+            .count_rewritten((after.log_bytes + trimmed).saturating_sub(before.log_bytes), after);
+        self.unfinished = Some(chunk).filter(|chunk| !chunk.rows.is_empty());
+        Ok(())
+    }
+}

@@ -1,0 +1,234 @@
+//! [`ValueFiles`] are where a keeper's values lie, each after its key.
+//!
+//! They outlast the log and the index when the store starts over. So they carry a [`Mark`] of
+//! their own, which says how much of them is committed. It is the name of an empty file.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use dealing::{Entry, Plaintext, Value, ValueKey, ValueRef};
+use parking_lot::Mutex;
+use paxos::{Address, Slot};
+use segments::Disk;
+use values::{Appender, Page, Values};
+
+use crate::row::fingerprint;
+use crate::{Error, Options, Result, created_values};
+
+const COMPLETE: &str = ".values-complete";
+const INCOMPLETE: &str = ".values-incomplete";
+
+/// Bounds memory. Whatever is left out is found again.
+const REPORTED_MAX: usize = 1 << 16;
+
+pub(crate) struct ValueFiles {
+    pub files: Values,
+    disk: Arc<dyn Disk>,
+    /// None until there is a file for it.
+    mark: Mutex<Option<Mark>>,
+    /// Values that were looked for in vain.
+    not_found: Mutex<Vec<Address>>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct Mark {
+    /// The values of the slots below this are those that were committed.
+    pub end: Slot,
+    /// Whether they include all that lived once those slots were applied.
+    pub is_complete: bool,
+}
+
+impl Mark {
+    pub fn is_behind(self, next: Self) -> bool {
+        self.end <= next.end && self != next
+    }
+
+    fn name(self) -> String {
+        format!("{:016}{}", self.end.0, if self.is_complete { COMPLETE } else { INCOMPLETE })
+    }
+
+    fn parse(name: &str) -> Option<Self> {
+        let end = Slot(name.split_once('.')?.0.parse().ok()?);
+        Some(Self { end, is_complete: name.ends_with(COMPLETE) }).filter(|it| it.name() == name)
+    }
+}
+
+impl ValueFiles {
+    pub fn open(disk: Arc<dyn Disk>, options: &Options) -> Result<Self> {
+        let owner = options.cluster.0 ^ u64::from(options.shard.0);
+        let files = Values::open(
+            disk.clone(),
+            values::Options { file_bytes: options.value_file_bytes, owner },
+        )?;
+        let mut marks =
+            Vec::from_iter(disk.list()?.iter().filter_map(|(name, _)| Mark::parse(name)));
+        // There are several only if one folder was copied over another.
+        marks.sort_by_key(|mark| (mark.end, mark.is_complete));
+        marks.iter().skip(1).try_for_each(|mark| disk.remove(&mark.name()))?;
+        let mark = Mutex::new(marks.first().copied());
+        Ok(Self { files, disk, mark, not_found: Mutex::default() })
+    }
+
+    pub fn mark(&self) -> Mark {
+        self.mark.lock().unwrap_or(Mark { end: Slot(0), is_complete: true })
+    }
+
+    pub fn advance_mark(&self, next: Mark) -> Result<()> {
+        if self.mark().is_behind(next) { self.set_mark(next) } else { Ok(()) }
+    }
+
+    /// The log is about to be erased, and with it all that could vouch for the others.
+    pub fn keep_only_committed(&self) -> Result<()> {
+        let end = self.mark().end;
+        if end > Slot(0) {
+            self.set_mark(Mark { end, is_complete: false })?;
+        }
+        Ok(self.files.truncate(end)?)
+    }
+
+    /// Durably makes way for other values in `from` and the slots after it.
+    pub fn truncate(&self, from: Slot, appender: &mut Appender) -> Result<()> {
+        if self.mark().end > from {
+            self.set_mark(Mark { end: from, is_complete: false })?;
+        }
+        if self.files.end() > from {
+            appender.close()?;
+            self.files.truncate(from)?;
+        }
+        Ok(())
+    }
+
+    /// Gives `entry` the values that the files have in its slot, and returns whether those are all.
+    /// If any is of another dealing, the files are truncated from there.
+    pub fn verify(&self, entry: &mut Entry) -> Result<bool> {
+        let (slot, created) = (entry.tag.slot, created_values(entry)?);
+        let (found, _) = self.read(Address::all_of(slot..slot + 1), |_| true, usize::MAX)?;
+        if !found.iter().all(|value| is_among(value, &created)) {
+            self.truncate(slot, &mut self.files.appender())?;
+            return Ok(created.is_empty());
+        }
+        entry.values = Arc::new(found);
+        Ok(entry.values.len() == created.len())
+    }
+
+    pub fn get(&self, address: Address, check: u32) -> Result<Bytes> {
+        let Some(payload) = self.files.get(address)? else {
+            self.report([address]);
+            return Err(Error::Missing);
+        };
+        let value = decode((address, payload)).filter(|it| fingerprint(it.key.expose()) == check);
+        Ok(value.ok_or_else(|| self.disown(address))?.body.expose().clone())
+    }
+
+    /// Adds the ascending `wanted` to the entries that create them, as far as they are here.
+    pub fn attach(&self, wanted: &[ValueRef], entries: &mut [Entry]) -> Result<()> {
+        let addresses = Vec::from_iter(wanted.iter().map(|value| value.address));
+        let (found, _) = self.read_listed(&addresses, usize::MAX)?;
+        _ = self.check_found(addresses.into_iter(), &found);
+        if let Some(stranger) = found.iter().find(|value| !is_among(value, wanted)) {
+            return Err(self.disown(stranger.address));
+        }
+        for own in found.chunk_by(|a, b| a.address.slot == b.address.slot) {
+            let entry = &mut entries[(own[0].address.slot - entries[0].tag.slot) as usize];
+            let values = Arc::make_mut(&mut entry.values);
+            values.extend_from_slice(own);
+            values.sort_by_key(|value| value.address);
+        }
+        Ok(())
+    }
+
+    /// See [`Values::read`].
+    pub fn read(
+        &self,
+        range: Range<Address>,
+        wanted: impl FnMut(Address) -> bool,
+        bytes_max: usize,
+    ) -> Result<(Vec<Value>, Address)> {
+        Ok(decode_page(self.files.read(range, wanted, bytes_max)?))
+    }
+
+    pub fn read_listed(
+        &self,
+        addresses: &[Address],
+        bytes_max: usize,
+    ) -> Result<(Vec<Value>, Address)> {
+        Ok(decode_page(self.files.read_listed(addresses, bytes_max)?))
+    }
+
+    /// Fails, and has the others fetched, unless all of the ascending `expected` were `found`.
+    pub fn check_found(
+        &self,
+        expected: impl Iterator<Item = Address>,
+        found: &[Value],
+    ) -> Result<()> {
+        let mut found = found.iter().peekable();
+        let absent =
+            Vec::from_iter(expected.filter(|&it| found.next_if(|v| v.address == it).is_none()));
+        let result = if absent.is_empty() { Ok(()) } else { Err(Error::Missing) };
+        self.report(absent);
+        result
+    }
+
+    /// The values that have failed to read since the last call. Some may be dead.
+    pub fn take_not_found(&self) -> Vec<Address> {
+        let mut addresses =
+            [std::mem::take(&mut *self.not_found.lock()), self.files.take_damaged()].concat();
+        addresses.sort_unstable();
+        addresses.dedup();
+        addresses
+    }
+
+    fn report(&self, addresses: impl IntoIterator<Item = Address>) {
+        let mut not_found = self.not_found.lock();
+        let room = REPORTED_MAX - not_found.len();
+        not_found.extend(addresses.into_iter().take(room));
+    }
+
+    /// The files hold another log's value, so starting over must not keep it.
+    fn disown(&self, address: Address) -> Error {
+        let lowered =
+            self.set_mark(Mark { end: self.mark().end.min(address.slot), is_complete: false });
+        lowered.err().unwrap_or_else(|| Error::damaged(format!("value {address} is another log's")))
+    }
+
+    fn set_mark(&self, new: Mark) -> Result<()> {
+        let mut mark = self.mark.lock();
+        if *mark != Some(new) {
+            if mark.is_none_or(|old| self.disk.rename(&old.name(), &new.name()).is_err()) {
+                self.disk.open_to_write(&new.name())?;
+            }
+            self.disk.sync_names()?;
+            *mark = Some(new);
+        }
+        Ok(())
+    }
+}
+
+/// Durably appends `values`.
+pub(crate) fn write<'a>(values: impl Iterator<Item = &'a Value>, to: &mut Appender) -> Result<()> {
+    for Value { address, key, body } in values {
+        to.append(*address, &[key.expose(), body.expose()])?;
+    }
+    Ok(to.sync()?)
+}
+
+/// Whether a file of this name stays when the store starts over.
+pub(crate) fn is_own(name: &str) -> bool {
+    values::is_value_file(name) || Mark::parse(name).is_some()
+}
+
+/// `references` are ascending.
+fn is_among(value: &Value, references: &[ValueRef]) -> bool {
+    let position = references.binary_search_by_key(&value.address, |it| it.address);
+    position.is_ok_and(|at| references[at].key == value.key)
+}
+
+fn decode((address, payload): (Address, Bytes)) -> Option<Value> {
+    let key = ValueKey::from_bytes(payload.first_chunk()?);
+    Some(Value { address, key, body: Plaintext::new(payload.slice(ValueKey::BYTES..)) })
+}
+
+fn decode_page(page: Page) -> (Vec<Value>, Address) {
+    (page.values.into_iter().filter_map(decode).collect(), page.end)
+}

@@ -1,0 +1,132 @@
+//! An [`Appender`] adds values to the folder. A node has one for new slots, and one for old values
+//! that it lacks. After any error it must be dropped, and the folder opened again.
+
+use std::sync::Arc;
+
+use paxos::{Address, Slot};
+use segments::{FileWriter, Result};
+
+use crate::Values;
+use crate::file::ValueFile;
+use crate::format::{self, Cell};
+use crate::name::{End, Name};
+
+pub struct Appender {
+    values: Values,
+    /// Made along with the first file, since many stores never have one.
+    writer: Option<FileWriter>,
+    output: Option<Output>,
+}
+
+/// The file that is being written.
+struct Output {
+    file: Arc<ValueFile>,
+    cells: Vec<Cell>,
+    /// How many of them readers can see.
+    synced: usize,
+    /// Where the next file begins. Files that reached past each other would slow every lookup.
+    limit: Slot,
+}
+
+impl Values {
+    pub fn appender(&self) -> Appender {
+        Appender { values: self.clone(), writer: None, output: None }
+    }
+}
+
+impl Appender {
+    /// Adds the concatenation of `pieces`. It begins a new file whenever addresses fail to ascend.
+    pub fn append(&mut self, address: Address, pieces: &[&[u8]]) -> Result<()> {
+        let file_bytes = self.values.0.options.file_bytes;
+        let fits =
+            self.output.as_ref().zip(self.writer.as_ref()).is_some_and(|(output, writer)| {
+                let last = output.cells.last().expect("a file begins with a value").address;
+                let has_room =
+                    u64::from(writer.offset()) < file_bytes && address.slot < output.limit;
+                last < address && (last.slot == address.slot || has_room)
+            });
+        if !fits {
+            self.close()?;
+            // A file for old values is often closed soon, and would waste a recycled one.
+            let is_newest = address.slot >= self.values.end();
+            self.begin(address.slot, End::Open, if is_newest { file_bytes } else { 0 })?;
+            let file = self.output.as_ref().expect("just begun").file.clone();
+            self.values.0.folder.disk.sync_names()?;
+            self.values.0.change(|_, open| open.push(file));
+        }
+        self.put(address, pieces)
+    }
+
+    /// Makes all values durable, and then visible to readers.
+    pub fn sync(&mut self) -> Result<()> {
+        if let (Some(output), Some(writer)) = (&mut self.output, &mut self.writer)
+            && output.synced < output.cells.len()
+        {
+            writer.sync()?;
+            output
+                .file
+                .state
+                .write()
+                .extend(&output.cells[output.synced..], writer.offset().into());
+            output.synced = output.cells.len();
+        }
+        Ok(())
+    }
+
+    /// Syncs and closes the open file, if there is one. It needs no space beyond the sync's.
+    pub fn close(&mut self) -> Result<()> {
+        if let Some(file) = self.finish()? {
+            file.close_at(file.end(), &self.values.0.folder)?;
+            self.values.0.change(|closed, open| {
+                open.retain(|it| !Arc::ptr_eq(it, &file));
+                closed.push(file);
+            });
+        }
+        Ok(())
+    }
+
+    pub(crate) fn begin(&mut self, first: Slot, end: End, expected_bytes: u64) -> Result<()> {
+        let shared = &self.values.0;
+        let name = Name { first, end, serial: shared.take_serial() };
+        let handle = shared.folder.disk.create(&name.to_string(), expected_bytes)?;
+        match &mut self.writer {
+            Some(writer) => writer.switch_to(handle),
+            None => self.writer = Some(FileWriter::new(&*shared.folder.disk, handle)?),
+        }
+        let file = ValueFile::new(name, shared.options.owner, 0);
+        self.output =
+            Some(Output { file, cells: Vec::new(), synced: 0, limit: shared.next_start(first) });
+        Ok(())
+    }
+
+    pub(crate) fn put(&mut self, address: Address, pieces: &[&[u8]]) -> Result<()> {
+        let (output, writer) =
+            self.output.as_mut().zip(self.writer.as_mut()).expect("it has begun");
+        output.cells.push(format::put_frame(address, pieces, output.file.salt, writer)?);
+        Ok(())
+    }
+
+    /// Syncs the file and adds its table. It keeps its name.
+    pub(crate) fn finish(&mut self) -> Result<Option<Arc<ValueFile>>> {
+        self.sync()?;
+        let Some((Output { file, cells, .. }, writer)) =
+            self.output.take().zip(self.writer.as_mut())
+        else {
+            return Ok(None);
+        };
+        let trailer = format::put_table(&cells, file.salt, &*self.values.0.folder.disk, writer)?;
+        let mut state = file.state.write();
+        state.bytes = writer.file().length()?;
+        state.use_table(trailer);
+        drop(state);
+        // A file that its writer still holds could not be recycled.
+        writer.let_go();
+        Ok(Some(file))
+    }
+
+    /// Deletes a partial file.
+    pub(crate) fn abandon(&mut self) -> Result<()> {
+        self.writer.iter_mut().for_each(FileWriter::let_go);
+        self.output.take().map_or(Ok(()), |it| it.file.close_at(Slot(0), &self.values.0.folder))
+    }
+}

@@ -1,0 +1,182 @@
+//! [`Values`] is the folder's list of files. Any thread may read through it while others write.
+
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use lru::LruCache;
+use parking_lot::{Mutex, RwLock};
+use paxos::{Address, Slot};
+use segments::{Disk, Result};
+
+use crate::file::{Folder, ValueFile};
+use crate::name::{End, Name};
+
+/// Few enough that several shards stay within a process's usual limit of descriptors.
+const OPEN_FILES_MAX: NonZeroUsize = NonZeroUsize::new(128).unwrap();
+
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// A new file is begun once the last has this many bytes.
+    pub file_bytes: u64,
+    /// Stands for whose values these are. Files that were written under another hold nothing.
+    pub owner: u64,
+}
+
+#[derive(Clone)]
+pub struct Values(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub folder: Folder,
+    pub options: Options,
+    catalog: RwLock<Catalog>,
+    /// Held by a truncation, and by a compaction while it puts its file in place.
+    pub restructuring: Mutex<()>,
+    next_serial: AtomicU64,
+    pub damaged: Mutex<Vec<Address>>,
+}
+
+#[derive(Default)]
+struct Catalog {
+    /// By first slot, each with the furthest end of it and all before it.
+    closed: Vec<(Arc<ValueFile>, Slot)>,
+    closed_bytes: u64,
+    open: Vec<Arc<ValueFile>>,
+}
+
+impl Values {
+    /// All that it then holds is durable.
+    pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
+        // An earlier run may have used the serial numbers that this one will.
+        disk.disown_retired();
+        let (values, unfinished) = Self::list(disk, options)?;
+        let folder = &values.0.folder;
+        for (file, name) in &unfinished {
+            if name.end == End::Open {
+                file.load(&*folder.disk.open_to_write(&name.to_string())?)?;
+            }
+            file.close_at(file.end(), folder)?;
+        }
+        folder.disk.sync_names()?;
+        values.0.change(|closed, _| closed.extend(unfinished.into_iter().map(|(file, _)| file)));
+        Ok(values)
+    }
+
+    /// Reads a folder as [`Values::open`] would leave it, and changes nothing.
+    pub fn open_read_only(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
+        let (values, mut unfinished) = Self::list(disk, options)?;
+        unfinished.retain(|(_, name)| name.end == End::Open);
+        for (file, name) in &unfinished {
+            values.0.folder.open(*name)?.map(|handle| file.load(&*handle)).transpose()?;
+        }
+        values.0.change(|closed, _| closed.extend(unfinished.into_iter().map(|(file, _)| file)));
+        Ok(values)
+    }
+
+    /// No value lies in this slot or a later one.
+    pub fn end(&self) -> Slot {
+        let catalog = self.0.catalog.read();
+        let closed = catalog.closed.last().map(|&(_, reach)| reach);
+        catalog.open.iter().map(|file| file.end()).chain(closed).max().unwrap_or_default()
+    }
+
+    pub fn bytes_on_disk(&self) -> u64 {
+        let catalog = self.0.catalog.read();
+        catalog.closed_bytes + catalog.open.iter().map(|file| file.state.read().bytes).sum::<u64>()
+    }
+
+    /// Durably drops the values of `from` and all later slots, and needs no space. An
+    /// [`Appender`](crate::Appender) that has written any must be closed first.
+    pub fn truncate(&self, from: Slot) -> Result<()> {
+        let _turn = self.0.restructuring.lock();
+        let files = self.0.overlapping(Address::first_of(from)..Address::END);
+        if files.is_empty() {
+            return Ok(());
+        }
+        for file in files {
+            assert!(!self.0.catalog.read().open.iter().any(|it| Arc::ptr_eq(it, &file)));
+            file.close_at(from, &self.0.folder)?;
+        }
+        self.0.change(|_, _| {});
+        Ok(self.0.folder.disk.sync_names()?)
+    }
+
+    /// The values whose frames have failed to read back since the last call. They count as absent
+    /// until the folder is opened again, or they are appended again.
+    pub fn take_damaged(&self) -> Vec<Address> {
+        std::mem::take(&mut self.0.damaged.lock())
+    }
+
+    /// With the closed files in its catalog, and the others beside it.
+    fn list(disk: Arc<dyn Disk>, options: Options) -> Result<(Self, Vec<(Arc<ValueFile>, Name)>)> {
+        let names = disk.list()?.into_iter();
+        let names =
+            Vec::from_iter(names.filter_map(|(name, bytes)| Some((Name::parse(&name)?, bytes))));
+        let values = Self(Arc::new(Shared {
+            folder: Folder { disk, handles: Mutex::new(LruCache::new(OPEN_FILES_MAX)) },
+            options,
+            catalog: RwLock::default(),
+            restructuring: Mutex::default(),
+            next_serial: names.iter().map(|(name, _)| name.serial + 1).max().unwrap_or(0).into(),
+            damaged: Mutex::default(),
+        }));
+        let files =
+            names.iter().map(|&(name, bytes)| (ValueFile::new(name, options.owner, bytes), name));
+        let (found, unfinished): (Vec<_>, Vec<_>) =
+            files.partition(|(_, name)| matches!(name.end, End::At(_)));
+        values.0.change(|closed, _| closed.extend(found.into_iter().map(|(file, _)| file)));
+        Ok((values, unfinished))
+    }
+}
+
+impl Shared {
+    pub fn take_serial(&self) -> u64 {
+        self.next_serial.fetch_add(1, Ordering::Relaxed)
+    }
+
+    /// By first slot.
+    pub fn closed(&self) -> Vec<Arc<ValueFile>> {
+        self.catalog.read().closed.iter().map(|(file, _)| file.clone()).collect()
+    }
+
+    /// The files that may hold an address in `range`, the newest first.
+    pub fn overlapping(&self, range: Range<Address>) -> Vec<Arc<ValueFile>> {
+        let catalog = self.catalog.read();
+        let begins_before = |file: &ValueFile| Address::first_of(file.first) < range.end;
+        let end = catalog.closed.partition_point(|(file, _)| begins_before(file));
+        let first = catalog.closed[..end].partition_point(|&(_, reach)| reach <= range.start.slot);
+        let files = catalog.closed[first..end].iter().map(|(file, _)| file).chain(&catalog.open);
+        let mut files = Vec::from_iter(files.filter(|file| begins_before(file)).cloned());
+        drop(catalog);
+        files.retain(|file| file.end() > range.start.slot.max(file.first));
+        files.sort_by_key(|file| std::cmp::Reverse(file.serial()));
+        files
+    }
+
+    /// The first slot above `slot` at which a file begins.
+    pub fn next_start(&self, slot: Slot) -> Slot {
+        let catalog = self.catalog.read();
+        let next = catalog.closed.partition_point(|(file, _)| file.first <= slot);
+        let files = catalog.closed.get(next).map(|(file, _)| file).into_iter().chain(&catalog.open);
+        files.map(|file| file.first).filter(|&first| first > slot).min().unwrap_or(Slot::LIMIT)
+    }
+
+    /// Changes the closed and the open files in one step. Those that were deleted drop out.
+    pub fn change(&self, change: impl FnOnce(&mut Vec<Arc<ValueFile>>, &mut Vec<Arc<ValueFile>>)) {
+        let catalog = &mut *self.catalog.write();
+        let mut closed = Vec::from_iter(catalog.closed.drain(..).map(|(file, _)| file));
+        change(&mut closed, &mut catalog.open);
+        closed.sort_by_key(|file| (file.first, file.serial()));
+        let mut reach = Slot(0);
+        catalog.closed_bytes = 0;
+        for file in closed {
+            let state = file.state.read();
+            if state.name.is_some() {
+                reach = reach.max(state.end);
+                catalog.closed_bytes += state.bytes;
+                catalog.closed.push((file.clone(), reach));
+            }
+        }
+    }
+}

@@ -1,0 +1,258 @@
+//! A [`ValueFile`] is what memory holds about one file: where its frames are, and which are dead.
+
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+
+use lru::LruCache;
+use parking_lot::{Mutex, RwLock};
+use paxos::{Address, Slot};
+use segments::{Disk, File, Result};
+
+use crate::format::{self, BLOCK_CELLS, Cell, Salt, TRAILER_BYTES, Trailer};
+use crate::name::{End, Name};
+
+/// The disk, and the files of it that were read last.
+pub(crate) struct Folder {
+    pub disk: Arc<dyn Disk>,
+    pub handles: Mutex<LruCache<u64, Arc<dyn File>>>,
+}
+
+pub(crate) struct ValueFile {
+    pub first: Slot,
+    pub salt: Salt,
+    /// Held to open the file by its name, and exclusively to change that name.
+    pub state: RwLock<State>,
+}
+
+pub(crate) struct State {
+    /// None once the file is deleted.
+    pub name: Option<Name>,
+    pub end: Slot,
+    pub bytes: u64,
+    /// What compaction would keep. Until the table has been read, that is all.
+    pub live_bytes: u64,
+    table: Table,
+    /// A bit for each cell that is released, damaged, or has a newer copy.
+    dead: Vec<u64>,
+}
+
+enum Table {
+    Unread,
+    /// While the file is open, or if it has no sound table.
+    InMemory(Vec<Cell>),
+    /// With the first address of each block.
+    OnDisk(Trailer, Vec<Address>),
+}
+
+/// One copy of a value, which stays readable even if its file is deleted.
+#[derive(Clone)]
+pub(crate) struct Located {
+    pub cell: Cell,
+    position: usize,
+    pub source: Arc<Source>,
+}
+
+pub(crate) struct Source {
+    pub file: Arc<ValueFile>,
+    pub handle: Arc<dyn File>,
+}
+
+impl ValueFile {
+    /// A file that was found on opening, or else is empty.
+    pub fn new(name: Name, owner: u64, bytes: u64) -> Arc<Self> {
+        let end = if let End::At(end) = name.end { end } else { name.first };
+        let table = if bytes == 0 { Table::InMemory(Vec::new()) } else { Table::Unread };
+        let state =
+            State { name: Some(name), end, bytes, live_bytes: bytes, table, dead: Vec::new() };
+        Arc::new(Self {
+            first: name.first,
+            salt: Salt(owner, name.serial),
+            state: RwLock::new(state),
+        })
+    }
+
+    pub fn serial(&self) -> u64 {
+        self.salt.1
+    }
+
+    pub fn end(&self) -> Slot {
+        self.state.read().end
+    }
+
+    /// The cells in `range` that are not dead, ascending. None if the file has been deleted.
+    pub fn locate(
+        self: &Arc<Self>,
+        range: Range<Address>,
+        folder: &Folder,
+    ) -> Result<Option<Vec<Located>>> {
+        loop {
+            let state = self.state.read();
+            let Some(name) = state.name else { return Ok(None) };
+            let Some(handle) = folder.open(name)? else { return Ok(Some(Vec::new())) };
+            let range = range.start..range.end.min(Address::first_of(state.end));
+            let Some((skipped, cells)) = state.table.cells(range, &*handle, self.salt) else {
+                drop(state);
+                self.load(&*handle)?;
+                continue;
+            };
+            let source = Arc::new(Source { file: self.clone(), handle });
+            let cells = (skipped..).zip(cells).filter(|&(position, _)| !state.is_dead(position));
+            let located = |(position, cell)| Located { cell, position, source: source.clone() };
+            return Ok(Some(cells.map(located).collect()));
+        }
+    }
+
+    /// Reads the table, or failing that the frames.
+    pub fn load(&self, handle: &dyn File) -> Result<()> {
+        let mut state = self.state.write();
+        let is_open = state.name.is_some_and(|name| name.end == End::Open);
+        let length = handle.length()?;
+        let (trailer, cells) = match self.read_table(handle, length) {
+            Some((trailer, cells)) => (Some(trailer), cells),
+            None => (None, format::scan(&read_all(handle, length), self.salt)),
+        };
+        if is_open {
+            state.end = cells.last().map_or(self.first, |last| last.address.slot + 1);
+        }
+        let end = state.end;
+        let kept = cells.iter().filter(|cell| cell.address.slot < end);
+        (state.live_bytes, state.dead) = (kept.map(Cell::stored_bytes).sum(), Vec::new());
+        state.table = Table::InMemory(cells);
+        state.use_table(trailer);
+        Ok(())
+    }
+
+    /// Gives it a name that ends at `end`, or deletes it if that leaves nothing. Not yet durable.
+    pub fn close_at(&self, end: Slot, folder: &Folder) -> Result<()> {
+        let mut state = self.state.write();
+        let Some(old) = state.name else { return Ok(()) };
+        let new = (end > self.first).then_some(Name { end: End::At(end), ..old });
+        match new {
+            Some(new) => unless_missing(folder.disk.rename(&old.to_string(), &new.to_string()))?,
+            None => {
+                (state.name, _) = (None, folder.handles.lock().pop(&old.serial));
+                drop(state);
+                return Ok(unless_missing(folder.disk.retire(&old.to_string()))?);
+            }
+        }
+        (state.name, state.end) = (new, end);
+        Ok(())
+    }
+
+    fn read_table(&self, handle: &dyn File, length: u64) -> Option<(Trailer, Vec<Cell>)> {
+        let end = read(handle, length.saturating_sub(TRAILER_BYTES as u64)..length);
+        let trailer = Trailer::parse(&end, length, self.salt)?;
+        let place = trailer.place_of(0..trailer.cells.div_ceil(BLOCK_CELLS));
+        Some((trailer, format::parse_blocks(&read(handle, place.clone()), place, self.salt)?))
+    }
+}
+
+impl State {
+    /// `cells` have been synced to a file that is being written, which now has `bytes`.
+    pub fn extend(&mut self, cells: &[Cell], bytes: u64) {
+        let Table::InMemory(known) = &mut self.table else { unreachable!("it has no table yet") };
+        known.extend(cells);
+        self.end = cells.last().map_or(self.end, |last| last.address.slot + 1);
+        self.live_bytes += cells.iter().map(Cell::stored_bytes).sum::<u64>();
+        self.bytes = bytes;
+    }
+
+    /// Lets go of the cells in memory, if the file has them in a table.
+    pub fn use_table(&mut self, trailer: Option<Trailer>) {
+        if let (Some(trailer), Table::InMemory(cells)) = (trailer, &self.table) {
+            let fences = cells.iter().step_by(BLOCK_CELLS).map(|cell| cell.address);
+            self.table = Table::OnDisk(trailer, fences.collect());
+        }
+    }
+
+    fn is_dead(&self, position: usize) -> bool {
+        self.dead.get(position / 64).is_some_and(|word| word >> (position % 64) & 1 == 1)
+    }
+
+    fn mark_dead(&mut self, located: &Located) {
+        let Located { cell, position, .. } = *located;
+        // A table that was rebuilt since has other positions.
+        let is_same = match &self.table {
+            Table::InMemory(cells) => {
+                cells.get(position).is_some_and(|it| it.offset == cell.offset)
+            }
+            Table::Unread | Table::OnDisk(..) => true,
+        };
+        if is_same && !self.is_dead(position) {
+            self.dead.resize(self.dead.len().max(position / 64 + 1), 0);
+            self.dead[position / 64] |= 1 << (position % 64);
+            self.live_bytes = self.live_bytes.saturating_sub(cell.stored_bytes());
+        }
+    }
+}
+
+impl Table {
+    /// The cells in `range`, and how many come before them. None if the table must be loaded first.
+    fn cells(
+        &self,
+        range: Range<Address>,
+        handle: &dyn File,
+        salt: Salt,
+    ) -> Option<(usize, Vec<Cell>)> {
+        let within = |skipped: usize, cells: &[Cell]| {
+            let from = cells.partition_point(|cell| cell.address < range.start);
+            let wanted = cells[from..].iter().take_while(|cell| cell.address < range.end);
+            (skipped + from, wanted.copied().collect())
+        };
+        match self {
+            Self::Unread => None,
+            Self::InMemory(cells) => Some(within(0, cells)),
+            Self::OnDisk(trailer, fences) => {
+                let first = fences.partition_point(|&it| it <= range.start).saturating_sub(1);
+                let end = fences.partition_point(|&it| it < range.end).max(first);
+                let place = trailer.place_of(first..end);
+                let cells = format::parse_blocks(&read(handle, place.clone()), place, salt);
+                cells.map(|cells| within(first * BLOCK_CELLS, &cells))
+            }
+        }
+    }
+}
+
+impl Located {
+    pub fn mark_dead(&self) {
+        self.source.file.state.write().mark_dead(self);
+    }
+}
+
+impl Folder {
+    /// None if someone else has deleted it, which is damage for a release to find.
+    pub fn open(&self, name: Name) -> Result<Option<Arc<dyn File>>> {
+        if let Some(handle) = self.handles.lock().get(&name.serial) {
+            return Ok(Some(handle.clone()));
+        }
+        match self.disk.open(&name.to_string()) {
+            Ok(handle) => {
+                self.handles.lock().put(name.serial, handle.clone());
+                Ok(Some(handle))
+            }
+            Err(error) => Ok(unless_missing(Err(error)).map(|()| None)?),
+        }
+    }
+}
+
+/// A read that the device fails counts as damage, and yields no bytes.
+pub(crate) fn read(handle: &dyn File, place: Range<u64>) -> Vec<u8> {
+    handle.read_at(place.start, (place.end - place.start) as usize).unwrap_or_default()
+}
+
+/// With zeros in place of what cannot be read.
+fn read_all(handle: &dyn File, length: u64) -> Vec<u8> {
+    const STEP_BYTES: u64 = 256 << 10;
+    let mut bytes = Vec::with_capacity(length as usize);
+    for start in (0..length).step_by(STEP_BYTES as usize) {
+        let end = length.min(start + STEP_BYTES);
+        bytes.extend(read(handle, start..end));
+        bytes.resize(end as usize, 0);
+    }
+    bytes
+}
+
+fn unless_missing(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}

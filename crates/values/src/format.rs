@@ -1,0 +1,223 @@
+//! The bytes of a file: frames, and then a table of where they lie.
+//!
+//! ```text
+//! frame     magic 4 | slot 8 | index 4 | length 4 | payload's checksum 4 | checksum 4 | payload
+//! table     block | block | ... | zeros | offset of the first block 4 | cells 4 | checksum 4
+//! block     cell | cell | ... | checksum 4
+//! cell      slot 8 | index 4 | offset 4 | length 4
+//! ```
+//!
+//! Every checksum but the payload's also covers the [`Salt`] and its own offset, so nothing that
+//! was written for another place can pass.
+
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+
+use bytes::{Buf, BufMut, Bytes};
+use paxos::{Address, Slot};
+use segments::{Disk, FileWriter};
+
+const MAGIC: [u8; 4] = [0xb1, 0x1d, 0x7a, 0x1e];
+pub const HEADER_BYTES: usize = 28;
+const CELL_BYTES: usize = 20;
+const CHECKSUM_BYTES: usize = 4;
+pub const TRAILER_BYTES: usize = 12;
+
+/// A block is read whole to find one cell, and fits in a page.
+pub const BLOCK_CELLS: usize = 128;
+const BLOCK_BYTES: usize = BLOCK_CELLS * CELL_BYTES + CHECKSUM_BYTES;
+
+/// A recycled file that is too long by no more than this part is filled with zeros instead of cut:
+/// freeing even a few blocks can hold up the whole device.
+const PADDING_MAX_DIVISOR: u64 = 32;
+
+/// Tells one file from all others: whose it is, and its serial number.
+#[derive(Clone, Copy)]
+pub struct Salt(pub u64, pub u64);
+
+/// Where one frame lies.
+#[derive(Clone, Copy)]
+pub struct Cell {
+    pub address: Address,
+    pub offset: u32,
+    /// Of the payload.
+    pub len: u32,
+}
+
+/// Where a table lies.
+#[derive(Clone, Copy)]
+pub struct Trailer {
+    offset: u32,
+    pub cells: usize,
+}
+
+impl Salt {
+    fn checksum(self, offset: u64, bytes: &[u8]) -> u32 {
+        let mut hasher = crc32fast::Hasher::new();
+        hasher.update([self.0, self.1, offset].map(u64::to_le_bytes).as_flattened());
+        hasher.update(bytes);
+        hasher.finalize()
+    }
+
+    /// `bytes` without the checksum that ends them, if that is right.
+    fn verify(self, offset: u64, bytes: &[u8]) -> Option<&[u8]> {
+        let (covered, stored) = bytes.split_last_chunk()?;
+        (self.checksum(offset, covered) == u32::from_le_bytes(*stored)).then_some(covered)
+    }
+
+    fn put_checked(self, bytes: &[u8], to: &mut FileWriter) -> io::Result<()> {
+        let checksum = self.checksum(to.offset().into(), bytes);
+        to.put(bytes)?;
+        to.put(&checksum.to_le_bytes())
+    }
+}
+
+impl Cell {
+    pub fn frame(&self) -> Range<u64> {
+        let start = u64::from(self.offset);
+        start..start + HEADER_BYTES as u64 + u64::from(self.len)
+    }
+
+    /// What it takes of a file.
+    pub fn stored_bytes(&self) -> u64 {
+        (HEADER_BYTES + CELL_BYTES) as u64 + u64::from(self.len)
+    }
+
+    /// The payload, if `frame` starts with this cell's, intact.
+    pub fn payload(&self, frame: &Bytes, salt: Salt) -> Option<Bytes> {
+        let (found, payload) = parse_frame(frame, self.offset, salt)?;
+        (found.address == self.address).then(|| frame.slice_ref(payload))
+    }
+}
+
+impl Trailer {
+    /// `bytes` end a file of `file_bytes`.
+    pub fn parse(bytes: &[u8], file_bytes: u64, salt: Salt) -> Option<Self> {
+        let mut fields = salt.verify(file_bytes.checked_sub(TRAILER_BYTES as u64)?, bytes)?;
+        let trailer = Self {
+            offset: fields.try_get_u32_le().ok()?,
+            cells: fields.try_get_u32_le().ok()? as usize,
+        };
+        (trailer.place_of(0..trailer.cells.div_ceil(BLOCK_CELLS)).end <= file_bytes)
+            .then_some(trailer)
+    }
+
+    pub fn place_of(&self, blocks: Range<usize>) -> Range<u64> {
+        let at = |block| u64::from(self.offset) + table_bytes(self.cells.min(block * BLOCK_CELLS));
+        at(blocks.start)..at(blocks.end)
+    }
+}
+
+/// The payload is the concatenation of `pieces`.
+pub fn put_frame(
+    address: Address,
+    pieces: &[&[u8]],
+    salt: Salt,
+    to: &mut FileWriter,
+) -> io::Result<Cell> {
+    let len: usize = pieces.iter().map(|piece| piece.len()).sum();
+    let cell = Cell { address, offset: to.offset(), len: len.try_into().expect("below 4 GiB") };
+    let mut checksum = crc32fast::Hasher::new();
+    pieces.iter().for_each(|piece| checksum.update(piece));
+    let mut header = [0; HEADER_BYTES - CHECKSUM_BYTES];
+    let mut fields = &mut header[..];
+    fields.put_slice(&MAGIC);
+    put_address(address, &mut fields);
+    fields.put_u32_le(cell.len);
+    fields.put_u32_le(checksum.finalize());
+    salt.put_checked(&header, to)?;
+    pieces.iter().try_for_each(|piece| to.put(piece))?;
+    Ok(cell)
+}
+
+/// The intact frames of a whole file, ascending.
+pub fn scan(file: &[u8], salt: Salt) -> Vec<Cell> {
+    let (mut cells, mut at) = (Vec::<Cell>::new(), 0);
+    let magic = memchr::memmem::Finder::new(&MAGIC);
+    while let Some(skipped) = magic.find(&file[at..])
+        && let Ok(offset) = u32::try_from(at + skipped)
+    {
+        at = offset as usize + 1;
+        if let Some((cell, _)) = parse_frame(&file[offset as usize..], offset, salt)
+            && cells.last().is_none_or(|last| last.address < cell.address)
+        {
+            at = cell.frame().end as usize;
+            cells.push(cell);
+        }
+    }
+    cells
+}
+
+/// Ends the file with its table, and syncs it. Returns None if the disk has no room for that.
+pub fn put_table(
+    cells: &[Cell],
+    salt: Salt,
+    disk: &dyn Disk,
+    to: &mut FileWriter,
+) -> io::Result<Option<Trailer>> {
+    let trailer = Trailer { offset: to.offset(), cells: cells.len() };
+    let needed = u64::from(trailer.offset) + table_bytes(cells.len()) + TRAILER_BYTES as u64;
+    let length = to.file().length()?;
+    let is_padded = length <= needed + needed / PADDING_MAX_DIVISOR;
+    let end =
+        needed.max(if is_padded { length } else { 0 }).next_multiple_of(disk.block_bytes() as u64);
+    if length > end {
+        to.file().shorten(end)?;
+    }
+    let mut write = || {
+        for block in cells.chunks(BLOCK_CELLS) {
+            let mut bytes = Vec::with_capacity(BLOCK_BYTES);
+            for cell in block {
+                put_address(cell.address, &mut bytes);
+                bytes.put_u32_le(cell.offset);
+                bytes.put_u32_le(cell.len);
+            }
+            salt.put_checked(&bytes, to)?;
+        }
+        to.put(&vec![0; (end - needed) as usize])?;
+        let fields = [trailer.offset, trailer.cells as u32].map(u32::to_le_bytes);
+        salt.put_checked(fields.as_flattened(), to)?;
+        to.sync()
+    };
+    match write() {
+        Ok(()) => Ok(Some(trailer)),
+        Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+            Ok(None)
+        }
+        Err(error) => Err(error),
+    }
+}
+
+/// The cells of the blocks that were read from `place`. None if any is damaged.
+pub fn parse_blocks(bytes: &[u8], place: Range<u64>, salt: Salt) -> Option<Vec<Cell>> {
+    let mut cells = Vec::with_capacity(bytes.len() / CELL_BYTES);
+    for (block, offset) in bytes.chunks(BLOCK_BYTES).zip(place.clone().step_by(BLOCK_BYTES)) {
+        for mut fields in salt.verify(offset, block)?.chunks_exact(CELL_BYTES) {
+            let address = take_address(&mut fields)?;
+            cells.push(Cell { address, offset: fields.get_u32_le(), len: fields.get_u32_le() });
+        }
+    }
+    (bytes.len() as u64 == place.end - place.start).then_some(cells)
+}
+
+fn parse_frame(frame: &[u8], offset: u32, salt: Salt) -> Option<(Cell, &[u8])> {
+    let (header, rest) = frame.split_at_checked(HEADER_BYTES)?;
+    let mut fields = salt.verify(offset.into(), header)?.strip_prefix(&MAGIC)?;
+    let cell = Cell { address: take_address(&mut fields)?, offset, len: fields.get_u32_le() };
+    let payload = rest.get(..cell.len as usize)?;
+    (crc32fast::hash(payload) == fields.get_u32_le()).then_some((cell, payload))
+}
+
+fn table_bytes(cells: usize) -> u64 {
+    (cells * CELL_BYTES + cells.div_ceil(BLOCK_CELLS) * CHECKSUM_BYTES) as u64
+}
+
+fn put_address(address: Address, to: &mut impl BufMut) {
+    to.put_u64_le(address.slot.0);
+    to.put_u32_le(address.index);
+}
+
+fn take_address(from: &mut &[u8]) -> Option<Address> {
+    Some(Address { slot: Slot(from.get_u64_le()), index: from.get_u32_le() })
+        .filter(|&address| address < Address::END)
+}

@@ -1,0 +1,45 @@
+//! Large byte strings by [`Address`](paxos::Address), in files that each node compacts by itself.
+//!
+//! Keepers keep values here and acceptors keep fragments; it understands neither. What lies at an
+//! address never changes, unless it is truncated first, so any intact copy will do.
+//!
+//! ```text
+//! 0000-0600.7.values      frame | frame | ... | table     survivors of a compaction
+//! 0600-0900.2.values      frame | frame | padding | frame | ... | table
+//! 0900-open.8.values      an `Appender` is adding to it
+//! 0600-partial.9.values   the `Compactor` is writing it
+//! ```
+//!
+//! Each file holds ascending addresses, and its name gives their slots. So opening reads no closed
+//! file, and memory holds only a bit for each value and an address for each block of a table.
+//! Files overlap only after a repair or a crash, until compaction merges them.
+//!
+//! Which values are dead is never stored. The owner says it again and again, with
+//! [`Compactor::release`], and learns from the answer which live ones are missing.
+//!
+//! # Recovery
+//!
+//! | What happened | How it shows | What is done |
+//! |---|---|---|
+//! | Torn or flipped frame | Its checksum fails | It counts as absent; see [`Values::take_damaged`] |
+//! | Damaged or absent table | A checksum fails | It is rebuilt from the frames |
+//! | Missing file | Nothing, until the next release | That names the live values that were in it |
+//! | Crash while appending | An open file | It is closed after its last intact frame |
+//! | Crash while compacting | A partial file, or two copies | The first is deleted; a release drops the older copy |
+//! | Crash while truncating | Some files reach too far | The owner truncates again |
+//! | A recycled or foreign file's frames | Their checksums are for another file | They count as absent |
+
+mod appender;
+mod catalog;
+mod compactor;
+mod file;
+mod format;
+mod name;
+mod reader;
+
+pub use appender::Appender;
+pub use catalog::{Options, Values};
+pub use compactor::Compactor;
+pub use name::is_value_file;
+pub use reader::Page;
+pub use segments::{Error, Result};

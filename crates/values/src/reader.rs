@@ -1,0 +1,192 @@
+//! Reading [`Values`]: one, a list, or all in a range. Frames that lie together are read together.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use paxos::Address;
+use segments::Result;
+
+use crate::Values;
+use crate::file::{self, Located};
+
+/// Reading this much more takes about as long as asking a solid-state disk again.
+const SKIPPED_BYTES_MAX: u64 = 16 << 10;
+
+/// Bounds memory. The next scrub or release finds whatever is left out.
+const DAMAGED_MAX: usize = 1 << 16;
+
+/// The values that were found, of those asked for below `end`.
+pub struct Page {
+    /// Ascending.
+    pub values: Vec<(Address, Bytes)>,
+    pub end: Address,
+}
+
+impl Values {
+    pub fn get(&self, address: Address) -> Result<Option<Bytes>> {
+        let copies = self.locate(address..address.next())?;
+        Ok(self.read_copies(&copies).pop().map(|(_, payload)| payload))
+    }
+
+    /// Has the disk begin on a value that will soon be wanted.
+    pub fn announce(&self, address: Address) {
+        for Located { cell, source, .. } in self.locate(address..address.next()).iter().flatten() {
+            source
+                .handle
+                .announce(cell.frame().start, (cell.frame().end - cell.frame().start) as usize);
+        }
+    }
+
+    /// The values in `range` that are `wanted`, which is asked in ascending order. It stops between
+    /// two slots, once it has `bytes_max`.
+    pub fn read(
+        &self,
+        range: Range<Address>,
+        mut wanted: impl FnMut(Address) -> bool,
+        bytes_max: usize,
+    ) -> Result<Page> {
+        let (mut chosen, mut bytes, mut end) = (Vec::<Located>::new(), 0, range.start);
+        while end < range.end && bytes < bytes_max as u64 {
+            let start = end;
+            end = range.end.min(Address::first_of(self.0.next_start(start.slot)));
+            for copy in self.locate(start..end)? {
+                let address = copy.cell.address;
+                let is_new_slot =
+                    chosen.last().is_some_and(|it| it.cell.address.slot < address.slot);
+                if is_new_slot && bytes >= bytes_max as u64 {
+                    end = Address::first_of(address.slot);
+                    break;
+                } else if wanted(address) {
+                    bytes += copy.cell.stored_bytes();
+                    chosen.push(copy);
+                }
+            }
+        }
+        Ok(Page { values: self.read_copies(&chosen), end })
+    }
+
+    /// Like [`Values::read`], for a list of ascending addresses.
+    pub fn read_listed(&self, addresses: &[Address], bytes_max: usize) -> Result<Page> {
+        let (chosen, end) = self.locate_listed(addresses, bytes_max as u64)?;
+        Ok(Page { values: self.read_copies(&chosen), end })
+    }
+
+    /// Those of the ascending `addresses` of which no copy is known. It reads no frame.
+    pub fn absent(&self, addresses: &[Address]) -> Result<Vec<Address>> {
+        let (present, _) = self.locate_listed(addresses, u64::MAX)?;
+        let is_absent =
+            |it: &&Address| present.binary_search_by_key(*it, |it| it.cell.address).is_err();
+        Ok(addresses.iter().filter(is_absent).copied().collect())
+    }
+
+    /// Reads about `bytes_max` back from the device, to find rot. Returns where to go on from.
+    pub fn scrub(&self, from: Address, bytes_max: usize) -> Result<Address> {
+        let end = Address::first_of(self.0.next_start(from.slot));
+        let (copies, mut bytes) = (self.locate(from..end)?, 0);
+        let count = copies.iter().take_while(|copy| {
+            bytes += copy.cell.stored_bytes();
+            bytes - copy.cell.stored_bytes() < bytes_max as u64
+        });
+        let (now, later) = copies.split_at(count.count());
+        self.read_uncached(now);
+        Ok(later.first().map_or(end, |copy| copy.cell.address.max(from.next())))
+    }
+
+    /// Every copy in `range`: ascending, and for each address the newest first.
+    pub(crate) fn locate(&self, range: Range<Address>) -> Result<Vec<Located>> {
+        // A file is deleted only once its survivors are in the catalog.
+        'again: loop {
+            let mut copies = Vec::new();
+            for file in self.0.overlapping(range.clone()) {
+                let Some(found) = file.locate(range.clone(), &self.0.folder)? else {
+                    self.0.change(|_, _| {});
+                    continue 'again;
+                };
+                copies.extend(found);
+            }
+            copies.sort_by_key(|copy| copy.cell.address);
+            return Ok(copies);
+        }
+    }
+
+    /// For what is read once. It must not push out of the cache what clients read.
+    pub(crate) fn read_uncached(&self, copies: &[Located]) -> Vec<(Address, Bytes)> {
+        let uncache = || {
+            for run in copies.chunk_by(|a, b| Arc::ptr_eq(&a.source, &b.source)) {
+                let place = place_of(run);
+                run[0].source.handle.uncache(place.start, (place.end - place.start) as usize);
+            }
+        };
+        uncache();
+        let values = self.read_copies(copies);
+        uncache();
+        values
+    }
+
+    fn locate_listed(
+        &self,
+        addresses: &[Address],
+        bytes_max: u64,
+    ) -> Result<(Vec<Located>, Address)> {
+        let (mut chosen, mut bytes, mut rest) = (Vec::new(), 0, addresses);
+        while let Some(&first) = rest.first() {
+            let next_start = self.0.next_start(first.slot);
+            let near = rest.split_off(..rest.partition_point(|it| it.slot < next_start).max(1));
+            let near = near.expect("no more than there are");
+            for copy in self.locate(first..near[near.len() - 1].next())? {
+                if near.binary_search(&copy.cell.address).is_err() {
+                    continue;
+                } else if bytes >= bytes_max
+                    && chosen.last().is_some_and(|it: &Located| it.cell.address < copy.cell.address)
+                {
+                    return Ok((chosen, copy.cell.address));
+                }
+                bytes += copy.cell.stored_bytes();
+                chosen.push(copy);
+            }
+        }
+        Ok((chosen, addresses.last().map_or(Address::default(), |last| last.next())))
+    }
+
+    /// The first intact copy of each address. The others that are not intact are marked.
+    fn read_copies(&self, copies: &[Located]) -> Vec<(Address, Bytes)> {
+        let are_close = |a: &Located, b: &Located| {
+            let skipped = b.cell.frame().start.checked_sub(a.cell.frame().end);
+            Arc::ptr_eq(&a.source, &b.source) && skipped.is_some_and(|it| it <= SKIPPED_BYTES_MAX)
+        };
+        let mut values = Vec::<(Address, Bytes)>::with_capacity(copies.len());
+        for run in copies.chunk_by(are_close) {
+            let (place, source) = (place_of(run), &run[0].source);
+            let bytes = Bytes::from(file::read(&*source.handle, place.clone()));
+            for copy @ Located { cell, .. } in run {
+                let at = ((cell.frame().start - place.start) as usize).min(bytes.len());
+                let mut payload = cell.payload(&bytes.slice(at..), source.file.salt);
+                if payload.is_none() && run.len() > 1 {
+                    // One bad sector fails the whole read.
+                    let frame = file::read(&*source.handle, cell.frame());
+                    payload = cell.payload(&frame.into(), source.file.salt);
+                }
+                match payload {
+                    Some(_) if values.last().is_some_and(|(last, _)| *last == cell.address) => {}
+                    Some(payload) => values.push((cell.address, payload)),
+                    None => self.note_damaged(copy),
+                }
+            }
+        }
+        values
+    }
+
+    fn note_damaged(&self, copy: &Located) {
+        copy.mark_dead();
+        let mut damaged = self.0.damaged.lock();
+        if damaged.len() < DAMAGED_MAX {
+            damaged.push(copy.cell.address);
+        }
+    }
+}
+
+/// `run` lies in one file, in order.
+fn place_of(run: &[Located]) -> Range<u64> {
+    run[0].cell.frame().start..run[run.len() - 1].cell.frame().end
+}

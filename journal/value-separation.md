@@ -1,0 +1,61 @@
+# Values stay where they are
+
+## The problem
+
+The snapshot used to roll through the log: the leader rewrote every live row, oldest first, and sent it to all nine other
+nodes again. With 0.8 GB of records that was easy to overlook. With 700,000 records loaded first (5.7 GB), about half of
+40,000 writes/s were refused, and clients got 10,000/s while the pass crossed cold data. Per byte saved the leader sent 7.4,
+a cloud acceptor received 0.72, and a keeper wrote 2.2. Three rounds of pacing ([cleaning.md](cleaning.md),
+[cleaning-at-the-peak.md](cleaning-at-the-peak.md), [giving-way.md](giving-way.md)) moved those bytes in time and removed none.
+
+## The design
+
+A body of `separate_value_bytes` or more becomes a **value**. It has an **address** (its slot, and an index in that slot), and a
+random key. The slot's batch, now called its **header**, holds the address, the length and the key. The value is padded to a size
+class, sealed under its key and split into **fragments**, which travel with the slot's shares. Only headers roll.
+
+| question | answer | where |
+|---|---|---|
+| When has a value five fragments? | A vote for a slot is a vote for its fragments. They are synced before the share is written. | `acceptor/storage.rs` |
+| Who knows what is dead? | Each header lists the values that die in it. Keepers follow that; after a start they count the index. | `store/gc/collector.rs` |
+| How do acceptors learn? | `Release`: "in this range, only these live". It is state, so it can be lost or repeated. | `store/gc/live.rs`, `keeper/term/releases.rs` |
+| Who frees space? | Each node, emptiest files first, with no key and no agreement. | `values/compactor.rs` |
+| What does an acceptor do that missed a trim? | It notes a **gap**, votes for nothing past it, and is **backfilled** with the values that live there. | `paxos/acceptor.rs`, `keeper/term/replicator.rs` |
+| And a keeper? | It starts over with its headers, keeps its values, and fetches the difference. | `store/value_files.rs`, `keeper/value_fetcher.rs` |
+| And if no keeper has a value? | The leader finds its key in the headers, and rebuilds it from fragments. | `keeper/term/value_rebuilder.rs` |
+
+## Decisions, and what was turned down
+
+**Two kinds of file, at the price of a second sync.** One file for a slot's header and values would need one sync. But then a cold
+value would be copied once when its header is trimmed, or else trimmed headers would stay on disk beside it, with the keys of deleted
+values. The first breaks the bound on disk writes for inserts, and the second gives up erasure by a pass over headers.
+
+**An address is a slot and an index, not a serial number.** A serial number packs better. But truncation, gaps, damage reports and
+repair all speak of slots, and a serial number would have needed a map between the two on every acceptor, which survives rot.
+
+**Which values live is never stored.** A stored bitmap must be checkpointed (60 to 500 MB at 250 million records), and one lost bit
+leaks space for ever, or worse. Instead a keeper counts its index after each start, in the background, and an acceptor is told again in
+each session. Nothing is compacted until then, which costs space in proportion to the data and no more. What *is* stored is one mark: how far the values are
+committed, and whether all were there. So a keeper that restarts serves without waiting for the count.
+
+**A death costs no lookup.** The state machine already kept each row's footprint, to count live bytes. That now names the value too.
+The price is that a wrong footprint is no longer harmless, and that after a `redeal` old footprints are stale: those are looked up.
+
+**A release is not signed, though the plan said so.** Keepers never take one back from an acceptor, so a signature would be checked by nobody.
+What a keeper does need from an acceptor that has dropped a fragment is proof that the death was committed. So a release comes with
+signed watermarks that cover it, and the acceptor stores those first. Its promise then tells any later leader that the slot is committed, and a
+committed slot may be rebuilt without its values. A slot that is *not* known to be committed must rebuild whole.
+
+**An acceptor with a gap does not vote.** Its vote for a later slot would not harm an earlier value. But the rule gives something else: whenever a trim
+commits, five acceptors hold every live value. So one that skips ahead may drop whatever it cannot verify, without using up the budget.
+
+**A leader must learn that its trim point's batch is committed.** Otherwise it could need the vote of an acceptor with a gap, which needs values, which need
+that batch applied, which needs the vote. A trim point is only ever passed on once committed, so `Log::end_of_trimming` commits up to there.
+
+**The key is in the header, and not shared with the fragments.** Self-contained fragments would make rebuilding simpler: as it is, a leader with no keeper to ask
+searches the headers for keys, four million at a time. But this way a pass over headers erases dead values, and changes the site key, at a fiftieth of the cost.
+
+**Files hold ascending addresses, and only neighbours are merged.** So a file's name is the whole map, opening reads no file, and memory holds a bit for each value and an
+address for each 128. Survivors stay apart from new values because they are older. The rival, a hash index, needs about 30 bytes a value: 7.5 GB on an acceptor.
+
+**Deaths are released in batches of half a file, and never on a timer.** On a quiet cluster a timer would tell a provider which value the one recent write had replaced.

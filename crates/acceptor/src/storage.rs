@@ -106,6 +106,7 @@ impl Storage {
         &mut self,
         effects: impl IntoIterator<Item = (To, Effect)>,
     ) -> Result<Vec<(To, Reply)>> {
+        while self.share_reader.fragments.must_wait_for_compaction() && self.collector.step()? {}
         let mut replies = Vec::new();
         for (to, effect) in effects {
             let reply = match effect {

@@ -63,7 +63,7 @@ impl Copies {
         let window_bytes = settings.tuning.window_bytes;
         if may_join {
             // A slow disk here must not slow the leader, nor fill our memory: we fall behind.
-            let has_room = log.backlog_bytes() < window_bytes;
+            let has_room = log.has_room(window_bytes);
             self.commit(committed, has_room, log);
             while has_room && let Some(entry) = self.successor(log.position()).cloned() {
                 self.remove((entry.tag.slot, entry.tag.dealing));

@@ -228,7 +228,7 @@ impl Subscription {
         let received = log.committed().end();
         let leader = peers.leader(now).map(|(id, _)| id).filter(|&id| id != settings.id);
         // With a full backlog we stop asking, and the upstream soon stops sending.
-        let leader = leader.filter(|_| log.backlog_bytes() < settings.tuning.window_bytes);
+        let leader = leader.filter(|_| log.has_room(settings.tuning.window_bytes));
         if leader.is_none() || received >= peers.committed() {
             self.satisfied_at = now;
         } else if now - self.satisfied_at > timing.silence {

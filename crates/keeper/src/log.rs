@@ -109,6 +109,11 @@ impl Log {
         self.backlog_bytes
     }
 
+    /// Whether a standby should take in more entries.
+    pub fn has_room(&self, window_bytes: usize) -> bool {
+        self.backlog_bytes < window_bytes && !self.reader.must_wait_for_compaction()
+    }
+
     /// Whether replaying up to `end` yields every row. See [`Reader::has_all_rows`].
     pub fn has_all_rows(&self, end: Slot) -> bool {
         let mut newest_first = self.tail.range(..(end - self.applied) as usize).rev();

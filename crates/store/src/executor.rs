@@ -84,9 +84,10 @@ impl Executor {
         self.reader.shared.watch(executed)
     }
 
-    /// Whether the log is at its limit, so that commands must wait for the next chunk.
+    /// Whether the log is at its limit, so that commands must wait for garbage collection.
     pub fn clients_must_wait(&self) -> bool {
         self.rewriter.pacer.clients_must_wait(self.tx.totals())
+            || self.reader.must_wait_for_compaction()
     }
 
     fn try_run(&mut self, work: Work) -> Result<Vec<Executed>> {

@@ -133,6 +133,11 @@ impl Reader {
         }
     }
 
+    /// Whether the value files would outgrow their bound if more were written now.
+    pub fn must_wait_for_compaction(&self) -> bool {
+        self.shared.entries.values.files.must_wait_for_compaction()
+    }
+
     /// The log's files. [`Usage::log_bytes`] is what they would hold if the store were whole.
     pub fn bytes_on_disk(&self) -> u64 {
         self.shared.entries.bytes_on_disk()

@@ -35,6 +35,8 @@ pub(crate) struct Shared {
     pub restructuring: Mutex<()>,
     next_serial: AtomicU64,
     pub damaged: Mutex<Vec<Address>>,
+    /// While compaction is far behind: the size that the files should not pass.
+    pub ceiling_bytes: AtomicU64,
 }
 
 #[derive(Default)]
@@ -86,6 +88,13 @@ impl Values {
         catalog.closed_bytes + catalog.open.iter().map(|file| file.state.read().bytes).sum::<u64>()
     }
 
+    /// Whether writers should wait for the compactor, which is far behind and has work to do. They
+    /// then get each byte that it frees, so they never wait for it to catch up altogether.
+    pub fn must_wait_for_compaction(&self) -> bool {
+        let ceiling = self.0.ceiling_bytes.load(Ordering::Relaxed);
+        ceiling < u64::MAX && self.bytes_on_disk() > ceiling
+    }
+
     /// Durably drops the values of `from` and all later slots, and needs no space. An
     /// [`Appender`](crate::Appender) that has written any must be closed first.
     pub fn truncate(&self, from: Slot) -> Result<()> {
@@ -120,6 +129,7 @@ impl Values {
             restructuring: Mutex::default(),
             next_serial: names.iter().map(|(name, _)| name.serial + 1).max().unwrap_or(0).into(),
             damaged: Mutex::default(),
+            ceiling_bytes: u64::MAX.into(),
         }));
         let files =
             names.iter().map(|&(name, bytes)| (ValueFile::new(name, options.owner, bytes), name));

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use paxos::{Address, Slot};
 use segments::{Error, Result};
@@ -108,7 +109,7 @@ impl Compactor {
             None => Ok(()),
         };
         if let Err(Error::Full) = result {
-            self.has_news = false;
+            self.rest();
             return self.output.abandon();
         }
         result
@@ -120,10 +121,13 @@ impl Compactor {
             let state = file.state.read();
             Size { bytes: state.bytes, live_bytes: state.live_bytes.min(state.bytes) }
         };
-        let Some(chosen) = self.choose(&Vec::from_iter(files.iter().map(size)))? else {
-            self.has_news = false;
+        let sizes = Vec::from_iter(files.iter().map(size));
+        let garbage_bytes = sizes.iter().map(|size| size.bytes - size.live_bytes).sum();
+        let Some(chosen) = self.choose(&sizes, garbage_bytes)? else {
+            self.rest();
             return Ok(());
         };
+        self.set_ceiling(garbage_bytes);
         let sources = Vec::from_iter(files[chosen].iter().map(|file| (file.clone(), file.end())));
         let mut survivors = Vec::new();
         for (file, _) in &sources {
@@ -138,12 +142,27 @@ impl Compactor {
         self.go_on(Compaction { sources, survivors: survivors.into(), copied: None })
     }
 
+    fn rest(&mut self) {
+        self.has_news = false;
+        self.set_ceiling(0);
+    }
+
+    fn set_ceiling(&self, garbage_bytes: u64) {
+        let shared = &self.values.0;
+        // One release brings up to a sixteenth of the files' bytes at once.
+        let (bytes, slack) = (self.values.bytes_on_disk(), 2 * shared.options.file_bytes);
+        if garbage_bytes > self.garbage_bytes_max.saturating_add(bytes / 16 + slack) {
+            shared.ceiling_bytes.fetch_min(bytes + slack, Ordering::Relaxed);
+        } else {
+            shared.ceiling_bytes.store(u64::MAX, Ordering::Relaxed);
+        }
+    }
+
     /// The neighbours that free the most for each byte copied, if any are due.
-    fn choose(&self, sizes: &[Size]) -> Result<Option<Range<usize>>> {
+    fn choose(&self, sizes: &[Size], garbage_bytes: u64) -> Result<Option<Range<usize>>> {
         let (disk, file_bytes) = (&self.values.0.folder.disk, self.values.0.options.file_bytes);
-        let total = |part: fn(&Size) -> u64| sizes.iter().map(part).sum::<u64>();
-        let is_due = total(|it| it.bytes - it.live_bytes) > self.garbage_bytes_max
-            || sizes.len() as u64 > 64 + 8 * total(|it| it.bytes) / file_bytes;
+        let is_due = garbage_bytes > self.garbage_bytes_max
+            || sizes.len() as u64 > 64 + 8 * self.values.bytes_on_disk() / file_bytes;
         if let Some(dead) = sizes.iter().position(|size| size.live_bytes == 0) {
             return Ok(Some(dead..dead + 1));
         } else if !is_due {
@@ -180,7 +199,7 @@ impl Compactor {
             bytes += copy.cell.stored_bytes();
             step.push(copy);
         }
-        for (address, payload) in self.values.read_uncached(&step) {
+        for (address, payload) in self.values.read_once(&step) {
             if compaction.copied.replace(address) != Some(address) {
                 self.output.put(address, &[&payload])?;
             }

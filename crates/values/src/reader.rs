@@ -13,6 +13,9 @@ use crate::file::{self, Located};
 /// Reading this much more takes about as long as asking a solid-state disk again.
 const SKIPPED_BYTES_MAX: u64 = 16 << 10;
 
+/// For one thread that must get through much on a busy disk, where every read waits its turn.
+const BULK_SKIPPED_BYTES_MAX: u64 = 512 << 10;
+
 /// Bounds memory. The next scrub or release finds whatever is left out.
 const DAMAGED_MAX: usize = 1 << 16;
 
@@ -26,7 +29,7 @@ pub struct Page {
 impl Values {
     pub fn get(&self, address: Address) -> Result<Option<Bytes>> {
         let copies = self.locate(address..address.next())?;
-        Ok(self.read_copies(&copies).pop().map(|(_, payload)| payload))
+        Ok(self.read_copies(&copies, 0).pop().map(|(_, payload)| payload))
     }
 
     /// Has the disk begin on a value that will soon be wanted.
@@ -63,13 +66,13 @@ impl Values {
                 }
             }
         }
-        Ok(Page { values: self.read_copies(&chosen), end })
+        Ok(Page { values: self.read_copies(&chosen, SKIPPED_BYTES_MAX), end })
     }
 
     /// Like [`Values::read`], for a list of ascending addresses.
     pub fn read_listed(&self, addresses: &[Address], bytes_max: usize) -> Result<Page> {
         let (chosen, end) = self.locate_listed(addresses, bytes_max as u64)?;
-        Ok(Page { values: self.read_copies(&chosen), end })
+        Ok(Page { values: self.read_copies(&chosen, SKIPPED_BYTES_MAX), end })
     }
 
     /// Those of the ascending `addresses` of which no copy is known. It reads no frame.
@@ -89,7 +92,8 @@ impl Values {
             bytes - copy.cell.stored_bytes() < bytes_max as u64
         });
         let (now, later) = copies.split_at(count.count());
-        self.read_uncached(now);
+        uncache(now);
+        self.read_once(now);
         Ok(later.first().map_or(end, |copy| copy.cell.address.max(from.next())))
     }
 
@@ -110,17 +114,10 @@ impl Values {
         }
     }
 
-    /// For what is read once. It must not push out of the cache what clients read.
-    pub(crate) fn read_uncached(&self, copies: &[Located]) -> Vec<(Address, Bytes)> {
-        let uncache = || {
-            for run in copies.chunk_by(|a, b| Arc::ptr_eq(&a.source, &b.source)) {
-                let place = place_of(run);
-                run[0].source.handle.uncache(place.start, (place.end - place.start) as usize);
-            }
-        };
-        uncache();
-        let values = self.read_copies(copies);
-        uncache();
+    /// It must not push out of the cache what clients read.
+    pub(crate) fn read_once(&self, copies: &[Located]) -> Vec<(Address, Bytes)> {
+        let values = self.read_copies(copies, BULK_SKIPPED_BYTES_MAX);
+        uncache(copies);
         values
     }
 
@@ -150,10 +147,10 @@ impl Values {
     }
 
     /// The first intact copy of each address. The others that are not intact are marked.
-    fn read_copies(&self, copies: &[Located]) -> Vec<(Address, Bytes)> {
+    fn read_copies(&self, copies: &[Located], skipped_bytes_max: u64) -> Vec<(Address, Bytes)> {
         let are_close = |a: &Located, b: &Located| {
             let skipped = b.cell.frame().start.checked_sub(a.cell.frame().end);
-            Arc::ptr_eq(&a.source, &b.source) && skipped.is_some_and(|it| it <= SKIPPED_BYTES_MAX)
+            Arc::ptr_eq(&a.source, &b.source) && skipped.is_some_and(|it| it <= skipped_bytes_max)
         };
         let mut values = Vec::<(Address, Bytes)>::with_capacity(copies.len());
         for run in copies.chunk_by(are_close) {
@@ -183,6 +180,13 @@ impl Values {
         if damaged.len() < DAMAGED_MAX {
             damaged.push(copy.cell.address);
         }
+    }
+}
+
+fn uncache(copies: &[Located]) {
+    for run in copies.chunk_by(|a, b| Arc::ptr_eq(&a.source, &b.source)) {
+        let place = place_of(run);
+        run[0].source.handle.uncache(place.start, (place.end - place.start) as usize);
     }
 }
 

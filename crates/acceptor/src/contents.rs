@@ -24,7 +24,7 @@ impl Contents {
     /// Reads a folder as its acceptor would on starting, and changes nothing.
     pub fn read(disk: Arc<dyn Disk>) -> Result<Self> {
         let (seat, hard_state) = read_hard_state(&*disk)?;
-        let fragments = Values::open_read_only(disk.clone(), fragment_options(seat, 0))?;
+        let fragments = read_fragments(disk.clone(), seat)?;
         Self::reconcile(seat, hard_state, Reader::open(disk)?, fragments)
     }
 
@@ -63,6 +63,11 @@ pub(crate) fn fragment_options(seat: Seat, file_bytes: u64) -> values::Options {
 /// As it was last written, and so not yet made to agree with the log.
 pub fn read_hard_state(disk: &dyn Disk) -> Result<(Seat, HardState)> {
     Copies::read(disk)?.newest().cloned().ok_or(Error::NoHardState)
+}
+
+/// Those that were written for `seat`. Changes nothing.
+pub fn read_fragments(disk: Arc<dyn Disk>, seat: Seat) -> Result<Values> {
+    Ok(Values::open_read_only(disk, fragment_options(seat, 0))?)
 }
 
 /// The last intact entry at or above `start`.

@@ -24,7 +24,7 @@ use std::io;
 use paxos::acceptor::Seat;
 
 pub use collector::Collector;
-pub use contents::{Contents, read_hard_state};
+pub use contents::{Contents, read_fragments, read_hard_state};
 pub use entry::Entry;
 pub use exhibit::{Exhibit, exhibits, is_own_file};
 pub use server::{Running, start};

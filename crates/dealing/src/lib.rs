@@ -58,4 +58,4 @@ pub use entry::{Entry, Plaintext, Seed};
 pub use rebuild::{RebuildError, Rebuilt};
 pub use secret::{ShardKey, SiteKey};
 pub use signing::{SigningKey, VerifyingKey};
-pub use value::{RebuiltValue, Value, ValueKey, ValueRef, size_class};
+pub use value::{RebuiltValue, Rekeying, Value, ValueKey, ValueRef, size_class};

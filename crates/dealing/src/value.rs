@@ -6,6 +6,7 @@
 //! mode and t besides x, since the key is not derived from them.
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use aws_lc_rs::hmac;
 use bytes::Bytes;
 use paxos::{AcceptorId, Address, Fragment};
 use rand::CryptoRng;
@@ -42,6 +43,24 @@ pub struct RebuiltValue {
     pub value: Value,
     /// Those whose fragment is not what was dealt. Only looked for if some did not combine.
     pub forged: Vec<AcceptorId>,
+}
+
+/// Gives each value of a salvaged log a key that is unrelated to its old one, so that no fragment of
+/// the new cluster combines with one of the old, or opens under an old header.
+pub struct Rekeying(hmac::Key);
+
+impl Rekeying {
+    pub fn random(rng: &mut impl CryptoRng) -> Self {
+        Self(hmac::Key::new(hmac::HMAC_SHA256, ValueKey::random(rng).expose()))
+    }
+
+    /// The new key for an old one, and the old for a new. So no table of keys is needed.
+    pub fn switch(&self, address: Address, key: &ValueKey) -> ValueKey {
+        let place = [address.slot.0, address.index.into()].map(u64::to_be_bytes);
+        let (pad, mut key) = (hmac::sign(&self.0, place.as_flattened()), key.clone());
+        key.0.iter_mut().zip(pad.as_ref()).for_each(|(byte, pad)| *byte ^= pad);
+        key
+    }
 }
 
 impl ValueKey {
@@ -122,7 +141,7 @@ impl Dealer {
     }
 
     /// Takes the ascending fragments of any number of acceptors, of which any may be forged. The
-    /// first acceptors are tried first.
+    /// first acceptors are tried first, and several may claim one number.
     pub fn rebuild_value(
         &self,
         wanted: &ValueRef,
@@ -133,7 +152,7 @@ impl Dealer {
         for &(number, fragments) in sources {
             let position = fragments.binary_search_by_key(&wanted.address, |it| it.address);
             let Ok(body) = position.map(|at| &fragments[at].body) else { continue };
-            let is_new = points.iter().all(|(x, _)| *x != number.0);
+            let is_new = !points.contains(&(number.0, body));
             if is_new && self.is_share_number(number) && body.len() == length {
                 points.push((number.0, body));
             }
@@ -143,6 +162,10 @@ impl Dealer {
             subsets(points.len(), self.quorums.threshold()).take(SUBSETS_MAX).enumerate();
         let (failures, mut body) = tries.find_map(|(failures, subset)| {
             let subset = Vec::from_iter(subset.iter().map(|&index| points[index]));
+            let is_repeated = |at: usize| subset[..at].iter().any(|it| it.0 == subset[at].0);
+            if (0..subset.len()).any(is_repeated) {
+                return None;
+            }
             Some((failures, self.open_stripes(&cipher, &subset)?))
         })?;
         body.truncate(wanted.len as usize);
@@ -249,6 +272,10 @@ mod tests {
         assert!(dealer.rebuild_value(&wanted, &pick(&dealt, &[1, 2, 3])).is_none());
         let rebuilt = dealer.rebuild_value(&wanted, &pick(&dealt, &[1, 2, 3, 6])).unwrap();
         assert_eq!(rebuilt.forged, [AcceptorId(2)]);
+
+        let impostor = (AcceptorId(3), &dealt[1..2]);
+        let sources = [&[impostor][..], &pick(&dealt, &[1, 3, 6])].concat();
+        assert!(dealer.rebuild_value(&wanted, &sources).is_some());
     }
 
     #[test]

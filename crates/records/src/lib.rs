@@ -8,6 +8,7 @@
 //! This is trusted code: it sees keys and values. It trusts the store, and no request.
 
 mod branch;
+mod lost;
 mod range;
 mod rejection;
 mod request;
@@ -25,6 +26,7 @@ use prost::Message;
 use store::{StateMachine, Transaction, View};
 
 pub use branch::{check_range, find_below, is_found_below, mark_branch};
+pub use lost::{LostVersion, lost_versions};
 pub use range::{Budget, merge_range, names_a_revision};
 pub use rejection::{Failure, Rejection, decode_reply};
 pub use request::{

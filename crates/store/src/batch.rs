@@ -9,8 +9,10 @@
 //! each body that is not empty while copying it, so appliers need not read bodies at all.
 //! No bytes at all are a valid batch too, which changes nothing.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use dealing::{Entry, ValueKey, ValueRef};
+use dealing::{Entry, Plaintext, Rekeying, ValueKey, ValueRef};
 use paxos::{Address, Addresses, Slot};
 use serde::{Deserialize, Serialize};
 
@@ -97,6 +99,22 @@ pub(crate) fn referred_values(entry: &Entry) -> Result<Vec<ValueRef>> {
     let batch = entry.batch.expose();
     let writes = decode(entry.tag.slot, batch)?.writes.into_iter();
     Ok(writes.filter_map(|write| write.put?.value(batch)).collect())
+}
+
+/// Switches the key of every value that `entry` refers to or comes with.
+pub fn rekey_values(entry: &mut Entry, rekeying: &Rekeying) -> Result<()> {
+    let (old, mut new) = (entry.batch.expose(), entry.batch.expose().to_vec());
+    for put in decode(entry.tag.slot, old)?.writes.into_iter().filter_map(|write| write.put) {
+        if let Some(ValueRef { address, key, .. }) = put.value(old) {
+            new[put.place.offset as usize..][..ValueKey::BYTES]
+                .copy_from_slice(rekeying.switch(address, &key).expose());
+        }
+    }
+    entry.batch = Plaintext::new(new);
+    for value in Arc::make_mut(&mut entry.values) {
+        value.key = rekeying.switch(value.address, &value.key);
+    }
+    Ok(())
 }
 
 /// A key, with the head and the body of its new row unless it was deleted. A value that does not

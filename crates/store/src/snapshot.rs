@@ -16,7 +16,11 @@ use crate::memtable::Memtable;
 use crate::merge::{KeyRange, Layer, merge};
 use crate::reader::Shared;
 use crate::row::{Body, fingerprint};
-use crate::{Error, Result, Row, Scan, View};
+use crate::{Error, Footprint, Result, Row, Scan, View};
+
+/// Values' keys are in the headers, in no useful order. So each [search](Snapshot::find_values) of
+/// those should find this many, which takes about 200 MB.
+pub const SEARCHED_VALUES_MAX: usize = 1 << 22;
 
 /// Cheap to take and to clone. While it lives, the segments and values that it may read stay on disk.
 #[derive(Clone)]
@@ -154,6 +158,11 @@ impl Snapshot {
             }
         }
         Ok(found.into_values().collect())
+    }
+
+    /// Whether the row with this footprint has a value that is [missing](crate::Reader::missing).
+    pub fn is_missing(&self, footprint: Footprint) -> bool {
+        footprint.value.is_some_and(|(it, _)| self.shared.requests.lock().missing.contains(it))
     }
 
     /// Which values live, as far as that has been released. None until they have been counted.

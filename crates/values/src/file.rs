@@ -144,7 +144,12 @@ impl ValueFile {
         let end = read(handle, length.saturating_sub(TRAILER_BYTES as u64)..length);
         let trailer = Trailer::parse(&end, length, self.salt)?;
         let place = trailer.place_of(0..trailer.cells.div_ceil(BLOCK_CELLS));
-        Some((trailer, format::parse_blocks(&read(handle, place.clone()), place, self.salt)?))
+        let cells = format::parse_blocks(&read(handle, place.clone()), place.clone(), self.salt)?;
+        // `recover` reads files that a provider may have forged, checksums and all.
+        let is_sound = cells
+            .is_sorted_by(|a, b| a.address < b.address && a.frame().end <= b.frame().start)
+            && cells.last().is_none_or(|last| last.frame().end <= place.start);
+        is_sound.then_some((trailer, cells))
     }
 }
 

@@ -85,7 +85,8 @@ impl Cell {
 
     /// The payload, if `frame` starts with this cell's, intact.
     pub fn payload(&self, frame: &Bytes, salt: Salt) -> Option<Bytes> {
-        let (found, payload) = parse_frame(frame, self.offset, salt)?;
+        let (found, checksum) = parse_header(frame, self.offset, salt)?;
+        let payload = checked_payload(frame, found, checksum)?;
         (found.address == self.address).then(|| frame.slice_ref(payload))
     }
 }
@@ -138,10 +139,14 @@ pub fn scan(file: &[u8], salt: Salt) -> Vec<Cell> {
         && let Ok(offset) = u32::try_from(at + skipped)
     {
         at = offset as usize + 1;
-        if let Some((cell, _)) = parse_frame(&file[offset as usize..], offset, salt)
+        let Some((cell, checksum)) = parse_header(&file[offset as usize..], offset, salt) else {
+            continue;
+        };
+        // A damaged payload is skipped too, or forged headers could have each byte summed again and again.
+        at = file.len().min(cell.frame().end as usize);
+        if checked_payload(&file[offset as usize..], cell, checksum).is_some()
             && cells.last().is_none_or(|last| last.address < cell.address)
         {
-            at = cell.frame().end as usize;
             cells.push(cell);
         }
     }
@@ -200,12 +205,16 @@ pub fn parse_blocks(bytes: &[u8], place: Range<u64>, salt: Salt) -> Option<Vec<C
     (bytes.len() as u64 == place.end - place.start).then_some(cells)
 }
 
-fn parse_frame(frame: &[u8], offset: u32, salt: Salt) -> Option<(Cell, &[u8])> {
-    let (header, rest) = frame.split_at_checked(HEADER_BYTES)?;
-    let mut fields = salt.verify(offset.into(), header)?.strip_prefix(&MAGIC)?;
+/// The cell that the header at the start of `frame` describes, and the checksum of its payload.
+fn parse_header(frame: &[u8], offset: u32, salt: Salt) -> Option<(Cell, u32)> {
+    let mut fields =
+        salt.verify(offset.into(), frame.get(..HEADER_BYTES)?)?.strip_prefix(&MAGIC)?;
     let cell = Cell { address: take_address(&mut fields)?, offset, len: fields.get_u32_le() };
-    let payload = rest.get(..cell.len as usize)?;
-    (crc32fast::hash(payload) == fields.get_u32_le()).then_some((cell, payload))
+    Some((cell, fields.get_u32_le()))
+}
+
+fn checked_payload(frame: &[u8], cell: Cell, checksum: u32) -> Option<&[u8]> {
+    frame[HEADER_BYTES..].get(..cell.len as usize).filter(|it| crc32fast::hash(it) == checksum)
 }
 
 fn table_bytes(cells: usize) -> u64 {

@@ -1,12 +1,52 @@
+use std::collections::HashSet;
 use std::fs;
+use std::path::Path;
+use std::sync::Arc;
 
+use paxos::{Address, Fragment};
 use rustix::process::Signal;
+use segments::RealDisk;
 
 use crate::harness::{Site, assert_refused, eventually};
 
 fn recover(site: &Site, into: &Site, acceptors: &[u8]) -> Result<String, String> {
+    recover_with(site, into, acceptors, "")
+}
+
+fn recover_with(site: &Site, into: &Site, acceptors: &[u8], flags: &str) -> Result<String, String> {
     let folders: Vec<String> = acceptors.iter().map(|n| format!("data/acceptor-{n}")).collect();
-    site.run(&format!("recover --into {} {}", into.path("").display(), folders.join(" ")))
+    site.run(&format!("recover {flags} --into {} {}", into.path("").display(), folders.join(" ")))
+}
+
+/// Large enough to be a value of its own.
+pub fn large(word: &str) -> String {
+    word.repeat(1000)
+}
+
+/// All that an acceptor's folder of one shard holds.
+pub fn fragments_in(folder: &Path) -> Vec<Fragment> {
+    let disk = Arc::new(RealDisk::open_read_only(folder).unwrap());
+    let (seat, _) = acceptor::read_hard_state(&*disk).unwrap();
+    let values = acceptor::read_fragments(disk, seat).unwrap();
+    let all = values.read(Address::default()..Address::END, |_| true, usize::MAX).unwrap();
+    all.values.into_iter().map(|(address, body)| Fragment { address, body }).collect()
+}
+
+fn fragments_of(site: &Site, acceptor: u8) -> Vec<Fragment> {
+    fragments_in(&site.path(&format!("data/acceptor-{acceptor}/shard-0")))
+}
+
+/// Flips a bit in acceptor-7's fragment of its `nth` value.
+fn rot_fragment(site: &Site, nth: usize) {
+    let body = fragments_of(site, 7).remove(nth).body;
+    for entry in fs::read_dir(site.path("data/acceptor-7/shard-0")).unwrap() {
+        let path = entry.unwrap().path();
+        let mut bytes = fs::read(&path).unwrap();
+        if let Some(at) = memchr::memmem::find(&bytes, &body) {
+            bytes[at] ^= 1;
+            fs::write(path, bytes).unwrap();
+        }
+    }
 }
 
 pub fn await_trim_and_calm(site: &Site) {
@@ -24,10 +64,19 @@ pub fn await_trim_and_calm(site: &Site) {
 
 #[test]
 fn three_folders_become_a_new_cluster_with_the_same_records_and_revisions() {
+    ["ssms", "shamir"].into_iter().for_each(salvage_a_trimmed_log);
+}
+
+fn salvage_a_trimmed_log(sharing: &str) {
     let lost = Site::new();
     let small = "[tuning]\nlog_bytes_floor = \"1MiB\"\nsegment_bytes = \"64KiB\"";
-    lost.configure(|text| text.replace("[tuning]", small).replace("\"128MiB\"", "\"64KiB\""));
+    lost.configure(|text| {
+        let text = text.replace("sharing = \"ssms\"", &format!("sharing = {sharing:?}"));
+        text.replace("[tuning]", small).replace("\"128MiB\"", "\"64KiB\"")
+    });
+    assert!(lost.config().contains(&format!("sharing = {sharing:?}")));
     let mut dev = lost.dev("");
+    lost.etcdctl(&format!("put cold-value {}", large("cold"))).unwrap();
     lost.etcdctl("put cold untouched").unwrap();
     lost.etcdctl("put gone soon").unwrap();
     lost.run("bench --rate 300 --duration 4s --warm-up 0s --records 30 --connections 6").unwrap();
@@ -54,6 +103,13 @@ fn three_folders_become_a_new_cluster_with_the_same_records_and_revisions() {
     new.etcdctl("put after salvage").unwrap();
     let before = everything(&new);
     dev.stop(Signal::TERM);
+
+    let words = |site: &Site| -> HashSet<Vec<u8>> {
+        let fragments = (1..=7).flat_map(|acceptor| fragments_of(site, acceptor));
+        fragments.map(|fragment| fragment.body[..16].to_vec()).collect()
+    };
+    let (old_words, new_words) = (words(&lost), words(&new));
+    assert!(new_words.len() >= 5 * 31 && new_words.is_disjoint(&old_words));
 
     // The new acceptors, too, can do without any keeper's disk.
     for keeper in ["a1", "a2", "b1"] {
@@ -86,6 +142,59 @@ fn a_folder_that_lags_is_reported_as_a_loss_and_another_makes_it_good() {
     let report = recover(&lost, &lost.successor(), &[3, 4, 5, 7]).unwrap();
     assert!(report.contains("up to revision 4."), "{report}");
     assert!(report.contains("Revisions 4 to 4 are intact"), "{report}");
+}
+
+#[test]
+fn a_value_that_is_beyond_saving_is_named_and_goes_only_if_the_operator_says_so() {
+    let lost = Site::new();
+    let mut dev = lost.dev("");
+    lost.signal(&["acceptor-1", "acceptor-2"], Signal::KILL);
+    for (key, word) in [("kept", "old"), ("kept", "new"), ("rotten", "lost"), ("last", "tail")] {
+        lost.etcdctl(&format!("put {key} {}", large(word))).unwrap();
+    }
+    lost.signal(&["keeper-a1", "keeper-a2", "keeper-b1"], Signal::KILL);
+    dev.stop(Signal::TERM);
+    let value =
+        |site: &Site, key: &str| site.etcdctl(&format!("get {key} --print-value-only")).unwrap();
+
+    // Only history is lost, which nobody need be asked about.
+    rot_fragment(&lost, 0);
+    let new = lost.successor();
+    let report = recover(&lost, &new, &[3, 5, 7]).unwrap();
+    assert!(report.contains("Salvaged every write up to revision 5"), "{report}");
+    assert!(report.contains("1 overwritten or deleted version"), "{report}");
+    let mut dev = new.dev("");
+    assert_eq!(value(&new, "kept").trim(), large("new"));
+    assert_refused(new.etcdctl("get kept --rev 2"), "compacted");
+    dev.stop(Signal::TERM);
+
+    rot_fragment(&lost, 1);
+    let new = lost.successor();
+    let refusal = recover(&lost, &new, &[3, 5, 7]).unwrap_err();
+    assert!(refusal.contains("VALUES ARE MISSING for 1 record"), "{refusal}");
+    assert!(
+        refusal.contains("acceptor-7/shard-0: it lacks the fragments of 2 values"),
+        "{refusal}"
+    );
+    assert_eq!(fs::read_to_string(new.path("lost-records.txt")).unwrap(), "4\trotten\n");
+    assert!(!new.path("cluster.toml").exists());
+    let report = recover(&lost, &lost.successor(), &[3, 4, 5, 7]).unwrap();
+    assert!(!report.contains("MISSING") && !report.contains("compacted"), "{report}");
+
+    let new = lost.successor();
+    let report = recover_with(&lost, &new, &[3, 5, 7], "--delete-lost-records").unwrap();
+    assert!(report.contains("DELETED them, in revisions 6 to 6"), "{report}");
+    let mut dev = new.dev("");
+    let values = ["kept", "rotten", "last"].map(|key| value(&new, key).trim().to_owned());
+    assert_eq!(values, [large("new"), String::new(), large("tail")]);
+    new.etcdctl("put rotten again").unwrap();
+    dev.stop(Signal::TERM);
+
+    // No folder shows that the last write was committed, so it is taken whole or not at all.
+    rot_fragment(&lost, 1);
+    let report =
+        recover_with(&lost, &lost.successor(), &[3, 5, 7], "--delete-lost-records").unwrap();
+    assert!(report.contains("up to revision 4") && report.contains("LEFT OUT"), "{report}");
 }
 
 #[test]

@@ -13,10 +13,6 @@ use crate::job::{Lane, TermResult, ValueResult};
 use crate::messages::{MESSAGE_BYTES, fill};
 use crate::status::Offence;
 
-/// The keys are in the headers, in no useful order. So each search of those finds this many, which
-/// takes about 200 MB.
-const SEARCHED_MAX: usize = 1 << 22;
-
 /// In heartbeats: how long other keepers get to supply the first missing value.
 const PATIENCE: u32 = 4;
 
@@ -127,7 +123,7 @@ impl ValueRebuilder {
         if cx.now - since >= patience && reader.supplied_bytes() == 0 {
             (self.first, self.is_job_out) = (None, true);
             cx.run(Lane::Any, leader.ballot(), move || {
-                let missing = reader.missing(Address::default(), SEARCHED_MAX);
+                let missing = reader.missing(Address::default(), store::SEARCHED_VALUES_MAX);
                 Ok(TermResult::Values(ValueResult::Found(reader.snapshot().find_values(&missing)?)))
             });
         }

@@ -1,10 +1,14 @@
 //! `blindlog recover`: makes a new cluster out of what a few acceptors' folders still hold.
 //!
-//! The log is rebuilt into one keeper's store, under a new cluster id and with fresh seeds, so
-//! the old shares are useless with the new. That keeper then catches up the empty acceptors like
+//! The log is rebuilt into one keeper's store, under a new cluster id and with fresh seeds and
+//! values' keys, so old shares and fragments are useless with the new. The headers come first, and
+//! then the values that live at their end. That keeper then catches up the empty acceptors like
 //! any others.
 
 mod complaints;
+mod fragments;
+mod losses;
+mod new_store;
 mod remains;
 mod source;
 pub mod untrusted_disk;
@@ -15,21 +19,20 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use config::{Cluster, Shard};
-use dealing::{Entry, Seed, ShardKey};
+use dealing::{Rekeying, ShardKey};
 use indicatif::ProgressBar;
 use keeper_server::site_key;
-use paxos::{ClusterId, DealingId, Slot, Tag};
+use paxos::{ClusterId, Slot};
 use store::Folder;
 
 use self::complaints::Complaints;
+use self::losses::Losses;
+use self::new_store::NewStore;
 use self::remains::Remains;
 use crate::admin::bundle;
 use crate::admin::file::{self, ClusterFile};
 use crate::output::{counted, say};
 use crate::stamp;
-
-/// How much is applied between two syncs.
-const UNWRITTEN_BYTES_MAX: u64 = 32 << 20;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -45,6 +48,9 @@ pub struct Args {
     /// Give the new cluster a fresh site key. Otherwise it keeps the old one, or stays without
     #[arg(long)]
     new_site_key: bool,
+    /// Go on if some records' values cannot be rebuilt, and delete those records
+    #[arg(long)]
+    delete_lost_records: bool,
     /// Acceptors' data/NAME/ folders: all there are, and at least three of each shard. They are only read
     #[arg(required = true, value_name = "FOLDER")]
     folders: Vec<PathBuf>,
@@ -57,6 +63,9 @@ struct Salvaged {
     committed_revision: i64,
     /// The first slot that they do not.
     committed_end: Slot,
+    /// Whether the slot at `end` was left out only for want of a value.
+    is_cut_at_value: bool,
+    losses: Losses,
     shard_key: Option<ShardKey>,
 }
 
@@ -81,14 +90,23 @@ fn recover(args: Args, complaints: &mut Complaints) -> Result<()> {
     file::set(&mut file.document, "id", ClusterId(rand::random()).to_string());
     let cluster = file.parse()?;
     let (mut ends, mut verdicts, mut shard_key) = (Vec::new(), Vec::new(), None);
+    let (list, mut lost_records) = (args.into.join(losses::LIST_FILE), 0);
     for (shard, remains) in cluster.shards().iter().zip(&shards) {
         let label = if shards.len() > 1 { format!("Shard {}: ", shard.id) } else { String::new() };
-        let salvaged = salvage(remains, &cluster, shard, complaints)
+        let (salvaged, end) = salvage(remains, &cluster, shard, &list, complaints)
             .with_context(|| format!("shard {}", shard.id))?;
         verdicts.push(label + &verdict(&salvaged, remains, &lost));
-        ends.push(salvaged.end);
+        ends.push(end);
+        lost_records += salvaged.losses.records;
         shard_key = shard_key.or(salvaged.shard_key);
     }
+    ensure!(
+        lost_records == 0 || args.delete_lost_records,
+        "VALUES ARE MISSING for {}, listed in {}. All else can be salvaged, but no cluster was made. \
+         Add another acceptor's folder or, to go on without them, --delete-lost-records",
+        counted(lost_records, "record"),
+        list.display()
+    );
     file::set(&mut file.document, "inherited_slots", file::slots(&ends)?);
     file::set(&mut file.document, "version", 0);
     net::pki::create(&cluster)?;
@@ -154,19 +172,27 @@ fn explain_start(cluster: &Cluster, into: &Path, keepers: BTreeSet<&str>) {
     }
 }
 
+/// Also returns the end of the new log. Lost records are added to the file `list`.
 fn salvage(
     remains: &Remains,
     cluster: &Cluster,
     shard: &Shard,
+    list: &Path,
     complaints: &mut Complaints,
-) -> Result<Salvaged> {
+) -> Result<(Salvaged, Slot)> {
     let path = cluster.shard_dir(&shard.keepers[0], shard.id);
     let folder = Folder::lock(&path, store::Options::new(cluster.id, shard.id, &cluster.tuning))
         .with_context(|| format!("cannot create {}", path.display()))?;
+    let rekeying = Rekeying::random(&mut rand::rng());
     for start in remains.trim_points() {
-        if let Some(salvaged) = replay(remains, start, cluster.id, &folder, complaints)? {
-            return Ok(salvaged);
-        }
+        let mut store = NewStore::start_at(start, cluster, shard.id, &folder, &rekeying)?;
+        let Some(mut salvaged) = replay(remains, &mut store, complaints)? else { continue };
+        let mut fragments = remains.fragments();
+        store.fetch_values(&mut fragments)?;
+        fragments.complain(complaints);
+        salvaged.losses = Losses::list(&store, list)?;
+        salvaged.losses.remove_from(&mut store)?;
+        return Ok((salvaged, store.finish()?));
     }
     bail!(
         "these folders do not hold the whole state as of any moment: too many of them are damaged, \
@@ -177,48 +203,54 @@ fn salvage(
 /// None if the log breaks off before the snapshot that rolls through it is complete.
 fn replay(
     remains: &Remains,
-    start: Slot,
-    cluster: ClusterId,
-    folder: &Folder,
+    store: &mut NewStore,
     complaints: &mut Complaints,
 ) -> Result<Option<Salvaged>> {
-    let mut store = folder.start_over(start)?;
-    let reader = store.reader.clone();
+    let reader = store.reader().clone();
+    let start = reader.applied();
     let progress = ProgressBar::new(remains.committed().max(start) - start);
-    let dealing = DealingId(rand::random());
-    let (mut replay, mut committed_revision, mut committed_end) = (remains.replay(start), 0, start);
-    while let Some(Entry { tag, batch, values, .. }) = replay.next_entry() {
-        let tag = Tag { cluster, dealing, previous: dealing, ..tag };
-        let entry = Entry { tag, seed: Seed::random(&mut rand::rng()), batch, values };
-        store.applier.apply(vec![entry])?;
-        if remains.is_committed(tag.slot) {
-            committed_end = tag.slot + 1;
-            committed_revision = records::revision(&reader.snapshot())?;
+    let (mut replay, mut fragments) = (remains.replay(start), remains.fragments());
+    let (mut committed_revision, mut committed_end, mut is_cut_at_value) = (0, start, false);
+    while let Some(mut entry) = replay.next_entry() {
+        let is_committed = remains.is_committed(entry.tag.slot);
+        // A committed slot's values may have been released. Any other counts only if it is whole.
+        if !is_committed {
+            entry.values = fragments.rebuild(&store::created_values(&entry)?).into();
+            is_cut_at_value = !store::has_all_values(&entry);
+            if is_cut_at_value {
+                break;
+            }
         }
-        while reader.usage().unwritten_bytes > UNWRITTEN_BYTES_MAX {
-            store.settle()?;
+        store.inherit(entry)?;
+        if is_committed {
+            committed_end = reader.applied();
+            committed_revision = records::revision(&reader.snapshot())?;
         }
         progress.inc(1);
     }
-    store.settle()?;
     progress.finish_and_clear();
     replay.complain(complaints);
+    fragments.complain(complaints);
     let revision = records::revision(&reader.snapshot())?;
     let (end, shard_key) = (reader.applied(), records::shard_key(&reader.snapshot())?);
-    // An empty log is whole too, but is nothing salvaged.
-    Ok((reader.is_whole() && end > start).then_some(Salvaged {
+    // An empty log has all rows too, but is nothing salvaged.
+    Ok((reader.has_all_rows() && end > start).then_some(Salvaged {
         end,
         revision,
         committed_revision,
         committed_end,
+        is_cut_at_value,
+        losses: Losses::default(),
         shard_key,
     }))
 }
 
 fn verdict(salvaged: &Salvaged, remains: &Remains, lost: &Cluster) -> String {
     let given = remains.count();
-    let Salvaged { end, revision, committed_revision, committed_end, .. } = *salvaged;
-    let mut lines = vec![format!("Salvaged every write up to revision {revision}.")];
+    let Salvaged { end, revision, committed_revision, committed_end, losses, .. } = *salvaged;
+    let extent = if losses.records == 0 { "every write" } else { "all but some records" };
+    let mut lines = vec![format!("Salvaged {extent} up to revision {revision}.")];
+    lines.extend(losses.describe(revision));
     if committed_revision < revision {
         lines.push(format!(
             "Revisions {} to {revision} are intact and included, but their clients may never have \
@@ -239,6 +271,13 @@ fn verdict(salvaged: &Salvaged, remains: &Remains, lost: &Cluster) -> String {
              do not show whether those are the ones salvaged. Another acceptor's folder may.",
             batches(remains.committed() - committed_end)
         ));
+    }
+    if salvaged.is_cut_at_value {
+        lines.push(
+            "A LATER WRITE IS LEFT OUT, with any after it: its value has too few sound fragments. \
+             It may have been acknowledged, and another acceptor's folder may recover it."
+                .into(),
+        );
     }
     let quorums = lost.quorums();
     let condition = if given < quorums.prepare() {

@@ -18,6 +18,7 @@ use dealing::{Dealer, Entry, Rebuilt};
 use paxos::{DealingId, Opening, ShardId, Share, Slot, Watermarks};
 
 use super::complaints::Complaints;
+use super::fragments::FragmentPass;
 use super::source::{Shares, Source};
 use crate::output::counted;
 
@@ -126,6 +127,10 @@ impl Remains {
             lacking: 0,
         });
         Replay { remains: self, next: start, previous: None, readers: readers.collect() }
+    }
+
+    pub fn fragments(&self) -> FragmentPass<'_> {
+        FragmentPass::new(&self.sources, &self.dealer)
     }
 
     fn watermarks(&self) -> impl Iterator<Item = &Watermarks> {

@@ -1,17 +1,20 @@
 //! A [`Source`] is one acceptor's folder of one shard: the statements in it that a keeper signed,
-//! and its shares, which count for nothing until they rebuild.
+//! and its shares and fragments, which count for nothing until they rebuild.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use acceptor::Entry;
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use config::Cluster;
 use dealing::VerifyingKey;
 use paxos::acceptor::Seat;
-use paxos::{Opening, ShardId, Share, Slot, Unverified, Watermarks};
+use paxos::{Address, Fragment, Opening, ShardId, Share, Slot, Unverified, Watermarks};
 use segments::{Found, Reader};
+use values::Values;
 
 use super::untrusted_disk::UntrustedDisk;
 
@@ -30,7 +33,14 @@ pub struct Source {
     pub has_shares: bool,
     /// Those of the hard state, and those beside the last share.
     pub watermarks: Vec<Watermarks>,
+    /// The slots whose values it says it was still to be sent.
+    pub gap: Range<Slot>,
+    /// The end of its log.
+    end: Slot,
 }
+
+/// One pass over a source's fragments.
+pub struct Fragments(Values);
 
 /// One pass over a source's shares, in slot order.
 pub struct Shares {
@@ -69,7 +79,22 @@ impl Source {
         };
         let (opening, watermarks) =
             verified().ok().context("it lies: it forged a keeper's signature")?;
-        Ok(Self { path: path.into(), seat, opening, has_shares: last.is_some(), watermarks })
+        let end = last.as_ref().map(|entry| entry.share.tag.slot + 1);
+        let (has_shares, end, gap) = (end.is_some(), end.unwrap_or_default(), hard_state.gap);
+        Ok(Self { path: path.into(), seat, opening, has_shares, watermarks, gap, end })
+    }
+
+    /// Whether it claims to hold the committed dealing of `slot`. If not, an honest folder may have
+    /// the fragments of one that lost.
+    pub fn vouches_for(&self, slot: Slot) -> bool {
+        slot < self.end
+            && !self.gap.contains(&slot)
+            && self.watermarks.iter().any(|it| slot < it.committed)
+    }
+
+    pub fn fragments(&self) -> Result<Fragments> {
+        let disk = Arc::new(UntrustedDisk::open(&self.path)?);
+        Ok(Fragments(acceptor::read_fragments(disk, self.seat)?))
     }
 
     pub fn shares(&self) -> Result<Shares> {
@@ -90,6 +115,27 @@ impl Shares {
             }
         }
         Ok(self.ahead.pop_front_if(|share| share.tag.slot == slot))
+    }
+}
+
+impl Fragments {
+    /// Those that it has of the ascending `addresses`. One that is not of `length` is left empty,
+    /// so that a liar's cost no more memory than honest ones.
+    pub fn read(
+        &self,
+        addresses: &[Address],
+        length: impl Fn(Address) -> usize,
+    ) -> Result<Vec<Fragment>> {
+        let (mut fragments, mut rest) = (Vec::new(), addresses);
+        while !rest.is_empty() {
+            let page = self.0.read_listed(rest, READ_BYTES)?;
+            rest = &rest[rest.partition_point(|&address| address < page.end).max(1)..];
+            fragments.extend(page.values.into_iter().map(|(address, body)| {
+                let body = if body.len() == length(address) { &body[..] } else { &[] };
+                Fragment { address, body: Bytes::copy_from_slice(body) }
+            }));
+        }
+        Ok(fragments)
     }
 }
 

@@ -1,0 +1,106 @@
+//! A [`FragmentPass`] rebuilds values from the folders' fragments, and notes which folders let it down.
+
+use anyhow::Result;
+use dealing::{Dealer, Value, ValueRef};
+use paxos::{Address, Fragment};
+
+use super::complaints::Complaints;
+use super::source::{Fragments, Source};
+use crate::output::counted;
+
+/// It is asked for ascending addresses.
+pub struct FragmentPass<'a> {
+    dealer: &'a Dealer,
+    readers: Vec<SourceReader<'a>>,
+}
+
+struct SourceReader<'a> {
+    source: &'a Source,
+    /// After an error it yields no more.
+    fragments: Result<Fragments>,
+    forged: usize,
+    lacking: usize,
+}
+
+impl<'a> FragmentPass<'a> {
+    pub fn new(sources: &'a [Source], dealer: &'a Dealer) -> Self {
+        let reader = |source: &'a Source| SourceReader {
+            source,
+            fragments: source.fragments(),
+            forged: 0,
+            lacking: 0,
+        };
+        Self { dealer, readers: sources.iter().filter(|it| it.has_shares).map(reader).collect() }
+    }
+
+    /// Those of the ascending `wanted` that have enough sound fragments.
+    pub fn rebuild(&mut self, wanted: &[ValueRef]) -> Vec<Value> {
+        let (dealer, addresses) = (self.dealer, Vec::from_iter(wanted.iter().map(|it| it.address)));
+        let length = |address: Address| {
+            let value = &wanted[addresses.partition_point(|&it| it < address)];
+            dealer.fragment_bytes(value.len as usize)
+        };
+        let held = Vec::from_iter(self.readers.iter_mut().map(|it| it.read(&addresses, length)));
+        let numbers = Vec::from_iter(self.readers.iter().map(|it| it.source.seat.number));
+        let sources = Vec::from_iter(numbers.iter().copied().zip(held.iter().map(Vec::as_slice)));
+        let rebuilt = wanted.iter().filter_map(|it| dealer.rebuild_value(it, &sources));
+        let values = Vec::from_iter(rebuilt.map(|it| it.value));
+
+        // Two folders may claim one number, and a spare fragment may be forged as well.
+        let dealt = dealer.deal_values(&values, &numbers);
+        for ((reader, held), dealt) in self.readers.iter_mut().zip(&held).zip(&dealt) {
+            reader.judge(&addresses, held, dealt);
+        }
+        values
+    }
+
+    pub fn complain(self, complaints: &mut Complaints) {
+        for SourceReader { source, fragments, forged, lacking } in self.readers {
+            if forged > 0 {
+                let fragments = counted(forged, "forged fragment");
+                complaints.add(&source.path, format!("it lies: it holds {fragments}"));
+            }
+            if let Err(error) = fragments {
+                complaints.add(&source.path, error.context("its fragments cannot be read"));
+            } else if lacking > 0 {
+                let values = counted(lacking, "value");
+                let cause = if source.gap.is_empty() {
+                    "It is damaged, has discarded them, or is newer than the folders that it was read with"
+                } else {
+                    "It was still catching up"
+                };
+                complaints
+                    .add(&source.path, format!("it lacks the fragments of {values}. {cause}"));
+            }
+        }
+    }
+}
+
+impl SourceReader<'_> {
+    fn read(&mut self, addresses: &[Address], length: impl Fn(Address) -> usize) -> Vec<Fragment> {
+        let Ok(fragments) = &self.fragments else { return Vec::new() };
+        let read = fragments.read(addresses, length);
+        read.map_err(|error| self.fragments = Err(error)).unwrap_or_default()
+    }
+
+    /// A folder that is merely behind has been blamed for its shares already.
+    fn judge(&mut self, addresses: &[Address], held: &[Fragment], dealt: &[Fragment]) {
+        for &address in addresses {
+            let is_vouched_for = self.source.vouches_for(address.slot);
+            match (find(held, address), find(dealt, address)) {
+                (Some(held), Some(dealt)) => {
+                    self.forged += usize::from(is_vouched_for && held != dealt)
+                }
+                (Some(_), None) => {}
+                (None, _) => {
+                    self.lacking +=
+                        usize::from(is_vouched_for || self.source.gap.contains(&address.slot));
+                }
+            }
+        }
+    }
+}
+
+fn find(fragments: &[Fragment], address: Address) -> Option<&Fragment> {
+    fragments.binary_search_by_key(&address, |it| it.address).ok().map(|at| &fragments[at])
+}

@@ -1,0 +1,153 @@
+//! A [`NewStore`] is the first keeper's store of one shard, while it is filled from the remains.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use config::Cluster;
+use dealing::{Entry, Rekeying, Seed, ValueRef};
+use indicatif::ProgressBar;
+use paxos::{Address, DealingId, ShardId, Slot, Tag};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use records::{Records, Retention};
+use store::{Executor, Folder, Options, Reader, Sealed, Store, Work};
+
+use super::fragments::FragmentPass;
+
+/// How much is applied between two syncs.
+const UNWRITTEN_BYTES_MAX: u64 = 32 << 20;
+/// How many bytes of values are rebuilt at a time, and how many commands are executed.
+const STEP_BYTES: usize = 8 << 20;
+const STEP_COMMANDS: usize = 1024;
+
+pub struct NewStore<'a> {
+    cluster: &'a Cluster,
+    shard: ShardId,
+    folder: &'a Folder,
+    store: Store,
+    dealing: DealingId,
+    rekeying: &'a Rekeying,
+}
+
+impl<'a> NewStore<'a> {
+    /// `rekeying` must stay the same for one folder, which keeps its values when it starts over.
+    pub fn start_at(
+        start: Slot,
+        cluster: &'a Cluster,
+        shard: ShardId,
+        folder: &'a Folder,
+        rekeying: &'a Rekeying,
+    ) -> Result<Self> {
+        let (store, dealing) = (folder.start_over(start)?, DealingId(rand::random()));
+        Ok(Self { cluster, shard, folder, store, dealing, rekeying })
+    }
+
+    pub fn reader(&self) -> &Reader {
+        &self.store.reader
+    }
+
+    /// Takes the lost cluster's next entry.
+    pub fn inherit(&mut self, mut entry: Entry) -> Result<()> {
+        store::rekey_values(&mut entry, self.rekeying)?;
+        self.append(Sealed { batch: entry.batch, values: entry.values })
+    }
+
+    /// Gets every live value that `fragments` can rebuild. The others stay missing.
+    pub fn fetch_values(&mut self, fragments: &mut FragmentPass) -> Result<()> {
+        self.settle()?;
+        let (reader, mut from) = (self.reader().clone(), Address::default());
+        let progress = ProgressBar::new(reader.usage().live_bytes);
+        loop {
+            let missing = reader.missing(from, store::SEARCHED_VALUES_MAX);
+            let Some(last) = missing.last() else { break };
+            from = last.next();
+            let mut found = reader.snapshot().find_values(&missing)?.into_iter();
+            while found.len() > 0 {
+                let mut bytes = 0;
+                let step = std::iter::from_fn(|| {
+                    let value = (bytes < STEP_BYTES).then(|| found.next())??;
+                    bytes += value.len as usize + paxos::Fragment::OVERHEAD_BYTES;
+                    Some(ValueRef { key: self.rekeying.switch(value.address, &value.key), ..value })
+                });
+                let mut values = fragments.rebuild(&Vec::from_iter(step));
+                values.iter_mut().for_each(|it| it.key = self.rekeying.switch(it.address, &it.key));
+                reader.supply(values);
+                self.store.settle()?;
+                progress.inc(bytes as u64);
+            }
+        }
+        progress.finish_and_clear();
+        Ok(())
+    }
+
+    /// Executes `commands` as a leader would that keeps no history.
+    pub fn execute_and_compact(
+        &mut self,
+        mut commands: impl Iterator<Item = Result<Bytes>>,
+    ) -> Result<()> {
+        let records =
+            Records::new(Retention { age: Duration::ZERO, bytes: 0 }).with_branches(false);
+        let options = Options::new(self.cluster.id, self.shard, &self.cluster.tuning);
+        let rng = StdRng::from_rng(&mut rand::rng());
+        let mut executor = Executor::new(self.reader().clone(), Arc::new(records), options, rng);
+        let mut queue = Vec::new();
+        loop {
+            for command in commands.by_ref().take(STEP_COMMANDS - queue.len()) {
+                queue.push(command?);
+            }
+            let executed = executor.run(Work {
+                committed: self.reader().snapshot().into(),
+                commands: queue.clone(),
+                bytes_max: STEP_BYTES,
+                chunk: None,
+                now: SystemTime::now(),
+                low_on_space: false,
+                standby_low_on_space: false,
+                pressure: 0.0,
+            })?;
+            if executed.is_empty() {
+                drop(executor);
+                return self.settle();
+            }
+            for batch in executed {
+                queue.drain(..batch.replies.len());
+                self.append(batch.sealed)?;
+            }
+        }
+    }
+
+    /// Opens the folder again as its keeper will, and fails unless it is whole. Returns its end.
+    pub fn finish(mut self) -> Result<Slot> {
+        self.settle()?;
+        let end = self.reader().applied();
+        self.store = self.folder.open()?;
+        self.settle()?;
+        let reader = self.reader();
+        ensure!(
+            reader.is_whole() && reader.applied() == end,
+            "the new keeper's folder does not read back whole"
+        );
+        Ok(end)
+    }
+
+    fn append(&mut self, Sealed { batch, values }: Sealed) -> Result<()> {
+        let (cluster, slot, dealing) = (self.cluster.id, self.reader().applied(), self.dealing);
+        let tag = Tag { cluster, shard: self.shard, slot, dealing, previous: dealing };
+        let seed = Seed::random(&mut rand::rng());
+        self.store.applier.apply(vec![Entry { tag, seed, batch, values }])?;
+        while self.reader().usage().unwritten_bytes > UNWRITTEN_BYTES_MAX {
+            self.store.settle()?;
+        }
+        Ok(())
+    }
+
+    /// The tick has the maintainer do what it otherwise puts off: follow the headers to their end,
+    /// and record how far the values are committed.
+    fn settle(&mut self) -> Result<()> {
+        self.store.settle()?;
+        self.store.maintainer.tick(Duration::from_secs(1));
+        Ok(self.store.settle()?)
+    }
+}

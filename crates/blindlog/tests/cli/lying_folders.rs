@@ -9,15 +9,15 @@ use acceptor::{Contents, Storage};
 use dealing::{Dealer, Entry, Plaintext, Seed, SigningKey};
 use paxos::acceptor::{Effect, Seat, Write};
 use paxos::{
-    AcceptorId, Ballot, Chain, ClusterId, HardState, Incarnation, Opening, Reply, Session, ShardId,
-    Share, Signed, Signer, Slot, Watermarks,
+    AcceptorId, Ballot, Chain, ClusterId, Fragment, HardState, Incarnation, Opening, Reply,
+    Session, ShardId, Share, Signed, Signer, Slot, Watermarks,
 };
 use rustix::process::{Signal, kill_process};
 use segments::RealDisk;
 use serde_json::Value;
 
 use crate::harness::{Site, assert_refused, eventually};
-use crate::recover::await_trim_and_calm;
+use crate::recover::{await_trim_and_calm, fragments_in, large};
 
 /// All that a folder holds, to be edited and written again with valid checksums.
 struct Forgery {
@@ -25,6 +25,7 @@ struct Forgery {
     hard_state: HardState,
     watermarks: Signed<Watermarks>,
     shares: Vec<Share>,
+    fragments: Vec<Fragment>,
     /// For statements that keepers really made, and that only these two folders were sent.
     keepers: Signer,
 }
@@ -46,6 +47,13 @@ const LIES: &[(Lie, &str)] = &[
     (Lie::Contents(spoil_shares), "forged share"),
     (Lie::Contents(deal_other_batches), "forged share"),
     (Lie::Contents(take_an_honest_number), "forged share"),
+    (Lie::Contents(take_an_honest_number), "forged fragment"),
+    (
+        Lie::Contents(|it| spoil_fragments(it, |body| body.iter().map(|it| !it).collect())),
+        "forged fragment",
+    ),
+    (Lie::Contents(|it| spoil_fragments(it, |body| body.repeat(500))), "forged fragment"),
+    (Lie::Files("rm *.values"), "lacks the fragments"),
     (Lie::Contents(show_a_true_later_term_and_no_share), "lacks"),
     (Lie::Contents(|it| it.shares.truncate(1)), "lacks"),
     (Lie::Contents(|it| it.seat.cluster = ClusterId(99)), "belongs to"),
@@ -110,6 +118,10 @@ fn spoil_shares(it: &mut Forgery) {
     }
 }
 
+fn spoil_fragments(it: &mut Forgery, spoil: fn(&[u8]) -> Vec<u8>) {
+    it.fragments.iter_mut().for_each(|fragment| fragment.body = spoil(&fragment.body).into());
+}
+
 /// Both folders use one seed, so their shares agree with each other.
 fn deal_other_batches(it: &mut Forgery) {
     use rand::SeedableRng;
@@ -136,6 +148,7 @@ fn take_an_honest_number(it: &mut Forgery) {
 fn forge(site: &Site, folder: &Path, edit: fn(&mut Forgery)) {
     let disk = Arc::new(RealDisk::open_read_only(folder).unwrap());
     let Contents { seat, hard_state, watermarks, share_reader } = Contents::read(disk).unwrap();
+    let fragments = fragments_in(folder);
     let (mut shares, mut slots) = (Vec::new(), hard_state.span());
     while !slots.is_empty() {
         let fetched = share_reader.fetch(slots.clone()).unwrap();
@@ -145,10 +158,10 @@ fn forge(site: &Site, folder: &Path, edit: fn(&mut Forgery)) {
     let cluster = config::Cluster::load(site.path("cluster.toml")).unwrap();
     let keepers =
         Signer::new(seat.shard, Arc::new(keeper_server::signing_key::load(&cluster).unwrap()));
-    let mut forgery = Forgery { seat, hard_state, watermarks, shares, keepers };
+    let mut forgery = Forgery { seat, hard_state, watermarks, shares, fragments, keepers };
     edit(&mut forgery);
 
-    let Forgery { seat, hard_state, watermarks, shares, .. } = forgery;
+    let Forgery { seat, hard_state, watermarks, shares, fragments, .. } = forgery;
     fs::remove_dir_all(folder).unwrap();
     let disk = Arc::new(RealDisk::open(folder).unwrap());
     let options = acceptor::Options {
@@ -158,7 +171,11 @@ fn forge(site: &Site, folder: &Path, edit: fn(&mut Forgery)) {
         quota_bytes: None,
     };
     let (mut storage, ..) = Storage::open(disk, seat, options).unwrap();
-    let writes = vec![Write::HardState(hard_state.into()), Write::Append { shares, watermarks }];
+    let writes = vec![
+        Write::HardState(hard_state.into()),
+        Write::Append { shares, watermarks },
+        Write::Backfill { slots: Slot(0)..Slot(0), fragments },
+    ];
     let reply = Reply::Lost(Session { ballot: Ballot::default(), incarnation: Incarnation(0) });
     storage.carry_out([((), Effect::SyncThenSend { writes, reply })]).unwrap();
 }
@@ -194,6 +211,7 @@ fn lose_a_cluster() -> (Site, (Value, Value)) {
     site.configure(|text| text.replace("[tuning]", small).replace("\"128MiB\"", "\"64KiB\""));
     let mut dev = site.dev("");
     site.etcdctl("put cold untouched").unwrap();
+    site.etcdctl(&format!("put cold-value {}", large("cold"))).unwrap();
     site.etcdctl("put gone soon").unwrap();
     dev.stop(Signal::TERM);
     shell(site.path(""), "mkdir old; cp -r data/acceptor-6 data/acceptor-7 old");
@@ -207,6 +225,7 @@ fn lose_a_cluster() -> (Site, (Value, Value)) {
     }
     eventually("a write", || site.etcdctl("put late 1").is_ok());
     site.etcdctl("put latest 2").unwrap();
+    site.etcdctl(&format!("put last-value {}", large("last"))).unwrap();
     let records = everything(&site);
     dev.stop(Signal::TERM);
     (site, records)

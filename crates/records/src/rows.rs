@@ -376,8 +376,8 @@ mod tests {
 
         assert_eq!(encode(&counters)[..], [12, 14, 2, 2, 8]);
         assert_eq!(latest_key(b"a")[..], *b"ka");
-        assert_eq!(encode(&latest)[..], [1, 6, 8, 5, 9, 1, 2, 2, 0]);
+        assert_eq!(encode(&latest)[..], [1, 6, 8, 5, 9, 1, 2, 2, 0, 0]);
         assert_eq!(stamp.row_key(), *b"v\0\0\0\0\0\0\0\x01\0\0\0\x02");
-        assert_eq!(encode(&version)[..], [1, b'a', 1, 6, 8, 5, 1, 2, 2, 0, 10]);
+        assert_eq!(encode(&version)[..], [1, b'a', 1, 6, 8, 5, 1, 2, 2, 0, 0, 10]);
     }
 }

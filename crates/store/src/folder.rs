@@ -94,7 +94,7 @@ impl Folder {
     /// The index goes first and comes back last: without it, nothing here passes for a store.
     fn create(&self, start: Slot) -> Result<(Log, Arc<dyn Checkpoint>)> {
         self.index.erase()?;
-        ValueFiles::open(self.disk.clone(), &self.options)?.keep_only_committed()?;
+        ValueFiles::open(self.disk.clone(), &self.options)?.keep_only_committed(start)?;
         for (name, _) in self.disk.list()? {
             if !value_files::is_own(&name) {
                 self.disk.remove(&name)?;

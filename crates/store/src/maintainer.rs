@@ -236,7 +236,8 @@ impl Maintainer {
     fn trimmable(&self, state: &State) -> Slot {
         let replay_from = state.checkpoint.mark().chain.end();
         let needed_from = self.shared.oldest_pin().trim.min(self.collector.needs_log_from());
-        self.recorded_trim.min(replay_from).min(needed_from)
+        let verify_from = self.shared.entries.values.mark().end;
+        self.recorded_trim.min(replay_from).min(needed_from).min(verify_from)
     }
 
     fn trim(&mut self) -> Result<()> {

@@ -78,13 +78,15 @@ impl ValueFiles {
         if self.mark().is_behind(next) { self.set_mark(next) } else { Ok(()) }
     }
 
-    /// The log is about to be erased, and with it all that could vouch for the others.
-    pub fn keep_only_committed(&self) -> Result<()> {
+    /// The log is about to be erased, and with it all that could vouch for the others. The next
+    /// one begins at `start`.
+    pub fn keep_only_committed(&self, start: Slot) -> Result<()> {
         let end = self.mark().end;
-        if end > Slot(0) {
-            self.set_mark(Mark { end, is_complete: false })?;
+        self.files.truncate(end)?;
+        if end.max(start) > Slot(0) {
+            self.set_mark(Mark { end: end.max(start), is_complete: false })?;
         }
-        Ok(self.files.truncate(end)?)
+        Ok(())
     }
 
     /// Durably makes way for other values in `from` and the slots after it.

@@ -38,9 +38,9 @@ fn history_expires_by_age_and_an_idle_store_writes_nothing() {
 fn history_stays_at_its_size_under_full_batches() {
     // More than one batch, since the newest is never swept.
     let mut rig = Rig::new(Retention { bytes: 500_000, ..FOREVER });
-    rig.write_all((0..4000).map(|n| put(n % 50, vec![0; 61])));
+    rig.write_all((0..4000).map(|n| put(n % 50, vec![0; 59])));
     for _ in 0..20 {
-        rig.write_all((0..4000).map(|n| put(n % 50, vec![0; 61])));
+        rig.write_all((0..4000).map(|n| put(n % 50, vec![0; 59])));
         let versions = rig.rows() - 1 - 2 * 50;
         assert!((4900..=5100).contains(&versions), "{versions} past versions of 100 bytes");
     }
@@ -52,7 +52,7 @@ fn history_stays_at_its_size_under_full_batches() {
 fn history_smaller_than_a_batch_is_that_one_batch() {
     let mut rig = Rig::new(Retention { bytes: 100_000, ..FOREVER });
     for _ in 0..20 {
-        rig.write_all((0..4000).map(|n| put(n % 50, vec![0; 61])));
+        rig.write_all((0..4000).map(|n| put(n % 50, vec![0; 59])));
         let versions = rig.rows() - 1 - 2 * 50;
         assert!((900..=4100).contains(&versions), "{versions} past versions of 100 bytes");
     }

@@ -86,7 +86,9 @@ impl Rig {
             let tag =
                 Tag { cluster: ClusterId(1), shard: ShardId(0), slot, dealing, previous: dealing };
             self.next_slot = slot + 1;
-            self.logged_bytes += executed.sealed.weight();
+            self.logged_bytes += executed.sealed.batch.len();
+            self.logged_bytes +=
+                executed.sealed.values.iter().map(|it| it.body.len()).sum::<usize>();
             let seed = Seed::random(&mut rand::rng());
             self.in_flight.push_back(Entry {
                 tag,

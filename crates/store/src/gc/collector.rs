@@ -92,19 +92,15 @@ impl Collector {
 
     /// Whether it has work that should not wait for the next tick. `end` is the log's durable end.
     pub fn has_work(&self, end: Slot) -> bool {
-        let state = self.shared.state();
         let ledger = match &self.stage {
-            Stage::Waiting => return state.has_all_rows(),
+            Stage::Waiting => return self.shared.state().has_all_rows(),
             Stage::Counting { .. } => return true,
             Stage::Following(ledger) => ledger,
         };
         let requests = self.shared.requests.lock();
-        let is_awaited = state.lacks_values
-            || requests.release_to > ledger.live.as_of
-            || state.mark.chain.start() > ledger.live.end;
-        is_awaited && ledger.live.end < end
+        ledger.live.end < end && ledger.is_awaited(&self.shared, requests.release_to)
             || ledger.live.end <= end && (ledger.unchecked.is_some() || requests.supplied_bytes > 0)
-            || (ledger.live.as_of + 1..ledger.live.end + 1).contains(&requests.release_to)
+            || ledger.has_passed(requests.release_to)
             || self.compactor.has_work()
             || self.releasable(end).is_some()
     }
@@ -126,26 +122,19 @@ impl Collector {
             return Ok(());
         }
         let before = (ledger.live.end, ledger.live.as_of);
-        let state = shared.state();
-        let release_to = shared.requests.lock().release_to;
-        let dealt_from = ledger.totals.dealt_from;
-        let mut is_due = ledger.follow(
-            shared,
-            end,
-            has_ticked
-                || state.lacks_values
-                || release_to > before.1
-                || state.mark.chain.start() > before.0,
-        )?;
+        let (release_to, dealt_from) =
+            (shared.requests.lock().release_to, ledger.totals.dealt_from);
+        let has_missing_died =
+            (has_ticked || ledger.is_awaited(shared, release_to)) && ledger.follow(shared, end)?;
         absent.extend(ledger.check(shared)?);
         absent.extend(shared.entries.values.take_not_found());
-        is_due |= !absent.is_empty()
-            || ledger.totals.dead_value_bytes.saturating_sub(ledger.live.dead_value_bytes)
-                >= release_batch_bytes(&shared.options)
+        if has_missing_died
+            || !absent.is_empty()
+            || ledger.has_full_batch(&ledger.totals, shared)
             || ledger.totals.dealt_from > dealt_from
-            || (before.1 + 1..ledger.live.end + 1).contains(&release_to)
-            || shared.is_low_on_space() && !ledger.died.is_empty();
-        if is_due {
+            || ledger.has_passed(release_to)
+            || shared.is_low_on_space() && !ledger.died.is_empty()
+        {
             ledger.release();
         }
         let unfollowed = ledger.note_absent(absent, shared)?;
@@ -233,12 +222,31 @@ impl Collector {
 }
 
 impl Ledger {
+    /// Whether anything waits for it to follow the log.
+    fn is_awaited(&self, shared: &Shared, release_to: Slot) -> bool {
+        let state = shared.state();
+        state.lacks_values
+            || release_to > self.live.as_of
+            || state.mark.chain.start() > self.live.end
+            || self.has_full_batch(&state.mark.totals, shared)
+    }
+
+    fn has_full_batch(&self, totals: &Totals, shared: &Shared) -> bool {
+        let died_bytes = totals.dead_value_bytes.saturating_sub(self.live.dead_value_bytes);
+        died_bytes >= release_batch_bytes(&shared.options).max(1)
+    }
+
+    /// Whether it has followed the log up to `slot`, and not yet released that far.
+    fn has_passed(&self, slot: Slot) -> bool {
+        self.live.as_of < slot && slot <= self.live.end
+    }
+
     /// Reads on in the headers. Returns whether a missing value has died: the store may then be whole,
     /// and must no longer say that this value lives.
-    fn follow(&mut self, shared: &Shared, end: Slot, is_due: bool) -> Result<bool> {
+    fn follow(&mut self, shared: &Shared, end: Slot) -> Result<bool> {
         let (complete_from, mut bytes) = (shared.state().complete_from, 0);
         let (mut created, mut doubtful, mut died) = (Vec::new(), Vec::new(), Vec::new());
-        while is_due && self.live.end < end && bytes < FOLLOW_STEP_BYTES {
+        while self.live.end < end && bytes < FOLLOW_STEP_BYTES {
             for entry in shared.entries.headers(self.live.end..end, FOLLOW_STEP_BYTES / 4)? {
                 let (slot, first) = (entry.tag.slot, created.len());
                 let batch = batch::decode(slot, entry.batch.expose())?;

@@ -7,3 +7,4 @@ mod model;
 mod rig;
 mod script;
 mod uncommitted;
+mod values;

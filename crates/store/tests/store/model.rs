@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use paxos::{Chain, Slot};
+use paxos::{Address, Chain, Slot};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use segments::MemoryDisk;
-use store::{Error, Folder, Options, Snapshot, Store};
+use store::{Error, Folder, Options, Pass, Snapshot, Store};
 
 use crate::rig::{Rig, in_memory, options};
 use crate::script::{Map, Step, contents};
@@ -16,7 +16,37 @@ use crate::script::{Map, Step, contents};
 fn the_memory_index_follows_the_model() {
     for seed in 0..60 {
         let (folder, disk, _) = in_memory(&small());
-        Run::new(seed, folder, Some(disk)).go(1500);
+        Run::new(seed, folder, Some(disk), small()).go(1500);
+    }
+}
+
+#[test]
+fn a_store_with_values_follows_the_model() {
+    for seed in 0..100 {
+        let options = Options {
+            separate_value_bytes: 200,
+            value_file_bytes: 2048,
+            recent_bytes: 1024,
+            ..small()
+        };
+        let (folder, disk, _) = in_memory(&options);
+        let mut run = Run::new(seed, folder, Some(disk), options);
+        for round in 0..1500 {
+            run.step();
+            if round % 400 == 0 {
+                run.rig.execute(vec![vec![Step::BeginPass(Pass::Values)]], None);
+            }
+        }
+        run.rig.commit(usize::MAX);
+        run.rig.idle();
+        run.check();
+
+        // Exactly the values of the map's rows live.
+        run.rig.reader.release_soon(run.rig.reader.applied());
+        run.rig.settle();
+        let expected = run.rig.committed.values().filter(|(_, body)| body.len() >= 200).count();
+        let snapshot = run.rig.reader.snapshot();
+        assert_eq!(snapshot.live().unwrap().iter_from(Address::default()).count(), expected);
     }
 }
 
@@ -26,7 +56,7 @@ fn the_real_index_follows_the_model() {
         let path = tempfile::tempdir().unwrap();
         // Checkpoints as often as can be, so that merges happen between one pass and the next.
         let options = Options { checkpoint_bytes: 1, ..small() };
-        Run::new(seed, Folder::lock(path.path(), options).unwrap(), None).go(3000);
+        Run::new(seed, Folder::lock(path.path(), options).unwrap(), None, small()).go(3000);
     }
 }
 
@@ -50,9 +80,9 @@ struct Run {
 }
 
 impl Run {
-    fn new(seed: u64, folder: Folder, disk: Option<Arc<MemoryDisk>>) -> Self {
+    fn new(seed: u64, folder: Folder, disk: Option<Arc<MemoryDisk>>, options: Options) -> Self {
         println!("seed {seed}");
-        let rig = Rig::new(folder, small());
+        let rig = Rig::new(folder, options);
         Self { rng: StdRng::seed_from_u64(seed), rig, disk, held: None }
     }
 
@@ -116,13 +146,16 @@ impl Run {
     fn check(&self) {
         let Rig { reader, log, committed, .. } = &self.rig;
         self.rig.check();
+        if self.rig.options.separate_value_bytes < usize::MAX {
+            return;
+        }
 
         let length = |len: usize| len as u64 + if len < 128 { 1 } else { 2 };
         let rows = committed.iter().map(|(key, (head, body))| [key, head, body]);
         let live: u64 = rows
             .map(|row @ [.., body]| {
                 let checksum = if body.is_empty() { 0 } else { 4 };
-                1 + row.map(|part| length(part.len())).iter().sum::<u64>() + checksum
+                2 + row.map(|part| length(part.len())).iter().sum::<u64>() + checksum
             })
             .sum();
         assert_eq!(reader.usage().live_bytes, live);
@@ -134,7 +167,7 @@ impl Run {
             for entry in reader.entries(chain.end(), 3000).unwrap() {
                 assert!(entry.batch.expose() == log[chain.end().0 as usize].batch.expose());
                 chain.push(&entry.tag);
-                let header = postcard::from_bytes::<[u64; 6]>(entry.batch.expose());
+                let header = postcard::from_bytes::<[u64; 15]>(entry.batch.expose());
                 log_bytes +=
                     112 + entry.batch.len() as u64 + header.map_or(0, |[.., padding]| padding);
             }
@@ -187,6 +220,9 @@ impl Run {
 
     fn replace(&mut self, store: Store) {
         self.rig.resume(store);
+        if self.rig.options.separate_value_bytes < usize::MAX {
+            self.rig.supply_missing();
+        }
         self.held.iter_mut().for_each(|held| held.2 = true);
         self.check();
     }

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use config::Tuning;
 use dealing::{Entry, Seed};
-use paxos::{ClusterId, DealingId, ShardId, Slot, Tag};
+use paxos::{Address, ClusterId, DealingId, ShardId, Slot, Tag};
 use segments::MemoryDisk;
 use store::gc::{Chunk, Scanner};
 use store::index::MemoryIndex;
@@ -34,15 +34,16 @@ pub struct Rig {
     now: SystemTime,
 }
 
-/// A store that levels off at `segments` segments of `segment_bytes`.
+/// A store that levels off at `segments` segments of `segment_bytes`, and keeps all bodies in them.
 pub fn options(segment_bytes: u64, segments: u64) -> Options {
     let tuning = Tuning {
         segment_bytes,
         log_bytes_floor: segments * segment_bytes,
         reserve_bytes: 0,
+        separate_value_bytes: usize::MAX,
         ..Tuning::default()
     };
-    Options::new(ClusterId(7), ShardId(0), &tuning)
+    Options { segment_bytes, ..Options::new(ClusterId(7), ShardId(0), &tuning) }
 }
 
 pub fn in_memory(options: &Options) -> (Folder, Arc<MemoryDisk>, Arc<MemoryIndex>) {
@@ -85,6 +86,16 @@ impl Rig {
         (self.reader, self.store) = (store.reader.clone(), store);
         self.store.applier.apply(self.log[self.reader.applied().0 as usize..].to_vec()).unwrap();
         self.change_leader();
+    }
+
+    /// Gives the store the values that it lacks, as another keeper would.
+    pub fn supply_missing(&mut self) {
+        self.settle();
+        let missing = self.reader.missing(Address::default(), usize::MAX).into_iter();
+        let value = |it: Address| self.log[it.slot.0 as usize].value(it).unwrap().clone();
+        self.reader.supply(missing.map(value).collect());
+        self.settle();
+        assert!(self.reader.is_whole());
     }
 
     /// The committed entries, then those in flight.

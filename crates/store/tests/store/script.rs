@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use store::{Result, Row, StateMachine, Transaction, View};
+use store::{Pass, Result, Row, StateMachine, Transaction, View};
 
 /// Key to head and body.
 pub type Map = BTreeMap<Vec<u8>, (Vec<u8>, Vec<u8>)>;
@@ -21,6 +21,7 @@ pub enum Step {
     Get(Vec<u8>),
     Scan(Vec<u8>, Option<Vec<u8>>),
     Discard,
+    BeginPass(Pass),
 }
 
 /// Replies with what each of its reads saw.
@@ -41,6 +42,7 @@ impl StateMachine for Script {
                 }
                 Step::Scan(from, to) => seen.push(collect(tx, tx.scan(&from, to.as_deref()))?),
                 Step::Discard => tx.discard(),
+                Step::BeginPass(pass) => tx.begin_pass(pass),
             }
         }
         Ok(encode(&seen))
@@ -51,7 +53,7 @@ impl StateMachine for Script {
         let steps = postcard::from_bytes::<Vec<Step>>(last).unwrap();
         let keys = steps.iter().filter_map(|step| match step {
             Step::Get(key) | Step::Delete(key) | Step::Put { key, .. } => Some(&key[..]),
-            Step::Scan(..) | Step::Discard => None,
+            Step::Scan(..) | Step::Discard | Step::BeginPass(_) => None,
         });
         tx.prefetch(&keys.collect::<Vec<_>>())
     }
@@ -75,6 +77,7 @@ pub fn follow(map: &mut Map, steps: &[Step]) -> Bytes {
                 seen.push(only(map, &|key| key >= from && to.as_ref().is_none_or(|to| key < to)));
             }
             Step::Discard => map.clone_from(before.as_ref().unwrap()),
+            Step::BeginPass(_) => {}
         }
     }
     encode(&seen)

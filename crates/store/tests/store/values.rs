@@ -1,0 +1,233 @@
+//! Large bodies: what they cost, and how a store gets back those that it lacks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dealing::Entry;
+use paxos::{Address, Slot};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use segments::{Disk, MemoryDisk};
+use store::{Error, Options, Pass, Store};
+
+use crate::rig::{Rig, in_memory, options};
+use crate::script::{Step, contents, delete, put};
+
+const BODY: usize = 8000;
+
+/// Files of 256 KiB, and as much smaller ones for headers as by default.
+fn scaled() -> Options {
+    Options {
+        separate_value_bytes: 1024,
+        segment_bytes: 32 << 10,
+        recent_bytes: 0,
+        ..options(256 << 10, 30)
+    }
+}
+
+fn loaded(rows: usize) -> (Rig, Arc<MemoryDisk>) {
+    let (folder, disk, _) = in_memory(&scaled());
+    let mut rig = Rig::new(folder, scaled());
+    overwrite(&mut rig, 0..rows);
+    (rig, disk)
+}
+
+fn overwrite(rig: &mut Rig, rows: impl IntoIterator<Item = usize>) {
+    for rows in Vec::from_iter(rows).chunks(8) {
+        rig.pass(Duration::from_millis(10));
+        rig.write(rows.iter().map(|row| put(row, BODY)).collect());
+    }
+}
+
+fn bytes_on(disk: &dyn Disk) -> u64 {
+    disk.list().unwrap().iter().map(|(_, bytes)| bytes).sum()
+}
+
+fn value_files(disk: &dyn Disk) -> Vec<String> {
+    let names = disk.list().unwrap().into_iter().map(|(name, _)| name);
+    names.filter(|name| name.ends_with(".values")).collect()
+}
+
+/// Applies what `leader` has beyond `store`, as a feed from its disk would bring it.
+fn follow(store: &mut Store, leader: &Rig) {
+    while store.reader.applied() < leader.reader.applied() {
+        store
+            .applier
+            .apply(leader.reader.entries(store.reader.applied(), 1 << 20).unwrap())
+            .unwrap();
+    }
+    store.settle().unwrap();
+}
+
+/// Gives `store` what it is missing, and returns how many values those were.
+fn mend(store: &mut Store, leader: &Rig) -> usize {
+    let missing = store.reader.missing(Address::default(), usize::MAX);
+    assert_eq!(store.reader.is_whole(), missing.is_empty());
+    store.reader.supply(leader.reader.values(&missing, usize::MAX).unwrap().0);
+    store.settle().unwrap();
+    assert!(
+        store.reader.is_whole() && contents(&store.reader.snapshot()).unwrap() == leader.committed
+    );
+    missing.len()
+}
+
+#[test]
+fn a_value_is_logged_once_and_the_disk_stays_within_its_bound() {
+    for (rows, hot) in [(100, 100), (500, 500), (500, 10), (1500, 1500), (1500, 100)] {
+        let ((mut rig, disk), mut rng) = (loaded(rows), StdRng::seed_from_u64(1));
+        let bound = scaled().log_bytes_floor.max(2 * (rows * BODY) as u64);
+        let (first, mut peak) = (rig.log.len(), 0);
+        for _ in 0..1000 {
+            overwrite(&mut rig, (0..8).map(|_| rng.random_range(0..hot)));
+            assert!(!rig.executor.clients_must_wait());
+            peak = peak.max(bytes_on(&*disk));
+        }
+        let logged: usize = rig.log[first..].iter().map(Entry::weight).sum();
+        let cost = logged as f64 / (8000 * BODY) as f64;
+        println!("{hot} hot of {rows}: peak {peak} of {bound}, {cost:.3} bytes logged per byte");
+        assert!(peak <= bound && cost < 1.05);
+        rig.check();
+    }
+}
+
+#[test]
+fn a_store_that_starts_over_keeps_its_values_and_lacks_only_what_it_missed() {
+    let ((mut leader, _), (folder, ..)) = (loaded(400), in_memory(&scaled()));
+    let mut standby = folder.open().unwrap();
+    follow(&mut standby, &leader);
+    standby.maintainer.tick(Duration::from_secs(1));
+    standby.settle().unwrap();
+
+    overwrite(&mut leader, 100..130);
+    let missed = leader.reader.applied();
+    while leader.reader.chain().start() <= missed {
+        overwrite(&mut leader, 0..8);
+    }
+    let mut standby = folder.start_over(leader.reader.chain().start()).unwrap();
+    follow(&mut standby, &leader);
+    assert!(matches!(contents(&standby.reader.snapshot()), Err(Error::Missing)));
+    // It must not forget what it lacks.
+    let mut standby = folder.open().unwrap();
+    assert!(!standby.reader.is_whole());
+    follow(&mut standby, &leader);
+    assert_eq!(mend(&mut standby, &leader), 30);
+}
+
+#[test]
+fn a_store_is_not_whole_between_a_released_value_and_its_death() {
+    let (mut leader, _) = loaded(8);
+    let (folder, ..) = in_memory(&scaled());
+    let mut standby = folder.open().unwrap();
+    (0..10).for_each(|_| overwrite(&mut leader, 0..8));
+    let first = leader.reader.entries(Slot(0), 0).unwrap();
+    assert!(first[0].values.is_empty(), "they have died, and are not sent");
+    standby.applier.apply(first).unwrap();
+    assert!(!standby.reader.is_whole());
+    standby.settle().unwrap();
+    assert!(!standby.reader.is_whole());
+    follow(&mut standby, &leader);
+    assert_eq!(mend(&mut standby, &leader), 0);
+}
+
+#[test]
+fn a_store_that_had_all_values_is_whole_as_soon_as_it_is_opened() {
+    let (mut rig, disk) = loaded(300);
+    overwrite(&mut rig, 0..300);
+    disk.crash(&mut StdRng::seed_from_u64(0));
+    assert!(rig.folder.open().unwrap().reader.is_whole());
+}
+
+#[test]
+fn rot_and_a_lost_file_cost_only_the_values_in_them() {
+    let ((leader, _), (folder, disk, _)) = (loaded(300), in_memory(&scaled()));
+    let mut standby = folder.open().unwrap();
+    follow(&mut standby, &leader);
+    let files = value_files(&*disk);
+    disk.edit(&files[0], |bytes| bytes[5000] ^= 1);
+    for _ in 0..20 {
+        standby.maintainer.tick(Duration::from_secs(1));
+        standby.settle().unwrap();
+    }
+    assert_eq!(mend(&mut standby, &leader), 1);
+
+    disk.remove(&files[3]).unwrap();
+    let mut standby = folder.open().unwrap();
+    follow(&mut standby, &leader);
+    assert!((30..=40).contains(&mend(&mut standby, &leader)));
+    assert!(standby.reader.fault().is_none());
+}
+
+#[test]
+fn values_of_a_dealing_that_lost_are_not_kept_by_starting_over() {
+    let ((mut leader, _), (folder, ..)) = (loaded(16), in_memory(&scaled()));
+    let mut standby = folder.open().unwrap();
+    follow(&mut standby, &leader);
+    leader.execute(vec![vec![put("lost", BODY)]], None);
+    leader.execute(vec![vec![put("lost too", BODY)]], None);
+    leader
+        .entries()
+        .skip(leader.log.len())
+        .for_each(|entry| standby.appender.append(entry.clone()));
+    standby.maintainer.tick(Duration::from_secs(1));
+    standby.settle().unwrap();
+
+    leader.change_leader();
+    leader.write(vec![put("won", BODY)]);
+    let missed = leader.reader.applied();
+    while leader.reader.chain().start() <= missed {
+        overwrite(&mut leader, 0..8);
+    }
+    let mut standby = folder.start_over(leader.reader.chain().start()).unwrap();
+    follow(&mut standby, &leader);
+    assert_eq!(mend(&mut standby, &leader), 1);
+}
+
+#[test]
+fn a_snapshot_keeps_its_values_until_it_is_dropped() {
+    let (mut rig, disk) = loaded(200);
+    let (snapshot, shown) = (rig.reader.snapshot(), rig.committed.clone());
+    rig.write((0..200).map(delete).collect());
+    rig.idle();
+    assert!(contents(&snapshot).unwrap() == shown);
+    drop(snapshot);
+    rig.idle();
+    assert!(value_files(&*disk).len() <= 1);
+}
+
+#[test]
+fn a_pass_deals_every_value_afresh_at_its_pace_and_outlasts_a_leader() {
+    let options =
+        Options { redeal_bytes_per_second: 1 << 20, batch_bytes_max: 128 << 10, ..scaled() };
+    let mut rig = Rig::new(in_memory(&options).0, options);
+    overwrite(&mut rig, 0..600);
+    rig.write(vec![Step::BeginPass(Pass::Values)]);
+    let (begun, mut rng) = (rig.reader.applied(), StdRng::seed_from_u64(0));
+    let mut steps = 0;
+    while rig.reader.usage().pass.is_some() {
+        assert!(rig.reader.usage().dealt_from < begun && steps < 2000);
+        rig.pass(Duration::from_millis(20));
+        rig.write(vec![put(rng.random_range(0..600), BODY)]);
+        steps += 1;
+        if steps == 50 {
+            rig.change_leader();
+        }
+    }
+    assert!(steps > 150, "4.8 MB, less what clients replaced, took {steps} steps of 20 ms");
+    rig.idle();
+    let snapshot = rig.reader.snapshot();
+    let live = Vec::from_iter(snapshot.live().unwrap().iter_from(Address::default()));
+    assert!(live[0].slot >= begun && rig.reader.usage().dealt_from >= begun);
+    rig.check();
+}
+
+#[test]
+fn a_pass_over_headers_sends_no_value() {
+    let (mut rig, _) = loaded(100);
+    rig.write(vec![Step::BeginPass(Pass::Headers)]);
+    let begun = rig.reader.applied();
+    rig.idle();
+    assert!(rig.reader.usage().pass.is_none() && rig.reader.chain().start() >= begun);
+    assert!(rig.log[begun.0 as usize..].iter().all(|entry| entry.values.is_empty()));
+    assert_eq!(rig.reader.usage().dealt_from, Slot(0));
+    rig.check();
+}

@@ -47,6 +47,14 @@ administrator waits for a read index. Any shard's will do, since a change return
 
 The price: in an outage, `status` with an `admin` bundle alone shows the acceptors, and of a keeper only that it runs.
 
+## Checked
+
+At aeac9c6, on a shared 32-core VM: `campaign -seed 1601 -only ^steps -steps 66`, and with four shards and `-seed 1602 -soak 15` the
+rounds `soak`, `stuck-shard`, `ghosts/1` and `watched-moves`. None of 11 rounds failed, with 133 faults, 691,000 requests and 1.56 million events.
+
+Of all scenarios one failed, `StatusNamesWhyWritesAreRefused/slow_link`: the keepers kept electing, and `status` said that and not
+"slow link". At a load average of 80 it failed 7 times of 35, and 3 of 36 before this change. That does not tell whether the change matters.
+
 ## What is left
 
 - A response that was confirmed before the change may arrive after it. Without a clock, nobody can tell a process that

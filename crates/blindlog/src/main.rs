@@ -13,8 +13,8 @@ use std::process::ExitCode;
 use clap::Parser;
 
 use crate::commands::{
-    apply, cert, declare_lost, dev, fetch, init, inspect, plan, rebalance, recover, replace, serve,
-    status,
+    apply, cert, declare_lost, dev, fetch, init, inspect, plan, rebalance, recover, redeal,
+    replace, serve, site_key, status,
 };
 use crate::process::{allow_many_open_files, logging, run_on};
 
@@ -51,6 +51,11 @@ enum Command {
     Replace(replace::Args),
     /// Move shards onto new machines, or off old ones, while the cluster runs
     Rebalance(rebalance::Args),
+    /// Deal every record afresh while the cluster runs, so that shares from before stop counting
+    Redeal(redeal::Args),
+    /// Add, change or remove the site key while the cluster runs
+    #[command(subcommand)]
+    SiteKey(site_key::Command),
     /// Say that up to two acceptors' disks are gone for good, so that a waiting cluster can go on
     DeclareLost(declare_lost::Args),
     /// Salvage a lost cluster's records into a new one, from three or more acceptors' folders
@@ -82,6 +87,8 @@ fn main() -> ExitCode {
         Command::Apply(args) => run_on(1, apply::run(args)),
         Command::Fetch(args) => run_on(1, fetch::run(args)),
         Command::Rebalance(args) => run_on(1, rebalance::run(args)),
+        Command::Redeal(args) => run_on(1, redeal::run(args)),
+        Command::SiteKey(command) => run_on(1, site_key::run(command)),
         Command::Replace(args) => run_on(1, replace::run(args)),
     };
     match outcome {

@@ -6,21 +6,26 @@ use std::time::Duration;
 use std::{fs, io};
 
 use itertools::Itertools;
-use paxos::{ClusterId, Quorums, ShardId, Sharing, Slot};
+use paxos::{ClusterId, KeyCheck, Quorums, ShardId, Sharing, Slot};
 
 use crate::layout::{FORMAT, Layout, Preamble, Wan};
 use crate::lines::{Finding, locate};
-use crate::{Client, KeyCheck, KeyId, Node, Partitioning, PublicKey, Role, Shard, Tuning, Zone};
+use crate::{Client, KeyId, Node, Partitioning, PublicKey, Role, Shard, Tuning, Zone};
 use crate::{FoundersSignature, clients, rules};
 
 #[derive(Clone, Debug)]
 pub struct Cluster {
     pub id: ClusterId,
     pub sharing: Sharing,
+    /// The key that is wanted. Each shard's opening says which are in use.
     pub site_key_check: Option<KeyCheck>,
+    /// Whether the file has that line at all. It may say "none".
+    pub has_site_key_line: bool,
     pub shard_key_check: Option<KeyCheck>,
     /// Of the committed configuration that this file was made from.
     pub version: u64,
+    /// Each version that changes this has every record dealt afresh.
+    pub redeals: u32,
     pub partitioning: Partitioning,
     pub tuning: Tuning,
     pub revoked_keys: BTreeSet<KeyId>,
@@ -88,11 +93,13 @@ impl Cluster {
         Ok(Self {
             id: layout.id,
             sharing: layout.sharing,
-            site_key_check: layout.site_key_check,
+            site_key_check: layout.site_key_check.flatten(),
+            has_site_key_line: layout.site_key_check.is_some(),
             shard_key_check: layout.shard_key_check,
             public_key: layout.public_key,
             founders: layout.founders,
             version: layout.version,
+            redeals: layout.redeals,
             partitioning: Partitioning {
                 shards: layout.shards.len(),
                 depth: layout.partition_depth,
@@ -120,22 +127,18 @@ impl Cluster {
         self.public_key.ok_or_else(|| Error::NoPublicKey { path: self.path.clone() })
     }
 
-    /// All that stored shares depend on besides the id, and so can never change, in words that
+    /// All that stored shares depend on for a cluster's life, besides the id, in words that
     /// are fit for a file's name. Nodes compare it with each other's, and with their folders'.
     pub fn charter(&self) -> String {
         let Self { sharing, quorums, .. } = self;
         let (threshold, acceptors) = (quorums.threshold(), quorums.acceptors());
         let (prepare, accept) = (quorums.prepare(), quorums.accept());
-        let key = self.site_key_check.map_or("no-site-key".into(), |it| format!("site-key-{it}"));
         let Partitioning { shards, depth } = self.partitioning;
         let depth = depth.map(|depth| format!("-depth-{depth}")).unwrap_or_default();
         let hash = self.shard_key_check.map(|it| format!("-key-{it}")).unwrap_or_default();
         let quorums = format!("{threshold}-of-{acceptors}.quorums-{prepare}-{accept}");
         let signer = self.public_key.map(|it| format!(".public-key-{:.32}", it.to_string()));
-        format!(
-            "{sharing}.{quorums}.shards-{shards}{depth}{hash}.{key}{}",
-            signer.unwrap_or_default()
-        )
+        format!("{sharing}.{quorums}.shards-{shards}{depth}{hash}{}", signer.unwrap_or_default())
     }
 
     pub fn zones(&self) -> &[Zone] {

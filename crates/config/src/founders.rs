@@ -3,15 +3,15 @@
 
 use std::fmt;
 
-use paxos::{Membership, ShardId, Sign, Signature, Verify};
+use paxos::{Membership, ShardId, Sign, Signature, SiteKeys, Verify};
 use serde::de::{Deserialize, Deserializer, Error};
 
 use crate::{Cluster, Node};
 
 const LABEL: &str = "blindlog founders";
 
-/// The value of `founders`. It covers names, generations and share numbers, and not addresses,
-/// zones or rights, which may be corrected before the first start.
+/// The value of `founders`. It covers names, generations, share numbers and the site key, and not
+/// addresses, zones or rights, which may be corrected before the first start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FoundersSignature(Signature);
 
@@ -30,14 +30,16 @@ impl Cluster {
     pub fn membership(&self, shard: ShardId) -> Membership {
         let table = self.shard(shard);
         let mut keepers = Vec::from_iter(self.members(table).map(Node::member));
-        Membership::founders(keepers.split_off(table.keepers.len()), keepers)
+        let founders = Membership::founders(keepers.split_off(table.keepers.len()), keepers);
+        Membership { site_keys: SiteKeys::only(self.site_key_check), ..founders }
     }
 
     fn founders_statement(&self) -> Vec<u8> {
         let tables = self.shards().iter().map(|table| {
             Vec::from_iter(self.members(table).map(|it| (&it.name, it.generation, it.share)))
         });
-        postcard::to_stdvec(&(LABEL, self.id, Vec::from_iter(tables))).expect("a Vec has room")
+        let statement = (LABEL, self.id, self.site_key_check, Vec::from_iter(tables));
+        postcard::to_stdvec(&statement).expect("a Vec has room")
     }
 }
 

@@ -5,7 +5,7 @@ use std::fmt;
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
-use paxos::{AcceptorId, ClusterId, Member, Sharing, Slot};
+use paxos::{AcceptorId, ClusterId, KeyCheck, Member, Sharing, Slot};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
@@ -31,8 +31,9 @@ pub struct Layout {
     #[serde(deserialize_with = "units::cluster_id")]
     pub id: ClusterId,
     pub sharing: Sharing,
-    #[serde(default, deserialize_with = "units::key_check")]
-    pub site_key_check: Option<KeyCheck>,
+    /// `Some(None)` if it says "none".
+    #[serde(default, deserialize_with = "units::key_check_or_none")]
+    pub site_key_check: Option<Option<KeyCheck>>,
     #[serde(default, deserialize_with = "units::key_check")]
     pub shard_key_check: Option<KeyCheck>,
     #[serde(default, deserialize_with = "units::public_key")]
@@ -40,6 +41,8 @@ pub struct Layout {
     pub founders: Option<FoundersSignature>,
     #[serde(default)]
     pub version: u64,
+    #[serde(default)]
+    pub redeals: u32,
     pub partition_depth: Option<NonZeroUsize>,
     #[serde(default, deserialize_with = "units::slots")]
     pub inherited_slots: Vec<Slot>,
@@ -68,10 +71,6 @@ pub struct QuorumSizes {
     pub prepare: u8,
     pub accept: u8,
 }
-
-/// Says which site key, or which shard key, is the cluster's. It is no secret.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct KeyCheck(pub u64);
 
 /// Verifies what keepers have signed with `pki/signing.key`. It is no secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -203,12 +202,6 @@ impl Wan {
     pub fn round_trip(&self, from: &str, to: &str) -> Option<Duration> {
         let link = self.links.iter().find(|l| l.between == [from, to] || l.between == [to, from]);
         link.map(|link| link.round_trip).or((from == to).then_some(Duration::ZERO))
-    }
-}
-
-impl fmt::Display for KeyCheck {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:016x}", self.0)
     }
 }
 

@@ -25,7 +25,7 @@ pub use cluster::{Cluster, Error, shard_folder, with_version};
 pub use description::{EXAMPLE_DESCRIPTION, lay_out};
 pub use dev::DevCluster;
 pub use founders::FoundersSignature;
-pub use layout::{KeyCheck, Node, PublicKey, Role, Zone};
+pub use layout::{Node, PublicKey, Role, Zone};
 pub use partition::Partitioning;
 pub use placement::{rebalance, with_shards};
 pub use plan::{Load, Plan};

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use paxos::{ClusterId, Slot};
+use paxos::{ClusterId, KeyCheck, Slot};
+use serde::de::value::StringDeserializer;
 use serde::de::{Deserialize, Deserializer, Error};
 
-use crate::{KeyCheck, PublicKey};
+use crate::PublicKey;
 
 /// A span of time such as "700ms", which may be zero.
 pub fn delay<'de, D: Deserializer<'de>>(input: D) -> Result<Duration, D::Error> {
@@ -56,6 +57,15 @@ pub fn cluster_id<'de, D: Deserializer<'de>>(input: D) -> Result<ClusterId, D::E
 
 pub fn key_check<'de, D: Deserializer<'de>>(input: D) -> Result<Option<KeyCheck>, D::Error> {
     hexadecimal(input, "the key's check, and never the key itself,").map(|it| Some(KeyCheck(it)))
+}
+
+pub fn key_check_or_none<'de, D: Deserializer<'de>>(
+    input: D,
+) -> Result<Option<Option<KeyCheck>>, D::Error> {
+    match String::deserialize(input)? {
+        text if text == "none" => Ok(Some(None)),
+        text => key_check(StringDeserializer::new(text)).map(Some),
+    }
 }
 
 pub fn public_key<'de, D: Deserializer<'de>>(input: D) -> Result<Option<PublicKey>, D::Error> {

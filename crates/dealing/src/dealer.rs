@@ -1,10 +1,11 @@
 //! A [`Dealer`] turns an entry into its shares, the same ones every time.
 
 use std::cell::OnceCell;
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use paxos::{AcceptorId, Quorums, Share, Sharing, Tag};
+use paxos::{AcceptorId, KeyCheck, Quorums, Share, Sharing, SiteKeys, Tag};
 
 use crate::entry::SEED_BYTES;
 use crate::keys::{Keys, SEAL_BYTES};
@@ -22,7 +23,10 @@ const PADDING: [u8; 255] = {
 pub struct Dealer {
     sharing: Sharing,
     pub(crate) quorums: Quorums,
-    site_key: Option<SiteKey>,
+    site_keys: BTreeMap<KeyCheck, SiteKey>,
+    /// It rebuilds under these alone. Otherwise t acceptors could replace a dealing with one under
+    /// no key, or under a former one that has leaked.
+    pub(crate) accepted: SiteKeys,
 }
 
 /// One entry being dealt. It seals each anchor once, and only if some share needs it.
@@ -36,12 +40,28 @@ pub struct Dealing<'a> {
 
 impl Dealer {
     pub fn new(sharing: Sharing, quorums: Quorums) -> Self {
-        Self { sharing, quorums, site_key: None }
+        Self { sharing, quorums, site_keys: BTreeMap::new(), accepted: SiteKeys::default() }
     }
 
-    /// Its shares can be rebuilt only by a dealer with the same key.
-    pub fn with_site_key(self, site_key: SiteKey) -> Self {
-        Self { site_key: Some(site_key), ..self }
+    /// Lets it deal entries whose seeds are [under](Seed::under) this key.
+    pub fn with_site_key(mut self, site_key: SiteKey) -> Self {
+        self.site_keys.insert(KeyCheck(site_key.check()), site_key);
+        self
+    }
+
+    pub fn has_site_key(&self, check: KeyCheck) -> bool {
+        self.site_keys.contains_key(&check)
+    }
+
+    /// The first of `needed` that it lacks.
+    pub fn missing_site_key(&self, needed: SiteKeys) -> Option<KeyCheck> {
+        needed.all().flatten().find(|&check| !self.has_site_key(check))
+    }
+
+    /// A dealer that rebuilds what was dealt under `accepted`, and nothing else. Fails with a key
+    /// that is missing, since sound shares would then pass for forged.
+    pub fn accepting(&self, accepted: SiteKeys) -> Result<Self, KeyCheck> {
+        self.missing_site_key(accepted).map_or_else(|| Ok(Self { accepted, ..self.clone() }), Err)
     }
 
     /// Every acceptor's share, by acceptor index. No share keeps another's memory alive.
@@ -61,7 +81,10 @@ impl Dealer {
     }
 
     pub(crate) fn keys(&self, seed: &Seed, tag: Tag) -> Keys {
-        Keys::derive(seed, self.site_key.as_ref(), tag, self.sharing, self.threshold())
+        let site_key = seed.site_key.map(|check| {
+            self.site_keys.get(&check).expect("a keeper leads only with every key of its log")
+        });
+        Keys::derive(seed, site_key, tag, self.sharing, self.threshold())
     }
 
     pub(crate) fn is_share_number(&self, number: AcceptorId) -> bool {

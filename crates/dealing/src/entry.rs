@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use paxos::{Address, Tag};
+use paxos::{Address, KeyCheck, Tag};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use zeroize::ZeroizeOnDrop;
@@ -26,7 +26,12 @@ pub struct Entry {
 /// The secret from which a dealing's key and all its polynomials derive. Draw one for each
 /// entry: two batches under one seed and one tag would reveal their difference.
 #[derive(Clone, Serialize, Deserialize, ZeroizeOnDrop)]
-pub struct Seed(pub(crate) [u8; SEED_BYTES]);
+pub struct Seed {
+    pub(crate) bytes: [u8; SEED_BYTES],
+    /// The site key that goes with it, for as long as the entry lives.
+    #[zeroize(skip)]
+    pub(crate) site_key: Option<KeyCheck>,
+}
 
 /// Client bytes, which must never reach an acceptor or a log line.
 #[derive(Clone, Default)]
@@ -45,9 +50,15 @@ impl Entry {
 
 impl Seed {
     pub fn random(rng: &mut impl CryptoRng) -> Self {
-        let mut seed = Self([0; SEED_BYTES]);
-        rng.fill_bytes(&mut seed.0);
+        let mut seed = Self { bytes: [0; SEED_BYTES], site_key: None };
+        rng.fill_bytes(&mut seed.bytes);
         seed
+    }
+
+    /// Only a dealer that has this key can deal the entry, or rebuild it.
+    pub fn under(mut self, site_key: Option<KeyCheck>) -> Self {
+        self.site_key = site_key;
+        self
     }
 }
 

@@ -37,7 +37,7 @@ impl Keys {
             Sharing::Ssms => 2,
         };
         let secret =
-            Zeroizing::new([&seed.0[..], site_key.map_or(&[][..], SiteKey::expose)].concat());
+            Zeroizing::new([&seed.bytes[..], site_key.map_or(&[][..], SiteKey::expose)].concat());
         let root = Salt::new(HKDF_SHA256, SALT).extract(&secret);
         let expand = |label: &[u8; 4], out: &mut [u8]| {
             let info = [label.as_slice(), &[mode, threshold], &tag.to_bytes()];
@@ -50,7 +50,7 @@ impl Keys {
         let cipher = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &*key).expect("256 bits"));
 
         let mut seed_anchors = Zeroizing::new(vec![0; usize::from(threshold) * SEED_BYTES]);
-        seed_anchors[..SEED_BYTES].copy_from_slice(&seed.0);
+        seed_anchors[..SEED_BYTES].copy_from_slice(&seed.bytes);
         expand(b"mask", &mut seed_anchors[SEED_BYTES..]);
         Self { tag, cipher, seed_anchors }
     }
@@ -120,7 +120,8 @@ mod tests {
         out.clear();
         assert_eq!(stripe.as_ptr().addr(), out.as_ptr().addr() + 8);
 
-        let keys = Keys::derive(&Seed([7; SEED_BYTES]), None, Tag::default(), Sharing::Ssms, 3);
+        let seed = Seed::random(&mut rand::rng());
+        let keys = Keys::derive(&seed, None, Tag::default(), Sharing::Ssms, 3);
         keys.seal(1, &stripe, &[0x80], &mut out);
         assert_eq!(keys.open(1, &mut out), Some(1));
     }

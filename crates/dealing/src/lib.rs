@@ -20,7 +20,8 @@
 //! The masks and the sealing key come from the seed by HKDF-SHA-256, each under its own label
 //! and bound to the mode, t and the tag. To seal is to encrypt by AES-256-GCM, with x as the
 //! nonce and the tag as associated data. The batch is first padded to fill its stripes. If there
-//! is a [`SiteKey`], HKDF takes the seed followed by that key, and nothing else differs.
+//! is a [`SiteKey`], HKDF takes the seed followed by that key, and nothing else differs. A share does
+//! not say which key that was, so rebuilding tries each that the caller [accepts](Dealer::accepting).
 //!
 //! # Why t - 1 shares reveal nothing but a length
 //!

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use paxos::{AcceptorId, Share};
+use paxos::{AcceptorId, KeyCheck, Share};
 use zeroize::Zeroizing;
 
 use crate::dealer::{Dealing, unpadded_len};
@@ -40,7 +40,8 @@ impl Dealer {
         for dealing in self.sort_by_tag(shares) {
             have = have.max(distinct_numbers(&dealing).len());
             let found = subsets(dealing.len(), need).take(SUBSETS_MAX).find_map(|subset| {
-                self.combine(&subset.iter().map(|&index| dealing[index]).collect::<Vec<_>>())
+                let subset = Vec::from_iter(subset.iter().map(|&index| dealing[index]));
+                self.accepted.all().find_map(|site_key| self.combine(&subset, site_key))
             });
             if let Some((entry, keys)) = found {
                 let forged = self.name_forgers(&entry, keys, dealing);
@@ -68,7 +69,7 @@ impl Dealer {
     }
 
     /// Tries exactly t shares of one tag.
-    fn combine(&self, shares: &[&Share]) -> Option<(Entry, Keys)> {
+    fn combine(&self, shares: &[&Share], site_key: Option<KeyCheck>) -> Option<(Entry, Keys)> {
         let (tag, body_bytes) = (shares[0].tag, shares[0].body.len());
         let sealed_bytes = body_bytes.checked_sub(SEED_BYTES)?;
         let fit_together = shares.iter().all(|share| share.body.len() == body_bytes)
@@ -85,8 +86,8 @@ impl Dealer {
 
         let mut seed_bytes = Zeroizing::new(Vec::with_capacity(SEED_BYTES));
         interpolate(&of_seed, 0, &mut seed_bytes);
-        let mut seed = Seed([0; SEED_BYTES]);
-        seed.0.copy_from_slice(&seed_bytes);
+        let mut seed = Seed { bytes: [0; SEED_BYTES], site_key };
+        seed.bytes.copy_from_slice(&seed_bytes);
         let keys = self.keys(&seed, tag);
 
         let mut batch = Vec::with_capacity(sealed_bytes * self.stripes().len());

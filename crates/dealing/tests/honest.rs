@@ -85,13 +85,13 @@ fn the_format_is_the_one_already_on_disks() {
     for vector in vectors {
         let [sharing, n, t, batch_bytes, expected] = vector.split(' ').collect_array().unwrap();
         let [n, t, batch_bytes] = [n, t, batch_bytes].map(|number| number.parse().unwrap());
-        let seed = postcard::from_bytes(&Vec::from_iter(0..32)).unwrap();
+        let seed: dealing::Seed =
+            postcard::from_bytes(&Vec::from_iter((0..32).chain([0]))).unwrap();
         let batch = Plaintext::new((0..251).cycle().take(batch_bytes).collect::<Vec<u8>>());
         let site_key = dealing::SiteKey::from_bytes(&Vec::from_iter(100..132)).unwrap();
-        let dealer = match sharing.strip_suffix("+site-key") {
-            Some(sharing) => dealer(sharing.parse().unwrap(), n, t).with_site_key(site_key),
-            None => dealer(sharing.parse().unwrap(), n, t),
-        };
+        let seed = seed.under(sharing.contains('+').then(|| paxos::KeyCheck(site_key.check())));
+        let sharing = sharing.trim_end_matches("+site-key").parse().unwrap();
+        let dealer = dealer(sharing, n, t).with_site_key(site_key);
         let shares = dealer.deal(&Entry { tag: TAG, seed, batch, values: Default::default() });
         let stored = shares.iter().map(|s| [&s.checksum.to_be_bytes(), &s.body[..]].concat());
         let hash = digest(&SHA256, &stored.concat());

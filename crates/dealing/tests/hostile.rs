@@ -3,9 +3,10 @@
 mod common;
 
 use common::{MODES, TAG, dealer, entry, pick, same};
-use dealing::{Dealer, Entry, RebuildError};
+use dealing::{Dealer, Entry, RebuildError, SiteKey};
 use itertools::Itertools;
 use paxos::{AcceptorId, ClusterId, DealingId, ShardId, Share, Sharing, Slot, Tag};
+use paxos::{KeyChange, KeyCheck, SiteKeys};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -26,6 +27,25 @@ fn forgers(dealer: &Dealer, shares: &[Share], entry: &Entry) -> Vec<u8> {
     let rebuilt = dealer.rebuild(shares).unwrap();
     assert!(same(&rebuilt.entry, entry), "a wrong entry was rebuilt");
     rebuilt.forged.iter().map(|number| number.0).collect()
+}
+
+/// Three providers together can deal under no key, or under one that has leaked.
+#[test]
+fn a_dealing_is_rebuilt_only_under_a_key_that_is_accepted_and_keeps_that_key() {
+    let keys = [(); 2].map(|()| SiteKey::random(&mut rand::rng()));
+    let [old, new] = keys.each_ref().map(|key| Some(KeyCheck(key.check())));
+    let both = keys.into_iter().fold(dealer(Sharing::Ssms, 7, 3), Dealer::with_site_key);
+    let changing = SiteKeys { current: new, change: Some(KeyChange::To(old)) };
+    assert_eq!(dealer(Sharing::Ssms, 7, 3).accepting(changing).err(), new);
+    for (key, accepted) in
+        [None, old, new].into_iter().cartesian_product([changing, SiteKeys::only(new)])
+    {
+        let plain = entry(1, 10);
+        let shares = both.deal(&Entry { seed: plain.seed.clone().under(key), ..plain });
+        let rebuilt = both.accepting(accepted).unwrap().rebuild(&shares[4..]).ok();
+        let again = rebuilt.map(|it| both.deal(&it.entry));
+        assert_eq!(again, accepted.all().contains(&key).then_some(shares));
+    }
 }
 
 #[test]

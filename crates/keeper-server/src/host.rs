@@ -42,6 +42,7 @@ struct Shared {
     confirmations: Confirmations,
     /// The last in each shard that no keeper here has seen, and when.
     refusals: Mutex<BTreeMap<ShardId, (Trouble, Instant)>>,
+    site_keys: watch::Sender<site_key::Held>,
     is_retired: AtomicBool,
     stop: watch::Sender<Option<String>>,
 }
@@ -55,15 +56,16 @@ pub async fn start<M: StateMachine>(
 ) -> anyhow::Result<Host> {
     (cluster.node(name).filter(|node| node.role == Role::Keeper))
         .with_context(|| format!("{name} is not a keeper"))?;
-    let dealer = Arc::new(site_key::dealer(&cluster, &site_key::path(&cluster))?);
     let signing_key = Arc::new(signing_key::load(&cluster)?);
     let identity = Identity::load(&cluster, name)?;
     identity.view().check_keeper(name, identity.node().generation)?;
+    site_key::check_at_start(&identity.view())?;
     let host = Host(Arc::new(Shared {
         shards: RwLock::default(),
         forwarder: Forwarder::new(&identity),
         confirmations: Confirmations::default(),
         refusals: Mutex::default(),
+        site_keys: watch::Sender::new(site_key::Held::load(&cluster)),
         is_retired: AtomicBool::new(false),
         stop: watch::Sender::new(None),
         identity: identity.clone(),
@@ -74,8 +76,7 @@ pub async fn start<M: StateMachine>(
         listener.serve(Topic::Calls, move |_, call, back| calls::answer(&called, call, back));
     listener.serve_requests(move |caller, it| admin::handler::answer(told.clone(), caller, it));
     let machine = Box::new(move || Arc::new(Configured(machine())) as Arc<dyn StateMachine>);
-    let factory =
-        Arc::new(ShardFactory { host: host.clone(), listener, dealer, signing_key, machine });
+    let factory = Arc::new(ShardFactory { host: host.clone(), listener, signing_key, machine });
     let mut managers = JoinSet::new();
     for shard in cluster.shards() {
         let span = match cluster.shards().len() {
@@ -96,10 +97,13 @@ pub async fn start<M: StateMachine>(
             running.retire().await;
             error
         };
+        let (file, site_keys) = (identity.view().file().clone(), &running.0.site_keys);
+        let missing_key = || running.shards().values().find_map(|it| it.status().missing_site_key);
         running.stop(tokio::select! {
             error = dismissed => error.to_string(),
             Some(Ok(Err(error))) = managers.join_next() => format!("{error:#}"),
             never = announcer::keep_nodes_informed(&identity) => match never {},
+            never = site_key::follow_files(file, site_keys, missing_key) => match never {},
             never = balance::keep_balanced(&running) => match never {},
             never = liars::keep_liars_named(&running) => match never {},
             never = running.0.forwarder.keep_in_touch() => match never {},
@@ -223,6 +227,7 @@ impl Host {
         serde_json::json!({
             "shards": shards,
             "refusing": refusing,
+            "site_key_files": self.0.site_keys.borrow().in_files,
             "stopping": self.0.is_retired.load(Ordering::Relaxed),
             "traffic": meters::Traffic::so_far(),
         })
@@ -286,6 +291,10 @@ impl Host {
             Some(keeper) => self.0.shards.write().insert(shard, keeper),
             None => self.0.shards.write().remove(&shard),
         };
+    }
+
+    pub(crate) fn site_keys(&self) -> watch::Receiver<site_key::Held> {
+        self.0.site_keys.subscribe()
     }
 
     pub(crate) fn forwarder(&self) -> &Forwarder {

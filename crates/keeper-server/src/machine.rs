@@ -12,7 +12,7 @@ use bytes::{Buf, BufMut, Bytes};
 use membership::{Configuration, Memberships, Proposal, Refusal};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use store::{Result, StateMachine, Transaction};
+use store::{Pass, Result, StateMachine, Transaction};
 
 /// For a command that no change of rights can forbid.
 pub(crate) const ANY_VERSION: u64 = u64::MAX;
@@ -27,6 +27,8 @@ const FOUND: u8 = 1;
 const COPY: u8 = 2;
 /// Only for the shard that decides the configuration.
 const CHANGE: u8 = 3;
+/// Has every header dealt afresh.
+const PASS_OVER_HEADERS: u8 = 4;
 
 const DONE: u8 = 0;
 const OUTDATED: u8 = 1;
@@ -55,6 +57,10 @@ pub(crate) fn copy(committed: &Configuration) -> Bytes {
 /// Its reply goes to [`verdict`].
 pub(crate) fn change(checked_under: u64, change: &Change) -> Bytes {
     encode(CHANGE, checked_under, &to_bytes(change))
+}
+
+pub(crate) fn pass_over_headers() -> Bytes {
+    encode(PASS_OVER_HEADERS, ANY_VERSION, &[])
 }
 
 pub(crate) fn open_reply(mut reply: Bytes) -> Result<Bytes, Outdated> {
@@ -89,6 +95,10 @@ impl<M: StateMachine> StateMachine for Configured<M> {
                 verdict.iter().for_each(|next| advance_to(next, transaction));
                 Ok(reply(DONE, &to_bytes(&verdict)))
             }
+            PASS_OVER_HEADERS => {
+                transaction.begin_pass(Pass::Headers);
+                Ok(reply(DONE, &[]))
+            }
             _ => {
                 if kind == COPY || version.is_none() {
                     advance_to(&from_keeper(&command), transaction);
@@ -113,6 +123,10 @@ impl<M: StateMachine> StateMachine for Configured<M> {
 }
 
 fn advance_to(configuration: &Configuration, transaction: &mut Transaction) {
+    // A shard may skip versions, so it is not enough to ask whether this one wants a pass.
+    if transaction.configuration_version() < configuration.redeal_version {
+        transaction.begin_pass(Pass::Values);
+    }
     if transaction.configuration_version() < Some(configuration.version) {
         transaction.set_configuration(configuration.version, to_bytes(configuration).into());
     }

@@ -104,7 +104,9 @@ fn turn_away(mail: Mail) -> Option<Mail> {
         Mail::Write(_, answer) => drop(answer.send(Err(Refusal::NoLeader))),
         Mail::Read(answer) => drop(answer.send(Err(Refusal::NoLeader))),
         Mail::FromKeeper(_, Message::Outcomes(_)) => return Some(mail),
-        Mail::Input(Input::Learn(_) | Input::KeeperLink { .. } | Input::DeclareLost(_)) => {
+        Mail::Input(
+            Input::Learn(_) | Input::Dealer(_) | Input::KeeperLink { .. } | Input::DeclareLost(_),
+        ) => {
             return Some(mail);
         }
         Mail::Reply { .. } | Mail::FromKeeper(..) | Mail::Input(_) => {}

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use anyhow::Result;
-use dealing::{Dealer, SigningKey};
+use dealing::SigningKey;
 use keeper::{Bootstrap, Settings};
 use membership::View;
 use paxos::{KeeperId, Opening, ShardId, Signed};
@@ -19,7 +19,6 @@ use crate::{Host, inquiry};
 pub(crate) struct ShardFactory {
     pub host: Host,
     pub listener: net::Listener,
-    pub dealer: Arc<Dealer>,
     pub signing_key: Arc<SigningKey>,
     pub machine: Box<dyn Fn() -> Arc<dyn StateMachine> + Send + Sync>,
 }
@@ -50,7 +49,7 @@ impl ShardManager {
             views.mark_unchanged();
             self.settle().await?;
             if let Some(running) = self.running.take() {
-                let ended = running.until_displaced().await;
+                let ended = running.until_displaced(host.site_keys()).await;
                 host.set_keeper(self.shard, None);
                 self.shown = Some(ended?);
                 tracing::info!("this keeper has given up its place");
@@ -121,7 +120,7 @@ impl ShardManager {
             is_only_shard: cluster.shards().len() == 1,
             inherited_slots: cluster.inherited_slots(shard),
             quorums: cluster.quorums(),
-            dealer: self.factory.dealer.clone(),
+            dealer: self.factory.host.site_keys().borrow().dealer.clone(),
             signing_key: self.factory.signing_key.clone(),
             machine: (self.factory.machine)(),
             store: store::Options::new(cluster.id, shard, &tuning).among(cluster.tenants_of(node)),

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use keeper::{Input, Settings, State, restart_point};
 use membership::Configuration;
 use net::Identity;
-use paxos::{Opening, ShardId, Signed};
+use paxos::{KeyChange, Opening, ShardId, Signed};
 use store::{Folder, Store};
 use tokio::sync::{oneshot, watch};
 
@@ -16,11 +16,15 @@ use crate::driver::Driver;
 use crate::host::CONFIGURATION_SHARD;
 use crate::links::Links;
 use crate::published::Published;
+use crate::site_key::Held;
 use crate::workers::Workers;
 use crate::{Applied, Handle, machine};
 
 /// How soon a new leader looks whether its log has the latest configuration.
 const COPY_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Longer than a status is old, so that a pass is seen to have begun before it is asked for again.
+const PASS_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(crate) struct Running {
     pub handle: Handle,
@@ -62,10 +66,15 @@ impl Running {
     }
 
     /// Returns an opening that does not give this keeper its place, once the folder is closed.
-    pub async fn until_displaced(self) -> Result<Signed<Opening>> {
+    pub async fn until_displaced(
+        self,
+        site_keys: watch::Receiver<Held>,
+    ) -> Result<Signed<Opening>> {
         tokio::select! {
             ended = self.ended => ended?,
             never = pass_on_openings(&self.handle, self.shard) => match never {},
+            never = pass_on_site_keys(&self.handle, site_keys) => match never {},
+            never = trim_former_site_key(&self.handle) => match never {},
             never = copy_configurations(&self.handle, self.shard) => match never {},
         }
     }
@@ -84,6 +93,29 @@ async fn pass_on_openings(keeper: &Handle, shard: ShardId) -> Infallible {
             keeper.deliver(Input::Learn(Box::new(opening.clone())));
         }
         views.changed().await.expect("the identity has the sender");
+    }
+}
+
+async fn pass_on_site_keys(keeper: &Handle, mut held: watch::Receiver<Held>) -> Infallible {
+    loop {
+        keeper.deliver(Input::Dealer(held.borrow_and_update().dealer.clone()));
+        held.changed().await.expect("the host has the sender");
+    }
+}
+
+/// While the keeper leads, it asks for a pass if its log has slots under a former site key.
+async fn trim_former_site_key(keeper: &Handle) -> Infallible {
+    loop {
+        tokio::time::sleep(PASS_INTERVAL).await;
+        let status = keeper.status();
+        if let Some(KeyChange::From { until, .. }) = status.membership.site_keys.change
+            && status.state == State::Leader
+            && status.trim < until
+            && status.pass.is_none()
+        {
+            // If this fails, the next turn tries again.
+            _ = keeper.submit(machine::pass_over_headers()).await;
+        }
     }
 }
 

@@ -3,9 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use config::{Cluster, KeyCheck, Partitioning};
+use config::{Cluster, Partitioning};
 use dealing::ShardKey;
-use paxos::ShardId;
+use paxos::{KeyCheck, ShardId};
 
 use crate::key_file;
 

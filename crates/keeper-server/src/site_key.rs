@@ -1,45 +1,145 @@
-//! The site key's file, `pki/site.key`, and the dealer that a cluster's configuration calls for.
+//! The site keys' files: `pki/site.key` if the cluster was made with one, and `pki/site-CHECK.key`
+//! for each later one. A key is known by its check, so any `site*.key` will do for any of them.
 
+use std::convert::Infallible;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Result, bail};
-use config::{Cluster, KeyCheck};
+use anyhow::{Result, anyhow};
+use config::Cluster;
 use dealing::{Dealer, SiteKey};
+use membership::View;
+use paxos::{KeyCheck, SiteKeys};
+use tokio::sync::watch;
 
 use crate::key_file;
 
-pub fn path(cluster: &Cluster) -> PathBuf {
+/// How soon a running keeper finds a key that has been copied to it.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// What some files hold. One that holds no key matters only to whoever misses a key.
+pub struct KeyFiles {
+    folder: PathBuf,
+    keys: Vec<(KeyCheck, SiteKey, PathBuf)>,
+    complaints: Vec<String>,
+}
+
+/// What a running keeper has.
+#[derive(Clone)]
+pub(crate) struct Held {
+    /// It has every key that was ever in the files, so that deleting one stops no leader.
+    pub dealer: Arc<Dealer>,
+    pub in_files: Vec<KeyCheck>,
+}
+
+pub fn first_path(cluster: &Cluster) -> PathBuf {
     cluster.pki_dir().join("site.key")
 }
 
-/// Makes the key of a new cluster. Returns what its `cluster.toml` must give as `site_key_check`.
-pub fn create(path: &Path) -> Result<KeyCheck> {
-    let key = SiteKey::random(&mut rand::rng());
+pub fn later_path(cluster: &Cluster, check: KeyCheck) -> PathBuf {
+    cluster.pki_dir().join(format!("site-{check}.key"))
+}
+
+/// Returns what `cluster.toml` must give as `site_key_check`.
+pub fn create(path: &Path, key: &SiteKey) -> Result<KeyCheck> {
     key_file::create(path, key.expose())?;
     Ok(KeyCheck(key.check()))
 }
 
-/// Fails unless the file at `path` is the key that `cluster` names. Under any other, a keeper
-/// would take sound shares for forged, and deal ones that the others cannot read.
-pub fn dealer(cluster: &Cluster, path: &Path) -> Result<Dealer> {
-    let dealer = Dealer::new(cluster.sharing, cluster.quorums());
-    let (file, config) = (path.display(), cluster.path().display());
-    match (key_file::read(path, SiteKey::from_bytes)?, cluster.site_key_check) {
-        (None, None) => Ok(dealer),
-        (Some(key), Some(check)) if key.check() == check.0 => Ok(dealer.with_site_key(key)),
-        (Some(key), Some(check)) => bail!(
-            "{file} is not this cluster's site key: its check is {}, and {config} asks for \
-             {check}. Copy the right one from another keeper, or from escrow",
-            KeyCheck(key.check())
-        ),
-        (None, Some(_)) => bail!(
-            "this cluster has a site key, but {file} is missing. Copy it from another keeper, or \
-             from escrow: no share can be read without it"
-        ),
-        (Some(_), None) => bail!(
-            "there is a site key in {file}, but {config} has no site_key_check. Put that line back \
-             if it was lost. If the cluster was made without a key, remove the file: only \
-             `blindlog recover --new-site-key` can add one"
-        ),
+/// Fails if a keeper lacks the key that it expects, and nothing here tells of another. Only the
+/// latest opening can say for certain, and a keeper that lacks a key of that one does not lead.
+pub fn check_at_start(view: &View) -> Result<()> {
+    let file = view.file();
+    let latest = view.committed().filter(|it| it.version >= file.version).unwrap_or(file);
+    let (files, expected) = (KeyFiles::of(file), latest.site_key_check);
+    let mut memberships = view.directory().memberships().into_values();
+    let may_have_changed = memberships.any(|it| it.site_keys != SiteKeys::only(expected))
+        || files.paths().any(|(check, path)| path == later_path(file, check));
+    match expected.filter(|&check| files.key(check).is_none() && !may_have_changed) {
+        Some(check) => Err(files.explain_missing(check)),
+        None => Ok(()),
+    }
+}
+
+impl KeyFiles {
+    /// Those in the cluster's `pki/`.
+    pub fn of(cluster: &Cluster) -> Self {
+        let is_key = |name: &str| name.starts_with("site") && name.ends_with(".key");
+        let files = cluster.pki_dir().read_dir().into_iter().flatten().flatten();
+        let files = files.filter(|it| it.file_name().to_str().is_some_and(is_key));
+        let mut paths = Vec::from_iter(files.map(|it| it.path()));
+        paths.sort();
+        Self { folder: cluster.pki_dir(), keys: Vec::new(), complaints: Vec::new() }.and(paths)
+    }
+
+    pub fn and(mut self, paths: Vec<PathBuf>) -> Self {
+        for path in paths {
+            match key_file::read(&path, SiteKey::from_bytes) {
+                Ok(Some(key)) => self.keys.push((KeyCheck(key.check()), key, path)),
+                Ok(None) => self.complaints.push(format!("there is no {}", path.display())),
+                Err(error) => self.complaints.push(format!("{error:#}")),
+            }
+        }
+        self
+    }
+
+    pub fn paths(&self) -> impl Iterator<Item = (KeyCheck, &Path)> {
+        self.keys.iter().map(|(check, _, path)| (*check, path.as_path()))
+    }
+
+    pub fn key(&self, wanted: KeyCheck) -> Option<&SiteKey> {
+        self.keys.iter().find(|(check, ..)| *check == wanted).map(|(_, key, _)| key)
+    }
+
+    pub fn give_to(&self, dealer: Dealer) -> Dealer {
+        self.keys.iter().fold(dealer, |dealer, (_, key, _)| dealer.with_site_key(key.clone()))
+    }
+
+    pub fn explain_missing(&self, check: KeyCheck) -> anyhow::Error {
+        let others =
+            self.paths().map(|(it, path)| format!("{} holds another, {it}", path.display()));
+        let findings = others.chain(self.complaints.iter().cloned());
+        anyhow!(
+            "the site key {check} is missing from {}{}. Copy it from another keeper, the \
+             administrator's folder or escrow: no share can be read without it",
+            self.folder.display(),
+            String::from_iter(findings.map(|it| format!("; {it}")))
+        )
+    }
+}
+
+impl Held {
+    pub fn load(cluster: &Cluster) -> Self {
+        Self::with(&Dealer::new(cluster.sharing, cluster.quorums()), &KeyFiles::of(cluster))
+    }
+
+    fn with(dealer: &Dealer, files: &KeyFiles) -> Self {
+        let in_files = files.paths().map(|(check, _)| check).collect();
+        Self { dealer: Arc::new(files.give_to(dealer.clone())), in_files }
+    }
+}
+
+/// Follows the files. `missing` names a key that some shard needs, if there is one, for the log.
+pub(crate) async fn follow_files(
+    cluster: Arc<Cluster>,
+    held: &watch::Sender<Held>,
+    missing: impl Fn() -> Option<KeyCheck>,
+) -> Infallible {
+    let mut last_missing = None;
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let cluster = cluster.clone();
+        let Ok(files) = tokio::task::spawn_blocking(move || KeyFiles::of(&cluster)).await else {
+            continue;
+        };
+        let now = Held::with(&held.borrow().dealer, &files);
+        held.send_if_modified(|held| std::mem::replace(held, now).in_files != held.in_files);
+        let missing = missing().filter(|&check| files.key(check).is_none());
+        if std::mem::replace(&mut last_missing, missing) != missing
+            && let Some(check) = missing
+        {
+            tracing::error!("this keeper cannot lead, because {}", files.explain_missing(check));
+        }
     }
 }

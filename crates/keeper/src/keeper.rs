@@ -5,10 +5,13 @@ mod leadership;
 mod parts;
 mod reconfiguration;
 mod report;
+mod site_keys;
 
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use dealing::Dealer;
 use membership::Desired;
 use paxos::{AcceptorId, Election, KeeperId, MemberId, Opening, Reply, Signed, Slot, Unverified};
 use rand::rngs::StdRng;
@@ -53,6 +56,8 @@ pub enum Input {
     /// What the configuration in this keeper's store wants, with the log applied up to the slot.
     /// Repeat it several times a second: a new leader acts only on one that is as late as its log.
     Desire(Desired, Slot),
+    /// Takes the place of the one in the settings. It must have every site key that that has.
+    Dealer(Arc<Dealer>),
     /// An established opening, from a source that is trusted.
     Learn(Box<Signed<Opening>>),
     /// An operator vouches that these acceptors' disks are gone, and that the others are sound.
@@ -167,6 +172,7 @@ impl Keeper {
                     self.members.desired = Some((desired, as_of));
                 }
             }
+            Input::Dealer(dealer) => self.settings.dealer = dealer,
             Input::Learn(opening) => self.learn(*opening, now),
             Input::DeclareLost(lost) => {
                 let holders =
@@ -441,6 +447,8 @@ impl Keeper {
             retired: self.is_retired(now),
             done_with: self.writes.done_with(),
             holds_on: self.holds_on(now),
+            site_key: self.wanted_site_key_at_hand(),
+            lacks_site_key: self.missing_site_key().is_some(),
             vitals: self.health.vitals(),
         };
         // Writes wait for every step of a leader transfer, so none is left for the next heartbeat.

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use dealing::{Entry, Value};
-use paxos::{AcceptorSet, Address, Addresses, Ballot, Chain, DealingId, KeeperId, Slot, Tag};
+use paxos::{
+    AcceptorSet, Address, Addresses, Ballot, Chain, DealingId, KeeperId, KeyCheck, Slot, Tag,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::status::Trouble;
@@ -94,6 +96,10 @@ pub struct Heartbeat {
     /// It leads or campaigns, is in touch with a quorum, and waits for nothing that another keeper
     /// would not have to wait for. However slow the acceptors are, nobody need run against it.
     pub holds_on: bool,
+    /// The site key that the configuration wants, if this keeper has it.
+    pub site_key: Option<KeyCheck>,
+    /// It cannot lead, for want of a key that the log needs.
+    pub lacks_site_key: bool,
     pub vitals: Vitals,
 }
 

@@ -22,6 +22,7 @@ pub struct Settings {
     pub is_only_shard: bool,
     pub inherited_slots: Slot,
     pub quorums: Quorums,
+    /// See [`Input::Dealer`](crate::Input::Dealer).
     pub dealer: Arc<Dealer>,
     pub signing_key: Arc<dyn Sign>,
     pub machine: Arc<dyn StateMachine>,

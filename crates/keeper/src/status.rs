@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use paxos::{AcceptorId, KeeperId, Membership, Slot};
+use paxos::{AcceptorId, KeeperId, KeyCheck, Membership, Slot};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -13,6 +13,10 @@ pub struct Status {
     pub membership: Membership,
     /// What a change of membership waits for. Only a leader that has looked says.
     pub moving: Option<String>,
+    /// One that the membership names and this keeper lacks. It cannot lead, so it is no spare.
+    pub missing_site_key: Option<KeyCheck>,
+    /// Whether it leads, and no leader will need any site key but the one that is wanted.
+    pub site_key_is_settled: bool,
     pub leader: Option<KeeperId>,
     /// The number of the leader's ballot, or 0.
     pub ballot: u64,
@@ -21,6 +25,10 @@ pub struct Status {
     pub trim: Slot,
     pub committed: Slot,
     pub applied: Slot,
+    /// The pass that was asked for, while it lasts.
+    pub pass: Option<store::PassProgress>,
+    /// Nothing that lives was dealt before this slot.
+    pub dealt_from: Slot,
     /// Slots proposed or recovered here, and not yet committed.
     pub in_flight: u64,
     pub lag: Lag,

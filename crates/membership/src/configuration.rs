@@ -21,6 +21,8 @@ pub struct Configuration {
     /// See [`Proposal::origin`].
     pub origin: u64,
     nonce: u64,
+    /// The latest version that asked for every record to be dealt afresh.
+    pub redeal_version: Option<u64>,
     /// Every node that any version has listed.
     pub(crate) names: BTreeMap<String, Name>,
     pub(crate) history: History,
@@ -56,6 +58,7 @@ impl Configuration {
             text: config::with_version(file.text(), file.version),
             origin: 0,
             nonce: 0,
+            redeal_version: None,
             names: BTreeMap::new(),
             history: History::default(),
         };
@@ -78,6 +81,9 @@ impl Configuration {
         }
         let old = self.cluster(new.path());
         check_fixed(&old, &new)?;
+        if old.site_key_check.is_some() && !new.has_site_key_line {
+            return Err(Refusal::SiteKeyLineMissing);
+        }
         if let Some(key) = old.revoked_keys.difference(&new.revoked_keys).next() {
             return Err(Refusal::Unrevoked(key.to_string()));
         }
@@ -86,6 +92,9 @@ impl Configuration {
 
         let (version, &Proposal { origin, nonce, .. }) = (self.version + 1, proposal);
         let mut next = Self { version, text: text(version), origin, nonce, ..self.clone() };
+        if new.redeals != old.redeals {
+            next.redeal_version = Some(version);
+        }
         let clean_since = |shard| memberships.get(shard).map_or(0, |it| it.clean_since);
         next.record(&new, old.shards().iter().map(|it| clean_since(&it.id)).min().unwrap_or(0));
         next.history.check(new.quorums().threshold())?;
@@ -98,9 +107,15 @@ impl Configuration {
     }
 
     pub fn desired(&self, shard: ShardId) -> Desired {
-        let Membership { acceptors, keepers, .. } = self.cluster(Path::new("")).membership(shard);
+        let Membership { acceptors, keepers, site_keys, .. } =
+            self.cluster(Path::new("")).membership(shard);
         let keepers = keepers.into_iter().flatten().collect();
-        Desired { version: self.history.last_departure, acceptors, keepers }
+        Desired {
+            version: self.history.last_departure,
+            acceptors,
+            keepers,
+            site_key: site_keys.current,
+        }
     }
 
     /// The least generation for which no certificate of this name can be in use.
@@ -116,6 +131,7 @@ impl Configuration {
             // It is a digest of the prefixes, and could confirm a guess at them.
             origin: 0,
             nonce: 0,
+            redeal_version: None,
             names: self.names.clone(),
             history: History::default(),
         }
@@ -154,7 +170,6 @@ fn check_fixed(old: &Cluster, new: &Cluster) -> Result<(), Refusal> {
     let checks = [
         ("the id", old.id == new.id),
         ("the sharing", old.sharing == new.sharing),
-        ("the site key", old.site_key_check == new.site_key_check),
         ("the shard key", old.shard_key_check == new.shard_key_check),
         ("the public key", old.public_key().ok() == new.public_key().ok()),
         ("[quorums]", old.quorums() == new.quorums()),

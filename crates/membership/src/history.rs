@@ -2,6 +2,7 @@
 //!
 //! A provider is assumed to keep whatever it was sent. So a number counts against a place from the
 //! version that first lists it there, until nothing that was dealt to it is left in any log.
+//! Values stay where they are, so as a rule that takes `blindlog redeal`.
 //!
 //! Editing a node's zone, machine or address moves no process, and we cannot tell when or whether
 //! someone else has. It may still be at the old place, and be sent shares there. So an acceptor

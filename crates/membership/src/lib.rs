@@ -3,7 +3,8 @@
 //!
 //! - A [`Configuration`] is what the administrator has committed. It checks each change, whatever
 //!   file that came from, so that no untrusted party is ever given enough shares to read a record.
-//! - A shard's leader moves its [`Membership`](paxos::Membership) toward what is [`Desired`].
+//! - A shard's leader moves its [`Membership`](paxos::Membership) toward what is [`Desired`],
+//!   and changes its site key in the same way.
 //! - A [`Directory`] is the latest of both that a node has heard of. With the node's own file it
 //!   makes a [`View`], which says whom to admit and where to dial.
 //!
@@ -13,11 +14,13 @@ mod configuration;
 mod directory;
 mod history;
 mod refusal;
+mod site_key;
 mod steps;
 mod view;
 
 pub use configuration::{Configuration, Memberships, Proposal};
 pub use directory::Directory;
 pub use refusal::Refusal;
+pub use site_key::next_site_key_step;
 pub use steps::{Desired, Health, Observed, Step, next_step, surplus_keeper};
 pub use view::{Dismissal, View};

@@ -15,6 +15,11 @@ pub enum Refusal {
     #[error("{0} is fixed for the life of a cluster; put it back as it was")]
     Fixed(String),
     #[error(
+        "the line site_key_check is missing; put it back. To do without a site key, run `blindlog \
+         site-key remove`"
+    )]
+    SiteKeyLineMissing,
+    #[error(
         "{0} cannot change its role or share number, even after it was removed; add a node with \
          another name"
     )]
@@ -44,4 +49,5 @@ pub enum Refusal {
 }
 
 const EXPIRY: &str = "A share counts wherever its acceptor was ever listed, until that acceptor has \
-                      been replaced or removed, and every shard has trimmed what was dealt before";
+                      been replaced or removed, and every record has been dealt afresh since. \
+                      `blindlog redeal` does that";

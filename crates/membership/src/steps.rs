@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use paxos::{AcceptorId, Incoming, KeeperId, Member, Membership, Slot};
+use paxos::{AcceptorId, Incoming, KeeperId, KeyCheck, Member, Membership, Slot};
 
 /// What the configuration wants of one shard.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -15,6 +15,7 @@ pub struct Desired {
     /// By share number.
     pub acceptors: Vec<Member>,
     pub keepers: Vec<Member>,
+    pub site_key: Option<KeyCheck>,
 }
 
 /// What the leader sees.
@@ -188,7 +189,7 @@ mod tests {
         keepers: &[Health],
     ) -> Vec<String> {
         let [acceptors, wanted_keepers] = wanted.map(members);
-        let desired = Desired { version: 1, acceptors, keepers: wanted_keepers };
+        let desired = Desired { version: 1, acceptors, keepers: wanted_keepers, site_key: None };
         let (observed, mut steps) =
             (Observed { incoming, keepers, log: Slot(0)..Slot(9) }, Vec::new());
         while let Step::Change(next) = next_step(current, &desired, &observed)
@@ -258,7 +259,12 @@ mod tests {
     #[test]
     fn former_holders_stop_counting_when_their_slots_are_trimmed() {
         let mut current = Membership { settled: Some((4, Slot(9))), ..founders() };
-        let desired = Desired { version: 4, acceptors: members("123"), keepers: members("abc") };
+        let desired = Desired {
+            version: 4,
+            acceptors: members("123"),
+            keepers: members("abc"),
+            site_key: None,
+        };
         for (trim, clean_since) in [(8, 0), (9, 4)] {
             settle(&mut current, &desired, &(Slot(trim)..Slot(20)));
             assert_eq!(current.clean_since, clean_since);

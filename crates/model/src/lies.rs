@@ -58,6 +58,7 @@ pub enum Rumour {
 }
 
 /// A rumour in the form in which it is sent.
+#[expect(clippy::large_enum_variant, reason = "one is made and used at a time")]
 pub enum Statement {
     Opening(Signed<Opening>),
     Watermarks(Signed<Watermarks>),

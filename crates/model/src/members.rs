@@ -33,7 +33,7 @@ pub fn desired(spares: impl IntoIterator<Item = AcceptorId>, quorums: Quorums) -
     for spare in spares {
         acceptors[share_number(spare, quorums).index()] = member(spare);
     }
-    Desired { version: 0, acceptors, keepers: Vec::new() }
+    Desired { version: 0, acceptors, keepers: Vec::new(), site_key: None }
 }
 
 /// Those by whose shares recovery judges a slot.

@@ -51,6 +51,10 @@ number! {
     DealingId(u64), "{:016x}"
 }
 number! {
+    /// Tells one site key, or one shard key, from any other. It is no secret.
+    KeyCheck(u64), "{:016x}"
+}
+number! {
     /// Drawn at random each time an acceptor starts.
     Incarnation(u64), "{:016x}"
 }

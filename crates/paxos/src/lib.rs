@@ -25,6 +25,7 @@ mod quorums;
 mod runs;
 mod share;
 mod signed;
+mod site_keys;
 mod statements;
 
 pub use acceptor::Acceptor;
@@ -34,7 +35,7 @@ pub use chain::Chain;
 pub use election::Election;
 pub use hard_state::HardState;
 pub use ids::{AcceptorId, Ballot, ClusterId, DealingId, Incarnation, KeeperId, Round};
-pub use ids::{MemberId, ShardId, Slot};
+pub use ids::{KeyCheck, MemberId, ShardId, Slot};
 pub use inflights::Inflights;
 pub use leader::Leader;
 pub use membership::{Incoming, Member, Membership};
@@ -44,4 +45,5 @@ pub use share::{Fragment, Share, Sharing, Tag};
 #[cfg(feature = "test-key")]
 pub use signed::TestKey;
 pub use signed::{Sign, Signature, Signed, Signer, Statement, Unverified, Verify};
+pub use site_keys::{KeyChange, SiteKeys};
 pub use statements::{Opening, Rank, Watermarks};

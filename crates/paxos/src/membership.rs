@@ -8,6 +8,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::acceptor_set::AcceptorSet;
 use crate::ids::{AcceptorId, KeeperId, MemberId, Slot};
+use crate::site_keys::SiteKeys;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Membership {
@@ -22,6 +23,8 @@ pub struct Membership {
     pub settled: Option<(u64, Slot)>,
     /// The same holds for the whole log, since all before that slot has been trimmed.
     pub clean_since: u64,
+    /// A keeper leads only if it has them all.
+    pub site_keys: SiteKeys,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

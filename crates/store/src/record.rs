@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! tag | seed | zeros | lag | batch
-//! 0                  76    80
+//! 0                  86    90
 //! ```
 //!
 //! The lag says how many entries, up to and including this one, were not known to be committed
@@ -14,9 +14,9 @@ use paxos::{Slot, Tag};
 
 use crate::{Error, Result};
 
-pub(crate) const PREFIX_BYTES: usize = 80;
+pub(crate) const PREFIX_BYTES: usize = 90;
 
-/// A tag and a seed take at most 75 bytes.
+/// A tag and a seed take at most 86 bytes.
 const LAG_OFFSET: usize = PREFIX_BYTES - size_of::<u32>();
 
 pub(crate) struct Record {

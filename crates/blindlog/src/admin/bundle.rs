@@ -17,12 +17,11 @@ pub fn path(cluster: &Cluster, holder: &str) -> PathBuf {
 
 /// The secrets that every keeper needs, and no acceptor or client may have.
 pub fn keepers_keys(cluster: &Cluster) -> Vec<PathBuf> {
-    let keys = [
-        Some(signing_key::path(cluster)),
-        cluster.shard_key_check.map(|_| shard_key::path(cluster)),
-        cluster.site_key_check.map(|_| site_key::path(cluster)),
-    ];
-    keys.into_iter().flatten().collect()
+    let shard_key = cluster.shard_key_check.map(|_| shard_key::path(cluster));
+    // During a change, they need the former site key too.
+    let site_keys = site_key::KeyFiles::of(cluster);
+    let site_keys = site_keys.paths().map(|(_, path)| path.to_owned());
+    [signing_key::path(cluster)].into_iter().chain(shard_key).chain(site_keys).collect()
 }
 
 /// Writes a bundle for everyone who has a certificate.

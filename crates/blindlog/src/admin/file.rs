@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use config::{Cluster, KeyId, Shard};
-use dealing::ShardKey;
+use dealing::{ShardKey, SiteKey};
 use keeper_server::{shard_key, signing_key, site_key};
-use paxos::{ShardId, Slot};
+use paxos::{KeyCheck, ShardId, Slot};
 use toml_edit::{Array, DocumentMut, InlineTable, Table, Value};
 
 /// Starts the comment in which a command notes what it changed, so that `--cancel` can go back.
@@ -52,15 +52,23 @@ impl ClusterFile {
         Ok(())
     }
 
-    /// Makes a site key in `pki/`, and names it in the file. Only for a cluster without shares.
-    pub fn create_site_key(&mut self) -> Result<()> {
-        let check = site_key::create(&site_key::path(&self.parse()?))?;
-        self.name_key("site_key_check", check, "site.key");
+    /// Puts a new cluster's site key in `pki/`, and names it in the file. It must come before
+    /// [`Self::create_keys`], which signs that.
+    pub fn create_site_key(&mut self, key: &SiteKey) -> Result<()> {
+        let check = site_key::create(&site_key::first_path(&self.parse()?), key)?;
+        self.name_site_key(Some(check));
         Ok(())
     }
 
-    /// The same for the signing key and, with several shards, the shard key. That is `inherited`
-    /// if there are records already.
+    pub fn name_site_key(&mut self, check: Option<KeyCheck>) {
+        match check {
+            Some(check) => self.name_key("site_key_check", check, "site*.key"),
+            None => self.document["site_key_check"] = "none".into(),
+        }
+    }
+
+    /// Makes the signing key and, with several shards, the shard key. That is `inherited` if there
+    /// are records already.
     pub fn create_keys(&mut self, inherited: Option<ShardKey>) -> Result<()> {
         let cluster = self.parse()?;
         let (public, founders) = signing_key::create(&cluster)?;

@@ -4,3 +4,4 @@ pub mod bundle;
 pub mod editor;
 pub mod file;
 pub mod issuer;
+pub mod progress;

@@ -55,10 +55,10 @@ pub fn run(args: Args) -> Result<()> {
 
     // First what may be refused, so that the folder is still empty for a second try.
     args.authority.take_over(&file.parse()?)?;
-    file.create_keys(None)?;
     if args.site_key {
-        file.create_site_key()?;
+        file.create_site_key(&dealing::SiteKey::random(&mut rand::rng()))?;
     }
+    file.create_keys(None)?;
     let cluster = file.parse()?;
     pki::write_whole(cluster.path(), &file.document.to_string(), 0o644)?;
     let holders = Vec::from_iter(pki::holders(&cluster));

@@ -10,8 +10,10 @@ pub mod inspect;
 pub mod plan;
 pub mod rebalance;
 pub mod recover;
+pub mod redeal;
 pub mod replace;
 pub mod serve;
+pub mod site_key;
 pub mod status;
 
 use anyhow::{Context, Result};

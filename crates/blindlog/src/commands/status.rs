@@ -77,8 +77,8 @@ fn show(census: &Census, file: Option<FileState>, as_json: bool) -> Result<()> {
     if report.shards.len() > 1 {
         let rows = overview.shards.iter().zip(&report.shards).map(shard_row);
         say(format!("\n{}", table(["SHARD", "LEADER", "SLOTS", "RECORDS", "SPARE", ""], rows)));
-    } else if let Some(moves) = &report.shards[0].moves {
-        say(format!("\nUnder way: {moves}."));
+    } else {
+        report.shards[0].under_way().for_each(|work| say(format!("\nUnder way: {work}.")));
     }
     say(format!("\n{}", report.verdict));
     let awaited = report.shards.iter().map(|it| &it.declare_lost).filter(|it| !it.is_empty());
@@ -152,7 +152,7 @@ fn node_row(overview: &Overview, node: &NodeReport, answer: &Answer) -> [String;
 }
 
 fn shard_row((survey, shard): (&Survey, &ShardReport)) -> [String; 6] {
-    let moving = shard.moves.iter().cloned();
+    let moving = shard.under_way();
     let unsound = [State::Down, State::CatchingUp].into_iter().filter_map(|state| {
         let nodes = shard.nodes.iter().filter(|it| it.state == state);
         let names = Vec::from_iter(nodes.map(|it| it.name.as_str()));

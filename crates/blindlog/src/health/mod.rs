@@ -8,6 +8,7 @@
 pub mod census;
 pub mod moves;
 pub mod overview;
+pub mod passes;
 pub mod report;
 pub mod survey;
 #[cfg(test)]

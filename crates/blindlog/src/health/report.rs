@@ -65,6 +65,9 @@ pub struct ShardReport {
     pub moving: Option<MoveUnderWay>,
     /// All its moves, and what they wait for.
     pub moves: Option<String>,
+    /// How far it has come with dealing its records afresh.
+    pub pass: Option<String>,
+    pub site_key_change: Option<String>,
     /// Its members. During a replacement, two have the same name.
     pub nodes: Vec<MemberReport>,
 }
@@ -139,6 +142,11 @@ impl NodeReport {
 }
 
 impl ShardReport {
+    /// All that its leader is working on besides clients' requests.
+    pub fn under_way(&self) -> impl Iterator<Item = String> {
+        [&self.moves, &self.site_key_change, &self.pass].into_iter().flatten().cloned()
+    }
+
     fn of(survey: &Survey) -> Self {
         let member = |seen: &Seen| MemberReport {
             name: seen.node.name.clone(),
@@ -157,6 +165,8 @@ impl ShardReport {
             leader: survey.leader().map(|(node, _)| node.name.clone()),
             moves: moving.is_some().then(|| survey.describe_move()),
             moving,
+            pass: survey.describe_pass(),
+            site_key_change: survey.describe_key_change(),
             nodes: survey.nodes.iter().map(member).collect(),
         }
     }
@@ -221,7 +231,16 @@ fn troubles(answer: &Answer, places: &[Place]) -> Vec<String> {
     let certificate = (answer.said.as_ref().ok())
         .and_then(|said| pki::Summary::deserialize(&said["certificate"]).ok())
         .filter(pki::Summary::expires_soon);
+    let needed_keys = places.iter().flat_map(|(survey, _)| survey.membership.site_keys.all());
+    let missing_key = (needed_keys.flatten())
+        .find(|&key| answer.node.role == Role::Keeper && !answer.has_key_file(key));
     let troubles = [
+        missing_key.map(|key| match keepers().any(|it| it.missing_site_key.is_some()) {
+            true => format!("it cannot lead until the site key {key} is in its pki/"),
+            false => {
+                format!("the site key {key} is gone from its pki/; put it back before a restart")
+            }
+        }),
         places.iter().copied().any(is_cut_off).then(|| "the leader cannot reach it".to_owned()),
         left_out.map(|what| format!("waiting for {what}")).next(),
         count(sum(places.iter().map(|(survey, seen)| survey.damaged_slots(seen))), "damaged slot"),

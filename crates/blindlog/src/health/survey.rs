@@ -154,7 +154,8 @@ impl<'a> Survey<'a> {
         votes(&|_| true).checked_sub(self.votes_needed())?;
         let acceptors =
             votes(&|seen| !self.is_unreliable(seen)).saturating_sub(self.votes_needed());
-        Some((acceptors, self.keepers().count().checked_sub(1)?))
+        let keepers = self.keepers().filter(|(_, said)| said.missing_site_key.is_none());
+        Some((acceptors, keepers.count().checked_sub(1)?))
     }
 
     fn votes_needed(&self) -> usize {

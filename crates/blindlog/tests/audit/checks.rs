@@ -13,8 +13,9 @@ use config::Cluster;
 use dealing::{Dealer, Entry, SiteKey};
 use itertools::Itertools;
 use keeper_server::shard_key::{self, ShardMap};
+use keeper_server::site_key::KeyFiles;
 use membership::Directory;
-use paxos::{Request, Share, Tag};
+use paxos::{KeyCheck, Request, Share, SiteKeys, Tag};
 
 use crate::stage::{CLIENT_PREFIX, Stage};
 use crate::tap::Recording;
@@ -59,12 +60,14 @@ pub struct Evidence {
 impl Evidence {
     pub fn gather(stage: &Stage, twin: String) -> Self {
         let cluster = stage.cluster();
-        let path = keeper_server::site_key::path(&cluster);
+        let path = keeper_server::site_key::first_path(&cluster);
+        let keyless_dealer = Dealer::new(cluster.sharing, cluster.quorums());
+        let dealer = KeyFiles::of(&cluster).give_to(keyless_dealer.clone());
         let spellings = |text: Vec<u8>| vec![hex::decode(text.trim_ascii()).unwrap(), text];
         let keys = [keeper_server::signing_key::path(&cluster), shard_key::path(&cluster)];
         Self {
-            dealer: keeper_server::site_key::dealer(&cluster, &path).unwrap(),
-            keyless_dealer: Dealer::new(cluster.sharing, cluster.quorums()),
+            dealer: dealer.accepting(SiteKeys::only(cluster.site_key_check)).unwrap(),
+            keyless_dealer,
             site_key: std::fs::read(path).map(spellings).unwrap_or_default(),
             keepers_keys: keys.iter().flat_map(std::fs::read).flat_map(spellings).collect(),
             shard_map: ShardMap::load(&cluster).unwrap(),
@@ -224,19 +227,26 @@ pub fn any_three_rebuild(evidence: &Evidence) -> Result<()> {
     Ok(())
 }
 
+pub fn under(site_key: Option<KeyCheck>, entry: &Entry) -> Entry {
+    Entry { seed: entry.seed.clone().under(site_key), ..entry.clone() }
+}
+
 /// Under a site key. The providers pool everything and steal the trusted sites' shares as well,
 /// which gives them the seed. They even guess the whole batch right, and cannot tell that they have.
 pub fn all_shares_together_reveal_nothing(evidence: &Evidence) -> Result<()> {
     let keyless = &evidence.keyless_dealer;
-    let guessing = keyless.clone().with_site_key(SiteKey::random(&mut rand::rng()));
+    let guess = SiteKey::random(&mut rand::rng());
+    let check = Some(KeyCheck(guess.check()));
+    let guessing = keyless.clone().with_site_key(guess).accepting(SiteKeys::only(check)).unwrap();
     let recorded = evidence.recordings.iter().flat_map(Recording::shares).unique();
     for mut shares in recorded.into_group_map_by(|share| share.tag).into_values() {
         let entry = evidence.dealer.rebuild(&shares).map(|it| it.entry).ok();
         shares.extend(entry.iter().flat_map(|entry| evidence.dealer.deal(entry)));
         let words: HashSet<_> = shares.iter().flat_map(|it| it.body.chunks_exact(WORD)).collect();
-        for dealer in [keyless, &guessing] {
+        for (dealer, key) in [(keyless, None), (&guessing, check)] {
             ensure!(dealer.rebuild(&shares).is_err(), "{:?} opens without the key", shares[0]);
-            let guessed = entry.iter().flat_map(|entry| dealer.deal(entry)).collect_vec();
+            let guessed =
+                entry.iter().flat_map(|entry| dealer.deal(&under(key, entry))).collect_vec();
             let mut guessed = guessed.iter().flat_map(|share| share.body.chunks_exact(WORD));
             ensure!(!guessed.any(|it| words.contains(it)), "{:?} confirms a guess", shares[0]);
         }

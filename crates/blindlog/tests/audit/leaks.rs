@@ -92,7 +92,7 @@ pub fn each_of_the_keepers_keys_is_caught(clean: &Evidence) {
 
 pub fn each_of_a_site_key_is_caught(clean: &Evidence) {
     let (entry, _) = clean.pool(&clean.recordings).remove(0);
-    let unkeyed = clean.keyless_dealer.deal(&entry);
+    let unkeyed = clean.keyless_dealer.deal(&crate::checks::under(None, &entry));
     // Three of them can be rebuilt, and one is enough to test a guess against.
     for count in [3, 1] {
         let mut evidence = clean.clone();

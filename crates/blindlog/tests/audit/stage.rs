@@ -71,7 +71,10 @@ impl Stage {
             folder: tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
         };
         let site_key = stage.folder.path().join("pki/site.key");
-        let check = has_site_key.then(|| keeper_server::site_key::create(&site_key).unwrap());
+        let check = has_site_key.then(|| {
+            keeper_server::site_key::create(&site_key, &dealing::SiteKey::random(&mut rand::rng()))
+                .unwrap()
+        });
         let check = check.map(|it| format!("site_key_check = \"{it}\"\n")).unwrap_or_default();
         let dev = DevCluster { id: ClusterId(7), base_port: BASE_PORT, sharing, wan: false };
         let text = dev.to_toml().replace("127.0.0.1", &private_host().to_string());

@@ -11,6 +11,7 @@ mod monitor;
 mod production;
 mod rebalance;
 mod recover;
+mod redeal;
 mod replace;
 mod shard_key;
 mod signing_key;

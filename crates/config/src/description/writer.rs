@@ -15,7 +15,7 @@ use crate::{ADMINISTRATOR, Role};
 
 const ABOUT_ZONES: &str = "
 # A zone may fail, or be read, all at once. No untrusted provider may ever get a threshold of share
-# numbers. One that has moved away counts until every slot dealt before has been trimmed.
+# numbers. One that has moved away counts until `blindlog redeal` has run.
 ";
 const ABOUT_NODES: &str = "
 # Keepers hold the records and serve clients. An acceptor holds one share of each record.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use membership::{Health, Observed, Step};
+use membership::{Health, Observed, Step, next_site_key_step};
 use paxos::{AcceptorId, KeeperId, Leader, Membership, Opening, Signed, Unverified};
 
 use super::parts::{Keeper, context};
@@ -50,6 +50,11 @@ impl Keeper {
             let keepers = Vec::from_iter(new.places().map(|(_, it)| &it.name));
             let version = new.version;
             tracing::info!(version, ?incoming, ?keepers, "the membership has changed");
+            if new.site_keys != old.site_keys {
+                let key = new.site_keys.current.map_or("none".into(), |it| it.to_string());
+                let is_changing = new.site_keys.change.is_some();
+                tracing::info!(%key, is_changing, "the site key has taken a step");
+            }
             for position in old.positions_changed(new).iter() {
                 self.election.forget(position);
                 self.lost_acceptors.forget(position);
@@ -93,10 +98,12 @@ impl Keeper {
         }
     }
 
-    /// Whether it has a place in a membership that a keeper has signed, or in the founders'.
+    /// Whether it has a place in a membership that a keeper has signed, or in the founders', and
+    /// the site keys that it names.
     pub(super) fn may_lead(&self) -> bool {
         !matches!(self.members.latest, Bootstrap::Hint(_))
             && self.members.membership().place_of(&self.settings.name) == Some(self.settings.id)
+            && self.missing_site_key().is_none()
     }
 
     /// Whether it has been told to stop, or the shard can now do without it.
@@ -114,6 +121,7 @@ impl Keeper {
 
     fn take_step(&mut self, now: Duration) {
         let keepers = self.keepers_health(now);
+        let all_have_key = self.every_keeper_has_wanted_site_key(now);
         let members = &mut self.members;
         let Some(term) = self.term.as_mut().filter(|it| it.lead().serving && !it.lead().closing)
         else {
@@ -143,13 +151,14 @@ impl Keeper {
             _ if now - members.turn_began_at > turn => Health::Overdue,
             _ => Health::CatchingUp,
         };
-        let log =
-            self.log.reader().usage().dealt_from.min(leader.chain().start())..leader.chain().end();
-        match membership::next_step(
-            current,
-            desired,
-            &Observed { incoming, keepers: &keepers, log },
-        ) {
+        let (trim, end) = (leader.chain().start(), leader.chain().end());
+        let log = self.log.reader().usage().dealt_from.min(trim)..end;
+        let observed = Observed { incoming, keepers: &keepers, log };
+        let step = match next_site_key_step(current, desired.site_key, all_have_key, trim..end) {
+            Some(next) => Step::Change(next),
+            None => membership::next_step(current, desired, &observed),
+        };
+        match step {
             Step::Change(next) => {
                 if next.incoming != current.incoming {
                     members.incoming_heard_at = now;
@@ -175,7 +184,7 @@ impl Keeper {
             None if place == self.settings.id => Health::CatchingUp,
             None => Health::Silent,
             Some((_, it)) if it.retired && it.lead.is_none() => Health::Retired,
-            Some((_, it)) if it.current => Health::Current,
+            Some((_, it)) if it.current && !it.lacks_site_key => Health::Current,
             Some(_) => Health::CatchingUp,
         };
         self.settings.keeper_ids().map(health).collect()

@@ -16,19 +16,28 @@ impl Keeper {
         let is_whole = self.log.reader().is_whole();
         let state = match &self.term {
             Some(term) if term.lead().serving => State::Leader,
-            None if self.progress.is_keeping_up() && is_whole => State::Standby,
+            None if self.progress.is_keeping_up()
+                && is_whole
+                && self.missing_site_key().is_none() =>
+            {
+                State::Standby
+            }
             _ => State::CatchingUp,
         };
         Status {
             state,
             membership: self.members.membership().clone(),
             moving: self.members.moving.clone(),
+            missing_site_key: self.missing_site_key(),
+            site_key_is_settled: self.site_key_is_settled(),
             leader: leader.map(|(id, _)| id),
             ballot: leader.map_or(0, |(_, lead)| lead.ballot.number),
             successors: self.peers.successors(now),
             trim: self.log.committed().start(),
             committed: self.log.committed().end(),
             applied: self.log.applied(),
+            pass: usage.pass,
+            dealt_from: usage.dealt_from,
             in_flight: self.log.end() - self.log.committed().end(),
             lag: self.progress.lag(),
             delayed: self.term.is_none()
@@ -93,6 +102,9 @@ impl Keeper {
                 None if self.members.opening().is_none() => Some(
                     "an acceptor that knows the shard's membership: cluster.toml does not list its founders".into(),
                 ),
+                None if let Some(key) = self.missing_site_key() => {
+                    Some(format!("a keeper that has the site key {key}"))
+                }
                 None if self.election.is_vacant(Duration::ZERO, now) => Some("a leader".into()),
                 None => Some(format!("{} acceptors to elect a leader", quorums.prepare())),
             };

@@ -379,7 +379,8 @@ impl Term {
                 dealing: self.leader.ballot().dealing(),
                 previous: self.leader.chain().previous(slot).unwrap_or_default(),
             };
-            let entry = Entry { tag, seed: Seed::random(cx.rng), batch, values };
+            let seed = Seed::random(cx.rng).under(self.leader.membership().site_keys.current);
+            let entry = Entry { tag, seed, batch, values };
             self.leader.extend(&tag);
             cx.log.append(entry.clone());
             entries.push(entry);

@@ -31,10 +31,12 @@ impl Rebuilder {
             shares.sort_by_key(|share| cx.liars.contains(share.number));
         }
         let (ballot, committed) = (leader.ballot(), leader.committed_before());
+        let dealer = cx.settings.dealer.accepting(leader.membership().site_keys);
+        let dealer = dealer.expect("a keeper leads only with every key of its log");
         let slots_each = slots.len().div_ceil(JOBS_MAX);
         let mut slots = slots.into_iter();
         while slots.len() > 0 {
-            let (part, dealer) = (self.parts.len(), cx.settings.dealer.clone());
+            let (part, dealer) = (self.parts.len(), dealer.clone());
             let own = slots.by_ref().take(slots_each).collect();
             self.parts.push(None);
             cx.run(Lane::Any, ballot, move || {

@@ -36,7 +36,7 @@ impl Pool {
     pub fn new(scenario: &Scenario) -> Self {
         let Membership { acceptors, keepers, .. } = scenario.founders();
         let keepers = keepers.into_iter().flatten().collect();
-        let configurations = vec![Desired { version: 0, acceptors, keepers }];
+        let configurations = vec![Desired { version: 0, acceptors, keepers, site_key: None }];
         Self { configurations, directories: BTreeMap::new(), deaf_until: BTreeMap::new() }
     }
 

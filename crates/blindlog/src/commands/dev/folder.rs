@@ -69,10 +69,10 @@ fn create(args: &Args, path: PathBuf) -> Result<Cluster> {
     }
     let mut file = ClusterFile::new(&text, path.clone())?;
     check_ports(&file.parse()?, "choose other ports with --base-port")?;
-    file.create_keys(None)?;
     if args.site_key {
-        file.create_site_key()?;
+        file.create_site_key(&dealing::SiteKey::random(&mut rand::rng()))?;
     }
+    file.create_keys(None)?;
     pki::write_whole(&path, &file.document.to_string(), 0o644)?;
     file.parse()
 }
@@ -94,10 +94,10 @@ fn resume(args: &Args, path: PathBuf) -> Result<Cluster> {
         bail!("--shards {count}: this cluster has {shards} for life; {ADVICE}");
     }
     if args.site_key && cluster.site_key_check.is_none() {
-        bail!("--site-key: this cluster was made without one, and cannot take one now; {ADVICE}");
+        bail!("--site-key: this cluster has none; resume it, and run `blindlog site-key add`");
     }
     // Otherwise only the keepers' logs would say what is wrong.
-    keeper_server::site_key::dealer(&cluster, &keeper_server::site_key::path(&cluster))?;
+    keeper_server::site_key::check_at_start(&membership::View::new(cluster.clone()))?;
     keeper_server::signing_key::load(&cluster)?;
     keeper_server::shard_key::ShardMap::load(&cluster)?;
     let first = super::client_addresses(&cluster).next().expect("there are keepers");

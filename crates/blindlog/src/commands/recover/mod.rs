@@ -19,9 +19,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use config::{Cluster, Shard};
-use dealing::{Rekeying, ShardKey};
+use dealing::{Rekeying, ShardKey, SiteKey};
 use indicatif::ProgressBar;
-use keeper_server::site_key;
+use keeper_server::site_key::KeyFiles;
 use paxos::{ClusterId, Slot};
 use store::Folder;
 
@@ -42,9 +42,9 @@ pub struct Args {
     /// A new folder, on a trusted machine, for the new cluster
     #[arg(long, value_name = "DIR")]
     into: PathBuf,
-    /// The lost cluster's site key, if it had one [default: pki/site.key beside --config]
+    /// The lost cluster's site key, unless it is in pki/ beside --config. Give both if a change was under way
     #[arg(long, value_name = "FILE")]
-    site_key: Option<PathBuf>,
+    site_key: Vec<PathBuf>,
     /// Give the new cluster a fresh site key. Otherwise it keeps the old one, or stays without
     #[arg(long)]
     new_site_key: bool,
@@ -77,10 +77,9 @@ pub fn run(args: Args) -> Result<()> {
 fn recover(args: Args, complaints: &mut Complaints) -> Result<()> {
     let lost = Cluster::load(&args.config)?;
     lost.public_key()?;
-    let lost_key = args.site_key.unwrap_or_else(|| site_key::path(&lost));
-    let dealer = site_key::dealer(&lost, &lost_key)?;
+    let keys = KeyFiles::of(&lost).and(args.site_key);
     let folders = with_our_stamp(&args.folders, &lost, complaints)?;
-    let open = |it: &Shard| Remains::open(&lost, it.id, dealer.clone(), &folders, complaints);
+    let open = |it: &Shard| Remains::open(&lost, it.id, &keys, &folders, complaints);
     let shards = lost.shards().iter().map(open).collect::<Result<Vec<_>>>()?;
     let is_new = args.into.read_dir().map_or(true, |mut files| files.next().is_none());
     ensure!(is_new, "{} is not empty; choose a new folder for --into", args.into.display());
@@ -88,6 +87,19 @@ fn recover(args: Args, complaints: &mut Complaints) -> Result<()> {
     // The configuration is written last: a salvage that was cut short must not pass for a cluster.
     let mut file = ClusterFile::read(&args.config)?.moved_to(args.into.join("cluster.toml"));
     file::set(&mut file.document, "id", ClusterId(rand::random()).to_string());
+    // The openings are signed, and the file may be old or false.
+    let mut checks = shards.iter().filter_map(Remains::site_key).chain(lost.site_key_check);
+    let inherited = checks.find_map(|check| keys.key(check)).cloned();
+    match args.new_site_key.then(|| SiteKey::random(&mut rand::rng())).or(inherited) {
+        Some(key) => file.create_site_key(&key)?,
+        None if lost.site_key_check.is_some() => {
+            say(
+                "The new cluster has NO SITE KEY: the one that cluster.toml names was not in use yet.",
+            );
+            file.name_site_key(None);
+        }
+        None => {}
+    }
     let cluster = file.parse()?;
     let (mut ends, mut verdicts, mut shard_key) = (Vec::new(), Vec::new(), None);
     let (list, mut lost_records) = (args.into.join(losses::LIST_FILE), 0);
@@ -111,11 +123,6 @@ fn recover(args: Args, complaints: &mut Complaints) -> Result<()> {
     file::set(&mut file.document, "version", 0);
     net::pki::create(&cluster)?;
     file.create_keys(shard_key)?;
-    if args.new_site_key {
-        file.create_site_key()?;
-    } else if lost.site_key_check.is_some() {
-        net::pki::write_whole(&site_key::path(&cluster), &fs::read_to_string(lost_key)?, 0o600)?;
-    }
     let keepers =
         BTreeSet::from_iter(cluster.shards().iter().map(|shard| shard.keepers[0].as_str()));
     for keeper in &keepers {
@@ -211,7 +218,7 @@ fn replay(
     let progress = ProgressBar::new(remains.committed().max(start) - start);
     let (mut replay, mut fragments) = (remains.replay(start), remains.fragments());
     let (mut committed_revision, mut committed_end, mut is_cut_at_value) = (0, start, false);
-    while let Some(mut entry) = replay.next_entry() {
+    while let Some(mut entry) = replay.next_entry()? {
         let is_committed = remains.is_committed(entry.tag.slot);
         // A committed slot's values may have been released. Any other counts only if it is whole.
         if !is_committed {

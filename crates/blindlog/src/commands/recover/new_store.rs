@@ -135,7 +135,7 @@ impl<'a> NewStore<'a> {
     fn append(&mut self, Sealed { batch, values }: Sealed) -> Result<()> {
         let (cluster, slot, dealing) = (self.cluster.id, self.reader().applied(), self.dealing);
         let tag = Tag { cluster, shard: self.shard, slot, dealing, previous: dealing };
-        let seed = Seed::random(&mut rand::rng());
+        let seed = Seed::random(&mut rand::rng()).under(self.cluster.site_key_check);
         self.store.applier.apply(vec![Entry { tag, seed, batch, values }])?;
         while self.reader().usage().unwritten_bytes > UNWRITTEN_BYTES_MAX {
             self.store.settle()?;

@@ -15,7 +15,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use config::Cluster;
 use dealing::{Dealer, Entry, Rebuilt};
-use paxos::{DealingId, Opening, ShardId, Share, Slot, Watermarks};
+use keeper_server::site_key::KeyFiles;
+use paxos::{DealingId, KeyCheck, Opening, ShardId, Share, Slot, Watermarks};
 
 use super::complaints::Complaints;
 use super::fragments::FragmentPass;
@@ -25,15 +26,16 @@ use crate::output::counted;
 const NO_SHARES: &str =
     "it lacks every share. It was retired, is new or damaged, or has discarded them";
 
-pub struct Remains {
+pub struct Remains<'a> {
     /// The latest opening first.
     sources: Vec<Source>,
+    keys: &'a KeyFiles,
     dealer: Dealer,
 }
 
 /// One pass over the remains, in slot order.
 pub struct Replay<'a> {
-    remains: &'a Remains,
+    remains: &'a Remains<'a>,
     next: Slot,
     previous: Option<DealingId>,
     readers: Vec<SourceReader<'a>>,
@@ -48,12 +50,12 @@ struct SourceReader<'a> {
     lacking: usize,
 }
 
-impl Remains {
+impl<'a> Remains<'a> {
     /// Leaves out the folders that cannot be used, so that two liars cannot stop it.
     pub fn open(
         cluster: &Cluster,
         shard: ShardId,
-        dealer: Dealer,
+        keys: &'a KeyFiles,
         folders: &[&PathBuf],
         complaints: &mut Complaints,
     ) -> Result<Self> {
@@ -69,7 +71,8 @@ impl Remains {
             }
         }
         sources.sort_by_key(|source| Reverse(source.opening.rank()));
-        let remains = Self { sources, dealer };
+        let dealer = keys.give_to(Dealer::new(cluster.sharing, cluster.quorums()));
+        let remains = Self { sources, keys, dealer };
         let (given, needed) = (remains.count(), cluster.quorums().threshold());
         // Otherwise both copies are used without comment, since either may be the impostor.
         for (index, source) in remains.sources.iter().enumerate().filter(|_| given < needed) {
@@ -89,7 +92,13 @@ impl Remains {
              give each one's data/NAME/, which has {} in it",
             config::shard_folder(Path::new(""), shard).display()
         );
+        remains.dealer_for(&remains.sources[0].opening)?;
         Ok(remains)
+    }
+
+    /// The one that the shard was dealing under, or was about to.
+    pub fn site_key(&self) -> Option<KeyCheck> {
+        self.sources[0].opening.membership.site_keys.target()
     }
 
     /// How many different share numbers there are. An old and a new holder of one count once.
@@ -133,6 +142,11 @@ impl Remains {
         FragmentPass::new(&self.sources, &self.dealer)
     }
 
+    fn dealer_for(&self, opening: &Opening) -> Result<Dealer> {
+        let dealer = self.dealer.accepting(opening.membership.site_keys);
+        dealer.map_err(|missing| self.keys.explain_missing(missing))
+    }
+
     fn watermarks(&self) -> impl Iterator<Item = &Watermarks> {
         self.sources.iter().flat_map(|source| &source.watermarks)
     }
@@ -145,9 +159,13 @@ impl Remains {
 
 impl Replay<'_> {
     /// None at the first slot that does not rebuild, or does not follow the one before.
-    pub fn next_entry(&mut self) -> Option<Entry> {
-        let (slot, dealer) = (self.next, &self.remains.dealer);
-        let dealing = self.remains.opening_for(slot)?.dealing(slot)?;
+    pub fn next_entry(&mut self) -> Result<Option<Entry>> {
+        let Some(opening) = self.remains.opening_for(self.next) else { return Ok(None) };
+        Ok(self.rebuild_next(opening, &self.remains.dealer_for(opening)?))
+    }
+
+    fn rebuild_next(&mut self, opening: &Opening, dealer: &Dealer) -> Option<Entry> {
+        let (slot, dealing) = (self.next, opening.dealing(self.next)?);
         let held: Vec<Option<Share>> = (self.readers.iter_mut())
             .map(|reader| reader.take(slot).filter(|share| share.tag.dealing == dealing))
             .collect();

@@ -1,8 +1,9 @@
 use std::fs;
 
+use config::Cluster;
 use rustix::process::Signal;
 
-use crate::harness::{Site, assert_refused};
+use crate::harness::{Site, assert_refused, eventually};
 
 const FOLDERS: &str =
     "data/acceptor-1 data/acceptor-2 data/acceptor-3 data/acceptor-4 data/acceptor-5";
@@ -13,6 +14,8 @@ fn a_cluster_with_a_site_key_runs_and_is_salvaged_with_that_key_alone() {
     let site = Site::new();
     let mut dev = site.dev("--site-key");
     site.etcdctl("put patient/7 penicillin").unwrap();
+    let cluster = Cluster::load(site.path("cluster.toml")).unwrap();
+    eventually("its directory", || net::load_view(&cluster, "keeper-a1").committed().is_some());
     dev.stop(Signal::TERM);
     let (config, key) = (site.config(), site.path("pki/site.key"));
     assert!(!config.contains(fs::read_to_string(&key).unwrap().trim()));
@@ -26,18 +29,16 @@ fn a_cluster_with_a_site_key_runs_and_is_salvaged_with_that_key_alone() {
         assert_refused(recover(&kept, ""), reason);
     };
     fs::rename(&key, site.path("escrow")).unwrap();
-    all_refuse("site.key is missing");
+    all_refuse("is missing from");
     fs::write(&key, "correct horse battery staple").unwrap();
     all_refuse("64 hexadecimal digits");
     fs::write(&key, "ab".repeat(32)).unwrap();
-    all_refuse("is not this cluster's site key");
+    all_refuse("site.key holds another");
 
     // Whoever has lost the key is likely to try this.
-    let lines = config.lines().filter(|line| !line.starts_with("site_key_check"));
-    fs::write(site.path("cluster.toml"), lines.collect::<Vec<_>>().join("\n")).unwrap();
+    fs::write(site.path("cluster.toml"), without_check(&config)).unwrap();
     fs::remove_file(&key).unwrap();
-    all_refuse("fixed for a cluster's life");
-    assert_refused(site.run("serve --node acceptor-3"), "fixed for a cluster's life");
+    all_refuse("is missing from");
     fs::write(site.path("cluster.toml"), config).unwrap();
 
     recover(&kept, "--site-key escrow").unwrap();
@@ -52,23 +53,66 @@ fn a_cluster_with_a_site_key_runs_and_is_salvaged_with_that_key_alone() {
 }
 
 #[test]
-fn a_cluster_without_a_site_key_gets_one_only_by_being_salvaged() {
+fn a_site_key_is_added_changed_and_removed_while_the_cluster_runs() {
+    let site = Site::new();
+    let mut dev = site.dev("");
+    site.etcdctl("put patient/7 penicillin").unwrap();
+    let key_file = || {
+        let check = Cluster::load(site.path("cluster.toml")).unwrap().site_key_check.unwrap();
+        format!("pki/site-{check}.key")
+    };
+    assert!(!site.run("site-key add").unwrap().contains("destroyed"));
+    let first = key_file();
+
+    // Losing the line must not be a way to lose the key's protection.
+    let config = site.config();
+    fs::write(site.path("cluster.toml"), without_check(&config)).unwrap();
+    assert_refused(site.run("apply"), "site_key_check is missing");
+    fs::write(site.path("cluster.toml"), &config).unwrap();
+
+    // A key that no keeper has is never used.
+    let unknown = format!("site_key_check = \"0123456789abcdef\"\n{}", without_check(&config));
+    fs::write(site.path("cluster.toml"), unknown).unwrap();
+    site.run("apply").unwrap();
+    assert!(site.run("status").unwrap().contains("0123456789abcdef, once it is at keeper-a1"));
+    assert!(!site.run("site-key cancel").unwrap().contains("destroyed"));
+    assert_eq!(key_file(), first);
+
+    assert!(site.run("site-key change").unwrap().contains(&format!("destroyed: {first}")));
+    fs::remove_file(site.path(&first)).unwrap();
+    let second = key_file();
+    fs::rename(site.path(&second), site.path("escrow")).unwrap();
+    eventually("a warning", || site.run("status").unwrap().contains("is gone from its pki/"));
+    dev.stop(Signal::TERM);
+    assert_refused(site.run("dev"), "is missing from");
+    fs::rename(site.path("escrow"), site.path(&second)).unwrap();
+
+    dev = site.dev("--site-key");
+    assert!(site.run("site-key remove").unwrap().contains(&format!("destroyed: {second}")));
+    dev.stop(Signal::TERM);
+    fs::remove_file(site.path(&second)).unwrap();
+    for keeper in ["keeper-a1", "keeper-a2", "keeper-b1"] {
+        fs::remove_dir_all(site.path("data").join(keeper)).unwrap();
+    }
+    let _dev = site.dev("");
+    assert_eq!(site.etcdctl(RECORD).unwrap().trim(), "penicillin");
+}
+
+#[test]
+fn a_cluster_without_a_site_key_can_get_one_by_being_salvaged() {
     let site = Site::new();
     let mut dev = site.dev("");
     site.etcdctl("put patient/7 penicillin").unwrap();
     dev.stop(Signal::TERM);
-    assert_refused(site.run("dev --site-key"), "made without one");
+    assert_refused(site.run("dev --site-key"), "this cluster has none");
 
     let new = site.successor();
     site.run(&format!("recover --into {} --new-site-key {FOLDERS}", new.path("").display()))
         .unwrap();
-    fs::copy(new.path("pki/site.key"), site.path("pki/site.key")).unwrap();
-    assert_refused(site.run("serve --node keeper-a1"), "has no site_key_check");
-    let check =
-        new.config().lines().find(|line| line.starts_with("site_key_check")).unwrap().to_owned();
-    fs::write(site.path("cluster.toml"), check + "\n" + &site.config()).unwrap();
-    assert_refused(site.run("serve --node keeper-a1"), "fixed for a cluster's life");
-
     let _dev = new.dev("--site-key");
     assert_eq!(new.etcdctl(RECORD).unwrap().trim(), "penicillin");
+}
+
+fn without_check(config: &str) -> String {
+    String::from_iter(config.split_inclusive('\n').filter(|it| !it.starts_with("site_key_check")))
 }

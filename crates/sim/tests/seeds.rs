@@ -33,6 +33,7 @@ fn the_membership_changes_and_every_promise_is_kept() {
         "sim: a joint step was taken back",
         "sim: an acceptor took the opening that retires it",
         "sim: the log was trimmed past all that a former holder has",
+        "sim: a change of the site key ended",
         "sim: struck at: Step",
         "sim: a fault struck both shards of a machine",
         "sim: a message went to the wrong shard",

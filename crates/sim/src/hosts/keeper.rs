@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dealing::Dealer;
 use keeper::messages::Message;
 use keeper::{Bootstrap, Input, Keeper, Output, RequestId, Settings, State, Status};
 use paxos::messages::{Accept, Confirm};
@@ -20,6 +19,7 @@ use super::{Machine, choose_backup, shelve};
 use crate::context::{Context, Event, KeeperTask, Node, acceptor_machine, keeper_machine};
 use crate::nemesis::Moment;
 use crate::network::Packet;
+use crate::oracle::Keyring;
 use crate::oracle::{Call, Operation, was_refused_for_space};
 use crate::scenario::CLUSTER;
 
@@ -274,7 +274,7 @@ impl KeeperHost {
             is_only_shard: scenario.is_only_shard,
             inherited_slots: Slot(0),
             quorums: scenario.quorums,
-            dealer: Arc::new(Dealer::new(scenario.sharing, scenario.quorums)),
+            dealer: Arc::new(Keyring::dealer(scenario)),
             signing_key: Arc::new(TestKey(CLUSTER.0)),
             machine: cx.oracle.history.state_machine((&scenario.tuning).into()),
             tuning: scenario.tuning.clone(),

@@ -2,10 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use dealing::Dealer;
-use paxos::{AcceptorId, DealingId, Share, Slot};
+use paxos::{AcceptorId, DealingId, Opening, Share, Slot};
 
-use super::shows_a_record;
+use super::{Keyring, shows_a_record};
 
 #[derive(Default)]
 pub struct Dealings(BTreeMap<(Slot, DealingId), Vec<Share>>);
@@ -29,9 +28,22 @@ impl Dealings {
     }
 
     /// The trim point that this dealing's batch sets, going by the shares that were sent.
-    pub fn trim_point(&self, slot: Slot, dealing: DealingId, dealer: &Dealer) -> Option<Slot> {
-        let rebuilt = dealer.rebuild(&self.0[&(slot, dealing)]);
-        store::trim_point(&rebuilt.expect("a committed slot has been dealt to a quorum").entry)
+    pub fn trim_point(&self, slot: Slot, dealing: DealingId, keys: &Keyring) -> Option<Slot> {
+        let rebuilt = keys.rebuild(&self.0[&(slot, dealing)]);
+        store::trim_point(&rebuilt.expect("a committed slot has been dealt to a quorum").1)
+    }
+
+    /// On the strength of an established opening, the operator destroys every key that it omits.
+    pub fn check_site_keys(&self, opening: &Opening, keys: &Keyring) {
+        let (chain, named) = (&opening.recovered, opening.membership.site_keys);
+        let since_trim = self.0.range((chain.start(), DealingId(0))..);
+        for (&(slot, _), shares) in
+            since_trim.filter(|((slot, it), _)| chain.dealing(*slot) == Some(*it))
+        {
+            let is_named =
+                keys.rebuild(shares).is_none_or(|(key, _)| named.all().any(|it| it == key));
+            assert!(is_named, "P1: slot {slot} needs a site key that its opening does not name");
+        }
     }
 
     /// The last that enough shares have been sent of.

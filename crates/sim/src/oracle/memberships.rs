@@ -176,6 +176,9 @@ fn describe(last: &Membership, next: &Membership) {
     if next.places().count() < last.places().count() {
         tracing::info!("a keeper left");
     }
+    if last.site_keys.change.is_some() && next.site_keys.change.is_none() {
+        tracing::info!("a change of the site key ended");
+    }
     if next.clean_since > last.clean_since {
         tracing::info!("the log was trimmed past all that a former holder has");
     }

@@ -10,9 +10,9 @@ mod dealings;
 mod history;
 mod memberships;
 mod model;
+mod site_keys;
 mod votes;
 
-use dealing::Dealer;
 use membership::Desired;
 use paxos::{Opening, Signed, Slot};
 
@@ -25,6 +25,7 @@ use history::History;
 pub use history::{Call, was_refused_for_space};
 use memberships::Memberships;
 pub use model::{Operation, shows_a_record};
+pub use site_keys::Keyring;
 use votes::Votes;
 
 pub struct Oracle {
@@ -33,7 +34,7 @@ pub struct Oracle {
     pub votes: Votes,
     pub memberships: Memberships,
     pub history: History,
-    dealer: Dealer,
+    keys: Keyring,
     /// The highest trim point seen so far in a committed batch.
     trim: Slot,
 }
@@ -41,10 +42,10 @@ pub struct Oracle {
 impl Oracle {
     pub fn new(scenario: &Scenario, first: Desired) -> Self {
         let (dealings, history) = (Dealings::default(), History::new());
-        let dealer = Dealer::new(scenario.sharing, scenario.quorums);
+        let keys = Keyring::new(scenario);
         let (accusations, votes) = (Accusations::default(), Votes::new(scenario));
         let memberships = Memberships::new(scenario, first);
-        Self { accusations, dealings, votes, memberships, history, dealer, trim: Slot(0) }
+        Self { accusations, dealings, votes, memberships, history, keys, trim: Slot(0) }
     }
 
     /// A leader has signed `opening`. Returns whether it is a new step of a change.
@@ -57,13 +58,17 @@ impl Oracle {
         self.signed(opening.unverified());
         self.votes.check_established(opening.unverified().rank());
         self.memberships.established(opening, &self.votes);
+        // Only a change of membership can change the key.
+        if opening.unverified().membership.version > 0 {
+            self.dealings.check_site_keys(opening.unverified(), &self.keys);
+        }
     }
 
     /// The trim point that the last batch to be dealt would set, if it sets one.
     #[cfg(test)]
     pub fn latest_trim_proposed(&self) -> Slot {
         let (slot, dealing) = self.dealings.last();
-        let in_batch = self.dealings.trim_point(slot, dealing, &self.dealer);
+        let in_batch = self.dealings.trim_point(slot, dealing, &self.keys);
         in_batch.unwrap_or_default().max(self.trim)
     }
 
@@ -72,7 +77,7 @@ impl Oracle {
         if trim > self.trim {
             let mut committed = (0..self.votes.end().0).rev().map(Slot);
             let latest = committed.find_map(|slot| {
-                self.dealings.trim_point(slot, self.votes.dealing(slot)?, &self.dealer)
+                self.dealings.trim_point(slot, self.votes.dealing(slot)?, &self.keys)
             });
             self.trim = latest.unwrap_or_default();
         }

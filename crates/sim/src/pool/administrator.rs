@@ -8,6 +8,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use crate::context::{Event, Node, acceptor_machine};
+use crate::oracle::Keyring;
 use crate::oracle::Operation;
 use crate::world::World;
 
@@ -78,6 +79,10 @@ impl World {
         let (pool, version) = (&self.cx.pool, self.cx.pool.configurations.len());
         let has_departure = next.acceptors != pool.wanted().acceptors;
         next.version = if has_departure { version as u64 } else { pool.wanted().version };
+        // In half of the seeds, so that the others have no steps but those of moves.
+        if self.cx.scenario.is_only_shard {
+            next.site_key = Keyring::key_of(version);
+        }
         let names = next.acceptors.iter().chain(&next.keepers).map(|it| &it.name);
         tracing::info!(version, members = ?Vec::from_iter(names), "a configuration was proposed");
         for node in self.nodes() {

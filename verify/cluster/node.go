@@ -42,6 +42,9 @@ type Nodes []*Node
 // Data is the folder with all that the node stores.
 func (n *Node) Data() string { return filepath.Join(n.dir, "data", n.Name) }
 
+// PKI is the path of a file among the node's keys.
+func (n *Node) PKI(file string) string { return filepath.Join(n.dir, "pki", file) }
+
 // Log is the file with the output of all of the node's runs.
 func (n *Node) Log() string { return filepath.Join(n.dir, "run", n.Name+".log") }
 

@@ -12,6 +12,7 @@ type Shard struct {
 	ID     int
 	Leader string // empty if there is none
 	Moving *struct{ From, To string }
+	Pass   string // how far it has come with dealing afresh
 	Nodes  []Seat
 	// The acceptors that `declare-lost` must name for a stalled recovery to end.
 	DeclareLost []string `json:"declare_lost"`

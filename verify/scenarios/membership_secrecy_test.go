@@ -33,11 +33,13 @@ func copies(t *trial.Trial, nodes ...*cluster.Node) (folders []string) {
 }
 
 // reveal says whether `blindlog recover` makes any record of the folders.
-func reveal(t *trial.Trial, folders ...string) (found bool) {
+func reveal(t *trial.Trial, folders ...string) bool { return revealWith(t, t.Config(), folders...) }
+
+func revealWith(t *trial.Trial, config string, arguments ...string) (found bool) {
 	into, err := os.MkdirTemp(t.Dir, "salvaged-")
 	t.Must(err)
 	t.Must(os.Remove(into))
-	output, err := exec.Command(cluster.Binary(), append([]string{"recover", "--config", t.Config(), "--into", into}, folders...)...).CombinedOutput()
+	output, err := exec.Command(cluster.Binary(), append([]string{"recover", "--config", config, "--into", into}, arguments...)...).CombinedOutput()
 	t.Note("recover (%v): %.300q", err, output)
 	_ = filepath.WalkDir(into, func(path string, _ fs.DirEntry, _ error) error {
 		content, _ := os.ReadFile(path) // a folder has none

@@ -16,7 +16,8 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [after-a-partition](after-a-partition.md): why clients still waited after the network had recovered.
 - [handover](handover.md): changing the leader, and restarting every node, unnoticed by clients.
 - [catching-up-at-saturation](catching-up-at-saturation.md): slowing clients for a node that cannot gain, and no further.
-- [site-key](site-key.md): secrecy from all providers at once, and why the key is for life.
+- [site-key](site-key.md): secrecy from all providers at once, and how the key changes online.
+- [redeal](redeal.md): a command that deals everything afresh, and only watches.
 - [keepers-keys](keepers-keys.md): one signing key for a cluster, and a shard key that outlives every keeper.
 - [share-format](share-format.md): what a share is made of, settled before the first write.
 - [replacing-a-node](replacing-a-node.md): revoking a certificate, and when a provider's old share stops counting.

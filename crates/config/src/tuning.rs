@@ -38,7 +38,8 @@ pub struct Tuning {
     /// The pace at which a node that fell behind is sent old slots.
     #[serde(deserialize_with = "units::size")]
     pub catch_up_bytes_per_second: u64,
-    /// The pace at which `blindlog redeal` sends values again.
+    /// The pace at which `blindlog redeal` sends values again. It also paces any pass over headers
+    /// that was asked for.
     #[serde(deserialize_with = "units::size")]
     pub redeal_bytes_per_second: u64,
     /// A value of this size or more is dealt by itself, and sent only once. A smaller one stays in

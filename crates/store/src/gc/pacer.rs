@@ -115,12 +115,15 @@ impl Pacer {
         self.forecast.append(written, garbage, limit);
 
         let most = self.owed_max();
-        self.owed_bytes = if is_over_aim || self.is_squeezing() || self.cursor < self.pass_to {
-            let for_time = self.options.idle_cleaning_bytes_per_second as f64
-                * effort
-                * elapsed.unwrap_or_default().as_secs_f64();
+        let needs_space = is_over_aim || self.is_squeezing();
+        self.owed_bytes = if needs_space || self.cursor < self.pass_to {
+            let (rate, least) = match needs_space {
+                true => (self.options.idle_cleaning_bytes_per_second, PACE_OVER_AIM * effort),
+                false => (self.options.redeal_bytes_per_second, 0.0),
+            };
+            let for_time = rate as f64 * effort * elapsed.unwrap_or_default().as_secs_f64();
             let topped_up = self.owed_bytes.saturating_add(for_time as i64).min(most);
-            let least = if log_bytes > limit { PACE_OVER_LIMIT } else { PACE_OVER_AIM * effort };
+            let least = if log_bytes > limit { PACE_OVER_LIMIT } else { least };
             let for_clients = (self.pace(after, effort).max(least) * written as f64) as i64;
             if log_bytes >= self.ceiling {
                 // A second pass would find no more garbage, and clients would wait for it in vain.

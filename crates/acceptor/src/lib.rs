@@ -26,7 +26,7 @@ use paxos::acceptor::Seat;
 pub use collector::Collector;
 pub use contents::{Contents, read_fragments, read_hard_state};
 pub use entry::Entry;
-pub use exhibit::{Exhibit, exhibits, is_own_file};
+pub use exhibit::{Exhibit, exhibits, holds_fragments_of, is_own_file};
 pub use server::{Running, start};
 pub use share_reader::ShareReader;
 pub use status::{State, Status};

@@ -153,6 +153,40 @@ pub fn scan(file: &[u8], salt: Salt) -> Vec<Cell> {
     cells
 }
 
+/// Every frame with an intact payload, whoever wrote it and for whichever file.
+pub fn scan_unsalted(file: &[u8]) -> Vec<Cell> {
+    // A file full of headers that each claim the rest of it would otherwise take quadratic time.
+    let (mut cells, mut end, mut patience_bytes) = (Vec::new(), 0, 8 * file.len());
+    for at in memchr::memmem::find_iter(file, &MAGIC) {
+        let header =
+            file.get(at..at + HEADER_BYTES).zip(u32::try_from(at).ok()).filter(|_| at >= end);
+        if let Some((cell, checksum)) = header.and_then(|(it, offset)| parse_fields(it, offset))
+            && cell.frame().end <= file.len() as u64
+            && let Some(left) = patience_bytes.checked_sub(cell.len as usize)
+        {
+            patience_bytes = left;
+            if checked_payload(&file[at..], cell, checksum).is_some() {
+                end = cell.frame().end as usize;
+                cells.push(cell);
+            }
+        }
+    }
+    cells
+}
+
+/// Where the blocks lie, if the file ends with a table of exactly `cells`. Checksums are passed over.
+pub fn table_of(file: &[u8], cells: &[Cell]) -> Option<Range<usize>> {
+    let (before, trailer) = file.split_last_chunk::<TRAILER_BYTES>()?;
+    let mut fields = &trailer[..];
+    let (start, count) = (fields.get_u32_le() as usize, fields.get_u32_le() as usize);
+    let place = start..start + table_bytes(count) as usize;
+    let mut blocks = before.get(place.clone())?.chunks(BLOCK_BYTES).zip(cells.chunks(BLOCK_CELLS));
+    (count == cells.len()
+        && cells.last()?.frame().end <= start as u64
+        && blocks.all(|(block, cells)| block.starts_with(&encode_block(cells))))
+    .then_some(place)
+}
+
 /// Ends the file with its table, and syncs it. Returns None if the disk has no room for that.
 pub fn put_table(
     cells: &[Cell],
@@ -171,13 +205,7 @@ pub fn put_table(
     }
     let mut write = || {
         for block in cells.chunks(BLOCK_CELLS) {
-            let mut bytes = Vec::with_capacity(BLOCK_BYTES);
-            for cell in block {
-                put_address(cell.address, &mut bytes);
-                bytes.put_u32_le(cell.offset);
-                bytes.put_u32_le(cell.len);
-            }
-            salt.put_checked(&bytes, to)?;
+            salt.put_checked(&encode_block(block), to)?;
         }
         to.put(&vec![0; (end - needed) as usize])?;
         let fields = [trailer.offset, trailer.cells as u32].map(u32::to_le_bytes);
@@ -206,15 +234,28 @@ pub fn parse_blocks(bytes: &[u8], place: Range<u64>, salt: Salt) -> Option<Vec<C
 }
 
 /// The cell that the header at the start of `frame` describes, and the checksum of its payload.
-fn parse_header(frame: &[u8], offset: u32, salt: Salt) -> Option<(Cell, u32)> {
-    let mut fields =
-        salt.verify(offset.into(), frame.get(..HEADER_BYTES)?)?.strip_prefix(&MAGIC)?;
+pub fn parse_header(frame: &[u8], offset: u32, salt: Salt) -> Option<(Cell, u32)> {
+    parse_fields(salt.verify(offset.into(), frame.get(..HEADER_BYTES)?)?, offset)
+}
+
+fn parse_fields(header: &[u8], offset: u32) -> Option<(Cell, u32)> {
+    let mut fields = header.strip_prefix(&MAGIC)?;
     let cell = Cell { address: take_address(&mut fields)?, offset, len: fields.get_u32_le() };
     Some((cell, fields.get_u32_le()))
 }
 
 fn checked_payload(frame: &[u8], cell: Cell, checksum: u32) -> Option<&[u8]> {
     frame[HEADER_BYTES..].get(..cell.len as usize).filter(|it| crc32fast::hash(it) == checksum)
+}
+
+fn encode_block(cells: &[Cell]) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(BLOCK_BYTES);
+    for cell in cells {
+        put_address(cell.address, &mut bytes);
+        bytes.put_u32_le(cell.offset);
+        bytes.put_u32_le(cell.len);
+    }
+    bytes
 }
 
 fn table_bytes(cells: usize) -> u64 {

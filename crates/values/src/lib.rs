@@ -30,6 +30,7 @@
 //! | A recycled or foreign file's frames | Their checksums are for another file | They count as absent |
 
 mod appender;
+mod carve;
 mod catalog;
 mod compactor;
 mod file;
@@ -38,6 +39,7 @@ mod name;
 mod reader;
 
 pub use appender::Appender;
+pub use carve::{Piece, PieceKind, carve, is_owned_by};
 pub use catalog::{Options, Values};
 pub use compactor::Compactor;
 pub use name::is_value_file;

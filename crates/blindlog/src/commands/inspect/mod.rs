@@ -3,6 +3,7 @@
 //! It needs no configuration and no key, since a provider would not either. Given the public key,
 //! it also checks the keepers' signatures. It takes no lock and writes nothing.
 
+mod fragments;
 mod noise;
 mod report;
 mod signatures;
@@ -17,6 +18,7 @@ use anyhow::{Context, Result, ensure};
 use config::Cluster;
 use dealing::VerifyingKey;
 use indicatif::ProgressIterator;
+use paxos::Fragment;
 
 use self::signatures::Signatures;
 use self::tally::Tally;
@@ -27,7 +29,7 @@ use crate::output::{counted, say};
 pub struct Args {
     /// An acceptor's data/NAME/, or a copy of it. The acceptor may be running
     folder: PathBuf,
-    /// Instead of the summary, list every share's label and size as CSV
+    /// Instead of the summary, list every share's and fragment's label and size as CSV
     #[arg(long)]
     csv: bool,
     /// Check the signatures in the folder with the public key in this cluster.toml
@@ -41,7 +43,7 @@ pub fn run(args: Args) -> Result<()> {
     let key = args.config.map(|path| Cluster::load(path)?.public_key()).transpose()?;
     let mut signatures = key.map(|key| Signatures::new(VerifyingKey(key.0)));
     if args.csv {
-        say("file,offset,cluster,shard,slot,dealing,previous,share,committed,synced,bytes");
+        say("file,offset,cluster,shard,slot,dealing,previous,share,committed,synced,value,bytes");
     }
     let mut tally = Tally::default();
     for path in paths.iter().progress() {
@@ -64,6 +66,7 @@ pub fn run(args: Args) -> Result<()> {
                 if tally.add_directory(name, metadata.modified()?, &bytes) {
                     continue;
                 }
+                tally.fragments.add_file(name, &bytes);
                 let exhibits =
                     acceptor::exhibits(bytes.into()).with_context(|| cannot_read(path))?;
                 if args.csv {
@@ -117,10 +120,17 @@ fn list(name: &Path, exhibits: &[(usize, Exhibit)]) {
         if let Exhibit::Share { entry, synced } = exhibit {
             let paxos::Tag { cluster, shard, slot, dealing, previous } = entry.share.tag;
             say(format!(
-                "{name:?},{offset},{cluster},{shard},{slot},{dealing},{previous},{},{},{synced},{}",
+                "{name:?},{offset},{cluster},{shard},{slot},{dealing},{previous},{},{},{synced},,{}",
                 entry.share.number,
                 entry.watermarks.unverified().committed,
                 entry.share.body.len()
+            ));
+        } else if let Exhibit::Fragment(Fragment { address, body }) = exhibit {
+            say(format!(
+                "{name:?},{offset},,,{},,,,,,{},{}",
+                address.slot,
+                address.index,
+                body.len()
             ));
         }
         offset += length;

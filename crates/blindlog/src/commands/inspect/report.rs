@@ -1,12 +1,14 @@
 //! Puts a [`Tally`] into words. Samples are printed field by field from the stored types, so that
 //! a field added to those cannot be left out here.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
 
 use bytesize::ByteSize;
 use humantime::format_rfc3339_seconds;
 use serde_json::json;
 
+use super::noise::Noise;
 use super::tally::Tally;
 use crate::output::{counted, table};
 
@@ -23,9 +25,12 @@ pub fn write(tally: &Tally, has_checked_signatures: bool) -> String {
     let mut sections =
         vec![format!("{}\n  {credit}", holdings(tally)), accounts(tally), fields(tally)];
     if tally.shares.bytes() > 0 {
-        sections.extend([sizes_and_times(tally), statistics(tally)]);
+        sections.extend([sizes_and_times(tally), statistics("shares", &tally.shares)]);
     } else {
         sections[0] += "\n  There are no shares: it has been retired, or has only just begun.";
+    }
+    if tally.fragments.bytes > 0 {
+        sections.extend([values(tally), statistics("fragments", &tally.fragments.noise)]);
     }
     if tally.alarms.is_empty() {
         sections.push(ABSENT.to_owned());
@@ -65,6 +70,7 @@ fn holdings(tally: &Tally) -> String {
 fn accounts(tally: &Tally) -> String {
     let parts = [
         (tally.shares.bytes(), "shares"),
+        (tally.fragments.bytes, "fragments of large values"),
         (tally.label_bytes, "their labels, lengths, offsets and checksums"),
         (tally.hard_state_bytes, "hard states, two copies of each"),
         (tally.zero_bytes, "zeros"),
@@ -87,19 +93,28 @@ fn fields(tally: &Tally) -> String {
     let mut text = "Every field".to_owned();
     if let Some(entry) = &tally.last_entry {
         let body = &entry.share.body;
-        let start: String = body.iter().take(24).map(|byte| format!("{byte:02x}")).collect();
+        let start = first_bytes(body);
         text += &format!(
             "\n\n  A share's label gives its slot in the log, random ids of the leaders that dealt \
              that slot and\n  the one before, its number, a checksum of itself, and a keeper's signed\n  \
-             word on how many slots were committed and trimmed. One of them:\n\n    {}\n    and then {} bytes: {start}...",
+             word on how many slots were committed and trimmed. It counts the fragments that came with it.\n  One of them:\n\n    {}\n    and then {} bytes: {start}...",
             json!(entry),
             body.len()
+        );
+    }
+    if let Some(fragment) = &tally.fragments.last {
+        text += &format!(
+            "\n\n  A fragment's label gives the slot that created its value, its place in that slot, and \
+             checksums of\n  itself. One of them:\n\n    {}\n    and then {} bytes: {}...",
+            json!(fragment),
+            fragment.body.len(),
+            first_bytes(&fragment.body)
         );
     }
     if let Some(hard_state) = tally.seats.values().find_map(|held| held.hard_state.as_ref()) {
         text += &format!(
             "\n\n  A hard state gives the cluster, shard and share number, the last ballot promised, \
-             the slots from\n  which each leader dealt, and a bit for each acceptor that has ever \
+             the slots from\n  which each leader dealt, those whose values it still awaits, and a bit for each\n  acceptor that has ever \
              voted, with keepers' signatures:\n\n    {}",
             json!(hard_state)
         );
@@ -118,11 +133,6 @@ fn fields(tally: &Tally) -> String {
 }
 
 fn sizes_and_times(tally: &Tally) -> String {
-    let most = tally.sizes.values().max().expect("there are shares");
-    let rows = tally.sizes.iter().map(|(&power, &count)| {
-        let bar = "#".repeat((count * BAR_WIDTH).div_ceil(*most) as usize);
-        [format!("under {}", ByteSize(2 << power)), count.to_string(), bar]
-    });
     let [oldest, newest] =
         [tally.file_times.iter().min(), tally.file_times.iter().max()].map(|time| {
             format_rfc3339_seconds(
@@ -132,17 +142,45 @@ fn sizes_and_times(tally: &Tally) -> String {
     format!(
         "What leaks: sizes and times\n\n{}\n\n  A share's size gives that of its batch of writes, to \
          within three bytes. Under light load a\n  batch is one request, so this is the length of \
-         one key and value; --csv lists them all.\n  No clock is stored, but the order is, and \
+         one key, and of its value if that is small.\n  --csv lists them all.\n  No clock is stored, but the order is, and \
          which shares arrived together: these took {} flushes.\n  The files were last written \
          between {oldest} and {newest}.\n  Whoever watches the machine sees the time of every \
          write and read.",
-        table(["SIZE", "SHARES", ""], rows),
+        histogram("SHARES", &tally.sizes),
         tally.flushes,
     )
 }
 
-fn statistics(tally: &Tally) -> String {
-    let noise = &tally.shares;
+fn values(tally: &Tally) -> String {
+    let (fragments, mut powers) = (&tally.fragments, BTreeMap::new());
+    for (length, count) in &fragments.sizes {
+        *powers.entry(length.max(&1).ilog2()).or_default() += count;
+    }
+    format!(
+        "What leaks: large values\n\n{}\n\n  There are {} of {}. Each gives its value's slot, and its length \
+         as padded.\n  Those that are gone from a slot have been overwritten or deleted. The running acceptor \
+         is told\n  that in batches, and stores only the slot at which the last batch ended.",
+        histogram("FRAGMENTS", &powers),
+        counted(fragments.count() as usize, "fragment"),
+        counted(fragments.sizes.len(), "size"),
+    )
+}
+
+/// `counts` are by the logarithm of the size.
+fn histogram(what: &str, counts: &BTreeMap<u32, u64>) -> String {
+    let most = counts.values().max().expect("there are some");
+    let rows = counts.iter().map(|(&power, &count)| {
+        let bar = "#".repeat((count * BAR_WIDTH).div_ceil(*most) as usize);
+        [format!("under {}", ByteSize(2 << power)), count.to_string(), bar]
+    });
+    table(["SIZE", what, ""], rows)
+}
+
+fn first_bytes(body: &[u8]) -> String {
+    body.iter().take(24).map(|byte| format!("{byte:02x}")).collect()
+}
+
+fn statistics(what: &str, noise: &Noise) -> String {
     let rows = [
         [
             "entropy, in bits a byte".to_owned(),
@@ -161,7 +199,7 @@ fn statistics(tally: &Tally) -> String {
         ],
     ];
     format!(
-        "What the shares look like\n\n{}\n\n  This would show records stored in the clear. It is no \
+        "What the {what} look like\n\n{}\n\n  This would show records stored in the clear. It is no \
          proof of secrecy: the threat model has that.",
         table(["", "FOUND", "IF RANDOM"], rows.into_iter())
     )

@@ -37,7 +37,7 @@ impl Signatures {
                 self.last_verified = is_sound.then_some((shard, watermarks));
                 is_sound
             }
-            Exhibit::Framing | Exhibit::Other(_) => true,
+            Exhibit::Fragment(_) | Exhibit::Framing | Exhibit::Other(_) => true,
         }
     }
 }

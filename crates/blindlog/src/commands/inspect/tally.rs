@@ -6,8 +6,10 @@ use std::time::SystemTime;
 
 use acceptor::{Entry, Exhibit};
 use membership::Directory;
+use paxos::acceptor::Seat;
 use paxos::{AcceptorId, ClusterId, DealingId, HardState, ShardId, Slot};
 
+use super::fragments::Fragments;
 use super::noise::{Noise, TEXT_RUN_SUSPECT, longest_text_run};
 
 #[derive(Default)]
@@ -16,11 +18,12 @@ pub struct Tally {
     /// When each file was last written.
     pub file_times: Vec<SystemTime>,
     pub vanished_files: usize,
-    /// With the shares' own, these add up to the files' lengths.
+    /// With the shares' and fragments' own, these add up to the files' lengths.
     pub hard_state_bytes: u64,
     pub label_bytes: u64,
     pub zero_bytes: u64,
     pub scrap_bytes: u64,
+    pub fragments: Fragments,
     pub shares: Noise,
     /// How many shares have a size whose logarithm this is.
     pub sizes: BTreeMap<u32, u64>,
@@ -60,8 +63,9 @@ impl Tally {
                 Exhibit::Share { entry, synced } => {
                     self.label_bytes += length - entry.share.body.len() as u64;
                     self.flushes += u64::from(flushed.replace(synced) != Some(synced));
-                    self.add_share(entry);
+                    self.add_share(*entry);
                 }
+                Exhibit::Fragment(fragment) => self.fragments.add(fragment),
                 Exhibit::Framing => self.label_bytes += length,
                 Exhibit::Other(bytes) => {
                     let zeros = bytes.iter().filter(|&&byte| byte == 0).count() as u64;
@@ -90,19 +94,25 @@ impl Tally {
         true
     }
 
-    pub fn numbers(&self) -> BTreeSet<AcceptorId> {
-        self.seats.keys().map(|&(.., number)| number).collect()
-    }
-
     /// Raises the alarms that no single file shows.
     pub fn conclude(&mut self) {
-        if self.numbers().len() > 1 {
-            let numbers: Vec<_> = self.numbers().iter().map(ToString::to_string).collect();
+        let seats =
+            self.seats.keys().map(|&(cluster, shard, number)| Seat { cluster, shard, number });
+        let seats = Vec::from_iter(seats);
+        let mut numbers = self.fragments.numbers(&seats);
+        numbers.extend(seats.iter().map(|seat| seat.number));
+        if numbers.len() > 1 {
+            let numbers: Vec<_> = numbers.iter().map(ToString::to_string).collect();
             let numbers = numbers.join(", ");
-            self.alarms.push(format!("There are shares numbered {numbers}; one is the limit."));
+            self.alarms.push(format!(
+                "There are shares or fragments numbered {numbers}; one is the limit."
+            ));
         }
         if self.shares.is_suspect() {
             self.alarms.push("The shares do not look random.".to_owned());
+        }
+        if self.fragments.noise.is_suspect() {
+            self.alarms.push("The fragments do not look random.".to_owned());
         }
     }
 

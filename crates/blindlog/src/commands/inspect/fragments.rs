@@ -1,0 +1,65 @@
+//! [`Fragments`] sums up the fragments of values that were found in a folder.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::hash::BuildHasher;
+use std::path::Path;
+
+use paxos::acceptor::Seat;
+use paxos::{AcceptorId, Fragment};
+
+use super::noise::Noise;
+
+/// Compaction leaves copies, which would pass for bias. Beyond this many they are too few to matter.
+const REMEMBERED_MAX: usize = 1 << 20;
+/// More than the header of a frame.
+const START_BYTES: usize = 64;
+
+#[derive(Default)]
+pub struct Fragments {
+    /// Copies included.
+    pub bytes: u64,
+    /// How many have each length.
+    pub sizes: BTreeMap<usize, u64>,
+    pub noise: Noise,
+    pub last: Option<Fragment>,
+    seen: HashSet<u64>,
+    /// The name and first bytes of each file of them.
+    files: Vec<(String, Vec<u8>)>,
+}
+
+impl Fragments {
+    pub fn add_file(&mut self, path: &Path, bytes: &[u8]) {
+        let name = path.file_name().and_then(|name| name.to_str());
+        if let Some(name) = name.filter(|name| values::is_value_file(name)) {
+            self.files.push((name.to_owned(), bytes[..bytes.len().min(START_BYTES)].to_vec()));
+        }
+    }
+
+    pub fn add(&mut self, fragment: Fragment) {
+        self.bytes += fragment.body.len() as u64;
+        *self.sizes.entry(fragment.body.len()).or_default() += 1;
+        if self.seen.len() >= REMEMBERED_MAX
+            || self.seen.insert(self.seen.hasher().hash_one(&fragment))
+        {
+            self.noise.add(&fragment.body);
+        }
+        self.last = Some(fragment);
+    }
+
+    pub fn count(&self) -> u64 {
+        self.sizes.values().sum()
+    }
+
+    /// The share numbers that the files were written for, in the shards of `seats`. A fragment has
+    /// no label that says so, but the checksum of its header covers it.
+    pub fn numbers(&self, seats: &[Seat]) -> BTreeSet<AcceptorId> {
+        let others = seats
+            .iter()
+            .flat_map(|&seat| (1..=u8::MAX).map(move |it| Seat { number: AcceptorId(it), ..seat }));
+        let candidates = seats.iter().copied().chain(others);
+        let owner = |(name, start): &(String, Vec<u8>)| {
+            candidates.clone().find(|&seat| acceptor::holds_fragments_of(seat, name, start))
+        };
+        self.files.iter().filter_map(owner).map(|seat| seat.number).collect()
+    }
+}

@@ -8,6 +8,7 @@ use crate::harness::{Site, assert_refused, eventually};
 #[test]
 fn inspect_accounts_for_every_byte_and_notices_what_is_planted() {
     let site = Site::new();
+    site.configure(|text| text.replace("[tuning]", "[tuning]\nsegment_bytes = \"128KiB\""));
     let mut dev = site.dev("");
     let record = "allergic-to-penicillin,".repeat(1000);
     site.etcdctl(&format!("put patient/7 {record}")).unwrap();
@@ -16,12 +17,18 @@ fn inspect_accounts_for_every_byte_and_notices_what_is_planted() {
             |name| site.run(&format!("inspect data/{name}")).unwrap().contains("under 8.0 KiB");
         shows("acceptor-3") && shows("acceptor-4")
     });
+    // More than one block of a table, and enough to fill a file.
+    (0..200).for_each(|at| drop(site.etcdctl(&format!("put {at} {}", &record[..2000])).unwrap()));
+    eventually("acceptor-3 to have them all", || {
+        site.run("inspect data/acceptor-3").unwrap().contains("201 fragments of 2 sizes")
+    });
     dev.stop(Signal::TERM);
     // Starting again seals the segments, so that there are offset tables to account for.
     site.dev("").stop(Signal::TERM);
 
     let files = |name: &str| -> Vec<PathBuf> {
-        let folder = site.path(&format!("data/{name}/shard-0"));
+        let log = if name.starts_with("keeper") { "log" } else { "" };
+        let folder = site.path(&format!("data/{name}/shard-0/{log}"));
         fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect()
     };
     let contents =
@@ -39,7 +46,9 @@ fn inspect_accounts_for_every_byte_and_notices_what_is_planted() {
     let listed = site.run("inspect data/acceptor-3 --csv").unwrap();
     let sizes =
         listed.lines().skip(1).map(|line| line.rsplit(',').next().unwrap().parse::<usize>());
-    assert_eq!(sizes.sum::<Result<usize, _>>(), Ok(figure("shares")));
+    assert_eq!(sizes.sum::<Result<usize, _>>(), Ok(figure("shares") + figure("fragments")));
+    // A third of 23,000 bytes padded to 23,552, and the seal.
+    assert_eq!(figure("fragments"), 7851 + 16 + 200 * (683 + 16));
     assert_eq!(contents("acceptor-3"), before);
 
     let inspect_with = |name: &str, bytes: &[u8]| {
@@ -54,6 +63,19 @@ fn inspect_accounts_for_every_byte_and_notices_what_is_planted() {
     };
     assert_refused(inspect_with("1.spare", &segments("acceptor-4")), "numbered 3, 4");
     assert_refused(inspect_with("1.spare", record.as_bytes()), "readable text");
+    let closed = |name| {
+        let is_closed = |path: &PathBuf| path.extension().is_some_and(|it| it == "values");
+        files(name).into_iter().filter(is_closed).min().unwrap()
+    };
+    let inspect_with_file_of = |name| {
+        let path = closed(name);
+        let (_, serial) = path.file_name().unwrap().to_str().unwrap().split_once('.').unwrap();
+        let name = format!("0000000000000000-0000000000009999.{serial}");
+        inspect_with(&name, &fs::read(&path).unwrap())
+    };
+    assert_refused(inspect_with_file_of("acceptor-4"), "numbered 3, 4");
+    // Well-formed frames, with values in the clear where fragments should be.
+    assert_refused(inspect_with_file_of("keeper-a1"), "fragments do not look random");
     let keepers_directory = fs::read(site.path("data/keeper-a1/directory")).unwrap();
     assert_refused(inspect_with("../directory.new", &keepers_directory), "readable text");
     assert_refused(inspect_with("core", &[1, 2, 3]), "not a file that an acceptor makes");

@@ -58,4 +58,8 @@ searches the headers for keys, four million at a time. But this way a pass over 
 **Files hold ascending addresses, and only neighbours are merged.** So a file's name is the whole map, opening reads no file, and memory holds a bit for each value and an
 address for each 128. Survivors stay apart from new values because they are older. The rival, a hash index, needs about 30 bytes a value: 7.5 GB on an acceptor.
 
+**Writers wait for a compactor that is far behind.** The first run on a busy disk reached 4.6 times the live bytes. The compactor read each
+survivor by itself, and each read queued behind ten nodes' syncs. It now reads across gaps of up to 512 KiB. And once it is two files and a sixteenth behind, the files may not grow: writers get each
+byte that it frees. They do not wait for it to catch up, or a large delete would stop them for minutes.
+
 **Deaths are released in batches of half a file, and never on a timer.** On a quiet cluster a timer would tell a provider which value the one recent write had replaced.

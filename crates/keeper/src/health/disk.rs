@@ -42,8 +42,10 @@ impl DiskMonitor {
         }
         let (took, (longest, until)) =
             (now - begun_at, &mut self.ended[usize::from(!is_common(lane))]);
-        if took >= *longest || now >= *until {
-            (*longest, *until) = (took, now + took.min(limits.tolerable_disk));
+        // One that was a little quicker than the last must still count once that one has expired.
+        let counts_until = now + took.min(limits.tolerable_disk);
+        if took >= *longest || counts_until >= *until {
+            (*longest, *until) = (took, counts_until);
         }
         if is_common(lane) && (took >= self.worst.0 || now >= self.worst.1) {
             self.worst = (took, now + (took * 4).min(limits.probation));

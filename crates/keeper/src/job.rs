@@ -70,11 +70,16 @@ pub(crate) struct Rescued {
 
 pub(crate) enum TermResult {
     Rebuilt(usize, Run),
-    Executed { executor: Box<Executor>, batches: Vec<Executed> },
+    Executed {
+        executor: Box<Executor>,
+        batches: Vec<Executed>,
+    },
     Prefetched(Prefetched),
     Scanned(Scanned),
     Replicator(ReplicatorResult),
     Audited(MemberId, Finding),
+    /// What this acceptor should hold of a random value.
+    Challenge(MemberId, Option<Fragment>),
     Values(ValueResult),
 }
 
@@ -87,14 +92,14 @@ pub(crate) enum ValueResult {
     },
 }
 
-/// How an acceptor's answer to a challenge compares with the share that it was dealt.
+/// How an acceptor's answer to a challenge compares with what it was dealt.
 pub(crate) enum Finding {
     Sound {
         bytes: usize,
     },
     Missing,
     Forged,
-    /// The leader no longer has the entry to compare with.
+    /// The slot has been trimmed since, or the value released.
     Trimmed,
 }
 

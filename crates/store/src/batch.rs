@@ -94,11 +94,15 @@ pub fn created_values(entry: &Entry) -> Result<Vec<ValueRef>> {
     Ok(values)
 }
 
-/// The values of the rows that `entry` writes, new or old.
-pub(crate) fn referred_values(entry: &Entry) -> Result<Vec<ValueRef>> {
+/// Each key that `entry` writes, and the value that its row then refers to, new or old.
+pub fn references(entry: &Entry) -> Result<impl Iterator<Item = (&[u8], Option<ValueRef>)>> {
     let batch = entry.batch.expose();
     let writes = decode(entry.tag.slot, batch)?.writes.into_iter();
-    Ok(writes.filter_map(|write| write.put?.value(batch)).collect())
+    Ok(writes.map(|write| (write.key, write.put.and_then(|put| put.value(batch)))))
+}
+
+pub(crate) fn referred_values(entry: &Entry) -> Result<Vec<ValueRef>> {
+    Ok(references(entry)?.filter_map(|(_, value)| value).collect())
 }
 
 /// Switches the key of every value that `entry` refers to or comes with.

@@ -65,6 +65,11 @@ impl Options {
         }
     }
 
+    pub fn value_files(&self) -> values::Options {
+        let owner = self.cluster.0 ^ u64::from(self.shard.0);
+        values::Options { file_bytes: self.value_file_bytes, owner }
+    }
+
     /// For one of `shards` stores that share a machine's memory.
     pub fn among(self, shards: usize) -> Self {
         let part = |bytes: u64| bytes.div_ceil(shards as u64);

@@ -56,11 +56,7 @@ impl Mark {
 
 impl ValueFiles {
     pub fn open(disk: Arc<dyn Disk>, options: &Options) -> Result<Self> {
-        let owner = options.cluster.0 ^ u64::from(options.shard.0);
-        let files = Values::open(
-            disk.clone(),
-            values::Options { file_bytes: options.value_file_bytes, owner },
-        )?;
+        let files = Values::open(disk.clone(), options.value_files())?;
         let mut marks =
             Vec::from_iter(disk.list()?.iter().filter_map(|(name, _)| Mark::parse(name)));
         // There are several only if one folder was copied over another.

@@ -1,20 +1,23 @@
-//! The [`Auditor`] challenges each acceptor for random stored shares, so that a provider that
-//! discards data is found before the data is needed.
+//! The [`Auditor`] challenges each acceptor for random stored shares, and for its fragments of random
+//! live values, so that a provider that discards data is found before the data is needed.
 //!
 //! A dealing is for life, so the leader can deal the share again and compare. Fewer than a
 //! threshold of acceptors cannot work out a share that they have not kept.
+//!
+//! The two kinds are audited apart, so that sound answers of one do not make up for the other.
 
 use std::time::Duration;
 
-use paxos::messages::Fetched;
-use paxos::{AcceptorId, Leader, Quorums, Session, Share, Slot};
-use rand::RngExt;
+use paxos::messages::{Fetched, Fragments};
+use paxos::{AcceptorId, Address, Fragment, Leader, Quorums, Session, Share, Slot};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 
 use super::context::Context;
 use crate::job::{Finding, Lane, TermResult};
 use crate::status::Offence;
 
-/// Providers charge for what leaves them. This is 1.4 GB a day from each acceptor.
+/// Providers charge for what leaves them. This is 1.4 GB a day of each kind from each acceptor.
 const BYTES_PER_SECOND: f64 = 16_384.0;
 
 /// A missing share adds this much suspicion, and a sound one takes away 1. So one that rotted is
@@ -26,7 +29,8 @@ const SUSPICION_MAX: u32 = 5 * SUSPICION_PER_MISS;
 const REPEATS_MAX: u32 = 15;
 
 pub(super) struct Auditor {
-    audits: Vec<Audit>,
+    shares: Vec<Audit>,
+    values: Vec<Audit>,
 }
 
 #[derive(Default)]
@@ -46,16 +50,100 @@ enum State {
     Idle,
     /// The same slot is asked for until it is answered, so that silence is no way out.
     Asked(Session, Slot),
-    Comparing,
+    /// The same for a value, with the right answer. It has a session once it has been asked for.
+    Expecting(Option<Session>, Fragment),
+    /// A job works out the right answer.
+    Dealing,
 }
 
 impl Auditor {
     pub fn new(quorums: Quorums) -> Self {
-        Self { audits: quorums.positions().map(|_| Audit::default()).collect() }
+        let audits = || quorums.positions().map(|_| Audit::default()).collect();
+        Self { shares: audits(), values: audits() }
     }
 
     pub fn poll(&mut self, leader: &mut Leader, cx: &mut Context) {
-        for (id, audit) in cx.settings.quorums.positions().zip(&mut self.audits) {
+        self.challenge_shares(leader, cx);
+        self.challenge_values(leader, cx);
+        for id in cx.settings.quorums.positions() {
+            let unanswered =
+                self.shares[id.index()].unanswered.max(self.values[id.index()].unanswered);
+            if unanswered > REPEATS_MAX + 1 {
+                cx.liars.accuse(id, Offence::IgnoredChallenges);
+            } else {
+                cx.liars.excuse(id);
+            }
+        }
+    }
+
+    pub fn handle_fetched(
+        &mut self,
+        from: AcceptorId,
+        session: Session,
+        fetched: Fetched,
+        leader: &Leader,
+        cx: &mut Context,
+    ) {
+        let (audit, slot) = (&mut self.shares[from.index()], fetched.slots.start);
+        let is_awaited = matches!(audit.state, State::Asked(to, at) if (to, at) == (session, slot));
+        if !is_awaited || slot < leader.chain().start() {
+            return;
+        }
+        let Some((member, number)) = leader.membership().holder(from) else { return };
+        audit.state = State::Dealing;
+        let (dealer, excerpt) = (cx.settings.dealer.clone(), cx.log.entry(slot));
+        let share = fetched.shares.into_iter().next();
+        cx.run(Lane::Any, session.ballot, move || {
+            let dealt = excerpt.load()?.first().map(|entry| dealer.deal_one(entry, number));
+            Ok(TermResult::Audited(member, compare(share, dealt)))
+        });
+    }
+
+    pub fn finish(&mut self, id: AcceptorId, finding: Finding, cx: &mut Context) {
+        self.shares[id.index()].record(id, finding, cx);
+    }
+
+    pub fn finish_choosing(&mut self, id: AcceptorId, expected: Option<Fragment>, cx: &Context) {
+        let audit = &mut self.values[id.index()];
+        match expected {
+            _ if !matches!(audit.state, State::Dealing) => {}
+            Some(expected) => audit.state = State::Expecting(None, expected),
+            None => {
+                (audit.state, audit.due_at) = (State::Idle, cx.now + cx.settings.timing().silence)
+            }
+        }
+    }
+
+    /// Returns whether they answer a challenge.
+    pub fn handle_fragments(
+        &mut self,
+        from: AcceptorId,
+        session: Session,
+        answer: &Fragments,
+        cx: &mut Context,
+    ) -> bool {
+        let audit = &mut self.values[from.index()];
+        let State::Expecting(asked, expected) = &audit.state else { return false };
+        if (*asked, expected.address) != (Some(session), answer.range.start) {
+            return false;
+        }
+        let finding = match answer.fragments.first().filter(|it| it.address == expected.address) {
+            Some(returned) if returned == expected => Finding::Sound { bytes: expected.body.len() },
+            Some(_) => Finding::Forged,
+            None if is_released(expected.address, cx) => Finding::Trimmed,
+            None => Finding::Missing,
+        };
+        audit.record(from, finding, cx);
+        true
+    }
+
+    /// Another acceptor has this position now.
+    pub fn forget(&mut self, id: AcceptorId) {
+        (self.shares[id.index()], self.values[id.index()]) = Default::default();
+    }
+
+    fn challenge_shares(&mut self, leader: &mut Leader, cx: &mut Context) {
+        for (id, audit) in cx.settings.quorums.positions().zip(&mut self.shares) {
             let Some(view) = leader.acceptor(id) else { continue };
             let stored = leader.chain().start()..view.matched.min(leader.committed());
             let slot = match audit.state {
@@ -75,55 +163,75 @@ impl Auditor {
                 State::Idle if !stored.is_empty() => {
                     Slot(cx.rng.random_range(stored.start.0..stored.end.0))
                 }
-                State::Idle | State::Comparing => continue,
+                State::Idle | State::Expecting(..) | State::Dealing => continue,
             };
             audit.sent_before = view.next.unwrap_or_default();
             // It stays due until one is sent, so reporting damage at that moment is no way out.
             if let Some(session) = leader.challenge(id, slot) {
-                audit.due_at = cx.now + cx.settings.timing().silence;
-                if audit.unanswered > REPEATS_MAX {
-                    cx.liars.accuse(id, Offence::IgnoredChallenges);
-                }
-                (audit.state, audit.unanswered) =
-                    (State::Asked(session, slot), audit.unanswered + 1);
+                audit.note_asked(State::Asked(session, slot), cx);
             }
         }
     }
 
-    pub fn handle_fetched(
-        &mut self,
-        from: AcceptorId,
-        session: Session,
-        fetched: Fetched,
-        leader: &Leader,
-        cx: &mut Context,
-    ) {
-        let (audit, slot) = (&mut self.audits[from.index()], fetched.slots.start);
-        let is_awaited = matches!(audit.state, State::Asked(to, at) if (to, at) == (session, slot));
-        if !is_awaited || slot < leader.chain().start() {
-            return;
+    fn challenge_values(&mut self, leader: &mut Leader, cx: &mut Context) {
+        for (id, audit) in cx.settings.quorums.positions().zip(&mut self.values) {
+            let Some(view) = leader.acceptor(id) else { continue };
+            let (session, expected) = match &audit.state {
+                State::Expecting(session, expected) => (*session, expected.clone()),
+                State::Idle if audit.due_at <= cx.now => {
+                    audit.choose_value(id, leader, cx);
+                    continue;
+                }
+                _ => continue,
+            };
+            let (address, sent) = (expected.address, view.next.unwrap_or_default());
+            let lacks = view.lacks(address.slot) || view.gap.contains(&address.slot);
+            let is_stored = address.slot < view.matched && !lacks;
+            if is_released(address, cx) {
+                audit.state = State::Idle;
+            } else if session.is_none() && !is_stored {
+                (audit.state, audit.due_at) =
+                    (State::Idle, cx.now + cx.settings.timing().heartbeat * 4);
+            } else if lacks {
+                audit.record(id, Finding::Missing, cx);
+            } else if is_stored
+                && audit.due_at <= cx.now
+                && (session.is_none() || view.matched >= audit.sent_before)
+            {
+                let session = leader.fetch_fragments(id, [address].into_iter().collect());
+                audit.sent_before = sent;
+                audit.note_asked(State::Expecting(session, expected), cx);
+            }
         }
-        let Some((member, number)) = leader.membership().holder(from) else { return };
-        audit.state = State::Comparing;
-        let (dealer, excerpt) = (cx.settings.dealer.clone(), cx.log.entry(slot));
-        let share = fetched.shares.into_iter().next();
-        cx.run(Lane::Any, session.ballot, move || {
-            let dealt = excerpt.load()?.first().map(|entry| dealer.deal_one(entry, number));
-            Ok(TermResult::Audited(member, compare(share, dealt)))
-        });
-    }
-
-    pub fn finish(&mut self, id: AcceptorId, finding: Finding, cx: &mut Context) {
-        self.audits[id.index()].record(id, finding, cx);
-    }
-
-    /// Another acceptor has this position now.
-    pub fn forget(&mut self, id: AcceptorId) {
-        self.audits[id.index()] = Audit::default();
     }
 }
 
 impl Audit {
+    fn choose_value(&mut self, id: AcceptorId, leader: &Leader, cx: &mut Context) {
+        let reader = cx.log.reader().clone();
+        // An older list would name values that an earlier leader has released.
+        let live =
+            reader.snapshot().live().filter(|it| it.as_of() >= leader.recovered_end()).cloned();
+        let Some(live) = live.filter(|it| it.iter_from(Address::default()).next().is_some()) else {
+            return self.due_at = cx.now + cx.settings.timing().silence;
+        };
+        self.state = State::Dealing;
+        let (member, number) = leader.membership().holder(id).expect("it has a session");
+        let (dealer, mut rng) = (cx.settings.dealer.clone(), StdRng::from_rng(cx.rng));
+        cx.run(Lane::Any, leader.ballot(), move || {
+            let (values, _) = reader.values(live.choose(&mut rng).as_slice(), usize::MAX)?;
+            Ok(TermResult::Challenge(
+                member,
+                dealer.deal_values(&values, &[number]).remove(0).pop(),
+            ))
+        });
+    }
+
+    fn note_asked(&mut self, state: State, cx: &Context) {
+        self.due_at = cx.now + cx.settings.timing().silence;
+        (self.state, self.unanswered) = (state, self.unanswered + 1);
+    }
+
     fn record(&mut self, id: AcceptorId, finding: Finding, cx: &mut Context) {
         let timing = cx.settings.timing();
         let mut pause = timing.silence;
@@ -136,7 +244,6 @@ impl Audit {
             Finding::Forged => cx.liars.accuse(id, Offence::ForgedShare),
             Finding::Trimmed => {}
         }
-        cx.liars.excuse(id);
         if self.suspicion >= SUSPICION_MAX {
             cx.liars.accuse(id, Offence::MissingShares);
         }
@@ -146,6 +253,11 @@ impl Audit {
         }
         (self.state, self.due_at, self.unanswered) = (State::Idle, cx.now + pause, 0);
     }
+}
+
+/// Whether an acceptor may have been told that it can drop this value.
+fn is_released(address: Address, cx: &Context) -> bool {
+    cx.log.reader().snapshot().live().is_none_or(|live| !live.contains(address))
 }
 
 fn compare(returned: Option<Share>, dealt: Option<Share>) -> Finding {

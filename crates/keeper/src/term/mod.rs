@@ -154,8 +154,10 @@ impl Term {
             Reply::Fetched(session, fetched) if !self.is_recovering() => {
                 self.auditor.handle_fetched(from, session, fetched, &self.leader, cx);
             }
-            Reply::Fragments(_, fragments) => {
-                self.value_rebuilder.handle_fragments(from, fragments)
+            Reply::Fragments(session, fragments) => {
+                if !self.auditor.handle_fragments(from, session, &fragments, cx) {
+                    self.value_rebuilder.handle_fragments(from, fragments);
+                }
             }
             reply => self.leader.handle(from, reply, cx.now),
         }
@@ -317,6 +319,11 @@ impl Term {
             (TermResult::Audited(member, finding), _) => {
                 if let Some(id) = self.leader.membership().position_of(member) {
                     self.auditor.finish(id, finding, cx);
+                }
+            }
+            (TermResult::Challenge(member, expected), _) => {
+                if let Some(id) = self.leader.membership().position_of(member) {
+                    self.auditor.finish_choosing(id, expected, cx);
                 }
             }
             (TermResult::Values(result), _) => {

@@ -6,6 +6,8 @@ use std::ops::Bound::{Excluded, Unbounded};
 use imbl::OrdMap;
 use itertools::Itertools;
 use paxos::{Address, Addresses};
+use rand::Rng;
+use rand::seq::IteratorRandom;
 
 /// Each change rewrites a block, which takes about a microsecond.
 const BLOCK_ADDRESSES_MAX: usize = 256;
@@ -33,6 +35,11 @@ impl AddressSet {
     pub fn iter_from(&self, from: Address) -> impl Iterator<Item = Address> {
         let addresses = self.blocks_from(from).flat_map(|(_, block)| block.iter());
         addresses.skip_while(move |&address| address < from)
+    }
+
+    /// Goes over all blocks. No address is much less likely than another.
+    pub fn choose(&self, rng: &mut impl Rng) -> Option<Address> {
+        self.0.values().choose(rng)?.iter().choose(rng)
     }
 
     /// Each with its first address. The first block may begin before `from`.

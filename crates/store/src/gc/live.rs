@@ -63,6 +63,11 @@ impl Live {
         self.set.iter_from(from)
     }
 
+    /// A random one, old or new. It takes some milliseconds among hundreds of millions.
+    pub fn choose(&self, rng: &mut impl rand::Rng) -> Option<Address> {
+        self.set.choose(rng)
+    }
+
     pub fn contains(&self, address: Address) -> bool {
         address.slot >= self.end || self.set.contains(address)
     }

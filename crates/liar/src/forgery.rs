@@ -6,7 +6,9 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use paxos::acceptor::Seat;
 use paxos::messages::Fetched;
-use paxos::{AcceptorId, Ballot, Chain, DealingId, Opening, ShardId, Share, Signed, Slot};
+use paxos::{
+    AcceptorId, Ballot, Chain, DealingId, Fragment, Opening, ShardId, Share, Signed, Slot,
+};
 use paxos::{Member, Membership, Reply, Statement, Tag};
 use rand::{Rng, RngExt};
 use serde::de::DeserializeOwned;
@@ -57,7 +59,28 @@ pub fn share(genuine: &Share, rng: &mut impl Rng) -> Share {
         (5, _) | (_, None) => body.push(0),
         (_, Some(byte)) => *byte ^= rng.random_range(1..=255),
     }
-    Share::new(tag, number, body.into())
+    Share { fragments: genuine.fragments.clone(), ..Share::new(tag, number, body.into()) }
+}
+
+/// `stolen` is a real fragment of any value, share number and shard.
+pub fn fragments(fragments: &mut Vec<Fragment>, stolen: Option<Fragment>, rng: &mut impl Rng) {
+    for Fragment { address, body } in fragments.iter_mut() {
+        let (mut bytes, at) = (body.to_vec(), rng.random_range(0..body.len().max(1)));
+        match (rng.random_range(0..8), bytes.get_mut(at)) {
+            (0, _) => address.index ^= 1,
+            (1, _) => bytes.truncate(at),
+            (2, _) => bytes = stolen.as_ref().map(|it| it.body.to_vec()).unwrap_or_default(),
+            (3, _) | (_, None) => bytes.push(0),
+            (_, Some(byte)) => *byte ^= rng.random_range(1..=255),
+        }
+        *body = bytes.into();
+    }
+    match rng.random_range(0..8) {
+        0 => fragments.reverse(),
+        1 => fragments.extend_from_within(..),
+        2 => fragments.extend(stolen),
+        _ => {}
+    }
 }
 
 /// None if the result does not decode, which on a real link would only end the connection.
@@ -69,7 +92,9 @@ pub fn garble(reply: Reply, rng: &mut impl Rng) -> Option<Reply> {
     bytes.splice(at..=at, postcard::to_stdvec(&number).expect("a Vec has room"));
     let mut reply = wire::decode(bytes.into()).ok()?;
     if let Reply::Fetched(_, Fetched { shares, .. }) = &mut reply {
-        shares.iter_mut().for_each(|it| *it = Share::new(it.tag, it.number, it.body.clone()));
+        shares
+            .iter_mut()
+            .for_each(|it| it.checksum = Share::new(it.tag, it.number, it.body.clone()).checksum);
     }
     Some(reply)
 }

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use paxos::acceptor::Seat;
-use paxos::messages::{Confirmed, Fetched, Probed, Promise};
+use paxos::messages::{Accept, Confirmed, Fetched, Fragments, Probed, Promise};
 use paxos::{Ballot, Incarnation, KeeperId, Opening, Reply, Request, Round, Session, Signed};
-use paxos::{Slot, Statement, Watermarks};
+use paxos::{Fragment, Slot, Statement, Watermarks};
 use rand::{Rng, RngExt};
 use serde::de::DeserializeOwned;
 
@@ -72,7 +72,7 @@ impl Liar {
         self.stage = Stage::new(plot);
     }
 
-    pub fn hear(&mut self, from: KeeperId, request: Request, rng: &mut impl Rng) -> Heard {
+    pub fn hear(&mut self, from: KeeperId, mut request: Request, rng: &mut impl Rng) -> Heard {
         self.loot.take_from(&request);
         self.stage.follow(from, &request);
         self.remember(&request);
@@ -81,13 +81,19 @@ impl Liar {
         let mut pass_on = true;
         if let Some(reply) = self.answer(&request, lies, rng) {
             replies.extend(self.say(from, reply, lies, rng));
-            pass_on = !matches!(request, Request::Fetch(..));
+            pass_on = !matches!(request, Request::Fetch(..) | Request::FetchFragments(..));
         }
         pass_on &= match request {
-            Request::Accept(..) | Request::Repair(..) => !lies.contains(&AgreeWithoutStoring),
+            Request::Accept(..) | Request::Repair(..) | Request::Backfill(..) => {
+                !lies.contains(&AgreeWithoutStoring)
+            }
             Request::Fetch(..) => !lies.contains(&IgnoreFetches),
+            Request::FetchFragments(..) => !ignores_fragment_fetches(lies),
             _ => true,
         };
+        if lies.contains(&DiscardFragments) {
+            discard_fragments(&mut request);
+        }
         Heard { pass_on: pass_on.then_some(request), replies }
     }
 
@@ -98,7 +104,11 @@ impl Liar {
         }
         match reply {
             // It has answered for itself.
-            Reply::Probed(_) | Reply::Opening(_) | Reply::Pong(_) | Reply::Fetched(..) => {}
+            Reply::Probed(_)
+            | Reply::Opening(_)
+            | Reply::Pong(_)
+            | Reply::Fetched(..)
+            | Reply::Fragments(..) => {}
             _ if agrees(lies) => return Vec::new(),
             _ => {}
         }
@@ -217,6 +227,12 @@ impl Liar {
                 };
                 Reply::Fetched(*session, fetched)
             }
+            Request::FetchFragments(session, addresses)
+                if lies.contains(&AgreeWithoutStoring) && !ignores_fragment_fetches(lies) =>
+            {
+                let range = addresses.iter().next()?..addresses.iter().last()?.next();
+                Reply::Fragments(*session, Fragments { range, fragments: Vec::new() })
+            }
             _ if !agrees(lies) => return None,
             Request::Prepare(prepare) => {
                 let session = Session { ballot: self.session.ballot, ..self.memory.session };
@@ -311,6 +327,20 @@ impl Liar {
             (ForgedShares, Reply::Fetched(_, fetched)) => {
                 fetched.shares.iter_mut().for_each(|it| *it = forgery::share(it, rng));
             }
+            (WithholdFragments, reply @ (Reply::Fetched(..) | Reply::Fragments(..))) => {
+                fragments_in(reply).into_iter().for_each(Vec::clear);
+            }
+            (ForgedFragments, reply @ (Reply::Fetched(..) | Reply::Fragments(..))) => {
+                for fragments in fragments_in(reply) {
+                    let stolen = self.loot.piles().fragments.pick(rng);
+                    forgery::fragments(fragments, stolen, rng);
+                }
+            }
+            (DiscardFragments, Reply::Confirmed(_, confirmed)) => confirmed.damaged.clear(),
+            (FalseGap, Reply::Accepted { matched, gap, .. }) => {
+                let [start, end] = [(); 2].map(|()| Slot(rng.random_range(0..=matched.0)));
+                *gap = start..far_beyond(end, rng);
+            }
             (_, Reply::Promise(promise)) => self.falsify_promise(promise, lie, rng),
             _ => {}
         }
@@ -346,6 +376,7 @@ impl Liar {
             }
             Proven => *proven = true,
             Wiped => (*opening, *watermarks, *end) = Default::default(),
+            DiscardFragments => damaged.clear(),
             ShortLog => *end = Slot(held - Slot(rng.random_range(1..20))),
             EndlessLog => *end = Slot([1 << 40, u64::MAX][rng.random_range(0..2)]),
             Damaged => *damaged = Vec::from([Slot(0)..held]),
@@ -361,6 +392,9 @@ impl Liar {
             }
             (Reply::Fetched(session, fetched), Request::Fetch(_, slots)) => {
                 (*session, fetched.slots.start) = (self.session, slots.start);
+            }
+            (Reply::Fragments(session, fetched), Request::FetchFragments(_, addresses)) => {
+                (*session, fetched.range.start) = (self.session, addresses.iter().next()?);
             }
             (Reply::Confirmed(session, _) | Reply::Accepted { session, .. }, _) => {
                 *session = self.session;
@@ -399,6 +433,28 @@ impl From<Reply> for Outgoing {
 
 fn agrees(lies: &[Lie]) -> bool {
     lies.contains(&Agree) || lies.contains(&AgreeWithoutStoring)
+}
+
+fn ignores_fragment_fetches(lies: &[Lie]) -> bool {
+    lies.contains(&IgnoreFetches) || lies.contains(&IgnoreFragmentFetches)
+}
+
+fn discard_fragments(request: &mut Request) {
+    match request {
+        Request::Accept(_, Accept { shares, .. }) | Request::Repair(_, shares) => {
+            shares.iter_mut().for_each(|share| share.fragments.clear());
+        }
+        Request::Backfill(_, backfill) => backfill.fragments.clear(),
+        _ => {}
+    }
+}
+
+fn fragments_in(reply: &mut Reply) -> Vec<&mut Vec<Fragment>> {
+    match reply {
+        Reply::Fetched(_, it) => it.shares.iter_mut().map(|share| &mut share.fragments).collect(),
+        Reply::Fragments(_, it) => vec![&mut it.fragments],
+        _ => Vec::new(),
+    }
 }
 
 fn far_beyond(slot: Slot, rng: &mut impl Rng) -> Slot {

@@ -74,8 +74,20 @@ pub enum Lie {
     EmptyShares,
     /// Sends an answer that covers no slot at all.
     NoProgress,
-    /// Never answers.
+    /// Never answers, whether shares or fragments are asked for.
     IgnoreFetches,
+
+    // About values.
+    /// Sends no fragments, as if it had discarded them.
+    WithholdFragments,
+    /// Sends wrong or shortened fragments, others' in their place, or some twice or out of order.
+    ForgedFragments,
+    /// Stores and acknowledges shares without their fragments, and reports no damage.
+    DiscardFragments,
+    /// Claims a gap that it does not have, so that it is backfilled.
+    FalseGap,
+    /// Answers fetches of shares, and never those of fragments.
+    IgnoreFragmentFetches,
 
     // These cost a keeper time and memory, which only real processes can show.
     /// Sends a burst of small replies after each request.

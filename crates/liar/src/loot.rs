@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
-use paxos::{Ballot, Opening, Reply, Request, Share, Signed, Watermarks};
+use paxos::{Ballot, Fragment, Opening, Reply, Request, Share, Signed, Watermarks};
 use rand::{Rng, RngExt};
 
 /// Of each kind. The oldest half stays for good, and the rest is the newest.
@@ -20,6 +20,7 @@ pub(crate) struct Piles {
     pub openings: Pile<Signed<Opening>>,
     pub watermarks: Pile<Signed<Watermarks>>,
     pub shares: Pile<Share>,
+    pub fragments: Pile<Fragment>,
     pub replies: Pile<Reply>,
 }
 
@@ -39,6 +40,11 @@ impl Loot {
                 piles.watermarks.add(&accept.watermarks);
                 accept.opening.iter().for_each(|opening| piles.openings.add(opening));
                 accept.shares.iter().for_each(|share| piles.shares.add(share));
+                accept
+                    .shares
+                    .iter()
+                    .flat_map(|it| &it.fragments)
+                    .for_each(|it| piles.fragments.add(it));
             }
             Request::Retire(opening) => piles.openings.add(opening),
             Request::Backfill(_, backfill) => piles.watermarks.add(&backfill.watermarks),

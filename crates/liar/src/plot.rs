@@ -48,7 +48,7 @@ pub enum Cue {
 }
 
 /// Lies that do their harm only together.
-const SCHEMES: [&[Lie]; 10] = [
+const SCHEMES: [&[Lie]; 13] = [
     // Keeps a deposed leader going, and hides its writes from the next.
     &[Agree, Proven, ShortLog],
     &[Agree, Proven, Wiped],
@@ -61,6 +61,10 @@ const SCHEMES: [&[Lie]; 10] = [
     &[Agree, EndlessLog, StolenShares, StaleRound],
     &[Agree, Proven, ForgedShares],
     &[Agree, Proven, Withhold],
+    // Votes for values that it will not give back.
+    &[Agree, Proven, DiscardFragments],
+    &[Agree, Proven, ForgedFragments],
+    &[DiscardFragments, FalseGap],
 ];
 
 impl Plot {
@@ -82,6 +86,8 @@ impl Plot {
             "discard" => Self::always(&[Withhold]),
             "store-nothing" => Self::always(&[AgreeWithoutStoring, Proven]),
             "forge-shares" => Self::always(&[ForgedShares]),
+            "discard-fragments" => Self::always(&[DiscardFragments]),
+            "forge-fragments" => Self::always(&[ForgedFragments]),
             "ignore-fetches" => Self::always(&[IgnoreFetches]),
             "feign-damage" => Self::always(&[Damaged, LowOnSpace]),
             "spam" => Self::always(&[Spam]),

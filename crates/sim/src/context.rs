@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use keeper::{Done, Job};
 use membership::Desired;
-use paxos::{AcceptorId, KeeperId, Member, MemberId, Membership, Session, Slot};
+use paxos::{AcceptorId, KeeperId, Member, MemberId, Membership, Session};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
@@ -69,6 +69,8 @@ pub enum AcceptorTask {
     SlowWrite,
     Fetch(KeeperId, Session, paxos::acceptor::Read),
     Scrub,
+    /// A step of garbage collection.
+    Collect,
 }
 
 impl Context {

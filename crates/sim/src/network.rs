@@ -3,12 +3,13 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use keeper::messages::{Append, Feed, Message};
-use paxos::messages::{Accept, Confirm, Promise};
-use paxos::{AcceptorId, KeeperId, Opening, Reply, Request, Signed, Slot, Watermarks};
+use paxos::messages::{Accept, Backfill, Confirm, Promise, Release};
+use paxos::{AcceptorId, Address, KeeperId, Opening, Reply, Request, Signed, Slot, Watermarks};
 use rand::RngExt;
 use wire::Message as _;
 
@@ -231,6 +232,22 @@ impl Packet {
                 let rest = Accept { first, opening, shares, ..*accept };
                 Some(Self::Request(*from, *to, Request::Accept(*session, rest)))
             }
+            Self::Request(from, to, Request::Backfill(session, backfill)) => {
+                let slot = backfill.slots.start
+                    + cut((backfill.slots.end - backfill.slots.start) as usize)? as u64;
+                let kept = backfill.fragments.partition_point(|it| it.address.slot < slot);
+                let slots = slot..std::mem::replace(&mut backfill.slots.end, slot);
+                let rest =
+                    Backfill { slots, fragments: backfill.fragments.split_off(kept), ..*backfill };
+                Some(Self::Request(*from, *to, Request::Backfill(*session, rest)))
+            }
+            Self::Request(from, to, Request::Release(session, release)) => {
+                let Range { start, end } = release.range;
+                let slot = start.slot + cut((end.slot - start.slot) as usize)? as u64;
+                release.range.end = Address::first_of(slot);
+                let rest = Release { range: release.range.end..end, ..release.clone() };
+                Some(Self::Request(*from, *to, Request::Release(*session, rest)))
+            }
             Self::Message(from, to, Message::Feed(feed)) => {
                 let entries = feed.entries.split_off(cut(feed.entries.len())?);
                 Some(Self::Message(*from, *to, Message::Feed(Feed { entries, ..*feed })))
@@ -243,6 +260,10 @@ impl Packet {
             // The leader asks for the rest itself.
             Self::Message(_, _, Message::Fetched(entries)) => {
                 entries.truncate(cut(entries.len())?);
+                None
+            }
+            Self::Message(_, _, Message::Values(range, values)) => {
+                range.end = values.split_off(cut(values.len())?)[0].address;
                 None
             }
             Self::Reply(_, _, Reply::Fetched(_, fetched)) => {
@@ -295,7 +316,10 @@ fn describe_request(request: &Request, f: &mut fmt::Formatter<'_>) -> fmt::Resul
         Request::Release(_, it) => write!(
             f,
             "release {}..{} as of {}, but for {:?}",
-            it.range.start, it.range.end, it.as_of, it.live
+            it.range.start,
+            it.range.end,
+            it.as_of,
+            Vec::from_iter(it.live.iter().flat_map(|it| it.iter()).map(|it| it.to_string()))
         ),
     }
 }

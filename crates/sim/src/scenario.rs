@@ -85,7 +85,8 @@ pub struct Workload {
 impl Scenario {
     pub fn draw(mode: Mode, is_only_shard: bool, dice: &mut Dice) -> Self {
         let seating = mode.seating;
-        let tuning = tuning(dice);
+        let value_bytes_max = dice.pick(&[1, 100, 500]);
+        let tuning = tuning(value_bytes_max, dice);
         let timeout = tuning.election_timeout;
         let store = store::Options {
             gc_job_bytes: dice.pick(&[200, 1000, 4096]),
@@ -115,7 +116,7 @@ impl Scenario {
             },
             workload: Workload {
                 keys: dice.pick(&[2, 6, 16]),
-                value_bytes_max: dice.pick(&[1, 100, 500]),
+                value_bytes_max,
                 burst_max,
                 pause_max: timeout * (burst_max as u32 + 1) / requests_per_timeout,
                 read_share: dice.pick(&[0.1, 0.3, 0.6]),
@@ -186,7 +187,7 @@ fn quorums(Mode { liars, .. }: Mode, dice: &mut Dice) -> Quorums {
 }
 
 /// Small enough that windows fill, segments roll and the log is trimmed within a few writes.
-fn tuning(dice: &mut Dice) -> Tuning {
+fn tuning(value_bytes_max: usize, dice: &mut Dice) -> Tuning {
     let election_timeout = Duration::from_millis(dice.pick(&[140, 700]));
     Tuning {
         election_timeout,
@@ -197,6 +198,15 @@ fn tuning(dice: &mut Dice) -> Tuning {
         window_slots: dice.pick(&[1, 4, 64]),
         window_bytes: dice.pick(&[2000, 1 << 16]),
         queue_bytes: dice.pick(&[2000, 1 << 16]),
+        // A record has 17 bytes besides those that are drawn. So all, most, half or none are values.
+        separate_value_bytes: dice.pick(&[
+            1,
+            1,
+            17 + value_bytes_max / 8,
+            17 + value_bytes_max / 2,
+            1024,
+        ]),
+        redeal_bytes_per_second: dice.pick(&[5000, 1 << 26]),
         segment_bytes: dice.pick(&[600, 2000, 6000]),
         log_bytes_floor: dice.pick(&[0, 0, 20_000, 1 << 30]),
         log_to_live_ratio: dice.pick(&[2.0, 4.0]),

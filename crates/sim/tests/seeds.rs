@@ -16,6 +16,11 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
         "sim: an acceptor trimmed past its end",
         "sim: an acceptor was admitted after a loss",
         "sim: power failed in the middle of a write",
+        "sim: a full disk stopped a node",
+        "sim: struck at: Backfill",
+        "sim: struck at: Compaction",
+        "sim: story: every value is dealt afresh",
+        "store: some values are missing or damaged, and will be fetched again",
     ] {
         assert!(coverage.has_reached(path), "no seed reached \"{path}\":\n{coverage}");
     }

@@ -50,7 +50,9 @@ use bytes::Bytes;
 pub use appender::Appender;
 pub use applier::Applier;
 pub use batch::KEY_BYTES_MAX;
-pub use batch::{Written, created_values, has_all_values, references, rekey_values, trim_point, writes};
+pub use batch::{
+    Written, created_values, has_all_values, references, rekey_values, trim_point, writes,
+};
 pub use error::{Error, Result};
 pub use executor::{COMMAND_BYTES_MAX, Executed, Executor, Reply, TooLarge, Work};
 pub use flusher::Flusher;

@@ -5,13 +5,12 @@ use std::sync::Arc;
 use acceptor::{Contents, Options, Storage};
 use liar::{Liar, Loot, Outgoing, Plot};
 use paxos::acceptor::{Effect, Read, Seat, Write};
-use paxos::messages::Fetched;
 use paxos::{Acceptor, AcceptorId, Incarnation, KeeperId, Reply, Request, Session, Share, Slot};
-use paxos::{Opening, Rank, Signed};
+use paxos::{Address, Fragment, Opening, Rank, Signed};
 use rand::RngExt;
 use segments::{Disk, MemoryDisk};
 
-use super::{Machine, choose_backup, shelve};
+use super::{Machine, choose_backup, delete_file, shelve};
 use crate::context::{AcceptorTask, Context, Event, Node};
 use crate::nemesis::Moment;
 use crate::network::Packet;
@@ -20,6 +19,9 @@ use crate::scenario::CLUSTER;
 
 /// The sender of what an acceptor tells itself.
 const NOBODY: KeeperId = KeeperId(u8::MAX);
+
+/// Reading a disk back costs as much as several slots, so only some writes get this check.
+const AUDITED_WRITES: f64 = 1.0 / 32.0;
 
 pub struct AcceptorHost {
     pub id: AcceptorId,
@@ -34,6 +36,10 @@ pub struct AcceptorHost {
     harmed: bool,
     /// The same for one copy of the hard state, which does no harm until the other is torn.
     hard_state_rotted: bool,
+    /// A frame has rotted. It stays on the disk beside its repair, and each start finds it anew.
+    has_rotten_frame: bool,
+    /// Rot struck this file before compaction had finished it, so it does not show yet.
+    rotten_partial_file: Option<String>,
     /// The latest opening that it has ever had.
     highest: Rank,
     is_founder: bool,
@@ -48,6 +54,8 @@ struct Process {
     is_purging: bool,
     /// Rot struck during this purge. In the copy that will stay, it does not show yet.
     may_hide_rot: bool,
+    /// A step of garbage collection has been scheduled.
+    is_collecting: bool,
 }
 
 impl AcceptorHost {
@@ -61,6 +69,8 @@ impl AcceptorHost {
             backups: Vec::new(),
             harmed: false,
             hard_state_rotted: false,
+            has_rotten_frame: false,
+            rotten_partial_file: None,
             highest: Rank::default(),
             incarnation: Incarnation(0),
             is_founder: cx.scenario.number_of(id) == id,
@@ -77,7 +87,7 @@ impl AcceptorHost {
         let options = Options {
             segment_bytes,
             value_file_bytes: segment_bytes,
-            reserve_bytes: 0,
+            reserve_bytes: 4 * segment_bytes,
             quota_bytes: None,
         };
         let (storage, hard_state, watermarks) =
@@ -95,10 +105,14 @@ impl AcceptorHost {
         );
         cx.oracle.votes.started(self.id, &hard_state, self.harmed);
         self.hard_state_rotted = false;
+        if cx.dice.random_bool(0.3) {
+            self.check_fragments(self.machine.disk.fork_synced(), cx);
+        }
         let now = self.machine.clock.read(cx.now);
         let rules = Acceptor::new(seat, self.incarnation, hard_state, watermarks, now);
         let (queue, is_purging, may_hide_rot) = (Vec::new(), false, false);
-        self.process = Some(Process { rules, storage, queue, is_purging, may_hide_rot });
+        self.process =
+            Some(Process { rules, storage, queue, is_purging, may_hide_rot, is_collecting: false });
         for keeper in 0..cx.scenario.machines().0 {
             cx.reconnect(self.id, KeeperId(keeper as u8), cx.now);
         }
@@ -171,10 +185,11 @@ impl AcceptorHost {
         }
     }
 
-    fn handle_honestly(&mut self, from: KeeperId, request: Request, cx: &mut Context) {
+    fn handle_honestly(&mut self, from: KeeperId, mut request: Request, cx: &mut Context) {
         let Some(Process { rules, storage, queue, .. }) = &mut self.process else { return };
         let (was_proven, promised) = (rules.is_proven(), rules.hard_state().promised());
         let (start, end) = (rules.hard_state().span().start, rules.hard_state().end);
+        storage.share_reader().shed_shares_if_full(&mut request, 0);
         rules.set_disk_health(storage.share_reader().health());
         let retiring = match &request {
             Request::Retire(opening) => Some(opening.unverified().clone()),
@@ -205,6 +220,10 @@ impl AcceptorHost {
         }
         if let Effect::SyncThenSend { writes, reply } = &effect {
             cx.oracle.votes.decided(self.id, hard_state, reply);
+            if writes.iter().any(|write| matches!(write, Write::Backfill { .. })) {
+                tracing::info!("an acceptor was backfilled");
+                moments.push(Moment::Backfill);
+            }
             if retiring.is_none() && writes.iter().any(|write| matches!(write, Write::Truncate(_)))
             {
                 tracing::info!("an acceptor replaced a dealing that lost");
@@ -243,6 +262,7 @@ impl AcceptorHost {
             AcceptorTask::Write | AcceptorTask::SlowWrite => self.write(&mut process, cx),
             AcceptorTask::Fetch(to, session, read) => self.fetch(&process, to, session, read, cx),
             AcceptorTask::Scrub => self.scrub(&mut process, cx),
+            AcceptorTask::Collect => self.collect(&mut process, cx),
         };
         match result {
             Ok(()) => self.process = Some(process),
@@ -267,9 +287,7 @@ impl AcceptorHost {
 
     pub fn lose_file(&mut self, cx: &mut Context) {
         if let Some(name) = self.harm_a_file(cx) {
-            let disk = self.machine.disk.fork();
-            disk.remove(&name).and_then(|()| disk.sync_names()).expect("the file was listed");
-            self.machine.replace_disk(disk);
+            self.machine.replace_disk(delete_file(&self.machine.disk, &name));
         }
     }
 
@@ -277,6 +295,10 @@ impl AcceptorHost {
         if let Some(name) = self.harm_a_file(cx) {
             if let Some(process) = &mut self.process {
                 process.may_hide_rot = process.is_purging;
+            }
+            self.has_rotten_frame |= values::is_value_file(&name);
+            if name.contains("partial") {
+                self.rotten_partial_file = Some(name.clone());
             }
             self.machine.disk.edit(&name, |bytes| {
                 let at = cx.dice.random_range(0..bytes.len());
@@ -286,15 +308,17 @@ impl AcceptorHost {
     }
 
     /// Whether it may lack something that it once had, and so counts against the budget.
-    pub fn is_lossy(&mut self) -> bool {
-        let may_hide_rot = self.process.as_ref().is_some_and(|process| process.may_hide_rot);
-        self.harmed = self.harmed && (self.hard_state_rotted || may_hide_rot || !self.is_whole());
+    pub fn is_lossy(&mut self, cx: &Context) -> bool {
+        self.rotten_partial_file.take_if(|name| self.machine.disk.open(name).is_err());
+        let may_hide_rot = self.process.as_ref().is_some_and(|process| process.may_hide_rot)
+            || self.rotten_partial_file.is_some();
+        self.harmed = self.harmed && (self.hard_state_rotted || may_hide_rot || !self.is_whole(cx));
         self.harmed || self.is_liar()
     }
 
     /// Whether it is proven or has no duty, and its disk holds every vote that it believes it has cast.
     /// Damage that it has seen counts until it is repaired, even if more rot flips the bit back.
-    pub fn is_whole(&self) -> bool {
+    pub fn is_whole(&self, cx: &Context) -> bool {
         let Some(Process { rules, storage, queue, .. }) = &self.process else { return false };
         let chain = rules.hard_state().chain();
         let opening = rules.hard_state().opening.unverified();
@@ -308,24 +332,28 @@ impl AcceptorHost {
                     contents.share_reader.fetch(chain.start()..chain.end()).expect("reads work");
                 contents.hard_state.promised() == rules.hard_state().promised()
                     && fetched.shares.len() as u64 == chain.end() - chain.start()
+                    && (contents.hard_state.gap.is_empty() || !is_listed)
+                    && cx.oracle.values.lacked_by(&contents).is_none()
             })
     }
 
-    /// The end of its log, if it is proven.
+    /// The end of its log, if it is proven and has no gap.
     pub fn votes_to(&self) -> Option<Slot> {
         let rules = &self.process.as_ref()?.rules;
-        rules.is_proven().then(|| rules.hard_state().end)
+        (rules.is_proven() && rules.hard_state().gap.is_empty()).then(|| rules.hard_state().end)
     }
 
-    /// Whether its share of the committed `slot` would outlast a loss of power at this instant.
-    /// A liar is excused, and so is one whose disk was harmed.
+    /// Whether its share of the committed `slot`, and its fragment of every live value, would
+    /// outlast a loss of power at this instant. A liar is excused, and so is one whose disk was harmed.
     pub fn has_synced(&self, slot: Slot, cx: &Context) -> bool {
         let is_right = |share: &Share| Some(share.tag.dealing) == cx.oracle.votes.dealing(slot);
         self.harmed
             || self.has_plot()
             || Contents::read(Arc::new(self.machine.disk.fork_synced())).is_ok_and(|contents| {
                 let fetched = contents.share_reader.fetch(slot..slot + 1).expect("reads work");
-                slot < contents.hard_state.span().start || fetched.shares.iter().any(is_right)
+                (slot < contents.hard_state.span().start || fetched.shares.iter().any(is_right))
+                    && contents.hard_state.gap.is_empty()
+                    && cx.oracle.values.lacked_by(&contents).is_none()
             })
     }
 
@@ -352,6 +380,10 @@ impl AcceptorHost {
         for (to, reply) in process.storage.carry_out(effects)? {
             self.reply(to, reply, cx);
         }
+        self.collect_later(process, cx);
+        if cx.dice.random_bool(AUDITED_WRITES) {
+            self.check_fragments(self.machine.disk.fork_synced(), cx);
+        }
         if group < all {
             self.later(AcceptorTask::Write, cx);
         }
@@ -367,8 +399,8 @@ impl AcceptorHost {
         cx: &mut Context,
     ) -> acceptor::Result<()> {
         let mut reply = process.storage.share_reader().answer(session, read)?;
-        if let (Reply::Fetched(_, fetched), true) = (&mut reply, self.forges) {
-            forge(fetched, cx);
+        if self.forges {
+            forge(&mut reply, cx);
         }
         self.reply(to, reply, cx);
         Ok(())
@@ -380,11 +412,14 @@ impl AcceptorHost {
         // Reading a sound disk over and over would take most of the run, and find nothing.
         if self.harmed || cx.dice.random_bool(0.05) {
             share_reader.scrub(share_reader.span(), usize::MAX)?;
-            assert!(
-                self.harmed || share_reader.damaged_slots() == 0,
-                "P1: a sound disk lost a share"
-            );
+            self.scrub_fragments(process)?;
+            self.check_reported_damage(process, cx);
+        } else if self.has_rotten_frame {
+            self.scrub_fragments(process)?;
         }
+        // The server looks at the free space even while it has nothing to write.
+        process.storage.carry_out::<KeeperId>([])?;
+        self.collect_later(process, cx);
         // The server does this so seldom that a storm would be over first.
         if self.hard_state_rotted && !cx.is_stormy() {
             process.storage.scrub_hard_state()?;
@@ -397,6 +432,62 @@ impl AcceptorHost {
             }
         }
         Ok(())
+    }
+
+    fn scrub_fragments(&self, process: &Process) -> acceptor::Result<()> {
+        let mut next = Some(Address::default());
+        while let Some(from) = next {
+            next = process.storage.share_reader().scrub_fragments(from, 1000)?;
+        }
+        Ok(())
+    }
+
+    /// A sound disk has every share and every live fragment. It may still miss a dead one, if the
+    /// release that lists it was overtaken.
+    fn check_reported_damage(&self, process: &Process, cx: &Context) {
+        let share_reader = process.storage.share_reader();
+        if self.harmed || self.has_plot() || share_reader.damaged_slots() == 0 {
+            return;
+        }
+        let span = share_reader.span();
+        let shares = share_reader.fetch(span.clone()).expect("reads work").shares;
+        assert!(shares.len() as u64 == span.end - span.start, "P1: a sound disk lost a share");
+        self.check_fragments(self.machine.disk.fork(), cx);
+        let damaged = share_reader.health().damaged.into_iter();
+        for slot in damaged.flat_map(|slots| slots.start.0..slots.end.0).map(Slot) {
+            let has_dead = cx.oracle.values.of(slot..slot + 1).any(|(_, it)| it.died.is_some());
+            assert!(has_dead || self.has_rotten_frame, "P1: a sound disk reports damage in {slot}");
+            tracing::info!("a sound acceptor missed a dead or repaired fragment");
+        }
+    }
+
+    /// Whatever becomes of the power, it must be left with the fragments that it vouches for.
+    fn check_fragments(&self, disk: MemoryDisk, cx: &Context) {
+        if !self.harmed
+            && !self.has_plot()
+            && let Ok(contents) = Contents::read(Arc::new(disk))
+        {
+            let lacked = cx.oracle.values.lacked_by(&contents);
+            assert!(lacked.is_none(), "P1: a sound disk lacks the {lacked:?}");
+        }
+    }
+
+    fn collect(&mut self, process: &mut Process, cx: &mut Context) -> acceptor::Result<()> {
+        process.is_collecting = false;
+        if process.storage.collector().step()? {
+            self.collect_later(process, cx);
+            if self.machine.is_compacting() {
+                tracing::info!("an acceptor was in the middle of a compaction");
+                cx.moments.push((Moment::Compaction, KeeperId(0), self.id));
+            }
+        }
+        Ok(())
+    }
+
+    fn collect_later(&self, process: &mut Process, cx: &mut Context) {
+        if !std::mem::replace(&mut process.is_collecting, true) {
+            self.later(AcceptorTask::Collect, cx);
+        }
     }
 
     fn reply(&mut self, to: KeeperId, reply: Reply, cx: &mut Context) {
@@ -444,13 +535,19 @@ impl AcceptorHost {
         let (name, _) = files.swap_remove(cx.dice.pick(&[newest, any]));
         self.harmed = true;
         cx.oracle.accusations.has_damage(self.id);
-        self.hard_state_rotted |= !name.ends_with(".segment");
+        self.hard_state_rotted |= !name.ends_with(".segment") && !values::is_value_file(&name);
         Some(name)
     }
 }
 
-fn forge(fetched: &mut Fetched, cx: &mut Context) {
-    for share in &mut fetched.shares {
+fn forge(reply: &mut Reply, cx: &mut Context) {
+    let shares = match reply {
+        Reply::Fetched(_, fetched) => &mut fetched.shares,
+        Reply::Fragments(_, fetched) => return forge_fragments(&mut fetched.fragments, cx),
+        _ => return,
+    };
+    for share in shares {
+        forge_fragments(&mut share.fragments, cx);
         let (mut tag, mut number, mut body) = (share.tag, share.number, share.body.to_vec());
         let at = cx.dice.random_range(0..body.len());
         match cx.dice.random_range(0..6) {
@@ -460,7 +557,17 @@ fn forge(fetched: &mut Fetched, cx: &mut Context) {
             3 => tag.cluster.0 += 1,
             _ => body[at] ^= cx.dice.random_range(1..=255),
         }
-        *share = Share::new(tag, number, body.into());
+        let fragments = std::mem::take(&mut share.fragments);
+        *share = Share { fragments, ..Share::new(tag, number, body.into()) };
+    }
+}
+
+fn forge_fragments(fragments: &mut [Fragment], cx: &mut Context) {
+    for fragment in fragments {
+        let mut body = fragment.body.to_vec();
+        let at = cx.dice.random_range(0..body.len());
+        body[at] ^= cx.dice.random_range(0..4);
+        fragment.body = body.into();
     }
 }
 

@@ -7,15 +7,16 @@ use std::time::Duration;
 
 use keeper::messages::Message;
 use keeper::{Bootstrap, Input, Keeper, Output, RequestId, Settings, State, Status};
-use paxos::messages::{Accept, Confirm};
+use paxos::messages::{Accept, Backfill, Confirm, Release};
 use paxos::{AcceptorId, Ballot, KeeperId, Membership, Opening, Request, Signed, Slot, TestKey};
 use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use segments::{Disk, MemoryDisk};
 use store::index::MemoryIndex;
 use store::{Folder, Reader, Snapshot, Store};
 
-use super::{Machine, choose_backup, shelve};
+use super::{Machine, choose_backup, delete_file, shelve};
 use crate::context::{Context, Event, KeeperTask, Node, acceptor_machine, keeper_machine};
 use crate::nemesis::Moment;
 use crate::network::Packet;
@@ -33,9 +34,11 @@ pub struct KeeperHost {
     index: Arc<MemoryIndex>,
     /// Whether the store has an excuse for being damaged.
     harmed: bool,
+    /// The same for its value files, which it keeps when it starts over.
+    has_harmed_values: bool,
     /// Its disk has rotted since it last opened its store.
     has_unread_rot: bool,
-    backups: Vec<(MemoryDisk, MemoryIndex, bool)>,
+    backups: Vec<(MemoryDisk, MemoryIndex, [bool; 2])>,
     /// The last opening, since the server started, that took its place away or answered an inquiry.
     pub shown: Option<Signed<Opening>>,
     process: Option<Process>,
@@ -76,6 +79,7 @@ impl KeeperHost {
             longest_wait: Duration::ZERO,
             index: Arc::default(),
             harmed: false,
+            has_harmed_values: false,
             has_unread_rot: false,
             backups: Vec::new(),
             shown: None,
@@ -184,8 +188,17 @@ impl KeeperHost {
             KeeperTask::Poll => {}
             KeeperTask::Run(job) => {
                 let unwritten = process.reader.usage().unwritten_bytes;
+                let (lane, dealt_from) = (job.lane, process.reader.usage().dealt_from);
                 let done = KeeperTask::Report(job.run());
-                let written = unwritten.saturating_sub(process.reader.usage().unwritten_bytes);
+                let usage = process.reader.usage();
+                if usage.dealt_from != dealt_from {
+                    cx.oracle.values.check_dealt_from(usage.dealt_from, process.reader.applied());
+                }
+                if lane == keeper::Lane::Maintainer && self.machine.is_compacting() {
+                    tracing::info!("a keeper was in the middle of a compaction");
+                    cx.moments.push((Moment::Compaction, self.id, AcceptorId::from_index(0)));
+                }
+                let written = unwritten.saturating_sub(usage.unwritten_bytes);
                 cx.oracle.votes.check_committed(&process.reader.chain());
                 let at = cx.after_work() + self.machine.slow_disk.per_byte * written as u32;
                 cx.schedule(at, Event::Keeper(self.id, life, done));
@@ -198,18 +211,19 @@ impl KeeperHost {
     }
 
     pub fn back_up(&mut self) {
-        shelve(&mut self.backups, (self.machine.disk.fork(), self.index.fork(), self.harmed));
+        let harmed = [self.harmed, self.has_harmed_values];
+        shelve(&mut self.backups, (self.machine.disk.fork(), self.index.fork(), harmed));
     }
 
     pub fn wipe(&mut self) {
         self.machine.replace_disk(MemoryDisk::new());
-        (self.index, self.harmed) = (Arc::default(), false);
+        (self.index, self.harmed, self.has_harmed_values) = (Arc::default(), false, false);
     }
 
     pub fn roll_back(&mut self, cx: &mut Context) {
         if let Some((disk, index, harmed)) = choose_backup(&self.backups, cx) {
             self.machine.replace_disk(disk.fork());
-            (self.index, self.harmed) = (Arc::new(index.fork()), *harmed);
+            (self.index, [self.harmed, self.has_harmed_values]) = (Arc::new(index.fork()), *harmed);
         }
     }
 
@@ -221,12 +235,23 @@ impl KeeperHost {
         folder.start_over(slot).expect("the disk works");
     }
 
-    pub fn lose_index(&mut self) {
-        (self.index, self.harmed) = (Arc::default(), true);
+    /// The index, or else a file of values or their mark.
+    pub fn lose_file(&mut self, cx: &mut Context) {
+        let mut files = self.machine.disk.list().expect("reads work");
+        files.retain(|(name, _)| name.contains(".values"));
+        match files.choose(&mut *cx.dice).filter(|_| cx.dice.random()) {
+            Some((name, _)) => self.lose_value_file(name),
+            None => (self.index, self.harmed) = (Arc::default(), true),
+        }
+    }
+
+    pub fn lose_value_file(&mut self, name: &str) {
+        self.has_harmed_values = true;
+        self.machine.replace_disk(delete_file(&self.machine.disk, name));
     }
 
     pub fn rot(&mut self, cx: &mut Context) {
-        (self.harmed, self.has_unread_rot) = (true, true);
+        (self.harmed, self.has_harmed_values, self.has_unread_rot) = (true, true, true);
         self.machine.disk.rot(&mut *cx.dice);
     }
 
@@ -245,6 +270,10 @@ impl KeeperHost {
         reader.is_whole().then(|| reader.snapshot())
     }
 
+    pub fn usage(&self) -> Option<store::Usage> {
+        Some(self.process.as_ref()?.reader.usage())
+    }
+
     pub fn status(&self, cx: &Context) -> Option<Status> {
         Some(self.process.as_ref()?.keeper.status(self.machine.clock.read(cx.now)))
     }
@@ -257,7 +286,8 @@ impl KeeperHost {
 
     /// A read may meet damage, if there is any to meet.
     pub fn excuse(&self, error: &store::Error) {
-        assert!(self.harmed, "P1: a sound store cannot be read: {error}");
+        let is_explained = self.has_harmed_values && matches!(error, store::Error::Missing);
+        assert!(self.harmed || is_explained, "P1: a sound store cannot be read: {error}");
     }
 
     fn run(&mut self, bootstrap: Bootstrap, folder: Folder, store: Store, cx: &mut Context) {
@@ -462,7 +492,8 @@ impl KeeperHost {
             | Request::Repair(session, shares) = request
             {
                 cx.oracle.dealings.sent(cx.scenario.number_of(*to), shares);
-                cx.oracle.memberships.sent(session.ballot, since, *to, shares);
+                let dealings = shares.iter().map(|share| (share.tag.slot, share.tag.dealing));
+                cx.oracle.memberships.sent(session.ballot, since, *to, dealings);
             }
             let moment = match request {
                 Request::Prepare(prepare) => {
@@ -472,7 +503,7 @@ impl KeeperHost {
                 Request::Accept(session, accept) => {
                     cx.oracle.votes.proposed(session.ballot, accept)
                 }
-                Request::Release(..) => None,
+                Request::Release(..) => Some(Moment::Release),
                 Request::Fetch(..) | Request::FetchFragments(..) => Some(Moment::Fetch),
                 Request::Repair(..) | Request::Backfill(..) => Some(Moment::Repair),
                 Request::Probe(_)
@@ -490,17 +521,22 @@ impl KeeperHost {
         }
         let status = process.keeper.status(now);
         // One poll may commit, step down and campaign. The campaign has had no answer yet.
-        if cx.oracle.votes.committed(former.unwrap_or(ballot), status.committed) {
+        if cx.oracle.committed(former.unwrap_or(ballot), status.committed) {
             let any =
                 AcceptorId::from_index(cx.dice.random_range(0..cx.scenario.quorums.acceptors()));
             cx.moments.push((Moment::Commit, self.id, any));
         }
         for output in outputs {
-            if let Output::ToAcceptor(_, Request::Accept(_, Accept { watermarks, .. }))
-            | Output::ToAcceptor(_, Request::Confirm(_, Confirm { watermarks, .. })) = output
+            let Output::ToAcceptor(to, request) = output else { continue };
+            if let Request::Accept(_, Accept { watermarks, .. })
+            | Request::Confirm(_, Confirm { watermarks, .. })
+            | Request::Backfill(_, Backfill { watermarks, .. })
+            | Request::Release(_, Release { watermarks, .. }) = request
             {
                 cx.oracle.votes.check_signed(watermarks.unverified());
             }
+            let to = acceptor_machine(*to);
+            cx.oracle.check_values(since, to, cx.scenario.number_of(to), request);
         }
         cx.oracle.accusations.check(&status);
         let is_bounded = status.state != State::Leader || status.in_flight <= slots_max(cx);

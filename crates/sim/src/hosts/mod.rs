@@ -9,11 +9,16 @@ use std::time::{Duration, SystemTime};
 
 use ::keeper::Lane;
 use rand::RngExt;
-use segments::MemoryDisk;
+use segments::{Disk, MemoryDisk};
 
 use crate::context::{Context, Event, Node};
 pub use acceptor::AcceptorHost;
 pub use keeper::KeeperHost;
+
+/// What every error about a full disk says.
+const FULL: &str = "full";
+
+const CAPACITY_BYTES: u64 = 1 << 50;
 
 /// What is left of a node while its process is dead.
 pub struct Machine {
@@ -23,6 +28,10 @@ pub struct Machine {
     pub is_up: bool,
     /// The disk is about to fail in this way, so an error from it is no bug.
     pub doom: Option<Doom>,
+    /// Another program has taken nearly all of the disk.
+    is_full: bool,
+    /// It has done so at some time since this process began.
+    was_full: bool,
     pub paused_until: Duration,
     pub disk_stalled_until: Duration,
     /// Unlike a stalled disk, this holds up only a keeper's flusher.
@@ -66,6 +75,8 @@ impl Machine {
             disk: Arc::default(),
             is_up: false,
             doom: None,
+            is_full: false,
+            was_full: false,
             paused_until: Duration::ZERO,
             disk_stalled_until: Duration::ZERO,
             syncs_stalled_until: Duration::ZERO,
@@ -77,6 +88,26 @@ impl Machine {
 
     pub fn replace_disk(&mut self, disk: MemoryDisk) {
         (self.disk, self.doom) = (Arc::new(disk), None);
+        self.free_space();
+    }
+
+    /// Leaves room for only `bytes` more.
+    pub fn fill_disk(&mut self, bytes: u64) {
+        let used: u64 = self.disk.list().expect("reads work").iter().map(|(_, it)| it).sum();
+        self.disk.set_capacity(used + bytes);
+        (self.is_full, self.was_full) = (true, true);
+    }
+
+    pub fn free_space(&mut self) {
+        self.is_full = false;
+        // A disk that has been given a capacity recycles no files.
+        if self.disk.free_bytes().expect("reads work") < CAPACITY_BYTES / 2 {
+            self.disk.set_capacity(CAPACITY_BYTES);
+        }
+    }
+
+    fn is_compacting(&self) -> bool {
+        self.disk.list().expect("reads work").iter().any(|(name, _)| name.contains("partial"))
     }
 
     pub fn lose_power(&mut self, cx: &mut Context) {
@@ -97,13 +128,15 @@ impl Machine {
     fn boot(&mut self, cx: &Context) {
         (self.clock.started, self.clock.jumped) = (cx.now, Duration::ZERO);
         self.life += 1;
-        self.is_up = true;
+        (self.is_up, self.was_full) = (true, self.is_full);
     }
 
     /// The process has stopped because of its disk, and will be started again.
     fn fail(&mut self, error: impl Display, cx: &mut Context) {
         self.is_up = false;
-        match self.doom.take() {
+        let is_out_of_space = self.was_full && error.to_string().contains(FULL);
+        match self.doom.take_if(|_| !is_out_of_space) {
+            None if is_out_of_space => tracing::info!("a full disk stopped a node"),
             None => panic!("P5: a node stopped although its disk works: {error}"),
             Some(Doom::FailedSync) => tracing::info!("a failed sync stopped a node"),
             Some(Doom::PowerCut) => {
@@ -142,6 +175,12 @@ impl Clock {
         let elapsed = reading.saturating_sub(self.jumped) * 1000 / self.rate;
         self.started + elapsed + Duration::from_micros(1)
     }
+}
+
+fn delete_file(disk: &MemoryDisk, name: &str) -> MemoryDisk {
+    let disk = disk.fork();
+    disk.remove(name).and_then(|()| disk.sync_names()).expect("the file was listed");
+    disk
 }
 
 /// Keeps the oldest backup and the newest few.

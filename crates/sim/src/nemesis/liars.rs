@@ -132,7 +132,16 @@ impl World {
     fn cover_up(&mut self) {
         use Lie::*;
         let agree = self.cx.dice.pick(&[Agree, Agree, AgreeWithoutStoring]);
-        let denials = [ShortLog, ShortLog, Wiped, StolenOpening, ForgedOpening, Withhold];
+        let denials = [
+            ShortLog,
+            ShortLog,
+            Wiped,
+            StolenOpening,
+            ForgedOpening,
+            Withhold,
+            WithholdFragments,
+            ForgedFragments,
+        ];
         let denial = self.cx.dice.pick(&denials);
         let extra = self.cx.dice.pick(&[Proven, Vacant, Vacant, ForgedShares, StolenWatermarks]);
         self.have_liars_tell(&[agree, Proven, denial, extra]);

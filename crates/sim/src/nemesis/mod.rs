@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use paxos::{AcceptorId, AcceptorSet, KeeperId};
 use rand::RngExt;
+use store::Pass;
 
 use crate::context::{Context, Event, Node};
 use crate::hosts::Doom;
@@ -55,6 +56,10 @@ pub enum Moment {
     Truncation,
     Trim,
     Repair,
+    Backfill,
+    Release,
+    /// A node has written a part of a new file of values.
+    Compaction,
     /// A leader has just told its successor to campaign.
     LeaderTransfer,
     /// A leader has just signed a step of a change of membership.
@@ -85,6 +90,9 @@ pub enum Fault {
     ColdStart,
     TransferLeadership,
     Retirement,
+    FullDisk,
+    /// An administrator has everything dealt afresh.
+    Redeal,
     // Only in a run with liars.
     NewPlots,
     Betrayal,
@@ -120,6 +128,8 @@ impl Nemesis {
             (ColdStart, 1),
             (TransferLeadership, 4),
             (Retirement, 2),
+            (FullDisk, 2),
+            (Redeal, 3),
         ] {
             if dice.random_bool(variety) {
                 faults.extend(vec![fault; weight * dice.pick(&[1, 3])]);
@@ -138,10 +148,14 @@ impl Nemesis {
             (Truncation, 0.5),
             (Trim, 0.1),
             (Repair, 0.8),
+            (Backfill, 0.3),
+            (Release, 0.05),
+            (Compaction, 0.3),
             (LeaderTransfer, 0.8),
         ];
         if cx.scenario.seating == Seating::Moving {
             faults.extend(vec![Relapse; dice.pick(&[0, 2, 6])]);
+            faults.extend(vec![Redeal; dice.pick(&[0, 2, 6])]);
             temptations.extend([(Step, 0.8), (Establishment, 0.4)]);
         }
         let nemesis = Self {
@@ -262,6 +276,15 @@ impl World {
             Fault::Schism => self.begin_a_schism(),
             Fault::TransferLeadership => self.ask_for_a_leader_transfer(),
             Fault::Retirement => self.retire(victim, until),
+            Fault::FullDisk => {
+                machine.fill_disk(cx.dice.random_range(0..cx.scenario.tuning.segment_bytes * 4));
+                cx.oracle.history.may_lack_space = true;
+                cx.schedule(until, Event::Twist(Twist::FreeSpace(victim)));
+            }
+            Fault::Redeal => {
+                let pass = cx.dice.pick(&[Pass::Values, Pass::Values, Pass::Headers]);
+                self.ask_for_a_pass(pass);
+            }
             Fault::NewPlots => self.change_plots(),
             Fault::Betrayal => self.betray_the_leader(),
             Fault::Ambush => self.lay_an_ambush(),
@@ -291,12 +314,13 @@ impl World {
     /// Whether the budget has room for this machine's share number. It holds for every membership
     /// that there has ever been, since a stale keeper may ask any of them.
     pub fn may_lose(&mut self, id: AcceptorId) -> bool {
-        let scenario = &self.cx.scenario;
+        let (cx, scenario) = (&self.cx, &self.cx.scenario);
         let others = self
             .acceptors
             .iter_mut()
             .filter(|it| scenario.number_of(it.id) != scenario.number_of(id));
-        let lossy = others.filter_map(|host| host.is_lossy().then(|| scenario.number_of(host.id)));
+        let lossy =
+            others.filter_map(|host| host.is_lossy(cx).then(|| scenario.number_of(host.id)));
         AcceptorSet::from_iter(lossy).len() < scenario.quorums.losses_tolerated()
     }
 
@@ -312,7 +336,7 @@ impl World {
                 match fault {
                     Fault::Wipe => host.wipe(),
                     Fault::RollBack => host.roll_back(cx),
-                    Fault::LostFile => host.lose_index(),
+                    Fault::LostFile => host.lose_file(cx),
                     _ => host.rot(cx),
                 }
             }

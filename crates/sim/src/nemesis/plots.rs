@@ -19,6 +19,7 @@ pub enum Twist {
     Defection(Schism),
     Relapse(KeeperId, Duration),
     Restart(Node),
+    FreeSpace(Node),
 }
 
 /// Two keepers cannot hear each other, and each acceptor hears only one of them.
@@ -33,6 +34,7 @@ impl World {
     pub fn twist(&mut self, twist: Twist) {
         match twist {
             Twist::Restart(node) => self.restart(node, self.cx.now),
+            Twist::FreeSpace(node) => self.machine(node).0.free_space(),
             _ if !self.cx.is_stormy() => {}
             Twist::Duel => self.provoke_a_duel(),
             Twist::Defection(schism) => self.defect(schism),

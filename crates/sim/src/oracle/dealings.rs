@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use dealing::Entry;
 use paxos::{AcceptorId, DealingId, Opening, Share, Slot};
 
 use super::{Keyring, shows_a_record};
@@ -13,6 +14,8 @@ impl Dealings {
     /// `to` is the share number of the machine that they go to.
     pub fn sent(&mut self, to: AcceptorId, shares: &[Share]) {
         for share in shares {
+            // `Values` looks after those.
+            let share = &Share { fragments: Vec::new(), ..share.clone() };
             assert!(share.number == to, "P3: acceptor {to} was sent {share:?}");
             let known = self.0.entry((share.tag.slot, share.tag.dealing)).or_default();
             if let Some(earlier) = known.iter().find(|it| it.number == to) {
@@ -27,12 +30,6 @@ impl Dealings {
         }
     }
 
-    /// The trim point that this dealing's batch sets, going by the shares that were sent.
-    pub fn trim_point(&self, slot: Slot, dealing: DealingId, keys: &Keyring) -> Option<Slot> {
-        let rebuilt = keys.rebuild(&self.0[&(slot, dealing)]);
-        store::trim_point(&rebuilt.expect("a committed slot has been dealt to a quorum").1)
-    }
-
     /// On the strength of an established opening, the operator destroys every key that it omits.
     pub fn check_site_keys(&self, opening: &Opening, keys: &Keyring) {
         let (chain, named) = (&opening.recovered, opening.membership.site_keys);
@@ -44,6 +41,12 @@ impl Dealings {
                 keys.rebuild(shares).is_none_or(|(key, _)| named.all().any(|it| it == key));
             assert!(is_named, "P1: slot {slot} needs a site key that its opening does not name");
         }
+    }
+
+    /// This dealing's header, going by the shares that were sent.
+    pub fn header(&self, slot: Slot, dealing: DealingId, keys: &Keyring) -> Entry {
+        let rebuilt = keys.rebuild(&self.0[&(slot, dealing)]);
+        rebuilt.expect("a committed slot has been dealt to a quorum").1
     }
 
     /// The last that enough shares have been sent of.

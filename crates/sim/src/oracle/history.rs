@@ -11,9 +11,9 @@ use bytes::{Buf, Bytes};
 use keeper::Refusal;
 use parking_lot::Mutex;
 use records::{Records, Rejection, Retention};
-use store::{Snapshot, StateMachine, Transaction, View};
+use store::{Pass, Snapshot, StateMachine, Transaction, View};
 
-use super::model::{CONFIGURE, Model, Operation};
+use super::model::{CONFIGURE, Model, Operation, REDEAL};
 
 /// Outside the prefixes that the record store uses.
 const SIGNATURE_KEY: &[u8] = b"signature";
@@ -160,6 +160,9 @@ impl StateMachine for Signing {
                 tx.set_configuration(version, command);
             }
             Bytes::new()
+        } else if let Some(with_values) = command.strip_prefix(REDEAL) {
+            tx.begin_pass(if with_values == [1] { Pass::Values } else { Pass::Headers });
+            Bytes::new()
         } else {
             self.records.execute(command, tx)?
         };
@@ -172,8 +175,8 @@ impl StateMachine for Signing {
 
     fn prepare(&self, commands: &[Bytes], tx: &mut Transaction) -> store::Result<()> {
         let unnumbered = commands.iter().map(|command| command.slice(size_of::<u64>()..));
-        self.records
-            .prepare(&Vec::from_iter(unnumbered.filter(|it| !it.starts_with(CONFIGURE))), tx)
+        let is_for_records = |it: &Bytes| !it.starts_with(CONFIGURE) && !it.starts_with(REDEAL);
+        self.records.prepare(&Vec::from_iter(unnumbered.filter(is_for_records)), tx)
     }
 
     fn housekeep(&self, tx: &mut Transaction) -> store::Result<()> {

@@ -4,9 +4,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use membership::Desired;
-use paxos::{AcceptorId, Ballot, DealingId, Member, MemberId, Membership, Opening, Rank, Share};
+use paxos::{AcceptorId, Ballot, DealingId, Member, MemberId, Membership, Opening, Rank};
 use paxos::{Signed, Slot};
 
+use super::values::Values;
 use super::votes::Votes;
 use crate::context::Node;
 use crate::scenario::Scenario;
@@ -22,6 +23,10 @@ pub struct Memberships {
     applied_before: BTreeMap<Ballot, usize>,
     /// By machine.
     received: Vec<(Member, BTreeSet<(Slot, DealingId)>)>,
+    /// For each `clean_since`, the slot from which its former holders were sent nothing.
+    clean_from: BTreeMap<u64, Slot>,
+    /// The least of those under which each newcomer was taken in.
+    joined_after: BTreeMap<MemberId, Slot>,
 }
 
 /// The holders, and in a joint step also the holders to be. A quorum is one of each set.
@@ -45,6 +50,8 @@ impl Memberships {
             established: BTreeMap::new(),
             applied_before: BTreeMap::new(),
             received: machines.collect(),
+            clean_from: BTreeMap::new(),
+            joined_after: scenario.founders().acceptors.iter().map(|it| (it.id, Slot(0))).collect(),
         }
     }
 
@@ -99,6 +106,14 @@ impl Memberships {
             {
                 let name = &member.name;
                 assert!(is_wanted(member), "P3: {ballot} brings back {name}, which had left");
+                let clean_from =
+                    self.clean_from.get(&last.clean_since).copied().unwrap_or_default();
+                let floor = self.joined_after.entry(member.id).or_insert(clean_from);
+                *floor = clean_from.min(*floor);
+            }
+            if let Some((version, slot)) = last.settled.filter(|it| it.0 == next.clean_since) {
+                let floor = self.clean_from.entry(version).or_insert(slot);
+                *floor = slot.min(*floor);
             }
             describe(last, next);
         }
@@ -107,23 +122,34 @@ impl Memberships {
     }
 
     /// A keeper says so, and [`Votes`] has agreed.
-    pub fn established(&mut self, opening: &Signed<Opening>, votes: &Votes) {
+    pub fn established(&mut self, opening: &Signed<Opening>) {
         let rank = opening.unverified().rank();
         self.established.insert(rank, opening.clone());
         self.applied_before.range(rank.0..).for_each(|(&ballot, _)| self.check_descent(ballot));
-        self.check_clean(votes);
     }
 
-    /// The leader of `ballot` sends `shares`. It had version `since` when this poll began.
-    pub fn sent(&mut self, ballot: Ballot, since: u64, to: AcceptorId, shares: &[Share]) {
+    /// The leader of `ballot` sends shares or fragments of `dealings`. It had version `since` when
+    /// this poll began.
+    pub fn sent(
+        &mut self,
+        ballot: Ballot,
+        since: u64,
+        to: AcceptorId,
+        dealings: impl Iterator<Item = (Slot, DealingId)>,
+    ) {
         let mut current = self.signed.range(Rank(ballot, since)..=Rank(ballot, u64::MAX));
         let (member, received) = &mut self.received[to.index()];
         let is_listed = current.any(|(_, it)| it.positions().any(|(_, it)| it == member));
-        assert!(
-            is_listed || shares.is_empty(),
-            "P3: {ballot} deals to a{to}, which it does not list"
-        );
-        received.extend(shares.iter().map(|share| (share.tag.slot, share.tag.dealing)));
+        for (slot, dealing) in dealings {
+            assert!(is_listed, "P3: {ballot} deals to a{to}, which it does not list");
+            // Its provider may have had another share number until then.
+            let is_fresh = slot >= self.joined_after[&member.id];
+            assert!(
+                is_fresh,
+                "P3: the newcomer a{to} is dealt slot {slot}, which a former holder has"
+            );
+            received.insert((slot, dealing));
+        }
     }
 
     /// An acceptor drops its shares on the strength of `opening`.
@@ -134,7 +160,7 @@ impl Memberships {
     }
 
     /// The administrator may give a provider another share number on the strength of `clean_since`.
-    pub fn check_clean(&self, votes: &Votes) {
+    pub fn check_clean(&self, votes: &Votes, values: &Values) {
         let Some((_, opening)) = self.established.last_key_value() else { return };
         let Opening { membership, recovered, .. } = opening.unverified();
         let since = &self.configurations[membership.clean_since as usize..];
@@ -146,6 +172,15 @@ impl Memberships {
                 });
                 let name = &member.name;
                 assert!(kept.is_none(), "P3: the log is said to be clean, but {name} has {kept:?}");
+                let kept = values.live().map(|(address, _)| address).find(|address| {
+                    votes
+                        .dealing(address.slot)
+                        .is_some_and(|it| received.contains(&(address.slot, it)))
+                });
+                assert!(
+                    kept.is_none(),
+                    "P3: the values are said to be clean, but {name} has {kept:?}"
+                );
             }
         }
     }

@@ -7,14 +7,17 @@
 
 mod accusations;
 mod dealings;
+mod disks;
 mod history;
 mod memberships;
 mod model;
 mod site_keys;
+mod values;
 mod votes;
 
+use dealing::Dealer;
 use membership::Desired;
-use paxos::{Opening, Signed, Slot};
+use paxos::{AcceptorId, Ballot, Opening, Request, Signed, Slot};
 
 use crate::context::Node;
 use crate::scenario::Scenario;
@@ -26,16 +29,20 @@ pub use history::{Call, was_refused_for_space};
 use memberships::Memberships;
 pub use model::{Operation, shows_a_record};
 pub use site_keys::Keyring;
+use values::Values;
 use votes::Votes;
 
 pub struct Oracle {
     pub accusations: Accusations,
     pub dealings: Dealings,
+    pub values: Values,
     pub votes: Votes,
     pub memberships: Memberships,
     pub history: History,
     keys: Keyring,
-    /// The highest trim point seen so far in a committed batch.
+    dealer: Dealer,
+    numbers: Vec<AcceptorId>,
+    /// The latest trim point in a committed batch.
     trim: Slot,
 }
 
@@ -45,7 +52,20 @@ impl Oracle {
         let keys = Keyring::new(scenario);
         let (accusations, votes) = (Accusations::default(), Votes::new(scenario));
         let memberships = Memberships::new(scenario, first);
-        Self { accusations, dealings, votes, memberships, history, keys, trim: Slot(0) }
+        let (values, numbers) = (Values::default(), scenario.quorums.acceptor_ids().collect());
+        let (dealer, trim) = (Keyring::dealer(scenario), Slot(0));
+        Self {
+            accusations,
+            dealings,
+            values,
+            votes,
+            memberships,
+            history,
+            keys,
+            dealer,
+            numbers,
+            trim,
+        }
     }
 
     /// A leader has signed `opening`. Returns whether it is a new step of a change.
@@ -57,10 +77,54 @@ impl Oracle {
     pub fn established(&mut self, opening: &Signed<Opening>) {
         self.signed(opening.unverified());
         self.votes.check_established(opening.unverified().rank());
-        self.memberships.established(opening, &self.votes);
+        self.memberships.established(opening);
+        self.check_clean();
         // Only a change of membership can change the key.
         if opening.unverified().membership.version > 0 {
             self.dealings.check_site_keys(opening.unverified(), &self.keys);
+        }
+    }
+
+    pub fn check_clean(&self) {
+        self.memberships.check_clean(&self.votes, &self.values);
+    }
+
+    /// The leader of `ballot` has committed up to `end`. Returns whether that is news.
+    pub fn committed(&mut self, ballot: Ballot, end: Slot) -> bool {
+        let is_news = self.votes.committed(ballot, end);
+        while let Some(dealing) = self.votes.dealing(self.values.end()) {
+            let header = self.dealings.header(self.values.end(), dealing, &self.keys);
+            self.trim = store::trim_point(&header).unwrap_or(self.trim);
+            self.values.commit(&header, &self.dealer, &self.numbers);
+        }
+        is_news
+    }
+
+    /// A leader that had version `since` when this poll began sends `request` to a machine that holds
+    /// share `number`. What it has committed in this poll must be known.
+    pub fn check_values(
+        &mut self,
+        since: u64,
+        to: AcceptorId,
+        number: AcceptorId,
+        request: &Request,
+    ) {
+        match request {
+            Request::Accept(_, accept) => {
+                let committed = accept.watermarks.unverified().committed;
+                accept.shares.iter().for_each(|share| self.values.sent(share, committed));
+            }
+            Request::Repair(_, shares) => {
+                shares.iter().for_each(|share| self.values.sent(share, self.values.end()));
+            }
+            Request::Backfill(session, backfill) => {
+                self.values.check_backfill(number, backfill);
+                let slots = backfill.fragments.iter().map(|fragment| fragment.address.slot);
+                let dealt = slots.filter_map(|slot| Some((slot, self.votes.dealing(slot)?)));
+                self.memberships.sent(session.ballot, since, to, dealt);
+            }
+            Request::Release(_, release) => self.values.check_release(release),
+            _ => {}
         }
     }
 
@@ -68,19 +132,12 @@ impl Oracle {
     #[cfg(test)]
     pub fn latest_trim_proposed(&self) -> Slot {
         let (slot, dealing) = self.dealings.last();
-        let in_batch = self.dealings.trim_point(slot, dealing, &self.keys);
+        let in_batch = store::trim_point(&self.dealings.header(slot, dealing, &self.keys));
         in_batch.unwrap_or_default().max(self.trim)
     }
 
     /// `node` is about to erase all below `trim`. Some committed batch must have allowed that.
-    pub fn check_erasure(&mut self, node: Node, trim: Slot) {
-        if trim > self.trim {
-            let mut committed = (0..self.votes.end().0).rev().map(Slot);
-            let latest = committed.find_map(|slot| {
-                self.dealings.trim_point(slot, self.votes.dealing(slot)?, &self.keys)
-            });
-            self.trim = latest.unwrap_or_default();
-        }
+    pub fn check_erasure(&self, node: Node, trim: Slot) {
         let allowed = self.trim;
         assert!(trim <= allowed, "P1: {node} erases ..{trim}, and the log allows only ..{allowed}");
     }

@@ -10,13 +10,14 @@ use etcd_proto::{PutRequest, PutResponse, RangeRequest, RangeResponse, RequestOp
 use etcd_proto::{TxnRequest, TxnResponse, request_op};
 use prost::Message;
 use records::{Budget, Failure, Request};
-use store::Snapshot;
+use store::{Pass, Snapshot};
 
 /// Every key and value begins with this. It is too long to turn up in ciphertext by chance.
 const SECRET: &[u8] = b"diagnosis";
 
-/// Begins a command that is not for the record store.
+/// These begin the commands that are not for the record store.
 pub const CONFIGURE: &[u8] = b"\xffconfigure";
+pub const REDEAL: &[u8] = b"\xffredeal";
 
 #[derive(Clone, Debug)]
 pub enum Operation {
@@ -25,6 +26,7 @@ pub enum Operation {
     Delete { keys: Range<u8> },
     Compact { revision: i64 },
     Configure { version: usize },
+    Redeal(Pass),
 }
 
 #[derive(Clone)]
@@ -57,6 +59,9 @@ impl Operation {
         let request = match *self {
             Self::Configure { version } => {
                 return [CONFIGURE, &(version as u64).to_be_bytes()].concat().into();
+            }
+            Self::Redeal(pass) => {
+                return [REDEAL, &[u8::from(pass == Pass::Values)]].concat().into();
             }
             Self::Put { key, bytes } => Request::Put(put(key, bytes)),
             Self::Swap { key, bytes, if_revision } => Request::Txn(TxnRequest {
@@ -120,7 +125,7 @@ impl Model {
             }
             // Whether it is rejected depends on the leader's clock. It changes no present record.
             Operation::Compact { .. } => true,
-            Operation::Configure { .. } => true,
+            Operation::Configure { .. } | Operation::Redeal(_) => true,
         };
         assert!(is_right, "P4: write {number} got a wrong answer");
     }

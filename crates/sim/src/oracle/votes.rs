@@ -105,13 +105,13 @@ impl Votes {
         self.forgotten.is_some() && self.forgotten >= self.log.last().map(|it| (it.1, self.end()))
     }
 
-    /// The end of what any keeper has committed.
     /// The highest ballot that has sent an Accept.
     #[cfg(test)]
     pub fn latest_term(&self) -> Option<Ballot> {
         self.terms.keys().next_back().copied()
     }
 
+    /// The end of what any keeper has committed.
     pub fn end(&self) -> Slot {
         Slot(self.log.len() as u64)
     }
@@ -310,14 +310,15 @@ impl Votes {
                 *vote = matched.max(*vote);
             }
             Reply::Promise(promise) => voter.promised = voter.promised.max(promise.session.ballot),
-            &Reply::Accepted { session, version, matched, .. } => {
+            &Reply::Accepted { session, version, matched, ref gap } => {
                 voter.voted = voter.voted.max((Rank(session.ballot, version), matched));
                 // An earlier incarnation may have promised that later leader not to cast this vote.
                 if session.ballot >= voter.started_after.0 {
                     let term = self.terms.get_mut(&session.ballot).expect("it was proposed");
                     let step = term.steps.get_mut(&version).expect("P4: a vote is for no opening");
                     let vote = step.matched.entry(id).or_default();
-                    *vote = matched.max(*vote);
+                    *vote =
+                        if gap.is_empty() { matched } else { gap.start.min(matched) }.max(*vote);
                 }
             }
             _ => {}

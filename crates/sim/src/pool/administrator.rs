@@ -6,6 +6,7 @@ use membership::Desired;
 use paxos::{AcceptorId, KeeperId, Slot};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
+use store::Pass;
 
 use crate::context::{Event, Node, acceptor_machine};
 use crate::oracle::Keyring;
@@ -64,6 +65,12 @@ impl World {
         }
     }
 
+    pub fn ask_for_a_pass(&mut self, pass: Pass) {
+        if let Some(leader) = self.leader() {
+            self.keepers[usize::from(leader.0)].call(Some(Operation::Redeal(pass)), &mut self.cx);
+        }
+    }
+
     /// Whether the latest established membership is the one that is wanted, for good.
     pub fn is_settled(&self) -> bool {
         let (wanted, memberships) = (self.cx.pool.wanted(), &self.cx.oracle.memberships);
@@ -95,7 +102,7 @@ impl World {
             }
         }
         let cx = &mut self.cx;
-        cx.oracle.memberships.check_clean(&cx.oracle.votes);
+        cx.oracle.check_clean();
         cx.oracle.memberships.proposed(next.clone());
         cx.pool.configurations.push(next);
     }

@@ -17,6 +17,7 @@ mod operator;
 mod scripts;
 #[cfg(test)]
 mod slow_machines;
+mod values;
 
 use std::time::Duration;
 
@@ -92,6 +93,10 @@ fn end(mut story: Story) -> u64 {
     }
     story.heal();
     story.converge();
+    if story.world.cx.dice.random_bool(0.2) {
+        story.deal_all_afresh();
+    }
+    story.require_compaction();
     if !story.world.liars().is_empty() && story.world.cx.dice.random_bool(0.2) {
         story.unmask_the_liars();
     }
@@ -102,7 +107,7 @@ fn end(mut story: Story) -> u64 {
         story.lose_the_leader_and_acceptors();
     }
     story.lose_every_keeper();
-    story.world.cx.oracle.memberships.check_clean(&story.world.cx.oracle.votes);
+    story.world.cx.oracle.check_clean();
     story.world.acceptors.iter().for_each(|host| host.check_files_are_blind());
     story.world.cx.fingerprint()
 }
@@ -115,7 +120,7 @@ impl Story {
         let (mut down, mut up) = (Vec::new(), Vec::new());
         for host in &mut world.acceptors {
             let node = Node::Acceptor(host.id);
-            let is_in_doubt = host.is_lossy() || host.machine.doom.is_some();
+            let is_in_doubt = host.is_lossy(&world.cx) || host.machine.doom.is_some();
             if is_in_doubt || world.cx.is_seated(node) && host.votes_to().is_none() {
                 down.push(node);
             } else if node.is_in(world.cx.oracle.memberships.latest()) {
@@ -156,7 +161,7 @@ impl Story {
         for host in
             world.acceptors.iter_mut().filter(|it| world.cx.is_seated(Node::Acceptor(it.id)))
         {
-            let is_sound = !host.is_lossy() && host.machine.doom.is_none();
+            let is_sound = !host.is_lossy(&world.cx) && host.machine.doom.is_none();
             acceptors.push((is_sound && host.votes_to().is_some(), Node::Acceptor(host.id)));
         }
         acceptors.shuffle(&mut *world.cx.dice);
@@ -180,14 +185,16 @@ impl Story {
             acceptors
                 .clone()
                 .all(|host| host.votes_to() >= Some(end) && host.machine.doom.is_none())
-                && acceptors.all(|host| host.is_whole())
+                && acceptors.all(|host| host.is_whole(&world.cx))
         });
         self.require("every keeper to reach the same state", |world| {
             let seated = Vec::from_iter(world.seated_keepers().map(|host| host.id));
             world.keepers.iter().filter(|host| seated.contains(&host.id)).all(|host| {
                 host.snapshot().filter(|it| it.applied() >= end).is_some_and(|snapshot| {
                     let checked = world.cx.oracle.history.check_state(&snapshot);
+                    let (cx, disk) = (&world.cx, host.machine.disk.clone());
                     checked.inspect_err(|error| host.excuse(error)).is_ok()
+                        && cx.oracle.values.are_kept_by(disk, end, &cx.scenario)
                 })
             })
         });
@@ -197,8 +204,17 @@ impl Story {
     /// Whoever goes on discarding or forging must be named by a keeper.
     fn unmask_the_liars(&mut self) {
         use Lie::*;
-        let lies =
-            [Withhold, AgreeWithoutStoring, ForgedShares, StolenShares, Outbid, IgnoreFetches];
+        let mut lies =
+            vec![Withhold, AgreeWithoutStoring, ForgedShares, StolenShares, Outbid, IgnoreFetches];
+        // Only if every record is a value are there sure to be some.
+        if self.world.cx.scenario.tuning.separate_value_bytes == 1 {
+            lies.extend([
+                WithholdFragments,
+                DiscardFragments,
+                ForgedFragments,
+                IgnoreFragmentFetches,
+            ]);
+        }
         let lie = self.world.cx.dice.pick(&lies);
         // A promise that makes no sense leaves it out of replication, with nothing to answer for.
         let honest = [Cue::Campaign, Cue::Proposals(2)].map(|cue| Act::new(&[], cue));

@@ -40,7 +40,7 @@ impl World {
             if self.condemned.contains(&node) || host.is_liar() {
                 lost.push(node.id());
             } else {
-                lossy += usize::from(host.is_lossy() && !host.is_whole());
+                lossy += usize::from(host.is_lossy(&self.cx) && !host.is_whole(&self.cx));
             }
         }
         let room = self.cx.scenario.quorums.losses_tolerated().saturating_sub(lossy);

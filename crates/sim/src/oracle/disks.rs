@@ -1,0 +1,70 @@
+//! What a disk must hold of the values, and how much more it may.
+
+use std::sync::Arc;
+
+use acceptor::Contents;
+use paxos::{Fragment, Slot};
+use segments::Disk;
+
+use super::values::{Life, Values};
+use crate::scenario::Scenario;
+
+/// More than a frame's header, its cell and a key.
+const FRAME_OVERHEAD_BYTES: usize = 80;
+
+impl Values {
+    /// The first fragment that an acceptor with these contents vouches for and cannot produce.
+    pub fn lacked_by(&self, contents: &Contents) -> Option<Fragment> {
+        let Contents { seat, hard_state, share_reader, .. } = contents;
+        let chain = hard_state.chain();
+        let mut owed = self.owed_of(Slot(0)..chain.start(), seat.number);
+        owed.retain(|fragment| !hard_state.gap.contains(&fragment.address.slot));
+        for slot in (chain.start().0..chain.end().0).map(Slot) {
+            owed.extend(self.owed(slot, chain.dealing(slot)?, seat.number));
+        }
+        let addresses = Vec::from_iter(owed.iter().map(|fragment| fragment.address));
+        let mut found =
+            share_reader.fetch_fragments(&addresses).expect("reads work").fragments.into_iter();
+        owed.into_iter().find(|fragment| found.next().as_ref() != Some(fragment))
+    }
+
+    /// Whether a keeper's disk holds every value that lives once the slots below `end` are applied,
+    /// unless it has died since.
+    pub fn are_kept_by(&self, disk: Arc<dyn Disk>, end: Slot, scenario: &Scenario) -> bool {
+        let files = values::Values::open_read_only(disk, scenario.store.value_files());
+        let files = files.expect("reads work");
+        self.live().take_while(|(address, _)| address.slot < end).all(|(address, life)| {
+            let stored = files.get(address).expect("reads work").unwrap_or_default();
+            stored == [&life.reference.key.expose()[..], &life.body].concat()
+        })
+    }
+
+    /// Whether the value files on `disk` have been compacted as far as they should. `live_bytes` is
+    /// the leader's count of all records, and `stored` what this node keeps of a value.
+    pub fn fit_their_bound(
+        &self,
+        disk: &dyn Disk,
+        live_bytes: u64,
+        stored: impl Fn(&Life) -> usize,
+        scenario: &Scenario,
+    ) -> bool {
+        let options = &scenario.store;
+        let size = |life: &Life| (stored(life) + FRAME_OVERHEAD_BYTES) as u64;
+        let live: u64 = self.live().map(|(_, life)| size(life)).sum();
+        // Deaths are released in batches, so the latest may still count.
+        let mut dead = Vec::from_iter(self.all().map(|it| it.1).filter(|it| it.died.is_some()));
+        dead.sort_by_key(|life| std::cmp::Reverse(life.died));
+        let mut batch_bytes = (options.value_file_bytes / 2 + live_bytes / 8) as i64;
+        let unreleased = dead.into_iter().take_while(|life| {
+            let has_room = batch_bytes > 0;
+            batch_bytes -= life.body.len() as i64;
+            has_room
+        });
+        let room = (live_bytes as f64 * (options.log_to_live_ratio - 1.0)) as u64;
+        let room = room.max(options.log_bytes_floor) + live / 2 + 3 * options.value_file_bytes;
+
+        let files = disk.list().expect("reads work").into_iter();
+        let bytes: u64 = files.filter(|it| values::is_value_file(&it.0)).map(|it| it.1).sum();
+        bytes <= live + unreleased.map(size).sum::<u64>() + room
+    }
+}

@@ -297,9 +297,19 @@ impl Story {
         });
     }
 
-    fn require(&mut self, what: &str, mut is_met: impl FnMut(&mut World) -> bool) {
+    fn require(&mut self, what: &str, is_met: impl FnMut(&mut World) -> bool) {
+        self.require_paced(what, Duration::ZERO, is_met);
+    }
+
+    /// For work that is slowed on purpose, so that it takes up to `pacing`.
+    fn require_paced(
+        &mut self,
+        what: &str,
+        pacing: Duration,
+        mut is_met: impl FnMut(&mut World) -> bool,
+    ) {
         let timeout = self.world.cx.scenario.timeout();
-        let deadline = self.world.cx.now + timeout * PATIENCE;
+        let deadline = self.world.cx.now + pacing + timeout * PATIENCE;
         while !is_met(&mut self.world) {
             let world = &self.world;
             if world.cx.now > deadline {

@@ -1,5 +1,7 @@
 //! What a cluster that has healed must do about its values.
 
+use std::time::Duration;
+
 use store::Pass;
 
 use super::Story;
@@ -17,7 +19,12 @@ impl Story {
                     == world.cx.pool.wanted().version
         };
         let mut asks_at = self.world.cx.now;
-        self.require("a pass over the values", |world| {
+        let log_bytes =
+            self.world.seated_keepers().filter_map(|host| Some(host.usage()?.log_bytes));
+        let lap = log_bytes.max().unwrap_or(0) as f64
+            / self.world.cx.scenario.store.redeal_bytes_per_second as f64;
+        // It gives way to clients, and may need a second lap.
+        self.require_paced("a pass over the values", Duration::from_secs_f64(4.0 * lap), |world| {
             let Some(usage) =
                 world.leader().and_then(|it| world.keepers[usize::from(it.0)].usage())
             else {

@@ -62,4 +62,7 @@ address for each 128. Survivors stay apart from new values because they are olde
 survivor by itself, and each read queued behind ten nodes' syncs. It now reads across gaps of up to 512 KiB. And once it is two files and a sixteenth behind, the files may not grow: writers get each
 byte that it frees. They do not wait for it to catch up, or a large delete would stop them for minutes.
 
+**Headers may use the room that values leave.** At first headers had a fixed part of the room, about a tenth. The test with 50,000 slots in flight
+found the flaw: a slot with one write counts for a whole block, so inserts alone filled that part, and clients waited for cleaning while nine tenths of the room stood empty.
+
 **Deaths are released in batches of half a file, and never on a timer.** On a quiet cluster a timer would tell a provider which value the one recent write had replaced.

@@ -19,6 +19,8 @@ const HEADER_PART_MIN: f64 = 1.0 / 16.0;
 pub(crate) struct Budget {
     /// For the headers from the trim point on.
     pub log_bytes_max: u64,
+    /// The part of the room that they have, from 0 to 1.
+    pub header_part: f64,
     /// For values that have been released.
     pub garbage_bytes_max: u64,
 }
@@ -38,13 +40,16 @@ impl Budget {
 
         let weighted = HEADER_WEIGHT * headers as f64;
         let part = if values == 0 { 1.0 } else { weighted / (weighted + values as f64) };
+        let own_room = (room as f64 * part.max(HEADER_PART_MIN)) as u64;
+        // Inserts leave the values' room empty. As values die, they take it back ahead of need.
+        let unused_room = room.saturating_sub(totals.dead_value_bytes.saturating_mul(4));
         // Whatever the options say, leave room enough for cleaning to come to an end.
-        let header_room =
-            ((room as f64 * part.max(HEADER_PART_MIN)) as u64).max(headers / 4 + segment_bytes);
-        let taken = header_room.max(totals.log_bytes.saturating_sub(headers));
+        let header_room = own_room.max(unused_room).max(headers / 4 + segment_bytes);
+        let taken = own_room.max(totals.log_bytes.saturating_sub(headers));
         let unreleased = values / LAPS_PER_TURN + release_batch_bytes(options);
         Self {
             log_bytes_max: headers + header_room,
+            header_part: (header_room as f64 / room.max(1) as f64).min(1.0),
             garbage_bytes_max: room.saturating_sub(taken + unreleased).max(values / 8),
         }
     }

@@ -134,7 +134,9 @@ impl Pacer {
             }
         } else if self.garbage_bytes(after) > room / 4 {
             // An insert moves the aim away by about as much as an overwrite nears it.
-            let neared = 2.0 * garbage as f64 - written as f64;
+            let inserted = after.value_bytes as f64 - before.value_bytes as f64;
+            let neared =
+                2.0 * garbage as f64 - written as f64 - inserted * self.budget(after).header_part;
             self.owed_bytes
                 .saturating_add((self.pace(after, effort) * neared) as i64)
                 .clamp(-most, most)

@@ -169,7 +169,7 @@ impl Run {
                 chain.push(&entry.tag);
                 let header = postcard::from_bytes::<[u64; 15]>(entry.batch.expose());
                 log_bytes +=
-                    112 + entry.batch.len() as u64 + header.map_or(0, |[.., padding]| padding);
+                    122 + entry.batch.len() as u64 + header.map_or(0, |[.., padding]| padding);
             }
         }
         assert_eq!((chain, log_bytes), (reader.chain(), reader.usage().log_bytes));

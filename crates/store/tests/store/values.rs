@@ -90,6 +90,14 @@ fn a_value_is_logged_once_and_the_disk_stays_within_its_bound() {
     }
 }
 
+/// Each header then counts for a block, which is half the size of its value.
+#[test]
+fn inserts_that_arrive_one_at_a_time_cause_no_cleaning() {
+    let options = Options { block_bytes: 4096, ..scaled() };
+    let mut rig = Rig::new(in_memory(&options).0, options);
+    (0..1500).for_each(|row| assert_eq!(rig.write(vec![put(row, 8192)]), 0));
+}
+
 #[test]
 fn a_store_that_starts_over_keeps_its_values_and_lacks_only_what_it_missed() {
     let ((mut leader, _), (folder, ..)) = (loaded(400), in_memory(&scaled()));

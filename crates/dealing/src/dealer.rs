@@ -53,6 +53,11 @@ impl Dealer {
         self.site_keys.contains_key(&check)
     }
 
+    /// Whether it has the site key that `entry` names, if any.
+    pub fn can_deal(&self, entry: &Entry) -> bool {
+        entry.seed.site_key.is_none_or(|check| self.has_site_key(check))
+    }
+
     /// The first of `needed` that it lacks.
     pub fn missing_site_key(&self, needed: SiteKeys) -> Option<KeyCheck> {
         needed.all().flatten().find(|&check| !self.has_site_key(check))

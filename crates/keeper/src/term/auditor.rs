@@ -94,7 +94,11 @@ impl Auditor {
         let (dealer, excerpt) = (cx.settings.dealer.clone(), cx.log.entry(slot));
         let share = fetched.shares.into_iter().next();
         cx.run(Lane::Any, session.ballot, move || {
-            let dealt = excerpt.load()?.first().map(|entry| dealer.deal_one(entry, number));
+            let dealt = excerpt
+                .load()?
+                .first()
+                .filter(|it| dealer.can_deal(it))
+                .map(|entry| dealer.deal_one(entry, number));
             Ok(TermResult::Audited(member, compare(share, dealt)))
         });
     }

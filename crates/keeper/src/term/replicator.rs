@@ -263,7 +263,8 @@ fn redeal(id: AcceptorId, purpose: Purpose, slots: Range<Slot>, leader: &Leader,
         let excerpt = cx.log.excerpt(slots.start, cx.log.end());
         return cx.run(Lane::Any, leader.ballot(), move || {
             let entries = excerpt.load_complete()?;
-            let wanted = entries.iter().take_while(|entry| entry.tag.slot < slots.end);
+            let wanted =
+                entries.iter().take_while(|it| it.tag.slot < slots.end && dealer.can_deal(it));
             let shares = Vec::from_iter(wanted.map(|entry| dealer.deal_one(entry, number)));
             let redealt =
                 if shares.is_empty() { Redealt::Nothing } else { Redealt::Shares(shares) };

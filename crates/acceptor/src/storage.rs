@@ -156,11 +156,10 @@ impl Storage {
             Write::HardState(hard_state) => {
                 self.sync()?;
                 self.hard_state_file.save(&hard_state)?;
-                let (old, gap) =
-                    (std::mem::replace(&mut self.gap, hard_state.gap.clone()), &hard_state.gap);
-                if !gap.is_empty() && (gap.start < old.start || gap.end > old.end) {
-                    self.truncate_fragments(gap.start)?;
-                    self.share_reader.note_complete(gap.clone());
+                let earlier = std::mem::replace(&mut self.gap, hard_state.gap.clone());
+                if hard_state.gap_exceeds(&earlier) {
+                    self.truncate_fragments(self.gap.start)?;
+                    self.share_reader.note_complete(self.gap.clone());
                 }
                 self.share_reader.change_chain(|chain| *chain = hard_state.chain());
                 self.log.trim(hard_state.span().start.0)?;

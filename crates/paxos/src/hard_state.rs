@@ -57,6 +57,11 @@ impl HardState {
         }
     }
 
+    /// Whether its gap reaches outside an `earlier` one, so that it has skipped ahead since.
+    pub fn gap_exceeds(&self, earlier: &Range<Slot>) -> bool {
+        !self.gap.is_empty() && (self.gap.start < earlier.start || self.gap.end > earlier.end)
+    }
+
     /// False only for a hard state that was decoded from bad bytes.
     pub fn is_well_formed(&self) -> bool {
         self.opening.unverified().recovered.is_well_formed()

@@ -1,10 +1,11 @@
 //! A [`Check`] is a size to search, and what must hold in every state of it.
 
 use itertools::Itertools;
-use paxos::{Membership, QuorumError, Slot};
+use paxos::{DealingId, Membership, QuorumError, Slot};
 use stateright::{Model, Property};
 
 use crate::history::Record;
+use crate::machine::Disk;
 use crate::members::{founders, holders};
 use crate::outlook::{Event, Outlook, Outlooks};
 use crate::rule::Rule;
@@ -16,6 +17,8 @@ pub mod properties {
     pub const AGREEMENT: &str = "a committed slot never changes its dealing";
     pub const SHARES: &str = "a committed slot keeps a threshold of shares on honest disks";
     pub const VOTES: &str = "a committed slot keeps its quorum, less the liars and lost disks";
+    pub const VALUES: &str = "a committed value keeps its quorum, even when its slot is trimmed";
+    pub const FRAGMENTS: &str = "outside its gap, an acceptor has each trimmed slot's own fragment";
     pub const READS: &str = "no stale read is confirmed";
     pub const TRIMS: &str = "nobody trims or starts over past a committed trim point";
     pub const BALLOTS: &str = "no leader gives way to a ballot that no keeper had";
@@ -36,6 +39,7 @@ pub mod properties {
     pub const READMITTED: &str = "a lost disk is admitted again";
     pub const VOUCHED: &str = "a liar or a lost disk vouches for a stale read";
     pub const STARTED_OVER: &str = "a keeper starts over at a trim point";
+    pub const BACKFILLED: &str = "an acceptor that skipped to a trim point votes again";
     pub const MOVED: &str = "an acceptor retires after a move";
     pub const RESUMED: &str = "a later leader finishes a move";
     pub const CANCELLED: &str = "a joint step is cancelled";
@@ -84,13 +88,25 @@ impl Check {
             }),
             Property::<Self>::always(properties::SHARES, |check, world| {
                 let (setup, liars) = (&check.setup, Set::of(check.setup.liars()));
-                is_held(world, setup, |holders| (setup.quorums.threshold(), holders.less(liars)))
+                let needed = |holders: Set| (setup.quorums.threshold(), holders.less(liars));
+                is_held(world, setup, world.trim, Disk::dealing, needed)
             }),
             Property::<Self>::always(properties::VOTES, |check, world| {
                 let setup = &check.setup;
-                is_held(world, setup, |holders| {
-                    let sound = holders.less(Set::of(setup.liars())).less(world.forgetful());
-                    (setup.quorums.accept() - (holders.count() - sound.count()), sound)
+                is_held(world, setup, world.trim, Disk::dealing, |it| quorum(it, world, setup))
+            }),
+            Property::<Self>::always(properties::VALUES, |check, world| {
+                let setup = &check.setup;
+                is_held(world, setup, Slot(0), Disk::value, |it| quorum(it, world, setup))
+            }),
+            Property::<Self>::always(properties::FRAGMENTS, |_, world| {
+                world.hosts.iter().all(|host| {
+                    let hard_state = host.machine.acceptor().hard_state();
+                    let trimmed = (0..hard_state.span().start.0).map(Slot);
+                    trimmed.zip(&world.acknowledged).all(|(slot, &dealing)| {
+                        hard_state.gap.contains(&slot)
+                            || host.machine.disk().value(slot) == Some(dealing)
+                    })
                 })
             }),
             Property::<Self>::always(properties::READS, |_, world| {
@@ -205,6 +221,15 @@ impl Check {
                 check.outlook(world).has(Event::StartedOver)
             })
         }));
+        all.extend((trims > 0).then(|| {
+            Property::<Self>::sometimes(properties::BACKFILLED, |check, world| {
+                check.setup.honest().any(|id| {
+                    let gap = &world.hosts[id.index()].machine.acceptor().hard_state().gap;
+                    let view = world.terms[1].view(id);
+                    gap.end > Slot(0) && view.is_some_and(|view| view.matched > gap.end)
+                })
+            })
+        }));
         all
     }
 }
@@ -237,19 +262,31 @@ fn has_moved(membership: &Membership, setup: &Setup) -> bool {
     setup.spares().take(1).any(|spare| holders(membership).contains(spare))
 }
 
-/// Whether each acknowledged slot that is still needed is held as it must be, under some membership
-/// in force. Given the holders, `needed` says how many of which must have it on their disks.
-fn is_held(world: &World, setup: &Setup, needed: impl Fn(Set) -> (usize, Set)) -> bool {
+/// A quorum of `holders`, less the liars and lost disks: how many, and of which.
+fn quorum(holders: Set, world: &World, setup: &Setup) -> (usize, Set) {
+    let sound = holders.less(Set::of(setup.liars())).less(world.forgetful());
+    (setup.quorums.accept() - (holders.count() - sound.count()), sound)
+}
+
+/// Whether the `part` of each acknowledged slot from `first` on is held as it must be, under some
+/// membership in force. Given the holders, `needed` says how many of which must have it on their disks.
+fn is_held(
+    world: &World,
+    setup: &Setup,
+    first: Slot,
+    part: fn(&Disk, Slot) -> Option<DealingId>,
+    needed: impl Fn(Set) -> (usize, Set),
+) -> bool {
     let tables = if setup.has_moves() {
         world.history().in_force().iter().map(|record| holders(record.membership())).collect()
     } else {
         vec![Set::of(setup.machines())]
     };
     let slots = (0..).map(Slot).zip(&world.acknowledged);
-    slots.filter(|&(slot, _)| slot >= world.trim).all(|(slot, &dealing)| {
+    slots.filter(|&(slot, _)| slot >= first).all(|(slot, &dealing)| {
         tables.iter().map(|&holders| needed(holders)).any(|(count, among)| {
             let disks = among.ids().map(|id| world.hosts[id.index()].machine.disk());
-            disks.filter(|disk| disk.dealing(slot) == Some(dealing)).count() >= count
+            disks.filter(|disk| part(disk, slot) == Some(dealing)).count() >= count
         })
     })
 }

@@ -27,7 +27,7 @@ mod world;
 
 pub use check::{Check, properties};
 pub use lies::signer;
-pub use machine::{Disk, Machine};
+pub use machine::{Disk, Machine, dealing_of, fragment};
 pub use members::{desired, founders, machine_of, member, share_number};
 pub use rule::Rule;
 pub use size::{Role, Size};

@@ -1,4 +1,5 @@
 //! A [`Machine`] is a real acceptor over a pretend [`Disk`], on which every write lands at once.
+//! Each slot creates one value, whose [`fragment`] names the dealing.
 
 use std::collections::BTreeMap;
 use std::hash::Hash;
@@ -7,9 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use paxos::acceptor::{DiskHealth, Effect, Read, Seat, Write};
-use paxos::messages::Fetched;
+use paxos::messages::{Fetched, Fragments};
 use paxos::{Acceptor, AcceptorId, ClusterId, DealingId, HardState, Incarnation, Reply, Request};
-use paxos::{ShardId, Share, Signed, Slot, Tag, Watermarks};
+use paxos::{Address, Addresses, Fragment, ShardId, Share, Signed, Slot, Tag, Watermarks};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Machine {
@@ -23,6 +24,7 @@ pub struct Machine {
 pub struct Disk {
     hard_state: HardState,
     shares: BTreeMap<Slot, Stored>,
+    fragments: BTreeMap<Slot, DealingId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -30,6 +32,15 @@ struct Stored {
     tag: Tag,
     watermarks: Signed<Watermarks>,
     rotten: bool,
+}
+
+/// Of the value that `dealing` creates in `slot`.
+pub fn fragment(slot: Slot, dealing: DealingId) -> Fragment {
+    Fragment { address: Address::first_of(slot), body: dealing.0.to_le_bytes().to_vec().into() }
+}
+
+pub fn dealing_of(fragment: &Fragment) -> DealingId {
+    DealingId(u64::from_le_bytes(fragment.body[..].try_into().expect("made by `fragment`")))
 }
 
 impl Machine {
@@ -73,7 +84,9 @@ impl Machine {
                 }
                 (writes, Some(reply))
             }
-            Effect::ReadThenSend { read: Read::Fragments { .. }, .. } => (Vec::new(), None),
+            Effect::ReadThenSend { session, read: Read::Fragments { addresses, end } } => {
+                (Vec::new(), Some(Reply::Fragments(session, self.fetch_fragments(&addresses, end))))
+            }
             Effect::ReadThenSend { session, read: Read::Shares { slots, .. } } => {
                 (Vec::new(), Some(Reply::Fetched(session, self.fetch(slots))))
             }
@@ -92,6 +105,11 @@ impl Machine {
         Fetched { slots, shares: shares.collect() }
     }
 
+    /// See [`Rule::DroppedFragments`](crate::Rule::DroppedFragments).
+    pub(crate) fn keep_fragments_in_gap(&mut self, before: &Disk) {
+        self.disk.fragments.extend(before.fragments.range(self.disk.hard_state.gap.clone()));
+    }
+
     pub(crate) fn essence(&self) -> impl Hash {
         (self.acceptor.essence(), &self.disk)
     }
@@ -102,6 +120,13 @@ impl Machine {
         let shares: Vec<_> = self.disk.shares.values().map(|it| (it.tag, it.rotten)).collect();
         let trim = watermarks.unverified().trim;
         (self.acceptor.is_proven(), self.acceptor.watermarks(), opening, trim, end, gap, shares)
+    }
+
+    fn fetch_fragments(&self, addresses: &Addresses, end: Slot) -> Fragments {
+        let slots = addresses.iter().map(|address| address.slot).filter(|&slot| slot < end);
+        let found = slots.filter_map(|slot| Some(fragment(slot, self.disk.value(slot)?)));
+        let first = addresses.iter().next().unwrap_or_default();
+        Fragments { range: first..Address::END, fragments: found.collect() }
     }
 
     fn boot(id: AcceptorId, incarnation: Incarnation, mut disk: Disk, now: Duration) -> Self {
@@ -120,20 +145,43 @@ impl Disk {
         self.shares.get(&slot).filter(|stored| !stored.rotten).map(|stored| stored.tag.dealing)
     }
 
+    /// The dealing of the fragment that it has of the value of `slot`.
+    pub fn value(&self, slot: Slot) -> Option<DealingId> {
+        self.fragments.get(&slot).copied()
+    }
+
+    fn store(&mut self, fragments: &[Fragment]) {
+        for fragment in fragments {
+            self.fragments.entry(fragment.address.slot).or_insert(dealing_of(fragment));
+        }
+    }
+
     fn rotten(&self) -> impl Iterator<Item = Slot> {
         self.shares.iter().filter(|(_, stored)| stored.rotten).map(|(&slot, _)| slot)
     }
 
     fn write(&mut self, write: &Write) {
         match write {
-            Write::Truncate(from) => self.shares.retain(|slot, _| slot < from),
+            Write::Truncate(from) => {
+                self.shares.retain(|slot, _| slot < from);
+                self.fragments.retain(|slot, _| slot < from);
+            }
             Write::HardState(hard_state) => {
+                if hard_state.gap_exceeds(&self.hard_state.gap) {
+                    self.fragments.retain(|&slot, _| slot < hard_state.gap.start);
+                }
                 self.hard_state = (**hard_state).clone();
                 self.shares.retain(|&slot, _| slot >= hard_state.span().start);
             }
-            Write::Backfill { .. } | Write::Release(_) => {}
+            Write::Backfill { fragments, .. } => self.store(fragments),
+            Write::Release(release) => self.fragments.retain(|&slot, _| {
+                let (address, mut live) =
+                    (Address::first_of(slot), release.live.iter().flat_map(Addresses::iter));
+                !release.range.contains(&address) || live.any(|it| it == address)
+            }),
             &Write::Append { ref shares, watermarks } => {
-                for &Share { tag, .. } in shares {
+                for &Share { tag, ref fragments, .. } in shares {
+                    self.store(fragments);
                     let end = self.hard_state.span().start + self.shares.len() as u64;
                     assert_eq!(tag.slot, end, "the log is contiguous");
                     self.shares.insert(end, Stored { tag, watermarks, rotten: false });

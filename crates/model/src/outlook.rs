@@ -216,6 +216,7 @@ impl Trial<'_> {
             for id in self.reach.ids() {
                 let mut machine = machines[id.index()].clone();
                 while term.accept(id, &mut machine).is_some() {}
+                while term.backfill(id, &mut machine, &self.world.acknowledged).is_some() {}
             }
             self.outlook.note(Event::CouldNotCommit, !term.is_serving());
         }

@@ -45,4 +45,8 @@ pub enum Rule {
     LaterMembership,
     /// Without it, a retired acceptor erases its opening with its shares.
     RetiredMemory,
+    /// Without it, an acceptor votes past a gap, and is never backfilled.
+    Gaps,
+    /// Without it, an acceptor that skips to a trim point keeps the fragments that it cannot verify.
+    DroppedFragments,
 }

@@ -60,6 +60,7 @@ pub enum Step {
     /// A round that everyone answers who will.
     Round(usize),
     Accept(usize, AcceptorId),
+    Backfill(usize, AcceptorId),
     /// In a coarse search: a promise if there is none, an Accept, and the rounds that admit.
     Replicate(usize, AcceptorId),
     /// In a coarse search: all of phase 1, from the founders or from this opening of the
@@ -224,6 +225,13 @@ impl World {
                 self.set_machine(id, machine);
             }
             Step::Accept(keeper, id) => self.exchange(keeper, id, Term::accept)?,
+            Step::Backfill(keeper, id) => {
+                let values = self.acknowledged.clone();
+                self.exchange(keeper, id, |term, id, to| term.backfill(id, to, &values))?;
+                if setup.is_coarse() {
+                    self.admit(keeper, id, setup);
+                }
+            }
             Step::Recover(keeper, set, lies, aid) => self.recover(keeper, set, lies, aid, setup)?,
             Step::Hear(keeper, rumour) => {
                 let history = self.history();
@@ -331,6 +339,9 @@ impl World {
             // Most of the time goes into copying leaders, so of the steps that should be
             // refused, only the one that could do harm is tried.
             let outbid = host.machine.acceptor().hard_state().promised() > term.leader().ballot();
+            if term.has_backfill_for(id) && term.is_in_session(id, &host.machine) && !outbid {
+                steps.push(Step::Backfill(keeper, id));
+            }
             if setup.is_coarse() {
                 let has_news = term.has_accept_for(id) || !term.is_in_session(id, &host.machine);
                 let is_due = term.opened_at().is_some() && has_news && !outbid;
@@ -374,14 +385,18 @@ impl World {
             self.exchange(keeper, id, Term::prepare)?;
         }
         self.exchange(keeper, id, Term::accept)?;
-        // One round confirms it, and the next tells it so.
+        self.admit(keeper, id, setup);
+        Some(())
+    }
+
+    /// One round confirms it, and the next tells it so.
+    fn admit(&mut self, keeper: usize, id: AcceptorId, setup: &Setup) {
         for _ in 0..2 {
             if !self.hosts[id.index()].machine.acceptor().is_proven() {
                 self.round(keeper, setup);
                 self.term(keeper).settle_liars();
             }
         }
-        Some(())
     }
 
     fn elect(
@@ -522,6 +537,7 @@ impl Step {
             | Self::Replicate(keeper, _)
             | Self::Elect(keeper, ..)
             | Self::Accept(keeper, _)
+            | Self::Backfill(keeper, _)
             | Self::Write(keeper)
             | Self::Reconfigure(keeper, ..)
             | Self::Learn(keeper, _)

@@ -30,6 +30,8 @@ const ONE_LOST_DISK: Size = Size { restores: 1, ..FOUR };
 /// One lost disk does no more harm than a liar. Admission is what lets another follow it.
 const IN_TURN: Size = Size { restores: 2, ..FOUR };
 
+const MANY_TRIMS: Size = Size { terms: 3, writes: 2, trims: 2, aided: true, ..FOUR };
+
 /// One leader moves a share, or begins to and turns back. The next is tried from every state.
 const MOVE: Size = Size { spares: 1, steps: 3, terms: 1, ..FOUR };
 const MOVE_WITH_A_LIAR: Size = Size { liars: 1, ..MOVE };
@@ -228,6 +230,26 @@ fn a_candidate_that_keeps_its_membership_breaks_every_promise() {
 #[test]
 fn if_a_retired_acceptor_forgets_recovery_misses_a_slot() {
     assert_broken_in_depth(MOVE_WITH_A_LIAR, Rule::RetiredMemory, properties::RECOVERY);
+}
+
+#[test]
+fn trims_under_overlapping_leaders() {
+    for size in [Size { liars: 1, ..MANY_TRIMS }, Size { restores: 3, restarts: 1, ..MANY_TRIMS }] {
+        let check = Check::new(size, None).unwrap();
+        let walker = Walker::new(check.only(|name| !properties::OF_OUTLOOK.contains(&name)));
+        assert_eq!((0..2000).find_map(|seed| walker.walk(seed)), None);
+    }
+}
+
+#[test]
+fn if_an_acceptor_votes_past_a_gap_a_value_loses_its_quorum() {
+    assert_broken_on_a_walk(Size { restores: 1, ..MANY_TRIMS }, Rule::Gaps, properties::VALUES);
+    assert_broken_on_a_walk(MANY_MOVES, Rule::Gaps, properties::VALUES);
+}
+
+#[test]
+fn if_fragments_outlast_a_skip_one_of_a_dealing_that_lost_passes_for_the_value() {
+    assert_broken_on_a_walk(MANY_TRIMS, Rule::DroppedFragments, properties::FRAGMENTS);
 }
 
 fn assert_holds(size: Size) {

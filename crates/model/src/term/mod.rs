@@ -14,13 +14,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use paxos::leader::{AcceptorView, Recovery, Standing, Timing};
-use paxos::messages::{Confirmed, Promise};
+use paxos::messages::{Accept, Backfill, Confirmed, Promise};
 use paxos::{AcceptorId, AcceptorSet, Ballot, Chain, Incarnation, Leader, Opening, Reply, Request};
-use paxos::{Round, Session, ShardId, Share, Signed, Slot, Tag, TestKey, Watermarks};
+use paxos::{DealingId, Round, Session, ShardId, Share, Signed, Slot, Tag, TestKey, Watermarks};
 
 use crate::history::{History, Record};
 use crate::lies::{Lies, Rumour, Statement, signer};
-use crate::machine::Machine;
+use crate::machine::{Machine, fragment};
 use crate::members::{founders, share_number};
 use crate::rule::Rule;
 use crate::set::Set;
@@ -191,11 +191,33 @@ impl Term {
         }
         let slot = self.wanted_by(id)?;
         let tag = Tag { dealing: self.leader.chain().dealing(slot)?, ..self.blank_tag(slot) };
-        let share = Share::new(tag, share_number(id, self.setup.quorums), Bytes::new());
+        let mut share = Share::new(tag, share_number(id, self.setup.quorums), Bytes::new());
+        share.fragments.push(fragment(slot, tag.dealing));
         self.leader.send_shares(self.position(id)?, vec![share], NOW);
         self.has_leaked |= self.departed.contains(id);
         let accept = self.take_request(id)?;
         self.exchange(id, accept, machine)
+    }
+
+    pub fn has_backfill_for(&self, id: AcceptorId) -> bool {
+        self.view(id).is_some_and(|view| view.has_opening && !view.gap.is_empty())
+    }
+
+    /// Sends the first value that the acceptor lacks. The keeper is taken to have got all that are
+    /// `acknowledged`, from other keepers or from their fragments.
+    pub fn backfill(
+        &mut self,
+        id: AcceptorId,
+        machine: &mut Machine,
+        acknowledged: &[DealingId],
+    ) -> Option<()> {
+        let slot = self.view(id).filter(|_| self.has_backfill_for(id))?.gap.start;
+        let fragments = vec![fragment(slot, *acknowledged.get(slot.0 as usize)?)];
+        let number = share_number(id, self.setup.quorums);
+        self.leader.send_backfill(self.position(id)?, number, slot..slot + 1, fragments);
+        self.has_leaked |= self.departed.contains(id);
+        let backfill = self.take_request(id)?;
+        self.exchange(id, backfill, machine)
     }
 
     pub fn may_write(&self) -> bool {
@@ -475,7 +497,14 @@ impl Term {
         machine: &mut Machine,
     ) -> Option<()> {
         let request = if self.setup.is_walk { request } else { thin(request, machine) };
-        let reply = machine.handle(request, NOW).1?;
+        let before = self.setup.lacks(Rule::DroppedFragments).then(|| machine.disk().clone());
+        let mut reply = machine.handle(request, NOW).1?;
+        before.inspect(|disk| machine.keep_fragments_in_gap(disk));
+        if let Reply::Accepted { gap, .. } = &mut reply
+            && self.setup.lacks(Rule::Gaps)
+        {
+            *gap = Default::default();
+        }
         let refused = matches!(reply, Reply::Outbid { .. } | Reply::Lost(_));
         (!refused).then(|| self.hear(id, reply))
     }
@@ -493,10 +522,12 @@ fn thin(mut request: Request, to: &Machine) -> Request {
         Request::Confirm(_, confirm) => confirm.watermarks = to.acceptor().watermarks(),
         // These matter only beyond the budget. And with names in their hard states, acceptors would
         // not be interchangeable.
-        Request::Accept(_, accept) if !accept.watermarks.unverified().veterans.is_empty() => {
+        Request::Accept(_, Accept { watermarks, .. })
+        | Request::Backfill(_, Backfill { watermarks, .. })
+            if !watermarks.unverified().veterans.is_empty() =>
+        {
             let veterans = AcceptorSet::default();
-            accept.watermarks =
-                signer().sign(Watermarks { veterans, ..*accept.watermarks.unverified() });
+            *watermarks = signer().sign(Watermarks { veterans, ..*watermarks.unverified() });
         }
         _ => {}
     }

@@ -7,12 +7,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use itertools::Itertools;
 use membership::{Health, Observed, Step};
-use paxos::Opening;
 use paxos::leader::{Recovery, Shortfall, Standing, Timing};
 use paxos::{AcceptorId, Ballot, Chain, Leader, Quorums, Reply, Request, Round, Share, Slot, Tag};
+use paxos::{Address, Opening};
 
 use crate::liars::FORGED;
 use crate::notation::{self, Ids};
+use crate::values::Values;
 use crate::{Acceptors, ELECTION_TIMEOUT};
 
 pub struct Keeper {
@@ -23,6 +24,7 @@ pub struct Keeper {
     /// Batches of earlier terms that it holds whole.
     pub copies: Vec<Tag>,
     quorums: Quorums,
+    values: Values,
     /// The opening that it began from.
     known: Opening,
     recovering: bool,
@@ -50,6 +52,7 @@ impl Keeper {
         ballot: Ballot,
         known: Opening,
         log: Chain,
+        values: Values,
         now: Duration,
     ) -> Self {
         let timing = Timing::for_election_timeout(ELECTION_TIMEOUT);
@@ -60,6 +63,7 @@ impl Keeper {
             diary: Vec::new(),
             copies: Vec::new(),
             quorums,
+            values,
             known,
             recovering: true,
             complaint: None,
@@ -141,6 +145,18 @@ impl Keeper {
         self.step(ids, acceptors);
     }
 
+    pub fn lose(&mut self, ids: &Ids) {
+        ids.iter().for_each(|id| drop(self.queue(id).pop_front()));
+    }
+
+    pub fn overtake(&mut self, ids: &Ids) {
+        ids.iter().for_each(|id| self.queue(id).swap(0, 1));
+    }
+
+    pub fn reverse_replies(&mut self) {
+        self.delayed.reverse();
+    }
+
     pub fn reconnect(&mut self, ids: &Ids) {
         for id in ids.iter() {
             self.queue(id).clear();
@@ -154,6 +170,29 @@ impl Keeper {
         for _ in 0..slots {
             let dealing = self.leader.ballot().dealing();
             self.leader.extend(&Tag { dealing, ..self.tag(self.leader.chain().end()) });
+        }
+    }
+
+    pub fn delete(&mut self, value: Slot) {
+        self.write(1, 0);
+        self.values.delete(value, self.tag(Slot(self.leader.chain().end().0 - 1)));
+    }
+
+    pub fn send_release(&mut self, ids: &Ids) {
+        let as_of = self.leader.committed();
+        let live = (0..as_of.0).map(Slot).filter(|&slot| !self.values.has_died(slot, as_of));
+        let statement =
+            (Address::all_of(Slot(0)..as_of), vec![live.map(Address::first_of).collect()]);
+        for id in ids.iter() {
+            let position = self.position(id).expect("it is listed");
+            self.leader.send_release(position, as_of, statement.clone(), 0);
+        }
+    }
+
+    pub fn fetch_fragments(&mut self, ids: &Ids, end: Slot) {
+        for id in ids.iter() {
+            let all = (0..end.0).map(Slot).map(Address::first_of).collect();
+            self.leader.fetch_fragments(self.position(id).expect("it is listed"), all);
         }
     }
 
@@ -198,10 +237,12 @@ impl Keeper {
     pub fn poll(&mut self, now: Duration) {
         self.diary.extend(notation::forgers(self.leader.take_forgers()));
         while self.recovering && (self.use_copy() || self.recover(now)) {}
+        self.values.commit(&self.committed_log());
         for (position, id) in self.positions() {
             while let Some(slot) = self.leader.wanted_by(position) {
                 self.leader.send_shares(position, vec![self.share(slot, id)], now);
             }
+            self.backfill(position, id);
         }
         self.leader.tick(true, now);
         self.post();
@@ -225,6 +266,19 @@ impl Keeper {
         let views = views.sorted_by_key(|&(id, _)| id);
         lines.extend(notation::grouped(views.map(|(id, view)| (id, notation::view(view)))));
         lines
+    }
+
+    /// Sends the whole gap, a slot at a time, whenever none of it is on its way.
+    fn backfill(&mut self, position: AcceptorId, id: AcceptorId) {
+        let is_under_way = self.waiting[&id].iter().any(|it| matches!(it, Request::Backfill(..)))
+            || self.delayed.iter().any(|&(from, _)| from == id);
+        let Some(view) = self.leader.acceptor(position).filter(|_| !is_under_way) else { return };
+        let number = model::share_number(id, self.quorums);
+        for slot in (view.gap.start.0..view.gap.end.0).map(Slot) {
+            let live = self.values.live(slot, self.leader.committed());
+            let fragments = Vec::from_iter(live.map(|dealing| model::fragment(slot, dealing)));
+            self.leader.send_backfill(position, number, slot..slot + 1, fragments);
+        }
     }
 
     /// Returns whether it had a copy of the next slot.
@@ -256,7 +310,8 @@ impl Keeper {
             Recovery::StartOver(trim) => {
                 self.diary.push(format!("starts over, empty, at slot {trim}"));
                 let (ballot, known) = (self.leader.ballot(), self.known.clone());
-                let restarted = Self::new(self.quorums, ballot, known, Chain::empty_at(trim), now);
+                let (log, values) = (Chain::empty_at(trim), self.values.clone());
+                let restarted = Self::new(self.quorums, ballot, known, log, values, now);
                 *self = Self { diary: std::mem::take(&mut self.diary), ..restarted };
                 return false;
             }
@@ -325,6 +380,9 @@ impl Keeper {
     }
 
     fn share(&self, slot: Slot, id: AcceptorId) -> Share {
-        Share::new(self.tag(slot), model::share_number(id, self.quorums), self.filler.clone())
+        let (tag, number) = (self.tag(slot), model::share_number(id, self.quorums));
+        let lives = !self.values.has_died(slot, self.leader.committed());
+        let fragments = Vec::from_iter(lives.then(|| model::fragment(slot, tag.dealing)));
+        Share { fragments, ..Share::new(tag, number, self.filler.clone()) }
     }
 }

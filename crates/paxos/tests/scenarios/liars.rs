@@ -155,12 +155,18 @@ fn yes(request: &Request, machine: &Machine) -> Option<Reply> {
             let matched = accept.first + accept.shares.len() as u64;
             let version =
                 accept.opening.as_ref().map_or(0, |it| it.unverified().membership.version);
-            Some(Reply::Accepted { session: *session, version, matched })
+            Some(Reply::Accepted { session: *session, version, matched, gap: Default::default() })
         }
         Request::Fetch(session, slots) => {
             Some(Reply::Fetched(*session, machine.fetch(slots.clone())))
         }
-        Request::Probe(_) | Request::Ping { .. } | Request::Repair(..) | Request::Retire(_) => None,
+        Request::Probe(_)
+        | Request::Ping { .. }
+        | Request::Repair(..)
+        | Request::Retire(_)
+        | Request::FetchFragments(..)
+        | Request::Backfill(..)
+        | Request::Release(..) => None,
     }
 }
 

@@ -10,6 +10,7 @@
 mod keeper;
 mod liars;
 mod notation;
+mod values;
 
 use std::collections::BTreeMap;
 use std::error::Error;
@@ -23,6 +24,7 @@ use model::{Disk, Machine};
 use notation::Ids;
 use paxos::acceptor::Write;
 use paxos::{AcceptorId, AcceptorSet, Ballot, Chain, Election, Quorums, Reply, Request, Slot};
+use values::Values;
 
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(700);
 
@@ -39,8 +41,8 @@ fn run(script: &Path) {
         liars: Liars::default(),
         now: Duration::ZERO,
     };
-    let mut stage =
-        Stage { quorums, acceptors, keepers: BTreeMap::new(), backups: BTreeMap::new() };
+    let (keepers, values, backups) = Default::default();
+    let mut stage = Stage { quorums, acceptors, keepers, values, backups };
     goldenscript::run(&mut stage, script).unwrap();
 }
 
@@ -69,6 +71,12 @@ enum Command {
     Release,
     /// Delivers the Accept that carried a slot a second time.
     Repeat(Ids, #[arg(key = "slot")] u64),
+    /// The next message to each is lost.
+    Lose(Ids),
+    /// The next two messages to each change places.
+    Overtake(Ids),
+    /// The replies that are held up will arrive in reverse.
+    ReverseReplies,
     /// The connections break: waiting messages are lost, and the sessions end.
     Reconnect(Ids),
     Write {
@@ -76,6 +84,12 @@ enum Command {
         #[arg(key, optional)]
         megabytes: usize,
     },
+    /// Proposes a slot that deletes the value of this one.
+    Delete(u64),
+    /// Tells these acceptors which values live, as of the commit point.
+    SendRelease(Ids),
+    /// Asks for the fragments of all slots below this.
+    FetchFragments(Ids, #[arg(key = "below")] u64),
     Read,
     Trim(u64),
     Repair(Ids, #[arg(key = "slot")] u64),
@@ -103,12 +117,15 @@ enum Command {
     Wait(#[arg(key = "ms")] u64),
     /// Prints the acceptors' hard states.
     Show,
+    /// Prints their fragments.
+    ShowValues,
 }
 
 struct Stage {
     quorums: Quorums,
     acceptors: Acceptors,
     keepers: BTreeMap<char, Keeper>,
+    values: Values,
     backups: BTreeMap<AcceptorId, Disk>,
 }
 
@@ -139,7 +156,8 @@ impl Stage {
             let log = log.map_or_else(Chain::default, |term| self.keepers[&term].committed_log());
             let founders = || model::founders(self.quorums);
             let known = knows.map_or_else(founders, |term| self.keepers[&term].latest_opening());
-            self.keepers.insert(name, Keeper::new(self.quorums, ballot, known, log, now));
+            let keeper = Keeper::new(self.quorums, ballot, known, log, self.values.clone(), now);
+            self.keepers.insert(name, keeper);
         }
         if let Command::Copy(term) = command {
             let copies = self.keepers.get(term)?.proposals();
@@ -159,6 +177,12 @@ impl Stage {
             Command::Write { slots, megabytes } => {
                 keeper.write(slots.unwrap_or(1), megabytes << 20)
             }
+            Command::Lose(ids) => keeper.lose(ids),
+            Command::Overtake(ids) => keeper.overtake(ids),
+            Command::ReverseReplies => keeper.reverse_replies(),
+            Command::Delete(value) => keeper.delete(Slot(*value)),
+            Command::SendRelease(ids) => keeper.send_release(ids),
+            Command::FetchFragments(ids, end) => keeper.fetch_fragments(ids, Slot(*end)),
             Command::Read => keeper.read(),
             Command::Trim(to) => keeper.leader.trim(Slot(*to), now),
             Command::Repair(ids, slot) => keeper.repair(ids, Slot(*slot)),
@@ -190,15 +214,18 @@ impl Stage {
             }
             Command::Wait(ms) => self.acceptors.now += Duration::from_millis(*ms),
             Command::Probe(ids) => return Some(self.probe(ids)),
-            Command::Show => {
-                let used = machines().zip(&self.acceptors.machines).filter(|(id, machine)| {
-                    id.index() < self.quorums.acceptors() || *machine.disk() != Disk::default()
-                });
-                return Some(notation::grouped(used.map(|(id, it)| (id, notation::machine(it)))));
-            }
+            Command::Show => return Some(self.show(notation::machine)),
+            Command::ShowValues => return Some(self.show(notation::values)),
             _ => return None,
         }
         Some(Vec::new())
+    }
+
+    fn show(&self, describe: fn(&Machine) -> String) -> Vec<String> {
+        let used = machines().zip(&self.acceptors.machines).filter(|(id, machine)| {
+            id.index() < self.quorums.acceptors() || *machine.disk() != Disk::default()
+        });
+        notation::grouped(used.map(|(id, machine)| (id, describe(machine))))
     }
 
     fn probe(&mut self, ids: &Ids) -> Vec<String> {

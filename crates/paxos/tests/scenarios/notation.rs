@@ -8,6 +8,8 @@
 //!                @c   the acceptor has c's opening, so it votes for all of this at c's ballot
 //! ```
 //!
+//! Each slot creates one value. Fragments are written as `0=a 1=b`, by slot and dealing.
+//!
 //! A membership is its version and its acceptors, by share number: `v3 8/2-7`.
 
 use std::fmt;
@@ -20,8 +22,8 @@ use model::Machine;
 use paxos::acceptor::Write;
 use paxos::leader::{AcceptorView, Standing};
 use paxos::{
-    AcceptorId, AcceptorSet, Ballot, DealingId, Leader, Membership, Opening, Reply, Request, Share,
-    Slot,
+    AcceptorId, AcceptorSet, Address, Addresses, Ballot, DealingId, Fragment, Leader, Membership,
+    Opening, Reply, Request, Share, Slot,
 };
 
 /// Written as `1-3/6`, which is 1, 2, 3 and 6.
@@ -87,9 +89,23 @@ pub fn machine(machine: &Machine) -> String {
     let under = has_changed.then(|| format!(" under {}", membership(&opening.membership)));
     let under = under.unwrap_or_default();
     format!(
-        "promised {}, {log}{under}{}",
+        "promised {}, {log}{under}{}{}",
         term(hard_state.promised()),
+        gap(&hard_state.gap),
         doubt(machine.acceptor().is_proven())
+    )
+}
+
+/// Its fragments, and the commit point that it has on disk to account for those that it lacks.
+pub fn values(machine: &Machine) -> String {
+    let hard_state = machine.acceptor().hard_state();
+    let held = (0..hard_state.end.0 + 20).map(Slot);
+    let held = held.filter_map(|slot| Some(model::fragment(slot, machine.disk().value(slot)?)));
+    let committed = hard_state.watermarks.unverified().committed;
+    format!(
+        "{}{}, saved commit point {committed}",
+        fragments(&held.collect_vec()),
+        gap(&hard_state.gap)
     )
 }
 
@@ -146,6 +162,16 @@ fn request(request: &Request) -> String {
         }
         Request::Fetch(_, wanted) => format!("Fetch {}", slots(wanted)),
         Request::Repair(_, repaired) => format!("Repair {}", shares(repaired)),
+        Request::FetchFragments(_, wanted) => {
+            format!("FetchFragments {}", addresses(wanted.iter()))
+        }
+        Request::Backfill(_, it) => {
+            format!("Backfill {} with {}", slots(&it.slots), fragments(&it.fragments))
+        }
+        Request::Release(_, it) => {
+            let live = addresses(it.live.iter().flat_map(Addresses::iter));
+            format!("Release all but {live} as of {}", it.as_of)
+        }
     }
 }
 
@@ -154,6 +180,8 @@ fn write(write: &Write) -> String {
         Write::Truncate(from) => format!("truncate from {from}"),
         Write::HardState(_) => "save hard state".into(),
         Write::Append { .. } => "append".into(),
+        Write::Backfill { .. } => "store".into(),
+        Write::Release(_) => "drop".into(),
     }
 }
 
@@ -167,7 +195,10 @@ fn reply(reply: &Reply) -> String {
             format!("Promise {}{}", log(it.opening.unverified(), held, damaged), doubt(it.proven))
         }
         Reply::Confirmed(..) => "Confirmed".into(),
-        Reply::Accepted { matched, .. } => format!("Accepted, matched {matched}"),
+        Reply::Accepted { matched, gap: lacked, .. } => {
+            format!("Accepted, matched {matched}{}", gap(lacked))
+        }
+        Reply::Fragments(_, it) => format!("Fragments {}", fragments(&it.fragments)),
         Reply::Fetched(_, it) => format!("Fetched {}", shares(&it.shares)),
         Reply::Outbid { promised } => format!("Outbid by {}", term(*promised.unverified())),
         Reply::Pong(_) => "Pong".into(),
@@ -193,6 +224,19 @@ fn log(opening: &Opening, held: Range<Slot>, is_damaged: impl Fn(Slot) -> bool) 
 
 fn shares(shares: &[Share]) -> String {
     shares.iter().map(|it| format!("{}={}", it.tag.slot, letter(it.tag.dealing))).join(" ")
+}
+
+fn fragments(fragments: &[Fragment]) -> String {
+    let one = |it: &Fragment| format!("{}={}", it.address.slot, letter(model::dealing_of(it)));
+    if fragments.is_empty() { "none".into() } else { fragments.iter().map(one).join(" ") }
+}
+
+fn addresses(addresses: impl Iterator<Item = Address>) -> String {
+    format!("[{}]", addresses.map(|address| address.slot).join(" "))
+}
+
+fn gap(gap: &Range<Slot>) -> String {
+    if gap.is_empty() { String::new() } else { format!(", gap at {}", slots(gap)) }
 }
 
 fn term(ballot: Ballot) -> char {

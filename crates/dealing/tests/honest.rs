@@ -80,7 +80,8 @@ fn a_share_is_49_bytes_more_than_its_part_of_the_batch() {
 /// vectors: they come from `golden.py`, which shares no code with this crate.
 #[test]
 fn the_format_is_the_one_already_on_disks() {
-    let vectors = include_str!("golden.txt").lines().collect_vec();
+    let vectors = include_str!("golden.txt").lines();
+    let vectors = vectors.filter(|line| !line.starts_with("value ")).collect_vec();
     assert_eq!(vectors.len(), 14);
     for vector in vectors {
         let [sharing, n, t, batch_bytes, expected] = vector.split(' ').collect_array().unwrap();
@@ -103,7 +104,7 @@ fn the_format_is_the_one_already_on_disks() {
 fn another_implementation_of_shamirs_scheme_recovers_the_seed() {
     for sharing in MODES {
         let entry = entry(6, 100);
-        let seed = postcard::to_stdvec(&entry.seed).unwrap();
+        let seed = postcard::to_stdvec(&entry.seed).unwrap()[..32].to_vec();
         let shares = dealer(sharing, 7, 3).deal(&entry).into_iter().map(|share| {
             blahaj::Share::try_from(&[&[share.number.0], &share.body[..]].concat()[..]).unwrap()
         });

@@ -73,10 +73,10 @@ async fn lead(cluster: &Cluster) {
     }
 
     let files = std::fs::read_dir(cluster.data_dir(NAME).join("shard-0")).unwrap();
-    let mut paths = files.map(|file| file.unwrap().path());
-    let tail = paths.find(|path| path.extension().unwrap() == "segment").unwrap();
-    let tail = std::fs::OpenOptions::new().write(true).open(tail).unwrap();
-    std::os::unix::fs::FileExt::write_all_at(&tail, b"rot", 150_000).unwrap();
+    let paths = files.map(|file| file.unwrap().path());
+    let first = paths.filter(|path| path.extension().unwrap() == "segment").min().unwrap();
+    let first = std::fs::OpenOptions::new().write(true).open(first).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&first, b"rot", 150_000).unwrap();
     let confirm = Confirm {
         round: Round(1),
         watermarks: watermarks(Slot(SLOTS)),

@@ -69,8 +69,12 @@ pub struct Node {
 
 impl Node {
     pub fn start(disk: Arc<MemoryDisk>, number: AcceptorId) -> acceptor::Result<Self> {
-        let options =
-            acceptor::Options { segment_bytes: 1024, reserve_bytes: 1, quota_bytes: None };
+        let options = acceptor::Options {
+            segment_bytes: 1024,
+            value_file_bytes: 256,
+            reserve_bytes: 1,
+            quota_bytes: None,
+        };
         let (seat, now) = (fixture::seat(number), Duration::ZERO);
         let (storage, hard_state, watermarks) = Storage::open(disk, seat, options)?;
         Ok(Self {

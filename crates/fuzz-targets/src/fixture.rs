@@ -50,6 +50,7 @@ pub fn entry(slot: u64, dealing: u64, previous: u64, batch: &[u8]) -> Entry {
         tag: Tag { cluster: DEV.id, shard: ShardId(0), slot: Slot(slot), dealing, previous },
         seed: Seed::random(&mut StdRng::seed_from_u64(slot ^ (dealing.0 << 32))),
         batch: Plaintext::new(batch.to_vec()),
+        values: Arc::default(),
     }
 }
 

@@ -108,9 +108,10 @@ fn rows_with_a_vast_length_or_a_loop_are_damage() {
     let trail = vec![(5_i64, 0_u32)];
     let facts = |value_bytes: u64| Some((2_i64, 1_i64, value_bytes));
     let stamp = [&b"v"[..], &5_i64.to_be_bytes(), &[0; 4]].concat();
+    let footprint = store::Footprint::default();
     let reads = |value_bytes, earlier: &[(i64, u32)]| {
-        let latest = [b"ka".into(), bytes((facts(value_bytes), 1_u64, &trail, 0_u32))];
-        let version = [stamp.clone(), bytes(("a", facts(4), earlier, 0_u64, 0_u64))];
+        let latest = [b"ka".into(), bytes((facts(value_bytes), 1_u64, &trail, footprint))];
+        let version = [stamp.clone(), bytes(("a", facts(4), earlier, footprint, 0_u64))];
         stores::ROWS.check(&join([counters.clone(), latest, version].concat()))
     };
     assert!(reads(4, &[]));

@@ -6,6 +6,8 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use etcd_proto::request_op::Request as Operation;
 use etcd_proto::*;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use records::{Budget, Records, Request, Retention};
 use segments::MemoryDisk;
 use store::index::MemoryIndex;
@@ -112,7 +114,8 @@ impl Store {
     }
 
     fn execute(&mut self, machine: Arc<dyn StateMachine>, command: Bytes) -> store::Result<Bytes> {
-        let mut executor = Executor::new(self.reader.clone(), machine, store_options());
+        let mut executor =
+            Executor::new(self.reader.clone(), machine, store_options(), StdRng::seed_from_u64(0));
         Ok(self.run(&mut executor, vec![command], None)?.remove(0))
     }
 
@@ -135,7 +138,7 @@ impl Store {
         };
         let mut replies = Vec::new();
         for executed in executor.run(work)? {
-            self.apply(executed.batch.expose())?;
+            self.apply(executed.sealed.batch.expose())?;
             replies.extend(executed.replies.into_iter().map(Result::unwrap));
         }
         Ok(replies)
@@ -143,7 +146,12 @@ impl Store {
 
     /// Writes, cleans, saves, starts again and reads everything.
     fn exercise(mut self) -> store::Result<()> {
-        let mut executor = Executor::new(self.reader.clone(), Arc::new(PutRows), store_options());
+        let mut executor = Executor::new(
+            self.reader.clone(),
+            Arc::new(PutRows),
+            store_options(),
+            StdRng::seed_from_u64(0),
+        );
         let mut gc_scanner = store::gc::Scanner::new(&executor);
         for _ in 0..3 {
             let chunk = gc_scanner.scan(&executor)?;

@@ -68,8 +68,10 @@ type File struct {
 	Changed time.Time
 }
 
-// IsSegment tells a piece of the log from metadata and indexes.
-func (f File) IsSegment() bool { return filepath.Ext(f.Path) == ".segment" }
+// IsSegment tells a piece of the log, headers or values, from metadata and indexes.
+func (f File) IsSegment() bool {
+	return filepath.Ext(f.Path) == ".segment" || filepath.Ext(f.Path) == ".values"
+}
 
 // Files lists the node's folder, in order of path. Files that vanish meanwhile are left out.
 func (n *Node) Files() []File {

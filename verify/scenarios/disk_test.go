@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -44,7 +45,7 @@ func TestDeletedRecordsLeaveAllFilesAndNeverReturn(t *testing.T) {
 		t.Require(len(t.Keepers().FilesHolding([]byte(value))) > 0, "a live value is in no keeper's files")
 		var shares [][]byte
 		for _, acceptor := range t.Acceptors() {
-			_, _, sample := sampleOfShares(t, acceptor)
+			_, _, sample := sampleOfShares(t, acceptor, ".segment")
 			shares = append(shares, sample)
 		}
 		// This keeper still has the record when it returns, and the delete will have been trimmed.
@@ -102,11 +103,20 @@ func TestDamagedKeepersRepairOrStop(t *testing.T) {
 // Repair must give the very bytes that were lost. In the end, more acceptors have had rot in their
 // oldest shares than could be tolerated at once, and the keepers must recover from them.
 func TestScrubRestoresRottenShares(t *testing.T) {
-	scrubOnly := map[string]any{"scrub_interval": "1s", "log_bytes_floor": "1GiB"}
-	inBothModes(t, scrubOnly, func(t *trial.Trial) {
+	rotAndScrub(t, ".segment", table{"separate_value_bytes": "1GiB"})
+}
+
+// History keeps every value alive, since a dead one is not worth repairing.
+func TestScrubRestoresRottenFragments(t *testing.T) {
+	rotAndScrub(t, ".values", table{"history_bytes": "1GiB"})
+}
+
+func rotAndScrub(t *testing.T, extension string, tuning table) {
+	tuning["scrub_interval"], tuning["log_bytes_floor"] = "1s", "1GiB"
+	inBothModes(t, tuning, func(t *trial.Trial) {
 		t.Must(t.Load.Fill(400, cluster.Patience))
 		for _, acceptor := range t.Pick(3, t.Acceptors()) {
-			file, at, sample := sampleOfShares(t, acceptor)
+			file, at, sample := sampleOfShares(t, acceptor, extension)
 			t.FlipBit(file, int64(at))
 			t.Eventually(func() error {
 				if len(cluster.Nodes{acceptor}.FilesHolding(sample)) == 0 {
@@ -119,24 +129,23 @@ func TestScrubRestoresRottenShares(t *testing.T) {
 	})
 }
 
-// sampleOfShares picks bytes from the middle of the acceptor's oldest large segment.
-func sampleOfShares(t *trial.Trial, acceptor *cluster.Node) (file cluster.File, at int, sample []byte) {
+// sampleOfShares picks bytes from the middle of the acceptor's oldest large file of that kind that has a large share.
+func sampleOfShares(t *trial.Trial, acceptor *cluster.Node, extension string) (file cluster.File, at int, sample []byte) {
 	t.Eventually(func() error {
-		files := slices.DeleteFunc(acceptor.Files(), func(file cluster.File) bool { return !file.IsSegment() || file.Size < 128<<10 })
-		if len(files) == 0 {
-			return errors.New(acceptor.Name + " has no large segment")
-		}
-		file = slices.MinFunc(files, func(a, b cluster.File) int { return a.Changed.Compare(b.Changed) })
-		content, err := os.ReadFile(file.Path)
-		// Runs of zeros mark padding and the headers of entries, which are no part of a share.
-		const margin = 256
-		for at = len(content) / 2; at+margin < len(content); at += margin {
-			if !bytes.Contains(content[at-margin:at+margin], make([]byte, 4)) {
-				sample = content[at : at+32]
-				return nil
+		files := slices.DeleteFunc(acceptor.Files(), func(file cluster.File) bool { return filepath.Ext(file.Path) != extension || file.Size < 128<<10 })
+		slices.SortFunc(files, func(a, b cluster.File) int { return a.Changed.Compare(b.Changed) })
+		for _, file = range files {
+			content, _ := os.ReadFile(file.Path) // it may have been trimmed since
+			// Runs of zeros mark padding and the headers of entries, which are no part of a share.
+			const margin = 256
+			for at = max(margin, len(content)/2); at+margin < len(content); at += margin {
+				if !bytes.Contains(content[at-margin:at+margin], make([]byte, 4)) {
+					sample = content[at : at+32]
+					return nil
+				}
 			}
 		}
-		return errors.Join(err, errors.New("no shares in "+file.Path))
+		return errors.New(acceptor.Name + " has no large share in a large file")
 	})
 	return file, at, sample
 }

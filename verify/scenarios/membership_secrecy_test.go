@@ -60,6 +60,7 @@ func TestRestoredKeeperSendsAFormerHolderNothing(t *testing.T) {
 		fifth := acceptor(t, 5)
 		requireRefusal(t, t.Replace(fifth, t.Twin(fifth), "--zone", "provider-a"), "provider-a")
 		t.AwaitFullPass(t.Keepers())
+		t.Must(t.Operate("redeal"))
 		t.Eventually(func() error {
 			t.Churn(restored[0], 1<<20)
 			return t.Replace(fifth, t.Twin(fifth), "--zone", "provider-a")

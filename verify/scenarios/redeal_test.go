@@ -150,3 +150,19 @@ func TestWithoutRedealANewcomerGetsTheOldBytes(t *testing.T) {
 		t.Require(kept >= 50, "only %d of %d pieces were dealt again", kept, len(before))
 	})
 }
+
+// The acceptor that leaves in mid-pass has been given some of the new shares.
+func TestRedealBeginsAgainIfAnAcceptorLeavesMeanwhile(t *testing.T) {
+	withShards(t, trial.Options{Spares: true, Tuning: onlyForcedPasses("2MiB")}, func(t *trial.Trial) {
+		fillArchive(t)
+		t.Must(t.BeginOperating("redeal"))
+		awaitMidPass(t, "record")
+		cluster.Nodes{t.Operator}.Freeze()
+		beginReplacing(t, acceptor(t, 3), "--zone", "provider-c")
+		awaitMoved(t)
+		cluster.Nodes{t.Operator}.Thaw()
+		t.Must(t.AwaitOperator(cluster.Patience))
+		t.Require(operatorSaid(t, "takes another"), "one pass was taken to be enough")
+		replace(t, acceptor(t, 5), "--zone", "provider-a")
+	})
+}

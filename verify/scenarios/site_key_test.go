@@ -17,6 +17,9 @@ import (
 	"blindlog/verify/trial"
 )
 
+// headerRate makes a pass over the archive's headers last a few seconds.
+const headerRate = "512KiB"
+
 // A siteKey is a file's name, and what it holds.
 type siteKey struct {
 	name string
@@ -182,4 +185,25 @@ func TestSiteKeyIsChangedWhileDisksAreLost(t *testing.T) {
 	})
 }
 
-const headerRate = "512KiB"
+// A keeper that had no shard when the key was added must not take the place of one that has the key.
+func TestNoKeeperMakesWayForOneWithoutTheSiteKey(t *testing.T) {
+	withSpares(t, 2, func(t *trial.Trial) {
+		members := t.Keepers()
+		t.Must(t.Enlarge())
+		key, leaver, newcomer := beginKeyChange(t), members[0], t.Twin(members[0])
+		key.giveTo(t, members)
+		t.Must(t.AwaitOperator(cluster.Patience))
+
+		firstAdministrator(t).edit(t, func(config table) {
+			config["shard"].([]any)[0].(table)["keepers"] = []string{newcomer.Name, members[1].Name, members[2].Name}
+		})
+		t.Must(t.Operate("apply"))
+		awaitStatusSaying(t, "it cannot lead until the site key")
+		time.Sleep(trial.SeveralElections)
+		shards, err := t.Shards()
+		t.Must(err)
+		t.Require(shards[0].Seats(leaver), "%v has made way for a keeper that cannot lead", leaver)
+		key.giveTo(t, cluster.Nodes{newcomer})
+		awaitMoved(t)
+	})
+}

@@ -41,6 +41,10 @@ const OWED_JOBS_MAX: u64 = 16;
 /// The ceiling comes down by a byte for so many that are cleaned.
 const CLEANED_PER_LOWERING: u64 = 8;
 
+/// A pass that was asked for trims about this often, at least. One segment of headers may stand for
+/// 500 MB of values, and the operator would see no progress for all of those.
+const PASS_STEPS: u64 = 20;
+
 pub(crate) struct Pacer {
     options: Options,
     forecast: Forecast,
@@ -60,6 +64,8 @@ pub(crate) struct Pacer {
     squeeze_to: Slot,
     /// The same for a pass that was asked for.
     pass_to: Slot,
+    /// Where that pass next moves the trim point, by which its progress is told.
+    pass_step_to: Slot,
     /// Garbage that clients made since that pass began. Rewriting leaves a little of its own,
     /// and must not chase it round the log for ever.
     fresh_garbage_bytes: u64,
@@ -93,6 +99,7 @@ impl Pacer {
             last_run: None,
             squeeze_to: Slot(0),
             pass_to: Slot(0),
+            pass_step_to: Slot(0),
             fresh_garbage_bytes: garbage_bytes,
         }
     }
@@ -100,6 +107,8 @@ impl Pacer {
     /// Counts the time that has passed, and what clients did to the totals in it.
     pub fn count(&mut self, Run { now, before, after, history_bytes, pressure, .. }: Run) {
         self.pass_to = after.pass().map_or(Slot(0), |_| after.lap.end);
+        let step = after.pass().map_or(0, |pass| pass.slots_total / PASS_STEPS);
+        self.pass_step_to = self.pass_to.min(after.trim + step);
         // A longer history is kept for its own sake, and deserves room like any record.
         self.history_bytes = history_bytes.min(self.options.log_bytes_floor / 14);
         let effort = if self.is_squeezing() { 1.0 } else { 1.0 - pressure };
@@ -187,8 +196,8 @@ impl Pacer {
         self.owed_bytes -= chunk.bytes as i64;
         self.ceiling = self.ceiling.saturating_sub(chunk.bytes / CLEANED_PER_LOWERING);
         self.forecast.drop_oldest(chunk.bytes);
-        let ends_pass = chunk.slots.start < self.pass_to && self.pass_to <= self.cursor;
-        (self.cleaned_bytes >= self.options.segment_bytes || ends_pass)
+        let ends_step = chunk.slots.start < self.pass_to && self.pass_step_to <= self.cursor;
+        (self.cleaned_bytes >= self.options.segment_bytes || ends_step)
             .then(|| (self.cursor, std::mem::take(&mut self.cleaned_bytes)))
     }
 

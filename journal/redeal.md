@@ -25,3 +25,8 @@ too, and the pass would free nothing. If one leaves during the pass all the same
 the next move is then accepted shows only what the cluster believes. So the test also takes pieces of an
 acceptor's files beforehand, and requires that its successor is sent none of them. Its control, a move without
 a pass, finds them again.
+
+On a `dev` cluster with 60,000 records of 8 KiB and 1,000 requests a second, the command took 8.0 s, where
+64 MiB/s allows 7.3, and no request failed. A change of the site key took 1.1 s. That run also showed 0% from
+start to end: progress goes by the trim point, and all those headers fitted in one segment. A pass that was
+asked for now trims in twentieths.

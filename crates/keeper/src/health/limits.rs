@@ -25,8 +25,10 @@ pub(super) struct Limits {
     pub test: Duration,
     /// 400 ms: how long a standby that has passed a test waits to be told to take over.
     pub transfer: Duration,
-    /// 500 ms. An overloaded link has quiet moments, while every sender backs off.
+    /// 250 ms. An overloaded link has quiet moments, while every sender backs off.
     pub lull: Duration,
+    /// 500 ms: how long a lost packet, or a gap that an acceptor has told of, counts.
+    pub recent: Duration,
     /// 4.9 s: how long a keeper stays impaired after the last sign of it.
     pub probation: Duration,
     /// 42 s, for the longest pause between tests, and the longest that a verdict is distrusted.
@@ -46,7 +48,8 @@ impl Limits {
             hung: timeout * 2,
             test: tick * 12,
             transfer: tick * 8,
-            lull: tick * 10,
+            lull: tick * 5,
+            recent: tick * 10,
             probation: timeout * 7,
             long: timeout * 60,
         }

@@ -54,7 +54,7 @@ impl Loss {
         for counts in &mut self.counts {
             while counts.pop_front_if(|count| now - count.at > limits.hung).is_some() {}
         }
-        let lossy = self.above(LOSSY_PERCENT, limits.lull, now);
+        let lossy = self.above(LOSSY_PERCENT, limits.recent, now);
         let spoils_quorum = lossy.len() > self.quorums.acceptors() - self.quorums.accept();
         // Longer than one count is looked at, so that one burst is not enough.
         let is_lasting = self.lasting.add(spoils_quorum, elapsed, limits.test);

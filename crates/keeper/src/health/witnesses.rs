@@ -65,7 +65,7 @@ impl Witnesses {
         }
         let bytes_per_second = last.load_bytes_per_second.clamp(RATE_MIN, RATE_MAX);
         let unasked = LinkTest { id: LinkTest::UNASKED, duration: limits.test, bytes_per_second };
-        let mut late = self.those(|it| it.gap_at > since && now - it.gap_at < limits.lull);
+        let mut late = self.those(|it| it.gap_at > since && now - it.gap_at < limits.recent);
         late.merge(last.late);
         let (test, link_delay) = (last.test.or(Some(unasked)), last.link_delay.max(limits.gap));
         Some(Vitals { test, late, link_delay, ..last })

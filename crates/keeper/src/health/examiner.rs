@@ -21,6 +21,7 @@ use paxos::{Leader, Slot};
 use super::gauges::{Backlog, Persistence};
 use super::limits::Limits;
 use super::link::LinkMonitor;
+use super::loss::Loss;
 use super::throughput::Throughput;
 use crate::log::Log;
 use crate::messages::LinkTest;
@@ -29,6 +30,12 @@ use crate::settings::Settings;
 
 /// To each acceptor. A leader that sends more has a working link, and a test would cost too much.
 pub(super) const BYTES_PER_SECOND_MAX: u64 = 8 << 20;
+
+/// An overloaded link that drops packets may get through a third of what it could carry, so an
+/// equal standby would pass at the usual rate. The bounds make tests of about 120 Mbit/s and 1 Gbit/s.
+pub(super) fn rate_under_loss(bytes_per_second: u64) -> u64 {
+    bytes_per_second.saturating_mul(3).clamp(BYTES_PER_SECOND_MAX / 16, BYTES_PER_SECOND_MAX / 2)
+}
 
 #[derive(Default)]
 pub(super) struct Examiner {
@@ -77,7 +84,7 @@ impl Examiner {
         &mut self,
         (leader, log, peers): (&Leader, &Log, &Peers),
         held: Option<Slot>,
-        (link, is_lossy): (&LinkMonitor, bool),
+        (link, loss): (&LinkMonitor, &Loss),
         settings: &Settings,
         elapsed: Duration,
         now: Duration,
@@ -87,13 +94,16 @@ impl Examiner {
         self.backup_delay = self.unheld.age(held.unwrap_or(log.end()), log.end(), now);
         // A slow link has its queue on the way to the acceptors, or on the way to the standby.
         let is_slow = self.backup_delay.max(link.present_delay(now)) > limits.slow_network;
-        let is_lasting = self.slowness.add(is_slow || is_lossy, elapsed, limits.tick * 4);
+        let is_lasting = self.slowness.add(is_slow || loss.is_lasting(), elapsed, limits.tick * 4);
         if self.is_calm() {
             (self.throughput, self.open) = Default::default();
             self.last.take_if(|last| now - last.at > limits.probation);
         }
         self.throughput.sample((leader, log, peers), settings, self.commit_delay, now);
-        let bytes_per_second = self.throughput.bytes_per_second();
+        let mut bytes_per_second = self.throughput.bytes_per_second();
+        if !loss.has_clean_quorum() {
+            bytes_per_second = bytes_per_second.max(rate_under_loss(bytes_per_second));
+        }
 
         let is_due = self.last.as_ref().is_none_or(|last| {
             let is_worse = bytes_per_second < last.test.bytes_per_second / 2
@@ -101,7 +111,7 @@ impl Examiner {
             now - last.at > if is_worse { limits.test } else { last.pause }
         });
         // Loss need not lower its rate. Up to this one, the longest test is still more than it sends.
-        if bytes_per_second > BYTES_PER_SECOND_MAX * if is_lossy { 2 } else { 1 } {
+        if bytes_per_second > BYTES_PER_SECOND_MAX * if loss.is_lasting() { 2 } else { 1 } {
             self.open = None;
         } else if let Some(test) = &mut self.open {
             test.bytes_per_second = bytes_per_second;

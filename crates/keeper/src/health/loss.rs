@@ -67,6 +67,14 @@ impl Loss {
         self.lossy
     }
 
+    pub fn is_lasting(&self) -> bool {
+        !self.lossy.is_empty()
+    }
+
+    pub fn has_clean_quorum(&self) -> bool {
+        self.quorums.acceptors() - self.unclean.len() >= self.quorums.accept()
+    }
+
     pub fn unclean(&self) -> AcceptorSet {
         self.unclean
     }

@@ -188,7 +188,6 @@ impl Monitor {
         self.disk.sample(scene.log, scene.log.jammed_for(scene.now).min(now), &limits, now);
         let Scene { settings, log, peers, .. } = *scene;
         self.loss.sample(elapsed, &limits, now);
-        let is_lossy = !self.loss.lossy().is_empty();
         let share_bytes = log.committed_bytes() / settings.dealer.batch_to_share_ratio();
         self.load.add(share_bytes, limits.hung, now);
         let padding = if let Some(leader) = scene.leader {
@@ -196,7 +195,7 @@ impl Monitor {
             examiner.sample(
                 (leader, log, peers),
                 scene.held,
-                (&self.link, is_lossy),
+                (&self.link, &self.loss),
                 settings,
                 elapsed,
                 now,
@@ -205,7 +204,7 @@ impl Monitor {
         } else {
             // A standby may have taken over before its result got here.
             if let Some(test) = self.examiner.take().and_then(|it| it.open())
-                && (is_lossy || self.link.delay() > limits.slow_network * 2)
+                && (self.loss.is_lasting() || self.link.delay() > limits.slow_network * 2)
             {
                 self.examinee = Examinee::after_giving_way(test.bytes_per_second, &limits, now);
             }

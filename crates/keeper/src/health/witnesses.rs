@@ -9,14 +9,9 @@ use std::time::Duration;
 
 use paxos::{AcceptorId, AcceptorSet, Quorums};
 
-use super::examiner::BYTES_PER_SECOND_MAX;
+use super::examiner::rate_under_loss;
 use super::limits::Limits;
 use crate::messages::{LinkTest, Vitals};
-
-/// The leader's last load stands in for its rate. It may have risen from nothing since, or been
-/// more than any test should take. These make tests of about 120 Mbit/s and 1 Gbit/s.
-const RATE_MIN: u64 = BYTES_PER_SECOND_MAX / 16;
-const RATE_MAX: u64 = BYTES_PER_SECOND_MAX / 2;
 
 pub(super) struct Witnesses {
     quorums: Quorums,
@@ -63,7 +58,7 @@ impl Witnesses {
         if !is_stalled {
             return (age <= limits.hung).then_some(last);
         }
-        let bytes_per_second = last.load_bytes_per_second.clamp(RATE_MIN, RATE_MAX);
+        let bytes_per_second = rate_under_loss(last.load_bytes_per_second);
         let unasked = LinkTest { id: LinkTest::UNASKED, duration: limits.test, bytes_per_second };
         let mut late = self.those(|it| it.gap_at > since && now - it.gap_at < limits.recent);
         late.merge(last.late);

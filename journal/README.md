@@ -14,6 +14,7 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [slow-elections](slow-elections.md): electing a leader when a needed acceptor takes seconds to sync.
 - [honest-status](honest-status.md): going by what clients are told.
 - [after-a-partition](after-a-partition.md): why clients still waited after the network had recovered.
+- [lossy-links](lossy-links.md): a leader that loses packets, a call for a test that never arrives, and TCP's memory of a cap.
 - [handover](handover.md): changing the leader, and restarting every node, unnoticed by clients.
 - [catching-up-at-saturation](catching-up-at-saturation.md): slowing clients for a node that cannot gain, and no further.
 - [site-key](site-key.md): secrecy from all providers at once, and why the key is for life.

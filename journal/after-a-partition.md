@@ -35,7 +35,7 @@ With those changes, the capped keeper's own clients still waited for 3.5 to 6.5 
 
 | cause | how we knew | change |
 |---|---|---|
-| **Our GOAWAY sent clients to reconnect over the overloaded link.** All of a client's calls wait for its SYN. | A socket in `SYN-SENT` with an `rto` of 8 s, still there 4 s after the cap was lifted. | While the keeper's own pings show congestion, and for 500 ms more, GOAWAY waits. |
+| **Our GOAWAY sent clients to reconnect over the overloaded link.** All of a client's calls wait for its SYN. | A socket in `SYN-SENT` with an `rto` of 8 s, still there 4 s after the cap was lifted. | While the keeper's own pings show congestion, and for 500 ms more (now 250), GOAWAY waits. |
 | **A client that cannot write stops reading,** and never sees GOAWAY. | Unread bytes on a socket with 1.7 MB unsent. Go's client stops at 100 queued frames. | A connection that stalled during a second or more of our congestion, and is still stalled after it, is reset. |
 | **Outcomes were lost with the leader's link to us.** Their writes held every place in the throttle for 5 s. | Inferred: refusals went on at the usual latency, and ended 5 s after the last writes were admitted. | The leader says when that link is new, and they time out after 700 ms. |
 | **The order to take over was lost.** | Both standbys had passed at 1.1 s. The leader gave way at 1.9 s, and nobody campaigned until 3.9 s. | A standby that has passed applies the leader's rule itself after 400 ms. |
@@ -50,15 +50,8 @@ measure this. And congestion is judged against the quickest round trips since th
 
 [The results](../docs/separate-machines.md#results) keep the promise after a 30 s partition and a capped disk. These miss it:
 
-- **The capped keeper's own clients,** in three runs of six, for 3, 9.5 and 11 s. We did not find the causes.
-  In the first, most of its calls waited until 3 s. In the second they were as usual after 1.5 s, and then waited for up to 2.7 s from the moment that it had caught up.
-  In the third, some calls waited or were refused until 4 s, though no client's socket had stalled, and the median was 42 to 67 ms at every keeper even after it had caught up.
-  We suspect the connections between keepers, which live through the same loss and are not replaced afterwards.
-- **Replacing that leader** took 6.5 s in one run of six. Its links to both standbys stalled before the call for a test had crossed, while the acceptors still heard it.
-  It gave the test up after 2.4 s, and paused before the next. A standby that loses the leader's heartbeats could test its link unasked; that is not built.
-- **A leader that loses 10% of its packets was not replaced** in 12 s, at 1,500 or at 4,500 requests/s. The median was 41 to 500 ms meanwhile, and in the second run nothing failed.
-  It gives way only if pings to three acceptors average over 100 ms, and it logged no verdict. TCP probably repairs most losses within a round trip; counting its retransmissions would show them.
-  One with 200 ms of delay was replaced in 1.8 s. With all three keepers capped, the lead stayed put, and the latency was back in 2.0 s. Those two runs were before the second round of changes.
+- **The capped keeper's own clients** waited for 3, 9.5 and 11 s in three runs of six, a capped leader once stayed for 6.5 s, and one that lost 10% of its
+  packets was not replaced. [Those have their own entry](lossy-links.md), with their causes, and with what they still miss.
 - **Near saturation, catching up still shows.** With `blindlog bench` at 8,000 requests/s, nothing failed from the third second after the heal (the sixth at 391c1fb), but the median
   write took 42 to 52 ms instead of 29 for 11 s. The leader sends each lagging standby its own copy; chaining them would halve that.
 - **After two short partitions of four** the median was over the limit at some time 3 to 9.5 s later, though nothing failed. It was 39 to 48 ms, and in the run that we looked at closely every node had caught up by then. We cannot tell that from the VMs' own swings.

@@ -116,6 +116,10 @@ leader's syncs each cure a stall, so they stay.
 
 [Three runs at the peak](../docs/performance.md#since-the-last-full-run) met a busy host, on which both builds missed 50 ms.
 
+We looked again for a cheap way under 2 ms, and found no safe one. The fifth vote comes from provider-b, so one of its shares would have to leave
+before the backup has answered. After a power cut, that one holder, two acceptors that stay down and two doubted denials make five, and the slot has no copy:
+the very stall that this design cures. A backup next door saves the 2 ms, and [stalls when its site is lost](checking-p7.md). The miss stays.
+
 Not tried: syncing a run's clients' batch ahead of the cleaning batch behind it, which would halve the bytes that shares wait for;
 leaving the leader's thread asleep while a batch gathers; and sparing the copy that puts the configuration's version before each command.
 

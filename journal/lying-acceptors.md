@@ -47,6 +47,7 @@ Three of them passed at first, for the wrong reasons:
   counted as silent, and two more denials were doubted besides: 2 + 1 + 2 = 5. A forged signature shows
   where a place in the budget has gone, so recovery now treats its sender as declared lost. A liar
   that just stays silent still causes this stall, until the leader returns or `declare-lost` is run.
+  No promise covers that: three keepers and an acceptor are out at once. [The threat model](../docs/threat-model.md#what-two-lying-acceptors-can-still-do) says so.
   The simulator had missed it, because its operator runs that command whenever a keeper has lost its disk.
 - Porting the fuzzer found that the rewrite had dropped four checks, on numbers that only a faulty
   keeper could send. A story found that reads waited out their timeout with three acceptors down.
@@ -82,3 +83,10 @@ an old round, to keep the farthest honest acceptor from counting. Scripts cover 
 
 All of it ran on one overloaded 32-core VM. A seed signs with a 64-bit hash, so only the real
 processes meet the real signatures.
+
+## Names that outlast a restart
+
+A keeper forgot whom it had caught when it restarted, and `status` counted the liar as a spare again. Each keeper now writes the names to a small
+file (`keeper-server/liars.rs`), by generation, so a replacement starts clean. We chose that over a row in the log: a liar may be caught while
+there is no leader, or by a standby, and nothing but `status` depends on the name. The price is that it goes with that keeper's disk.
+`TestALiarStaysNamedUntilItIsReplaced` covers it.

@@ -74,6 +74,8 @@ have stories now.
 
 ## What is left
 
+[Lossy links](lossy-links.md) came later, and have their own list.
+
 - A leader that still writes 32 MiB/s to its disk, or 8 MiB/s to each acceptor, is taken to be
   overloaded, however much faster a standby would be. The same goes for a link that adds under 100 ms.
 - Slow reads that only the executor meets, and that never hold one run up for 1.4 s, move nothing.

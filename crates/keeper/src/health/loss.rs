@@ -54,7 +54,7 @@ impl Loss {
         for counts in &mut self.counts {
             while counts.pop_front_if(|count| now - count.at > limits.hung).is_some() {}
         }
-        let lossy = self.above(LOSSY_PERCENT, limits.lull, now);
+        let lossy = self.above(LOSSY_PERCENT, limits.recent, now);
         let spoils_quorum = lossy.len() > self.quorums.acceptors() - self.quorums.accept();
         // Longer than one count is looked at, so that one burst is not enough.
         let is_lasting = self.lasting.add(spoils_quorum, elapsed, limits.test);
@@ -65,6 +65,14 @@ impl Loss {
     /// See [`Vitals::lossy`](crate::messages::Vitals::lossy).
     pub fn lossy(&self) -> AcceptorSet {
         self.lossy
+    }
+
+    pub fn is_lasting(&self) -> bool {
+        !self.lossy.is_empty()
+    }
+
+    pub fn has_clean_quorum(&self) -> bool {
+        self.quorums.acceptors() - self.unclean.len() >= self.quorums.accept()
     }
 
     pub fn unclean(&self) -> AcceptorSet {

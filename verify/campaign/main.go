@@ -53,7 +53,7 @@ func main() {
 	var clusters errgroup.Group
 	clusters.SetLimit(*parallel)
 	began := time.Now()
-	for number, r := range append(plan(*soakFaults, *shards), stepRounds(*stepFaults, *seed)...) {
+	for number, r := range slices.Concat(plan(*soakFaults, *shards), stepRounds(*stepFaults, *seed), valueRounds()) {
 		// Modes alternate, so two runs with consecutive seeds put every round through both.
 		sharing := []string{"ssms", "shamir"}[(*seed+uint64(number))%2]
 		options := r.layout

@@ -137,8 +137,17 @@ func (l *Load) AwaitSaves(servers []int, count int, patience time.Duration) erro
 
 // Fill writes cold records, of about 10 KB each, that nothing will overwrite.
 func (l *Load) Fill(records int, patience time.Duration) error {
+	servers := make([]int, len(l.servers))
+	for i := range servers {
+		servers[i] = i
+	}
+	return l.FillThrough(servers, records, patience)
+}
+
+// FillThrough is Fill while some servers are down.
+func (l *Load) FillThrough(servers []int, records int, patience time.Duration) error {
 	return inParallel(records/history.FolderKeys, 16, func(i int) error {
-		return l.insist(i%len(l.servers), patience, func() history.Request {
+		return l.insist(servers[i%len(servers)], patience, func() history.Request {
 			r := history.Request{Folder: l.newFolder(), Looks: wholeFolder, Guard: &history.Guard{}}
 			for key := range r.Puts {
 				r.Puts[key] = l.newValue()

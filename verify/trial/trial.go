@@ -303,6 +303,12 @@ func (t *Trial) ReadBack(keepers cluster.Nodes) {
 	t.Must(t.Load.ReadBack(t.indexes(keepers), cluster.Patience))
 }
 
+// Fill saves cold records through the keepers, into the history.
+func (t *Trial) Fill(keepers cluster.Nodes, records int) {
+	t.Note("saving %d cold records", records)
+	t.Must(t.Load.FillThrough(t.indexes(keepers), records, cluster.Patience))
+}
+
 func (t *Trial) indexes(keepers cluster.Nodes) (indexes []int) {
 	for _, keeper := range keepers {
 		indexes = append(indexes, slices.Index(t.keepers, keeper))

@@ -1,0 +1,41 @@
+// Large values. The campaign's `values` rounds have many more such cases, which take longer.
+
+package scenarios
+
+import (
+	"maps"
+	"testing"
+
+	"blindlog/verify/separated"
+	"blindlog/verify/trial"
+)
+
+func withValues(t *testing.T, sharing string, tuning map[string]any, script func(*trial.Trial)) {
+	t.Parallel()
+	options := trial.Options{Sharing: sharing, Tuning: maps.Clone(separated.Tuning), Load: separated.Load}
+	maps.Copy(options.Tuning, tuning)
+	report, err := trial.Run(options, script)
+	t.Logf("%+v", report)
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestLostValuesAreRebuiltAndThenRepairAcceptors(t *testing.T) {
+	withValues(t, "shamir", nil, func(t *trial.Trial) {
+		separated.Age(t, 400)
+		separated.DamageEverywhere(t, separated.LoseSome)
+	})
+}
+
+func TestANeededAcceptorFullOfDeadValuesComesBack(t *testing.T) {
+	withValues(t, "ssms", separated.Small, separated.FullOfDeadValues)
+}
+
+func TestAStandbyFullOfDeadValuesKeepsToItsQuota(t *testing.T) {
+	withValues(t, "ssms", separated.Small, separated.StandbyFullOfDeadValues)
+}
+
+func TestSparseValuesAreRepairedManyAtATime(t *testing.T) {
+	withValues(t, "ssms", nil, separated.SparseRepair)
+}

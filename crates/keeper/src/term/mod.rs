@@ -279,6 +279,9 @@ impl Term {
             proposer.observe(&self.leader, laggards, cx.now);
             proposer.poll(&self.leader, wall_clock, cx);
             read_index_queue.poll(&mut self.leader, cx);
+        }
+        // An acceptor whose vote a term needs in order to serve may have no room until it is told.
+        if self.lead().serving || self.backups.is_some() && self.leader.is_low_on_space() {
             self.releases.poll(&mut self.leader, cx);
         }
 

@@ -38,8 +38,9 @@ impl Releases {
         }
         self.due_at = cx.now + timing.heartbeat / 5;
         let (snapshot, is_urgent) = (cx.log.reader().snapshot(), leader.is_low_on_space());
-        // An older list would name values that an earlier leader has released.
-        let as_of_min = leader.recovered_end();
+        // An older list would name values that an earlier leader has released. An acceptor that
+        // heard of that has vouched for the commit in its promise.
+        let as_of_min = leader.recovered_end().min(leader.committed());
         cx.log.reader().release_soon(if is_urgent { snapshot.applied() } else { as_of_min });
         let Some(live) = snapshot.live().filter(|live| live.as_of() >= as_of_min) else { return };
 

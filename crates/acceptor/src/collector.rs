@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use paxos::messages::Release;
-use paxos::{Addresses, Slot};
+use paxos::{Address, Addresses, Slot};
 use values::Compactor;
 
 use crate::{Result, ShareReader};
@@ -54,8 +54,10 @@ impl Collector {
             queued
         {
             let live = live.iter().flat_map(Addresses::iter).filter(|it| range.contains(it));
-            let absent = compactor.release(range.clone(), &Vec::from_iter(live))?.into_iter();
-            share_reader.note_missing(absent.filter(|it| it.slot < end && !gap.contains(&it.slot)));
+            let live = Vec::from_iter(live);
+            let mut absent = compactor.release(range.clone(), &live)?;
+            absent.retain(|it| it.slot < end && !gap.contains(&it.slot));
+            share_reader.note_incomplete(runs(&absent, &live));
             *allowed = garbage_bytes_max;
         }
         compactor.allow_garbage(if share_reader.health().low_on_space { 0 } else { *allowed });
@@ -63,4 +65,11 @@ impl Collector {
         compactor.step()?;
         Ok(has_work)
     }
+}
+
+/// The slots of `absent`, joined wherever nothing else of `live` lies between them. The leader repairs
+/// one range in a round, and a lost file of survivors may have each of its values in another slot.
+fn runs(absent: &[Address], live: &[Address]) -> impl Iterator<Item = Range<Slot>> {
+    let are_neighbours = |a: &Address, b: &Address| live[live.partition_point(|it| it <= a)] == *b;
+    absent.chunk_by(are_neighbours).map(|run| run[0].slot..run[run.len() - 1].slot + 1)
 }

@@ -187,8 +187,8 @@ impl ShareReader {
         }
     }
 
-    pub(crate) fn note_missing(&self, addresses: impl IntoIterator<Item = Address>) {
-        self.state.lock().note_missing(addresses);
+    pub(crate) fn note_incomplete(&self, ranges: impl IntoIterator<Item = Range<Slot>>) {
+        self.state.lock().note_incomplete(ranges);
     }
 
     /// Finds out which of `slots`, none of which has been released, have lost a fragment.
@@ -198,8 +198,8 @@ impl ShareReader {
             if let Some(expected) = entry.map(|entry| entry.fragments).filter(|&count| count > 0) {
                 let found =
                     self.fragments.read(Address::all_of(slot..slot + 1), |_| true, usize::MAX)?;
-                self.note_missing(
-                    (found.values.len() < expected as usize).then_some(Address::first_of(slot)),
+                self.note_incomplete(
+                    (found.values.len() < expected as usize).then_some(slot..slot + 1),
                 );
             }
         }
@@ -217,7 +217,8 @@ impl ShareReader {
 
     fn state_with_news(&self) -> MutexGuard<'_, State> {
         let mut state = self.state.lock();
-        state.note_missing(self.fragments.take_damaged());
+        let damaged = self.fragments.take_damaged().into_iter();
+        state.note_incomplete(damaged.map(|it| it.slot..it.slot + 1));
         state
     }
 
@@ -260,10 +261,11 @@ impl ShareReader {
 }
 
 impl State {
-    fn note_missing(&mut self, addresses: impl IntoIterator<Item = Address>) {
-        for Address { slot, .. } in addresses {
-            if slot < self.chain.end() && self.incomplete.len() < DAMAGED_RANGES_MAX {
-                self.incomplete.insert(slot..slot + 1);
+    fn note_incomplete(&mut self, ranges: impl IntoIterator<Item = Range<Slot>>) {
+        for slots in ranges {
+            let slots = slots.start..slots.end.min(self.chain.end());
+            if !slots.is_empty() && self.incomplete.len() < DAMAGED_RANGES_MAX {
+                self.incomplete.insert(slots);
             }
         }
     }

@@ -43,7 +43,10 @@ pub(crate) struct Collector {
 
 enum Stage {
     /// Until the store has all rows.
-    Waiting,
+    Waiting {
+        /// The values below this slot are from before it started over. None once they are dropped.
+        kept_below: Option<Slot>,
+    },
     Counting {
         snapshot: Snapshot,
         next_key: Bytes,
@@ -75,7 +78,7 @@ impl Collector {
     pub fn new(shared: Arc<Shared>) -> Self {
         let files = &shared.entries.values.files;
         Self {
-            stage: Stage::Waiting,
+            stage: Stage::Waiting { kept_below: Some(shared.state().mark.chain.start()) },
             old_values: files.appender(),
             compactor: files.compactor(),
             releaser: Releaser::default(),
@@ -93,7 +96,7 @@ impl Collector {
     /// Whether it has work that should not wait for the next tick. `end` is the log's durable end.
     pub fn has_work(&self, end: Slot) -> bool {
         let ledger = match &self.stage {
-            Stage::Waiting => return self.shared.state().has_all_rows(),
+            Stage::Waiting { .. } => return self.shared.state().has_all_rows(),
             Stage::Counting { .. } => return true,
             Stage::Following(ledger) => ledger,
         };
@@ -114,6 +117,7 @@ impl Collector {
     /// Takes a step toward knowing the values of the log below `end`, which is applied and synced.
     pub fn learn(&mut self, end: Slot, has_ticked: bool) -> Result<()> {
         self.count()?;
+        self.make_room()?;
         let mut absent = self.release(end)?;
         let (shared, Stage::Following(ledger)) = (&*self.shared, &mut self.stage) else {
             return Ok(());
@@ -163,7 +167,7 @@ impl Collector {
 
     fn count(&mut self) -> Result<()> {
         let state = self.shared.state();
-        if matches!(self.stage, Stage::Waiting) && state.has_all_rows() {
+        if matches!(self.stage, Stage::Waiting { .. }) && state.has_all_rows() {
             let snapshot = Snapshot { state, shared: self.shared.clone() };
             self.stage =
                 Stage::Counting { snapshot, next_key: Bytes::new(), set: AddressSet::default() };
@@ -190,6 +194,21 @@ impl Collector {
             Ledger { live, died, totals, missing, unchecked: Some(Address::default()) };
         ledger.release();
         self.stage = Stage::Following(Box::new(ledger));
+        Ok(())
+    }
+
+    /// A store that has started over cannot tell which of the values that it kept are dead, until it
+    /// has all rows. If the log on the way there does not fit beside them, they go, and those that
+    /// live are fetched again.
+    fn make_room(&mut self) -> Result<()> {
+        if let Stage::Waiting { kept_below } = &mut self.stage
+            && self.shared.is_low_on_space()
+            && let Some(end) = kept_below.take()
+        {
+            tracing::warn!("low on space: dropping the values from before the store started over");
+            self.compactor.allow_garbage(0);
+            self.compactor.release(Address::all_of(Slot(0)..end), &[])?;
+        }
         Ok(())
     }
 

@@ -48,7 +48,7 @@ impl Keeper {
             disk_bytes: self.log.reader().bytes_on_disk(),
             low_on_space: self.is_low_on_space(),
             slowing_writes: self.term.as_ref().is_some_and(Term::is_slowing_writes),
-            waiting_for: self.waiting_for(now),
+            waiting_for: self.waiting_for(now).map(|awaited| self.with_cause(awaited)),
             refusing: self.refusing(now),
             bottleneck: self.bottleneck(now),
             link_is_congested: self.health.link_is_congested(),
@@ -78,6 +78,18 @@ impl Keeper {
     fn bottleneck(&self, now: Duration) -> Option<Trouble> {
         let own_link = self.health.vitals().bottleneck.filter(|&it| it == Trouble::SlowLink);
         own_link.or_else(|| self.peers.leaders_heartbeat(now)?.vitals.bottleneck)
+    }
+
+    /// Acceptors whose disks or links are slow enough lose their sessions, and then seem to be down.
+    fn with_cause(&self, awaited: String) -> String {
+        let quorums = self.settings.quorums;
+        let answering = quorums.acceptor_ids().filter(|&id| self.health.is_answering(id)).count();
+        let is_plausible =
+            |&it: &Trouble| it != Trouble::SlowAcceptors || answering >= quorums.accept();
+        match self.health.vitals().bottleneck.filter(is_plausible) {
+            Some(cause) => format!("{awaited} ({cause})"),
+            None => awaited,
+        }
     }
 
     fn unheard(&self, now: Duration) -> Vec<AcceptorId> {

@@ -128,9 +128,12 @@ impl CatchUpThrottle {
         if let Some((_, began)) = self.timing.take_if(|(end, _)| *end <= committed) {
             self.quickest = self.quickest.min(now - began);
         }
-        if now - self.span.began >= self.span_length {
-            let next = Span { began: now, laggards: laggards(), ..Span::default() };
-            let span = std::mem::replace(&mut self.span, next);
+        let is_over = now - self.span.began >= self.span_length;
+        let laggards = (is_over || self.is_on()).then(laggards);
+        // Once all have caught up, clients need not wait for the span to end.
+        if let Some(laggards) = laggards.filter(|laggards| is_over || laggards.is_empty()) {
+            let span =
+                std::mem::replace(&mut self.span, Span { began: now, laggards, ..Span::default() });
             self.decide(&span);
         }
     }

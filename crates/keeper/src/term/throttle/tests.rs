@@ -31,6 +31,8 @@ struct Outcome {
     /// What was committed, as a part of what the quorum can store.
     throughput: f64,
     throttled: Duration,
+    /// After the node had caught up.
+    throttled_needlessly: Duration,
     refused: usize,
 }
 
@@ -47,6 +49,7 @@ fn a_node_no_faster_than_the_quorum_catches_up_with_a_saturated_cluster() {
         let outcome = Model { clients, ..SATURATED }.run(|_| CAPACITY);
         assert!(outcome.caught_up_after.is_some_and(|it| it < 35_000 * MS), "{outcome:?}");
         assert!(outcome.throttled < 30_000 * MS, "{outcome:?}");
+        assert!(outcome.throttled_needlessly <= MS, "{outcome:?}");
     }
 }
 
@@ -120,6 +123,7 @@ impl Model {
                 now,
             );
             outcome.throttled += MS * u32::from(throttle.is_on());
+            outcome.throttled_needlessly += MS * u32::from(throttle.is_on() && behind.is_none());
             let turn = throttle.next_turn(queued);
             let writes = queued.min(WINDOW - in_flight.len()).min(turn.writes_max);
             if writes > 0 && turn.at <= now {

@@ -53,7 +53,7 @@ replace a lossy leader, a standby must carry about six times what that gets thro
 ## What is left
 
 - **With all three at 120 Mbit/s there was one ordinary election** in 20 s. Five acceptors had not heard the leader for 700 ms.
-- **After a cap on all three, the latency took 2.5 to 6 s** in three runs of seven, and 6 s in the one run before these changes. In the worst, the catch-up throttle
+- **After a cap on all three, the latency took 2.5 to 6 s** in three runs of seven, and 6 s in the one run before these changes. In the worst, the catch-up throttle (which now ends at once; not measured again)
   had come on during the cap. It held writes to half of the capped rate until its span ended, 3.5 s after every node had caught up, and half of all requests were refused meanwhile.
 - **One partition of two took over 12 s** to wear off. The new leader's VM was slow: the median was 80 to 230 ms while the others caught up, and 50 to 60 after that, against 31.
   Nothing failed after 1.2 s.

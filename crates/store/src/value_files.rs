@@ -168,12 +168,14 @@ impl ValueFiles {
         result
     }
 
-    /// The values that have failed to read since the last call. Some may be dead.
-    pub fn take_not_found(&self) -> Vec<Address> {
+    /// The values below `end` that have failed to read since the last call. Some may be dead. Later
+    /// ones are kept for later, since their slots may never be committed.
+    pub fn take_not_found(&self, end: Slot) -> Vec<Address> {
         let mut addresses =
             [std::mem::take(&mut *self.not_found.lock()), self.files.take_damaged()].concat();
         addresses.sort_unstable();
         addresses.dedup();
+        self.report(addresses.split_off(addresses.partition_point(|it| it.slot < end)));
         addresses
     }
 

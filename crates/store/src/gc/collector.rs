@@ -131,7 +131,7 @@ impl Collector {
         let has_missing_died =
             (has_ticked || ledger.is_awaited(shared, release_to)) && ledger.follow(shared, end)?;
         absent.extend(ledger.check(shared)?);
-        absent.extend(shared.entries.values.take_not_found());
+        absent.extend(shared.entries.values.take_not_found(end));
         if has_missing_died
             || !absent.is_empty()
             || ledger.has_full_batch(&ledger.totals, shared)

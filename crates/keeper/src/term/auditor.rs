@@ -191,14 +191,14 @@ impl Auditor {
             let (address, sent) = (expected.address, view.next.unwrap_or_default());
             let lacks = view.lacks(address.slot) || view.gap.contains(&address.slot);
             let is_stored = address.slot < view.matched && !lacks;
-            if is_released(address, cx) {
-                audit.state = State::Idle;
-            } else if session.is_none() && !is_stored {
+            // Once asked, it must answer even for a value that is gone: silence is no way out.
+            let is_gone = is_released(address, cx);
+            if session.is_none() && (is_gone || !is_stored) {
                 (audit.state, audit.due_at) =
                     (State::Idle, cx.now + cx.settings.timing().heartbeat * 4);
-            } else if lacks {
+            } else if lacks && !is_gone {
                 audit.record(id, Finding::Missing, cx);
-            } else if is_stored
+            } else if (is_stored || is_gone)
                 && audit.due_at <= cx.now
                 && (session.is_none() || view.matched >= audit.sent_before)
             {

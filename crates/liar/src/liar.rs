@@ -336,7 +336,9 @@ impl Liar {
                     forgery::fragments(fragments, stolen, rng);
                 }
             }
-            (DiscardFragments, Reply::Confirmed(_, confirmed)) => confirmed.damaged.clear(),
+            (DiscardFragments | HideDamage, Reply::Confirmed(_, confirmed)) => {
+                confirmed.damaged.clear()
+            }
             (FalseGap, Reply::Accepted { matched, gap, .. }) => {
                 let [start, end] = [(); 2].map(|()| Slot(rng.random_range(0..=matched.0)));
                 *gap = start..far_beyond(end, rng);
@@ -376,7 +378,7 @@ impl Liar {
             }
             Proven => *proven = true,
             Wiped => (*opening, *watermarks, *end) = Default::default(),
-            DiscardFragments => damaged.clear(),
+            DiscardFragments | HideDamage => damaged.clear(),
             ShortLog => *end = Slot(held - Slot(rng.random_range(1..20))),
             EndlessLog => *end = Slot([1 << 40, u64::MAX][rng.random_range(0..2)]),
             Damaged => *damaged = Vec::from([Slot(0)..held]),

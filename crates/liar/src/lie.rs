@@ -84,6 +84,8 @@ pub enum Lie {
     ForgedFragments,
     /// Stores and acknowledges shares without their fragments, and reports no damage.
     DiscardFragments,
+    /// Reports no damage, whatever it has lost.
+    HideDamage,
     /// Claims a gap that it does not have, so that it is backfilled.
     FalseGap,
     /// Answers fetches of shares, and never those of fragments.

@@ -11,6 +11,9 @@ impl World {
         let workload = self.cx.scenario.workload;
         let at = self.cx.now + self.cx.dice.up_to(workload.pause_max);
         self.cx.schedule(at, Event::Clients);
+        if self.are_clients_away {
+            return;
+        }
         for _ in 0..self.cx.dice.random_range(1..=workload.burst_max) {
             let keeper = self.cx.dice.random_range(0..self.keepers.len());
             let is_write = !self.cx.dice.random_bool(workload.read_share);

@@ -1,7 +1,9 @@
 //! The [`World`] holds every machine, and hands each event to the one that it concerns.
 
 use keeper::Input;
-use paxos::{AcceptorId, KeeperId, Reply, Slot};
+use std::collections::BTreeMap;
+
+use paxos::{AcceptorId, AcceptorSet, KeeperId, Reply, Slot};
 use rand::RngExt;
 
 use crate::context::{Context, Dice, Event, Node};
@@ -23,6 +25,7 @@ pub struct World {
     pub condemned: Vec<Node>,
     /// While it is, no stall is excused.
     pub is_operator_away: bool,
+    pub are_clients_away: bool,
     /// What another shard has yet to feel, while there is one.
     pub spills: Option<Vec<Spill>>,
 }
@@ -39,6 +42,7 @@ impl World {
             nemesis: Nemesis::new(&mut cx),
             condemned: Vec::new(),
             is_operator_away: false,
+            are_clients_away: false,
             spills: None,
             cx,
         };
@@ -171,6 +175,23 @@ impl World {
             }
         };
         self.keepers[usize::from(to.0)].deliver(input, cx);
+    }
+
+    /// Every live value must be rebuildable from what the members' disks would keep if all lost
+    /// power now. No disk is excused, and none of a liar's counts.
+    pub fn audit_values(&self) {
+        let (oracle, mut holders) = (&self.cx.oracle, BTreeMap::<_, AcceptorSet>::new());
+        for host in self.seated_acceptors().filter(|host| !host.is_liar()) {
+            let number = self.cx.scenario.number_of(host.id);
+            for fragment in host.synced_fragments(&self.cx) {
+                holders.entry(fragment).or_default().insert(number);
+            }
+        }
+        for (address, _) in oracle.values.live() {
+            let count = holders.get(&address).map_or(0, AcceptorSet::len);
+            let is_enough = count >= self.cx.scenario.quorums.threshold();
+            assert!(is_enough, "P1: the live value {address} has {count} right fragments");
+        }
     }
 
     fn audit_commit(&self) {

@@ -357,6 +357,15 @@ impl AcceptorHost {
             })
     }
 
+    /// The live values whose right fragment would outlast a loss of power at this instant.
+    pub fn synced_fragments(&self, cx: &Context) -> Vec<Address> {
+        let (seat, disk) = (self.seat(cx), Arc::new(self.machine.disk.fork_synced()));
+        let files = acceptor::read_fragments(disk, seat).expect("reads work");
+        let mut owed = cx.oracle.values.owed_of(Slot(0)..Slot::LIMIT, seat.number);
+        owed.retain(|it| files.get(it.address).expect("reads work").as_ref() == Some(&it.body));
+        owed.iter().map(|fragment| fragment.address).collect()
+    }
+
     pub fn check_files_are_blind(&self) {
         let disk = &self.machine.disk;
         for (name, length) in disk.list().expect("reads work") {
@@ -517,7 +526,8 @@ impl AcceptorHost {
     }
 
     fn later(&self, task: AcceptorTask, cx: &mut Context) {
-        let at = self.machine.after_work(cx);
+        let is_fetch = matches!(task, AcceptorTask::Fetch(..));
+        let at = self.machine.after_work(cx) + self.machine.slow_disk.per_fetch * is_fetch.into();
         cx.schedule(at, Event::Acceptor(self.id, self.machine.life, task));
     }
 

@@ -47,6 +47,8 @@ pub struct Machine {
 pub struct SlowDisk {
     pub per_sync: Duration,
     pub per_byte: Duration,
+    /// An acceptor reads what it is asked for so much later.
+    pub per_fetch: Duration,
     /// A keeper's jobs in this lane take so much longer, as they would if reads were slow.
     pub lane: Option<(Lane, Duration)>,
 }

@@ -5,6 +5,7 @@
 //! they once had.
 
 mod liars;
+mod marooning;
 mod neighbours;
 mod plots;
 mod relapse;
@@ -24,6 +25,9 @@ pub use liars::choose_liars;
 pub use neighbours::Spill;
 pub use plots::Twist;
 
+/// Reading every disk back costs as much as several slots, so only some strikes begin with it.
+const AUDITED_STRIKES: f64 = 0.2;
+
 #[derive(Debug)]
 pub struct Nemesis {
     /// Some appear several times, and many not at all.
@@ -36,8 +40,9 @@ pub struct Nemesis {
     /// Without a rest, the cluster would never get far enough to have something to lose.
     rest: Duration,
     resting_until: Duration,
-    /// A second schism would only undo the first.
+    /// A second schism, or marooning, would only undo the first.
     schism_until: Duration,
+    marooned_until: Duration,
     ambush: Option<liars::Ambush>,
 }
 
@@ -93,6 +98,7 @@ pub enum Fault {
     FullDisk,
     /// An administrator has everything dealt afresh.
     Redeal,
+    Marooning,
     // Only in a run with liars.
     NewPlots,
     Betrayal,
@@ -130,6 +136,7 @@ impl Nemesis {
             (Retirement, 2),
             (FullDisk, 2),
             (Redeal, 3),
+            (Marooning, 5),
         ] {
             if dice.random_bool(variety) {
                 faults.extend(vec![fault; weight * dice.pick(&[1, 3])]);
@@ -169,6 +176,7 @@ impl Nemesis {
             rest: timeout / dice.pick(&[1, 4, 30]),
             resting_until: Duration::ZERO,
             schism_until: Duration::ZERO,
+            marooned_until: Duration::ZERO,
             ambush: None,
         };
         tracing::debug!("{nemesis:?}");
@@ -188,6 +196,9 @@ impl World {
         }
         let at = self.cx.now + self.cx.dice.up_to(self.nemesis.pause_max);
         self.cx.schedule(at, Event::Nemesis);
+        if self.cx.dice.random_bool(AUDITED_STRIKES) {
+            self.audit_values();
+        }
         let mut nodes = self.nodes();
         // Most spares have nothing to lose.
         if self.cx.scenario.seating == Seating::Moving && self.cx.dice.random_bool(0.7) {
@@ -285,6 +296,7 @@ impl World {
                 let pass = cx.dice.pick(&[Pass::Values, Pass::Values, Pass::Headers]);
                 self.ask_for_a_pass(pass);
             }
+            Fault::Marooning => self.maroon_the_leader(),
             Fault::NewPlots => self.change_plots(),
             Fault::Betrayal => self.betray_the_leader(),
             Fault::Ambush => self.lay_an_ambush(),

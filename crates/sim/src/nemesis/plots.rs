@@ -7,6 +7,7 @@ use keeper::Input;
 use paxos::{AcceptorId, Ballot, KeeperId, Rank, Request};
 use rand::RngExt;
 use rand::seq::SliceRandom;
+use store::Pass;
 
 use super::Fault;
 use crate::context::{Event, Node};
@@ -20,6 +21,8 @@ pub enum Twist {
     Relapse(KeeperId, Duration),
     Restart(Node),
     FreeSpace(Node),
+    Pass,
+    Return(Vec<Node>),
 }
 
 /// Two keepers cannot hear each other, and each acceptor hears only one of them.
@@ -36,6 +39,8 @@ impl World {
             Twist::Restart(node) => self.restart(node, self.cx.now),
             Twist::FreeSpace(node) => self.machine(node).0.free_space(),
             _ if !self.cx.is_stormy() => {}
+            Twist::Pass => self.ask_for_a_pass(Pass::Headers),
+            Twist::Return(nodes) => self.harass(nodes),
             Twist::Duel => self.provoke_a_duel(),
             Twist::Defection(schism) => self.defect(schism),
             Twist::Relapse(keeper, until) => self.press(keeper, until),

@@ -17,6 +17,8 @@ mod operator;
 mod scripts;
 #[cfg(test)]
 mod slow_machines;
+#[cfg(test)]
+mod value_scripts;
 mod values;
 
 use std::time::Duration;
@@ -88,6 +90,7 @@ fn share_the_storm(stories: &mut [Story; 2]) {
 }
 
 fn end(mut story: Story) -> u64 {
+    story.world.audit_values();
     if story.world.cx.scenario.seating == Seating::Moving {
         story.finish_the_change();
     }

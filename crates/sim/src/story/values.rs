@@ -13,6 +13,12 @@ impl Story {
     pub(super) fn deal_all_afresh(&mut self) {
         tracing::info!("story: every value is dealt afresh");
         let (end, timeout) = (self.world.cx.oracle.votes.end(), self.world.cx.scenario.timeout());
+        self.world.ask_for_a_pass(Pass::Values);
+        self.wait(timeout * 5);
+        // A pass gives way to clients, so only without them is there a time by which it is due.
+        self.world.are_clients_away = true;
+        self.wait(timeout * 2);
+
         let is_clean = |world: &World| {
             world.cx.scenario.seating == Seating::Fixed
                 || world.cx.oracle.memberships.latest().clean_since
@@ -23,8 +29,8 @@ impl Story {
             self.world.seated_keepers().filter_map(|host| Some(host.usage()?.log_bytes));
         let lap = log_bytes.max().unwrap_or(0) as f64
             / self.world.cx.scenario.store.redeal_bytes_per_second as f64;
-        // It gives way to clients, and may need a second lap.
-        self.require_paced("a pass over the values", Duration::from_secs_f64(4.0 * lap), |world| {
+        // It may be on its second lap.
+        self.require_paced("a pass over the values", Duration::from_secs_f64(2.0 * lap), |world| {
             let Some(usage) =
                 world.leader().and_then(|it| world.keepers[usize::from(it.0)].usage())
             else {
@@ -40,6 +46,7 @@ impl Story {
             }
             is_done
         });
+        self.world.are_clients_away = false;
     }
 
     pub(super) fn require_compaction(&mut self) {

@@ -1,0 +1,113 @@
+//! Scripts about values. See `journal/simulating-values.md` for the bugs among them.
+
+use std::time::Duration;
+
+use config::Tuning;
+use liar::{Lie, Loot, Plot};
+use segments::Disk;
+use store::Pass;
+
+use super::Story;
+use super::scripts::{MS, calm};
+use crate::context::Node;
+use crate::hosts::Machine;
+use crate::network::Cut;
+use crate::oracle::Operation;
+use crate::scenario::Scenario;
+
+#[test]
+fn rot_in_a_slot_that_loses_does_not_keep_a_store_from_being_whole() {
+    let mut story = with_values(|_| {});
+    story.put(0);
+    let leader = story.leader();
+    let (index, until) = (usize::from(leader.0), story.world.cx.now + 4000 * MS);
+    story.isolate(Node::Keeper(leader), until);
+    for key in 0..5 {
+        story.world.keepers[index]
+            .call(Some(Operation::Put { key, bytes: 300 }), &mut story.world.cx);
+        story.wait(20 * MS);
+    }
+    story.wait(100 * MS);
+    rot_the_last_frame(&story.world.keepers[index].machine);
+
+    story.wait(6000 * MS);
+    let since = story.world.cx.now;
+    story.world.call(index, false);
+    story.wait(1000 * MS);
+    assert!(story.world.keepers[index].served[1] >= since);
+}
+
+#[test]
+fn an_acceptor_that_discards_or_forges_fragments_is_named() {
+    use Lie::*;
+    for lie in [WithholdFragments, DiscardFragments, ForgedFragments, IgnoreFragmentFetches] {
+        let mut story = with_values(|scenario| scenario.workload.pause_max = 200 * MS);
+        story.world.acceptors[2].corrupt(&Loot::default(), &mut story.world.cx);
+        story.world.acceptors[2].follow(Plot::always(&[lie]));
+        story.require_liars_named();
+    }
+}
+
+/// It has every share and every recent fragment, and admits no loss.
+#[test]
+fn an_acceptor_that_discards_only_old_fragments_is_named() {
+    let mut story = with_values(|_| {});
+    story.world.acceptors[2].corrupt(&Loot::default(), &mut story.world.cx);
+    story.world.acceptors[2].follow(Plot::always(&[Lie::DiscardFragments]));
+    (0..8).for_each(|key| story.put(key));
+    story.world.acceptors[2].follow(Plot::always(&[Lie::HideDamage]));
+    (8..16).for_each(|key| story.put(key));
+    story.trim();
+    story.require_liars_named();
+}
+
+/// Each value is released before the acceptor's disk gets round to reading it.
+#[test]
+fn values_that_die_during_a_challenge_are_not_held_against_anyone() {
+    let mut story = with_values(|scenario| {
+        scenario.workload.pause_max = 10 * MS;
+        scenario.tuning.history_bytes = 0;
+    });
+    story.world.acceptors[2].machine.slow_disk.per_fetch = 600 * MS;
+    story.wait(20_000 * MS);
+}
+
+/// Every record is a value, files are small, and nothing is trimmed unless the script says so.
+fn with_values(adjust: impl FnOnce(&mut Scenario)) -> Story {
+    let tuning = Tuning { separate_value_bytes: 1, segment_bytes: 2000, ..Tuning::default() };
+    let mut story = calm(tuning, adjust);
+    story.require_service("the first start");
+    story
+}
+
+fn rot_the_last_frame(machine: &Machine) {
+    let files = machine.disk.list().unwrap().into_iter();
+    let (name, _) = files.filter(|(name, _)| values::is_value_file(name)).next_back().unwrap();
+    machine.disk.edit(&name, |bytes| {
+        let at = bytes.len() - 100;
+        bytes[at] ^= 1;
+    });
+}
+
+impl Story {
+    fn put(&mut self, key: u8) {
+        let index = usize::from(self.leader().0);
+        self.world.keepers[index]
+            .call(Some(Operation::Put { key, bytes: 300 }), &mut self.world.cx);
+        self.wait(50 * MS);
+    }
+
+    /// Has the trim point pass all that is committed.
+    fn trim(&mut self) {
+        let (end, index) = (self.world.cx.oracle.votes.end(), usize::from(self.leader().0));
+        self.world.ask_for_a_pass(Pass::Headers);
+        self.require("a trim", |world| world.keepers[index].status(&world.cx).unwrap().trim >= end);
+    }
+
+    fn isolate(&mut self, node: Node, until: Duration) {
+        for other in self.world.nodes() {
+            self.world.cx.cut(node, other, Cut { until, holds: false });
+            self.world.cx.cut(other, node, Cut { until, holds: false });
+        }
+    }
+}

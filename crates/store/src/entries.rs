@@ -207,6 +207,10 @@ impl Entries {
         if let Some(value) = entry.and_then(|entry| entry.value(address)) {
             return Ok(value.body.expose().clone());
         }
+        // Until then the files may hold the value of a dealing that lost.
+        if address.slot >= tail.synced {
+            return Err(Error::Missing);
+        }
         drop(tail);
         self.values.get(address, fingerprint)
     }

@@ -112,6 +112,9 @@ impl Snapshot {
                 }
                 wanted.extend(lacking);
             }
+            // Later ones may be of a dealing that lost.
+            let synced = self.shared.entries.synced();
+            wanted.retain(|value| value.address.slot < synced);
             self.shared.watch(self.shared.entries.values.attach(&wanted, &mut headers))?;
             let is_done = headers.is_empty() || headers.len() < count || bytes >= bytes_max;
             entries.extend(headers);

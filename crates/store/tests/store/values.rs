@@ -239,3 +239,26 @@ fn a_pass_over_headers_sends_no_value() {
     assert_eq!(rig.reader.usage().dealt_from, Slot(0));
     rig.check();
 }
+
+/// Until the flusher has run, the files still hold the values of the entry that lost.
+#[test]
+fn a_value_that_lost_is_not_taken_for_damage() {
+    let ((mut loser, _), (mut leader, _)) = (loaded(0), loaded(0));
+    loser.write(vec![put(0, BODY)]);
+    leader.write(vec![put(1, BODY)]);
+    let [lost, won] =
+        [&loser, &leader].map(|rig| rig.log.iter().find(|it| !it.values.is_empty()).unwrap());
+    assert!(lost.values[0].address == won.values[0].address);
+
+    let mut store = in_memory(&scaled()).0.open().unwrap();
+    let mut lost = lost.clone();
+    lost.tag.dealing.0 ^= 1;
+    store.appender.append(lost);
+    store.flusher.work().unwrap();
+    store.applier.apply(vec![Entry { values: Arc::default(), ..won.clone() }]).unwrap();
+    assert!(store.reader.entries(Slot(0), 1 << 20).unwrap()[0].values.is_empty());
+    assert!(store.reader.values(&[won.values[0].address], 1 << 20).unwrap().0.is_empty());
+    assert!(matches!(contents(&store.reader.snapshot()), Err(Error::Missing)));
+    store.settle().unwrap();
+    assert_eq!(mend(&mut store, &leader), 1);
+}

@@ -34,6 +34,7 @@ impl Leader {
             round_begun_at: _,
             fit: _,
             in_touch_at: _,
+            ticked_at: _,
             outbox: _,
         } = self;
         let phase = match phase {

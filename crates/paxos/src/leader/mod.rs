@@ -62,6 +62,7 @@ pub struct Leader {
     watermarks: Signed<Watermarks>,
     round: Round,
     round_begun_at: Duration,
+    ticked_at: Duration,
     /// False while the keeper reports that it cannot do a leader's work.
     fit: bool,
     /// When enough acceptors were last in touch that no rival could be elected without one.
@@ -148,6 +149,7 @@ impl Leader {
             watermarks: Signed::default(),
             round: Round::default(),
             round_begun_at: now,
+            ticked_at: now,
             fit: true,
             in_touch_at: now,
             outbid_by: None,
@@ -364,6 +366,8 @@ impl Leader {
     /// holds nothing up. One that lies must not delay recovery for as long as it has taught us to wait.
     fn end_overdue_sessions(&mut self, now: Duration) {
         let Timing { silence, stall, .. } = self.timing;
+        // If this keeper was paused, the wait says nothing about how slow an acceptor is.
+        let stood_still = now - std::mem::replace(&mut self.ticked_at, now) > silence;
         let is_overdue =
             |link: &Link| link.wait(now).silent > silence || link.wait(now).stalled > stall;
         let is_needed =
@@ -375,7 +379,9 @@ impl Leader {
             if let Some(wait) = link.as_ref().filter(|link| is_overdue(link)).map(|it| it.wait(now))
                 && (!may_wait(wait) || patience.is_spent(wait, silence, stall))
             {
-                patience.give_up(wait, silence, now);
+                if !stood_still {
+                    patience.give_up(wait, silence, now);
+                }
                 self.end_session(id);
             }
         }

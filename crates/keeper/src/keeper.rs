@@ -388,6 +388,8 @@ impl Keeper {
         if leader.is_some() {
             let goal = self.term.as_ref().map(|term| term.leader().known_committed());
             self.progress.observe(self.log.applied(), goal.unwrap_or(self.peers.committed()), now);
+        } else {
+            self.progress.pause();
         }
         let serving = leader.filter(|(_, lead)| lead.serving).map(|(id, lead)| (id, lead.ballot));
         if serving.is_some() {

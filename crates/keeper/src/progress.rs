@@ -71,6 +71,11 @@ impl Progress {
         !self.keeping_up && reach.is_some_and(|slots| slots < self.slots_behind as f64)
     }
 
+    /// Nobody feeds it just now, so the time until the next observation says nothing about its speed.
+    pub fn pause(&mut self) {
+        self.sample = None;
+    }
+
     pub fn lag(&self) -> Lag {
         let gaining = !self.keeping_up && self.slots_gained_per_second > 0.0;
         let seconds = self.slots_behind as f64 / self.slots_gained_per_second;

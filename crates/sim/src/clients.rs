@@ -6,6 +6,9 @@ use crate::context::Event;
 use crate::oracle::Operation;
 use crate::world::World;
 
+/// No delete reaches this far.
+const FIRST_ARCHIVED_KEY: u8 = 32;
+
 impl World {
     pub fn let_clients_call(&mut self) {
         let workload = self.cx.scenario.workload;
@@ -27,11 +30,16 @@ impl World {
     }
 
     fn draw_operation(&mut self) -> Operation {
+        let is_stormy = self.cx.is_stormy();
         let (dice, workload) = (&mut self.cx.dice, self.cx.scenario.workload);
         // A hot few over a cold many, so that cleaning has live rows to move.
         let (any, hot) = (dice.random_range(0..workload.keys), dice.random_range(0..2));
         let key = dice.pick(&[any, hot]) as u8;
         let bytes = dice.random_range(0..workload.value_bytes_max);
+        if is_stormy && workload.archived_keys > 0 && dice.random_bool(0.25) {
+            let key = FIRST_ARCHIVED_KEY + dice.random_range(0..workload.archived_keys);
+            return Operation::Put { key, bytes };
+        }
         let latest = self.cx.oracle.history.latest();
         match dice.random_range(0..20) {
             0 => Operation::Compact { revision: latest.revision() },

@@ -60,6 +60,8 @@ pub enum Event {
 pub enum KeeperTask {
     Poll,
     Run(Job),
+    /// The job is done once a slow disk has written so many more bytes.
+    Write(Done, u64),
     Report(Done),
 }
 

@@ -28,6 +28,7 @@ pub struct Network {
     /// The connections that carry appends are down, so that standbys depend on the feed.
     pub drops_appends: bool,
     pub entries_appended: usize,
+    pub drops_releases: bool,
     /// Added to all that is sent to this keeper by another.
     pub distant_keeper: Option<(KeeperId, Duration)>,
     pub uplinks: BTreeMap<Node, Uplink>,
@@ -79,6 +80,7 @@ impl Network {
             entries_fed: 0,
             drops_appends: false,
             entries_appended: 0,
+            drops_releases: false,
             distant_keeper: None,
             uplinks: BTreeMap::new(),
         }
@@ -177,6 +179,11 @@ impl Context {
                 return;
             }
             self.network.entries_appended += append.entries.len();
+        }
+        if self.network.drops_releases
+            && matches!(packet, Packet::Request(_, _, Request::Release(..)))
+        {
+            return;
         }
         if dice.random_bool(duplication) && !matches!(packet, Packet::Message(..)) {
             let again = at + dice.skewed(long);

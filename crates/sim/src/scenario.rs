@@ -76,6 +76,8 @@ pub struct Weather {
 #[derive(Clone, Copy, Debug)]
 pub struct Workload {
     pub keys: usize,
+    /// So many more are written only during the storm, so that their values must last.
+    pub archived_keys: u8,
     pub value_bytes_max: usize,
     pub burst_max: usize,
     pub pause_max: Duration,
@@ -116,6 +118,7 @@ impl Scenario {
             },
             workload: Workload {
                 keys: dice.pick(&[2, 6, 16]),
+                archived_keys: dice.pick(&[0, 8, 30]),
                 value_bytes_max,
                 burst_max,
                 pause_max: timeout * (burst_max as u32 + 1) / requests_per_timeout,

@@ -10,7 +10,7 @@ use clap::Parser;
 use serde::Deserialize;
 
 /// Where the scripted scenarios and the model check live. The quickest come first.
-const TESTED_CRATES: [&str; 4] = ["paxos", "sim", "store", "model"];
+const TESTED_CRATES: [&str; 6] = ["paxos", "values", "sim", "store", "acceptor", "model"];
 
 /// Removes safeguards one at a time, and reports which check catches each.
 #[derive(Parser)]

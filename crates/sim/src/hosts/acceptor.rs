@@ -287,8 +287,13 @@ impl AcceptorHost {
 
     pub fn lose_file(&mut self, cx: &mut Context) {
         if let Some(name) = self.harm_a_file(cx) {
-            self.machine.replace_disk(delete_file(&self.machine.disk, &name));
+            self.lose(&name);
         }
+    }
+
+    pub fn lose(&mut self, name: &str) {
+        self.harmed = true;
+        self.machine.replace_disk(delete_file(&self.machine.disk, name));
     }
 
     pub fn rot(&mut self, cx: &mut Context) {
@@ -408,6 +413,14 @@ impl AcceptorHost {
         cx: &mut Context,
     ) -> acceptor::Result<()> {
         let mut reply = process.storage.share_reader().answer(session, read)?;
+        if let Reply::Fragments(_, fetched) = &reply
+            && !self.has_plot()
+        {
+            let number = cx.scenario.number_of(self.id);
+            let are_right =
+                fetched.fragments.iter().all(|it| cx.oracle.values.is_genuine(it, None, number));
+            assert!(are_right, "P7: an honest acceptor returns a fragment that lost");
+        }
         if self.forges {
             forge(&mut reply, cx);
         }
@@ -470,14 +483,17 @@ impl AcceptorHost {
         }
     }
 
-    /// Whatever becomes of the power, it must be left with the fragments that it vouches for.
+    /// Whatever becomes of the power, it must be left with the fragments that it vouches for, and no others.
     fn check_fragments(&self, disk: MemoryDisk, cx: &Context) {
+        let disk = Arc::new(disk);
         if !self.harmed
             && !self.has_plot()
-            && let Ok(contents) = Contents::read(Arc::new(disk))
+            && let Ok(contents) = Contents::read(disk.clone())
         {
             let lacked = cx.oracle.values.lacked_by(&contents);
             assert!(lacked.is_none(), "P1: a sound disk lacks the {lacked:?}");
+            let stranger = cx.oracle.values.stranger_on(disk, &contents);
+            assert!(stranger.is_none(), "P4: a sound disk keeps the {stranger:?}, which lost");
         }
     }
 

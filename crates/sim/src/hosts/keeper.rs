@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keeper::messages::Message;
-use keeper::{Bootstrap, Input, Keeper, Output, RequestId, Settings, State, Status};
+use keeper::{Bootstrap, Done, Input, Keeper, Output, RequestId, Settings, State, Status};
 use paxos::messages::{Accept, Backfill, Confirm, Release};
 use paxos::{AcceptorId, Ballot, KeeperId, Membership, Opening, Request, Signed, Slot, TestKey};
 use rand::rngs::StdRng;
@@ -23,6 +23,8 @@ use crate::network::Packet;
 use crate::oracle::Keyring;
 use crate::oracle::{Call, Operation, was_refused_for_space};
 use crate::scenario::CLUSTER;
+
+const SLOW_STEP_BYTES: u64 = 16 << 10;
 
 pub struct KeeperHost {
     pub id: KeeperId,
@@ -59,6 +61,7 @@ struct Process {
     jobs: usize,
     /// The ballot of its term, while it has one.
     ballot: Option<Ballot>,
+    is_serving: bool,
     last_request_id: RequestId,
     waiting: BTreeMap<RequestId, Waiting>,
 }
@@ -189,7 +192,7 @@ impl KeeperHost {
             KeeperTask::Run(job) => {
                 let unwritten = process.reader.usage().unwritten_bytes;
                 let (lane, dealt_from) = (job.lane, process.reader.usage().dealt_from);
-                let done = KeeperTask::Report(job.run());
+                let done = job.run();
                 let usage = process.reader.usage();
                 if usage.dealt_from != dealt_from {
                     cx.oracle.values.check_dealt_from(usage.dealt_from, process.reader.applied());
@@ -200,9 +203,10 @@ impl KeeperHost {
                 }
                 let written = unwritten.saturating_sub(usage.unwritten_bytes);
                 cx.oracle.votes.check_committed(&process.reader.chain());
-                let at = cx.after_work() + self.machine.slow_disk.per_byte * written as u32;
-                cx.schedule(at, Event::Keeper(self.id, life, done));
+                let at = cx.after_work();
+                self.report_after(at, done, written, cx);
             }
+            KeeperTask::Write(done, bytes) => self.report_after(cx.now, done, bytes, cx),
             KeeperTask::Report(done) => {
                 process.jobs -= 1;
                 self.deliver(Input::Done(done), cx);
@@ -324,6 +328,7 @@ impl KeeperHost {
             poll_at: Duration::MAX,
             jobs: 0,
             ballot: None,
+            is_serving: false,
             last_request_id: RequestId(cx.dice.random::<u64>() >> 1),
             waiting: BTreeMap::new(),
         });
@@ -340,6 +345,18 @@ impl KeeperHost {
         let store = folder.start_over(slot);
         self.harmed = store.is_err();
         store.map_err(|error| self.machine.fail(error, cx)).ok()
+    }
+
+    /// A slow disk writes in steps, so that a cure also speeds up the job that is under way.
+    fn report_after(&self, at: Duration, done: Done, bytes: u64, cx: &mut Context) {
+        let per_byte = self.machine.slow_disk.per_byte;
+        let step = if per_byte.is_zero() { bytes } else { bytes.min(SLOW_STEP_BYTES) };
+        let task = if step < bytes {
+            KeeperTask::Write(done, bytes - step)
+        } else {
+            KeeperTask::Report(done)
+        };
+        cx.schedule(at + per_byte * step as u32, Event::Keeper(self.id, self.machine.life, task));
     }
 
     fn note_answer(&mut self, is_ok: bool, waited: Duration) {
@@ -539,6 +556,13 @@ impl KeeperHost {
             cx.oracle.check_values(since, to, cx.scenario.number_of(to), request);
         }
         cx.oracle.accusations.check(&status);
+        let was_serving = std::mem::replace(&mut process.is_serving, status.state == State::Leader);
+        if process.is_serving
+            && !was_serving
+            && let Err(error) = cx.oracle.history.check_state(&process.reader.snapshot())
+        {
+            self.excuse(&error);
+        }
         let is_bounded = status.state != State::Leader || status.in_flight <= slots_max(cx);
         assert!(is_bounded, "bounds: {} slots are in flight", status.in_flight);
         process.ballot.take_if(|_| status.acceptors.is_empty());

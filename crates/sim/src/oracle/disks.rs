@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use acceptor::Contents;
-use paxos::{Fragment, Slot};
+use paxos::{Address, Fragment, Slot};
 use segments::Disk;
 
 use super::values::{Life, Values};
@@ -26,6 +26,21 @@ impl Values {
         let mut found =
             share_reader.fetch_fragments(&addresses).expect("reads work").fragments.into_iter();
         owed.into_iter().find(|fragment| found.next().as_ref() != Some(fragment))
+    }
+
+    /// The first fragment, in a slot that the acceptor vouches for, that is of a dealing which lost.
+    pub fn stranger_on(&self, disk: Arc<dyn Disk>, contents: &Contents) -> Option<Fragment> {
+        let Contents { seat, hard_state, .. } = contents;
+        let (chain, files) =
+            (hard_state.chain(), acceptor::read_fragments(disk, *seat).expect("reads work"));
+        let is_vouched_for = |address: Address| !hard_state.gap.contains(&address.slot);
+        let page = files.read(Address::all_of(Slot(0)..chain.end()), is_vouched_for, usize::MAX);
+        let mut found = page
+            .expect("reads work")
+            .values
+            .into_iter()
+            .map(|(address, body)| Fragment { address, body });
+        found.find(|it| !self.is_genuine(it, chain.dealing(it.address.slot), seat.number))
     }
 
     /// Whether a keeper's disk holds every value that lives once the slots below `end` are applied,

@@ -44,6 +44,25 @@ fn a_keeper_that_starts_over_is_not_outrun_by_the_trim_point() {
     assert!(story.world.cx.now - since < 1000 * MS, "it got there only by luck");
 }
 
+#[test]
+fn a_leader_whose_clock_jumps_does_not_take_the_acceptors_for_slow() {
+    let mut story = calm(Tuning::default(), |scenario| scenario.latency = 10 * MS);
+    story.require_service("the first start");
+    let leader = story.leader();
+    let (index, node) = (usize::from(leader.0), Node::Keeper(leader));
+    let cut = Cut { until: story.world.cx.now + 200 * MS, holds: true };
+    (1..=7).for_each(|id| story.world.cx.cut(acceptor(id), node, cut));
+    story.world.call(index, true);
+    story.wait(150 * MS);
+    story.world.keepers[index].machine.clock.jump(60_000 * MS);
+    story.wait(2000 * MS);
+    assert_eq!(story.leader(), leader);
+
+    // Nothing tells it that these shares were lost, so it has to give up on them.
+    story.leave_a_slot_on_two_acceptors();
+    story.require_service("losing shares");
+}
+
 /// Also returns the only standby, which is down, and far behind the trim point.
 fn outrun_a_standby(window_bytes: usize) -> (Story, usize, Node) {
     let small = Tuning { segment_bytes: 600, log_bytes_floor: 0, ..Tuning::default() };
@@ -392,6 +411,7 @@ pub(super) fn calm(tuning: Tuning, adjust: impl FnOnce(&mut Scenario)) -> Story 
         weather: Weather::default(),
         workload: Workload {
             keys: 2,
+            archived_keys: 0,
             value_bytes_max: 500,
             burst_max: 1,
             pause_max: Duration::from_hours(1),

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use config::Tuning;
 use liar::{Lie, Loot, Plot};
+use paxos::AcceptorId;
 use segments::Disk;
 use store::Pass;
 
 use super::Story;
-use super::scripts::{MS, calm};
+use super::scripts::{MS, acceptor, calm};
 use crate::context::Node;
 use crate::hosts::Machine;
 use crate::network::Cut;
@@ -72,6 +73,35 @@ fn values_that_die_during_a_challenge_are_not_held_against_anyone() {
     story.wait(20_000 * MS);
 }
 
+#[test]
+fn a_lost_file_is_replaced_although_a_release_was_lost_and_nothing_dies() {
+    let mut story = with_values(|_| {});
+    (0..30).for_each(|key| story.put(key));
+    story.trim();
+    story.world.kill(acceptor(3));
+    let disk = story.world.acceptors[2].machine.disk.clone();
+    story.world.acceptors[2].lose(&value_files(&*disk)[0]);
+    story.world.cx.oracle.accusations.has_damage(AcceptorId(3));
+    story.world.cx.network.drops_releases = true;
+    story.world.start(acceptor(3));
+    story.wait(2000 * MS);
+    assert!(!story.world.acceptors[2].is_whole(&story.world.cx));
+    story.world.cx.network.drops_releases = false;
+    story.converge();
+}
+
+#[test]
+fn files_in_which_one_value_lives_on_are_compacted() {
+    let mut story = with_values(|scenario| {
+        (scenario.store.log_bytes_floor, scenario.tuning.history_bytes) = (0, 0);
+    });
+    for cold in 1..40 {
+        story.put(cold);
+        (0..12).for_each(|_| story.put(0));
+    }
+    story.require_compaction();
+}
+
 /// Every record is a value, files are small, and nothing is trimmed unless the script says so.
 fn with_values(adjust: impl FnOnce(&mut Scenario)) -> Story {
     let tuning = Tuning { separate_value_bytes: 1, segment_bytes: 2000, ..Tuning::default() };
@@ -80,9 +110,13 @@ fn with_values(adjust: impl FnOnce(&mut Scenario)) -> Story {
     story
 }
 
+fn value_files(disk: &dyn Disk) -> Vec<String> {
+    let names = disk.list().unwrap().into_iter().map(|(name, _)| name);
+    names.filter(|name| values::is_value_file(name)).collect()
+}
+
 fn rot_the_last_frame(machine: &Machine) {
-    let files = machine.disk.list().unwrap().into_iter();
-    let (name, _) = files.filter(|(name, _)| values::is_value_file(name)).next_back().unwrap();
+    let name = value_files(&*machine.disk).pop().unwrap();
     machine.disk.edit(&name, |bytes| {
         let at = bytes.len() - 100;
         bytes[at] ^= 1;

@@ -9,12 +9,11 @@
 //! each body that is not empty while copying it, so appliers need not read bodies at all.
 //! No bytes at all are a valid batch too, which changes nothing.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use dealing::{Entry, Plaintext, Rekeying, ValueKey, ValueRef};
-use paxos::{Address, Slot};
+use paxos::{Address, Addresses, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::entries::ENTRY_OVERHEAD_BYTES;
@@ -40,8 +39,8 @@ pub(crate) struct Preamble {
     pub padding: u32,
     /// How many values the batch creates.
     pub created: usize,
-    /// The segments that no row refers to from now on.
-    pub freed: Vec<Range<Slot>>,
+    /// The values that no row refers to from now on.
+    pub died: Addresses,
 }
 
 pub(crate) struct Batch<'a> {
@@ -49,7 +48,7 @@ pub(crate) struct Batch<'a> {
     pub totals: Option<Totals>,
     /// What its entry adds to the log's bytes.
     pub log_bytes: u64,
-    pub freed: Vec<Range<Slot>>,
+    pub died: Addresses,
     pub writes: Vec<Write<'a>>,
 }
 
@@ -186,8 +185,8 @@ pub(crate) fn encode<'a>(
 
 pub(crate) fn decode(slot: Slot, bytes: &[u8]) -> Result<Batch<'_>> {
     if bytes.is_empty() {
-        let (freed, writes) = Default::default();
-        return Ok(Batch { totals: None, log_bytes: entry_bytes(0), freed, writes });
+        let (died, writes) = Default::default();
+        return Ok(Batch { totals: None, log_bytes: entry_bytes(0), died, writes });
     }
     parse(slot, bytes).ok_or(Error::UnknownFormat(slot))
 }
@@ -200,7 +199,7 @@ fn parse_preamble(slot: Slot, bytes: &[u8]) -> Option<(Preamble, &[u8])> {
 }
 
 fn parse(slot: Slot, bytes: &[u8]) -> Option<Batch<'_>> {
-    let (Preamble { totals, padding, freed, .. }, mut rest) = parse_preamble(slot, bytes)?;
+    let (Preamble { totals, padding, died, .. }, mut rest) = parse_preamble(slot, bytes)?;
     let mut writes = Vec::<Write>::new();
     while !rest.is_empty() {
         let (key_len, put_lens);
@@ -230,7 +229,7 @@ fn parse(slot: Slot, bytes: &[u8]) -> Option<Batch<'_>> {
         writes.push(Write { key, put });
     }
     let log_bytes = entry_bytes(bytes.len()) + u64::from(padding);
-    Some(Batch { totals: Some(totals), log_bytes, freed, writes })
+    Some(Batch { totals: Some(totals), log_bytes, died, writes })
 }
 
 fn checksum_bytes(body_len: usize) -> usize {

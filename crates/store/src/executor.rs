@@ -96,7 +96,6 @@ impl Executor {
         self.machine.prepare(unforeseen, &mut self.tx)?;
         let before = self.tx.totals();
         let mut executed = self.execute(work.commands, work.bytes_max)?;
-        self.clean_segments(&mut executed)?;
         let run = Run {
             now: work.now,
             before,
@@ -141,25 +140,6 @@ impl Executor {
             executed.push(self.seal(replies)?);
         }
         Ok(executed)
-    }
-
-    /// Deals the survivors of the emptiest segments afresh, into a segment of their own.
-    fn clean_segments(&mut self, executed: &mut Vec<Executed>) -> Result<()> {
-        let allowed = self.rewriter.pacer.budget(self.tx.totals()).garbage_bytes_max;
-        let keys = self.tx.segments.survivors(allowed, self.options.value_file_bytes);
-        if keys.is_empty() {
-            return Ok(());
-        }
-        self.tx.close_segment();
-        for (count, key) in (1..).zip(&keys) {
-            self.tx.redeal(key)?;
-            if self.tx.open_bytes() >= self.options.batch_bytes_max || count == keys.len() {
-                meters::cleaned_bytes(self.options.shard.0).inc_by(self.tx.open_bytes() as u64);
-                executed.push(self.seal(Vec::new())?);
-            }
-        }
-        self.tx.close_segment();
-        Ok(())
     }
 
     fn housekeep(&mut self) -> Result<()> {

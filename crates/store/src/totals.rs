@@ -103,6 +103,10 @@ impl Totals {
         address.slot < self.redeal_below
     }
 
+    pub fn may_be_redealt(&self, footprint: &Footprint) -> bool {
+        footprint.value.is_some_and(|(address, _)| self.is_to_be_redealt(address))
+    }
+
     /// A row was rewritten, and its value stays in `slot`.
     pub fn note_kept(&mut self, slot: Slot) {
         self.lap.oldest = self.lap.oldest.min(slot);

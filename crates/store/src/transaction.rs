@@ -13,7 +13,7 @@ use paxos::{Address, Slot};
 use rand::rngs::StdRng;
 
 use crate::batch::{self, CONFIGURATION_KEY, KEY_BYTES_MAX, Preamble, entry_bytes, write_bytes};
-use crate::gc::{OldRow, SegmentTable};
+use crate::gc::OldRow;
 use crate::memtable::Memtable;
 use crate::merge::bounds;
 use crate::row::{Body, Footprint, Short};
@@ -39,7 +39,6 @@ pub struct Transaction {
     /// The index of its next value, and what that was before the running command.
     next_index: u32,
     undo_index: u32,
-    pub(crate) segments: SegmentTable,
     /// Draws the keys of values. None in a transaction that only reads.
     rng: Option<StdRng>,
     /// What `open` held for each key before the running command wrote to it, oldest first.
@@ -169,7 +168,6 @@ impl Transaction {
         Self {
             next_index: 0,
             undo_index: 0,
-            segments: SegmentTable::default(),
             rng,
             open: BTreeMap::new(),
             open_bytes: 0,
@@ -261,57 +259,36 @@ impl Transaction {
         Ok(())
     }
 
-    /// Has the next value begin a segment. The open batch must be empty.
-    pub(crate) fn close_segment(&mut self) {
-        assert!(self.open.is_empty());
-        self.segments.close();
-        (self.next_index, self.undo_index) = (0, 0);
-    }
-
-    /// Gives the value of a live row a new key and address.
-    pub(crate) fn redeal(&mut self, key: &[u8]) -> Result<()> {
-        let row = self.get(key)?.expect("the segment table lists only live rows");
-        match self.body(&row) {
-            Ok(body) => _ = self.replace(key, row.footprint(key), row.head(), body),
-            Err(Error::Missing) => {}
-            Err(error) => return Err(error),
-        }
-        Ok(())
-    }
-
     /// Closes the open batch, which is in flight from now on.
     pub(crate) fn seal(&mut self, block_bytes: u32) -> Result<Sealed> {
+        self.next_index = 0;
+        self.end_command();
         self.open_bytes = 0;
         let open = mem::take(&mut self.open);
-        let mut writes_bytes = 0;
+        let (mut died, mut writes_bytes) = (Vec::new(), 0);
         for (key, Pending { row, replaced }) in &open {
             let footprint =
                 |row: &Option<Row>| row.as_ref().map(|it| it.footprint(key)).unwrap_or_default();
             // A value that has been dealt afresh is no longer where its footprint says.
-            let is_current =
-                |it: &Footprint| it.value.is_none_or(|(at, _)| self.segments.is_live(at));
-            let old = match replaced.filter(is_current) {
+            let old = match replaced.filter(|it| !self.totals.may_be_redealt(it)) {
                 Some(old) => old,
                 None => footprint(&self.under_open(key)?),
             };
-            let new = footprint(row);
-            if let Some(address) = self.totals.replace(old, new) {
-                self.segments.note_death(address);
-            }
-            if let Some((address, len)) = new.value.filter(|(at, _)| at.slot == self.slot) {
-                self.segments.add(address, key.clone(), len.into());
-            }
+            died.extend(self.totals.replace(old, footprint(row)));
             writes_bytes += write_bytes(key, row.as_ref());
         }
-        let freed = self.segments.end_batch(self.committed.shared.options.value_file_bytes);
-        self.next_index = self.segments.first_index();
-        self.end_command();
+        died.sort_unstable();
+        died.dedup();
 
         let values = created_values(open.values().filter_map(|pending| pending.row.as_ref()));
         let unpadded = entry_bytes(writes_bytes);
         let padding = unpadded.next_multiple_of(block_bytes.into()) - unpadded;
-        let preamble =
-            Preamble { totals: self.totals, padding: padding as u32, created: values.len(), freed };
+        let preamble = Preamble {
+            totals: self.totals,
+            padding: padding as u32,
+            created: values.len(),
+            died: died.into_iter().collect(),
+        };
         let writes = open.iter().map(|(key, pending)| (&key[..], pending.row.as_ref()));
         let batch = Bytes::from(batch::encode(&preamble, writes, writes_bytes));
         self.totals.log_bytes += entry_bytes(batch.len()) + padding;

@@ -38,12 +38,13 @@ impl Appender {
     /// Adds the concatenation of `pieces`. It begins a new file whenever addresses fail to ascend.
     pub fn append(&mut self, address: Address, pieces: &[&[u8]]) -> Result<()> {
         let file_bytes = self.values.0.options.file_bytes;
-        let fits = self.output.as_ref().is_some_and(|output| {
-            let last = output.cells.last().expect("a file begins with a value").address;
-            // Index 0 begins a segment.
-            let is_same_segment = address.index > 0 && address.slot < output.limit;
-            last < address && (last.slot == address.slot || is_same_segment)
-        });
+        let fits =
+            self.output.as_ref().zip(self.writer.as_ref()).is_some_and(|(output, writer)| {
+                let last = output.cells.last().expect("a file begins with a value").address;
+                let has_room =
+                    u64::from(writer.offset()) < file_bytes && address.slot < output.limit;
+                last < address && (last.slot == address.slot || has_room)
+            });
         if !fits {
             self.close()?;
             // A file for old values is often closed soon, and would waste a recycled one.
@@ -121,5 +122,11 @@ impl Appender {
         // A file that its writer still holds could not be recycled.
         writer.let_go();
         Ok(Some(file))
+    }
+
+    /// Deletes a partial file.
+    pub(crate) fn abandon(&mut self) -> Result<()> {
+        self.writer.iter_mut().for_each(FileWriter::let_go);
+        self.output.take().map_or(Ok(()), |it| it.file.close_at(Slot(0), &self.values.0.folder))
     }
 }

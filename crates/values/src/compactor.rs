@@ -1,23 +1,63 @@
-//! The [`Compactor`] learns which values are dead, and deletes the files that hold no others.
-//! It never copies anything.
+//! The [`Compactor`] learns which values are dead, and rewrites the emptiest files without them.
+//!
+//! Survivors go into a file of their own, in the place of their sources. So values that have
+//! outlived others stay together, and a cold file is never touched. It needs no key and no
+//! agreement, and works in short steps, any of which a crash may interrupt.
 
+use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use paxos::{Address, Slot};
-use segments::Result;
+use segments::{Error, Result};
 
-use crate::Values;
+use crate::file::{Located, ValueFile};
+use crate::name::End;
+use crate::{Appender, Values};
+
+/// A few milliseconds of a disk's time.
+const STEP_BYTES: u64 = 1 << 20;
+
+/// At most so many neighbours are merged at once.
+const SOURCES_MAX: usize = 16;
+
+/// A file counts for this part of a full one besides its bytes, so that small ones get merged.
+const FILE_COST_DIVISOR: u64 = 128;
+
+/// A compaction counts for this part of a full file besides what it copies.
+const COMPACTION_COST_DIVISOR: u64 = 16;
+
+/// No compaction copies more than so many bytes for each that it frees.
+const COPIED_PER_FREED_MAX: u64 = 8;
 
 /// Only one may work on a folder.
 pub struct Compactor {
     values: Values,
-    /// Whether there may be something to delete that there was not at the last look.
+    output: Appender,
+    garbage_bytes_max: u64,
+    /// Whether there may be something to compact that there was not at the last look.
     has_news: bool,
+    running: Option<Compaction>,
+}
+
+struct Compaction {
+    /// With their ends when it began.
+    sources: Vec<(Arc<ValueFile>, Slot)>,
+    survivors: VecDeque<Located>,
+    copied: Option<Address>,
+}
+
+#[derive(Clone, Copy)]
+struct Size {
+    bytes: u64,
+    live_bytes: u64,
 }
 
 impl Values {
     pub fn compactor(&self) -> Compactor {
-        Compactor { values: self.clone(), has_news: false }
+        let (values, output) = (self.clone(), self.appender());
+        Compactor { values, output, garbage_bytes_max: u64::MAX, has_news: false, running: None }
     }
 }
 
@@ -45,28 +85,153 @@ impl Compactor {
         Ok(absent)
     }
 
-    /// Only the leader acts on this bound.
-    pub fn allow_garbage(&mut self, _bytes_max: u64) {}
+    /// Files are compacted while more than this is known to be dead. The longer a file is left, the
+    /// less of it has to be copied.
+    pub fn allow_garbage(&mut self, bytes_max: u64) {
+        self.has_news |= bytes_max < self.garbage_bytes_max;
+        self.garbage_bytes_max = bytes_max;
+    }
 
     pub fn has_work(&self) -> bool {
-        self.has_news
+        self.has_news || self.running.is_some()
     }
 
-    /// Whether the next step may act on all that has been released.
+    /// Whether the next step may begin a compaction, and so act on all that has been released.
     pub fn is_about_to_begin(&self) -> bool {
-        self.has_news
+        self.has_news && self.running.is_none()
     }
 
+    /// A full disk only ends the compaction.
     pub fn step(&mut self) -> Result<()> {
-        if !std::mem::take(&mut self.has_news) {
-            return Ok(());
+        let result = match self.running.take() {
+            Some(compaction) => self.go_on(compaction),
+            None if self.has_news => self.begin(),
+            None => Ok(()),
+        };
+        if let Err(Error::Full) = result {
+            self.rest();
+            return self.output.abandon();
         }
+        result
+    }
+
+    fn begin(&mut self) -> Result<()> {
+        let files = self.values.0.closed();
+        let size = |file: &Arc<ValueFile>| {
+            let state = file.state.read();
+            Size { bytes: state.bytes, live_bytes: state.live_bytes.min(state.bytes) }
+        };
+        let sizes = Vec::from_iter(files.iter().map(size));
+        let garbage_bytes = sizes.iter().map(|size| size.bytes - size.live_bytes).sum();
+        let Some(chosen) = self.choose(&sizes, garbage_bytes)? else {
+            self.rest();
+            return Ok(());
+        };
+        self.set_ceiling(garbage_bytes);
+        let sources = Vec::from_iter(files[chosen].iter().map(|file| (file.clone(), file.end())));
+        let mut survivors = Vec::new();
+        for (file, _) in &sources {
+            let all = Address::default()..Address::END;
+            survivors.extend(file.locate(all, &self.values.0.folder)?.unwrap_or_default());
+        }
+        survivors.sort_by_key(|copy| copy.cell.address);
+        if let Some(first) = survivors.first() {
+            let bytes = survivors.iter().map(|copy| copy.cell.stored_bytes()).sum();
+            self.output.begin(first.cell.address.slot, End::Partial, bytes)?;
+        }
+        self.go_on(Compaction { sources, survivors: survivors.into(), copied: None })
+    }
+
+    fn rest(&mut self) {
+        self.has_news = false;
+        self.set_ceiling(0);
+    }
+
+    fn set_ceiling(&self, garbage_bytes: u64) {
         let shared = &self.values.0;
+        // One release brings up to a sixteenth of the files' bytes at once.
+        let (bytes, slack) = (self.values.bytes_on_disk(), 2 * shared.options.file_bytes);
+        if garbage_bytes > self.garbage_bytes_max.saturating_add(bytes / 16 + slack) {
+            shared.ceiling_bytes.fetch_min(bytes + slack, Ordering::Relaxed);
+        } else {
+            shared.ceiling_bytes.store(u64::MAX, Ordering::Relaxed);
+        }
+    }
+
+    /// The neighbours that free the most for each byte copied, if any are due.
+    fn choose(&self, sizes: &[Size], garbage_bytes: u64) -> Result<Option<Range<usize>>> {
+        let (disk, file_bytes) = (&self.values.0.folder.disk, self.values.0.options.file_bytes);
+        let is_due = garbage_bytes > self.garbage_bytes_max
+            || sizes.len() as u64 > 64 + 8 * self.values.bytes_on_disk() / file_bytes;
+        if let Some(dead) = sizes.iter().position(|size| size.live_bytes == 0) {
+            return Ok(Some(dead..dead + 1));
+        } else if !is_due {
+            return Ok(None);
+        }
+        // The other half of the free space is left to whoever is appending.
+        let (copied_max, block_bytes) = (disk.free_bytes()? / 2, disk.block_bytes() as u64);
+        let mut best = None;
+        for first in 0..sizes.len() {
+            let (mut bytes, mut copied) = (0, 0);
+            for (last, size) in (first..).zip(&sizes[first..]).take(SOURCES_MAX) {
+                bytes += size.bytes + if last > first { file_bytes / FILE_COST_DIVISOR } else { 0 };
+                copied += size.live_bytes;
+                if copied > copied_max || last > first && copied > file_bytes {
+                    break;
+                }
+                // The new file has some padding of its own.
+                let freed = bytes.saturating_sub(copied + copied / 16 + 3 * block_bytes);
+                let score = freed as f64 / (copied + file_bytes / COMPACTION_COST_DIVISOR) as f64;
+                if freed * COPIED_PER_FREED_MAX > copied
+                    && best.as_ref().is_none_or(|(top, _)| score > *top)
+                {
+                    best = Some((score, first..last + 1));
+                }
+            }
+        }
+        Ok(best.map(|(_, files)| files))
+    }
+
+    fn go_on(&mut self, mut compaction: Compaction) -> Result<()> {
+        let (mut step, mut bytes) = (Vec::new(), 0);
+        let bytes_max = STEP_BYTES.min(self.values.0.options.file_bytes / 4);
+        while let Some(copy) = compaction.survivors.pop_front_if(|_| bytes <= bytes_max) {
+            bytes += copy.cell.stored_bytes();
+            step.push(copy);
+        }
+        for (address, payload) in self.values.read_once(&step) {
+            if compaction.copied.replace(address) != Some(address) {
+                self.output.put(address, &[&payload])?;
+            }
+        }
+        meters::COMPACTED_BYTES.inc_by(bytes);
+        drop(step);
+        if compaction.survivors.is_empty() {
+            return self.replace(&compaction.sources);
+        }
+        self.running = Some(compaction);
+        Ok(())
+    }
+
+    /// The new file is durable under its final name before any source is deleted.
+    fn replace(&mut self, sources: &[(Arc<ValueFile>, Slot)]) -> Result<()> {
+        let (output, shared) = (self.output.finish()?, &self.values.0);
         let _turn = shared.restructuring.lock();
-        let mut dead = shared.closed();
-        dead.retain(|file| file.state.read().live_bytes == 0);
-        dead.iter().try_for_each(|file| file.close_at(Slot(0), &shared.folder))?;
+        let was_truncated = |(file, end): &(Arc<ValueFile>, Slot)| {
+            let state = file.state.read();
+            state.name.is_none() || state.end != *end
+        };
+        if sources.iter().any(was_truncated) {
+            return output.map_or(Ok(()), |file| file.close_at(Slot(0), &shared.folder));
+        }
+        if let Some(file) = output {
+            file.close_at(file.end(), &shared.folder)?;
+            shared.folder.disk.sync_names()?;
+            shared.change(|closed, _| closed.push(file));
+        }
+        sources.iter().try_for_each(|(file, _)| file.close_at(Slot(0), &shared.folder))?;
         shared.change(|_, _| {});
+        // A source that came back after a truncation had passed it over would undo that.
         Ok(shared.folder.disk.sync_names()?)
     }
 }

@@ -14,9 +14,6 @@ const REPEAT_STALLS: u32 = 8;
 /// and this many heartbeats for each statement that it takes.
 const REPEAT_HEARTBEATS: u32 = 10;
 
-/// Each freed segment takes a statement of its own.
-const STATEMENTS_PER_ROUND: usize = 32;
-
 #[derive(Default)]
 pub(super) struct Releases {
     each: BTreeMap<AcceptorId, Listener>,
@@ -61,9 +58,9 @@ impl Releases {
             if cx.now - listener.told_at > pause {
                 listener.releaser.repeat();
             }
-            let count = if view.answered >= listener.round { STATEMENTS_PER_ROUND } else { 0 };
-            for _ in 0..count {
-                let Some(statement) = listener.releaser.next(live, is_urgent) else { break };
+            if view.answered >= listener.round
+                && let Some(statement) = listener.releaser.next(live, is_urgent)
+            {
                 let is_first = statement.0.start == Address::default();
                 listener.statements_in_lap =
                     if is_first { 1 } else { listener.statements_in_lap + 1 };

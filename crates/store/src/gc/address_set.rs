@@ -24,7 +24,6 @@ impl AddressSet {
         self.0.is_empty()
     }
 
-    #[cfg(test)]
     pub fn block_count(&self) -> usize {
         self.0.len()
     }

@@ -5,6 +5,7 @@
 //!                                                                                          bound
 //! ```
 
+use super::live::{LAPS_PER_TURN, release_batch_bytes};
 use crate::Options;
 use crate::totals::Totals;
 
@@ -20,7 +21,7 @@ pub(crate) struct Budget {
     pub log_bytes_max: u64,
     /// The part of the room that they have, from 0 to 1.
     pub header_part: f64,
-    /// For dead values in segments that are kept.
+    /// For values that have been released.
     pub garbage_bytes_max: u64,
 }
 
@@ -45,10 +46,11 @@ impl Budget {
         // Whatever the options say, leave room enough for cleaning to come to an end.
         let header_room = own_room.max(unused_room).max(headers / 4 + segment_bytes);
         let taken = own_room.max(totals.log_bytes.saturating_sub(headers));
+        let unreleased = values / LAPS_PER_TURN + release_batch_bytes(options);
         Self {
             log_bytes_max: headers + header_room,
             header_part: (header_room as f64 / room.max(1) as f64).min(1.0),
-            garbage_bytes_max: room.saturating_sub(taken).max(values / 8),
+            garbage_bytes_max: room.saturating_sub(taken + unreleased).max(values / 8),
         }
     }
 }

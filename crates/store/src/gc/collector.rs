@@ -4,7 +4,6 @@
 //! Which values live is never stored, so it cannot go wrong for long. After each opening a census
 //! of the index finds out, beside all other work. From there on, each header says what it changes.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,7 +11,7 @@ use dealing::Value;
 use paxos::{Address, Addresses, Slot};
 
 use super::address_set::AddressSet;
-use super::live::{Live, Releaser};
+use super::live::{Live, Releaser, release_batch_bytes};
 use crate::reader::Shared;
 use crate::snapshot::Pin;
 use crate::totals::Totals;
@@ -61,7 +60,6 @@ struct Ledger {
     live: Live,
     /// Those that have died since the last batch was released.
     died: Vec<Address>,
-    freed: Vec<Range<Slot>>,
     totals: Totals,
     /// Those that live and are not in the files.
     missing: AddressSet,
@@ -136,7 +134,7 @@ impl Collector {
         absent.extend(shared.entries.values.take_not_found(end));
         if has_missing_died
             || !absent.is_empty()
-            || !ledger.freed.is_empty()
+            || ledger.has_full_batch(&ledger.totals, shared)
             || ledger.totals.dealt_from > dealt_from
             || ledger.has_passed(release_to)
             || shared.is_low_on_space() && !ledger.died.is_empty()
@@ -191,9 +189,9 @@ impl Collector {
         }
         drop(rows);
         let live = Live { set: std::mem::take(set), end: snapshot.applied(), ..Live::default() };
-        let (died, freed, missing) = Default::default();
+        let (died, missing) = Default::default();
         let mut ledger =
-            Ledger { live, died, freed, totals, missing, unchecked: Some(Address::default()) };
+            Ledger { live, died, totals, missing, unchecked: Some(Address::default()) };
         ledger.release();
         self.stage = Stage::Following(Box::new(ledger));
         Ok(())
@@ -249,6 +247,12 @@ impl Ledger {
         state.lacks_values
             || release_to > self.live.as_of
             || state.mark.chain.start() > self.live.end
+            || self.has_full_batch(&state.mark.totals, shared)
+    }
+
+    fn has_full_batch(&self, totals: &Totals, shared: &Shared) -> bool {
+        let died_bytes = totals.dead_value_bytes.saturating_sub(self.live.dead_value_bytes);
+        died_bytes >= release_batch_bytes(&shared.options).max(1)
     }
 
     /// Whether it has followed the log up to `slot`, and not yet released that far.
@@ -260,7 +264,7 @@ impl Ledger {
     /// and must no longer say that this value lives.
     fn follow(&mut self, shared: &Shared, end: Slot) -> Result<bool> {
         let (complete_from, mut bytes) = (shared.state().complete_from, 0);
-        let (mut created, mut doubtful, mut freed) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut created, mut doubtful, mut died) = (Vec::new(), Vec::new(), Vec::new());
         while self.live.end < end && bytes < FOLLOW_STEP_BYTES {
             for entry in shared.entries.headers(self.live.end..end, FOLLOW_STEP_BYTES / 4)? {
                 let (slot, first) = (entry.tag.slot, created.len());
@@ -270,19 +274,13 @@ impl Ledger {
                 created.extend(values.filter(|address| address.slot == slot));
                 created[first..].sort_unstable();
                 doubtful.extend(created[first..].iter().filter(|_| slot < complete_from));
-                freed.extend(batch.freed);
+                died.extend(batch.died.iter());
                 self.totals = batch.totals.unwrap_or(self.totals);
                 (self.live.end, bytes) = (slot + 1, bytes + entry.batch.len());
             }
         }
         self.live.set.insert(&created);
         self.missing.insert(&shared.entries.values.files.absent(&doubtful)?);
-        let mut died = Vec::new();
-        for Range { start, end } in &freed {
-            let members = self.live.iter_from(Address::first_of(*start));
-            died.extend(members.take_while(|address| address.slot < *end));
-        }
-        self.freed.extend(freed);
         died.sort_unstable();
         self.died.extend(&died);
         Ok(!self.missing.is_empty() && self.missing.remove(&died))
@@ -301,7 +299,8 @@ impl Ledger {
         self.died.sort_unstable();
         self.live.set.remove(&std::mem::take(&mut self.died));
         self.live.as_of = self.live.end;
-        self.freed.drain(..).for_each(|segment| self.live.note_freed(segment));
+        self.live.value_bytes = self.totals.value_bytes;
+        self.live.dead_value_bytes = self.totals.dead_value_bytes;
         self.live.garbage_bytes_max = self.totals.garbage_bytes_max;
     }
 

@@ -1,15 +1,18 @@
 //! [`Live`] says which values may still be needed, and a [`Releaser`] decides when to tell a node.
 //!
-//! A dead value counts as living until its whole segment has been freed.
+//! Deaths are taken in a batch at a time, and nothing that leaves a keeper is based on anything
+//! finer. So a provider learns which batch a value died in, and not which write killed it.
 
 use std::ops::Range;
 
 use paxos::{Address, Addresses, Slot};
 
 use super::address_set::AddressSet;
+use crate::Options;
 
-/// A node that has missed more than so many freed segments is told of all live values.
-const FREED_KEPT_MAX: usize = 1024;
+/// A node is told of every live value this many times while as many bytes die as live. Each time
+/// costs about a byte a value, and the dead that it has not heard of take this part of its disk.
+pub(super) const LAPS_PER_TURN: u64 = 16;
 
 /// Up to 65,536 addresses.
 const STATEMENT_BLOCKS_MAX: usize = 256;
@@ -20,21 +23,24 @@ pub struct Live {
     pub(super) set: AddressSet,
     pub(super) end: Slot,
     pub(super) as_of: Slot,
-    /// The segments that were freed last, and how many ever were.
-    pub(super) freed: imbl::Vector<Range<Slot>>,
-    pub(super) freed_count: usize,
+    /// These three are the totals at `as_of`.
+    pub(super) value_bytes: u64,
+    pub(super) dead_value_bytes: u64,
     pub(super) garbage_bytes_max: u64,
 }
 
 /// Of the values in this range, only these live. The first list may begin before the range.
 pub type Statement = (Range<Address>, Vec<Addresses>);
 
-/// Goes over the live values once, and from then on names each segment that is freed.
+/// Goes round and round the live values, as fast as others die. It keeps no account of what the
+/// node has heard, so a statement that is lost is made again on the next lap.
 pub struct Releaser {
     cursor: Address,
-    /// Whether the rest of this lap is due.
+    /// The part of a lap that is due.
+    owed_laps: f64,
+    /// Whether the rest of this lap is due in any case.
     is_forced: bool,
-    freed_count: Option<usize>,
+    dead_value_bytes: Option<u64>,
 }
 
 impl Live {
@@ -66,14 +72,6 @@ impl Live {
         address.slot >= self.end || self.set.contains(address)
     }
 
-    pub(super) fn note_freed(&mut self, segment: Range<Slot>) {
-        self.freed.push_back(segment);
-        self.freed_count += 1;
-        if self.freed.len() > FREED_KEPT_MAX {
-            self.freed.pop_front();
-        }
-    }
-
     /// The statement that begins at `from`, and whether it is the last.
     pub(super) fn statement(&self, from: Address) -> (Statement, bool) {
         let mut blocks = self.set.blocks_from(from);
@@ -85,7 +83,7 @@ impl Live {
 
 impl Default for Releaser {
     fn default() -> Self {
-        Self { cursor: Address::default(), is_forced: true, freed_count: None }
+        Self { cursor: Address::default(), owed_laps: 0.0, is_forced: true, dead_value_bytes: None }
     }
 }
 
@@ -95,27 +93,38 @@ impl Releaser {
         self.is_forced = true;
     }
 
-    pub fn is_due(&self, live: &Live, _is_urgent: bool) -> bool {
-        let has_had_values = live.freed_count > 0 || !live.set.is_empty();
-        has_had_values && (self.is_forced || self.freed_count < Some(live.freed_count))
+    /// Whether a statement is due. If `is_urgent`, any death is worth a lap.
+    pub fn is_due(&self, live: &Live, is_urgent: bool) -> bool {
+        let has_had_values = live.dead_value_bytes > 0 || !live.set.is_empty();
+        has_had_values && (self.is_forced || self.owed(live, is_urgent) >= cost(live))
     }
 
     pub fn next(&mut self, live: &Live, is_urgent: bool) -> Option<Statement> {
         if !self.is_due(live, is_urgent) {
             return None;
         }
-        let told = self.freed_count.get_or_insert(live.freed_count);
-        let untold = live.freed_count.saturating_sub(*told);
-        if untold > live.freed.len() {
-            *self = Self { freed_count: Some(live.freed_count), ..Self::default() };
-        } else if untold > 0 {
-            *told += 1;
-            let segment = live.freed[live.freed.len() - untold].clone();
-            return Some((Address::all_of(segment), Vec::new()));
-        }
+        self.owed_laps = (self.owed(live, is_urgent) - cost(live)).max(0.0);
+        self.dead_value_bytes = Some(live.dead_value_bytes);
         let (statement, is_last) = live.statement(self.cursor);
         self.cursor = if is_last { Address::default() } else { statement.0.end };
         self.is_forced &= !is_last;
         Some(statement)
     }
+
+    fn owed(&self, live: &Live, is_urgent: bool) -> f64 {
+        let died = live.dead_value_bytes.saturating_sub(self.dead_value_bytes.unwrap_or(u64::MAX));
+        let laps = LAPS_PER_TURN as f64 * died as f64 / live.value_bytes.max(1) as f64;
+        (self.owed_laps + if is_urgent && died > 0 { f64::INFINITY } else { laps })
+            .min(1.0 + cost(live) / 2.0)
+    }
+}
+
+/// The part of a lap that one statement covers.
+fn cost(live: &Live) -> f64 {
+    1.0 / live.set.block_count().div_ceil(STATEMENT_BLOCKS_MAX).max(1) as f64
+}
+
+/// So many bytes of values die before any of them is released.
+pub(super) fn release_batch_bytes(options: &Options) -> u64 {
+    options.value_file_bytes / 2
 }

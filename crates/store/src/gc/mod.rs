@@ -5,9 +5,9 @@
 //! be trimmed. The `Pacer` says how much is owed. The [`Scanner`] starts [`ScanJob`]s to find that
 //! many live rows, and hands them to the executor's `Rewriter` a [`Chunk`] at a time.
 //!
-//! **Values go a segment at a time.** The leader's `SegmentTable` picks the emptiest, and the executor
-//! deals their survivors afresh. Each keeper's `Collector` follows the log to know which segments
-//! are [`Live`]. A [`Releaser`] tells that to one node's files: the keeper's own, or an acceptor's.
+//! **Values stay.** Each keeper's `Collector` follows the log to know which are [`Live`]. A
+//! [`Releaser`] tells that to one node's files, a range at a time: the keeper's own, or an
+//! acceptor's. That node then compacts them by itself, and finds out which live values it lacks.
 
 mod address_set;
 mod budget;
@@ -18,7 +18,6 @@ mod live;
 mod pacer;
 mod rewriter;
 mod scanner;
-mod segment_table;
 
 pub(crate) use collector::{Collector, Requests};
 pub(crate) use job::OldRow;
@@ -27,4 +26,3 @@ pub use live::{Live, Releaser, Statement};
 pub(crate) use pacer::Run;
 pub(crate) use rewriter::Rewriter;
 pub use scanner::Scanner;
-pub(crate) use segment_table::SegmentTable;

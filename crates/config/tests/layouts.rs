@@ -222,7 +222,7 @@ fn the_plan_for_larkspur() {
 
 #[test]
 fn a_plan_follows_the_layout() {
-    assert_says(&plan(&[("\"ssms\"", "\"shamir\"")]), &["acceptors 2.3 GB/s", "4.0 TB of disk."]);
+    assert_says(&plan(&[("\"ssms\"", "\"shamir\"")]), &["acceptors 2.4 GB/s", "4.0 TB of disk."]);
 
     let one_site = plan(&[("zone = \"site-b\"", "zone = \"site-a\"")]);
     assert_says(&one_site, &["Without site-a it WAITS: no keeper is left"]);

@@ -7,6 +7,10 @@ use paxos::Sharing;
 
 use crate::{Cluster, Node, Role};
 
+/// What a write with a short key costs besides its record: rows in headers, and a value's key and
+/// seals. With 8 KiB records a cloud acceptor was measured to receive 0.346 of each, not a third.
+const WRITE_OVERHEAD_BYTES: u64 = 300;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Load {
     pub writes_per_second: u64,
@@ -32,7 +36,8 @@ pub fn write(cluster: &Cluster, load: Load, f: &mut Formatter) -> fmt::Result {
     )?;
 
     // Of one shard.
-    let rate = writes_per_second as f64 * record_bytes as f64 / shards.len() as f64;
+    let rate = writes_per_second as f64 * (record_bytes + WRITE_OVERHEAD_BYTES) as f64
+        / shards.len() as f64;
     let log = cluster.tuning.log_to_live_ratio * live_bytes as f64 / shards.len() as f64;
     let log = log.max(cluster.tuning.log_bytes_floor as f64);
     let share = match sharing {
@@ -81,7 +86,36 @@ pub fn write(cluster: &Cluster, load: Load, f: &mut Formatter) -> fmt::Result {
             cluster.nodes().iter().filter(|it| it.zone == zone.name).map(shards_of).sum();
         writeln!(f, "  The link to {} carries {}.", zone.name, flow(count as f64 * share * rate))?;
     }
-    writeln!(f, "  Cleaning can double the traffic. Keys, history and the index come on top.")
+    let tuning = &cluster.tuning;
+    if record_bytes >= tuning.separate_value_bytes as u64 {
+        writeln!(
+            f,
+            "  Each record is sent once, and padding it adds up to 6%. Only headers are rewritten."
+        )?;
+    } else {
+        let least = size(tuning.separate_value_bytes as f64);
+        writeln!(
+            f,
+            "  Records under {least} are rewritten with their headers, which can double the traffic."
+        )?;
+    }
+    writeln!(f, "  Long keys, history and the index come on top.")?;
+    let time = |bytes_per_second: u64| {
+        hours(live_bytes as f64 / shards.len() as f64 / bytes_per_second as f64)
+    };
+    let (refill, redeal) =
+        (time(tuning.catch_up_bytes_per_second), time(tuning.redeal_bytes_per_second));
+    writeln!(
+        f,
+        "  At the tuning's paces, filling an empty node takes {refill}, and `redeal` {redeal}."
+    )
+}
+
+fn hours(seconds: f64) -> String {
+    match seconds / 60.0 {
+        minutes @ ..90.0 => format!("{:.0} min", minutes.ceil()),
+        minutes => format!("{:.1} h", minutes / 60.0),
+    }
 }
 
 fn size(bytes: f64) -> impl fmt::Display {

@@ -19,6 +19,7 @@ use paxos::{KeyCheck, Request, Share, SiteKeys, Tag};
 
 use crate::stage::{CLIENT_PREFIX, Stage};
 use crate::tap::Recording;
+use crate::values::{self, Heap, referred_values};
 
 pub type Check = fn(&Evidence) -> Result<()>;
 
@@ -35,7 +36,7 @@ pub const ALL: [Check; 9] = [
 ];
 
 /// The unit of searching: long enough never to match by chance.
-const WORD: usize = 8;
+pub const WORD: usize = 8;
 
 #[derive(Clone)]
 pub struct Evidence {
@@ -78,8 +79,30 @@ impl Evidence {
         }
     }
 
-    /// All that these machines can rebuild together, each entry with their shares of it.
+    /// All that these machines can rebuild together, each entry with their shares of it. It has all
+    /// the values that it refers to and that they can rebuild, even those of earlier slots.
     pub fn pool<'a>(
+        &self,
+        machines: impl IntoIterator<Item = &'a Recording>,
+    ) -> Vec<(Entry, Vec<Share>)> {
+        let machines = Vec::from_iter(machines);
+        let (heap, mut entries) = (Heap::of(machines.iter().copied()), self.pool_headers(machines));
+        for (entry, _) in &mut entries {
+            let wanted = referred_values(entry).into_iter();
+            let values = wanted.filter_map(|it| heap.rebuild(self, &it));
+            entry.values = values.sorted_by_key(|it| it.address).collect_vec().into();
+        }
+        entries
+    }
+
+    /// The machines of each provider, and every two machines.
+    pub fn pairs_and_providers(&self) -> impl Iterator<Item = Vec<&Recording>> {
+        let providers = self.recordings.iter().into_group_map_by(|it| &it.zone).into_values();
+        providers.chain(self.recordings.iter().combinations(2))
+    }
+
+    /// Like [`Evidence::pool`], without values.
+    pub fn pool_headers<'a>(
         &self,
         machines: impl IntoIterator<Item = &'a Recording>,
     ) -> Vec<(Entry, Vec<Share>)> {
@@ -124,7 +147,7 @@ pub fn only_the_public_directory_arrives(evidence: &Evidence) -> Result<()> {
 
 /// A label proves nothing, so each share is also compared with what its number should be dealt.
 pub fn only_its_own_share_number(evidence: &Evidence) -> Result<()> {
-    let entries = evidence.pool(&evidence.recordings).into_iter().map(|(entry, _)| entry);
+    let entries = evidence.pool_headers(&evidence.recordings).into_iter().map(|(entry, _)| entry);
     let entries: HashMap<Tag, Entry> = entries.map(|entry| (entry.tag, entry)).collect();
     for machine @ Recording { name, number, .. } in &evidence.recordings {
         for share in machine.shares() {
@@ -148,13 +171,14 @@ pub fn resent_shares_are_identical(evidence: &Evidence) -> Result<()> {
     Ok(())
 }
 
-/// No piece of a key, value, client's prefix, seed or keepers' key, nor of a common hash of one
-/// of those or of a batch.
+/// No piece of a key, value, client's prefix, seed, value's key or keepers' key, nor of a common
+/// hash of one of those or of a batch.
 pub fn no_secret_appears(evidence: &Evidence) -> Result<()> {
-    let entries = evidence.pool(&evidence.recordings);
+    let entries = evidence.pool_headers(&evidence.recordings);
     let saved = evidence.saved.iter().flat_map(|(key, value)| [key, value]);
     let mut secrets: Vec<Vec<u8>> = saved.map(|text| text.clone().into_bytes()).collect();
     secrets.extend(entries.iter().map(|(entry, _)| seed_of(entry)));
+    secrets.extend(values::references(evidence).iter().map(|it| it.key.expose().to_vec()));
     secrets.extend(evidence.site_key.clone());
     secrets.extend(evidence.keepers_keys.clone());
     secrets.push(CLIENT_PREFIX.into());
@@ -176,10 +200,9 @@ pub fn no_secret_appears(evidence: &Evidence) -> Result<()> {
 
 /// A provider pools all the machines that it ever ran.
 pub fn no_pair_or_provider_rebuilds(evidence: &Evidence) -> Result<()> {
-    let providers = evidence.recordings.iter().into_group_map_by(|it| &it.zone).into_values();
-    for machines in providers.chain(evidence.recordings.iter().combinations(2)) {
+    for machines in evidence.pairs_and_providers() {
         let names = machines.iter().map(|it| format!("{} in {}", it.name, it.zone)).join(", ");
-        ensure!(evidence.pool(machines).is_empty(), "{names} can rebuild a slot");
+        ensure!(evidence.pool_headers(machines).is_empty(), "{names} can rebuild a slot");
     }
     Ok(())
 }
@@ -187,7 +210,7 @@ pub fn no_pair_or_provider_rebuilds(evidence: &Evidence) -> Result<()> {
 /// That the dealer declines to combine two shares does not show that they are too few. They would
 /// be enough if they lay on a line with the seed.
 pub fn no_pair_determines_a_seed(evidence: &Evidence) -> Result<()> {
-    for (entry, shares) in evidence.pool(&evidence.recordings) {
+    for (entry, shares) in evidence.pool_headers(&evidence.recordings) {
         let seed = seed_of(&entry);
         let rise = |share: &Share, times: &Share| -> Vec<u8> {
             let point = &share.body[share.body.len() - seed.len()..];
@@ -262,18 +285,28 @@ pub fn the_same_record_gives_unrelated_shares(evidence: &Evidence) -> Result<()>
 
     entries.retain(|(entry, _)| holds(entry, &evidence.twin));
     ensure!(entries.len() >= 2, "the record was not dealt twice");
-    let shares = entries.iter().flat_map(|(_, shares)| shares);
-    let mut words = shares.flat_map(|share| share.body.windows(WORD));
+    let twins = entries.iter().flat_map(|(entry, _)| entry.values.iter());
+    let twins = twins.filter(|it| it.body.expose() == &evidence.twin).map(|it| it.address);
+    let twins: HashSet<_> = twins.collect();
+    let is_large = evidence.twin.len() >= evidence.cluster.tuning.separate_value_bytes;
+    ensure!(!is_large || twins.len() >= 2, "the record did not become two values");
+    let fragments = evidence.recordings.iter().flat_map(Recording::fragments);
+    let fragments = fragments.map(|it| it.fragment).filter(|it| twins.contains(&it.address));
+    let fragments = fragments.unique().collect_vec();
+    let shares = entries.iter().flat_map(|(_, shares)| shares).map(|share| &share.body);
+    let bodies = shares.chain(fragments.iter().map(|it| &it.body));
+    let mut words = bodies.flat_map(|body| body.windows(WORD));
     ensure!(words.all_unique(), "shares of the same record have bytes in common");
     Ok(())
 }
 
 pub fn holds(entry: &Entry, text: &str) -> bool {
-    memchr::memmem::find(entry.batch.expose(), text.as_bytes()).is_some()
+    let mut parts = entry.values.iter().map(|value| &value.body).chain([&entry.batch]);
+    parts.any(|part| memchr::memmem::find(part.expose(), text.as_bytes()).is_some())
 }
 
 pub fn seed_of(entry: &Entry) -> Vec<u8> {
-    serde_json::from_value(serde_json::json!(entry.seed)).unwrap()
+    serde_json::from_value(serde_json::json!(entry.seed)["bytes"].take()).unwrap()
 }
 
 /// In the field of the `dealing` crate, from its definition.

@@ -6,7 +6,7 @@ use paxos::Sharing;
 
 use crate::checks::{self, Evidence};
 use crate::stage::{KEEPERS, Stage, eventually};
-use crate::{new_key, swap_shares_between_providers, text};
+use crate::{new_key, swap_shares_between_providers, text, values};
 
 /// Provider-a has the numbers 4 and 5 now. Its former acceptor-3 still runs, and would take more.
 #[test]
@@ -37,6 +37,7 @@ fn a_restored_keeper_sends_no_share_to_a_former_holder() {
 
     for (before, after) in before.iter().zip(former.map(|tap| tap.recording())) {
         assert_eq!(after.shares().count(), before.shares().count(), "{}", after.name);
+        assert_eq!(after.fragments().count(), before.fragments().count(), "{}", after.name);
     }
     judge(&stage);
 }
@@ -88,6 +89,8 @@ fn judge(stage: &Stage) {
         checks::only_its_own_share_number,
         checks::no_pair_or_provider_rebuilds,
         checks::no_secret_appears,
+        values::only_its_own_fragments,
+        values::no_pair_or_provider_has_enough_fragments,
     ] {
         check(&evidence).unwrap();
     }

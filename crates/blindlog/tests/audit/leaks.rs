@@ -10,6 +10,7 @@ use serde_json::json;
 
 use crate::checks::*;
 use crate::tap::{forge, with_purpose};
+use crate::values;
 
 pub fn each_is_caught(clean: &Evidence) {
     let catches = |check: Check, leak: &str, plant: &dyn Fn(&mut Evidence)| {
@@ -17,8 +18,10 @@ pub fn each_is_caught(clean: &Evidence) {
         plant(&mut evidence);
         assert!(check(&evidence).is_err(), "the audit missed {leak}");
     };
-    let entries = clean.pool(&clean.recordings);
-    let (entry, _) = entries.iter().find(|(entry, _)| holds(entry, &clean.twin)).unwrap();
+    let entries = clean.pool_headers(&clean.recordings);
+    let whole = clean.pool(&clean.recordings);
+    let (twin, _) = whole.iter().find(|(entry, _)| holds(entry, &clean.twin)).unwrap();
+    let (entry, _) = entries.iter().find(|(entry, _)| entry.tag == twin.tag).unwrap();
     let dealt = clean.dealer.deal(entry);
     let own = dealt[clean.recordings[0].number.index()].clone();
     let other = dealt[0].clone();
@@ -78,10 +81,11 @@ pub fn each_is_caught(clean: &Evidence) {
     catches(the_same_record_gives_unrelated_shares, "bytes that come round again", &|evidence| {
         send(evidence, 0, Share::new(own.tag, AcceptorId(1), own.body.slice(..64)));
     });
+    values::each_leak_is_caught(clean);
 }
 
 pub fn each_of_the_keepers_keys_is_caught(clean: &Evidence) {
-    let (entry, _) = clean.pool(&clean.recordings).remove(0);
+    let (entry, _) = clean.pool_headers(&clean.recordings).remove(0);
     assert_eq!(clean.keepers_keys.len(), 4, "a signing key and a shard key, in two spellings");
     for spelling in &clean.keepers_keys {
         let mut evidence = clean.clone();
@@ -91,7 +95,7 @@ pub fn each_of_the_keepers_keys_is_caught(clean: &Evidence) {
 }
 
 pub fn each_of_a_site_key_is_caught(clean: &Evidence) {
-    let (entry, _) = clean.pool(&clean.recordings).remove(0);
+    let (entry, _) = clean.pool_headers(&clean.recordings).remove(0);
     let unkeyed = clean.keyless_dealer.deal(&crate::checks::under(None, &entry));
     // Three of them can be rebuilt, and one is enough to test a guess against.
     for count in [3, 1] {
@@ -109,7 +113,13 @@ pub fn each_of_a_site_key_is_caught(clean: &Evidence) {
 }
 
 pub fn send(evidence: &mut Evidence, machine: usize, share: Share) {
-    let session = Session { ballot: Ballot::default(), incarnation: Incarnation(0) };
-    let frame = wire::encode(Request::Repair(session, vec![share])).concat();
-    evidence.recordings[machine].messages.push(frame.into());
+    send_request(evidence, machine, Request::Repair(any_session(), vec![share]));
+}
+
+pub fn send_request(evidence: &mut Evidence, machine: usize, request: Request) {
+    evidence.recordings[machine].messages.push(wire::encode(request).concat().into());
+}
+
+pub fn any_session() -> Session {
+    Session { ballot: Ballot::default(), incarnation: Incarnation(0) }
 }

@@ -2,6 +2,7 @@
 //! while each cloud provider records all that reaches its acceptors. Needs `etcdctl`.
 //!
 //! `tap` records, `checks` judges the record, and `leaks` shows that each check can fail.
+//! `values` does both for fragments, and `releases` for what is told of their deaths.
 //! `pool` does the same for several shards whose members move, and `former_holders` tries to
 //! have a provider or a machine sent one share number too many.
 
@@ -10,9 +11,11 @@ mod former_holders;
 mod intruder;
 mod leaks;
 mod pool;
+mod releases;
 mod stage;
 mod tap;
 mod tls;
+mod values;
 
 use std::fs;
 
@@ -21,6 +24,9 @@ use rand::RngExt;
 
 use checks::Evidence;
 use stage::{KEEPERS, Stage, eventually};
+
+/// A record of this size stays in its header. Those of 2000 bytes and more become values.
+const SMALL_BYTES: usize = 1000;
 
 #[test]
 fn providers_learn_nothing_under_ssms() {
@@ -59,6 +65,10 @@ fn audit(mut stage: Stage) -> Evidence {
     for _ in 0..2 {
         stage.put("patient/saved-twice", &twin);
     }
+    let small_twin = text(SMALL_BYTES);
+    for _ in 0..2 {
+        stage.put("patient/small-and-saved-twice", &small_twin);
+    }
     fail_over_while_writing(&mut stage);
     catch_up_from_behind_the_trim_point(&mut stage);
     repair_rot(&mut stage);
@@ -69,8 +79,13 @@ fn audit(mut stage: Stage) -> Evidence {
     let evidence = Evidence::gather(&stage, twin);
     drop(stage);
     println!("{charter}: {evidence}");
-    checks::ALL.iter().for_each(|check| check(&evidence).unwrap());
+    checks::ALL.iter().chain(&values::CHECKS).for_each(|check| check(&evidence).unwrap());
     leaks::each_is_caught(&evidence);
+    checks::the_same_record_gives_unrelated_shares(&Evidence {
+        twin: small_twin,
+        ..evidence.clone()
+    })
+    .unwrap();
     evidence
 }
 
@@ -87,6 +102,7 @@ fn fail_over_while_writing(stage: &mut Stage) {
 
 fn catch_up_from_behind_the_trim_point(stage: &mut Stage) {
     stage.kill("acceptor-6");
+    stage.put(&new_key(), &text(2000));
     let left_at = stage.leader().1.committed;
     churn_until(stage, "the trim point to pass acceptor-6", |stage| {
         stage.leader().1.trim > left_at + 4
@@ -95,29 +111,43 @@ fn catch_up_from_behind_the_trim_point(stage: &mut Stage) {
     stage.await_everyone();
     let jumps = |request| matches!(request, Request::Accept(_, it) if it.first == it.watermarks.unverified().trim && it.first > left_at);
     assert!(stage.tap("acceptor-6").recording().requests().any(jumps));
+    assert!(stage.tap("acceptor-6").recording().fragments().any(|it| it.with.is_none()));
 }
 
 /// Cleaning may trim the rotten share before the scrub gets to it, so each try spoils a new one.
 fn repair_rot(stage: &mut Stage) {
     eventually("a repair", || {
-        stage.put(&new_key(), &text(2000));
+        stage.put(&new_key(), &text(SMALL_BYTES));
         let recording = stage.tap("acceptor-4").recording();
-        let body = recording.shares().filter(|it| it.body.len() > 600).last().unwrap().body;
+        let body = recording.shares().filter(|it| it.body.len() > 300).last().unwrap().body;
         stage.flip_bit("acceptor-4", &body[200..232]);
         recording.requests().any(|request| matches!(request, Request::Repair(..)))
     });
+
+    // The second value still lives, and its slot has been trimmed.
+    let sent = || Vec::from_iter(stage.tap("acceptor-4").recording().fragments());
+    let oldest = sent().remove(1).fragment;
+    let copies = || sent().iter().filter(|it| it.fragment == oldest).count();
+    let before = copies();
+    eventually("a fragment's repair", || {
+        stage.flip_bit("acceptor-4", &oldest.body[200..232]);
+        copies() > before
+    });
 }
 
-/// Provider-a ends up having seen the numbers 3, 4 and 5, though never all of one dealing.
+/// Provider-a ends up having seen the numbers 3, 4 and 5, though never all of one dealing or value.
 fn swap_shares_between_providers(stage: &mut Stage) {
     stage.replace("acceptor-3", "provider-c").unwrap();
     stage.await_everyone();
-    churn_until(stage, "provider-a's former share to be trimmed", |stage| {
-        let outcome = stage.replace("acceptor-5", "provider-a");
-        outcome
-            .inspect_err(|complaint| assert!(complaint.contains("until version"), "{complaint}"))
-            .is_ok()
+    let moved_at = stage.leader().1.committed;
+    churn_until(stage, "provider-a's former shares to be trimmed", |stage| {
+        stage.leader().1.trim > moved_at
     });
+    // It has kept fragments of values that still live.
+    let complaint = stage.replace("acceptor-5", "provider-a").unwrap_err();
+    assert!(complaint.contains("until version"), "{complaint}");
+    stage.run("redeal").unwrap();
+    stage.replace("acceptor-5", "provider-a").unwrap();
     stage.await_everyone();
 }
 
@@ -150,9 +180,11 @@ fn rebuild_past_a_forger(stage: &mut Stage) {
 }
 
 fn churn_until(stage: &mut Stage, what: &str, mut is_done: impl FnMut(&mut Stage) -> bool) {
+    // Only headers move the trim point, and a key lies in a header.
+    let key = format!("patient/{}", text(8000));
     eventually(what, || {
         let done = is_done(stage);
-        (0..if done { 0 } else { 3 }).for_each(|_| stage.put("patient/overwritten", &text(24_000)));
+        (0..if done { 0 } else { 3 }).for_each(|_| stage.put(&key, &text(24_000)));
         done
     });
 }

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use crate::checks::{self, Evidence, holds};
 use crate::stage::{Stage, eventually, private_address};
 use crate::tap::{Recording, purpose, shares_in, with_purpose};
-use crate::{intruder, leaks, text};
+use crate::{intruder, leaks, text, values};
 
 /// One acceptor's shard moves within its provider, both of another's go to another provider, and a
 /// keeper's goes to a spare. From then on two keepers each forward the calls of one shard.
@@ -18,7 +18,8 @@ use crate::{intruder, leaks, text};
 fn providers_learn_nothing_while_several_shards_move() {
     let stage = Stage::start_edited(Sharing::Ssms, false, with_spares);
     let (first, twin) = (stage.cluster(), text(3000));
-    let write = |shard| stage.put(&key_in(&first, ShardId(shard)), &text(1000));
+    let write =
+        |shard| stage.put(&key_in(&first, ShardId(shard)), &text(1000 + 1000 * usize::from(shard)));
     let twin_key = key_in(&first, ShardId(0));
     (0..2).for_each(|_| stage.put(&twin_key, &twin));
     std::thread::scope(|scope| {
@@ -39,7 +40,7 @@ fn providers_learn_nothing_while_several_shards_move() {
     println!("{}: {evidence}", first.charter());
     let held = |name| evidence.cluster.shards().iter().filter(|it| it.lists(name)).count();
     assert_eq!(["keeper-spare", "acceptor-3x", "acceptor-5x"].map(held), [1, 1, 2]);
-    checks::ALL.iter().for_each(|check| check(&evidence).unwrap());
+    checks::ALL.iter().chain(&values::CHECKS).for_each(|check| check(&evidence).unwrap());
     leaks::each_is_caught(&evidence);
     only_its_own_shards_are_spoken_of(&evidence, &first).unwrap();
     no_share_follows_a_move(&evidence, moved_at).unwrap();
@@ -103,6 +104,13 @@ fn no_share_follows_a_move(evidence: &Evidence, moved_at: usize) -> Result<()> {
         {
             let is_member = evidence.cluster.shard(share.tag.shard).lists(name);
             ensure!(is_member, "{name} got {share:?} after it had left");
+        }
+        for (entry, _) in
+            entries.iter().filter(|(it, _)| !evidence.cluster.shard(it.tag.shard).lists(name))
+        {
+            let dealt = evidence.dealer.deal_values(&entry.values, &[machine.number]).remove(0);
+            let has_one = machine.fragments().any(|it| dealt.contains(&it.fragment));
+            ensure!(!has_one, "{name} got a fragment after it had left");
         }
     }
     Ok(())

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use config::{Cluster, Node};
 use membership::Directory;
 use parking_lot::Mutex;
-use paxos::{AcceptorId, Reply, Request, Share};
+use paxos::{AcceptorId, Fragment, Reply, Request, Share, Tag};
 use serde_json::Value;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -48,6 +48,14 @@ pub struct Recording {
     pub messages: Vec<Bytes>,
     /// For each message, the hello of the connection that it came on.
     pub came_after: Vec<Bytes>,
+}
+
+/// One sending of a fragment.
+pub struct Sent {
+    pub fragment: Fragment,
+    pub number: AcceptorId,
+    /// The share that it came with, unless it was backfilled.
+    pub with: Option<Tag>,
 }
 
 impl Tap {
@@ -88,7 +96,7 @@ impl Tap {
         self.recording.lock().clone()
     }
 
-    /// From now on, every share on its way back is changed, and given a valid checksum.
+    /// From now on, every share and fragment on its way back is changed, and given a valid checksum.
     pub fn forge_shares(&self) {
         self.forging.store(true, Relaxed);
     }
@@ -98,7 +106,7 @@ impl Tap {
         self.clinging.store(true, Relaxed);
     }
 
-    /// Delays shares on their way back, and no other reply, until the result is dropped.
+    /// Delays shares and fragments on their way back, and no other reply, until the result is dropped.
     pub fn hold_back_shares(&self) -> OwnedRwLockWriteGuard<()> {
         futures_util::FutureExt::now_or_never(self.gate.clone().write_owned()).unwrap()
     }
@@ -163,17 +171,24 @@ impl Tap {
     ) -> io::Result<Infallible> {
         loop {
             let frame = read_frame(&mut from_acceptor).await?;
-            let Ok(Reply::Fetched(session, mut fetched)) = wire::decode(frame.clone()) else {
+            let Ok(mut reply @ (Reply::Fetched(..) | Reply::Fragments(..))) =
+                wire::decode(frame.clone())
+            else {
                 _ = replies.send(frame);
                 continue;
             };
-            if self.forging.load(Relaxed) {
-                fetched.shares.iter_mut().for_each(forge);
+            match &mut reply {
+                _ if !self.forging.load(Relaxed) => {}
+                Reply::Fetched(_, fetched) => fetched.shares.iter_mut().for_each(forge),
+                Reply::Fragments(_, fetched) => {
+                    fetched.fragments.iter_mut().for_each(forge_fragment)
+                }
+                _ => {}
             }
             let (gate, replies) = (self.gate.clone(), replies.clone());
             tokio::spawn(async move {
                 drop(gate.read().await);
-                replies.send(wire::encode(Reply::Fetched(session, fetched)).concat().into())
+                replies.send(wire::encode(reply).concat().into())
             });
         }
     }
@@ -188,8 +203,23 @@ impl Recording {
         self.directories.iter().filter_map(|frame| wire::decode(frame.clone()).ok())
     }
 
+    /// Without their fragments, of which those that have been released may be left out.
     pub fn shares(&self) -> impl Iterator<Item = Share> {
-        self.messages.iter().flat_map(shares_in)
+        self.messages.iter().flat_map(shares_in).map(|it| Share { fragments: Vec::new(), ..it })
+    }
+
+    pub fn fragments(&self) -> impl Iterator<Item = Sent> {
+        self.messages.iter().flat_map(|message| {
+            let mut lists = Vec::from_iter(
+                shares_in(message).into_iter().map(|it| (it.fragments, it.number, Some(it.tag))),
+            );
+            if let Ok(Request::Backfill(_, it)) = wire::decode(message.clone()) {
+                lists.push((it.fragments, it.number, None));
+            }
+            lists.into_iter().flat_map(|(fragments, number, with)| {
+                fragments.into_iter().map(move |fragment| Sent { fragment, number, with })
+            })
+        })
     }
 }
 
@@ -229,5 +259,11 @@ pub fn forge(share: &mut Share) {
         1 => *body.last_mut().unwrap() ^= 1,
         _ => body.push(0),
     }
-    *share = Share::new(share.tag, share.number, body.into());
+    let mut fragments = std::mem::take(&mut share.fragments);
+    fragments.iter_mut().for_each(forge_fragment);
+    *share = Share { fragments, ..Share::new(share.tag, share.number, body.into()) };
+}
+
+fn forge_fragment(fragment: &mut Fragment) {
+    fragment.body = [&[!fragment.body[0]], &fragment.body[1..]].concat().into();
 }

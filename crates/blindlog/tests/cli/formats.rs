@@ -22,7 +22,7 @@ fn a_folder_of_a_later_format_is_refused_and_not_taken_for_damaged() {
             // As unreadable as a later format may be.
             fs::write(&path, bytes.iter().map(|byte| !byte).collect::<Vec<u8>>()).unwrap();
             let name = path.file_name().unwrap().to_str().unwrap();
-            if let Some(rest) = name.strip_prefix("v3.").filter(|_| name.ends_with(".stamp")) {
+            if let Some(rest) = name.strip_prefix("v4.").filter(|_| name.ends_with(".stamp")) {
                 fs::rename(&path, folder.join(format!("v99.{rest}"))).unwrap();
             }
         }

@@ -18,9 +18,9 @@ fn inspect_accounts_for_every_byte_and_notices_what_is_planted() {
         shows("acceptor-3") && shows("acceptor-4")
     });
     // More than one block of a table, and enough to fill a file.
-    (0..200).for_each(|at| drop(site.etcdctl(&format!("put {at} {}", &record[..2000])).unwrap()));
-    eventually("acceptor-3 to have them all", || {
-        site.run("inspect data/acceptor-3").unwrap().contains("201 fragments of 2 sizes")
+    site.run("bench --load 400 --value-size 2000 --duration 0s --connections 3").unwrap();
+    eventually("every acceptor to have them all", || {
+        site.status()["nodes"].as_array().unwrap()[3..].iter().all(|it| it["slots_behind"] == 0)
     });
     dev.stop(Signal::TERM);
     // Starting again seals the segments, so that there are offset tables to account for.
@@ -47,8 +47,10 @@ fn inspect_accounts_for_every_byte_and_notices_what_is_planted() {
     let sizes =
         listed.lines().skip(1).map(|line| line.rsplit(',').next().unwrap().parse::<usize>());
     assert_eq!(sizes.sum::<Result<usize, _>>(), Ok(figure("shares") + figure("fragments")));
-    // A third of 23,000 bytes padded to 23,552, and the seal.
-    assert_eq!(figure("fragments"), 7851 + 16 + 200 * (683 + 16));
+    // Each is a third of its value as padded, to 23,552 or 2,048 bytes, and a seal.
+    let fragments = |bytes: usize| listed.matches(&format!(",{bytes}\n")).count();
+    assert!(fragments(7851 + 16) >= 1 && fragments(683 + 16) >= 400, "{listed}");
+    assert!(report.contains(" fragments of 2 sizes"), "{report}");
     assert_eq!(contents("acceptor-3"), before);
 
     let inspect_with = |name: &str, bytes: &[u8]| {

@@ -266,7 +266,11 @@ impl Server {
         let opening = rules.hard_state().opening.unverified();
         Status {
             retired: *opening != Opening::default() && !self.is_listed_in(opening),
-            state: if rules.is_proven() { State::Voting } else { State::CatchingUp },
+            state: if rules.is_proven() && rules.hard_state().gap.is_empty() {
+                State::Voting
+            } else {
+                State::CatchingUp
+            },
             start: span.start,
             end: span.end,
             promised: rules.hard_state().promised().number,

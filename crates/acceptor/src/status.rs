@@ -21,7 +21,7 @@ pub struct Status {
 #[serde(rename_all = "kebab-case")]
 pub enum State {
     Voting,
-    /// No leader has admitted this incarnation yet.
+    /// No leader has admitted this incarnation yet, or it awaits the values of slots that it skipped.
     #[default]
     CatchingUp,
 }

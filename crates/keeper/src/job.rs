@@ -113,7 +113,14 @@ pub(crate) struct Run {
 
 pub(crate) enum ReplicatorResult {
     Dealt(Vec<Vec<Share>>),
-    Redealt { to: MemberId, purpose: Purpose, redealt: Redealt, bytes_read: usize },
+    Redealt {
+        to: MemberId,
+        purpose: Purpose,
+        redealt: Redealt,
+        bytes_read: usize,
+        /// About how many values the acceptor's gap has, if the job counted them.
+        values_in_gap: Option<u64>,
+    },
 }
 
 pub(crate) enum Redealt {

@@ -1,4 +1,5 @@
 //! [`Progress`] watches a node chase the commit point, and guesses when it will arrive.
+//! A [`Backlog`] does the same for old values, which are spread over slots too unevenly to go by those.
 
 use std::time::Duration;
 
@@ -24,6 +25,14 @@ pub(crate) struct Progress {
     slots_gained_per_second: f64,
     /// How fast the node itself moved in the last period.
     slots_per_second: Option<f64>,
+}
+
+#[derive(Default)]
+pub(crate) struct Backlog {
+    values: u64,
+    values_at_worst: u64,
+    sample: Option<(Duration, u64)>,
+    values_per_second: Option<f64>,
 }
 
 #[derive(Clone, Copy)]
@@ -79,6 +88,58 @@ impl Progress {
     pub fn lag(&self) -> Lag {
         let gaining = !self.keeping_up && self.slots_gained_per_second > 0.0;
         let seconds = self.slots_behind as f64 / self.slots_gained_per_second;
-        Lag { slots: self.slots_behind, seconds_left: gaining.then(|| seconds.ceil() as u64) }
+        let seconds_left = gaining.then(|| seconds.ceil() as u64);
+        Lag { slots: self.slots_behind, seconds_left, ..Lag::default() }
+    }
+}
+
+impl Backlog {
+    /// `values` is how many the node lacks now.
+    pub fn observe(&mut self, values: u64, now: Duration) {
+        if values == 0 {
+            return *self = Self::default();
+        }
+        (self.values, self.values_at_worst) = (values, self.values_at_worst.max(values));
+        let (at, before) = *self.sample.get_or_insert((now, values));
+        if now - at >= PERIOD {
+            // A rise is news of more that is missing, and the first gain is a burst that was not paced.
+            if let Some(gained) =
+                before.checked_sub(values).filter(|_| before < self.values_at_worst)
+            {
+                let pace = gained as f64 / (now - at).as_secs_f64();
+                let smoothed = self.values_per_second.map_or(pace, |old| old + (pace - old) / 8.0);
+                self.values_per_second = Some(smoothed).filter(|&it| it > 0.0);
+            }
+            self.sample = Some((now, values));
+        }
+    }
+
+    /// Whether another observation would change the guess.
+    pub fn is_stale(&self, now: Duration) -> bool {
+        self.sample.is_none_or(|(at, _)| now - at >= PERIOD)
+    }
+
+    pub fn add_to(&self, lag: Lag) -> Lag {
+        let Self { values, values_at_worst, values_per_second, .. } = *self;
+        if values == 0 {
+            return lag;
+        }
+        let seconds_left = values_per_second.map(|pace| (values as f64 / pace).ceil() as u64);
+        Lag { values, values_at_worst, seconds_left, ..lag }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_time_for_a_backlog_goes_by_the_steady_pace_and_not_the_first_burst() {
+        let mut backlog = Backlog::default();
+        for (period, values) in (0..).zip([8000, 3500, 3250, 3000]) {
+            backlog.observe(values, PERIOD * period);
+        }
+        let Lag { values, values_at_worst, seconds_left, .. } = backlog.add_to(Lag::default());
+        assert_eq!((values, values_at_worst, seconds_left), (3000, 8000, Some(6)));
     }
 }

@@ -129,6 +129,11 @@ pub enum Offence {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Lag {
     pub slots: u64,
+    /// About how many live values of older slots it has yet to be sent, and the most that this has been.
+    #[serde(default)]
+    pub values: u64,
+    #[serde(default)]
+    pub values_at_worst: u64,
     /// Present while it is catching up and gaining.
     pub seconds_left: Option<u64>,
 }

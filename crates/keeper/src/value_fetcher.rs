@@ -17,6 +17,7 @@ use crate::messages::{MESSAGE_BYTES, Message};
 use crate::outbox::Outbox;
 use crate::pace::{Allowance, Pace};
 use crate::peers::Peers;
+use crate::progress::Backlog;
 use crate::settings::Settings;
 
 /// A message's worth of the smallest values.
@@ -32,6 +33,7 @@ pub(crate) struct ValueFetcher {
     failures: usize,
     resume_at: Duration,
     received_bytes: u64,
+    pub backlog: Backlog,
 }
 
 #[derive(Default)]
@@ -58,6 +60,7 @@ impl ValueFetcher {
         out: &mut Outbox,
     ) {
         let (reader, timing) = (log.reader(), settings.timing());
+        self.backlog.observe(reader.missing_count() as u64, now);
         if self.asked.take_if(|(.., at)| now - *at > timing.silence).is_some() {
             self.failures += 1;
         }

@@ -76,6 +76,10 @@ impl Reader {
         missing.iter_from(from).take(count).collect()
     }
 
+    pub fn missing_count(&self) -> usize {
+        self.shared.requests.lock().missing.len()
+    }
+
     /// Gives the maintainer values that were missing, from a source that is trusted.
     pub fn supply(&self, values: Vec<Value>) {
         self.shared.requests.lock().supply(values);

@@ -41,6 +41,9 @@ pub struct NodeReport {
     pub share: Option<u8>,
     pub state: State,
     pub slots_behind: Option<u64>,
+    /// About how many live values it has yet to be sent.
+    pub values_missing: Option<u64>,
+    /// Of its headers and values, or shares and fragments.
     pub log_bytes: Option<u64>,
     /// Of the shards in which it is catching up.
     pub percent_done: Option<u64>,
@@ -133,6 +136,7 @@ impl NodeReport {
             share: answer.node.share.map(|share| share.0),
             state: overview.state_of(answer),
             slots_behind: sum(places.iter().filter_map(|&place| Some(lag(place)?.slots))),
+            values_missing: sum(places.iter().filter_map(|&place| Some(lag(place)?.values))),
             log_bytes: sum(log_bytes),
             percent_done: progress.map(|it| it.percent),
             offences,
@@ -172,33 +176,45 @@ impl ShardReport {
     }
 }
 
-/// How far a node has come with catching up.
+/// How far a node has come with catching up: first with the log, and then with older values.
 pub struct Progress {
     percent: u64,
+    values: u64,
     left: Option<Duration>,
 }
 
 impl Progress {
     /// `None` if no leader is sending it anything.
     pub fn of<'a>(places: impl IntoIterator<Item = Place<'a>>) -> Option<Self> {
-        let (mut done, mut whole, mut seconds_left) = (0, 0, None);
-        for place @ (survey, _) in places.into_iter().filter(|&place| !is_cut_off(place)) {
-            if let (Some((_, leader)), Some(lag)) = (survey.leader(), lag(place)) {
-                let slots = leader.committed - leader.trim;
-                done += u128::from(slots.saturating_sub(lag.slots));
-                whole += u128::from(slots);
-                seconds_left = seconds_left.max(lag.seconds_left);
-            }
+        let lags = places.into_iter().filter(|&place| !is_cut_off(place));
+        let lags = Vec::from_iter(lags.filter_map(|place @ (survey, seen)| {
+            // A keeper that no other can supply fetches values before it leads.
+            let own = seen.keeper.as_ref().filter(|status| status.lag.values > 0);
+            let leader = survey.leader().map(|(_, leader)| leader).or(own)?;
+            Some((lag(place)?, leader.committed - leader.trim))
+        }));
+        let values = sum(lags.iter().map(|(lag, _)| lag.values))?;
+        let (mut done, mut whole) = (0, 0);
+        for &(lag, slots) in &lags {
+            let (left, all) =
+                if values > 0 { (lag.values, lag.values_at_worst) } else { (lag.slots, slots) };
+            done += u128::from(all.saturating_sub(left));
+            whole += u128::from(all);
         }
         let percent = (done * 100).checked_div(whole)? as u64;
-        Some(Self { percent, left: seconds_left.map(Duration::from_secs) })
+        let left = lags.iter().filter_map(|(lag, _)| lag.seconds_left).max();
+        Some(Self { percent, values, left: left.map(Duration::from_secs) })
     }
 
     pub fn describe(&self) -> String {
-        match self.left.map(humantime::format_duration) {
-            Some(left) => format!("{}% done, about {left} left", self.percent),
-            None => format!("{}% done", self.percent),
+        let mut text = format!("{}% done", self.percent);
+        if self.values > 0 {
+            text += &format!(", {} to go", counted(self.values as usize, "value"));
         }
+        if let Some(left) = self.left.map(humantime::format_duration) {
+            text += &format!(", about {left} left");
+        }
+        text
     }
 }
 

@@ -71,7 +71,7 @@ fn nothing_that_an_acceptor_says_upsets_a_report_or_gets_into_it() {
         for field in honest.as_object().unwrap().keys() {
             let report = report(2, |answers| {
                 answers[0]["acceptors"][0]["lag"] =
-                    json!({ "slots": u64::MAX, "seconds_left": u64::MAX });
+                    json!({ "slots": u64::MAX, "values": u64::MAX, "seconds_left": u64::MAX });
                 answers[0]["acceptors"][0]["state"] = json!("catching-up");
                 answers[0]["committed"] = json!(9);
                 answers[3][field] = lie.clone();

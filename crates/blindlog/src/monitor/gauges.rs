@@ -21,11 +21,11 @@ const HELP: &[(&str, &str)] = &[
     // Of this node's own shards.
     ("caught_up", "Whether this node leads, stands by or votes, and is not catching up."),
     ("ballot", "The latest leader's ballot. It rises with each election."),
-    ("trim_slot", "The first slot still kept. It rises as cleaning frees space."),
+    ("trim_slot", "The first slot still kept. It rises as old headers are rewritten."),
     ("end_slot", "The first slot that a keeper has not seen committed, or an acceptor lacks."),
-    ("disk_bytes", "The size of the files of this node's log."),
+    ("disk_bytes", "The size of this node's files of the log and of values."),
     ("low_on_space", "Whether this disk is nearly full or, at a leader, too many acceptors' are."),
-    ("damaged_slots", "Shares on this acceptor that have rotted, and are not yet repaired."),
+    ("damaged_slots", "Slots whose share or fragments have rotted here, and are not yet repaired."),
     ("membership_version", "Counts the steps by which this shard's members have changed."),
     ("moving", "Whether this keeper leads, and is in the middle of a change of members."),
     ("leading", "Whether this keeper leads."),
@@ -38,8 +38,10 @@ const HELP: &[(&str, &str)] = &[
         "1, with the cause, while this keeper is much worse off than another. Else absent.",
     ),
     ("slowing_writes", "Whether this leader has lowered its rate so that a node can catch up."),
-    ("log_bytes", "The size of this keeper's log, from the trim point on."),
-    ("live_bytes", "How much of this keeper's log is alive. Cleaning frees the rest."),
+    ("log_bytes", "The size of this keeper's headers from the trim point on, and of its values."),
+    ("live_bytes", "How much of that is alive. Garbage collection frees the rest."),
+    ("dealt_from_slot", "Nothing that lives was dealt before this slot. `redeal` raises it."),
+    ("missing_values", "Live values that this keeper lacks, and is fetching."),
     ("in_flight_slots", "Slots proposed here and not yet committed."),
     ("lag_slots", "How far this keeper is behind the commit point."),
     ("catch_up_seconds", "How long this keeper needs to catch up. Absent unless it is gaining."),
@@ -50,8 +52,12 @@ const HELP: &[(&str, &str)] = &[
     // Of a leader's acceptors.
     ("acceptor_voting", "Whether the leader counts this acceptor's votes."),
     ("acceptor_lag_slots", "How far this acceptor is behind the commit point."),
+    (
+        "acceptor_missing_values",
+        "About how many live values of skipped slots it has yet to be sent.",
+    ),
     ("acceptor_catch_up_seconds", "How long it needs to catch up. Absent unless it is gaining."),
-    ("acceptor_damaged_slots", "Shares that this acceptor reports as damaged."),
+    ("acceptor_damaged_slots", "Slots whose share or fragments this acceptor reports as damaged."),
 ];
 
 #[derive(Default)]
@@ -109,6 +115,8 @@ impl Gauges {
                 ("end_slot", status.committed.0),
                 ("in_flight_slots", status.in_flight),
                 ("lag_slots", status.lag.slots),
+                ("missing_values", status.lag.values),
+                ("dealt_from_slot", status.dealt_from.0),
                 ("disk_bytes", status.disk_bytes),
                 ("log_bytes", status.log_bytes),
                 ("slowing_writes", status.slowing_writes.into()),
@@ -138,6 +146,7 @@ impl Gauges {
                 let values = [
                     ("acceptor_voting", (has_vote && view.state == AcceptorState::Voting).into()),
                     ("acceptor_lag_slots", view.lag.slots),
+                    ("acceptor_missing_values", view.lag.values),
                     ("acceptor_damaged_slots", view.damaged_slots),
                 ];
                 let left = view.lag.seconds_left.map(|it| ("acceptor_catch_up_seconds", it));

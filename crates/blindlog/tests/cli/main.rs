@@ -1,6 +1,7 @@
 //! The commands, run as a user would run them, on real processes. Needs `etcdctl`.
 
 mod administrators;
+mod backfill;
 mod declare_lost;
 mod dev;
 mod formats;

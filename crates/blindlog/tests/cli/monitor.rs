@@ -8,7 +8,7 @@ use serde_json::Value;
 use crate::harness::{Site, eventually};
 
 /// `dev`'s monitor ports, above its base.
-const KEEPERS: [u16; 3] = [20, 21, 22];
+pub const KEEPERS: [u16; 3] = [20, 21, 22];
 const ACCEPTOR_1: u16 = 23;
 
 /// The status code, and the body.
@@ -22,7 +22,7 @@ fn get(site: &Site, port: u16, path: &str) -> (u16, String) {
 }
 
 /// Adds up, over the keepers, the series that start like this.
-fn total(site: &Site, series: &str) -> f64 {
+pub fn total(site: &Site, series: &str) -> f64 {
     let text = KEEPERS.map(|port| get(site, port, "/metrics").1).concat();
     let lines = text.lines().filter(|line| line.starts_with(&format!("blindlog_{series}")));
     lines.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use paxos::AcceptorId;
 use paxos::leader::Shortfall;
-use paxos::{AcceptorId, Address};
 
 use super::parts::Keeper;
 use crate::status::{AcceptorState, State, Status, Trouble};
@@ -39,7 +39,7 @@ impl Keeper {
             pass: usage.pass,
             dealt_from: usage.dealt_from,
             in_flight: self.log.end() - self.log.committed().end(),
-            lag: self.progress.lag(),
+            lag: self.value_fetcher.backlog.add_to(self.progress.lag()),
             delayed: self.term.is_none()
                 && leader.is_some()
                 && (self.progress.is_delayed() || !is_whole),
@@ -134,7 +134,7 @@ impl Keeper {
                  neither rebuild it nor rule that out"
             ),
             None if term.is_recovering() => "the log to be rebuilt from the acceptors".into(),
-            None if !self.log.reader().missing(Address::default(), 1).is_empty() => {
+            None if self.log.reader().missing_count() > 0 => {
                 "values that it lacks, from another keeper or from the acceptors".into()
             }
             None if !term.leader().has_quorum() => format!("{} voting acceptors", quorums.accept()),

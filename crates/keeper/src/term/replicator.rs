@@ -23,7 +23,7 @@ use crate::job::{Lane, Purpose, Redealt, ReplicatorResult, TermResult};
 use crate::log::weight;
 use crate::messages::{MESSAGE_BYTES, fill};
 use crate::pace::Pace;
-use crate::progress::Progress;
+use crate::progress::{Backlog, Progress};
 use crate::status::{AcceptorState, AcceptorStatus};
 
 /// Shares kept for acceptors that lag: about 80 ms of the peak in `ssms`.
@@ -53,6 +53,7 @@ struct Route {
     backfilled_bytes: u64,
     pace: Pace,
     progress: Progress,
+    backlog: Backlog,
     /// Damage below this slot has been sent a repair, perhaps not yet written.
     repaired_to: Slot,
     repaired_at: Duration,
@@ -92,10 +93,13 @@ impl Replicator {
             self.send_dealt(id, leader, released, cx.now);
             let route = &mut self.routes[id.index()];
             let Some(view) = leader.acceptor(id) else {
-                route.progress = Progress::default();
+                (route.progress, route.backlog) = Default::default();
                 continue;
             };
             route.progress.observe(view.matched, leader.committed(), cx.now);
+            if view.gap.is_empty() {
+                route.backlog.observe(0, cx.now);
+            }
             needed_from = needed_from.min(view.next.unwrap_or(needed_from));
             let wanted = leader
                 .wanted_by(id)
@@ -116,7 +120,9 @@ impl Replicator {
                     || !leader.has_current_quorum())
             {
                 route.redealing = true;
-                redeal(id, purpose, slots, leader, cx);
+                let gap =
+                    Some(view.gap).filter(|gap| !gap.is_empty() && route.backlog.is_stale(cx.now));
+                redeal(id, purpose, slots, gap, leader, cx);
             }
         }
 
@@ -136,11 +142,12 @@ impl Replicator {
                     self.dealt.insert(shares[0].tag.slot, shares);
                 }
             }
-            ReplicatorResult::Redealt { to, purpose, redealt, bytes_read } => {
+            ReplicatorResult::Redealt { to, purpose, redealt, bytes_read, values_in_gap } => {
                 let Some(to) = leader.membership().position_of(to) else { return };
                 let route = &mut self.routes[to.index()];
                 route.redealing = false;
                 route.pace.spend(bytes_read, cx.catch_up_rate.allowance());
+                values_in_gap.into_iter().for_each(|values| route.backlog.observe(values, cx.now));
                 route.send(to, purpose, redealt, leader, cx);
             }
         }
@@ -161,10 +168,15 @@ impl Replicator {
     }
 
     pub fn status(&self, id: AcceptorId, leader: &Leader) -> AcceptorStatus {
-        let (view, progress) = (leader.acceptor(id), &self.routes[id.index()].progress);
+        let (view, Route { progress, backlog, .. }) =
+            (leader.acceptor(id), &self.routes[id.index()]);
         let state = match &view {
             None => AcceptorState::Down,
-            Some(view) if view.standing == Standing::Voting && progress.is_keeping_up() => {
+            Some(view)
+                if view.standing == Standing::Voting
+                    && view.gap.is_empty()
+                    && progress.is_keeping_up() =>
+            {
                 AcceptorState::Voting
             }
             Some(_) => AcceptorState::CatchingUp,
@@ -172,7 +184,7 @@ impl Replicator {
         let damage = view.iter().flat_map(|view| view.damaged);
         let damaged_slots =
             damage.map(|slots| slots.end - slots.start).fold(0, u64::saturating_add);
-        AcceptorStatus { id, state, lag: progress.lag(), damaged_slots }
+        AcceptorStatus { id, state, lag: backlog.add_to(progress.lag()), damaged_slots }
     }
 
     fn send_dealt(&self, id: AcceptorId, leader: &mut Leader, released: Slot, now: Duration) {
@@ -253,11 +265,27 @@ impl Route {
     }
 }
 
-fn redeal(id: AcceptorId, purpose: Purpose, slots: Range<Slot>, leader: &Leader, cx: &mut Context) {
+/// The job also counts the values in `gap`.
+fn redeal(
+    id: AcceptorId,
+    purpose: Purpose,
+    slots: Range<Slot>,
+    gap: Option<Range<Slot>>,
+    leader: &Leader,
+    cx: &mut Context,
+) {
     let (to, number) = leader.membership().holder(id).expect("it has a session");
     let (dealer, trim) = (cx.settings.dealer.clone(), leader.chain().start());
+    let gap = gap.and_then(|gap| Some((cx.log.reader().snapshot().live()?.clone(), gap)));
     let done = move |redealt, bytes_read| {
-        Ok(TermResult::Replicator(ReplicatorResult::Redealt { to, purpose, redealt, bytes_read }))
+        let values_in_gap = gap.map(|(live, gap)| live.estimate(gap) as u64);
+        Ok(TermResult::Replicator(ReplicatorResult::Redealt {
+            to,
+            purpose,
+            redealt,
+            bytes_read,
+            values_in_gap,
+        }))
     };
     if slots.start >= trim {
         let excerpt = cx.log.excerpt(slots.start, cx.log.end());

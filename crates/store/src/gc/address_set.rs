@@ -2,6 +2,7 @@
 //! nothing to copy.
 
 use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::Range;
 
 use imbl::OrdMap;
 use itertools::Itertools;
@@ -15,17 +16,36 @@ const BLOCK_ADDRESSES_MAX: usize = 256;
 /// A smaller block joins the next, since each costs some 80 bytes.
 const BLOCK_ADDRESSES_MIN: usize = 64;
 
-/// Blocks, by their first address.
+/// Fewer are counted one by one.
+const COUNTED_MAX: usize = 16 * BLOCK_ADDRESSES_MAX;
+
 #[derive(Clone, Default)]
-pub(crate) struct AddressSet(OrdMap<Address, Addresses>);
+pub(crate) struct AddressSet {
+    /// By their first address.
+    blocks: OrdMap<Address, Addresses>,
+    len: usize,
+}
 
 impl AddressSet {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.blocks.is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// About how many are in `range`, at the cost of a step for each block. Exact for a few.
+    pub fn estimate(&self, range: Range<Address>) -> usize {
+        let addresses = self.iter_from(range.start).take_while(|&address| address < range.end);
+        match addresses.take(COUNTED_MAX).count() {
+            COUNTED_MAX => self.blocks.range(range).count() * self.len / self.block_count(),
+            count => count,
+        }
     }
 
     pub fn block_count(&self) -> usize {
-        self.0.len()
+        self.blocks.len()
     }
 
     pub fn contains(&self, address: Address) -> bool {
@@ -39,12 +59,12 @@ impl AddressSet {
 
     /// Goes over all blocks. No address is much less likely than another.
     pub fn choose(&self, rng: &mut impl Rng) -> Option<Address> {
-        self.0.values().choose(rng)?.iter().choose(rng)
+        self.blocks.values().choose(rng)?.iter().choose(rng)
     }
 
     /// Each with its first address. The first block may begin before `from`.
     pub fn blocks_from(&self, from: Address) -> impl Iterator<Item = (&Address, &Addresses)> {
-        self.0.range(self.0.get_prev(&from).map_or(from, |(&first, _)| first)..)
+        self.blocks.range(self.blocks.get_prev(&from).map_or(from, |(&first, _)| first)..)
     }
 
     /// `addresses` are ascending.
@@ -76,17 +96,19 @@ impl AddressSet {
         mut change: impl FnMut(&Addresses, &[Address]) -> Vec<Address>,
     ) {
         while let Some(&address) = addresses.first() {
-            let first = self.0.get_prev(&address).map_or(address, |(&first, _)| first);
-            let block = self.0.remove(&first).unwrap_or_default();
-            let next = self.0.range((Excluded(first), Unbounded)).next().map(|(&next, _)| next);
+            let first = self.blocks.get_prev(&address).map_or(address, |(&first, _)| first);
+            let block = self.blocks.remove(&first).unwrap_or_default();
+            let next =
+                self.blocks.range((Excluded(first), Unbounded)).next().map(|(&next, _)| next);
             let count = addresses.partition_point(|&it| next.is_none_or(|next| it < next));
             let mut changed = change(&block, addresses.split_off(..count).expect("they are there"));
+            self.len = self.len + changed.len() - block.iter().count();
             if let Some(next) = next.filter(|_| (1..BLOCK_ADDRESSES_MIN).contains(&changed.len())) {
-                changed.extend(self.0.remove(&next).expect("it was just found").iter());
+                changed.extend(self.blocks.remove(&next).expect("it was just found").iter());
             }
             let blocks = changed.len().div_ceil(BLOCK_ADDRESSES_MAX).max(1);
             for block in changed.chunks(changed.len().div_ceil(blocks).max(1)) {
-                self.0.insert(block[0], block.iter().copied().collect());
+                self.blocks.insert(block[0], block.iter().copied().collect());
             }
         }
     }
@@ -120,6 +142,10 @@ mod tests {
                 assert_eq!(set.remove(&some), removed > 0);
             }
             assert!(set.iter_from(probe).eq(model.range(probe..).copied()));
+            assert_eq!(set.len(), model.len());
+            let (estimate, count) =
+                (set.estimate(probe..Address::END), model.range(probe..).count());
+            assert!(estimate.abs_diff(count) <= count / 5, "{estimate} for {count}");
             assert_eq!(set.contains(probe), model.contains(&probe));
             assert!(set.block_count() <= 8 + 2 * model.len() / BLOCK_ADDRESSES_MIN);
         }

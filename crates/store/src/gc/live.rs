@@ -68,6 +68,11 @@ impl Live {
         self.set.choose(rng)
     }
 
+    /// About how many values live in `slots`. It can take some milliseconds.
+    pub fn estimate(&self, slots: Range<Slot>) -> usize {
+        self.set.estimate(Address::all_of(slots))
+    }
+
     pub fn contains(&self, address: Address) -> bool {
         address.slot >= self.end || self.set.contains(address)
     }

@@ -1,7 +1,7 @@
 //! [`Losses`] are the versions whose headers were salvaged, and whose values were not.
 //!
 //! A keeper serves only while it has every value, so they must go. History goes without asking,
-//! as it would have within minutes. A present record is deleted only if the operator says so: to
+//! since clients must expect compaction. A present record is deleted only if the operator says so: to
 //! a client it will look as if it had been deleted on purpose.
 
 use std::fs::OpenOptions;

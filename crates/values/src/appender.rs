@@ -52,7 +52,7 @@ impl Appender {
             self.begin(address.slot, End::Open, if is_newest { file_bytes } else { 0 })?;
             let file = self.output.as_ref().expect("just begun").file.clone();
             self.values.0.folder.disk.sync_names()?;
-            self.values.0.change(|_, open| open.push(file));
+            self.values.0.add_open(file);
         }
         self.put(address, pieces)
     }
@@ -77,10 +77,7 @@ impl Appender {
     pub fn close(&mut self) -> Result<()> {
         if let Some(file) = self.finish()? {
             file.close_at(file.end(), &self.values.0.folder)?;
-            self.values.0.change(|closed, open| {
-                open.retain(|it| !Arc::ptr_eq(it, &file));
-                closed.push(file);
-            });
+            self.values.0.update(&file);
         }
         Ok(())
     }

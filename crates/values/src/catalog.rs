@@ -10,7 +10,7 @@ use parking_lot::{Mutex, RwLock};
 use paxos::{Address, Slot};
 use segments::{Disk, Result};
 
-use crate::file::{Folder, ValueFile};
+use crate::file::{Folder, Located, ValueFile};
 use crate::name::{End, Name};
 
 /// Few enough that several shards stay within a process's usual limit of descriptors.
@@ -41,10 +41,18 @@ pub(crate) struct Shared {
 
 #[derive(Default)]
 struct Catalog {
-    /// By first slot, each with the furthest end of it and all before it.
-    closed: Vec<(Arc<ValueFile>, Slot)>,
+    /// By first slot.
+    closed: Vec<Closed>,
     closed_bytes: u64,
     open: Vec<Arc<ValueFile>>,
+}
+
+struct Closed {
+    file: Arc<ValueFile>,
+    end: Slot,
+    bytes: u64,
+    /// The furthest end of this file and all before it.
+    reach: Slot,
 }
 
 impl Values {
@@ -61,7 +69,7 @@ impl Values {
             file.close_at(file.end(), folder)?;
         }
         folder.disk.sync_names()?;
-        values.0.change(|closed, _| closed.extend(unfinished.into_iter().map(|(file, _)| file)));
+        unfinished.iter().for_each(|(file, _)| values.0.update(file));
         Ok(values)
     }
 
@@ -72,14 +80,14 @@ impl Values {
         for (file, name) in &unfinished {
             values.0.folder.open(*name)?.map(|handle| file.load(&*handle)).transpose()?;
         }
-        values.0.change(|closed, _| closed.extend(unfinished.into_iter().map(|(file, _)| file)));
+        unfinished.iter().for_each(|(file, _)| values.0.update(file));
         Ok(values)
     }
 
     /// No value lies in this slot or a later one.
     pub fn end(&self) -> Slot {
         let catalog = self.0.catalog.read();
-        let closed = catalog.closed.last().map(|&(_, reach)| reach);
+        let closed = catalog.closed.last().map(|it| it.reach);
         catalog.open.iter().map(|file| file.end()).chain(closed).max().unwrap_or_default()
     }
 
@@ -99,15 +107,22 @@ impl Values {
     /// [`Appender`](crate::Appender) that has written any must be closed first.
     pub fn truncate(&self, from: Slot) -> Result<()> {
         let _turn = self.0.restructuring.lock();
-        let files = self.0.overlapping(Address::first_of(from)..Address::END);
+        let mut files = self.0.overlapping(Address::first_of(from)..Address::END);
         if files.is_empty() {
             return Ok(());
         }
+        // From the end, where the catalog is cheapest to change.
+        files.sort_by_key(|file| std::cmp::Reverse(file.first));
         for file in files {
             assert!(!self.0.catalog.read().open.iter().any(|it| Arc::ptr_eq(it, &file)));
+            if file.first < from {
+                // No release would reach these, and the file would never count as empty.
+                let cut = file.locate(Address::first_of(from)..Address::END, &self.0.folder)?;
+                cut.iter().flatten().for_each(Located::mark_dead);
+            }
             file.close_at(from, &self.0.folder)?;
+            self.0.update(&file);
         }
-        self.0.change(|_, _| {});
         Ok(self.0.folder.disk.sync_names()?)
     }
 
@@ -120,8 +135,9 @@ impl Values {
     /// With the closed files in its catalog, and the others beside it.
     fn list(disk: Arc<dyn Disk>, options: Options) -> Result<(Self, Vec<(Arc<ValueFile>, Name)>)> {
         let names = disk.list()?.into_iter();
-        let names =
+        let mut names =
             Vec::from_iter(names.filter_map(|(name, bytes)| Some((Name::parse(&name)?, bytes))));
+        names.sort_by_key(|(name, _)| (name.first, name.serial));
         let values = Self(Arc::new(Shared {
             folder: Folder { disk, handles: Mutex::new(LruCache::new(OPEN_FILES_MAX)) },
             options,
@@ -135,7 +151,7 @@ impl Values {
             names.iter().map(|&(name, bytes)| (ValueFile::new(name, options.owner, bytes), name));
         let (found, unfinished): (Vec<_>, Vec<_>) =
             files.partition(|(_, name)| matches!(name.end, End::At(_)));
-        values.0.change(|closed, _| closed.extend(found.into_iter().map(|(file, _)| file)));
+        found.iter().for_each(|(file, _)| values.0.update(file));
         Ok((values, unfinished))
     }
 }
@@ -147,16 +163,16 @@ impl Shared {
 
     /// By first slot.
     pub fn closed(&self) -> Vec<Arc<ValueFile>> {
-        self.catalog.read().closed.iter().map(|(file, _)| file.clone()).collect()
+        self.catalog.read().closed.iter().map(|it| it.file.clone()).collect()
     }
 
     /// The files that may hold an address in `range`, the newest first.
     pub fn overlapping(&self, range: Range<Address>) -> Vec<Arc<ValueFile>> {
         let catalog = self.catalog.read();
         let begins_before = |file: &ValueFile| Address::first_of(file.first) < range.end;
-        let end = catalog.closed.partition_point(|(file, _)| begins_before(file));
-        let first = catalog.closed[..end].partition_point(|&(_, reach)| reach <= range.start.slot);
-        let files = catalog.closed[first..end].iter().map(|(file, _)| file).chain(&catalog.open);
+        let end = catalog.closed.partition_point(|it| begins_before(&it.file));
+        let first = catalog.closed[..end].partition_point(|it| it.reach <= range.start.slot);
+        let files = catalog.closed[first..end].iter().map(|it| &it.file).chain(&catalog.open);
         let mut files = Vec::from_iter(files.filter(|file| begins_before(file)).cloned());
         drop(catalog);
         files.retain(|file| file.end() > range.start.slot.max(file.first));
@@ -167,25 +183,37 @@ impl Shared {
     /// The first slot above `slot` at which a file begins.
     pub fn next_start(&self, slot: Slot) -> Slot {
         let catalog = self.catalog.read();
-        let next = catalog.closed.partition_point(|(file, _)| file.first <= slot);
-        let files = catalog.closed.get(next).map(|(file, _)| file).into_iter().chain(&catalog.open);
+        let next = catalog.closed.partition_point(|it| it.file.first <= slot);
+        let files = catalog.closed.get(next).map(|it| &it.file).into_iter().chain(&catalog.open);
         files.map(|file| file.first).filter(|&first| first > slot).min().unwrap_or(Slot::LIMIT)
     }
 
-    /// Changes the closed and the open files in one step. Those that were deleted drop out.
-    pub fn change(&self, change: impl FnOnce(&mut Vec<Arc<ValueFile>>, &mut Vec<Arc<ValueFile>>)) {
-        let catalog = &mut *self.catalog.write();
-        let mut closed = Vec::from_iter(catalog.closed.drain(..).map(|(file, _)| file));
-        change(&mut closed, &mut catalog.open);
-        closed.sort_by_key(|file| (file.first, file.serial()));
-        let mut reach = Slot(0);
-        catalog.closed_bytes = 0;
-        for file in closed {
-            let state = file.state.read();
-            if state.name.is_some() {
-                reach = reach.max(state.end);
-                catalog.closed_bytes += state.bytes;
-                catalog.closed.push((file.clone(), reach));
+    pub fn add_open(&self, file: Arc<ValueFile>) {
+        self.catalog.write().open.push(file);
+    }
+
+    /// Takes note that `file` has been closed, truncated or deleted.
+    pub fn update(&self, file: &Arc<ValueFile>) {
+        let Catalog { closed, closed_bytes, open } = &mut *self.catalog.write();
+        open.retain(|it| !Arc::ptr_eq(it, file));
+        let from = closed.partition_point(|it| it.file.first < file.first);
+        let same_first = closed[from..].iter().take_while(|it| it.file.first == file.first);
+        let at = from + same_first.take_while(|it| !Arc::ptr_eq(&it.file, file)).count();
+        if closed.get(at).is_some_and(|it| Arc::ptr_eq(&it.file, file)) {
+            *closed_bytes -= closed.remove(at).bytes;
+        }
+        let state = file.state.read();
+        if state.name.is_some() {
+            let (file, end, bytes) = (file.clone(), state.end, state.bytes);
+            closed.insert(at, Closed { file, end, bytes, reach: Slot(0) });
+            *closed_bytes += bytes;
+        }
+        // Files seldom overlap, so this ends after one or two.
+        let mut reach = closed[..at].last().map_or(Slot(0), |it| it.reach);
+        for later in &mut closed[at..] {
+            reach = reach.max(later.end);
+            if std::mem::replace(&mut later.reach, reach) == reach {
+                break;
             }
         }
     }

@@ -68,7 +68,7 @@ impl Compactor {
         let (mut absent, mut live, mut start) =
             (Vec::new(), live.iter().copied().peekable(), range.start);
         // A file at a time, since a range may hold any number of dead values.
-        while start < range.end {
+        while start < range.end.min(Address::END) {
             let end = range.end.min(Address::first_of(self.values.0.next_start(start.slot)));
             for copy in self.values.locate(start..end)? {
                 let address = copy.cell.address;
@@ -164,7 +164,8 @@ impl Compactor {
         let is_due = garbage_bytes > self.garbage_bytes_max
             || sizes.len() as u64 > 64 + 8 * self.values.bytes_on_disk() / file_bytes;
         if let Some(dead) = sizes.iter().position(|size| size.live_bytes == 0) {
-            return Ok(Some(dead..dead + 1));
+            let run = sizes[dead..].iter().take(SOURCES_MAX).take_while(|it| it.live_bytes == 0);
+            return Ok(Some(dead..dead + run.count()));
         } else if !is_due {
             return Ok(None);
         }
@@ -227,10 +228,12 @@ impl Compactor {
         if let Some(file) = output {
             file.close_at(file.end(), &shared.folder)?;
             shared.folder.disk.sync_names()?;
-            shared.change(|closed, _| closed.push(file));
+            shared.update(&file);
         }
-        sources.iter().try_for_each(|(file, _)| file.close_at(Slot(0), &shared.folder))?;
-        shared.change(|_, _| {});
+        for (file, _) in sources {
+            file.close_at(Slot(0), &shared.folder)?;
+            shared.update(file);
+        }
         // A source that came back after a truncation had passed it over would undo that.
         Ok(shared.folder.disk.sync_names()?)
     }

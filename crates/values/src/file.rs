@@ -90,7 +90,8 @@ impl ValueFile {
             let state = self.state.read();
             let Some(name) = state.name else { return Ok(None) };
             let Some(handle) = folder.open(name)? else { return Ok(Some(Vec::new())) };
-            let range = range.start..range.end.min(Address::first_of(state.end));
+            let named = Address::all_of(self.first..state.end);
+            let range = range.start.max(named.start)..range.end.min(named.end);
             let Some((skipped, cells)) = state.table.cells(range, &*handle, self.salt) else {
                 drop(state);
                 self.load(&*handle)?;

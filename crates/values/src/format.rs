@@ -87,7 +87,7 @@ impl Cell {
     pub fn payload(&self, frame: &Bytes, salt: Salt) -> Option<Bytes> {
         let (found, checksum) = parse_header(frame, self.offset, salt)?;
         let payload = checked_payload(frame, found, checksum)?;
-        (found.address == self.address).then(|| frame.slice_ref(payload))
+        ((found.address, found.len) == (self.address, self.len)).then(|| frame.slice_ref(payload))
     }
 }
 

@@ -50,7 +50,7 @@ impl Values {
         bytes_max: usize,
     ) -> Result<Page> {
         let (mut chosen, mut bytes, mut end) = (Vec::<Located>::new(), 0, range.start);
-        while end < range.end && bytes < bytes_max as u64 {
+        while end < range.end.min(Address::END) && bytes < bytes_max as u64 {
             let start = end;
             end = range.end.min(Address::first_of(self.0.next_start(start.slot)));
             for copy in self.locate(start..end)? {
@@ -86,6 +86,10 @@ impl Values {
     /// Reads about `bytes_max` back from the device, to find rot. Returns where to go on from.
     pub fn scrub(&self, from: Address, bytes_max: usize) -> Result<Address> {
         let end = Address::first_of(self.0.next_start(from.slot));
+        // A file that someone has deleted would go on reading back for as long as it was open.
+        for file in self.0.overlapping(from..end) {
+            self.0.folder.handles.lock().pop(&file.serial());
+        }
         let (copies, mut bytes) = (self.locate(from..end)?, 0);
         let count = copies.iter().take_while(|copy| {
             bytes += copy.cell.stored_bytes();
@@ -104,7 +108,7 @@ impl Values {
             let mut copies = Vec::new();
             for file in self.0.overlapping(range.clone()) {
                 let Some(found) = file.locate(range.clone(), &self.0.folder)? else {
-                    self.0.change(|_, _| {});
+                    self.0.update(&file);
                     continue 'again;
                 };
                 copies.extend(found);

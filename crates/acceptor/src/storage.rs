@@ -68,10 +68,14 @@ impl Storage {
         let span = hard_state.span();
         log.expect_from(span.start.0);
         log.truncate(span.end.0)?;
-        // With no share past a gap, a crash may have come before the fragments in it were dropped.
-        let gap = hard_state.gap.clone();
-        fragments.truncate(if span.end == gap.end { gap.start } else { span.end })?;
+        fragments.truncate(span.end)?;
         let hard_state_file = HardStateFile::create(&*disk, &copies, seat, &hard_state)?;
+        // With no share past a gap, a crash may have come before the fragments in it were dropped.
+        // They go only now that the gap is durable: an older hard state would claim them.
+        let gap = hard_state.gap.clone();
+        if span.end == gap.end {
+            fragments.truncate(gap.start)?;
+        }
         log.trim(span.start.0)?;
         log.damage_at_open().into_iter().for_each(|entries| share_reader.note_damaged(entries));
         share_reader
@@ -149,9 +153,10 @@ impl Storage {
         match write {
             Write::Truncate(from) => {
                 self.sync()?;
+                let start = self.share_reader.span().start;
                 self.share_reader.change_chain(|chain| chain.truncate(from));
                 self.log.truncate(from.0)?;
-                self.truncate_fragments(from)?;
+                self.truncate_fragments(from.max(start))?;
             }
             Write::HardState(hard_state) => {
                 self.sync()?;

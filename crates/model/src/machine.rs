@@ -164,7 +164,7 @@ impl Disk {
         match write {
             Write::Truncate(from) => {
                 self.shares.retain(|slot, _| slot < from);
-                self.fragments.retain(|slot, _| slot < from);
+                self.fragments.retain(|&slot, _| slot < self.hard_state.span().start.max(*from));
             }
             Write::HardState(hard_state) => {
                 if hard_state.gap_exceeds(&self.hard_state.gap) {

@@ -58,7 +58,8 @@ pub enum Read {
 /// Writes must reach the disk in order. Only consecutive appends may share a sync.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Write {
-    /// Drops the shares and fragments of this slot and all after it.
+    /// Drops the shares and fragments of this slot and all after it. The fragments of trimmed slots
+    /// stay: the hard state claims them until it has a gap there.
     Truncate(Slot),
     /// Replaces the hard state. Shares below the start of its chain can then be dropped, and the
     /// next append may skip to there. If its gap has grown, all fragments from the gap's start

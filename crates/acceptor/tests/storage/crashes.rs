@@ -70,7 +70,7 @@ fn run(seed: u64) {
 }
 
 /// Starts the node again, perhaps losing power during that, until it is up.
-fn restart(disk: &Arc<MemoryDisk>, rng: &mut SmallRng) -> Node {
+pub fn restart(disk: &Arc<MemoryDisk>, rng: &mut SmallRng) -> Node {
     loop {
         if rng.random() {
             disk.crash(rng);

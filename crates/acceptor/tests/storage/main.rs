@@ -2,4 +2,7 @@
 
 mod crashes;
 mod faults;
+mod fragment_crashes;
+mod fragment_faults;
+mod history;
 mod node;

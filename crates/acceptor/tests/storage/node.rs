@@ -8,7 +8,7 @@ use acceptor::{Options, Result, Storage};
 use paxos::acceptor::Seat;
 use paxos::messages::{Accept, Prepare};
 use paxos::{Acceptor, AcceptorId, Ballot, ClusterId, DealingId, Incarnation, Reply, Request};
-use paxos::{Chain, Opening, Session, ShardId, Share, Slot, Tag, TestKey, Watermarks};
+use paxos::{Chain, Opening, Session, ShardId, Share, Signed, Slot, Tag, TestKey, Watermarks};
 use segments::MemoryDisk;
 
 pub const SEAT: Seat = Seat { cluster: ClusterId(7), shard: ShardId(0), number: AcceptorId(3) };
@@ -95,17 +95,22 @@ impl Leader {
         })
     }
 
+    pub fn watermarks(&self) -> Signed<Watermarks> {
+        let &Self { ballot, committed, trim, .. } = self;
+        TestKey(1).signer(SEAT.shard).sign(Watermarks {
+            ballot,
+            committed,
+            trim,
+            ..Watermarks::default()
+        })
+    }
+
     pub fn accept(&self, slots: Range<usize>) -> Request {
-        let (&Self { ballot, committed, trim, .. }, signer) = (self, TestKey(1).signer(SEAT.shard));
+        let (ballot, signer) = (self.ballot, TestKey(1).signer(SEAT.shard));
         let opening = Opening { ballot, recovered: self.recovered.clone(), ..Opening::default() };
         let accept = Accept {
             opening: Some(Box::new(signer.sign(opening))),
-            watermarks: signer.sign(Watermarks {
-                ballot,
-                committed,
-                trim,
-                ..Watermarks::default()
-            }),
+            watermarks: self.watermarks(),
             first: Slot(slots.start as u64),
             shares: self.shares[slots].to_vec(),
         };

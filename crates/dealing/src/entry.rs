@@ -42,6 +42,12 @@ impl Entry {
         self.values.binary_search_by_key(&address, |it| it.address).ok().map(|at| &self.values[at])
     }
 
+    /// False only for an entry that was decoded from bad bytes.
+    pub fn has_own_values(&self) -> bool {
+        self.values.is_sorted_by(|a, b| a.address < b.address)
+            && self.values.iter().all(|it| it.address.slot == self.tag.slot)
+    }
+
     /// About what its batch and values take in memory or in a message.
     pub fn weight(&self) -> usize {
         self.batch.len() + self.values.iter().map(Value::weight).sum::<usize>()

@@ -41,6 +41,9 @@ pub(crate) fn apply(state: &mut State, entry: &Entry) -> Result<()> {
         let (slot, end) = (tag.slot, mark.chain.end());
         return Err(Error::damaged(format!("slot {slot} does not follow the log ending at {end}")));
     }
+    if !entry.has_own_values() {
+        return Err(Error::damaged(format!("slot {} comes with another's values", tag.slot)));
+    }
     let batch = batch::decode(tag.slot, entry.batch.expose())?;
     mark.chain.push(tag);
     if let Some(totals) = batch.totals {

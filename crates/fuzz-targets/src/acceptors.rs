@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use acceptor::Storage;
-use paxos::messages::{Accept, Confirm, Prepare};
+use paxos::messages::{Accept, Backfill, Confirm, Prepare, Release};
 use paxos::{Acceptor, AcceptorId, Ballot, Incarnation, Reply, Request, Round, Session, Slot};
-use paxos::{Chain, Opening, Watermarks};
+use paxos::{Address, Addresses, Chain, Opening, Watermarks};
 use segments::{Disk, MemoryDisk};
 
 use crate::fixture::{self, contents, dealer, disk_with_log, entry, log_on, right_checksums, sign};
@@ -17,7 +17,7 @@ const NUMBER: AcceptorId = AcceptorId(3);
 /// Whatever it was told, it must be able to start again from what it wrote.
 pub const REQUESTS: Target = Target {
     name: "requests",
-    seeds: || vec![join(script().into_iter().map(encode))],
+    seeds: || [script(), script_with_values()].map(|it| join(it.into_iter().map(encode))).into(),
     feed: |input| {
         let disk = Arc::new(MemoryDisk::new());
         let mut node = Node::start(disk.clone(), NUMBER).unwrap();
@@ -56,7 +56,7 @@ pub const FOLDER: Target = Target {
         }
         let Ok(mut node) = Node::start(disk, NUMBER) else { return false };
         let held = node.storage.share_reader().fetch(Slot(0)..Slot(u64::MAX)).unwrap();
-        script().into_iter().for_each(|request| drop(node.ask(request)));
+        [script(), script_with_values()].concat().into_iter().for_each(|it| drop(node.ask(it)));
         !held.shares.is_empty()
     },
 };
@@ -91,7 +91,9 @@ impl Node {
         }
         self.rules.set_disk_health(self.storage.share_reader().health());
         let effect = self.rules.handle(request, self.now);
-        self.storage.carry_out([((), effect)]).unwrap().pop().map(|((), reply)| reply)
+        let reply = self.storage.carry_out([((), effect)]).unwrap().pop();
+        while self.storage.collector().step().unwrap() {}
+        reply.map(|((), reply)| reply)
     }
 }
 
@@ -141,5 +143,43 @@ fn script() -> Vec<Request> {
         Request::Fetch(session(2), Slot(0)..Slot(4)),
         Request::Accept(session(2), later.clone()),
         Request::Repair(session(2), later.shares),
+    ]
+}
+
+/// It takes two slots, skips three, is backfilled, and hears that half the values have died.
+fn script_with_values() -> Vec<Request> {
+    let fragments = |slots: std::ops::Range<u64>| {
+        let values =
+            Vec::from_iter(slots.flat_map(|slot| [0, 1].map(|it| fixture::value(slot, it))));
+        dealer().deal_values(&values, &[NUMBER]).remove(0)
+    };
+    let with_values = |slots| {
+        let mut accept = accept(NUMBER, 1, slots);
+        accept
+            .shares
+            .iter_mut()
+            .for_each(|it| it.fragments = fragments(it.tag.slot.0..it.tag.slot.0 + 1));
+        accept
+    };
+    let (session, watermarks) = (session(1), sign(watermarks(1, 6, 5)));
+    let backfill = |first, end| {
+        let (slots, fragments) = (Slot(first)..Slot(end), fragments(first..end));
+        Request::Backfill(session, Backfill { watermarks, slots, number: NUMBER, fragments })
+    };
+    let live = Addresses::from_iter((0..6).map(Slot).map(Address::first_of));
+    let (as_of, range) = (Slot(6), Address::all_of(Slot(0)..Slot(6)));
+    let release =
+        Release { watermarks, as_of, range, live: vec![live.clone()], garbage_bytes_max: 0 };
+    vec![
+        prepare(1),
+        Request::Accept(session, with_values(0..2)),
+        Request::Accept(session, Accept { watermarks, ..with_values(5..7) }),
+        backfill(2, 3),
+        backfill(3, 5),
+        Request::Release(session, release),
+        Request::Repair(session, with_values(6..7).shares),
+        Request::FetchFragments(session, live),
+        prepare(2),
+        Request::Fetch(self::session(2), Slot(0)..Slot(7)),
     ]
 }

@@ -2,13 +2,15 @@
 //! leaders disagreed about, and commits a write, while one peer says whatever the input does.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use dealing::Entry;
 use keeper::messages::{Feed, Follow, Heartbeat, Lead, Message, Outcome, ReadIndex, Write};
 use keeper::{Bootstrap, Input, Keeper, Output, RequestId, Settings};
 use paxos::{AcceptorId, Ballot, DealingId, KeeperId, Reply, Request, ShardId, Slot};
+use paxos::{Address, messages::Accept};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use records::{Records, Retention};
@@ -16,8 +18,8 @@ use segments::MemoryDisk;
 use store::Folder;
 use store::index::MemoryIndex;
 
-use crate::acceptors::{Node, accept, prepare, session};
-use crate::fixture::{self, CLUSTER, entry, right_checksums};
+use crate::acceptors::{Node, accept, prepare, session, watermarks};
+use crate::fixture::{self, CLUSTER, entry, right_checksums, sign};
 use crate::{Target, encode, join, split, stores};
 
 /// The first to be asked, so that it is among the first to answer.
@@ -28,28 +30,20 @@ const STEP: Duration = Duration::from_millis(100);
 /// More polls than a step needs. A hostile peer can keep a keeper busy, but only by talking.
 const POLLS_MAX: usize = 50;
 
+static LOG_WITH_VALUES: LazyLock<Vec<Entry>> = LazyLock::new(stores::entries_with_values);
+
 /// Each piece of the input takes the place of one reply of the hostile acceptor.
 pub const REPLIES: Target = Target {
     name: "replies",
-    seeds: || {
-        let mut replies = Vec::new();
-        Scene::new().play(|reply| {
-            replies.push(encode(reply.clone()));
-            Some(reply)
-        });
-        vec![join(replies)]
-    },
-    feed: |input| {
-        let (mut pieces, mut scene) = (split(input).into_iter(), Scene::new());
-        scene.play(|_| {
-            let mut reply = wire::decode(pieces.next()?).ok()?;
-            if let Reply::Fetched(_, fetched) = &mut reply {
-                right_checksums(&mut fetched.shares);
-            }
-            Some(reply)
-        });
-        scene.wrote
-    },
+    seeds: || vec![Scene::new().honest_replies()],
+    feed: |input| Scene::new().play_replies(input),
+};
+
+/// The same, where the keeper must rebuild values: some with their slots, and some of trimmed ones.
+pub const REPLIES_WITH_VALUES: Target = Target {
+    name: "replies-with-values",
+    seeds: || vec![Scene::with_values().honest_replies()],
+    feed: |input| Scene::with_values().play_replies(input),
 };
 
 /// Each piece of the input comes from another keeper, one at each step.
@@ -85,8 +79,21 @@ pub const KEEPER_MESSAGES: Target = Target {
         ];
         let submit =
             Message::Submit { ballot, writes: vec![Write { request_id, command: command() }] };
-        let script = script.into_iter().cycle().take(STEPS - 6).chain([submit]);
-        vec![join(script.map(encode))]
+        let of_values = [
+            script[0].clone(),
+            Message::Feed(Feed {
+                subscription: 1,
+                trim: Slot(0),
+                entries: vec![entry(0, 1, 0, b"")],
+            }),
+            Message::AskValues((0..4).map(Slot).map(Address::first_of).collect()),
+            Message::Values(Address::default()..Address::END, vec![fixture::value(0, 0)]),
+            Message::Fetched(LOG_WITH_VALUES[..2].to_vec()),
+        ];
+        let seed = |script: &[Message]| {
+            join(script.iter().cycle().take(STEPS - 6).chain([&submit]).cloned().map(encode))
+        };
+        vec![seed(&script), seed(&of_values)]
     },
     feed: |input| {
         let mut scene = Scene::new();
@@ -107,10 +114,20 @@ pub struct Scene {
     settings: Settings,
     folder: Folder,
     now: Duration,
+    steps: usize,
 }
 
 impl Scene {
     pub fn new() -> Self {
+        Self::among(acceptor_with_a_past, STEPS)
+    }
+
+    pub fn with_values() -> Self {
+        // It starts over at the trim point, and so is elected twice.
+        Self::among(acceptor_with_values, 2 * STEPS)
+    }
+
+    fn among(acceptor: fn(AcceptorId) -> Node, steps: usize) -> Self {
         let settings = Settings {
             id: KeeperId(0),
             name: fixture::founders().keeper(KeeperId(0)).unwrap().name.clone(),
@@ -130,7 +147,7 @@ impl Scene {
         let folder = Folder::new(disk, index, settings.store.clone());
         let (rng, now) = (StdRng::seed_from_u64(0), Duration::ZERO);
         Self {
-            acceptors: settings.quorums.acceptor_ids().map(acceptor_with_a_past).collect(),
+            acceptors: settings.quorums.acceptor_ids().map(acceptor).collect(),
             keeper: Keeper::new(settings.clone(), folder.open().unwrap(), rng, now),
             wrote: false,
             ballot: Ballot::default(),
@@ -138,12 +155,13 @@ impl Scene {
             settings,
             folder,
             now,
+            steps,
         }
     }
 
     /// `hostile` is given each honest reply of the hostile acceptor, and says what arrives instead.
     pub fn play(&mut self, mut hostile: impl FnMut(Reply) -> Option<Reply>) {
-        for step in 0..STEPS {
+        for step in 0..self.steps {
             self.now += STEP;
             if step % 8 == 0 {
                 self.keeper.handle(Input::Write(RequestId(step as u64 + 1), command()), self.now);
@@ -161,6 +179,27 @@ impl Scene {
             }
             self.keeper.status(self.now);
         }
+    }
+
+    fn honest_replies(mut self) -> Vec<u8> {
+        let mut replies = Vec::new();
+        self.play(|reply| {
+            replies.push(encode(reply.clone()));
+            Some(reply)
+        });
+        join(replies)
+    }
+
+    fn play_replies(mut self, input: &[u8]) -> bool {
+        let mut pieces = split(input).into_iter();
+        self.play(|_| {
+            let mut reply = wire::decode(pieces.next()?).ok()?;
+            if let Reply::Fetched(_, fetched) = &mut reply {
+                right_checksums(&mut fetched.shares);
+            }
+            Some(reply)
+        });
+        self.wrote
     }
 
     fn carry_out(&mut self, outputs: Vec<Output>, mut hostile: impl FnMut(Reply) -> Option<Reply>) {
@@ -209,6 +248,34 @@ fn acceptor_with_a_past(id: AcceptorId) -> Node {
     node
 }
 
+/// It has taken a whole log, and then its trim point. The last slot is not known to be committed.
+fn acceptor_with_values(id: AcceptorId) -> Node {
+    let (mut node, log) = (Node::start(Arc::new(MemoryDisk::new()), id).unwrap(), &LOG_WITH_VALUES);
+    let shares = log.iter().map(|entry| fixture::dealer().deal_one(entry, id)).collect();
+    let trim = log.iter().rev().skip(1).find_map(store::trim_point).unwrap();
+    let watermarks = sign(watermarks(1, log.len() as u64 - 1, trim.0));
+    node.ask(prepare(1));
+    node.ask(Request::Accept(session(1), Accept { shares, ..accept(id, 1, 0..0) }));
+    node.ask(Request::Accept(session(1), Accept { watermarks, ..accept(id, 1, 0..0) }));
+    node
+}
+
 fn command() -> Bytes {
     stores::put("patient/7").encode()
+}
+
+#[test]
+fn the_keeper_asks_for_fragments_with_shares_and_by_themselves() {
+    let (mut with_shares, mut alone) = (false, false);
+    Scene::with_values().play(|reply| {
+        match &reply {
+            Reply::Fetched(_, it) => {
+                with_shares |= it.shares.iter().any(|it| !it.fragments.is_empty())
+            }
+            Reply::Fragments(_, it) => alone |= !it.fragments.is_empty(),
+            _ => {}
+        }
+        Some(reply)
+    });
+    assert!(with_shares && alone);
 }

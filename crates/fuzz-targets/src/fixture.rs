@@ -3,9 +3,9 @@
 use std::sync::{Arc, LazyLock};
 
 use config::{Cluster, DevCluster, Tuning};
-use dealing::{Dealer, Entry, Plaintext, Seed};
+use dealing::{Dealer, Entry, Plaintext, Seed, Value, ValueKey};
 use paxos::acceptor::Seat;
-use paxos::{AcceptorId, ClusterId, DealingId, ShardId, Share, Sharing, Slot, Tag};
+use paxos::{AcceptorId, Address, ClusterId, DealingId, ShardId, Share, Sharing, Slot, Tag};
 use paxos::{Membership, Signed, Statement, TestKey};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -54,8 +54,16 @@ pub fn entry(slot: u64, dealing: u64, previous: u64, batch: &[u8]) -> Entry {
     }
 }
 
+pub fn value(slot: u64, index: u32) -> Value {
+    let key = ValueKey::random(&mut StdRng::seed_from_u64(slot ^ (u64::from(index) << 32)));
+    let body = Plaintext::new("allergic to penicillin");
+    Value { address: Address { slot: Slot(slot), index }, key, body }
+}
+
 pub fn right_checksums(shares: &mut [Share]) {
-    shares.iter_mut().for_each(|it| *it = Share::new(it.tag, it.number, it.body.clone()));
+    shares
+        .iter_mut()
+        .for_each(|it| it.checksum = Share::new(it.tag, it.number, it.body.clone()).checksum);
 }
 
 pub fn disk_with<'a>(files: impl IntoIterator<Item = (&'a str, Vec<u8>)>) -> Arc<MemoryDisk> {

@@ -2,15 +2,18 @@
 
 use std::sync::Arc;
 
+use dealing::Entry;
 use keeper::RequestId;
 use keeper::messages::{Feed, Heartbeat, Message, Write};
-use paxos::messages::{Accept, Probed};
-use paxos::{Ballot, Chain, Opening, Reply, Request, ShardId, Signed, Slot, Statement, TestKey};
+use paxos::messages::{Accept, Probed, Release};
+use paxos::{
+    Address, Ballot, Chain, Opening, Reply, Request, ShardId, Signed, Slot, Statement, TestKey,
+};
 
 use crate::acceptors::{Node, accept, prepare, session, watermarks};
 use crate::cluster::{HOSTILE, STEPS, Scene};
-use crate::fixture::{entry, founders, sign};
-use crate::{join, stores};
+use crate::fixture::{entry, founders, sign, value};
+use crate::{encode, join, stores};
 
 #[test]
 fn an_acceptor_cannot_use_up_the_ballots() {
@@ -117,6 +120,28 @@ fn rows_with_a_vast_length_or_a_loop_are_damage() {
     assert!(reads(4, &[]));
     assert!(!reads(u64::MAX, &[]));
     assert!(!reads(4, &trail));
+}
+
+#[test]
+fn a_release_or_a_fetch_that_reaches_past_the_last_slot_ends() {
+    let mut node = Node::start(Arc::default(), HOSTILE).unwrap();
+    node.ask(prepare(1));
+    node.ask(Request::Accept(session(1), accept(HOSTILE, 1, 0..1)));
+    let (watermarks, range) = (sign(watermarks(1, 1, 0)), Address::all_of(Slot(0)..Slot(u64::MAX)));
+    let release =
+        Release { watermarks, as_of: Slot(1), range, live: Vec::new(), garbage_bytes_max: 0 };
+    node.ask(Request::Release(session(1), release));
+    node.ask(prepare(2));
+    let reply = node.ask(Request::Fetch(session(2), Slot(0)..Slot(u64::MAX)));
+    assert!(matches!(reply, Some(Reply::Fetched(_, it)) if it.shares.len() == 1));
+}
+
+#[test]
+fn an_entry_with_the_values_of_another_slot_is_refused() {
+    for slot in [1, u64::MAX] {
+        let entry = Entry { values: Arc::new(vec![value(slot, 0)]), ..entry(0, 1, 0, b"") };
+        assert!(!stores::ENTRIES.check(&encode(entry)));
+    }
 }
 
 fn forge<T: Statement>(statement: T) -> Signed<T> {

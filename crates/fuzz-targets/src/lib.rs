@@ -14,6 +14,7 @@ mod found;
 mod links;
 mod shares;
 mod stores;
+mod values;
 
 use bytes::Bytes;
 
@@ -35,22 +36,28 @@ pub struct Target {
     pub feed: fn(&[u8]) -> bool,
 }
 
-pub const TARGETS: [Target; 16] = [
+pub const TARGETS: [Target; 22] = [
     links::FRAMES,
     links::HELLO,
     links::BADGE,
     links::RENEWAL,
     acceptors::REQUESTS,
     cluster::REPLIES,
+    cluster::REPLIES_WITH_VALUES,
     cluster::KEEPER_MESSAGES,
     conversations::CONVERSATION,
     shares::REBUILD,
+    shares::FRAGMENTS,
     files::SEGMENTS,
+    values::VALUE_FILES,
+    values::ADDRESSES,
     acceptors::FOLDER,
     stores::BATCHES,
+    stores::ENTRIES,
     stores::KEEPER_FOLDER,
     stores::ROWS,
     stores::COMMANDS,
+    stores::COMMANDS_WITH_VALUES,
     files::CONFIGURATION,
 ];
 

@@ -1,7 +1,7 @@
-//! Heaps of shares. Whatever is in one, only the entry that was dealt may come out.
+//! Heaps of shares and of fragments. Whatever is in one, only what was dealt may come out.
 
-use dealing::{Dealer, Entry};
-use paxos::{Share, Sharing};
+use dealing::{Dealer, Entry, ValueRef};
+use paxos::{AcceptorId, Fragment, Share, Sharing};
 
 use crate::fixture::{self, CLUSTER, right_checksums};
 use crate::{Target, encode, join, split};
@@ -29,6 +29,40 @@ pub const REBUILD: Target = Target {
         outcomes.iter().any(Option::is_some)
     },
 };
+
+/// Each piece is what the next acceptor sent.
+pub const FRAGMENTS: Target = Target {
+    name: "fragments",
+    seeds: || dealers().map(|it| join(fragments(&it).into_iter().map(encode))).into(),
+    feed: |input| {
+        let decoded = split(input).into_iter().map(|piece| wire::decode(piece).unwrap_or_default());
+        let sent: Vec<(AcceptorId, Vec<Fragment>)> =
+            CLUSTER.quorums().acceptor_ids().zip(decoded).collect();
+        let sources = Vec::from_iter(sent.iter().map(|(number, it)| (*number, &it[..])));
+        let value = fixture::value(5, 1);
+        let wanted =
+            ValueRef { address: value.address, key: value.key, len: value.body.len() as u32 };
+        let outcomes = dealers().map(|dealer| {
+            let (rebuilt, dealt) = (dealer.rebuild_value(&wanted, &sources), fragments(&dealer));
+            let is_honest = |number: &AcceptorId| sent[number.index()].1 == dealt[number.index()];
+            let honest = sent.iter().filter(|(number, _)| is_honest(number)).count();
+            assert!(rebuilt.is_some() || honest < CLUSTER.quorums().threshold());
+            rebuilt.inspect(|rebuilt| {
+                assert!(
+                    rebuilt.value.body.expose() == value.body.expose(),
+                    "a wrong value was rebuilt"
+                );
+                assert!(!rebuilt.forged.iter().any(is_honest));
+            })
+        });
+        outcomes.iter().any(Option::is_some)
+    },
+};
+
+fn fragments(dealer: &Dealer) -> Vec<Vec<Fragment>> {
+    let numbers = Vec::from_iter(CLUSTER.quorums().acceptor_ids());
+    dealer.deal_values(&[fixture::value(5, 0), fixture::value(5, 1)], &numbers)
+}
 
 fn dealers() -> [Dealer; 2] {
     [Sharing::Shamir, Sharing::Ssms].map(|sharing| Dealer::new(sharing, CLUSTER.quorums()))

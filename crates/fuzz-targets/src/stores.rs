@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use dealing::Entry;
 use etcd_proto::request_op::Request as Operation;
 use etcd_proto::*;
 use rand::SeedableRng;
@@ -11,10 +12,10 @@ use rand::rngs::StdRng;
 use records::{Budget, Records, Request, Retention};
 use segments::MemoryDisk;
 use store::index::MemoryIndex;
-use store::{Executor, Folder, Index, Reader, StateMachine, Transaction, View, Work};
+use store::{Executor, Folder, Index, Options, Reader, StateMachine, Transaction, View, Work};
 
 use crate::fixture::{disk_with_log, entry, log_on, store_options};
-use crate::{Target, join, split};
+use crate::{Target, encode, join, split};
 
 const BUDGET: Budget = Budget { keys: 1000, response_bytes: 1 << 18 };
 
@@ -28,7 +29,19 @@ pub const BATCHES: Target = Target {
     },
     feed: |input| {
         let mut store = Store::empty();
-        let applied = split(input).iter().try_for_each(|batch| store.apply(batch));
+        let applied = split(input).iter().try_for_each(|batch| store.apply(entry(0, 0, 0, batch)));
+        applied.and_then(|()| store.exercise()).is_ok()
+    },
+};
+
+/// Each piece is a committed batch with its values, of which some may be missing or another's.
+pub const ENTRIES: Target = Target {
+    name: "entries",
+    seeds: || vec![join(entries_with_values().into_iter().map(encode))],
+    feed: |input| {
+        let mut store = Store::with_values();
+        let mut entries = split(input).into_iter().filter_map(|it| wire::decode(it).ok());
+        let applied = entries.try_for_each(|entry| store.apply(entry));
         applied.and_then(|()| store.exercise()).is_ok()
     },
 };
@@ -45,7 +58,9 @@ pub const KEEPER_FOLDER: Target = Target {
         let (pieces, index) = (split(input), Arc::new(MemoryIndex::new()));
         let Ok(mark) = postcard::from_bytes(&pieces[0]) else { return false };
         index.create(mark).unwrap();
-        Store::open(disk_with_log(&pieces[1..]), index).and_then(Store::exercise).is_ok()
+        Store::open(disk_with_log(&pieces[1..]), index, store_options())
+            .and_then(Store::exercise)
+            .is_ok()
     },
 };
 
@@ -70,14 +85,13 @@ pub const ROWS: Target = Target {
 pub const COMMANDS: Target = Target {
     name: "commands",
     seeds: || vec![join(script().iter().map(|request| request.encode().into()))],
-    feed: |input| {
-        let mut store = Store::empty();
-        let replies = split(input).into_iter().map(|it| store.execute(records(), it).unwrap());
-        let rejected = replies.filter(|it| records::decode_reply(it.clone()).unwrap().is_err());
-        let well_formed = rejected.count() == 0;
-        store.exercise().unwrap();
-        well_formed
-    },
+    feed: |input| Store::empty().serve(input),
+};
+
+pub const COMMANDS_WITH_VALUES: Target = Target {
+    name: "commands-with-values",
+    seeds: COMMANDS.seeds,
+    feed: |input| Store::with_values().serve(input),
 };
 
 struct Store {
@@ -85,37 +99,68 @@ struct Store {
     reader: Reader,
     disk: Arc<MemoryDisk>,
     index: Arc<MemoryIndex>,
+    options: Options,
+    applied: Vec<Entry>,
 }
 
 impl Store {
-    fn open(disk: Arc<MemoryDisk>, index: Arc<MemoryIndex>) -> store::Result<Self> {
-        let folder = Folder::new(disk.clone(), index.clone(), store_options());
+    fn open(
+        disk: Arc<MemoryDisk>,
+        index: Arc<MemoryIndex>,
+        options: Options,
+    ) -> store::Result<Self> {
+        let folder = Folder::new(disk.clone(), index.clone(), options.clone());
         let parts = folder.open()?;
-        Ok(Self { reader: parts.reader.clone(), parts, disk, index })
+        Ok(Self { reader: parts.reader.clone(), parts, disk, index, options, applied: Vec::new() })
     }
 
     fn empty() -> Self {
-        Self::open(Arc::default(), Arc::default()).unwrap()
+        Self::open(Arc::default(), Arc::default(), store_options()).unwrap()
+    }
+
+    /// It is empty, and every body that it is given becomes a value.
+    fn with_values() -> Self {
+        let options = Options { separate_value_bytes: 1, ..store_options() };
+        Self::open(Arc::default(), Arc::default(), options).unwrap()
     }
 
     fn used() -> Self {
-        let mut store = Self::empty();
-        for request in script() {
-            store.execute(records(), request.encode()).unwrap();
-            store.parts.settle().unwrap();
-        }
-        store
+        Self::empty().after(script())
     }
 
-    fn apply(&mut self, batch: &[u8]) -> store::Result<()> {
+    fn after(mut self, requests: Vec<Request>) -> Self {
+        for request in requests {
+            self.execute(records(), request.encode()).unwrap();
+            self.parts.settle().unwrap();
+        }
+        self
+    }
+
+    /// Returns whether no request was rejected.
+    fn serve(mut self, input: &[u8]) -> bool {
+        let replies = split(input).into_iter().map(|it| self.execute(records(), it).unwrap());
+        let rejected = replies.filter(|it| records::decode_reply(it.clone()).unwrap().is_err());
+        let well_formed = rejected.count() == 0;
+        self.exercise().unwrap();
+        well_formed
+    }
+
+    /// In the next slot, whatever its tag says.
+    fn apply(&mut self, Entry { batch, values, .. }: Entry) -> store::Result<()> {
         let slot = self.reader.applied();
         let previous = self.reader.chain().previous(slot).unwrap_or_default();
-        self.parts.applier.apply(vec![entry(slot.0, 1, previous.0, batch)])
+        let entry = Entry { batch, values, ..entry(slot.0, 1, previous.0, b"") };
+        self.applied.push(entry.clone());
+        self.parts.applier.apply(vec![entry])
     }
 
     fn execute(&mut self, machine: Arc<dyn StateMachine>, command: Bytes) -> store::Result<Bytes> {
-        let mut executor =
-            Executor::new(self.reader.clone(), machine, store_options(), StdRng::seed_from_u64(0));
+        let mut executor = Executor::new(
+            self.reader.clone(),
+            machine,
+            self.options.clone(),
+            StdRng::seed_from_u64(0),
+        );
         Ok(self.run(&mut executor, vec![command], None)?.remove(0))
     }
 
@@ -138,7 +183,8 @@ impl Store {
         };
         let mut replies = Vec::new();
         for executed in executor.run(work)? {
-            self.apply(executed.sealed.batch.expose())?;
+            let store::Sealed { batch, values } = executed.sealed;
+            self.apply(Entry { batch, values, ..entry(0, 0, 0, b"") })?;
             replies.extend(executed.replies.into_iter().map(Result::unwrap));
         }
         Ok(replies)
@@ -146,21 +192,30 @@ impl Store {
 
     /// Writes, cleans, saves, starts again and reads everything.
     fn exercise(mut self) -> store::Result<()> {
+        self.write_and_clean(Arc::new(PutRows), join([b"c".into(), b"head".into()]).into())?;
+        let snapshot = Self::open(self.disk, self.index, self.options)?.reader.snapshot();
+        snapshot.scan(&[], None).try_for_each(|row| snapshot.body(&row?.1).map(drop))
+    }
+
+    fn write_and_clean(
+        &mut self,
+        machine: Arc<dyn StateMachine>,
+        command: Bytes,
+    ) -> store::Result<()> {
         let mut executor = Executor::new(
             self.reader.clone(),
-            Arc::new(PutRows),
-            store_options(),
+            machine,
+            self.options.clone(),
             StdRng::seed_from_u64(0),
         );
         let mut gc_scanner = store::gc::Scanner::new(&executor);
         for _ in 0..3 {
             let chunk = gc_scanner.scan(&executor)?;
-            self.run(&mut executor, vec![join([b"c".into(), b"head".into()]).into()], chunk)?;
+            self.run(&mut executor, vec![command.clone()], chunk)?;
             self.parts.maintainer.tick(Duration::from_secs(60));
             self.parts.settle()?;
         }
-        let snapshot = Self::open(self.disk, self.index)?.reader.snapshot();
-        snapshot.scan(&[], None).try_for_each(|row| snapshot.body(&row?.1).map(drop))
+        Ok(())
     }
 }
 
@@ -173,6 +228,16 @@ impl StateMachine for PutRows {
         }
         Ok(Bytes::new())
     }
+}
+
+/// A log from slot 0, in which values are created, die, and outlive their slots.
+pub fn entries_with_values() -> Vec<Entry> {
+    let mut store = Store::with_values().after(script());
+    while store.reader.snapshot().trim().0 < 5 {
+        assert!(store.applied.len() < 100, "nothing is trimmed");
+        store.write_and_clean(records(), put("c").encode()).unwrap();
+    }
+    store.applied
 }
 
 fn records() -> Arc<dyn StateMachine> {

@@ -47,6 +47,9 @@ struct Catalog {
     open: Vec<Arc<ValueFile>>,
 }
 
+/// Files that a crash left open or partial, with the names that they were found under.
+type Unfinished = Vec<(Arc<ValueFile>, Name)>;
+
 struct Closed {
     file: Arc<ValueFile>,
     end: Slot,
@@ -133,7 +136,7 @@ impl Values {
     }
 
     /// With the closed files in its catalog, and the others beside it.
-    fn list(disk: Arc<dyn Disk>, options: Options) -> Result<(Self, Vec<(Arc<ValueFile>, Name)>)> {
+    fn list(disk: Arc<dyn Disk>, options: Options) -> Result<(Self, Unfinished)> {
         let names = disk.list()?.into_iter();
         let mut names =
             Vec::from_iter(names.filter_map(|(name, bytes)| Some((Name::parse(&name)?, bytes))));

@@ -125,7 +125,10 @@ fn no_live_value_is_lost_and_no_truncated_one_returns_wherever_the_power_is_cut(
                     rig.compactor.allow_garbage(0);
                     rig.compactor.step()
                 }
-                _ => Ok(rig.check()),
+                _ => {
+                    rig.check();
+                    Ok(())
+                }
             };
             if result.is_err() {
                 rig.reopen();

@@ -24,5 +24,15 @@ After the fixes, libFuzzer ran each of the 14 targets for 150 s on one core of a
 found nothing: from 60,000 inputs for the two that run a whole keeper to 15 million for `frames`.
 `fuzz/run` repeats that, and `cargo test` tries 5,000 blind mutations of each in about 10 s.
 
+Six targets came with values: `value-files`, `addresses`, `fragments`, `entries`, `commands-with-values` and
+`replies-with-values`. `requests` and `keeper-messages` gained seeds. They have had blind mutation only, which found:
+
+| what | who could cause it |
+|---|---|
+| A release that reached past the last slot looped for ever, as would a fetch | A faulty keeper |
+| An entry with another slot's values overflowed an address | A faulty keeper |
+| An entry under a site key that the leader lacks: a panic | A faulty keeper |
+| A table with a wrong length hid a value from some reads and not others | Damage that passes a checksum |
+
 Not fuzzed: TLS, HTTP/2 and gRPC framing, and the index library's own files. The store's tests flip
 bits in those files, and its mark is fuzzed through the index in memory.

@@ -130,6 +130,21 @@ They are slow, because nearly every state needs its successors tried afresh. So 
 | *seven* `--liars 1 --restores 2 --restarts 1 --terms 3 --trims 1 --aided` | 40 | 32 s |
 | `--restores 3 --restarts 2 --terms 4 --writes 2 --trims 2 --aided` | 2,000 | 15 s |
 
+### With values
+
+Each slot creates one value, and a backfill of one slot is a step. A committed value must keep its quorum after its
+slot is trimmed, and outside its gap an acceptor must hold each trimmed slot's own fragment. The counts are from just before and after that change:
+
+| flags | before | after |
+|---|---|---|
+| `--liars 1 --terms 3` | 315,158 | 315,158 |
+| `--spares 1 --steps 3 --terms 1` | 18,671 | 18,671 |
+| `--liars 1 --trims 1 --aided` | stuck | 2,101 |
+| `--acceptors 5 --threshold 3 --prepare-quorum 4 --accept-quorum 4 --liars 1 --trims 1 --aided` | stuck | 5,950 |
+
+So values cost no state until a trim. We had feared that a leader without backfill would silently shrink the search.
+It did not go unnoticed: the check of progress failed at once, with a term that could never commit.
+
 ### With moves
 
 On 8-core VMs. *Move* stands for `--spares 1 --steps 3`. `--no-outlook` tries no successor, and so checks
@@ -163,7 +178,7 @@ overlapping leaders are mostly walked. *Many* stands for `--spares 2 --steps 8 -
 
 ## That it can fail
 
-The tests defeat twenty-one safeguards from outside (`--without`; see `src/rule.rs`), and each gives a
+The tests defeat twenty-three safeguards from outside (`--without`; see `src/rule.rs`), and each gives a
 counterexample.
 
 | defeated | what the model finds | story |
@@ -187,6 +202,8 @@ counterexample.
 | A vote counts only with the current opening | slot missed | `vote_counts_only_with_the_current_opening` |
 | A candidate follows a later membership | slot committed twice, stale read, a fork, a share for a former holder | `restored_keeper_cannot_use_a_replaced_acceptor`, `liars_cannot_hide_a_step` |
 | A retired acceptor keeps its opening | slot missed | `retired_acceptor_sends_a_stale_keeper_onward` |
+| An acceptor with a gap does not vote | a value loses its quorum, after a lost disk or a move | `gap_is_no_vote` |
+| One that skips drops the fragments that it cannot verify | a fragment of a dealing that lost passes for the value | `uncommitted_suffix_below_the_trim_point` |
 
 Now that every denial is doubted, one lost disk does no more harm than a liar. What admission and the
 second round add is that another disk may be lost after it.
@@ -228,6 +245,7 @@ with q2 = 3 every commit needs everyone, and too little can go wrong.
 
 ## What it does not cover
 
+- Releases: no value dies. The `release` stories cover those. And a leader is given the values that it backfills.
 - Rot, torn writes, timeouts, elections, challenges, and the bound on a recovery's memory.
 - Exhaustively: a liar together with a lost disk, two lost disks at once, seven acceptors over more
   than two terms and the one after, and liars with more than one write a term.

@@ -46,8 +46,10 @@ fn a_keeper_that_starts_over_is_not_outrun_by_the_trim_point() {
 
 #[test]
 fn a_leader_whose_clock_jumps_does_not_take_the_acceptors_for_slow() {
-    let mut story = calm(Tuning::default(), |scenario| scenario.latency = 10 * MS);
+    let mut story =
+        calm(Tuning { window_slots: 1, ..Tuning::default() }, |it| it.latency = 10 * MS);
     story.require_service("the first start");
+    story.wait(500 * MS);
     let leader = story.leader();
     let (index, node) = (usize::from(leader.0), Node::Keeper(leader));
     let cut = Cut { until: story.world.cx.now + 200 * MS, holds: true };

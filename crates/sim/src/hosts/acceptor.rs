@@ -6,7 +6,7 @@ use acceptor::{Contents, Options, Storage};
 use liar::{Liar, Loot, Outgoing, Plot};
 use paxos::acceptor::{Effect, Read, Seat, Write};
 use paxos::{Acceptor, AcceptorId, Incarnation, KeeperId, Reply, Request, Session, Share, Slot};
-use paxos::{Address, Fragment, Opening, Rank, Signed};
+use paxos::{Address, Ballot, Fragment, Opening, Rank, Signed};
 use rand::RngExt;
 use segments::{Disk, MemoryDisk};
 
@@ -56,6 +56,8 @@ struct Process {
     may_hide_rot: bool,
     /// A step of garbage collection has been scheduled.
     is_collecting: bool,
+    /// The latest release that it has acted on: as of which slot, and under which ballot.
+    released: (Slot, Ballot),
 }
 
 impl AcceptorHost {
@@ -111,8 +113,15 @@ impl AcceptorHost {
         let now = self.machine.clock.read(cx.now);
         let rules = Acceptor::new(seat, self.incarnation, hard_state, watermarks, now);
         let (queue, is_purging, may_hide_rot) = (Vec::new(), false, false);
-        self.process =
-            Some(Process { rules, storage, queue, is_purging, may_hide_rot, is_collecting: false });
+        self.process = Some(Process {
+            rules,
+            storage,
+            queue,
+            is_purging,
+            may_hide_rot,
+            is_collecting: false,
+            released: Default::default(),
+        });
         for keeper in 0..cx.scenario.machines().0 {
             cx.reconnect(self.id, KeeperId(keeper as u8), cx.now);
         }
@@ -140,7 +149,7 @@ impl AcceptorHost {
     }
 
     #[cfg(test)]
-    pub fn session(&self, ballot: paxos::Ballot) -> Session {
+    pub fn session(&self, ballot: Ballot) -> Session {
         Session { ballot, incarnation: self.incarnation }
     }
 
@@ -186,7 +195,9 @@ impl AcceptorHost {
     }
 
     fn handle_honestly(&mut self, from: KeeperId, mut request: Request, cx: &mut Context) {
-        let Some(Process { rules, storage, queue, .. }) = &mut self.process else { return };
+        let Some(Process { rules, storage, queue, released, .. }) = &mut self.process else {
+            return;
+        };
         let (was_proven, promised) = (rules.is_proven(), rules.hard_state().promised());
         let (start, end) = (rules.hard_state().span().start, rules.hard_state().end);
         storage.share_reader().shed_shares_if_full(&mut request, 0);
@@ -220,6 +231,15 @@ impl AcceptorHost {
         }
         if let Effect::SyncThenSend { writes, reply } = &effect {
             cx.oracle.votes.decided(self.id, hard_state, reply);
+            if let Some(Write::Release(release)) = writes.last() {
+                let (as_of, ballot) = (release.as_of, hard_state.promised());
+                let is_fresh = as_of >= released.0 || ballot == released.1 || self.liar.is_some();
+                assert!(
+                    is_fresh,
+                    "P7: {ballot} asks for values that an earlier leader has released"
+                );
+                *released = (as_of, ballot).max(*released);
+            }
             if writes.iter().any(|write| matches!(write, Write::Backfill { .. })) {
                 tracing::info!("an acceptor was backfilled");
                 moments.push(Moment::Backfill);
@@ -477,7 +497,9 @@ impl AcceptorHost {
         self.check_fragments(self.machine.disk.fork(), cx);
         let damaged = share_reader.health().damaged.into_iter();
         for slot in damaged.flat_map(|slots| slots.start.0..slots.end.0).map(Slot) {
-            let has_dead = cx.oracle.values.of(slot..slot + 1).any(|(_, it)| it.died.is_some());
+            // It reports ranges, which may span slots that have no value.
+            let mut values = cx.oracle.values.of(slot..slot + 1).peekable();
+            let has_dead = values.peek().is_none() || values.any(|(_, it)| it.died.is_some());
             assert!(has_dead || self.has_rotten_frame, "P1: a sound disk reports damage in {slot}");
             tracing::info!("a sound acceptor missed a dead or repaired fragment");
         }

@@ -7,7 +7,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use dealing::{Dealer, Entry, ValueRef};
 use paxos::messages::{Backfill, Release};
-use paxos::{AcceptorId, Address, Addresses, Ballot, DealingId, Fragment, Share, Slot};
+use paxos::{AcceptorId, Address, Addresses, DealingId, Fragment, Share, Slot};
 
 use super::shows_a_record;
 
@@ -18,8 +18,6 @@ pub struct Values {
     /// The dealing in each committed slot.
     log: Vec<DealingId>,
     committed: BTreeMap<Address, Life>,
-    /// The latest `as_of` in a release of each leader.
-    released: BTreeMap<Ballot, Slot>,
     /// The rows that have a value now.
     rows: BTreeMap<Vec<u8>, Address>,
 }
@@ -143,14 +141,10 @@ impl Values {
         self.check_fragments(to, slots.clone(), fragments, committed);
     }
 
-    pub fn check_release(&mut self, Release { watermarks, as_of, range, live, .. }: &Release) {
+    pub fn check_release(&self, Release { watermarks, as_of, range, live, .. }: &Release) {
         let committed = watermarks.unverified().committed;
         let is_covered = *as_of <= committed && range.end <= Address::first_of(committed);
         assert!(is_covered, "P1: a release outruns the commit point that comes with it");
-        let ballot = watermarks.unverified().ballot;
-        let is_stale = self.released.range(..ballot).any(|(_, earlier)| earlier > as_of);
-        assert!(!is_stale, "P7: {ballot} asks for values that an earlier leader has released");
-        self.released.insert(ballot, *as_of);
         let kept = Vec::from_iter(live.iter().flat_map(Addresses::iter));
         for (address, life) in self.committed.range(range.clone()) {
             let is_kept = kept.binary_search(address).is_ok();

@@ -45,6 +45,11 @@ impl Collector {
         }
     }
 
+    /// The fragments from this slot on have been dropped on purpose, so no waiting release misses them.
+    pub(crate) fn note_truncation(&self, from: Slot) {
+        self.0.queue.lock().iter_mut().for_each(|queued| queued.end = queued.end.min(from));
+    }
+
     /// Does a few milliseconds' work, and returns whether there was any.
     pub fn step(&self) -> Result<bool> {
         let Shared { share_reader, queue, compactor } = &*self.0;

@@ -201,6 +201,7 @@ impl Storage {
     }
 
     fn truncate_fragments(&mut self, from: Slot) -> Result<()> {
+        self.collector.note_truncation(from);
         if self.share_reader.fragments.end() > from {
             self.new_fragments.close()?;
             self.old_fragments.close()?;

@@ -14,7 +14,7 @@ use crate::context::Node;
 use crate::hosts::Machine;
 use crate::network::Cut;
 use crate::oracle::Operation;
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, Seating};
 
 #[test]
 fn rot_in_a_slot_that_loses_does_not_keep_a_store_from_being_whole() {
@@ -100,6 +100,18 @@ fn files_in_which_one_value_lives_on_are_compacted() {
         (0..12).for_each(|_| story.put(0));
     }
     story.require_compaction();
+}
+
+#[test]
+fn a_release_that_waits_while_an_acceptor_retires_finds_no_damage() {
+    let mut story = with_values(|scenario| scenario.seating = Seating::Moving);
+    (0..4).for_each(|key| story.put(key));
+    story.world.acceptors[2].machine.disk_stalled_until = story.world.cx.now + 3000 * MS;
+    (0..12).for_each(|_| story.put(0));
+    story.world.replace(acceptor(3), acceptor(10));
+    story.settle();
+    story.wait(4000 * MS);
+    assert!(story.world.acceptors[2].is_whole(&story.world.cx));
 }
 
 /// Every record is a value, files are small, and nothing is trimmed unless the script says so.

@@ -49,16 +49,18 @@ fn a_leader_whose_clock_jumps_does_not_take_the_acceptors_for_slow() {
     let mut story =
         calm(Tuning { window_slots: 1, ..Tuning::default() }, |it| it.latency = 10 * MS);
     story.require_service("the first start");
-    story.wait(500 * MS);
     let leader = story.leader();
     let (index, node) = (usize::from(leader.0), Node::Keeper(leader));
+    story.kill_keepers_but(node);
+    story.wait(3000 * MS);
+    let ballot = story.world.keepers[index].ballot();
     let cut = Cut { until: story.world.cx.now + 200 * MS, holds: true };
     (1..=7).for_each(|id| story.world.cx.cut(acceptor(id), node, cut));
     story.world.call(index, true);
     story.wait(150 * MS);
     story.world.keepers[index].machine.clock.jump(60_000 * MS);
     story.wait(2000 * MS);
-    assert_eq!(story.leader(), leader);
+    assert_eq!(story.world.keepers[index].ballot(), ballot);
 
     // Nothing tells it that these shares were lost, so it has to give up on them.
     story.leave_a_slot_on_two_acceptors();

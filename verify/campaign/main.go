@@ -53,7 +53,13 @@ func main() {
 	var clusters errgroup.Group
 	clusters.SetLimit(*parallel)
 	began := time.Now()
-	for number, r := range slices.Concat(plan(*soakFaults, *shards), stepRounds(*stepFaults, *seed), valueRounds()) {
+	rounds := append(plan(*soakFaults, *shards), stepRounds(*stepFaults, *seed)...)
+	// How many those are depends on the seed, and must not decide the modes of the rest.
+	others := len(rounds)
+	for number, r := range append(rounds, valueRounds()...) {
+		if number >= others {
+			number -= others
+		}
 		// Modes alternate, so two runs with consecutive seeds put every round through both.
 		sharing := []string{"ssms", "shamir"}[(*seed+uint64(number))%2]
 		options := r.layout

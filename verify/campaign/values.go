@@ -50,6 +50,8 @@ func valueRounds() (rounds []round) {
 	add("space", gentle, separated.SpaceReturnsAfterARestart)
 	add("space", trial.Options{Load: separated.Load, Spares: true}, separated.RedealErasesALargeValue)
 	add("space", trial.Options{Load: separated.Load, Tuning: separated.Small}, separated.StandbyFullOfDeadValues)
+	add("space", trial.Options{Load: separated.Load, Tuning: separated.Small}, func(t *trial.Trial) { separated.OneDeleteMakesRoom(t, t.Keepers()) })
+	add("space", trial.Options{Load: separated.Load, Tuning: separated.Small}, func(t *trial.Trial) { separated.OneDeleteMakesRoom(t, t.Pick(3, t.Acceptors())) })
 	add("sparse-repair", gentle, separated.SparseRepair)
 	add("overload", trial.Options{Load: load.Heavy}, fill, func(t *trial.Trial) { separated.CatchUpUnderOverload(t, t.Pick(1, t.Acceptors())) })
 	add("overload", trial.Options{Load: load.Heavy}, fill, func(t *trial.Trial) { separated.CatchUpUnderOverload(t, t.Pick(1, t.Keepers().Except(t.Leader()))) })

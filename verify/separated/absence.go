@@ -4,6 +4,8 @@ package separated
 
 import (
 	"fmt"
+	"os"
+	"strings"
 	"time"
 
 	"blindlog/verify/cluster"
@@ -140,4 +142,8 @@ func LiarsBesideEmptyKeepers(t *trial.Trial, plot string, liars cluster.Nodes) {
 func CatchUpUnderOverload(t *trial.Trial, victim cluster.Nodes) {
 	t.Throttle(t.Keepers(), t.Nodes, 2*slowLink)
 	t.Survive(trial.Wipe, victim)
+	log, err := os.ReadFile(victim[0].Log())
+	t.Must(err)
+	times := strings.Count(string(log), "starting over")
+	t.Require(times <= 2, "%v started over %d times", victim, times)
 }

@@ -21,6 +21,7 @@ const (
 	Cut      Damage = "cut"       // every file loses its end, and so its table
 	LoseSome Damage = "lose-some" // every other file
 	LoseAll  Damage = "lose-all"
+	Unlink   Damage = "unlink"   // every other file, while the node runs
 	Swap     Damage = "swap"     // neighbours trade contents
 	Restore  Damage = "restore"  // they are those of an earlier image
 	Overlay  Damage = "overlay"  // those of an earlier image are copied over them
@@ -28,9 +29,9 @@ const (
 )
 
 // Damages are all of them.
-var Damages = []Damage{Rot, RotDown, Cut, LoseSome, LoseAll, Swap, Restore, Overlay, Neighbor}
+var Damages = []Damage{Rot, RotDown, Cut, LoseSome, LoseAll, Unlink, Swap, Restore, Overlay, Neighbor}
 
-// Spoil damages the victims as one fault. All but Rot leave them down.
+// Spoil damages the victims as one fault. All but Rot and Unlink leave them down.
 func Spoil(t *trial.Trial, damage Damage, victims cluster.Nodes) {
 	images := map[*cluster.Node]map[string][]byte{}
 	for _, victim := range victims {
@@ -46,7 +47,7 @@ func Spoil(t *trial.Trial, damage Damage, victims cluster.Nodes) {
 		t.Restore()
 		AwaitTrim(t, t.Leader())
 	}
-	if damage == Rot {
+	if damage == Rot || damage == Unlink {
 		victims.Freeze()
 		defer victims.Thaw()
 	} else {
@@ -77,7 +78,7 @@ func spoilFile(t *trial.Trial, damage Damage, files []cluster.File, i int) {
 	case damage == Swap && i%2 == 1:
 		other, aside := files[i-1].Path, file.Path+".aside"
 		t.Must(errors.Join(os.Rename(file.Path, aside), os.Rename(other, file.Path), os.Rename(aside, other)))
-	case damage != Swap && (damage != LoseSome || i%2 == 0):
+	case damage != Swap && (damage != LoseSome && damage != Unlink || i%2 == 0):
 		t.Must(os.Remove(file.Path))
 	}
 }

@@ -5,11 +5,13 @@ package separated
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"blindlog/verify/cluster"
@@ -90,6 +92,44 @@ func StandbyFullOfDeadValues(t *trial.Trial) {
 		return nil
 	})
 	t.ReadBack(victim)
+	t.Abandon()
+}
+
+// OneDeleteMakesRoom fills the victims' quotas, and frees them with one request after which nothing
+// is written. The watchers stay. It needs Small.
+func OneDeleteMakesRoom(t *trial.Trial, victims cluster.Nodes) {
+	t.Inflict(trial.Kill, victims)
+	t.Must(victims.Retune(map[string]any{"quota_bytes": "16MiB"}))
+	t.Restore()
+	t.Load.Stop()
+	keeper, value := t.Keepers()[0], strings.Repeat(rand.Text(), bulkValueBytes)[:bulkValueBytes]
+	for round := range 3 {
+		saved := 0
+		for savedAt := time.Now(); time.Since(savedAt) < trial.SeveralElections; {
+			t.Insist(func(ctx context.Context) error {
+				_, err := t.ClientOf(keeper).Put(ctx, fmt.Sprint(t.Partitions[0], "bulk/", saved), value)
+				if err == nil {
+					saved, savedAt = saved+1, time.Now()
+				} else if errors.Is(err, rpctypes.ErrNoSpace) {
+					time.Sleep(20 * time.Millisecond)
+					return nil
+				}
+				return err
+			})
+		}
+		t.Require(saved*bulkValueBytes > 4<<20, "in round %d only %d records fitted", round, saved)
+		t.Note("deleting %d records", saved)
+		remove(t, keeper, t.Partitions[0]+"bulk/")
+		for _, node := range victims {
+			t.Eventually(func() error {
+				if used := valueBytes(node); used > 8<<20 {
+					return fmt.Errorf("%v still holds %d MiB of values", node, used>>20)
+				}
+				return nil
+			})
+		}
+	}
+	t.ReadBack(t.Keepers())
 	t.Abandon()
 }
 

@@ -122,10 +122,14 @@ impl Tail {
                     Ok(Ok(_) | Err(Refusal::Busy))
                 )
             };
-            tokio::select! {
-                now = news => now.ok().filter(|now| now.store == store)?,
-                is_confirmed = confirmation => if is_confirmed { continue } else { break },
+            let may_go_on = tokio::select! {
+                now = news => now.is_ok_and(|now| now.store == store),
+                is_confirmed = confirmation => is_confirmed,
             };
+            if !may_go_on {
+                break;
+            }
+            // Even without news: an old snapshot would keep the values that died last on the disk.
             let tail = self.clone();
             // The store remembers its fault, and the keeper acts on it.
             (seen, revision) = off_thread(move || tail.advance(&seen, revision)).await.ok()?;

@@ -89,7 +89,12 @@ impl ValueFile {
         loop {
             let state = self.state.read();
             let Some(name) = state.name else { return Ok(None) };
-            let Some(handle) = folder.open(name)? else { return Ok(Some(Vec::new())) };
+            let Some(handle) = folder.open(name)? else {
+                drop(state);
+                // So compaction drops it, and it stops counting against a quota.
+                self.state.write().live_bytes = 0;
+                return Ok(Some(Vec::new()));
+            };
             let named = Address::all_of(self.first..state.end);
             let range = range.start.max(named.start)..range.end.min(named.end);
             let Some((skipped, cells)) = state.table.cells(range, &*handle, self.salt) else {

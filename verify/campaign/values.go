@@ -6,7 +6,6 @@ import (
 	"maps"
 	"strconv"
 
-	"blindlog/verify/cluster"
 	"blindlog/verify/load"
 	"blindlog/verify/separated"
 	"blindlog/verify/sharded"
@@ -25,7 +24,7 @@ func valueRounds() (rounds []round) {
 		counts[part]++
 	}
 	age := func(t *trial.Trial) { separated.Age(t, archiveRecords) }
-	fill := func(t *trial.Trial) { t.Must(t.Load.Fill(archiveRecords, cluster.Patience)) }
+	fill := func(t *trial.Trial) { t.Fill(t.Keepers(), archiveRecords) }
 	gentle := trial.Options{Load: separated.Load}
 
 	for _, damage := range separated.Damages {
@@ -53,8 +52,13 @@ func valueRounds() (rounds []round) {
 	add("space", trial.Options{Load: separated.Load, Tuning: separated.Small}, func(t *trial.Trial) { separated.OneDeleteMakesRoom(t, t.Keepers()) })
 	add("space", trial.Options{Load: separated.Load, Tuning: separated.Small}, func(t *trial.Trial) { separated.OneDeleteMakesRoom(t, t.Pick(3, t.Acceptors())) })
 	add("sparse-repair", gentle, separated.SparseRepair)
-	add("overload", trial.Options{Load: load.Heavy}, fill, func(t *trial.Trial) { separated.CatchUpUnderOverload(t, t.Pick(1, t.Acceptors())) })
-	add("overload", trial.Options{Load: load.Heavy}, fill, func(t *trial.Trial) { separated.CatchUpUnderOverload(t, t.Pick(1, t.Keepers().Except(t.Leader()))) })
+	for _, isAlone := range []bool{false, true} {
+		heavy := trial.Options{Load: load.Heavy}
+		add("overload", heavy, fill, func(t *trial.Trial) { separated.CatchUpUnderOverload(t, t.Pick(1, t.Acceptors()), isAlone) })
+		add("overload", heavy, fill, func(t *trial.Trial) {
+			separated.CatchUpUnderOverload(t, t.Pick(1, t.Keepers().Except(t.Leader())), isAlone)
+		})
+	}
 	add("moves", trial.Options{Load: separated.Load, Spares: true}, fill, sharded.Enlarge, func(t *trial.Trial) {
 		t.AwaitFullPass(t.Keepers())
 		sharded.Rebalance(t, t.Nodes[:10], sharded.WithinBudget, sharded.PowerCut, sharded.WithinBudget)

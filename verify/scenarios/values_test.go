@@ -39,3 +39,7 @@ func TestAStandbyFullOfDeadValuesKeepsToItsQuota(t *testing.T) {
 func TestSparseValuesAreRepairedManyAtATime(t *testing.T) {
 	withValues(t, "ssms", nil, separated.SparseRepair)
 }
+
+func TestAnIdleWatchKeepsNoDeletedValues(t *testing.T) {
+	withValues(t, "ssms", separated.Small, func(t *trial.Trial) { separated.OneDeleteMakesRoom(t, t.Keepers()) })
+}

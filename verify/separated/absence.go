@@ -138,9 +138,12 @@ func LiarsBesideEmptyKeepers(t *trial.Trial, plot string, liars cluster.Nodes) {
 }
 
 // CatchUpUnderOverload returns a node while clients take all that the links carry, and the trim
-// point keeps moving.
-func CatchUpUnderOverload(t *trial.Trial, victim cluster.Nodes) {
+// point keeps moving. If it isAlone, the others' links are twice as fast as its own.
+func CatchUpUnderOverload(t *trial.Trial, victim cluster.Nodes, isAlone bool) {
 	t.Throttle(t.Keepers(), t.Nodes, 2*slowLink)
+	if isAlone {
+		t.Throttle(t.Keepers(), t.Nodes.Except(victim...), 4*slowLink)
+	}
 	t.Survive(trial.Wipe, victim)
 	log, err := os.ReadFile(victim[0].Log())
 	t.Must(err)

@@ -30,6 +30,7 @@ Six targets came with values: `value-files`, `addresses`, `fragments`, `entries`
 | what | who could cause it |
 |---|---|
 | A release that reached past the last slot looped for ever, as would a fetch | A faulty keeper |
+| A release's trim point near 2^64: an acceptor could not start again | A faulty keeper |
 | An entry with another slot's values overflowed an address | A faulty keeper |
 | An entry under a site key that the leader lacks: a panic | A faulty keeper |
 | A table with a wrong length hid a value from some reads and not others | Damage that passes a checksum |

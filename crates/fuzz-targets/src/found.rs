@@ -144,6 +144,18 @@ fn an_entry_with_the_values_of_another_slot_is_refused() {
     }
 }
 
+#[test]
+fn a_release_cannot_move_an_acceptor_to_a_slot_that_it_could_not_start_from() {
+    let mut node = Node::start(Arc::default(), HOSTILE).unwrap();
+    node.ask(prepare(1));
+    node.ask(Request::Accept(session(1), accept(HOSTILE, 1, 0..1)));
+    let (watermarks, range) = (sign(watermarks(1, 1, u64::MAX)), Address::all_of(Slot(0)..Slot(1)));
+    let release =
+        Release { watermarks, as_of: Slot(1), range, live: Vec::new(), garbage_bytes_max: 0 };
+    node.ask(Request::Release(session(1), release));
+    assert_eq!(node.rules.hard_state().span(), Slot(0)..Slot(1));
+}
+
 fn forge<T: Statement>(statement: T) -> Signed<T> {
     TestKey(666).signer(ShardId(0)).sign(statement)
 }

@@ -317,7 +317,8 @@ impl Acceptor {
     /// The hard state with `watermarks`, which are those of the opening's ballot, if they are later.
     fn hard_state_with(&self, watermarks: Signed<Watermarks>) -> HardState {
         let mut next = self.hard_state.clone();
-        if watermarks.unverified().cover(next.watermarks.unverified()) {
+        let new = watermarks.unverified();
+        if new.cover(next.watermarks.unverified()) && new.trim < Slot::LIMIT {
             next.watermarks = watermarks;
             next.skip_to_start(next.end);
         }

@@ -66,3 +66,28 @@ byte that it frees. They do not wait for it to catch up, or a large delete would
 found the flaw: a slot with one write counts for a whole block, so inserts alone filled that part, and clients waited for cleaning while nine tenths of the room stood empty.
 
 **Deaths are released in batches of half a file, and never on a timer.** On a quiet cluster a timer would tell a provider which value the one recent write had replaced.
+
+## An acceptor with 250 million fragments
+
+The bound is 512 MB of memory, and 10 s to come back. `cargo run --release -p acceptor --example scale -- fill FOLDER 250000000`, and then the same with `restart`,
+drives the real rules and storage. Fragments have one byte, and a file holds 8,000, as it would of 8 KB records: 31,250 files. This ran on one thread of a busy 32-core VM.
+
+| | 250 million, folder in memory | 50 million, on disk |
+|---|---|---|
+| Opening | 0.23 s, 13 MB | 0.06 s, 6 MB |
+| A whole lap of releases, all live | 15 s of CPU, 44 MB | 4.2 s, 14 MB |
+| A lap in which a third die | 15 s, 76 MB | 2.5 s, 20 MB |
+| A lap, and compaction of 2% of the bytes | 13 s (20 s before), 78 MB | 2.8 s, 22 MB |
+| A lap in which all die | 14 s (44 s before), 78 MB | 3.2 s, 22 MB |
+
+Memory is the peak so far, and grows by a quarter of a byte a value. The server's queues, at most 128 MiB, come on top. An acceptor votes without waiting for a lap.
+The folder's names were cached: a cold start must also read 31,250 inodes, which was not measured. A lap reads every table, 20 bytes a value.
+
+*Before*, each file that was opened, closed or deleted sorted the whole catalog under its lock. Now it moves one entry, and dead files go sixteen at a time.
+Choosing what to compact still looks at every file, on the compactor's own thread.
+
+## What cutting the power at every step found
+
+`crates/acceptor/tests/storage/fragment_crashes.rs` replays random histories once for each change that they make to the disk. Twice, fragments were dropped before the gap that
+disowns them was durable, which left an acceptor that claimed every trimmed value and had none: in retiring, and in opening after a killed process, if the power then failed too.
+Reading the code had suggested the first. Only the test found the second.

@@ -44,9 +44,11 @@ fn a_keeper_needs_the_shard_key_and_recover_finds_it_in_a_trimmed_log() {
     for patient in 0..PATIENTS {
         lost.etcdctl(&format!("put patient/{patient}/allergy nuts")).unwrap();
     }
+    // Once in 32 times, the six patients of a prefix are all in one shard, and the other has no garbage.
+    let mut prefixes = (0..).flat_map(|prefix| [prefix; 5]);
     eventually("both logs to be trimmed", || {
-        lost.run("bench --rate 300 --duration 2s --warm-up 0s --records 60 --connections 6")
-            .unwrap();
+        let bench = "bench --rate 300 --duration 2s --warm-up 0s --records 60 --connections 6";
+        lost.run(&format!("{bench} --prefix {}", prefixes.next().unwrap())).unwrap();
         let status = lost.status();
         let acceptors = &status["nodes"].as_array().unwrap()[3..];
         let logs =

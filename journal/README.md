@@ -37,6 +37,7 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [stale-rights](stale-rights.md): what a keeper may say before it has heard of a revocation.
 - [watch](watch.md): where watchers get their events, so that writes pay nothing.
 - [value-separation](value-separation.md): sending each record once, and compacting on every node by itself.
+- [whole-batches](whole-batches.md): the rival to that, built and measured, and what each design leaks.
 - [cleaning](cleaning.md): when to rewrite the log, and how fast.
 - [oldest-or-emptiest](oldest-or-emptiest.md): which part of the log to clean first.
 - [head-start](head-start.md): keeping trimmed log for a standby that starts over, in memory and not on disk.

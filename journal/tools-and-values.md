@@ -9,6 +9,9 @@ all that are older than the trim point. So committed slots are replayed without 
 keeper does, and is supplied from the folders, in the order of addresses. Memory holds 8 MiB of values and up to four million keys.
 A slot that no signature shows to be committed is taken whole or not at all, as a leader would. At the end the folder is opened again, and must be whole.
 
+With 60,000 records of 8 KB, and all nodes killed under 3,000 overwrites/s, three folders took 7 s and 114 MiB on a busy machine. Every record
+then verified. Nothing larger has been tried. Beyond four million values, each further four million cost another read of the headers.
+
 **Every value gets a new key.** Keeping the keys would not have shown one provider a record. But the new acceptors would be sent the very
 bytes that the old ones had, perhaps at other providers, and whoever had read an old header could open them. `recover` is also
 the cure for a leaked key. Running a `redeal` afterwards would be too late, and writing each row anew would copy the store twice. A key has a fixed

@@ -181,7 +181,9 @@ impl World {
     /// power now. No disk is excused, and none of a liar's counts.
     pub fn audit_values(&self) {
         let (oracle, mut holders) = (&self.cx.oracle, BTreeMap::<_, AcceptorSet>::new());
-        for host in self.seated_acceptors().filter(|host| !host.is_liar()) {
+        // A slot may commit under the next step before that is established, on a newcomer's vote.
+        let is_listed = |id| Node::Acceptor(id).is_in(oracle.memberships.latest());
+        for host in self.acceptors.iter().filter(|host| is_listed(host.id) && !host.is_liar()) {
             let number = self.cx.scenario.number_of(host.id);
             for fragment in host.synced_fragments(&self.cx) {
                 holders.entry(fragment).or_default().insert(number);

@@ -28,6 +28,8 @@ pub struct Context {
     pub oracle: Oracle,
     /// What the machines have just done that the nemesis may want to spoil.
     pub moments: Vec<(Moment, KeeperId, AcceptorId)>,
+    /// Whether the nemesis cuts the power in the middle of writes.
+    pub has_power_cuts: bool,
     /// By time, and then in the order of scheduling.
     agenda: BTreeMap<(Duration, u64), Box<Event>>,
     scheduled: u64,
@@ -84,6 +86,7 @@ impl Context {
             oracle: Oracle::new(&scenario, pool.wanted().clone()),
             pool,
             moments: Vec::new(),
+            has_power_cuts: false,
             agenda: BTreeMap::new(),
             scheduled: 0,
             scenario,

@@ -200,6 +200,7 @@ impl AcceptorHost {
         };
         let (was_proven, promised) = (rules.is_proven(), rules.hard_state().promised());
         let (start, end) = (rules.hard_state().span().start, rules.hard_state().end);
+        let gap = rules.hard_state().gap.clone();
         storage.share_reader().shed_shares_if_full(&mut request, 0);
         rules.set_disk_health(storage.share_reader().health());
         let retiring = match &request {
@@ -253,6 +254,9 @@ impl AcceptorHost {
         cx.moments.extend(
             moments.into_iter().filter(|_| from != NOBODY).map(|moment| (moment, from, self.id)),
         );
+        if retiring.is_some() || hard_state.gap != gap || hard_state.end < end {
+            self.machine.begin_delicate_work(cx);
+        }
         if hard_state.promised() > promised && cx.is_stormy() && cx.dice.random() {
             shelve(&mut self.backups, self.machine.disk.fork());
         }
@@ -525,6 +529,7 @@ impl AcceptorHost {
             self.collect_later(process, cx);
             if self.machine.is_compacting() {
                 tracing::info!("an acceptor was in the middle of a compaction");
+                self.machine.begin_delicate_work(cx);
                 cx.moments.push((Moment::Compaction, KeeperId(0), self.id));
             }
         }

@@ -199,6 +199,7 @@ impl KeeperHost {
                 }
                 if lane == keeper::Lane::Maintainer && self.machine.is_compacting() {
                     tracing::info!("a keeper was in the middle of a compaction");
+                    self.machine.begin_delicate_work(cx);
                     cx.moments.push((Moment::Compaction, self.id, AcceptorId::from_index(0)));
                 }
                 let written = unwritten.saturating_sub(usage.unwritten_bytes);
@@ -342,6 +343,7 @@ impl KeeperHost {
         cx.oracle.check_erasure(Node::Keeper(self.id), slot);
         cx.oracle.votes.keeper_forgot();
         self.machine.life += 1;
+        self.machine.begin_delicate_work(cx);
         let store = folder.start_over(slot);
         self.harmed = store.is_err();
         store.map_err(|error| self.machine.fail(error, cx)).ok()

@@ -108,6 +108,14 @@ impl Machine {
         }
     }
 
+    /// The next few changes to the disk must happen in order. If the seed has power cuts, this is
+    /// where they fall most often.
+    fn begin_delicate_work(&mut self, cx: &mut Context) {
+        if cx.has_power_cuts && cx.is_stormy() && cx.dice.random_bool(0.25) {
+            self.doom(Doom::PowerCut, cx);
+        }
+    }
+
     fn is_compacting(&self) -> bool {
         self.disk.list().expect("reads work").iter().any(|(name, _)| name.contains("partial"))
     }
@@ -144,6 +152,8 @@ impl Machine {
             Some(Doom::PowerCut) => {
                 tracing::info!("power failed in the middle of a write");
                 self.lose_power(cx);
+                // The next start has to tidy up.
+                self.begin_delicate_work(cx);
             }
         }
         let at = cx.now + cx.dice.skewed(cx.scenario.timeout());

@@ -179,6 +179,7 @@ impl Nemesis {
             marooned_until: Duration::ZERO,
             ambush: None,
         };
+        cx.has_power_cuts = nemesis.faults.contains(&PowerCutInMidWrite);
         tracing::debug!("{nemesis:?}");
         nemesis
     }

@@ -104,10 +104,13 @@ fn files_in_which_one_value_lives_on_are_compacted() {
 
 #[test]
 fn a_release_that_waits_while_an_acceptor_retires_finds_no_damage() {
-    let mut story = with_values(|scenario| scenario.seating = Seating::Moving);
+    let mut story = with_values(|scenario| {
+        (scenario.seating, scenario.tuning.history_bytes) = (Seating::Moving, 0);
+    });
     (0..4).for_each(|key| story.put(key));
     story.world.acceptors[2].machine.disk_stalled_until = story.world.cx.now + 3000 * MS;
     (0..12).for_each(|_| story.put(0));
+    story.trim();
     story.world.replace(acceptor(3), acceptor(10));
     story.settle();
     story.wait(4000 * MS);

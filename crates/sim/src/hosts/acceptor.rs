@@ -336,6 +336,12 @@ impl AcceptorHost {
         }
     }
 
+    /// A script has done this.
+    #[cfg(test)]
+    pub fn note_rotten_frame(&mut self) {
+        (self.harmed, self.has_rotten_frame) = (true, true);
+    }
+
     /// Whether it may lack something that it once had, and so counts against the budget.
     pub fn is_lossy(&mut self, cx: &Context) -> bool {
         self.rotten_partial_file.take_if(|name| self.machine.disk.open(name).is_err());

@@ -317,6 +317,11 @@ impl KeeperHost {
         };
         let (reader, rng) = (store.reader.clone(), StdRng::seed_from_u64(cx.dice.random()));
         tracing::debug!("starts with {}..{}", reader.chain().start(), reader.applied());
+        // It may answer from what it has before it has counted its values.
+        if reader.is_whole() && self.has_sound_disk() && !self.has_harmed_values {
+            let checked = cx.oracle.history.check_state(&reader.snapshot()).map(drop);
+            checked.unwrap_or_else(|error| self.excuse(&error));
+        }
         self.process = Some(Process {
             keeper: Keeper::new(settings, store, rng, self.machine.clock.read(cx.now)),
             place,

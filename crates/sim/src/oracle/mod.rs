@@ -128,6 +128,11 @@ impl Oracle {
         }
     }
 
+    #[cfg(test)]
+    pub fn trim(&self) -> Slot {
+        self.trim
+    }
+
     /// The trim point that the last batch to be dealt would set, if it sets one.
     #[cfg(test)]
     pub fn latest_trim_proposed(&self) -> Slot {

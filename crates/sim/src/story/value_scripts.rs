@@ -117,6 +117,40 @@ fn a_release_that_waits_while_an_acceptor_retires_finds_no_damage() {
     assert!(story.world.acceptors[2].is_whole(&story.world.cx));
 }
 
+#[test]
+fn a_rotten_fragment_is_repaired_without_waiting_for_a_release() {
+    let mut story = with_values(|_| {});
+    story.put(0);
+    story.world.cx.network.drops_releases = true;
+    story.world.acceptors[2].note_rotten_frame();
+    rot_the_last_frame(&story.world.acceptors[2].machine);
+    assert!(!story.world.acceptors[2].is_whole(&story.world.cx));
+    story.converge();
+}
+
+/// No acceptor has heard that the batch which set the leader's trim point is committed.
+#[test]
+fn a_leader_that_needs_the_votes_of_acceptors_with_gaps_can_fill_them() {
+    let mut story = with_values(|_| {});
+    let (leader, [standby, other]) = (Node::Keeper(story.leader()), story.standbys());
+    let end = story.world.cx.oracle.votes.end();
+    story.crash_for_good(&[standby, other, acceptor(6), acceptor(7)]);
+    story.wait(2000 * MS);
+    (0..8).for_each(|key| story.put(key));
+    story.world.ask_for_a_pass(Pass::Headers);
+    while story.world.cx.oracle.trim() <= end + 2 {
+        story.wait(Duration::from_nanos(1));
+    }
+    story.isolate(leader, Duration::MAX);
+
+    let Node::Keeper(id) = standby else { unreachable!() };
+    story.world.keepers[usize::from(id.0)].empty_at(story.world.cx.oracle.trim(), &story.world.cx);
+    story.world.condemned.clear();
+    story.crash_for_good(&[leader, other, acceptor(1), acceptor(2)]);
+    [standby, acceptor(6), acceptor(7)].into_iter().for_each(|node| story.world.start(node));
+    story.require_service("starting over at a trim point that no acceptor knows");
+}
+
 /// Every record is a value, files are small, and nothing is trimmed unless the script says so.
 fn with_values(adjust: impl FnOnce(&mut Scenario)) -> Story {
     let tuning = Tuning { separate_value_bytes: 1, segment_bytes: 2000, ..Tuning::default() };

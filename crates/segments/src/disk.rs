@@ -64,6 +64,12 @@ pub trait File: Send + Sync {
     /// Returns fewer than `length` bytes only if the file ends first.
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>>;
 
+    /// Like [`File::read_at`], for bytes that are needed only once: they pass through no cache.
+    /// `blocks` are whole, and part of a [`Disk::write_buffer`]. Returns how many bytes were read.
+    fn read_once(&self, offset: u64, blocks: &mut [u8]) -> io::Result<usize> {
+        read_and_uncache(self, offset, blocks)
+    }
+
     /// Begins to fetch these bytes, without waiting for them. Nothing else is read ahead.
     fn announce(&self, _offset: u64, _length: usize) {}
 
@@ -76,4 +82,11 @@ pub trait File: Send + Sync {
     fn shorten(&self, length: u64) -> io::Result<()>;
 
     fn sync(&self) -> io::Result<()>;
+}
+
+fn read_and_uncache(file: &(impl File + ?Sized), at: u64, to: &mut [u8]) -> io::Result<usize> {
+    let bytes = file.read_at(at, to.len())?;
+    file.uncache(at, to.len());
+    to[..bytes.len()].copy_from_slice(&bytes);
+    Ok(bytes.len())
 }

@@ -10,14 +10,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use paxos::{Address, Slot};
-use segments::{Error, Result};
+use segments::{Error, Result, WriteBuffer};
 
 use crate::file::{Located, ValueFile};
 use crate::name::End;
 use crate::{Appender, Values};
-
-/// A few milliseconds of a disk's time.
-const STEP_BYTES: u64 = 1 << 20;
 
 /// At most so many neighbours are merged at once.
 const SOURCES_MAX: usize = 16;
@@ -35,6 +32,8 @@ const COPIED_PER_FREED_MAX: u64 = 8;
 pub struct Compactor {
     values: Values,
     output: Appender,
+    /// A step reads this much, which takes a disk a few milliseconds. Made when first needed.
+    buffer: Option<WriteBuffer>,
     garbage_bytes_max: u64,
     /// Whether there may be something to compact that there was not at the last look.
     has_news: bool,
@@ -57,7 +56,14 @@ struct Size {
 impl Values {
     pub fn compactor(&self) -> Compactor {
         let (values, output) = (self.clone(), self.appender());
-        Compactor { values, output, garbage_bytes_max: u64::MAX, has_news: false, running: None }
+        Compactor {
+            values,
+            output,
+            buffer: None,
+            garbage_bytes_max: u64::MAX,
+            has_news: false,
+            running: None,
+        }
     }
 }
 
@@ -183,6 +189,8 @@ impl Compactor {
                 // The new file has some padding of its own.
                 let freed = bytes.saturating_sub(copied + copied / 16 + 3 * block_bytes);
                 let score = freed as f64 / (copied + file_bytes / COMPACTION_COST_DIVISOR) as f64;
+                // A young file is still emptying fast, so it gains more by being left.
+                let score = score * ((sizes.len() - last) as f64).sqrt();
                 if freed * COPIED_PER_FREED_MAX > copied
                     && best.as_ref().is_none_or(|(top, _)| score > *top)
                 {
@@ -194,23 +202,52 @@ impl Compactor {
     }
 
     fn go_on(&mut self, mut compaction: Compaction) -> Result<()> {
-        let (mut step, mut bytes) = (Vec::new(), 0);
-        let bytes_max = STEP_BYTES.min(self.values.0.options.file_bytes / 4);
-        while let Some(copy) = compaction.survivors.pop_front_if(|_| bytes <= bytes_max) {
-            bytes += copy.cell.stored_bytes();
-            step.push(copy);
+        if !compaction.survivors.is_empty() {
+            self.copy_some(&mut compaction)?;
         }
-        for (address, payload) in self.values.read_once(&step) {
-            if compaction.copied.replace(address) != Some(address) {
-                self.output.put(address, &[&payload])?;
-            }
-        }
-        meters::COMPACTED_BYTES.inc_by(bytes);
-        drop(step);
         if compaction.survivors.is_empty() {
             return self.replace(&compaction.sources);
         }
         self.running = Some(compaction);
+        Ok(())
+    }
+
+    /// Copies the survivors that one read reaches. The dead between them cost less than asking a
+    /// busy disk again.
+    fn copy_some(&mut self, Compaction { survivors, copied, .. }: &mut Compaction) -> Result<()> {
+        let (disk, file_bytes) = (&self.values.0.folder.disk, self.values.0.options.file_bytes);
+        let buffer = match &mut self.buffer {
+            Some(buffer) => (**buffer).as_mut(),
+            none => (**none.insert(disk.write_buffer()?)).as_mut(),
+        };
+        let (source, block_bytes) = (survivors[0].source.clone(), disk.block_bytes() as u64);
+        let start = survivors[0].cell.frame().start / block_bytes * block_bytes;
+        let limit = start + (buffer.len() as u64).min(file_bytes / 2);
+        let is_reached =
+            |it: &&Located| Arc::ptr_eq(&it.source, &source) && it.cell.frame().end <= limit;
+        let count = survivors.iter().take_while(is_reached).count();
+        let end = count.checked_sub(1).map_or(start, |last| survivors[last].cell.frame().end);
+        let blocks = &mut buffer[..(end.next_multiple_of(block_bytes) - start) as usize];
+        let length = source.handle.read_once(start, blocks).unwrap_or(0);
+
+        for copy in survivors.drain(..count.max(1)) {
+            let frame = blocks[..length].get((copy.cell.frame().start - start) as usize..);
+            // It may be larger than the buffer, or lie beside a bad sector.
+            let alone;
+            let payload = match copy.cell.payload(frame.unwrap_or_default(), source.file.salt) {
+                Some(payload) => Some(payload),
+                None => {
+                    alone = self.values.read_once(std::slice::from_ref(&copy));
+                    alone.first().map(|(_, payload)| &payload[..])
+                }
+            };
+            if let Some(payload) = payload
+                && copied.replace(copy.cell.address) != Some(copy.cell.address)
+            {
+                self.output.put(copy.cell.address, &[payload])?;
+                meters::COMPACTED_BYTES.inc_by(copy.cell.stored_bytes());
+            }
+        }
         Ok(())
     }
 

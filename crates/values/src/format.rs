@@ -13,7 +13,7 @@
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, BufMut};
 use paxos::{Address, Slot};
 use segments::{Disk, FileWriter};
 
@@ -84,10 +84,10 @@ impl Cell {
     }
 
     /// The payload, if `frame` starts with this cell's, intact.
-    pub fn payload(&self, frame: &Bytes, salt: Salt) -> Option<Bytes> {
+    pub fn payload<'a>(&self, frame: &'a [u8], salt: Salt) -> Option<&'a [u8]> {
         let (found, checksum) = parse_header(frame, self.offset, salt)?;
         let payload = checked_payload(frame, found, checksum)?;
-        ((found.address, found.len) == (self.address, self.len)).then(|| frame.slice_ref(payload))
+        ((found.address, found.len) == (self.address, self.len)).then_some(payload)
     }
 }
 

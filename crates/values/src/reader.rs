@@ -162,11 +162,12 @@ impl Values {
             let bytes = Bytes::from(file::read(&*source.handle, place.clone()));
             for copy @ Located { cell, .. } in run {
                 let at = ((cell.frame().start - place.start) as usize).min(bytes.len());
-                let mut payload = cell.payload(&bytes.slice(at..), source.file.salt);
+                let salt = source.file.salt;
+                let mut payload = cell.payload(&bytes[at..], salt).map(|it| bytes.slice_ref(it));
                 if payload.is_none() && run.len() > 1 {
                     // One bad sector fails the whole read.
                     let frame = file::read(&*source.handle, cell.frame());
-                    payload = cell.payload(&frame.into(), source.file.salt);
+                    payload = cell.payload(&frame, salt).map(Bytes::copy_from_slice);
                 }
                 match payload {
                     Some(_) if values.last().is_some_and(|(last, _)| *last == cell.address) => {}

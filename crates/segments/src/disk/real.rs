@@ -6,6 +6,7 @@
 use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind};
 use std::num::NonZeroU64;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -160,6 +161,16 @@ impl File for RealFile {
         }
         bytes.truncate(length);
         Ok(bytes)
+    }
+
+    fn read_once(&self, offset: u64, blocks: &mut [u8]) -> io::Result<usize> {
+        // By its descriptor, since it may have been renamed or deleted.
+        let path = format!("/proc/self/fd/{}", self.cached.as_raw_fd());
+        let flags = OFlags::RDONLY | OFlags::DIRECT | OFlags::CLOEXEC;
+        match rustix::fs::open(path, flags, Mode::empty()) {
+            Ok(direct) => fs::File::from(direct).read_at(blocks, offset),
+            Err(_) => super::read_and_uncache(self, offset, blocks),
+        }
     }
 
     fn announce(&self, offset: u64, length: usize) {

@@ -81,15 +81,18 @@ impl Spares {
         self.0.lock().iter_mut().for_each(|spare| spare.until = Instant::now());
     }
 
-    /// Moves a spare to `path`, if there is one that a file of about `bytes` would fill.
+    /// Moves a spare to `path`, if there is one of between half and twice `bytes`.
     pub fn take(&self, path: &Path, bytes: u64) -> io::Result<()> {
         let mut queue = self.0.lock();
         let is_usable = |spare: &Spare| {
             spare.until > Instant::now()
-                && (bytes / 2..=bytes + bytes / 4).contains(&spare.bytes)
+                && (bytes / 2..=2 * bytes).contains(&spare.bytes)
                 && open_alone(&spare.path).is_some()
         };
-        match queue.iter().position(is_usable).and_then(|index| queue.remove(index)) {
+        // Of those that fit about equally well, the oldest.
+        let misfit = |&index: &usize| queue[index].bytes.abs_diff(bytes) / (bytes / 16).max(1);
+        let best = (0..queue.len()).filter(|&index| is_usable(&queue[index])).min_by_key(misfit);
+        match best.and_then(|index| queue.remove(index)) {
             Some(spare) => fs::rename(spare.path, path),
             None => Ok(()),
         }

@@ -19,6 +19,9 @@ use crate::{Appender, Values};
 /// At most so many neighbours are merged at once.
 const SOURCES_MAX: usize = 16;
 
+/// They hold no more than so many full files. All are freed at once, and more could not be recycled.
+const SOURCE_FILES_MAX: u64 = 4;
+
 /// A file counts for this part of a full one besides its bytes, so that small ones get merged.
 const FILE_COST_DIVISOR: u64 = 128;
 
@@ -183,7 +186,9 @@ impl Compactor {
             for (last, size) in (first..).zip(&sizes[first..]).take(SOURCES_MAX) {
                 bytes += size.bytes + if last > first { file_bytes / FILE_COST_DIVISOR } else { 0 };
                 copied += size.live_bytes;
-                if copied > copied_max || last > first && copied > file_bytes {
+                let is_too_much =
+                    copied > file_bytes || bytes > (2 * SOURCE_FILES_MAX + 1) * file_bytes / 2;
+                if copied > copied_max || last > first && is_too_much {
                     break;
                 }
                 // The new file has some padding of its own.

@@ -39,8 +39,11 @@ fn inspect_accounts_for_every_byte_and_notices_what_is_planted() {
         let line = report.lines().find(|line| line.contains(&format!("%  {what}"))).unwrap();
         line.split_whitespace().next().unwrap().parse::<usize>().unwrap()
     };
-    let directory = fs::read(site.path("data/acceptor-3/directory")).unwrap();
-    let all = before.concat().len() + directory.len();
+    // A node that is stopped while it saves its directory leaves two.
+    let beside = fs::read_dir(site.path("data/acceptor-3")).unwrap().map(|it| it.unwrap().path());
+    let directories = beside.filter(|path| path.file_stem().is_some_and(|it| it == "directory"));
+    let all =
+        before.concat().len() + directories.map(|it| fs::read(it).unwrap().len()).sum::<usize>();
     assert_eq!((figure("in all"), figure("scraps")), (all, 0), "{report}");
     assert!(report.contains("What is not here"), "{report}");
     let listed = site.run("inspect data/acceptor-3 --csv").unwrap();

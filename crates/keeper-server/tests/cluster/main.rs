@@ -43,7 +43,8 @@ impl Node {
 
 fn share_bytes(folder: &Path) -> u64 {
     let paths = std::fs::read_dir(folder).unwrap().flatten().map(|file| file.path());
-    let segments = paths.filter(|path| path.extension().is_some_and(|it| it == "segment"));
+    let segments =
+        paths.filter(|path| path.extension().is_some_and(|it| it == "segment" || it == "values"));
     segments.filter_map(|path| path.metadata().ok()).map(|it| it.len()).sum()
 }
 

@@ -3,6 +3,9 @@
 //! A committed entry is the same everywhere and for ever, so any keeper may feed any other and
 //! no ballot is involved.
 //!
+//! A follower that is far behind on a busy link is sent headers alone, and fetches the values that
+//! still live afterwards. So even on a link too slow for the load it stays ahead of the trim point.
+//!
 //! Entries are sent again only for a new subscription, and only a gap makes one. A follower whose
 //! feed is merely late would get the copies behind the originals, look stalled, and be sent more.
 
@@ -13,7 +16,7 @@ use dealing::Entry;
 use paxos::{Inflights, KeeperId, Slot};
 
 use crate::job::{Finished, Lane, Loaded, Rescued};
-use crate::log::{Excerpt, Log, weight};
+use crate::log::{Excerpt, Log, weight, without_values};
 use crate::messages::{Feed, Follow, Message};
 use crate::outbox::{Outbox, Output};
 use crate::pace::{Allowance, Pace};
@@ -25,6 +28,9 @@ use crate::settings::Settings;
 /// until this much has been applied, the one at each heartbeat is enough.
 const ACKNOWLEDGE_AFTER_BYTES: u64 = 2 << 20;
 
+/// Values for this part of the log may be queued on a link, so it may be that much slower than the load.
+const LAG_DIVISOR: u64 = 8;
+
 #[derive(Default)]
 pub(crate) struct Followers {
     each: BTreeMap<KeeperId, Follower>,
@@ -34,6 +40,7 @@ pub(crate) struct Followers {
 struct Follower {
     subscription: u64,
     inflights: Inflights,
+    applied: Slot,
     heard_at: Duration,
     loading: bool,
     pace: Pace,
@@ -62,12 +69,13 @@ impl Followers {
                 follower.inflights.acknowledge(follow.applied, now);
                 // A heartbeat from before it started over may have come late.
                 follower.inflights.resume_if_idle(follow.received);
-                follower.heard_at = now;
+                (follower.applied, follower.heard_at) = (follow.applied, now);
             }
             _ => {
                 let follower = Follower {
                     subscription: follow.subscription,
                     inflights: Inflights::new(follow.received),
+                    applied: follow.applied,
                     heard_at: now,
                     loading: false,
                     pace: Pace::default(),
@@ -119,7 +127,11 @@ impl Followers {
                 && follower.inflights.has_room()
                 && follower.inflights.next() < committed
             {
+                let is_outrun = follower.is_outrun(trim, committed);
                 match log.excerpt(follower.inflights.next(), committed) {
+                    Excerpt::InMemory(entries) if is_outrun => {
+                        follower.send(id, without_values(entries), trim, now, out);
+                    }
                     Excerpt::InMemory(entries) => follower.send(id, entries, trim, now, out),
                     _ if !follower.pace.permits(allowance) => break,
                     stored @ Excerpt::Stored { first, .. } => {
@@ -127,7 +139,8 @@ impl Followers {
                         let older =
                             self.retained_log.as_ref().map_or(stored, |it| it.excerpt(first));
                         out.run(Lane::Any, move || {
-                            let entries = older.load()?;
+                            let entries =
+                                if is_outrun { older.load_headers()? } else { older.load()? };
                             Ok(Finished::Feed(Loaded { follower: id, subscription, entries }))
                         });
                     }
@@ -184,6 +197,12 @@ impl Followers {
 }
 
 impl Follower {
+    fn is_outrun(&self, trim: Slot, committed: Slot) -> bool {
+        trim > Slot(0)
+            && committed - self.applied > (committed - trim) / LAG_DIVISOR
+            && self.inflights.bytes() as u64 > ACKNOWLEDGE_AFTER_BYTES
+    }
+
     fn send(
         &mut self,
         id: KeeperId,

@@ -329,6 +329,19 @@ impl Excerpt {
         Ok(self.load()?.into_iter().take_while(is_complete).collect())
     }
 
+    /// Like [`Excerpt::load`], without any values.
+    pub fn load_headers(self) -> Result<Vec<Entry>, store::Error> {
+        let entries = match self {
+            Self::InMemory(entries) => entries,
+            Self::Stored { snapshot, first, bytes_max } => match snapshot.headers(first, bytes_max)
+            {
+                Err(store::Error::Trimmed) => Vec::new(),
+                entries => entries?,
+            },
+        };
+        Ok(without_values(entries))
+    }
+
     /// Gives nothing if the entries have been trimmed.
     pub fn load(self) -> Result<Vec<Entry>, store::Error> {
         match self {
@@ -340,6 +353,10 @@ impl Excerpt {
             },
         }
     }
+}
+
+pub(crate) fn without_values(entries: Vec<Entry>) -> Vec<Entry> {
+    entries.into_iter().map(|it| Entry { values: Default::default(), ..it }).collect()
 }
 
 pub(crate) fn weight(entry: &Entry) -> usize {

@@ -57,6 +57,10 @@ impl Inflights {
         self.acknowledged_bytes
     }
 
+    pub fn bytes(&self) -> usize {
+        self.in_flight_bytes
+    }
+
     pub fn has_room(&self) -> bool {
         self.in_flight_bytes < IN_FLIGHT_BYTES_MAX
     }

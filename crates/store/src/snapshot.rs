@@ -174,7 +174,7 @@ impl Snapshot {
     }
 
     /// Like [`Snapshot::entries`], but it reads no value.
-    pub(crate) fn headers(&self, from: Slot, bytes_max: usize) -> Result<Vec<Entry>> {
+    pub fn headers(&self, from: Slot, bytes_max: usize) -> Result<Vec<Entry>> {
         if from < self.trim() {
             return Err(Error::Trimmed);
         }

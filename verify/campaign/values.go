@@ -6,6 +6,7 @@ import (
 	"maps"
 	"strconv"
 
+	"blindlog/verify/cluster"
 	"blindlog/verify/load"
 	"blindlog/verify/separated"
 	"blindlog/verify/sharded"
@@ -52,12 +53,10 @@ func valueRounds() (rounds []round) {
 	add("space", trial.Options{Load: separated.Load, Tuning: separated.Small}, func(t *trial.Trial) { separated.OneDeleteMakesRoom(t, t.Keepers()) })
 	add("space", trial.Options{Load: separated.Load, Tuning: separated.Small}, func(t *trial.Trial) { separated.OneDeleteMakesRoom(t, t.Pick(3, t.Acceptors())) })
 	add("sparse-repair", gentle, separated.SparseRepair)
-	for _, isAlone := range []bool{false, true} {
+	for _, script := range []func(*trial.Trial, cluster.Nodes){separated.CatchUpUnderOverload, separated.OutrunByTheLoad} {
 		heavy := trial.Options{Load: load.Heavy}
-		add("overload", heavy, fill, func(t *trial.Trial) { separated.CatchUpUnderOverload(t, t.Pick(1, t.Acceptors()), isAlone) })
-		add("overload", heavy, fill, func(t *trial.Trial) {
-			separated.CatchUpUnderOverload(t, t.Pick(1, t.Keepers().Except(t.Leader())), isAlone)
-		})
+		add("overload", heavy, fill, func(t *trial.Trial) { script(t, t.Pick(1, t.Acceptors())) })
+		add("overload", heavy, fill, func(t *trial.Trial) { script(t, t.Pick(1, t.Keepers().Except(t.Leader()))) })
 	}
 	add("moves", trial.Options{Load: separated.Load, Spares: true}, fill, sharded.Enlarge, func(t *trial.Trial) {
 		t.AwaitFullPass(t.Keepers())

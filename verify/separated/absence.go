@@ -138,15 +138,29 @@ func LiarsBesideEmptyKeepers(t *trial.Trial, plot string, liars cluster.Nodes) {
 }
 
 // CatchUpUnderOverload returns a node while clients take all that the links carry, and the trim
-// point keeps moving. If it isAlone, the others' links are twice as fast as its own.
-func CatchUpUnderOverload(t *trial.Trial, victim cluster.Nodes, isAlone bool) {
+// point keeps moving.
+func CatchUpUnderOverload(t *trial.Trial, victim cluster.Nodes) {
 	t.Throttle(t.Keepers(), t.Nodes, 2*slowLink)
-	if isAlone {
-		t.Throttle(t.Keepers(), t.Nodes.Except(victim...), 4*slowLink)
-	}
 	t.Survive(trial.Wipe, victim)
-	log, err := os.ReadFile(victim[0].Log())
+	requireOneStartOver(t, victim[0])
+}
+
+// OutrunByTheLoad returns a node on a link that carries a quarter of what the others' do. It cannot catch
+// up until that ends, a minute later.
+func OutrunByTheLoad(t *trial.Trial, victim cluster.Nodes) {
+	t.Throttle(t.Keepers(), t.Nodes, 4*slowLink)
+	t.Throttle(t.Keepers(), victim, slowLink)
+	t.Inflict(trial.Wipe, victim)
+	t.Revive(victim)
+	time.Sleep(time.Minute)
+	t.Rejoin(t.Keepers(), victim)
+	t.Restore()
+	requireOneStartOver(t, victim[0])
+}
+
+func requireOneStartOver(t *trial.Trial, node *cluster.Node) {
+	log, err := os.ReadFile(node.Log())
 	t.Must(err)
 	times := strings.Count(string(log), "starting over")
-	t.Require(times <= 2, "%v started over %d times", victim, times)
+	t.Require(times <= 1, "%v started over %d times", node, times)
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use config::Tuning;
+use keeper::Lane;
 use liar::{Lie, Loot, Plot};
 use paxos::AcceptorId;
 use segments::Disk;
@@ -149,6 +150,36 @@ fn a_leader_that_needs_the_votes_of_acceptors_with_gaps_can_fill_them() {
     story.crash_for_good(&[leader, other, acceptor(1), acceptor(2)]);
     [standby, acceptor(6), acceptor(7)].into_iter().for_each(|node| story.world.start(node));
     story.require_service("starting over at a trim point that no acceptor knows");
+}
+
+/// It has the log up to the trim point, and has yet to apply the pass that dealt the values afresh.
+#[test]
+fn a_leader_whose_store_is_behind_sends_a_newcomer_no_old_value() {
+    let mut story = with_values(|scenario| {
+        (scenario.seating, scenario.store.redeal_bytes_per_second) = (Seating::Moving, 5000);
+        scenario.store.gc_job_bytes = 200;
+    });
+    (0..16).for_each(|key| story.put(key));
+    story.world.replace(acceptor(3), acceptor(10));
+    story.settle();
+    let (leader, [standby, other]) = (Node::Keeper(story.leader()), story.standbys());
+    story.world.ask_for_a_pass(Pass::Values);
+    story.wait(1500 * MS);
+    story.crash_for_good(&[standby, other, acceptor(11)]);
+    story.require("the former holder to count no more", |world| {
+        world.cx.oracle.memberships.latest().clean_since > 0
+    });
+    story.world.replace(acceptor(4), acceptor(11));
+    story.require("a learner", |world| {
+        world.repeat_the_proposal();
+        world.cx.oracle.memberships.latest().incoming.is_some()
+    });
+
+    story.world.condemned.clear();
+    story.crash_for_good(&[leader, other]);
+    story.world.machine(standby).0.slow_disk.lane = Some((Lane::Applier, 1000 * MS));
+    [standby, acceptor(11)].into_iter().for_each(|node| story.world.start(node));
+    story.require("the newcomer to catch up", |world| world.acceptors[10].votes_to().is_some());
 }
 
 /// Every record is a value, files are small, and nothing is trimmed unless the script says so.

@@ -167,13 +167,13 @@ fn loss_that_is_not_the_leaders_own_unseats_nobody() {
     assert_eq!(story.highest_ballot(), ballot, "equal links");
 }
 
-/// Only the leader overloads its link, and loss leaves it a fifth of what that could carry.
+/// Only the leader overloads its link, and loss leaves it an eighth of what that could carry.
 #[test]
 fn a_rate_that_loss_has_lowered_makes_no_equal_link_look_better() {
     let mut story = busy();
     let ([leader, standbys @ ..], ballot) = (story.keepers(), story.highest_ballot());
     story.afflict([Node::Keeper(leader)], CappedLink);
-    let uplink = Uplink { per_byte: Duration::from_micros(3), ..Uplink::default() };
+    let uplink = Uplink { per_byte: Duration::from_micros(2), ..Uplink::default() };
     story.world.cx.network.uplinks.extend(standbys.map(|id| (Node::Keeper(id), uplink)));
     story.lose_a_tenth(10 * SECOND, |keeper, _| keeper == leader);
     assert_eq!(story.highest_ballot(), ballot);

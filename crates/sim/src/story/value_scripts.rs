@@ -164,7 +164,7 @@ fn a_leader_whose_store_is_behind_sends_a_newcomer_no_old_value() {
     story.settle();
     let (leader, [standby, other]) = (Node::Keeper(story.leader()), story.standbys());
     story.world.ask_for_a_pass(Pass::Values);
-    story.wait(1500 * MS);
+    story.wait(550 * MS);
     story.crash_for_good(&[standby, other, acceptor(11)]);
     story.require("the former holder to count no more", |world| {
         world.cx.oracle.memberships.latest().clean_since > 0

@@ -5,7 +5,6 @@ use std::time::Duration;
 use store::Pass;
 
 use super::Story;
-use crate::context::Node;
 use crate::scenario::Seating;
 use crate::world::World;
 
@@ -50,31 +49,26 @@ impl Story {
         self.world.are_clients_away = false;
     }
 
-    /// Clients go on writing, so each node is over its bound now and then, and not all at once.
     pub(super) fn require_compaction(&mut self) {
-        let mut over = self.world.seated();
         self.require("the value files to come within their bound", |world| {
             let usages = world.seated_keepers().filter_map(|host| host.usage());
             let live_bytes = usages.map(|usage| usage.live_bytes).max().unwrap_or_default();
             let (values, scenario) = (&world.cx.oracle.values, &world.cx.scenario);
-            over.retain(|&node| match node {
-                Node::Keeper(id) => {
-                    let disk = &*world.keepers[usize::from(id.0)].machine.disk;
-                    !values.fit_their_bound(disk, live_bytes, |it| it.body.len(), scenario)
-                }
-                Node::Acceptor(id) => {
-                    let host = &world.acceptors[id.index()];
-                    let disk = &*host.machine.disk;
-                    !host.has_plot()
-                        && !values.fit_their_bound(
-                            disk,
-                            live_bytes,
-                            |it| it.fragments[0].body.len(),
-                            scenario,
-                        )
-                }
-            });
-            over.is_empty()
+            world.seated_keepers().all(|host| {
+                values.fit_their_bound(
+                    &*host.machine.disk,
+                    live_bytes,
+                    |it| it.body.len(),
+                    scenario,
+                )
+            }) && world.seated_acceptors().filter(|host| !host.has_plot()).all(|host| {
+                values.fit_their_bound(
+                    &*host.machine.disk,
+                    live_bytes,
+                    |it| it.fragments[0].body.len(),
+                    scenario,
+                )
+            })
         });
     }
 }

@@ -182,6 +182,52 @@ fn a_leader_whose_store_is_behind_sends_a_newcomer_no_old_value() {
     story.require("the newcomer to catch up", |world| world.acceptors[10].votes_to().is_some());
 }
 
+/// The oracle reads every record of a store that opens as whole.
+#[test]
+fn a_keeper_that_has_just_dropped_values_still_knows_that_they_died() {
+    let mut story = with_values(|scenario| scenario.tuning.history_bytes = 0);
+    (0..8).for_each(|key| story.put(key));
+    story.wait(2000 * MS);
+    let leader = story.leader();
+    let host = &mut story.world.keepers[usize::from(leader.0)];
+    let (disk, oldest) = (host.machine.disk.clone(), value_files(&*host.machine.disk).remove(0));
+    host.call(Some(Operation::Delete { keys: 0..8 }), &mut story.world.cx);
+    while disk.open(&oldest).is_ok() {
+        story.wait(Duration::from_nanos(1));
+    }
+    story.world.cut_power(Node::Keeper(leader), story.world.cx.now);
+    story.require_service("a crash just after a compaction");
+}
+
+/// The acceptors are slow, and have not heard that the slot is committed.
+#[test]
+fn a_copy_that_lacks_a_value_is_not_proposed_again() {
+    let mut story = with_values(|_| {});
+    let (old, [heir, other]) = (story.leader(), story.standbys());
+    story.crash_for_good(&[heir, other, acceptor(6), acceptor(7)]);
+    story.wait(2000 * MS);
+    let (index, end) = (usize::from(old.0), story.world.cx.oracle.votes.end());
+    story.world.keepers[index]
+        .call(Some(Operation::Put { key: 0, bytes: 300 }), &mut story.world.cx);
+    while story.world.cx.oracle.votes.end() == end {
+        story.wait(Duration::from_nanos(1));
+    }
+    let for_good = Cut { until: Duration::MAX, holds: true };
+    (1..=7).for_each(|id| story.world.cx.cut(Node::Keeper(old), acceptor(id), for_good));
+    story.wait(1000 * MS);
+    story.world.kill(Node::Keeper(old));
+    let newest = value_files(&*story.world.keepers[index].machine.disk).pop().unwrap();
+    story.world.keepers[index].lose_value_file(&newest);
+
+    story.world.condemned.clear();
+    story.crash_for_good(&[other, acceptor(1), acceptor(2)]);
+    story.world.acceptors.iter_mut().for_each(|it| it.machine.slow_disk.per_fetch = 600 * MS);
+    [Node::Keeper(old), heir, acceptor(6), acceptor(7)]
+        .into_iter()
+        .for_each(|it| story.world.start(it));
+    story.require_service("being sent a copy without its value");
+}
+
 /// Every record is a value, files are small, and nothing is trimmed unless the script says so.
 fn with_values(adjust: impl FnOnce(&mut Scenario)) -> Story {
     let tuning = Tuning { separate_value_bytes: 1, segment_bytes: 2000, ..Tuning::default() };

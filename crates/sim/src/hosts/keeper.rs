@@ -321,6 +321,9 @@ impl KeeperHost {
         if reader.is_whole() && self.has_sound_disk() && !self.has_harmed_values {
             let checked = cx.oracle.history.check_state(&reader.snapshot()).map(drop);
             checked.unwrap_or_else(|error| self.excuse(&error));
+            let (disk, applied) = (self.machine.disk.clone(), reader.applied());
+            let has_all = cx.oracle.values.are_kept_by(disk, applied, applied, &cx.scenario);
+            assert!(has_all, "P4: a store opens as whole, and lacks a value of its history");
         }
         self.process = Some(Process {
             keeper: Keeper::new(settings, store, rng, self.machine.clock.read(cx.now)),

@@ -43,12 +43,17 @@ impl Values {
         found.find(|it| !self.is_genuine(it, chain.dealing(it.address.slot), seat.number))
     }
 
-    /// Whether a keeper's disk holds every value that lives once the slots below `end` are applied,
-    /// unless it has died since.
-    pub fn are_kept_by(&self, disk: Arc<dyn Disk>, end: Slot, scenario: &Scenario) -> bool {
+    /// Whether a keeper's disk holds every value of the slots below `end` that outlives those below `as_of`.
+    pub fn are_kept_by(
+        &self,
+        disk: Arc<dyn Disk>,
+        end: Slot,
+        as_of: Slot,
+        scenario: &Scenario,
+    ) -> bool {
         let files = values::Values::open_read_only(disk, scenario.store.value_files());
         let files = files.expect("reads work");
-        self.live().take_while(|(address, _)| address.slot < end).all(|(address, life)| {
+        self.of(Slot(0)..end).filter(|(_, life)| life.outlives(as_of)).all(|(address, life)| {
             let stored = files.get(address).expect("reads work").unwrap_or_default();
             stored == [&life.reference.key.expose()[..], &life.body].concat()
         })

@@ -197,7 +197,12 @@ impl Story {
                     let checked = world.cx.oracle.history.check_state(&snapshot);
                     let (cx, disk) = (&world.cx, host.machine.disk.clone());
                     checked.inspect_err(|error| host.excuse(error)).is_ok()
-                        && cx.oracle.values.are_kept_by(disk, end, &cx.scenario)
+                        && cx.oracle.values.are_kept_by(
+                            disk,
+                            end,
+                            cx.oracle.values.end(),
+                            &cx.scenario,
+                        )
                 })
             })
         });

@@ -182,20 +182,20 @@ fn a_leader_whose_store_is_behind_sends_a_newcomer_no_old_value() {
     story.require("the newcomer to catch up", |world| world.acceptors[10].votes_to().is_some());
 }
 
-/// The oracle reads every record of a store that opens as whole.
+/// The oracle looks for every value of a store that opens as whole.
 #[test]
 fn a_keeper_that_has_just_dropped_values_still_knows_that_they_died() {
     let mut story = with_values(|scenario| scenario.tuning.history_bytes = 0);
     (0..8).for_each(|key| story.put(key));
     story.wait(2000 * MS);
-    let leader = story.leader();
-    let host = &mut story.world.keepers[usize::from(leader.0)];
-    let (disk, oldest) = (host.machine.disk.clone(), value_files(&*host.machine.disk).remove(0));
-    host.call(Some(Operation::Delete { keys: 0..8 }), &mut story.world.cx);
+    let ([backup, _], leader) = (story.standbys(), usize::from(story.leader().0));
+    let disk = story.world.machine(backup).0.disk.clone();
+    let oldest = value_files(&*disk).remove(0);
+    story.world.keepers[leader].call(Some(Operation::Delete { keys: 0..8 }), &mut story.world.cx);
     while disk.open(&oldest).is_ok() {
         story.wait(Duration::from_nanos(1));
     }
-    story.world.cut_power(Node::Keeper(leader), story.world.cx.now);
+    story.world.cut_power(backup, story.world.cx.now);
     story.require_service("a crash just after a compaction");
 }
 
@@ -218,6 +218,7 @@ fn a_copy_that_lacks_a_value_is_not_proposed_again() {
     story.world.kill(Node::Keeper(old));
     let newest = value_files(&*story.world.keepers[index].machine.disk).pop().unwrap();
     story.world.keepers[index].lose_value_file(&newest);
+    story.wait(500 * MS);
 
     story.world.condemned.clear();
     story.crash_for_good(&[other, acceptor(1), acceptor(2)]);

@@ -183,7 +183,7 @@ impl Store {
         };
         let mut replies = Vec::new();
         for executed in executor.run(work)? {
-            let store::Sealed { batch, values } = executed.sealed;
+            let store::Proposal { batch, values } = executed.proposal;
             self.apply(Entry { batch, values, ..entry(0, 0, 0, b"") })?;
             replies.extend(executed.replies.into_iter().map(Result::unwrap));
         }

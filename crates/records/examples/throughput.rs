@@ -98,13 +98,13 @@ impl Leader<'_> {
             let first = self.reader.applied() + self.in_flight.iter().flatten().count() as u64;
             let executed = timed(&mut executing, || self.executor.run(work))?;
             let entries = executed.into_iter().zip(0..).map(|(executed, n)| {
-                *logged.entry(done / BURST_PUTS).or_default() += executed.sealed.weight() as u64;
+                *logged.entry(done / BURST_PUTS).or_default() += executed.proposal.weight() as u64;
                 let tag = Tag { slot: first + n, ..Tag::default() };
                 Entry {
                     tag,
                     seed: Seed::random(&mut rand::rng()),
-                    batch: executed.sealed.batch,
-                    values: executed.sealed.values,
+                    batch: executed.proposal.batch,
+                    values: executed.proposal.values,
                 }
             });
             self.in_flight.push_back(entries.collect());

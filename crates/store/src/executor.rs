@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 
 use crate::gc::{Chunk, Rewriter, Run};
-use crate::{Options, Prefetched, Reader, Result, Sealed, StateMachine, Transaction};
+use crate::{Options, Prefetched, Proposal, Reader, Result, StateMachine, Transaction};
 
 /// The most that one command may write, and the most that its reply may hold. With what shares its
 /// batch and its message, that is well within the 128 MiB of a link's frame and an acceptor's queue.
@@ -50,7 +50,7 @@ pub struct Work {
 
 /// One slot's batch, and the replies that may leave once it is committed.
 pub struct Executed {
-    pub sealed: Sealed,
+    pub proposal: Proposal,
     pub replies: Vec<Reply>,
 }
 
@@ -106,8 +106,9 @@ impl Executor {
         };
         // In slots after the commands', so that no reply waits for a chunk's bytes.
         let rewritten = self.rewriter.rewrite(run, work.chunk, &mut self.tx)?;
-        executed
-            .extend(rewritten.into_iter().map(|sealed| Executed { sealed, replies: Vec::new() }));
+        executed.extend(
+            rewritten.into_iter().map(|proposal| Executed { proposal, replies: Vec::new() }),
+        );
         Ok(executed)
     }
 
@@ -158,6 +159,6 @@ impl Executor {
     }
 
     fn seal(&mut self, replies: Vec<Reply>) -> Result<Executed> {
-        Ok(Executed { sealed: self.tx.seal(self.options.block_bytes)?, replies })
+        Ok(Executed { proposal: self.tx.seal(self.options.block_bytes)?, replies })
     }
 }

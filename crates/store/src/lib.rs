@@ -65,7 +65,7 @@ pub use reader::{Reader, Usage};
 pub use row::{Footprint, Row};
 pub use snapshot::{SEARCHED_VALUES_MAX, Snapshot};
 pub use totals::{Pass, PassProgress};
-pub use transaction::{Sealed, Transaction};
+pub use transaction::{Proposal, Transaction};
 
 /// Code that reads and writes the map. It runs only on the leader, and only what it writes is
 /// replicated, so it is free to use clocks and randomness.

@@ -47,7 +47,7 @@ pub struct Transaction {
     /// What this run has read, in bytes of bodies or their worth in scanned rows.
     read_bytes: Cell<usize>,
     /// The batches in flight, which end at `slot`, and what they write.
-    in_flight: VecDeque<Sealed>,
+    in_flight: VecDeque<Proposal>,
     ahead: Memtable,
     committed: Snapshot,
     /// Answers from `committed` that were asked for ahead of time.
@@ -61,7 +61,7 @@ pub struct Transaction {
 
 /// What a slot holds.
 #[derive(Clone, Default)]
-pub struct Sealed {
+pub struct Proposal {
     pub batch: Plaintext,
     pub values: Arc<Vec<Value>>,
 }
@@ -260,7 +260,7 @@ impl Transaction {
     }
 
     /// Closes the open batch, which is in flight from now on.
-    pub(crate) fn seal(&mut self, block_bytes: u32) -> Result<Sealed> {
+    pub(crate) fn seal(&mut self, block_bytes: u32) -> Result<Proposal> {
         self.next_index = 0;
         self.end_command();
         self.open_bytes = 0;
@@ -297,10 +297,10 @@ impl Transaction {
         if self.in_flight.len() >= UNMERGED_BATCHES_MAX {
             self.ahead.merge_small();
         }
-        let sealed = Sealed { batch: Plaintext::new(batch), values: Arc::new(values) };
-        self.in_flight.push_back(sealed.clone());
+        let proposal = Proposal { batch: Plaintext::new(batch), values: Arc::new(values) };
+        self.in_flight.push_back(proposal.clone());
         self.slot = self.slot + 1;
-        Ok(sealed)
+        Ok(proposal)
     }
 
     /// A large body becomes a value.
@@ -355,7 +355,7 @@ impl View for Transaction {
         if slot < self.committed.applied() {
             return self.committed.body(row);
         }
-        let Sealed { batch, values } =
+        let Proposal { batch, values } =
             &self.in_flight[self.in_flight.len() - (self.slot - slot) as usize];
         Ok(match place.value {
             Some(address) => {
@@ -370,7 +370,7 @@ impl View for Transaction {
     }
 }
 
-impl Sealed {
+impl Proposal {
     pub fn weight(&self) -> usize {
         self.batch.len() + self.values.iter().map(Value::weight).sum::<usize>()
     }

@@ -22,7 +22,7 @@ use paxos::leader::{Recovery, Shortfall};
 use paxos::{
     AcceptorId, AcceptorSet, Ballot, KeeperId, Leader, Membership, Opening, Reply, Slot, Tag,
 };
-use store::Sealed;
+use store::Proposal;
 
 use crate::job::{Run, TermResult};
 use crate::log::Log;
@@ -250,7 +250,7 @@ impl Term {
             self.stage = Stage::Settling;
             cx.log.truncate(self.leader.chain().end());
             // Once this commits, nothing that an older leader left behind can come back.
-            self.propose(vec![Sealed::default()], cx);
+            self.propose(vec![Proposal::default()], cx);
         }
         if let Some(backups) = &mut self.backups {
             self.leader.trim(cx.log.committed().start(), cx.now);
@@ -378,9 +378,9 @@ impl Term {
         }
     }
 
-    fn propose(&mut self, batches: Vec<Sealed>, cx: &mut Context) {
+    fn propose(&mut self, batches: Vec<Proposal>, cx: &mut Context) {
         let mut entries = Vec::with_capacity(batches.len());
-        for Sealed { batch, values } in batches {
+        for Proposal { batch, values } in batches {
             let slot = cx.log.end();
             let tag = Tag {
                 cluster: cx.settings.cluster,

@@ -9,7 +9,7 @@ use paxos::{Ballot, KeeperId, Leader, Slot};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use store::gc::{Scanned, Scanner};
-use store::{Executed, Executor, Prefetched, Prefetcher, Reply, Sealed, TooLarge, Work};
+use store::{Executed, Executor, Prefetched, Prefetcher, Proposal, Reply, TooLarge, Work};
 
 use super::backpressure::Backpressure;
 use super::context::Context;
@@ -166,25 +166,26 @@ impl Proposer {
         executor: Box<Executor>,
         batches: Vec<Executed>,
         first: Slot,
-    ) -> Vec<Sealed> {
+    ) -> Vec<Proposal> {
         self.gc_scanner.consult(&executor);
         self.executor = Some(executor);
         self.was_productive = !batches.is_empty();
         self.requeue_after(batches.iter().map(|executed| executed.replies.len()).sum());
         if !batches.is_empty() {
-            let bytes = batches.iter().map(|executed| executed.sealed.weight() + ENTRY_BYTES).sum();
+            let bytes =
+                batches.iter().map(|executed| executed.proposal.weight() + ENTRY_BYTES).sum();
             let end = first + batches.len() as u64;
             self.throttle.count_run(self.executed_at, end, self.executing.len(), bytes);
         }
         let mut clients = self.executing.drain(..).map(|queued| queued.client());
         let mut proposals = Vec::with_capacity(batches.len());
-        for Executed { sealed, replies } in batches {
+        for Executed { proposal, replies } in batches {
             let slot = first + proposals.len() as u64;
             for reply in replies {
                 self.reply_bytes += reply.as_ref().map_or(0, Bytes::len);
                 self.replies.push_back((slot, clients.next().expect("one reply each"), reply));
             }
-            proposals.push(sealed);
+            proposals.push(proposal);
         }
         proposals
     }

@@ -86,15 +86,15 @@ impl Rig {
             let tag =
                 Tag { cluster: ClusterId(1), shard: ShardId(0), slot, dealing, previous: dealing };
             self.next_slot = slot + 1;
-            self.logged_bytes += executed.sealed.batch.len();
+            self.logged_bytes += executed.proposal.batch.len();
             self.logged_bytes +=
-                executed.sealed.values.iter().map(|it| it.body.len()).sum::<usize>();
+                executed.proposal.values.iter().map(|it| it.body.len()).sum::<usize>();
             let seed = Seed::random(&mut rand::rng());
             self.in_flight.push_back(Entry {
                 tag,
                 seed,
-                batch: executed.sealed.batch,
-                values: executed.sealed.values,
+                batch: executed.proposal.batch,
+                values: executed.proposal.values,
             });
             replies.extend(executed.replies.into_iter().map(Result::unwrap));
         }

@@ -52,11 +52,11 @@ enum Stage {
         next_key: Bytes,
         set: AddressSet,
     },
-    Following(Box<Ledger>),
+    Following(Box<Inventory>),
 }
 
 /// The values as of the end of `live`.
-struct Ledger {
+struct Inventory {
     live: Live,
     /// Those that have died since the last batch was released.
     died: Vec<Address>,
@@ -90,20 +90,21 @@ impl Collector {
 
     /// The headers from here on must not be trimmed.
     pub fn needs_log_from(&self) -> Slot {
-        if let Stage::Following(ledger) = &self.stage { ledger.live.end } else { Slot::LIMIT }
+        if let Stage::Following(inventory) = &self.stage { inventory.live.end } else { Slot::LIMIT }
     }
 
     /// Whether it has work that should not wait for the next tick. `end` is the log's durable end.
     pub fn has_work(&self, end: Slot) -> bool {
-        let ledger = match &self.stage {
+        let inventory = match &self.stage {
             Stage::Waiting { .. } => return self.shared.state().has_all_rows(),
             Stage::Counting { .. } => return true,
-            Stage::Following(ledger) => ledger,
+            Stage::Following(inventory) => inventory,
         };
         let requests = self.shared.requests.lock();
-        ledger.live.end < end && ledger.is_awaited(&self.shared, requests.release_to)
-            || ledger.live.end <= end && (ledger.unchecked.is_some() || requests.supplied_bytes > 0)
-            || ledger.has_passed(requests.release_to)
+        inventory.live.end < end && inventory.is_awaited(&self.shared, requests.release_to)
+            || inventory.live.end <= end
+                && (inventory.unchecked.is_some() || requests.supplied_bytes > 0)
+            || inventory.has_passed(requests.release_to)
             || self.compactor.has_work()
             || self.releasable(end).is_some()
     }
@@ -119,31 +120,31 @@ impl Collector {
         self.count()?;
         self.make_room()?;
         let mut absent = self.release(end)?;
-        let (shared, Stage::Following(ledger)) = (&*self.shared, &mut self.stage) else {
+        let (shared, Stage::Following(inventory)) = (&*self.shared, &mut self.stage) else {
             return Ok(());
         };
-        if ledger.live.end > end {
+        if inventory.live.end > end {
             return Ok(());
         }
-        let before = (ledger.live.end, ledger.live.as_of);
+        let before = (inventory.live.end, inventory.live.as_of);
         let (release_to, dealt_from) =
-            (shared.requests.lock().release_to, ledger.totals.dealt_from);
-        let has_missing_died =
-            (has_ticked || ledger.is_awaited(shared, release_to)) && ledger.follow(shared, end)?;
-        absent.extend(ledger.check(shared)?);
+            (shared.requests.lock().release_to, inventory.totals.dealt_from);
+        let has_missing_died = (has_ticked || inventory.is_awaited(shared, release_to))
+            && inventory.follow(shared, end)?;
+        absent.extend(inventory.check(shared)?);
         absent.extend(shared.entries.values.take_not_found(end));
         if has_missing_died
             || !absent.is_empty()
-            || ledger.has_full_batch(&ledger.totals, shared)
-            || ledger.totals.dealt_from > dealt_from
-            || ledger.has_passed(release_to)
-            || shared.is_low_on_space() && !ledger.died.is_empty()
+            || inventory.has_full_batch(&inventory.totals, shared)
+            || inventory.totals.dealt_from > dealt_from
+            || inventory.has_passed(release_to)
+            || shared.is_low_on_space() && !inventory.died.is_empty()
         {
-            ledger.release();
+            inventory.release();
         }
-        let unfollowed = ledger.note_absent(absent, shared)?;
-        ledger.take_supplied(shared, &mut self.old_values)?;
-        ledger.publish(shared, before, unfollowed)
+        let unfollowed = inventory.note_absent(absent, shared)?;
+        inventory.take_supplied(shared, &mut self.old_values)?;
+        inventory.publish(shared, before, unfollowed)
     }
 
     pub fn compact(&mut self) -> Result<()> {
@@ -190,10 +191,10 @@ impl Collector {
         drop(rows);
         let live = Live { set: std::mem::take(set), end: snapshot.applied(), ..Live::default() };
         let (died, missing) = Default::default();
-        let mut ledger =
-            Ledger { live, died, totals, missing, unchecked: Some(Address::default()) };
-        ledger.release();
-        self.stage = Stage::Following(Box::new(ledger));
+        let mut inventory =
+            Inventory { live, died, totals, missing, unchecked: Some(Address::default()) };
+        inventory.release();
+        self.stage = Stage::Following(Box::new(inventory));
         Ok(())
     }
 
@@ -240,7 +241,7 @@ impl Collector {
     }
 }
 
-impl Ledger {
+impl Inventory {
     /// Whether anything waits for it to follow the log.
     fn is_awaited(&self, shared: &Shared, release_to: Slot) -> bool {
         let state = shared.state();

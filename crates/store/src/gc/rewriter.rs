@@ -7,7 +7,7 @@ use std::time::SystemTime;
 use super::job::Chunk;
 use super::pacer::{Pacer, Run};
 use crate::totals::Totals;
-use crate::{Options, Result, Sealed, Transaction, View};
+use crate::{Options, Proposal, Result, Transaction, View};
 
 /// What a pause saves up for dealing values afresh, in batches.
 const CREDIT_BATCHES_MAX: i64 = 2;
@@ -41,7 +41,7 @@ impl Rewriter {
         run: Run,
         chunk: Option<Chunk>,
         tx: &mut Transaction,
-    ) -> Result<Vec<Sealed>> {
+    ) -> Result<Vec<Proposal>> {
         assert!(chunk.is_none() || !self.is_busy());
         self.pacer.count(run);
         self.earn_credit(run.now);
@@ -68,7 +68,7 @@ impl Rewriter {
         &mut self,
         mut chunk: Chunk,
         tx: &mut Transaction,
-        batches: &mut Vec<Sealed>,
+        batches: &mut Vec<Proposal>,
     ) -> Result<()> {
         let (before, block_bytes) = (tx.totals(), self.options.block_bytes);
         // In smaller batches the entries' own overhead would be garbage enough to clean for ever.

@@ -11,7 +11,7 @@ use paxos::{Address, ClusterId, DealingId, ShardId, Slot, Tag};
 use segments::MemoryDisk;
 use store::gc::{Chunk, Scanner};
 use store::index::MemoryIndex;
-use store::{Executor, Folder, Options, Reader, Reply, Sealed, Store, Work};
+use store::{Executor, Folder, Options, Proposal, Reader, Reply, Store, Work};
 
 use crate::script::{Map, Script, Step, contents, encode, follow};
 
@@ -117,7 +117,7 @@ impl Rig {
         self.store.appender.truncate(Slot(self.log.len() as u64));
         self.ahead = self.committed.clone();
         self.term += 1;
-        self.propose(Sealed::default(), Vec::new());
+        self.propose(Proposal::default(), Vec::new());
         self.commit(1);
         self.executor = Executor::new(
             self.reader.clone(),
@@ -157,7 +157,7 @@ impl Rig {
                     batched.push(steps);
                 }
             }
-            self.propose(executed.sealed, batched);
+            self.propose(executed.proposal, batched);
             replies.extend(executed.replies);
         }
         self.gc_scanner.consult(&self.executor);
@@ -216,7 +216,7 @@ impl Rig {
         jobs
     }
 
-    fn propose(&mut self, Sealed { batch, values }: Sealed, commands: Vec<Vec<Step>>) {
+    fn propose(&mut self, Proposal { batch, values }: Proposal, commands: Vec<Vec<Step>>) {
         let last = self.in_flight.back().map(|(entry, _)| entry).or(self.log.last());
         let tag = Tag {
             cluster: self.options.cluster,

@@ -12,7 +12,7 @@ use paxos::{Address, DealingId, ShardId, Slot, Tag};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use records::{Records, Retention};
-use store::{Executor, Folder, Options, Reader, Sealed, Store, Work};
+use store::{Executor, Folder, Options, Proposal, Reader, Store, Work};
 
 use super::fragments::FragmentPass;
 
@@ -51,7 +51,7 @@ impl<'a> NewStore<'a> {
     /// Takes the lost cluster's next entry.
     pub fn inherit(&mut self, mut entry: Entry) -> Result<()> {
         store::rekey_values(&mut entry, self.rekeying)?;
-        self.append(Sealed { batch: entry.batch, values: entry.values })
+        self.append(Proposal { batch: entry.batch, values: entry.values })
     }
 
     /// Gets every live value that `fragments` can rebuild. The others stay missing.
@@ -132,7 +132,7 @@ impl<'a> NewStore<'a> {
         Ok(end)
     }
 
-    fn append(&mut self, Sealed { batch, values }: Sealed) -> Result<()> {
+    fn append(&mut self, Proposal { batch, values }: Proposal) -> Result<()> {
         let (cluster, slot, dealing) = (self.cluster.id, self.reader().applied(), self.dealing);
         let tag = Tag { cluster, shard: self.shard, slot, dealing, previous: dealing };
         let seed = Seed::random(&mut rand::rng()).under(self.cluster.site_key_check);

@@ -113,7 +113,7 @@ impl<'a> NewStore<'a> {
             }
             for batch in executed {
                 queue.drain(..batch.replies.len());
-                self.append(batch.sealed)?;
+                self.append(batch.proposal)?;
             }
         }
     }

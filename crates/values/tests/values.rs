@@ -199,6 +199,18 @@ fn cold_files_are_left_alone_and_garbage_is_allowed_up_to_the_limit() {
 }
 
 #[test]
+fn a_file_that_was_truncated_goes_once_the_rest_of_it_is_dead() {
+    let mut rig = Rig::new(0);
+    for slot in 0..3 {
+        rig.appender.append(Address::first_of(Slot(slot)), &[&[7; 500]]).unwrap();
+    }
+    rig.truncate(Slot(1)).unwrap();
+    rig.release(1).unwrap();
+    rig.compact(u64::MAX);
+    assert_eq!(rig.values.bytes_on_disk(), 0);
+}
+
+#[test]
 fn a_full_disk_is_freed_by_a_release() {
     let mut rig = Rig::new(0);
     rig.disk.set_capacity(50_000);

@@ -188,9 +188,13 @@ fn a_keeper_that_has_just_dropped_values_still_knows_that_they_died() {
     let mut story = with_values(|scenario| scenario.tuning.history_bytes = 0);
     (0..8).for_each(|key| story.put(key));
     story.wait(2000 * MS);
+    // The mark moves now, and is not due again for a while.
+    story.put(8);
     let ([backup, _], leader) = (story.standbys(), usize::from(story.leader().0));
     let disk = story.world.machine(backup).0.disk.clone();
     let oldest = value_files(&*disk).remove(0);
+    // So the backup writes each entry before it commits, and its log does not say that it did.
+    story.world.acceptors.iter_mut().for_each(|it| it.machine.slow_disk.per_sync = 60 * MS);
     story.world.keepers[leader].call(Some(Operation::Delete { keys: 0..8 }), &mut story.world.cx);
     while disk.open(&oldest).is_ok() {
         story.wait(Duration::from_nanos(1));

@@ -128,7 +128,8 @@ fn a_retired_file_that_nobody_takes_leaves_the_folder_and_stays_whole_for_those_
 #[test]
 fn what_a_recycled_file_held_never_returns_even_under_the_same_numbers() {
     let folder = tempfile::tempdir().unwrap();
-    let mut log = open(folder.path(), 1 << 20);
+    // A spare is taken only for a file of about its size.
+    let mut log = open(folder.path(), 12 * 4096);
     let append =
         |log: &mut Log, entry: &str| log.append(&[entry]).and_then(|()| log.sync()).unwrap();
     // The first file keeps entries 1 to 8 after they are truncated, each in a block of its own.
@@ -141,7 +142,8 @@ fn what_a_recycled_file_held_never_returns_even_under_the_same_numbers() {
     append(&mut log, "new");
     let holds_old =
         |file: fs::DirEntry| fs::read(file.path()).unwrap().windows(3).any(|it| it == b"old");
-    assert!(fs::read_dir(folder.path()).unwrap().flatten().any(holds_old));
+    let is_tail = |file: &fs::DirEntry| file.file_name().to_string_lossy().contains("-open.");
+    assert!(fs::read_dir(folder.path()).unwrap().flatten().filter(is_tail).any(holds_old));
 
     drop(log);
     assert_eq!(open(folder.path(), 1 << 20).span(), 1..3);

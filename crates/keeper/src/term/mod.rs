@@ -12,8 +12,10 @@ mod read_index_queue;
 mod rebuilder;
 mod releases;
 mod replicator;
+mod replies;
 mod throttle;
 mod value_rebuilder;
+mod write_queue;
 
 use std::time::{Duration, SystemTime};
 
@@ -36,11 +38,11 @@ pub(crate) use context::Context;
 use copy_fetcher::CopyFetcher;
 use leader_transfer::LeaderTransfer;
 use proposer::Proposer;
-pub(crate) use proposer::hand_back;
 use read_index_queue::ReadIndexQueue;
 use rebuilder::Rebuilder;
 use releases::Releases;
 use replicator::Replicator;
+pub(crate) use replies::hand_back;
 use throttle::Node;
 use value_rebuilder::ValueRebuilder;
 

@@ -1,22 +1,28 @@
-//! The leader's [`Proposer`]: commands queue, are executed in batches ahead of commit, and are
-//! answered in slot order once their slot commits.
+//! The leader's [`Proposer`] decides when the executor runs, and on how many of the queued writes.
+//!
+//! ```text
+//!   WriteQueue ──▶ Executor ──▶ the window: proposed, and not yet applied ──▶ Replies
+//! ```
+//!
+//! Whatever is slow further on, be it a disk, a link or garbage collection, has one effect here:
+//! the next run waits, and the queue grows. See `docs/write-path.md`.
 
-use std::collections::VecDeque;
 use std::time::{Duration, SystemTime};
 
-use bytes::Bytes;
 use paxos::{Ballot, KeeperId, Leader, Slot};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use store::gc::{Scanned, Scanner};
-use store::{Executed, Executor, Prefetched, Prefetcher, Proposal, Reply, TooLarge, Work};
+use store::{Executed, Executor, Prefetched, Prefetcher, Proposal, Work};
 
 use super::backpressure::Backpressure;
 use super::context::Context;
+use super::replies::{Replies, tell};
 use super::throttle::{CatchUpThrottle, Laggards};
+use super::write_queue::{Queued, WriteQueue};
 use crate::job::{Lane, TermResult};
 use crate::log::ENTRY_BYTES;
-use crate::messages::{MESSAGE_BYTES, Message, Outcome, Refusal, RequestId, Write, fill};
+use crate::messages::{MESSAGE_BYTES, Outcome, Refusal, Write};
 use crate::outbox::Outbox;
 
 /// How often an idle leader offers the state machine a turn at housekeeping.
@@ -30,12 +36,8 @@ const GATHERING_PER_COMMAND: Duration = Duration::from_micros(500);
 /// However few commands fitted in the last run, this many are offered to the next.
 const RUN_COMMANDS_MIN: usize = 64;
 
-/// The keeper where a client waits, and its request id there.
-type Client = (KeeperId, RequestId);
-
 pub(super) struct Proposer {
-    queue: VecDeque<Queued>,
-    queue_bytes: usize,
+    queue: WriteQueue,
     closed: bool,
     had_quorum_at: Duration,
     /// None while a job has it.
@@ -52,21 +54,7 @@ pub(super) struct Proposer {
     gc_scanner: Scanner,
     throttle: CatchUpThrottle,
     backpressure: Backpressure,
-    /// Even a failed compare waits here, since it has read uncommitted state.
-    replies: VecDeque<(Slot, Client, Reply)>,
-    reply_bytes: usize,
-}
-
-struct Queued {
-    from: KeeperId,
-    write: Write,
-    deadline: Duration,
-}
-
-impl Queued {
-    fn client(&self) -> Client {
-        (self.from, self.write.request_id)
-    }
+    replies: Replies,
 }
 
 impl Proposer {
@@ -79,8 +67,7 @@ impl Proposer {
             StdRng::from_rng(cx.rng),
         ));
         Self {
-            queue: VecDeque::new(),
-            queue_bytes: 0,
+            queue: WriteQueue::default(),
             closed: false,
             had_quorum_at: cx.now,
             prefetcher: Prefetcher::new(&executor),
@@ -93,8 +80,7 @@ impl Proposer {
             was_productive: false,
             throttle: CatchUpThrottle::new(cx.settings.timing().stall, cx.now),
             backpressure: Backpressure::new(cx.now),
-            replies: VecDeque::new(),
-            reply_bytes: 0,
+            replies: Replies::default(),
         }
     }
 
@@ -104,9 +90,8 @@ impl Proposer {
         let deadline = cx.now + cx.settings.tuning.request_timeout / 4;
         let mut refused = Vec::new();
         for write in writes {
-            if self.queue_bytes < cx.settings.tuning.queue_bytes {
-                self.queue_bytes += write.weight();
-                self.queue.push_back(Queued { from, write, deadline });
+            if self.queue.bytes() < cx.settings.tuning.queue_bytes {
+                self.queue.push(Queued { from, write, deadline });
             } else {
                 refused.push(((from, write.request_id), Outcome::Refused(Refusal::Busy)));
             }
@@ -117,7 +102,7 @@ impl Proposer {
     /// Hands back the commands that wait, and executes nothing more.
     pub fn close(&mut self, ballot: Ballot, out: &mut Outbox) {
         self.closed = true;
-        let untouched = (0..self.queue.len()).map(|_| self.dequeue().client());
+        let untouched = self.queue.take_all().into_iter().map(|queued| queued.client());
         tell(untouched.map(|client| (client, Outcome::Returned(ballot))).collect(), out);
     }
 
@@ -141,14 +126,16 @@ impl Proposer {
             // The last run may have left some.
             self.close(leader.ballot(), cx.out);
         }
-        let mut outcomes = self.take_committed(leader.committed());
+        let mut outcomes = self.replies.take_committed(leader.committed());
         if leader.has_quorum() {
             self.had_quorum_at = cx.now;
         }
         let is_outage = cx.now - self.had_quorum_at > cx.settings.patience();
-        while self.queue.front().is_some_and(|queued| is_outage || queued.deadline <= cx.now) {
+        let refused =
+            if is_outage { self.queue.take_all() } else { self.queue.take_expired(cx.now) };
+        for queued in refused {
             let refusal = if leader.has_quorum() { Refusal::Busy } else { Refusal::NoLeader };
-            outcomes.push((self.dequeue().client(), Outcome::Refused(refusal)));
+            outcomes.push((queued.client(), Outcome::Refused(refusal)));
         }
         tell(outcomes, cx.out);
 
@@ -182,8 +169,7 @@ impl Proposer {
         for Executed { proposal, replies } in batches {
             let slot = first + proposals.len() as u64;
             for reply in replies {
-                self.reply_bytes += reply.as_ref().map_or(0, Bytes::len);
-                self.replies.push_back((slot, clients.next().expect("one reply each"), reply));
+                self.replies.push(slot, clients.next().expect("one reply each"), reply);
             }
             proposals.push(proposal);
         }
@@ -200,29 +186,11 @@ impl Proposer {
 
     pub fn end(mut self, leader: &Leader, cx: &mut Context) {
         self.close(leader.ballot(), cx.out);
-        let mut outcomes = self.take_committed(leader.committed());
+        let mut outcomes = self.replies.take_committed(leader.committed());
         let executing = self.executing.iter().map(Queued::client);
-        let unknown = self.replies.iter().map(|&(_, client, _)| client).chain(executing);
+        let unknown = self.replies.clients().chain(executing);
         outcomes.extend(unknown.map(|client| (client, Outcome::Refused(Refusal::TimedOut))));
         tell(outcomes, cx.out);
-    }
-
-    fn take_committed(&mut self, committed: Slot) -> Vec<(Client, Outcome)> {
-        let count = self.replies.partition_point(|&(slot, ..)| slot < committed);
-        let outcome = |(_, client, reply): (Slot, Client, Reply)| match reply {
-            Ok(reply) => {
-                self.reply_bytes -= reply.len();
-                (client, Outcome::Done(reply))
-            }
-            Err(TooLarge) => (client, Outcome::Refused(Refusal::TooLarge)),
-        };
-        self.replies.drain(..count).map(outcome).collect()
-    }
-
-    fn dequeue(&mut self) -> Queued {
-        let queued = self.queue.pop_front().expect("the caller counted");
-        self.queue_bytes -= queued.write.weight();
-        queued
     }
 
     /// Puts the commands that the run did not reach back at the front of the queue, in order.
@@ -230,20 +198,12 @@ impl Proposer {
         let fitting =
             if executed < self.executing.len() { executed } else { self.run_commands_max };
         self.run_commands_max = fitting.saturating_mul(2).max(RUN_COMMANDS_MIN);
-        for queued in self.executing.drain(executed..).rev() {
-            self.queue_bytes += queued.write.weight();
-            self.queue.push_front(queued);
-        }
+        self.queue.put_back(self.executing.drain(executed..));
     }
 
     fn prefetch(&mut self, ballot: Ballot, cx: &mut Context) {
-        let mut bytes = 0;
-        let writes = self.queue.iter().take(self.run_commands_max).map(|queued| &queued.write);
-        let next_run = writes.take_while(|write| {
-            bytes += write.weight();
-            bytes <= MESSAGE_BYTES
-        });
-        if let Some(job) = self.prefetcher.next_job(next_run.map(|write| &write.command)) {
+        let next_run = self.queue.peek(self.run_commands_max, MESSAGE_BYTES);
+        if let Some(job) = self.prefetcher.next_job(next_run) {
             cx.run(Lane::Any, ballot, move || Ok(TermResult::Prefetched(job.run()?)));
         }
     }
@@ -259,7 +219,8 @@ impl Proposer {
         let Some(executor) = &self.executor else { return };
         let slots_free =
             tuning.window_slots.saturating_sub((cx.log.end() - leader.committed()) as usize);
-        let bytes_free = tuning.window_bytes.saturating_sub(cx.log.tail_bytes() + self.reply_bytes);
+        let bytes_free =
+            tuning.window_bytes.saturating_sub(cx.log.tail_bytes() + self.replies.bytes());
         if slots_free == 0 || bytes_free == 0 {
             return;
         }
@@ -275,7 +236,7 @@ impl Proposer {
         let has_work = admissible > 0 && !self.queue.is_empty();
         // A chunk goes along with it: a run of its own would cost every acceptor another sync.
         let pause = if admissible == 0 && self.gc_scanner.has_chunk()
-            || has_work && self.queue_bytes >= tuning.batch_bytes_max / 2
+            || has_work && self.queue.bytes() >= tuning.batch_bytes_max / 2
         {
             Duration::ZERO
         } else if has_work {
@@ -291,13 +252,11 @@ impl Proposer {
             return;
         }
 
-        let offered = self.queue.iter().take(admissible.min(self.run_commands_max));
         let bytes_max = bytes_free.min(MESSAGE_BYTES);
-        let count = fill(offered.map(|queued| queued.write.weight()), bytes_max);
-        self.executing = (0..count).map(|_| self.dequeue()).collect();
+        self.executing = self.queue.take(admissible.min(self.run_commands_max), bytes_max);
         let commands = self.executing.iter().map(|queued| queued.write.command.clone()).collect();
         self.executed_at = cx.now;
-        self.last_batch_commands = count.max(1) as u32;
+        self.last_batch_commands = self.executing.len().max(1) as u32;
         let chunk = self.gc_scanner.take_chunk();
         let low_on_space = leader.is_low_on_space() || cx.log.reader().usage().low_on_space;
         let standby_low_on_space = cx.peers.any_is_low_on_space(cx.now);
@@ -316,24 +275,5 @@ impl Proposer {
             let batches = executor.run(work)?;
             Ok(TermResult::Executed { executor, batches })
         });
-    }
-}
-
-/// Answers writes that were submitted to a term that is over, or closing.
-pub(crate) fn hand_back(from: KeeperId, ballot: Ballot, writes: Vec<Write>, out: &mut Outbox) {
-    let outcomes = writes.iter().map(|write| (write.request_id, Outcome::Returned(ballot)));
-    out.send(from, Message::Outcomes(outcomes.collect()));
-}
-
-fn tell(mut outcomes: Vec<(Client, Outcome)>, out: &mut Outbox) {
-    outcomes.sort_by_key(|&((keeper, _), _)| keeper);
-    let mut rest = &outcomes[..];
-    while let Some(&((keeper, _), _)) = rest.first() {
-        let own = rest.iter().take_while(|((to, _), _)| *to == keeper);
-        let sizes = own.map(|(_, outcome)| outcome.weight());
-        let now;
-        (now, rest) = rest.split_at(fill(sizes, MESSAGE_BYTES));
-        let message = now.iter().map(|((_, request_id), outcome)| (*request_id, outcome.clone()));
-        out.send(keeper, Message::Outcomes(message.collect()));
     }
 }

@@ -1,0 +1,88 @@
+//! The [`WriteQueue`] is the one place where writes wait for the log. Nothing in it has been
+//! executed, so whatever leaves it by a refusal has certainly not been done.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use paxos::KeeperId;
+
+use crate::messages::{RequestId, Write, fill};
+
+/// The keeper where a client waits, and its request id there.
+pub(super) type Client = (KeeperId, RequestId);
+
+#[derive(Default)]
+pub(super) struct WriteQueue {
+    /// Oldest first.
+    writes: VecDeque<Queued>,
+    bytes: usize,
+}
+
+pub(super) struct Queued {
+    pub from: KeeperId,
+    pub write: Write,
+    pub deadline: Duration,
+}
+
+impl Queued {
+    pub fn client(&self) -> Client {
+        (self.from, self.write.request_id)
+    }
+}
+
+impl WriteQueue {
+    pub fn len(&self) -> usize {
+        self.writes.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.writes.is_empty()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn push(&mut self, queued: Queued) {
+        self.bytes += queued.write.weight();
+        self.writes.push_back(queued);
+    }
+
+    /// Those that a run did not reach go back to the front, in order.
+    pub fn put_back(&mut self, unreached: impl DoubleEndedIterator<Item = Queued>) {
+        for queued in unreached.rev() {
+            self.bytes += queued.write.weight();
+            self.writes.push_front(queued);
+        }
+    }
+
+    /// The first commands, as far as they fit.
+    pub fn peek(&self, count_max: usize, bytes_max: usize) -> impl Iterator<Item = &Bytes> {
+        let mut bytes = 0;
+        self.writes.iter().take(count_max).map_while(move |Queued { write, .. }| {
+            bytes += write.weight();
+            (bytes <= bytes_max).then_some(&write.command)
+        })
+    }
+
+    /// At least one, if there is one and `count_max` allows.
+    pub fn take(&mut self, count_max: usize, bytes_max: usize) -> Vec<Queued> {
+        let weights = self.writes.iter().take(count_max).map(|queued| queued.write.weight());
+        self.take_first(fill(weights, bytes_max))
+    }
+
+    pub fn take_expired(&mut self, now: Duration) -> Vec<Queued> {
+        self.take_first(self.writes.partition_point(|queued| queued.deadline <= now))
+    }
+
+    pub fn take_all(&mut self) -> Vec<Queued> {
+        self.take_first(self.len())
+    }
+
+    fn take_first(&mut self, count: usize) -> Vec<Queued> {
+        let taken = Vec::from_iter(self.writes.drain(..count));
+        self.bytes -= taken.iter().map(|queued| queued.write.weight()).sum::<usize>();
+        taken
+    }
+}

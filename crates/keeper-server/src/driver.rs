@@ -1,7 +1,6 @@
 //! The keeper's thread: takes in mail, polls the keeper, and carries out its outputs.
 
 use std::collections::HashMap;
-use std::sync::mpsc;
 use std::time::{Duration, Instant, SystemTime};
 
 use membership::Desired;
@@ -11,21 +10,15 @@ use store::{Folder, Reader, Store};
 use tokio::sync::{oneshot, watch};
 
 use crate::links::Links;
-use crate::mailbox::{Mail, turn_away_during};
+use crate::mailbox::{Inbox, Mail, turn_away_during};
 use crate::published::Published;
+use crate::requests::Request;
 use crate::workers::Workers;
 use crate::{Applied, ReadResult, WriteResult, machine};
 use keeper::{Input, Keeper, Output, RequestId, Settings};
 
 /// Mail to take in between two polls, so that a flood of it cannot delay heartbeats.
 const MAIL_PER_POLL: usize = 1024;
-
-/// Each poll of a standby's sends messages, which wake further threads at both ends. So once this
-/// much has come within half a heartbeat (8,000 a second), it lets mail gather between polls,
-/// until entries come that the leader's shares are waiting on.
-/// A leader does not: a write takes four of its polls, and its batches gather anyway.
-const BUSY_MAIL: usize = 200;
-const BUSY_STANDBY_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Where a driver tells what it has learned, how it is, and how far it has come.
 type Outlets = (Identity, watch::Sender<Published>, watch::Sender<Applied>);
@@ -91,17 +84,25 @@ impl Driver {
     }
 
     /// Returns an opening that does not give the keeper its place, unless the store fails first.
-    pub fn run(mut self, inbox: &mpsc::Receiver<Mail>) -> store::Result<Signed<Opening>> {
-        let (mut mail_lately, mut interval) = (0, Duration::ZERO);
+    pub fn run(mut self, inbox: &mut Inbox) -> store::Result<Signed<Opening>> {
         let elections_won = meters::elections_won(self.settings.shard.0);
         while !self.is_displaced {
-            let timeout = self.keeper.wake_at().saturating_sub(self.started.elapsed());
-            let first = inbox.recv_timeout(timeout).ok();
+            let wake_at =
+                self.keeper.wake_at().min(inbox.requests.look_at().unwrap_or(Duration::MAX));
+            let first =
+                inbox.mail.recv_timeout(wake_at.saturating_sub(self.started.elapsed())).ok();
             let now = self.started.elapsed();
-            _ = self.links.appends.try_recv();
-            for mail in first.into_iter().chain(inbox.try_iter()).take(MAIL_PER_POLL) {
+            for mail in first.into_iter().chain(inbox.mail.try_iter()).take(MAIL_PER_POLL) {
                 self.take_in(mail, now);
-                mail_lately += 1;
+            }
+            // A farewell must wait for every request that was made before it was asked for.
+            let requests = match self.retirement {
+                Some(_) => inbox.requests.drain(),
+                None => Vec::new(),
+            };
+            let under_way = self.writers.len() + self.readers.len();
+            for request in requests.into_iter().chain(inbox.requests.take(under_way, now)) {
+                self.take_request(request, now);
             }
             let outputs = self.keeper.poll(now, SystemTime::now());
             // Whoever is refused a read looks at the status, to see whether to ask the leader.
@@ -111,9 +112,6 @@ impl Driver {
                 self.status_at = now + self.settings.timing().heartbeat / 2;
                 self.links.take_segments().for_each(|input| self.keeper.handle(input, now));
                 let status = self.keeper.status(now);
-                let gathers = mail_lately > BUSY_MAIL && status.state == keeper::State::Standby;
-                interval = if gathers { BUSY_STANDBY_INTERVAL } else { Duration::ZERO };
-                mail_lately = 0;
                 let lifetime = self.settings.tuning.election_timeout * 3;
                 let before = self.status.send_replace(Published::new(status, lifetime));
                 let is_leader = |it: &Published| it.last().state == keeper::State::Leader;
@@ -123,9 +121,6 @@ impl Driver {
             self.carry_out(outputs, inbox)?;
             self.say_farewell_if_due(now);
             self.follow_store(is_status_due, now);
-            if let Some(rest) = (now + interval).checked_sub(self.started.elapsed()) {
-                _ = self.links.appends.recv_timeout(rest);
-            }
         }
         turn_away_during(inbox, self.jobs_running, || ());
         Ok(self.keeper.opening().expect("it began with a place, so it has learned one").clone())
@@ -157,18 +152,25 @@ impl Driver {
         });
     }
 
-    fn take_in(&mut self, mail: Mail, now: Duration) {
-        let input = match mail {
-            Mail::Write(command, answer) => {
-                let request_id = self.next_request_id();
+    fn take_request(&mut self, request: Request, now: Duration) {
+        self.last_request_id.0 += 1;
+        let request_id = self.last_request_id;
+        let input = match request {
+            Request::Write(command, answer) => {
                 self.writers.insert(request_id, answer);
                 Input::Write(request_id, command)
             }
-            Mail::Read(answer) => {
-                let request_id = self.next_request_id();
+            Request::Read(answer) => {
                 self.readers.insert(request_id, answer);
                 Input::Read(request_id)
             }
+        };
+        self.keeper.handle(input, now);
+    }
+
+    fn take_in(&mut self, mail: Mail, now: Duration) {
+        let input = match mail {
+            Mail::Wake => return,
             Mail::Retire(farewell) => {
                 self.retirement.get_or_insert_default().farewells.push(farewell);
                 Input::Retire
@@ -185,11 +187,7 @@ impl Driver {
     }
 
     /// Answers to clients that have hung up are dropped.
-    fn carry_out(
-        &mut self,
-        outputs: Vec<Output>,
-        inbox: &mpsc::Receiver<Mail>,
-    ) -> store::Result<()> {
+    fn carry_out(&mut self, outputs: Vec<Output>, inbox: &mut Inbox) -> store::Result<()> {
         for output in outputs {
             match output {
                 Output::Membership(membership) => {
@@ -219,7 +217,7 @@ impl Driver {
         Ok(())
     }
 
-    fn start_over(&mut self, slot: Slot, inbox: &mpsc::Receiver<Mail>) -> store::Result<()> {
+    fn start_over(&mut self, slot: Slot, inbox: &mut Inbox) -> store::Result<()> {
         tracing::warn!(%slot, "starting over with an empty store");
         self.status.send_replace(Published::default());
         self.applied.send_modify(|applied| applied.store += 1);
@@ -247,10 +245,5 @@ impl Driver {
             retirement.farewells.drain(..).for_each(|farewell| _ = farewell.send(()));
             retirement.last_owed = None;
         }
-    }
-
-    fn next_request_id(&mut self) -> RequestId {
-        self.last_request_id.0 += 1;
-        self.last_request_id
     }
 }

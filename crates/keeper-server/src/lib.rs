@@ -19,6 +19,7 @@ mod machine;
 mod mailbox;
 mod manager;
 mod published;
+mod requests;
 mod shard;
 pub mod shard_key;
 pub mod signing_key;
@@ -40,6 +41,7 @@ use keeper::{Input, Refusal, Status};
 pub use machine::Outdated;
 use mailbox::Mail;
 use published::Published;
+use requests::Request;
 
 /// A leader transfer takes a few round trips. This leaves time for a failed one and an election as well.
 const RETIREMENT_MAX: Duration = Duration::from_secs(2);
@@ -49,6 +51,7 @@ const RETIREMENT_MAX: Duration = Duration::from_secs(2);
 pub struct Handle {
     identity: Identity,
     mailbox: mpsc::Sender<Mail>,
+    requests: requests::Sender,
     status: watch::Receiver<Published>,
     applied: watch::Receiver<Applied>,
 }
@@ -77,7 +80,7 @@ impl Handle {
     /// that are checked afterwards are no older than that state's.
     pub async fn read(&self) -> Result<Snapshot, Refusal> {
         let (answer, answered) = oneshot::channel();
-        self.mailbox.send(Mail::Read(answer)).map_err(|_| Refusal::NoLeader)?;
+        self.requests.send(Request::Read(answer))?;
         let snapshot = answered.await.unwrap_or(Err(Refusal::NoLeader))?.snapshot();
         await_configuration(&self.identity, snapshot.configuration_version()).await?;
         Ok(snapshot)
@@ -109,7 +112,7 @@ impl Handle {
     /// `command` and the reply are as in [`machine`].
     async fn submit(&self, command: Bytes) -> WriteResult {
         let (answer, answered) = oneshot::channel();
-        self.mailbox.send(Mail::Write(command, answer)).map_err(|_| Refusal::NoLeader)?;
+        self.requests.send(Request::Write(command, answer))?;
         answered.await.unwrap_or(Err(Refusal::TimedOut))
     }
 

@@ -12,8 +12,6 @@ use paxos::{KeeperId, Member, MemberId, Membership, Request, ShardId};
 use crate::mailbox::{Mail, ReplyQuota};
 
 pub(crate) struct Links {
-    /// Signals that entries have come for which a leader awaits our answer.
-    pub appends: mpsc::Receiver<()>,
     acceptors: BTreeMap<MemberId, (Peer, net::Sender<Request>)>,
     keepers: BTreeMap<KeeperId, KeeperLinks>,
     identity: Identity,
@@ -41,18 +39,13 @@ impl Links {
         shard: ShardId,
         mailbox: mpsc::Sender<Mail>,
     ) -> Self {
-        let ((signal, appends), topic, told) =
-            (mpsc::sync_channel(1), Topic::Shard(shard), mailbox.clone());
+        let (topic, told) = (Topic::Shard(shard), mailbox.clone());
         let _service = listener.serve::<Message, Message>(topic, move |from, message, _| {
-            let is_awaited = matches!(&message, Message::Append(it) if !it.entries.is_empty());
             _ = told.send(Mail::FromKeeper(from.clone(), message));
-            if is_awaited {
-                _ = signal.try_send(());
-            }
         });
         let (acceptors, keepers) = Default::default();
         let (identity, runtime) = (identity.clone(), tokio::runtime::Handle::current());
-        Self { appends, acceptors, keepers, identity, topic, mailbox, runtime, _service }
+        Self { acceptors, keepers, identity, topic, mailbox, runtime, _service }
     }
 
     /// Links to those who stay are left open.

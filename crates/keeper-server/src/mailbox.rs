@@ -1,15 +1,14 @@
-//! The keeper's [`Mail`], and what keeps it bounded though the channel is not. Clients are bounded
+//! The keeper's [`Inbox`], and what keeps it bounded though its channels are not. Clients are bounded
 //! by their quotas, and other keepers by their windows. That leaves acceptors, which are not
 //! trusted, and the time in which the keeper's thread has no store to work with.
 
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use bytes::Bytes;
 use paxos::{MemberId, Reply};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use crate::{ReadResult, WriteResult};
+use crate::requests::{self, Request};
 use keeper::messages::Message;
 use keeper::{Input, Refusal};
 
@@ -24,9 +23,14 @@ const DAMAGED_RANGES_MAX: usize = 256;
 /// How soon the end of slow work is noticed.
 const LOOK_INTERVAL: Duration = Duration::from_millis(5);
 
+pub(crate) struct Inbox {
+    pub mail: mpsc::Receiver<Mail>,
+    pub requests: requests::Receiver,
+}
+
 pub(crate) enum Mail {
-    Write(Bytes, oneshot::Sender<WriteResult>),
-    Read(oneshot::Sender<ReadResult>),
+    /// Only wakes the thread, because a request has come.
+    Wake,
     /// Answered once the keeper may be stopped.
     Retire(oneshot::Sender<()>),
     Input(Input),
@@ -44,6 +48,15 @@ pub(crate) enum Mail {
 pub(crate) struct ReplyQuota {
     owner: MemberId,
     room: Arc<Semaphore>,
+}
+
+impl Inbox {
+    pub fn open() -> (mpsc::Sender<Mail>, requests::Sender, Self) {
+        let (mailbox, mail) = mpsc::channel();
+        let woken = mailbox.clone();
+        let (sender, requests) = requests::channel(move || _ = woken.send(Mail::Wake));
+        (mailbox, sender, Self { mail, requests })
+    }
 }
 
 impl ReplyQuota {
@@ -74,16 +87,19 @@ impl ReplyQuota {
 /// new requests are refused, and peers' messages are lost, as they may always be. Also returns
 /// the mail that must wait: orders, news of links, and the outcomes of writes that were sent on before.
 pub(crate) fn turn_away_during<T: Send>(
-    inbox: &mpsc::Receiver<Mail>,
+    inbox: &mut Inbox,
     mut jobs: usize,
     work: impl FnOnce() -> T + Send,
 ) -> (T, Vec<Mail>) {
     let mut kept = Vec::new();
-    let mut was_a_result = || match inbox.recv_timeout(LOOK_INTERVAL) {
-        Ok(Mail::Input(Input::Done(_))) => true,
-        mail => {
-            kept.extend(mail.ok().and_then(turn_away));
-            false
+    let mut was_a_result = || {
+        inbox.requests.drain().into_iter().for_each(refuse);
+        match inbox.mail.recv_timeout(LOOK_INTERVAL) {
+            Ok(Mail::Input(Input::Done(_))) => true,
+            mail => {
+                kept.extend(mail.ok().filter(must_wait));
+                false
+            }
         }
     };
     while jobs > 0 {
@@ -99,20 +115,22 @@ pub(crate) fn turn_away_during<T: Send>(
     (result, kept)
 }
 
-fn turn_away(mail: Mail) -> Option<Mail> {
-    match mail {
-        Mail::Write(_, answer) => drop(answer.send(Err(Refusal::NoLeader))),
-        Mail::Read(answer) => drop(answer.send(Err(Refusal::NoLeader))),
-        Mail::FromKeeper(_, Message::Outcomes(_)) => return Some(mail),
-        Mail::Input(
-            Input::Learn(_) | Input::Dealer(_) | Input::KeeperLink { .. } | Input::DeclareLost(_),
-        ) => {
-            return Some(mail);
-        }
-        Mail::Reply { .. } | Mail::FromKeeper(..) | Mail::Input(_) => {}
-        order => return Some(order),
+fn refuse(request: Request) {
+    match request {
+        Request::Write(_, answer) => drop(answer.send(Err(Refusal::NoLeader))),
+        Request::Read(answer) => drop(answer.send(Err(Refusal::NoLeader))),
     }
-    None
+}
+
+fn must_wait(mail: &Mail) -> bool {
+    match mail {
+        Mail::Retire(_) | Mail::FromKeeper(_, Message::Outcomes(_)) => true,
+        Mail::Input(input) => matches!(
+            input,
+            Input::Learn(_) | Input::Dealer(_) | Input::KeeperLink { .. } | Input::DeclareLost(_)
+        ),
+        Mail::Wake | Mail::Reply { .. } | Mail::FromKeeper(..) => false,
+    }
 }
 
 #[cfg(test)]
@@ -139,24 +157,29 @@ mod tests {
 
     #[test]
     fn while_the_store_is_erased_clients_are_refused_and_nothing_piles_up() {
-        let (mailbox, inbox) = mpsc::channel();
+        let (mailbox, requests, mut inbox) = Inbox::open();
+        let reconnected = Mail::Input(Input::AcceptorReconnected(MemberId(1)));
+        let linked = Mail::Input(Input::KeeperLink { to: KeeperId(1), is_up: true });
         let erase = || {
             let ((write, written), (read, may_read)) = (oneshot::channel(), oneshot::channel());
-            let reconnected = Mail::Input(Input::AcceptorReconnected(MemberId(1)));
-            let retire = Mail::Retire(oneshot::channel().0);
-            let linked = Mail::Input(Input::KeeperLink { to: KeeperId(1), is_up: true });
-            for mail in
-                [reconnected, retire, linked, Mail::Write("put".into(), write), Mail::Read(read)]
-            {
+            requests.send(Request::Write("put".into(), write)).unwrap();
+            requests.send(Request::Read(read)).unwrap();
+            for mail in [reconnected, Mail::Retire(oneshot::channel().0), linked] {
                 mailbox.send(mail).unwrap();
+            }
+            // Once this has given its room back, all mail has been looked at.
+            let quota = ReplyQuota::new(MemberId(1));
+            mailbox.send(quota.admit(Reply::Pong(Duration::ZERO)).unwrap()).unwrap();
+            while quota.room.available_permits() < REPLIES_MAX as usize {
+                std::thread::yield_now();
             }
             [written.blocking_recv().unwrap().err(), may_read.blocking_recv().unwrap().err()]
         };
-        let (refusals, kept) = turn_away_during(&inbox, 0, erase);
+        let (refusals, kept) = turn_away_during(&mut inbox, 0, erase);
         assert_eq!(refusals, [Some(Refusal::NoLeader); 2]);
         assert!(
             matches!(kept[..], [Mail::Retire(_), Mail::Input(Input::KeeperLink { .. })])
-                && inbox.try_recv().is_err()
+                && inbox.mail.try_recv().is_err()
         );
     }
 }

@@ -1,7 +1,6 @@
 //! Starts the keeper of one shard: its store, its links and its thread.
 
 use std::convert::Infallible;
-use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -15,6 +14,7 @@ use tokio::sync::{oneshot, watch};
 use crate::driver::Driver;
 use crate::host::CONFIGURATION_SHARD;
 use crate::links::Links;
+use crate::mailbox::Inbox;
 use crate::published::Published;
 use crate::site_key::Held;
 use crate::workers::Workers;
@@ -50,17 +50,17 @@ impl Running {
         })
         .await??;
 
-        let (mailbox, inbox) = mpsc::channel();
+        let (mailbox, requests, mut inbox) = Inbox::open();
         let (publish, status) = watch::channel(Published::default());
         let (apply, applied) = watch::channel(Applied::default());
         let links = Links::listen(identity, listener, shard, mailbox.clone());
         let workers = Workers::start(mailbox.clone())?;
-        let handle = Handle { identity: identity.clone(), mailbox, status, applied };
+        let handle = Handle { identity: identity.clone(), mailbox, requests, status, applied };
         let outlets = (identity.clone(), publish, apply);
         let driver = Driver::new(settings, folder, store, links, workers, outlets);
         let ((end, ended), span) = (oneshot::channel(), tracing::Span::current());
         std::thread::Builder::new().name("keeper".into()).spawn(move || {
-            _ = end.send(span.in_scope(|| driver.run(&inbox)).context(failure));
+            _ = end.send(span.in_scope(|| driver.run(&mut inbox)).context(failure));
         })?;
         Ok(Self { handle, shard, ended })
     }

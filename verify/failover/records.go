@@ -19,7 +19,7 @@ const (
 	prefix     = "record/"
 	valueBytes = 8192
 
-	// A keeper lets one connection have 256 calls open.
+	// Well within what a keeper lets one connection have open.
 	connectionRecords = 250
 	waveConnections   = 4
 	waveRecords       = waveConnections * connectionRecords

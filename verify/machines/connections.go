@@ -1,4 +1,4 @@
-// Many connections to one keeper, as one client. A single connection allows only 256 open calls.
+// Many connections to one keeper, as one client. A single connection is served by a single thread.
 
 package main
 

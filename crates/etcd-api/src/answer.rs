@@ -13,7 +13,8 @@ use crate::quota::Lane;
 pub const SHORT_READ: Budget = Budget { keys: 10_000, response_bytes: 4 << 20 };
 pub const LONG_READ: Budget = Budget { keys: usize::MAX, response_bytes: 256 << 20 };
 /// A read that another keeper answers would hold its lane for a whole round trip, which allows a
-/// connection only some 700 a second. These need none: its 256 calls can hold 32 MiB of them.
+/// connection only some 700 a second. These need none: every call has room for the first.
+pub const TINY_REMOTE_READ: Budget = Budget { response_bytes: 32 << 10, ..SHORT_READ };
 pub const SMALL_REMOTE_READ: Budget = Budget { response_bytes: 128 << 10, ..SHORT_READ };
 /// As many long reads for other keepers as may run at once must fit in a link's queue together.
 pub const LONG_REMOTE_READ: Budget = Budget { keys: usize::MAX, response_bytes: 48 << 20 };

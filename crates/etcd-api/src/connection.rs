@@ -10,6 +10,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use h2::RecvStream;
 use records::Request::{Compact, DeleteRange, Put, Range, Txn};
+use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
@@ -20,7 +21,7 @@ use crate::cork::Cork;
 use crate::grpc::{self, Incoming, Responder, decode};
 use crate::keepalive::{self, Keepalive, Stalled};
 use crate::metering;
-use crate::quota::ConnectionQuota;
+use crate::quota::{CALL_WINDOW_BYTES, CONNECTION_CALLS, ConnectionQuota};
 use crate::rights::{Caller, Need};
 use crate::{Api, errors, operations, watch};
 
@@ -31,11 +32,10 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Closing a socket that the client still writes to resets it, and loses answers not yet delivered.
 const LINGER: Duration = Duration::from_millis(100);
 
-/// Further calls wait in the client. At 20 ms each, this is 12,800 a second on one connection.
-const CALLS_MAX: u32 = 256;
-const CALL_WINDOW_BYTES: u32 = 128 << 10;
 /// Room for every call's window, so that calls waiting for memory cannot hold up the others.
-const CONNECTION_WINDOW_BYTES: u32 = 2 * CALLS_MAX * CALL_WINDOW_BYTES;
+const CONNECTION_WINDOW_BYTES: usize = 2 * CONNECTION_CALLS * CALL_WINDOW_BYTES;
+/// TLS asks for 4 KiB at a time, which would be two system calls for each record.
+const READ_BUFFER_BYTES: usize = 32 << 10;
 const HEADER_BYTES_MAX: u32 = 16 << 10;
 
 pub struct Connection {
@@ -62,6 +62,7 @@ pub async fn serve(
     net::limit_backoff(&tcp, keepalive::VANISHED)?;
     let handshakes = async {
         timeout(HELLO_TIMEOUT, tcp.readable()).await.context("no hello")??;
+        let tcp = BufReader::with_capacity(READ_BUFFER_BYTES, tcp);
         let tls = TlsAcceptor::from(api.host.identity().client_port_tls()).accept(tcp).await;
         let tls = tls.inspect_err(|error| {
             // Other kinds are a broken connection, such as a load balancer's probe.
@@ -71,13 +72,13 @@ pub async fn serve(
         })?;
         let caller = Caller { proof: net::Proof::of_peer(tls.get_ref().1)?, address };
         let http = h2::server::Builder::new()
-            .max_concurrent_streams(CALLS_MAX)
-            .initial_window_size(CALL_WINDOW_BYTES)
-            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .max_send_buffer_size(CALL_WINDOW_BYTES as usize)
+            .max_concurrent_streams(CONNECTION_CALLS as u32)
+            .initial_window_size(CALL_WINDOW_BYTES as u32)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES as u32)
+            .max_send_buffer_size(CALL_WINDOW_BYTES)
             .max_header_list_size(HEADER_BYTES_MAX)
             // After a stall, a client may give up all its calls before we have seen them.
-            .max_pending_accept_reset_streams(16 * CALLS_MAX as usize)
+            .max_pending_accept_reset_streams(4 * CONNECTION_CALLS)
             .handshake(Cork::new(tls));
         anyhow::Ok((http.await?, caller))
     };
@@ -159,7 +160,8 @@ impl Connection {
         // Before a revoked client can take up memory.
         api.gate.check(caller, Need::Admission).await?;
         let incoming = Incoming::begin(call.into_body()).await?;
-        let _memory = quota.memory(&api.quota, incoming.length()).await?;
+        let _memory =
+            quota.memory(&api.quota, incoming.length(), incoming.held_bytes_max()).await?;
         let message = incoming.finish().await?;
         let count = if is_txn { operations::count(&message) } else { 0 };
         let _operations = api.quota.operations(count).await?;

@@ -31,7 +31,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for Cork<S> {
         cx: &mut Context,
         buf: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(cx, buf)
+        // The stream has a buffer, so without this one turn could take in many megabytes.
+        let turn = ready!(tokio::task::coop::poll_proceed(cx));
+        let read = ready!(Pin::new(&mut self.stream).poll_read(cx, buf));
+        turn.made_progress();
+        Poll::Ready(read)
     }
 }
 

@@ -20,6 +20,8 @@ use prost::Message;
 use tokio::time::timeout;
 use tonic::Status;
 
+use crate::quota::CALL_WINDOW_BYTES;
+
 /// A flag for compression, and the message's length.
 const PREFIX_BYTES: usize = 5;
 /// As in etcd: a little above the largest write, so that one just over it gets the better error.
@@ -53,6 +55,11 @@ impl Incoming {
 
     pub fn length(&self) -> usize {
         self.length
+    }
+
+    /// The most that the call can hold until it is [finished](Self::finish), whatever its prefix says.
+    pub fn held_bytes_max(&self) -> usize {
+        if self.stream.is_end_stream() { self.arrived.len() } else { CALL_WINDOW_BYTES }
     }
 
     pub async fn finish(mut self) -> Result<Bytes, Status> {

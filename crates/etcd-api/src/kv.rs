@@ -3,10 +3,10 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use etcd_proto::RangeRequest;
+use keeper_server::{Command, Outdated};
 use paxos::ShardId;
-use records::{Budget, Failure, Rejection, Request};
+use records::{Budget, Failure, Rejection, Request, ResponseLimit};
 use store::Snapshot;
 use tonic::Status;
 
@@ -26,16 +26,28 @@ impl Api {
     ) -> Result<Answer, Status> {
         request.validate().map_err(errors::rejected)?;
         match request {
+            // Boxed, here and below, so that every call's task need not have room for what is rare.
             Request::Range(range) if range.serializable => {
-                let atomic = Request::Range(RangeRequest { serializable: false, ..range.clone() });
-                match self.in_one_shard(atomic, permit, quota, meter).await? {
-                    Err(Rejection::SpansShards) => return self.scatter(range, quota).await,
-                    outcome => outcome,
-                }
+                Box::pin(self.serializable(range, permit, quota, meter)).await
             }
-            request => self.in_one_shard(request, permit, quota, meter).await?,
+            request => {
+                self.in_one_shard(request, permit, quota, meter).await?.map_err(errors::rejected)
+            }
         }
-        .map_err(errors::rejected)
+    }
+
+    async fn serializable(
+        &self,
+        range: RangeRequest,
+        permit: Permit<'_>,
+        quota: &ConnectionQuota,
+        meter: &mut meters::Request,
+    ) -> Result<Answer, Status> {
+        let atomic = Request::Range(RangeRequest { serializable: false, ..range.clone() });
+        match self.in_one_shard(atomic, permit, quota, meter).await? {
+            Err(Rejection::SpansShards) => self.scatter(range, quota).await,
+            outcome => outcome.map_err(errors::rejected),
+        }
     }
 
     async fn in_one_shard(
@@ -68,45 +80,51 @@ impl Api {
         }
     }
 
+    /// As with reads, the few that return much start over, once there is room for the response.
     async fn write(
         &self,
         shard: ShardId,
-        request: Request,
+        mut request: Request,
         mut permit: Permit<'_>,
         quota: &ConnectionQuota,
     ) -> Outcome<Answer> {
-        self.mark_branches(shard, &request, &mut permit).await?;
-        let (command, response_bytes_max) = (request.encode_short(), request.response_bytes_max());
-        let whole = records::lift_response_limit(&command);
-        drop(request);
-        // As with reads, the few that return much start over, once there is room for the response.
-        let (mut outcome, mut lanes) =
-            (self.execute(shard, &command, &whole, &mut permit).await?, Vec::new());
-        if outcome == Err(Rejection::ResponseTooLarge) {
-            lanes.push(quota.response_bytes.enter_many(response_bytes_max).await?);
-            lanes.push(self.quota.response_bytes.enter_many(response_bytes_max).await?);
-            outcome = self.execute(shard, &whole, &whole, &mut permit).await?;
-            let spare = response_bytes_max.saturating_sub(outcome.as_ref().map_or(0, Bytes::len));
-            lanes.iter_mut().for_each(|lane| drop(lane.split(spare)));
+        if self.cluster.partitioning.has_branches() {
+            Box::pin(self.mark_branches(shard, &request, &mut permit)).await?;
         }
-        Ok(outcome.map(|response| Answer { shard, response, lanes }))
-    }
-
-    /// `request` is the encoded one, which is seldom needed and so is not kept in memory twice.
-    async fn execute(
-        &self,
-        shard: ShardId,
-        command: &[u8],
-        request: &Bytes,
-        permit: &mut Permit<'_>,
-    ) -> Outcome<Bytes> {
+        let response_bytes_max = request.response_bytes_max();
+        let roomy = (response_bytes_max > 0).then(|| quota.roomy_calls.try_enter()).flatten();
+        let mut limit = if roomy.is_some() { ResponseLimit::Short } else { ResponseLimit::Tiny };
+        let mut lanes = Vec::from_iter(roomy);
         loop {
-            let written = self.host.write(shard, permit.version, command).await;
-            if let Ok(reply) = written.map_err(errors::refused)? {
-                return records::decode_reply(reply).ok_or_else(errors::unknown_outcome);
+            let command = Command::new(permit.version, |body| request.encode_within(limit, body));
+            // It is seldom needed again, and so is not kept in memory twice.
+            drop(request);
+            let written = self.host.execute(shard, &command).await.map_err(errors::refused)?;
+            let outcome = match written {
+                Ok(reply) => {
+                    Some(records::decode_reply(reply).ok_or_else(errors::unknown_outcome)?)
+                }
+                Err(Outdated(_)) => None,
+            };
+            match outcome {
+                Some(Err(Rejection::ResponseTooLarge)) if limit != ResponseLimit::Full => {
+                    limit = ResponseLimit::Full;
+                    lanes.clear();
+                    lanes.push(quota.response_bytes.enter_many(response_bytes_max).await?);
+                    lanes.push(self.quota.response_bytes.enter_many(response_bytes_max).await?);
+                }
+                Some(Err(rejection)) => return Ok(Err(rejection)),
+                Some(Ok(response)) => {
+                    if limit == ResponseLimit::Full {
+                        let spare = response_bytes_max.saturating_sub(response.len());
+                        lanes.iter_mut().for_each(|lane| drop(lane.split(spare)));
+                    }
+                    return Ok(Ok(Answer { shard, response, lanes }));
+                }
+                None => {}
             }
-            let request = Request::decode(request.clone()).map_err(errors::rejected)?;
-            *permit = self.gate.check_again(permit.caller, Need::Request(&request))?;
+            request = Request::decode(command.body()).map_err(errors::rejected)?;
+            permit = self.gate.check_again(permit.caller, Need::Request(&request))?;
         }
     }
 

@@ -10,17 +10,33 @@ use std::time::Duration;
 use config::Cluster;
 use parking_lot::Mutex;
 use paxos::ShardId;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
 use tonic::Status;
 
 use crate::answer::SHORT_READ;
 use crate::errors;
 use crate::throttle::{Party, Throttle};
 
+/// Further calls wait in the client. This is Larkspur's peak of 40,000 a second, at 50 ms each.
+pub const CONNECTION_CALLS: usize = 2048;
+/// How much of a message a client may send before there is room for it.
+pub const CALL_WINDOW_BYTES: usize = 128 << 10;
+
 const KEEPER_REQUEST_BYTES: usize = 512 << 20;
-const CONNECTION_REQUEST_BYTES: usize = 8 << 20;
+/// Some 1,600 records of 8 KB. Four such connections cannot overflow the leader's queue.
+const CONNECTION_REQUEST_BYTES: usize = 16 << 20;
+/// Large messages get only this part of it, so that small ones never queue behind them.
+const CONNECTION_LARGE_BYTES: usize = 8 << 20;
+const SMALL_BYTES_MAX: usize = 64 << 10;
 /// About what a call takes besides its message.
 const CALL_BYTES: usize = 2 << 10;
+/// For what has arrived of the calls that wait for room: all that four connections can send.
+const KEEPER_WAITING_BYTES: usize = 4 * CONNECTION_CALLS * (CALL_WINDOW_BYTES + CALL_BYTES);
+
+/// A response that comes from another keeper cannot be paced, so room for it is set aside first.
+/// Every call has a little, 64 MiB in all. This many may have 256 KiB, which is as much again.
+const CONNECTION_ROOMY_CALLS: usize = 256;
 
 /// Only nested transactions can have more operations than the first of these. Together they get
 /// room for the second, which is some 200 MB once decoded.
@@ -40,6 +56,8 @@ const KEEPER_LONG_READS: usize = 4;
 /// Room for some 30,000 watches, and about what one takes besides its request.
 const CONNECTION_WATCH_BYTES: usize = 128 << 20;
 const WATCH_BYTES: usize = 4 << 10;
+/// What a call that carries watches may hold: a window of requests, and as much half read.
+pub const WATCH_CALL_BYTES: usize = 2 * CALL_WINDOW_BYTES;
 const CONNECTION_PAGE_BYTES: usize = 16 * SHORT_READ.response_bytes;
 
 /// With this many calls under way, a short pause adds little to the time that each takes.
@@ -53,6 +71,7 @@ pub type Lane = OwnedSemaphorePermit;
 
 pub struct KeeperQuota {
     request_bytes: Semaphore,
+    waiting_bytes: Semaphore,
     pub response_bytes: Lanes,
     operations: Lanes,
     /// By shard, so that one that is stuck does not close the door on the others.
@@ -66,6 +85,8 @@ pub struct KeeperQuota {
 
 pub struct ConnectionQuota {
     request_bytes: Semaphore,
+    large_bytes: Semaphore,
+    pub roomy_calls: Lanes,
     pub response_bytes: Lanes,
     pub party: Party,
     pub short_reads: Lanes,
@@ -85,6 +106,7 @@ impl KeeperQuota {
         let throttles = || (0..cluster.shards().len()).map(throttle).collect();
         Self {
             request_bytes: Semaphore::new(KEEPER_REQUEST_BYTES),
+            waiting_bytes: Semaphore::new(KEEPER_WAITING_BYTES),
             response_bytes: Lanes::new(KEEPER_RESPONSE_BYTES),
             operations: Lanes::new(KEEPER_OPERATIONS),
             writes: throttles(),
@@ -112,6 +134,8 @@ impl ConnectionQuota {
     pub fn new() -> Self {
         Self {
             request_bytes: Semaphore::new(CONNECTION_REQUEST_BYTES),
+            large_bytes: Semaphore::new(CONNECTION_LARGE_BYTES),
+            roomy_calls: Lanes::new(CONNECTION_ROOMY_CALLS),
             response_bytes: Lanes::new(CONNECTION_RESPONSE_BYTES),
             party: Party::default(),
             short_reads: Lanes::new(CONNECTION_SHORT_READS),
@@ -135,17 +159,30 @@ impl ConnectionQuota {
         self.watch_bytes.clone().try_acquire_many_owned(bytes).ok()
     }
 
-    /// Room for a request's message, until the result is dropped. If all connections together
-    /// have used up the keeper's, it is overloaded and waiting would only add to that.
+    /// Room for a request's message, until the result is dropped. `unread_bytes` of it may arrive
+    /// in the meantime.
+    ///
+    /// A call waits behind its own connection's for as long as its client does. If all connections
+    /// together have used up the keeper's room, it is overloaded and waiting would only add to that.
     pub async fn memory<'a>(
         &'a self,
         keeper: &'a KeeperQuota,
         message_bytes: usize,
-    ) -> Result<[SemaphorePermit<'a>; 2], Status> {
-        let bytes = u32::try_from(CALL_BYTES + message_bytes).expect("messages are bounded");
-        let ours = patiently(self.request_bytes.acquire_many(bytes)).await?;
-        let shared = keeper.request_bytes.try_acquire_many(bytes).map_err(|_| errors::busy())?;
-        Ok([ours, shared])
+        unread_bytes: usize,
+    ) -> Result<impl Sized + 'a, Status> {
+        let cost = |bytes| u32::try_from(CALL_BYTES + bytes).expect("messages are bounded");
+        let take = |room: &'a Semaphore, bytes| room.try_acquire_many(cost(bytes)).ok();
+        let ours = async |room: &'a Semaphore| {
+            if let Some(permit) = take(room, message_bytes) {
+                return Ok::<_, Status>(permit);
+            }
+            let _waiting = take(&keeper.waiting_bytes, unread_bytes).ok_or_else(errors::busy)?;
+            Ok(room.acquire_many(cost(message_bytes)).await.expect("it is never closed"))
+        };
+        let is_large = message_bytes > SMALL_BYTES_MAX;
+        let large = if is_large { Some(ours(&self.large_bytes).await?) } else { None };
+        let ours = ours(&self.request_bytes).await?;
+        Ok((large, ours, take(&keeper.request_bytes, message_bytes).ok_or_else(errors::busy)?))
     }
 }
 
@@ -154,13 +191,22 @@ impl Lanes {
         Self(Arc::new(Semaphore::new(count)))
     }
 
+    pub fn try_enter(&self) -> Option<Lane> {
+        self.0.clone().try_acquire_owned().ok()
+    }
+
     pub async fn enter(&self) -> Result<Lane, Status> {
-        patiently(self.0.clone().acquire_owned()).await
+        self.enter_many(1).await
     }
 
     pub async fn enter_many(&self, count: usize) -> Result<Lane, Status> {
         let count = u32::try_from(count).expect("the callers bound it");
-        patiently(self.0.clone().acquire_many_owned(count)).await
+        if let Ok(lane) = self.0.clone().try_acquire_many_owned(count) {
+            return Ok(lane);
+        }
+        // Boxed, so that every call's task need not have room for it.
+        let lane = Box::pin(timeout(PATIENCE, self.0.clone().acquire_many_owned(count))).await;
+        lane.ok().and_then(Result::ok).ok_or_else(errors::busy)
     }
 
     /// For a watch, which has no deadline.
@@ -172,8 +218,4 @@ impl Lanes {
         let count = u32::try_from(count).expect("the callers bound it");
         self.0.clone().acquire_many_owned(count).await.expect("lanes are never closed")
     }
-}
-
-async fn patiently<T, E>(permit: impl Future<Output = Result<T, E>>) -> Result<T, Status> {
-    tokio::time::timeout(PATIENCE, permit).await.ok().and_then(Result::ok).ok_or_else(errors::busy)
 }

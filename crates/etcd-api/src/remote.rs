@@ -8,7 +8,8 @@ use records::{Rejection, Request};
 use serde::{Deserialize, Serialize};
 use tonic::Status;
 
-use crate::answer::{Answer, LONG_REMOTE_READ, Outcome, SHORT_READ, SMALL_REMOTE_READ, sorted_out};
+use crate::answer::{Answer, Outcome, sorted_out};
+use crate::answer::{LONG_REMOTE_READ, SHORT_READ, SMALL_REMOTE_READ, TINY_REMOTE_READ};
 use crate::quota::ConnectionQuota;
 use crate::watch::{Ask, Source};
 use crate::{Api, errors};
@@ -31,6 +32,7 @@ pub enum Question {
 /// How large an answer may be. A read is tried with each in turn.
 #[derive(Serialize, Deserialize)]
 pub enum Size {
+    Tiny,
     Small,
     Short,
     Long,
@@ -56,7 +58,10 @@ impl Api {
                 self.ask(shard, Question::Read { size, request: request.clone() }).await?;
             Ok(response.map(|response| Answer { shard, response, lanes }))
         };
-        let mut outcome = read(Size::Small, Vec::new()).await;
+        let mut outcome = match quota.roomy_calls.try_enter() {
+            Some(lane) => read(Size::Small, vec![lane]).await,
+            None => read(Size::Tiny, Vec::new()).await,
+        };
         if matches!(outcome, Ok(Err(Rejection::ResponseTooLarge))) {
             outcome = read(Size::Short, vec![quota.remote_reads(shard).enter().await?]).await;
         }
@@ -106,6 +111,7 @@ impl Api {
         let request = Request::decode(request).map_err(errors::rejected)?;
         let snapshot = keeper.read().await.map_err(errors::refused)?;
         let (lanes, budget) = match size {
+            Size::Tiny => (&self.quota.short_reads, TINY_REMOTE_READ),
             Size::Small => (&self.quota.short_reads, SMALL_REMOTE_READ),
             Size::Short => (&self.quota.short_reads, SHORT_READ),
             Size::Long => (&self.quota.long_reads, LONG_REMOTE_READ),

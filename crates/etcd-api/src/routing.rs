@@ -38,7 +38,8 @@ impl Api {
         first.filter(|_| shards.all(|shard| shard == first)).ok_or(Rejection::SpansShards)
     }
 
-    /// Must succeed before `request` is written to `shard`. [`records::mark_branch`] says why.
+    /// Must succeed before `request` is written to `shard`, in a cluster that has branches.
+    /// [`records::mark_branch`] says why.
     pub async fn mark_branches(
         &self,
         shard: ShardId,
@@ -46,9 +47,6 @@ impl Api {
         permit: &mut Permit<'_>,
     ) -> Result<(), Status> {
         let partitioning = self.cluster.partitioning;
-        if !partitioning.has_branches() {
-            return Ok(());
-        }
         let puts = request.spans().into_iter().filter(|span| span.is_put);
         for put in puts.filter(|put| put.key.len() <= records::KEY_BYTES_MAX) {
             let branches = partitioning.branches_above(put.key);

@@ -5,11 +5,14 @@
 //! promptly. A connection may add a call only while it holds little beside the room that is left.
 //! Greedy connections therefore stop short of filling it, and modest ones still find a place.
 //! Once a queue further on has overflowed, the same rule holds for bytes as well as for calls.
+//!
+//! A connection that has many calls inside is not refused. Its next call waits for one of those.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 use tonic::Status;
 
@@ -25,6 +28,8 @@ const STEP: f64 = 0.25;
 /// How much room a connection must leave free for each call of its own.
 const ELBOW_ROOM: usize = 4;
 const ROOM_FOR_THE_MODEST: f64 = 128.0;
+/// With this many calls inside, a connection's next one waits for room. A dozen such fit in the least.
+const BULK_CALLS: usize = 128;
 /// Enough for two of the largest calls, with their elbow room.
 const BYTES_ROOM_MIN: usize = 16 << 20;
 
@@ -43,9 +48,15 @@ struct Crowd {
     calm_at: Instant,
 }
 
-/// How many calls of one connection are inside any throttle.
+/// The calls of one connection.
 #[derive(Default)]
-pub struct Party(AtomicUsize);
+pub struct Party {
+    /// In any throttle.
+    inside: AtomicUsize,
+    one_has_left: Notify,
+    /// Held by the first of those that wait.
+    turn: tokio::sync::Mutex<()>,
+}
 
 /// Counts one call until it is dropped, which is also how a call that is given up ends.
 struct Visit<'a> {
@@ -78,7 +89,10 @@ impl Throttle {
         bytes: usize,
         call: impl Future<Output = Result<T, Status>>,
     ) -> Result<T, Status> {
-        let mut visit = self.enter(party, bytes).ok_or_else(errors::busy)?;
+        let mut visit = match self.enter(party, bytes) {
+            Some(visit) => visit,
+            None => Box::pin(self.wait_for_room(party, bytes)).await.ok_or_else(errors::busy)?,
+        };
         let outcome = call.await;
         let is_refused = outcome.as_ref().is_err_and(errors::is_busy);
         visit.end = if is_refused { End::Refused } else { End::Answered };
@@ -89,8 +103,19 @@ impl Throttle {
         self.crowd.lock().calls
     }
 
+    async fn wait_for_room<'a>(&'a self, party: &'a Party, bytes: usize) -> Option<Visit<'a>> {
+        let _turn = party.turn.lock().await;
+        loop {
+            let visit = self.enter(party, bytes);
+            if visit.is_some() || party.inside.load(Relaxed) < BULK_CALLS {
+                return visit;
+            }
+            party.one_has_left.notified().await;
+        }
+    }
+
     fn enter<'a>(&'a self, party: &'a Party, bytes: usize) -> Option<Visit<'a>> {
-        let claim = ELBOW_ROOM * (party.0.load(Relaxed) + 1);
+        let claim = ELBOW_ROOM * (party.inside.load(Relaxed) + 1);
         let mut crowd = self.crowd.lock();
         // The room stays small while an outage's last calls are answered, though it is nearly empty.
         let has_bytes_to_spare = ELBOW_ROOM * (crowd.bytes + bytes) <= crowd.bytes_room;
@@ -101,7 +126,7 @@ impl Throttle {
         }
         crowd.calls += 1;
         crowd.bytes += bytes;
-        party.0.fetch_add(1, Relaxed);
+        party.inside.fetch_add(1, Relaxed);
         Some(Visit { throttle: self, party, bytes, began: Instant::now(), end: End::GivenUp })
     }
 }
@@ -128,7 +153,8 @@ impl Drop for Visit<'_> {
         }
         crowd.calls -= 1;
         crowd.bytes -= self.bytes;
-        self.party.0.fetch_sub(1, Relaxed);
+        self.party.inside.fetch_sub(1, Relaxed);
+        self.party.one_has_left.notify_one();
     }
 }
 
@@ -205,6 +231,21 @@ mod tests {
         assert!(refused.await.is_err());
         let _held: Vec<_> = (0..20).map(|_| throttle.enter(&party, 8 << 10).unwrap()).collect();
         assert!(throttle.enter(&party, 1 << 20).is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_import_on_four_connections_is_never_refused_however_slow_its_answers() {
+        let (throttle, importers) = (Throttle::new(TIMEOUT), parties(4));
+        let worker = async |party| {
+            for _ in 0..3 {
+                let call = async {
+                    tokio::time::sleep(throttle.prompt * 6).await;
+                    Ok(())
+                };
+                throttle.pass(party, 100, call).await.unwrap();
+            }
+        };
+        futures_util::future::join_all(importers.iter().cycle().take(8192).map(worker)).await;
     }
 
     #[test]

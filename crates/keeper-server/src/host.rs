@@ -21,7 +21,7 @@ use tracing::Instrument;
 
 use crate::calls::{self, Answerer, Forwarder};
 use crate::confirmations::Confirmations;
-use crate::machine::{self, Configured, Outdated};
+use crate::machine::{self, Command, Configured, Outdated};
 use crate::manager::{ShardFactory, ShardManager};
 use crate::{Handle, WriteResult, admin, announcer, await_configuration, balance};
 use crate::{liars, signing_key, site_key};
@@ -124,6 +124,15 @@ impl Host {
         command: &[u8],
     ) -> Result<Result<Bytes, Outdated>, Refusal> {
         self.submit(shard, machine::execute(checked_under, command)).await
+    }
+
+    /// Like [`Host::write`], without a copy of the command.
+    pub async fn execute(
+        &self,
+        shard: ShardId,
+        command: &Command,
+    ) -> Result<Result<Bytes, Outdated>, Refusal> {
+        self.submit(shard, command.0.clone()).await
     }
 
     /// Returns once this keeper has every configuration that was in the log of `shard` before the

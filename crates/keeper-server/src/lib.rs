@@ -38,7 +38,7 @@ use tokio::sync::{oneshot, watch};
 pub use calls::Answerer;
 pub use host::{CONFIGURATION_SHARD, Host, start};
 use keeper::{Input, Refusal, Status};
-pub use machine::Outdated;
+pub use machine::{Command, Outdated};
 use mailbox::Mail;
 use published::Published;
 use requests::Request;

@@ -8,7 +8,7 @@
 //! A command that was checked under an earlier version than the log's is not executed. So rights
 //! change at one point in each log, whichever keeper took the request and whatever that had heard.
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, Bytes};
 use membership::{Configuration, Memberships, Proposal, Refusal};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,22 @@ pub(crate) struct Configured<M>(pub M);
 /// The command had no effect, because the shard has this later version of the configuration.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Outdated(pub u64);
+
+/// A command for the embedder's machine, built in place so that a record is copied only once.
+pub struct Command(pub(crate) Bytes);
+
+impl Command {
+    /// `append` adds the body. The client's rights were checked under this version of the configuration.
+    pub fn new(checked_under: u64, append: impl FnOnce(&mut Vec<u8>)) -> Self {
+        let mut command = header(EXECUTE, checked_under).to_vec();
+        append(&mut command);
+        Self(command.into())
+    }
+
+    pub fn body(&self) -> Bytes {
+        self.0.slice(HEADER_BYTES..)
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Change(pub Proposal, pub Memberships);
@@ -133,11 +149,13 @@ fn advance_to(configuration: &Configuration, transaction: &mut Transaction) {
 }
 
 fn encode(kind: u8, checked_under: u64, body: &[u8]) -> Bytes {
-    let mut command = Vec::with_capacity(HEADER_BYTES + body.len());
-    command.put_u8(kind);
-    command.put_u64(checked_under);
-    command.put_slice(body);
-    command.into()
+    [&header(kind, checked_under), body].concat().into()
+}
+
+fn header(kind: u8, checked_under: u64) -> [u8; HEADER_BYTES] {
+    let mut header = [kind; HEADER_BYTES];
+    header[1..].copy_from_slice(&checked_under.to_be_bytes());
+    header
 }
 
 fn reply(kind: u8, body: &[u8]) -> Bytes {

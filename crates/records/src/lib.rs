@@ -29,9 +29,7 @@ pub use branch::{check_range, find_below, is_found_below, mark_branch};
 pub use lost::{LostVersion, lost_versions};
 pub use range::{Budget, merge_range, names_a_revision};
 pub use rejection::{Failure, Rejection, decode_reply};
-pub use request::{
-    Request, SHORT_RESPONSE_BYTES_MAX, Span, WRITE_RESPONSE_BYTES_MAX, lift_response_limit,
-};
+pub use request::{Request, ResponseLimit, Span, WRITE_RESPONSE_BYTES_MAX};
 pub use rows::KEY_BYTES_MAX;
 pub use shard_key::shard_key;
 pub use sweep::Retention;
@@ -75,7 +73,7 @@ impl Records {
         if command.first() == Some(&branch::FIND_BELOW) {
             return Ok(branch::find(command.slice(1..), tx)?);
         }
-        let (command, response_bytes) = request::take_response_limit(command);
+        let response_bytes = ResponseLimit::of(&command)?.bytes();
         let request = Request::decode(command)?;
         if self.has_branches {
             request.check_branches(tx)?;
@@ -112,8 +110,7 @@ impl StateMachine for Records {
 
     fn prepare(&self, commands: &[Bytes], tx: &mut Transaction) -> Result<(), store::Error> {
         let (mut keys, mut of_values) = (Vec::new(), Vec::new());
-        let commands = commands.iter().map(|it| request::take_response_limit(it.clone()).0);
-        for request in commands.flat_map(Request::decode) {
+        for request in commands.iter().cloned().flat_map(Request::decode) {
             request.visit_spans(&mut |span| {
                 if keys.len() < PREFETCHED_KEYS_MAX {
                     keys.push(span.key.clone());

@@ -1,5 +1,5 @@
 //! A [`Request`] is one call of etcd's KV service. As a command it is a byte for its kind,
-//! followed by etcd's own encoding. One more byte in front asks for a short response.
+//! followed by etcd's own encoding. One more byte in front gives its [`ResponseLimit`].
 
 use bytes::{Buf, Bytes};
 use etcd_proto::compare::CompareTarget;
@@ -10,11 +10,17 @@ use prost::Message;
 use crate::Rejection;
 use crate::validate::WRITE_BYTES_MAX;
 
-/// The most bytes of records that a write may return, and the same for a short command.
+/// The most bytes of records that a write may return.
 pub const WRITE_RESPONSE_BYTES_MAX: usize = 32 << 20;
-pub const SHORT_RESPONSE_BYTES_MAX: usize = 256 << 10;
 
-const SHORT: u8 = b's';
+/// A command is rejected, and changes nothing, if it would return more records than this.
+#[derive(Clone, Copy, PartialEq)]
+#[repr(u8)]
+pub enum ResponseLimit {
+    Tiny = b'1',
+    Short = b'2',
+    Full = b'3',
+}
 
 #[derive(Clone)]
 pub enum Request {
@@ -89,23 +95,26 @@ impl Request {
     }
 
     pub fn encode(&self) -> Bytes {
-        lift_response_limit(&self.encode_short())
+        let mut command = Vec::new();
+        self.encode_within(ResponseLimit::Full, &mut command);
+        command.into()
     }
 
-    /// A command that is rejected, and changes nothing, if it would return more than
-    /// [`SHORT_RESPONSE_BYTES_MAX`].
-    pub fn encode_short(&self) -> Bytes {
+    /// Appends the command to `to`.
+    pub fn encode_within(&self, limit: ResponseLimit, to: &mut Vec<u8>) {
         match self {
-            Self::Range(range) => short_command(b'r', range),
-            Self::Put(put) => short_command(b'p', put),
-            Self::DeleteRange(delete) => short_command(b'd', delete),
-            Self::Txn(txn) => short_command(b't', txn),
-            Self::Compact(compact) => short_command(b'c', compact),
+            Self::Range(range) => append_command(limit, b'r', range, to),
+            Self::Put(put) => append_command(limit, b'p', put, to),
+            Self::DeleteRange(delete) => append_command(limit, b'd', delete, to),
+            Self::Txn(txn) => append_command(limit, b't', txn, to),
+            Self::Compact(compact) => append_command(limit, b'c', compact, to),
         }
     }
 
     /// Keys and values are slices of `command`.
     pub fn decode(mut command: Bytes) -> Result<Self, Rejection> {
+        ResponseLimit::of(&command)?;
+        command.advance(1);
         let request = match command.try_get_u8() {
             Ok(b'r') => Message::decode(command).map(Self::Range),
             Ok(b'p') => Message::decode(command).map(Self::Put),
@@ -157,24 +166,25 @@ fn visit_spans_of<'a>(txn: &'a TxnRequest, is_expected: bool, visit: &mut impl F
     }
 }
 
-/// Turns what [`Request::encode_short`] gave into what [`Request::encode`] would.
-pub fn lift_response_limit(short: &Bytes) -> Bytes {
-    short.slice(1..)
-}
+impl ResponseLimit {
+    pub fn bytes(self) -> usize {
+        match self {
+            Self::Tiny => 32 << 10,
+            Self::Short => 256 << 10,
+            Self::Full => WRITE_RESPONSE_BYTES_MAX,
+        }
+    }
 
-/// Splits a command into its request and the most that it may return.
-pub(crate) fn take_response_limit(command: Bytes) -> (Bytes, usize) {
-    match command.first() {
-        Some(&SHORT) => (lift_response_limit(&command), SHORT_RESPONSE_BYTES_MAX),
-        _ => (command, WRITE_RESPONSE_BYTES_MAX),
+    pub(crate) fn of(command: &[u8]) -> Result<Self, Rejection> {
+        let mut limits = [Self::Tiny, Self::Short, Self::Full].into_iter();
+        limits.find(|&limit| command.first() == Some(&(limit as u8))).ok_or(Rejection::Malformed)
     }
 }
 
-fn short_command(kind: u8, request: &impl Message) -> Bytes {
-    let mut command = Vec::with_capacity(2 + request.encoded_len());
-    command.extend([SHORT, kind]);
-    request.encode_raw(&mut command);
-    command.into()
+fn append_command(limit: ResponseLimit, kind: u8, request: &impl Message, to: &mut Vec<u8>) {
+    to.reserve_exact(2 + request.encoded_len());
+    to.extend([limit as u8, kind]);
+    request.encode_raw(to);
 }
 
 /// The ranges, puts and deletes of both branches, at any depth.

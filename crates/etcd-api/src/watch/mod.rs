@@ -32,7 +32,7 @@ use tonic::{Code, Status};
 use crate::answer::SHORT_READ;
 use crate::connection::Connection;
 use crate::grpc::{self, Outgoing, Requests, Responder};
-use crate::quota::{Lane, Lanes};
+use crate::quota::{Lane, Lanes, WATCH_CALL_BYTES};
 use crate::rights::Need;
 use crate::{Api, errors};
 pub use source::{Ask, Source, Tails};
@@ -85,7 +85,8 @@ struct Watches {
 }
 
 pub async fn serve(connection: Arc<Connection>, request: http::Request<RecvStream>, to: Responder) {
-    let Connection { api, caller, .. } = &*connection;
+    let Connection { api, caller, quota } = &*connection;
+    let Some(_room) = quota.watch(WATCH_CALL_BYTES) else { return grpc::fail(to, errors::busy()) };
     let requires_leader = request.headers().get("hasleader").is_some_and(|value| value == "true");
     match api.gate.check(caller, Need::Admission).await {
         Ok(_) => {}

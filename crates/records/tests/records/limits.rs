@@ -3,8 +3,7 @@
 use bytes::Bytes;
 use etcd_proto::range_request::{SortOrder, SortTarget};
 use etcd_proto::{PutRequest, RangeRequest};
-use records::{Budget, KEY_BYTES_MAX, Rejection, Request};
-use records::{SHORT_RESPONSE_BYTES_MAX, lift_response_limit};
+use records::{Budget, KEY_BYTES_MAX, Rejection, Request, ResponseLimit};
 
 use crate::rig::*;
 
@@ -50,14 +49,17 @@ fn an_enormous_command_changes_nothing() {
 
 #[test]
 fn a_short_command_that_would_return_much_changes_nothing_until_its_limit_is_lifted() {
-    let mut rig = Rig::new(FOREVER);
-    rig.write_all([put("large", vec![0; SHORT_RESPONSE_BYTES_MAX])]);
-    let revision = rig.revision();
-    let short = txn([put("a", ""), Request::Range(everything())]).encode_short();
-    let outcomes = rig.execute(vec![short.clone(), lift_response_limit(&short)]);
-    assert!(outcomes[0] == Err(Rejection::ResponseTooLarge) && outcomes[1].is_ok());
-    rig.commit();
-    assert_eq!(rig.revision(), revision + 1);
+    for limit in [ResponseLimit::Tiny, ResponseLimit::Short] {
+        let mut rig = Rig::new(FOREVER);
+        rig.write_all([put("large", vec![0; limit.bytes()])]);
+        let revision = rig.revision();
+        let (request, mut short) = (txn([put("a", ""), Request::Range(everything())]), Vec::new());
+        request.encode_within(limit, &mut short);
+        let outcomes = rig.execute(vec![short.into(), request.encode()]);
+        assert!(outcomes[0] == Err(Rejection::ResponseTooLarge) && outcomes[1].is_ok());
+        rig.commit();
+        assert_eq!(rig.revision(), revision + 1);
+    }
 }
 
 #[test]

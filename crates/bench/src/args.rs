@@ -65,7 +65,9 @@ pub struct Args {
     #[arg(long, default_value = "1s", value_parser = parse_duration, help_heading = "When")]
     pub(crate) burst_for: Duration,
 
-    /// Weights of overwrite, insert, cas, txn, delete, read and patient (all of one's records)
+    /// Weights of the kinds of operation. Writes: overwrite, insert, cas, txn (two puts and a read),
+    /// replace (two puts and a range delete), delete. Reads: read, recent (what was just saved), cold
+    /// (any record, whatever --skew), patient (all ten records of one), scan (needs a single shard)
     #[arg(long, default_value = "overwrite=56,insert=8,cas=3,read=33", help_heading = "What")]
     pub(crate) mix: Mix,
     /// One size; a range such as 16..1MiB, in which each doubling is equally likely; or fhir, which
@@ -87,6 +89,12 @@ pub struct Args {
     /// Keys that compare-and-swap competes for
     #[arg(long, value_name = "N", default_value = "100", help_heading = "What")]
     pub(crate) hot_keys: NonZero<usize>,
+    /// The most records that a scan returns
+    #[arg(long, value_name = "N", default_value = "500", help_heading = "What")]
+    pub(crate) scan_records: NonZero<u32>,
+    /// Watch this many patients, spread evenly over the ranks, and check every put that they get
+    #[arg(long, value_name = "N", default_value_t = 0, help_heading = "What")]
+    pub(crate) watchers: u64,
     /// Keys are PREFIX/<patient>/<record>; runs that overlap in time need a prefix each
     #[arg(long, default_value = "patient", help_heading = "What")]
     pub(crate) prefix: String,
@@ -122,6 +130,7 @@ impl Args {
             !self.duration.is_zero() || self.load.or(self.verify).is_some(),
             "nothing to do: --duration is 0s, and there is no --load or --verify"
         );
+        ensure!(self.watchers <= self.patients(), "there are more --watchers than patients");
         Ok(())
     }
 

@@ -3,7 +3,8 @@
 //! One thread (`pacer`) draws operations (`workload`) at Poisson times (`arrivals`) and never
 //! waits for an answer, so a slow store cannot lower the load that it is offered. Tasks send them
 //! (`client`). Another thread (`referee`) sees every start and end in real-time order, judges the
-//! answers (`checker`) and measures them (`tally`). Loading and reading back are `sweep`s.
+//! answers (`checker`) and measures them (`tally`). Loading and reading back are `sweep`s, and
+//! `watchers` must hear of each put that was acknowledged.
 //!
 //! It trusts nothing that the store says, but assumes that nobody else writes under its prefix
 //! while it runs. What earlier runs left there is fine.
@@ -23,6 +24,7 @@ mod report;
 mod sweep;
 mod tally;
 mod value_size;
+mod watchers;
 mod workload;
 
 use anyhow::ensure;

@@ -14,9 +14,13 @@ pub enum Kind {
     Insert,
     Cas,
     Txn,
+    Replace,
     Delete,
     Read,
+    Recent,
+    Cold,
     Patient,
+    Scan,
 }
 
 #[derive(Clone)]
@@ -38,9 +42,10 @@ impl FromStr for Mix {
         let (mut kinds, mut weights) = (Vec::new(), Vec::<u32>::new());
         for part in text.split(',') {
             let (name, weight) = part.split_once('=').unwrap_or((part, "1"));
-            kinds.push(Kind::from_str(name, true).map_err(|_| {
-                anyhow!("`{name}` is not overwrite, insert, cas, txn, delete, read or patient")
-            })?);
+            kinds.push(
+                Kind::from_str(name, true)
+                    .map_err(|_| anyhow!("`{name}` is no kind of operation; --help lists them"))?,
+            );
             weights.push(weight.parse().with_context(|| format!("`{weight}` is not a weight"))?);
         }
         let weights =

@@ -8,8 +8,14 @@ pub type Revision = i64;
 pub enum Operation {
     Get(Key),
     /// Reads all of a patient's records.
-    Scan {
+    Patient {
         patient: u64,
+    },
+    /// Reads the first `limit` records of the patients at positions `from..to`.
+    Scan {
+        from: u64,
+        to: u64,
+        limit: u32,
     },
     Put {
         key: Key,
@@ -27,13 +33,18 @@ pub enum Operation {
         count: u8,
         bytes: usize,
     },
+    /// Writes `first` and the next record, and deletes the range of the two after them.
+    Replace {
+        first: Key,
+        bytes: usize,
+    },
     /// Deletes, and returns what was there.
     Delete(Key),
 }
 
 impl Operation {
     pub fn is_write(self) -> bool {
-        !matches!(self, Self::Get(_) | Self::Scan { .. })
+        !matches!(self, Self::Get(_) | Self::Patient { .. } | Self::Scan { .. })
     }
 
     /// The keys that get a value if this takes effect.
@@ -41,18 +52,32 @@ impl Operation {
         let (first, count) = match self {
             Self::Put { key, .. } | Self::Swap { key, .. } => (key, 1),
             Self::Txn { first, count, .. } => (first, count),
-            Self::Get(_) | Self::Scan { .. } | Self::Delete(_) => (Key::nth(0), 0),
+            Self::Replace { first, .. } => (first, 2),
+            Self::Get(_) | Self::Patient { .. } | Self::Scan { .. } | Self::Delete(_) => {
+                (Key::nth(0), 0)
+            }
         };
         (0..count).map(move |steps| first.sibling(steps))
+    }
+
+    /// The keys that lose their value if this takes effect.
+    pub fn deletes(self) -> impl Iterator<Item = Key> {
+        let (first, steps) = match self {
+            Self::Delete(key) => (key, 0..1),
+            Self::Replace { first, .. } => (first, 2..4),
+            _ => (Key::nth(0), 0..0),
+        };
+        steps.map(move |steps| first.sibling(steps))
     }
 
     /// The size of each value that this writes, if it writes any.
     pub fn value_bytes(self) -> Option<usize> {
         match self {
-            Self::Put { bytes, .. } | Self::Swap { bytes, .. } | Self::Txn { bytes, .. } => {
-                Some(bytes)
-            }
-            Self::Get(_) | Self::Scan { .. } | Self::Delete(_) => None,
+            Self::Put { bytes, .. }
+            | Self::Swap { bytes, .. }
+            | Self::Txn { bytes, .. }
+            | Self::Replace { bytes, .. } => Some(bytes),
+            Self::Get(_) | Self::Patient { .. } | Self::Scan { .. } | Self::Delete(_) => None,
         }
     }
 
@@ -60,7 +85,9 @@ impl Operation {
     pub fn values_max(self) -> usize {
         match self {
             Self::Get(_) | Self::Put { .. } | Self::Swap { .. } | Self::Delete(_) => 1,
-            Self::Scan { .. } => RECORDS_PER_PATIENT.into(),
+            Self::Patient { .. } => RECORDS_PER_PATIENT.into(),
+            Self::Scan { limit, .. } => limit as usize,
+            Self::Replace { .. } => 2,
             Self::Txn { count, .. } => usize::from(count) + 1,
         }
     }
@@ -76,6 +103,8 @@ pub struct Answer {
     pub changed: bool,
     /// What each key that was read held, before any change.
     pub seen: Vec<(Key, Option<Version>)>,
+    /// Of the values among those.
+    pub seen_bytes: usize,
 }
 
 /// A value whose bytes have been verified.

@@ -17,12 +17,15 @@ use crate::record::OperationId;
 use crate::referee::{self, Event};
 use crate::report::Run;
 use crate::tally::{Tally, Timing};
-use crate::workload::{HotKeys, Workload};
+use crate::watchers::Watchers;
+use crate::workload::{Feedback, Workload};
 
 /// What an unanswered request holds besides values: its task, its stream and the checker's notes.
 const REQUEST_OVERHEAD_BYTES: usize = 4096;
 /// About half a second of events at 120,000 requests a second.
 const EVENTS_MAX: usize = 1 << 17;
+/// Requests that are due within this time start together, on one wake-up of the senders.
+const SLEEP_MIN: Duration = Duration::from_micros(250);
 
 pub fn run(
     args: &Args,
@@ -30,18 +33,19 @@ pub fn run(
     client: &Arc<Client>,
     checker: &mut Checker,
 ) -> anyhow::Result<Run> {
-    let hot_keys = HotKeys::new(args.hot_keys.get());
-    let workload = Workload::new(args, &hot_keys)?;
+    let feedback = Feedback::new(args.hot_keys.get());
+    let workload = Workload::new(args, &feedback)?;
+    let watchers = runtime.block_on(Watchers::start(args, client))?;
     let (events, inbox) = sync_channel(EVENTS_MAX);
     let pacer = Pacer { args, runtime, client, workload, events, start: Instant::now() };
     let first_id = checker.next_id();
     let mut tally = Tally::new(args.warm_up, args.duration);
     let start = pacer.start;
     thread::scope(|scope| {
-        scope.spawn(|| referee::watch(inbox, start, checker, &mut tally, &hot_keys));
+        scope.spawn(|| referee::watch(inbox, start, checker, &mut tally, &feedback, &watchers));
         pacer.pace(first_id);
     });
-    Ok(tally.summarize())
+    Ok(tally.summarize(watchers.finish(args.timeout, checker)))
 }
 
 struct Pacer<'a> {
@@ -61,7 +65,9 @@ impl Pacer<'_> {
         let memory = Arc::new(Semaphore::new(memory_bytes));
         for (id, due) in (first_id..).zip(Arrivals::new(self.args, rand::make_rng())) {
             let operation = self.workload.draw();
-            thread::sleep(due.saturating_sub(self.start.elapsed()));
+            if let Some(wait) = due.checked_sub(self.start.elapsed()) {
+                thread::sleep(wait.max(SLEEP_MIN));
+            }
             self.launch(id, operation, due, &memory);
         }
     }

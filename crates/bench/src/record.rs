@@ -17,6 +17,9 @@ pub const VALUE_BYTES_MIN: usize = 16;
 /// Names one operation, and so the values that it writes. No two runs share one.
 pub type OperationId = u64;
 
+/// A patient's position, and a record's number.
+pub type Place = (u64, u8);
+
 #[derive(Clone, Copy, PartialEq, Eq, Debug)]
 pub struct Key {
     pub patient: u64,
@@ -30,6 +33,11 @@ impl Key {
         Self { patient: index / per_patient, record: (index % per_patient) as u8 }
     }
 
+    /// Undoes `nth`.
+    pub fn index(self) -> u64 {
+        self.patient * u64::from(RECORDS_PER_PATIENT) + u64::from(self.record)
+    }
+
     pub fn all_of(patient: u64) -> impl Iterator<Item = Self> {
         (0..RECORDS_PER_PATIENT).map(move |record| Self { patient, record })
     }
@@ -39,9 +47,22 @@ impl Key {
         Self { record: (self.record + steps) % RECORDS_PER_PATIENT, ..self }
     }
 
-    /// Patients are scattered, so that neither hot nor new ones sit together in the store's index.
     pub fn name(self, prefix: &str) -> Bytes {
-        format!("{prefix}/{:016x}/{}", scramble(self.patient), self.record).into()
+        format!("{prefix}/{:016x}/{}", position_of(self.patient), self.record).into()
+    }
+
+    /// The key that has this name, if any has.
+    pub fn named(name: &[u8], prefix: &str) -> Option<Self> {
+        let rest = str::from_utf8(name).ok()?.strip_prefix(prefix)?.strip_prefix('/')?;
+        let (position, record) = rest.split_once('/')?;
+        let patient = patient_at(u64::from_str_radix(position, 16).ok()?);
+        let key = Self { patient, record: record.parse().ok()? };
+        (key.record < RECORDS_PER_PATIENT && key.name(prefix) == name).then_some(key)
+    }
+
+    /// Sorts as the names do.
+    pub fn place(self) -> Place {
+        (position_of(self.patient), self.record)
     }
 
     pub fn value(self, writer: OperationId, bytes: usize) -> Bytes {
@@ -80,8 +101,20 @@ impl Key {
 
 impl fmt::Display for Key {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "record {} of patient {:016x}", self.record, scramble(self.patient))
+        write!(f, "record {} of patient {:016x}", self.record, position_of(self.patient))
     }
+}
+
+/// Patients are scattered, so that neither hot nor new ones sit together in the store's index.
+pub fn position_of(patient: u64) -> u64 {
+    scramble(patient)
+}
+
+/// Undoes `scramble`, step by step.
+pub fn patient_at(mut position: u64) -> u64 {
+    position = (position ^ (position >> 31) ^ (position >> 62)).wrapping_mul(0x3196_42b2_d24d_8ec3);
+    position = (position ^ (position >> 27) ^ (position >> 54)).wrapping_mul(0x96de_1b17_3f11_9089);
+    position ^ (position >> 30) ^ (position >> 60)
 }
 
 /// The output function of SplitMix64. It is one to one.
@@ -99,6 +132,23 @@ pub fn patients_for(records: NonZero<u64>) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// verify/traffic has the same example.
+    #[test]
+    fn the_format_is_fixed() {
+        let key = Key::nth(123);
+        let value: String = key.value(77, 21).iter().map(|byte| format!("{byte:02x}")).collect();
+        assert_eq!(key.name("patient"), "patient/37be58e8d7213bbc/3");
+        assert_eq!(value, "4d00000000000000d6825a731c8342f60adae7ed83");
+    }
+
+    #[test]
+    fn a_name_leads_back_to_its_key() {
+        for key in [0, 7, 123_456, u64::MAX].map(Key::nth) {
+            assert_eq!(Key::named(&key.name("a/b"), "a/b"), Some(key));
+            assert_eq!(Key::named(&key.name("a/b"), "a"), None);
+        }
+    }
 
     #[test]
     fn any_change_to_a_value_is_noticed() {

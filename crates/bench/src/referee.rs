@@ -11,7 +11,8 @@ use crate::operation::{Operation, Outcome};
 use crate::progress::Progress;
 use crate::record::OperationId;
 use crate::tally::{Tally, Timing};
-use crate::workload::HotKeys;
+use crate::watchers::Watchers;
+use crate::workload::Feedback;
 
 /// Polling spares the senders a system call to wake this thread for each event.
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -27,7 +28,8 @@ pub fn watch(
     start: Instant,
     checker: &mut Checker,
     tally: &mut Tally,
-    hot_keys: &HotKeys,
+    feedback: &Feedback,
+    watchers: &Watchers,
 ) {
     let progress = Progress::new("run", tally.planned().as_secs(), "s");
     let mut shown = 0;
@@ -37,8 +39,9 @@ pub fn watch(
             Ok(Event::Ended { id, operation, outcome, timing }) => {
                 checker.end(id, &outcome);
                 tally.count(operation, &outcome, timing);
+                watchers.expect(id, operation, &outcome);
                 if let Ok(answer) = &outcome {
-                    hot_keys.learn(operation, answer);
+                    feedback.learn(operation, answer);
                 }
             }
             Err(TryRecvError::Empty) => std::thread::sleep(POLL_INTERVAL),

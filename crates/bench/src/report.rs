@@ -36,6 +36,12 @@ pub struct Run {
     pub longest_write_gap_ms: f64,
     pub writes: Percentiles,
     pub reads: Percentiles,
+    /// Those among them that moved at most 128 KiB of values. A failed scan is not among them.
+    pub small_writes: Percentiles,
+    pub small_reads: Percentiles,
+    pub large_writes: Percentiles,
+    pub large_reads: Percentiles,
+    pub watches: Watches,
     /// How long after their due time requests were started. The latencies include it.
     pub generator_lateness: Percentiles,
     pub failures: BTreeMap<String, u64>,
@@ -65,6 +71,13 @@ pub struct Percentiles {
     /// Under overload: how long those that got an answer waited, and how long the others did.
     pub answered_p99_ms: f64,
     pub failed_p99_ms: f64,
+}
+
+#[derive(Default, Serialize)]
+pub struct Watches {
+    pub events: u64,
+    /// Watches that the store ended or cancelled. They are not resumed.
+    pub broken: u64,
 }
 
 /// A load, a verification or a read-back.
@@ -102,7 +115,21 @@ impl fmt::Display for Run {
             write!(f, "{title:>10}")?;
         }
         writeln!(f, "\nwrites{:10.0}{}", self.writes_per_second, self.writes)?;
-        writeln!(f, "reads {:10.0}{}\n", self.reads_per_second, self.reads)?;
+        writeln!(f, "reads {:10.0}{}", self.reads_per_second, self.reads)?;
+        for (name, small, large) in [
+            ("writes", &self.small_writes, &self.large_writes),
+            ("reads", &self.small_reads, &self.large_reads),
+        ] {
+            if large.requests > 0 {
+                writeln!(f, "{:16}{small}", format!("small {name}"))?;
+                writeln!(f, "{:16}{large}", format!("large {name}"))?;
+            }
+        }
+        writeln!(f)?;
+        let Watches { events, broken } = self.watches;
+        if events + broken > 0 {
+            writeln!(f, "watchers got {events} events, and {broken} watches broke")?;
+        }
 
         for (reason, count) in &self.failures {
             writeln!(f, "failed: {count} x {reason}")?;

@@ -42,14 +42,14 @@ pub async fn load(sweeper: Sweeper<'_>, records: NonZero<u64>) -> Sweep {
 
 pub async fn verify(sweeper: Sweeper<'_>, records: NonZero<u64>) -> Sweep {
     let total = patients_for(records);
-    let operations = (0..total).map(|patient| Operation::Scan { patient });
+    let operations = (0..total).map(|patient| Operation::Patient { patient });
     sweeper.sweep(Purpose::Verify, total, operations).await
 }
 
 pub async fn read_back(sweeper: Sweeper<'_>, loaded: Option<NonZero<u64>>) -> Sweep {
     let mut patients = BTreeSet::from_iter(0..loaded.map_or(0, patients_for));
     patients.extend(sweeper.checker.patients());
-    let operations = patients.iter().map(|&patient| Operation::Scan { patient });
+    let operations = patients.iter().map(|&patient| Operation::Patient { patient });
     sweeper.sweep(Purpose::ReadBack, patients.len() as u64, operations).await
 }
 

@@ -8,10 +8,12 @@ use std::time::{Duration, SystemTime};
 
 use crate::latency::Latencies;
 use crate::operation::{Operation, Outcome};
-use crate::report::{Run, Second};
+use crate::report::{Run, Second, Watches};
 
 /// Servers may put an address or an id in an error's text, making each a new reason.
 const REASONS_MAX: usize = 32;
+/// A whole patient of 8 KiB records is still small.
+const SMALL_BYTES_MAX: usize = 128 << 10;
 
 /// Times since the warm-up began.
 #[derive(Clone, Copy)]
@@ -26,6 +28,8 @@ pub struct Tally {
     duration: Duration,
     measured_from: SystemTime,
     whole: Period,
+    small: Period,
+    large: Period,
     seconds: Vec<Period>,
     /// Since progress was last shown, the warm-up included.
     recent: Period,
@@ -53,6 +57,8 @@ impl Tally {
             duration,
             measured_from: SystemTime::now() + warm_up,
             whole: Period::with_significant_digits(3),
+            small: Period::with_significant_digits(3),
+            large: Period::with_significant_digits(3),
             seconds: (0..seconds).map(|_| Period::with_significant_digits(2)).collect(),
             recent: Period::with_significant_digits(2),
             lateness: Latencies::with_significant_digits(3),
@@ -74,6 +80,9 @@ impl Tally {
         self.recent.add_latency(operation, latency);
         if let Some(due) = self.measured(timing.due) {
             self.whole.add_latency(operation, latency);
+            let by_size =
+                if is_large(operation, outcome) { &mut self.large } else { &mut self.small };
+            by_size.add_latency(operation, latency);
             self.seconds[due.as_secs() as usize].add_latency(operation, latency);
             self.lateness.add(Ok(timing.began.saturating_sub(timing.due)));
             if let Err(failure) = outcome {
@@ -112,7 +121,7 @@ impl Tally {
         )
     }
 
-    pub fn summarize(mut self) -> Run {
+    pub fn summarize(mut self, watches: Watches) -> Run {
         self.close_write_gap(self.duration);
         let seconds = self.duration.as_secs_f64();
         let (writes, reads) = (self.whole.writes.percentiles(), self.whole.reads.percentiles());
@@ -136,6 +145,11 @@ impl Tally {
             longest_write_gap_ms: self.longest_write_gap.as_secs_f64() * 1000.0,
             writes,
             reads,
+            small_writes: self.small.writes.percentiles(),
+            small_reads: self.small.reads.percentiles(),
+            large_writes: self.large.writes.percentiles(),
+            large_reads: self.large.reads.percentiles(),
+            watches,
             generator_lateness: self.lateness.percentiles(),
             timeline: timeline.collect(),
             failures: self.failures,
@@ -155,6 +169,14 @@ impl Tally {
     fn add_failure(&mut self, reason: String) {
         let fits = self.failures.len() < REASONS_MAX || self.failures.contains_key(&reason);
         *self.failures.entry(if fits { reason } else { "other".into() }).or_default() += 1;
+    }
+}
+
+fn is_large(operation: Operation, outcome: &Outcome) -> bool {
+    let sent = operation.puts().count() * operation.value_bytes().unwrap_or(0);
+    match outcome {
+        Ok(answer) => sent + answer.seen_bytes > SMALL_BYTES_MAX,
+        Err(_) => sent > SMALL_BYTES_MAX || matches!(operation, Operation::Scan { .. }),
     }
 }
 

@@ -1,6 +1,6 @@
 //! Chooses each operation: its kind, its keys and its size.
 
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 
 use rand::RngExt;
 use rand::rngs::SmallRng;
@@ -14,6 +14,8 @@ use crate::value_size::ValueSize;
 
 /// Two values of this size fit within etcd's 1.5 MiB a request.
 const TXN_VALUE_BYTES_MAX: usize = 512 << 10;
+/// A `recent` read is of one of this many latest writes: a seventh of a second at 30,000 a second.
+const RECENT_KEYS: usize = 4096;
 
 /// Ordinary patients are numbered up from 0, those with a hot key down from the top, and new ones
 /// from a random point far from both.
@@ -23,18 +25,20 @@ pub struct Workload<'a> {
     value_size: ValueSize,
     popularity: Popularity,
     next_insert: u64,
-    hot_keys: &'a HotKeys,
+    scan_records: u32,
+    feedback: &'a Feedback,
 }
 
 impl<'a> Workload<'a> {
-    pub fn new(args: &Args, hot_keys: &'a HotKeys) -> anyhow::Result<Self> {
+    pub fn new(args: &Args, feedback: &'a Feedback) -> anyhow::Result<Self> {
         let mut rng: SmallRng = rand::make_rng();
         Ok(Self {
             mix: args.mix.clone(),
             value_size: args.value_size,
             popularity: Popularity::new(args, &mut rng)?,
             next_insert: rng.random_range(1 << 62..1 << 63),
-            hot_keys,
+            scan_records: args.scan_records.get(),
+            feedback,
             rng,
         })
     }
@@ -51,14 +55,35 @@ impl<'a> Workload<'a> {
                 self.next_insert += 1;
                 Operation::Put { key: Key::nth(self.next_insert), bytes }
             }
-            Kind::Cas => self.hot_keys.swap(&mut self.rng, bytes),
+            Kind::Cas => self.feedback.swap(&mut self.rng, bytes),
             Kind::Txn => {
                 Operation::Txn { first: key, count: 2, bytes: bytes.min(TXN_VALUE_BYTES_MAX) }
             }
+            Kind::Replace => {
+                // Its four records must not wrap around, or they would be no range.
+                let first =
+                    Key { record: self.rng.random_range(0..=RECORDS_PER_PATIENT - 4), ..key };
+                Operation::Replace { first, bytes: bytes.min(TXN_VALUE_BYTES_MAX) }
+            }
             Kind::Delete => Operation::Delete(key),
             Kind::Read => Operation::Get(key),
-            Kind::Patient => Operation::Scan { patient: key.patient },
+            Kind::Patient => Operation::Patient { patient: key.patient },
+            Kind::Recent => Operation::Get(self.feedback.recent(&mut self.rng)),
+            Kind::Cold => Operation::Get(Key {
+                patient: self.rng.random_range(0..self.popularity.patients),
+                ..key
+            }),
+            Kind::Scan => self.scan(),
         }
+    }
+
+    /// Its range holds about twice its limit: etcd's API has a store count all that is in the range.
+    fn scan(&mut self) -> Operation {
+        let limit = self.scan_records;
+        let patients = 2 * u64::from(limit.div_ceil(RECORDS_PER_PATIENT.into()));
+        let width = (u64::MAX / self.popularity.patients).saturating_mul(patients);
+        let from = self.rng.random_range(0..=u64::MAX - width);
+        Operation::Scan { from, to: from + width, limit }
     }
 }
 
@@ -92,26 +117,41 @@ impl Popularity {
     }
 }
 
-/// The newest revision heard of for each key that compare-and-swap competes for.
-pub struct HotKeys(Vec<AtomicI64>);
+/// What answers teach the workload. The referee writes it, and the pacer reads it.
+pub struct Feedback {
+    /// The newest revision heard of for each key that compare-and-swap competes for.
+    hot_revisions: Vec<AtomicI64>,
+    /// Keys whose puts were lately acknowledged, as for `Key::nth`.
+    recent: Vec<AtomicU64>,
+}
 
-impl HotKeys {
-    pub fn new(count: usize) -> Self {
-        Self((0..count).map(|_| AtomicI64::new(0)).collect())
+impl Feedback {
+    pub fn new(hot_keys: usize) -> Self {
+        Self {
+            hot_revisions: (0..hot_keys).map(|_| AtomicI64::new(0)).collect(),
+            recent: (0..RECENT_KEYS).map(|_| AtomicU64::new(0)).collect(),
+        }
     }
 
     fn swap(&self, rng: &mut SmallRng, bytes: usize) -> Operation {
-        let index = rng.random_range(0..self.0.len());
+        let index = rng.random_range(0..self.hot_revisions.len());
         let key = Key { patient: u64::MAX - index as u64, record: 0 };
-        Operation::Swap { key, expected: self.0[index].load(Relaxed), bytes }
+        Operation::Swap { key, expected: self.hot_revisions[index].load(Relaxed), bytes }
+    }
+
+    fn recent(&self, rng: &mut SmallRng) -> Key {
+        Key::nth(self.recent[rng.random_range(0..RECENT_KEYS)].load(Relaxed))
     }
 
     pub fn learn(&self, operation: Operation, answer: &Answer) {
-        let Operation::Swap { key, .. } = operation else { return };
-        let newest = match answer.seen.first() {
-            Some((_, version)) => version.map_or(0, |version| version.written_at),
-            None => answer.revision,
-        };
-        self.0[(u64::MAX - key.patient) as usize].fetch_max(newest, Relaxed);
+        if let Operation::Swap { key, .. } = operation {
+            let newest = match answer.seen.first() {
+                Some((_, version)) => version.map_or(0, |version| version.written_at),
+                None => answer.revision,
+            };
+            self.hot_revisions[(u64::MAX - key.patient) as usize].fetch_max(newest, Relaxed);
+        } else if let Some(key) = operation.puts().next() {
+            self.recent[answer.revision as usize % RECENT_KEYS].store(key.index(), Relaxed);
+        }
     }
 }

@@ -14,7 +14,7 @@ mod tests;
 use std::collections::{BTreeMap, HashMap};
 
 use crate::operation::{Answer, Failure, Operation, Outcome, Revision, Version};
-use crate::record::{Key, OperationId, RECORDS_PER_PATIENT};
+use crate::record::{Key, OperationId, RECORDS_PER_PATIENT, patient_at, position_of};
 use clock::Clock;
 use history::History;
 
@@ -33,6 +33,10 @@ pub enum Wrong {
     Disowned(Revision),
     #[error("{0} was loaded, and is missing")]
     Missing(Key),
+    #[error("{0}: its watcher never heard of revision {1}")]
+    EventMissing(Key, Revision),
+    #[error("{0}: its watcher heard of revision {1} twice, or though it was not written")]
+    EventInvented(Key, Revision),
     #[error("{0}")]
     Garbled(String),
 }
@@ -51,6 +55,7 @@ pub struct Checker {
     /// Writes whose outcome was never told and whose values nobody has seen yet.
     in_doubt: HashMap<OperationId, Operation>,
     clocks: HashMap<u64, Clock>,
+    /// By position, so that a scan can be held to all that lie in its range.
     patients: BTreeMap<u64, Box<[History; RECORDS_PER_PATIENT as usize]>>,
     findings: Findings,
 }
@@ -126,13 +131,13 @@ impl Checker {
 
     /// Every patient whom some answer or some write of unknown outcome was about.
     pub fn patients(&self) -> Vec<u64> {
-        self.patients.keys().copied().collect()
+        self.patients.keys().copied().map(patient_at).collect()
     }
 
     /// Makes the judgements that had to wait for operations still open.
     pub fn finish(mut self) -> Findings {
-        for (patient, histories) in std::mem::take(&mut self.patients) {
-            for (key, mut history) in Key::all_of(patient).zip(*histories) {
+        for (position, histories) in std::mem::take(&mut self.patients) {
+            for (key, mut history) in Key::all_of(patient_at(position)).zip(*histories) {
                 if let Err(contradiction) = history.settle(Revision::MAX) {
                     self.record(Wrong::Contradiction(key, contradiction));
                 }
@@ -162,7 +167,22 @@ impl Checker {
         answer.seen.iter().try_for_each(|&(key, version)| match version {
             None => self.claim(shard, key, |history| history.absent(as_of)),
             Some(version) => self.sight(shard, key, version, as_of),
-        })
+        })?;
+        self.passed_over(self.open[&id].operation, answer)
+            .into_iter()
+            .try_for_each(|key| self.claim(shard, key, |history| history.absent(as_of)))
+    }
+
+    /// The keys of known patients that a scan went past without returning them.
+    fn passed_over(&self, operation: Operation, answer: &Answer) -> Vec<Key> {
+        let Operation::Scan { from, to, limit } = operation else { return Vec::new() };
+        let end = answer.seen.get(limit as usize - 1).map_or((to, 0), |(last, _)| last.place());
+        let mut returned = answer.seen.iter().map(|(key, _)| key).peekable();
+        (self.patients.range(from..to))
+            .flat_map(|(&position, _)| Key::all_of(patient_at(position)))
+            .take_while(|key| key.place() < end)
+            .filter(|key| returned.next_if_eq(&key).is_none())
+            .collect()
     }
 
     fn sight(
@@ -200,8 +220,10 @@ impl Checker {
         for key in operation.puts() {
             self.claim(shard, key, |history| history.written(revision, id))?;
         }
+        for key in operation.deletes() {
+            self.claim(shard, key, |history| history.deleted(revision))?;
+        }
         match operation {
-            Operation::Delete(key) => self.claim(shard, key, |history| history.deleted(revision)),
             Operation::Swap { key, expected: 0, .. } => {
                 self.claim(shard, key, |history| history.absent(revision - 1))
             }
@@ -218,9 +240,10 @@ impl Checker {
 
     fn doubt(&mut self, id: OperationId) {
         let Open { operation, took_effect_at: None } = self.open[&id] else { return };
-        if let Operation::Delete(key) = operation {
+        for key in operation.deletes() {
             self.history(key).allow_a_delete();
-        } else if let Some(key) = operation.puts().next() {
+        }
+        if let Some(key) = operation.puts().next() {
             // So that a read-back visits the patient.
             self.history(key);
             self.in_doubt.insert(id, operation);
@@ -241,6 +264,6 @@ impl Checker {
     }
 
     fn history(&mut self, key: Key) -> &mut History {
-        &mut self.patients.entry(key.patient).or_default()[usize::from(key.record)]
+        &mut self.patients.entry(position_of(key.patient)).or_default()[usize::from(key.record)]
     }
 }

@@ -14,12 +14,12 @@ fn swap(expected: Revision) -> Operation {
 }
 
 fn done(revision: Revision) -> Outcome {
-    Ok(Answer { shard: 0, revision, changed: true, seen: Vec::new() })
+    Ok(Answer { shard: 0, revision, changed: true, seen: Vec::new(), seen_bytes: 0 })
 }
 
 fn saw(key: Key, revision: Revision, value: Option<(Revision, OperationId)>) -> Outcome {
     let version = value.map(|(written_at, writer)| Version { written_at, writer });
-    Ok(Answer { shard: 0, revision, changed: false, seen: vec![(key, version)] })
+    Ok(Answer { shard: 0, revision, changed: false, seen: vec![(key, version)], seen_bytes: 0 })
 }
 
 fn refused() -> Outcome {

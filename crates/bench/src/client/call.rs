@@ -1,10 +1,11 @@
-//! One unary gRPC call on one HTTP/2 connection.
+//! One gRPC call on one HTTP/2 connection.
 //!
 //! A tonic channel would hide what the pool must know: when a connection breaks, and whether a
 //! request was sent before it did.
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use h2::client::SendRequest;
+use h2::client::{ResponseFuture, SendRequest};
+use h2::{RecvStream, SendStream};
 use http::Uri;
 use http::uri::PathAndQuery;
 use prost::Message;
@@ -14,6 +15,7 @@ use crate::operation::Failure;
 
 /// A gRPC message follows a flag for compression and a four-byte length.
 const FRAME_HEADER_BYTES: usize = 5;
+const RESERVED_BYTES_MAX: usize = 64 << 20;
 
 /// The errors that promise that nothing was done. "Database space exceeded" is not among them:
 /// etcd may say so of a write that it has applied.
@@ -45,17 +47,7 @@ impl Connection {
         method: &'static str,
         request: impl Message,
     ) -> Result<Response, Error> {
-        let mut uri = self.origin.clone().into_parts();
-        uri.path_and_query = Some(PathAndQuery::from_static(method));
-        let head = http::Request::post(uri)
-            .header("content-type", const { http::HeaderValue::from_static("application/grpc") })
-            .header("te", const { http::HeaderValue::from_static("trailers") })
-            .body(())
-            .expect("the origin is a whole URI");
-        let (response, mut upload) =
-            self.sender.clone().send_request(head, false).map_err(Error::NotSent)?;
-        // This fails if the server has answered already; the response then says why.
-        let _ = upload.send_data(frame(request), true);
+        let (response, _) = self.send(method, request, true)?;
 
         // A server that is stopping says which calls it never took.
         let was_turned_away = |error: &h2::Error| {
@@ -66,10 +58,7 @@ impl Connection {
             response => response?.into_parts(),
         };
         let mut body = BytesMut::new();
-        while let Some(chunk) = download.data().await.transpose()? {
-            download.flow_control().release_capacity(chunk.len())?;
-            body.put(chunk);
-        }
+        while receive(&mut download, &mut body).await? {}
         let trailers = download.trailers().await?.unwrap_or(head.headers);
         match Status::from_header_map(&trailers) {
             Some(status) if status.code() == Code::Ok => unframe(body.freeze()),
@@ -77,6 +66,77 @@ impl Connection {
             None => Err(Error::Status(Status::unknown("no gRPC status"))),
         }
     }
+
+    /// Sends one request, and leaves the call open for any number of responses.
+    pub async fn stream(
+        &self,
+        method: &'static str,
+        request: impl Message,
+    ) -> Result<Responses, Error> {
+        let (response, upload) = self.send(method, request, false)?;
+        Ok(Responses {
+            download: response.await?.into_body(),
+            received: BytesMut::new(),
+            _upload: upload,
+        })
+    }
+
+    fn send(
+        &self,
+        method: &'static str,
+        request: impl Message,
+        is_last: bool,
+    ) -> Result<(ResponseFuture, SendStream<Bytes>), Error> {
+        let mut uri = self.origin.clone().into_parts();
+        uri.path_and_query = Some(PathAndQuery::from_static(method));
+        let head = http::Request::post(uri)
+            .header("content-type", const { http::HeaderValue::from_static("application/grpc") })
+            .header("te", const { http::HeaderValue::from_static("trailers") })
+            .body(())
+            .expect("the origin is a whole URI");
+        let (response, mut upload) =
+            self.sender.clone().send_request(head, false).map_err(Error::NotSent)?;
+        // This fails if the server has answered already; the response then says why.
+        let _ = upload.send_data(frame(request), is_last);
+        Ok((response, upload))
+    }
+}
+
+pub struct Responses {
+    download: RecvStream,
+    received: BytesMut,
+    _upload: SendStream<Bytes>,
+}
+
+impl Responses {
+    pub async fn next<Response: Message + Default>(&mut self) -> Result<Response, Error> {
+        loop {
+            if let Some(bytes) = frame_bytes(&self.received).filter(|it| *it <= self.received.len())
+            {
+                return unframe(self.received.split_to(bytes).freeze());
+            }
+            if !receive(&mut self.download, &mut self.received).await? {
+                return Err(Error::Status(Status::unavailable("the server ended the call")));
+            }
+        }
+    }
+}
+
+/// Appends the next chunk to `body`, unless that was all.
+async fn receive(download: &mut RecvStream, body: &mut BytesMut) -> Result<bool, Error> {
+    let Some(chunk) = download.data().await.transpose()? else { return Ok(false) };
+    download.flow_control().release_capacity(chunk.len())?;
+    if body.is_empty() {
+        // Growing by steps would copy a large answer twice over.
+        body.reserve(frame_bytes(&chunk).unwrap_or(0).min(RESERVED_BYTES_MAX));
+    }
+    body.put(chunk);
+    Ok(true)
+}
+
+/// The length of the frame that begins with these bytes.
+fn frame_bytes(start: &[u8]) -> Option<usize> {
+    Some(FRAME_HEADER_BYTES + start.get(1..FRAME_HEADER_BYTES)?.get_u32() as usize)
 }
 
 impl From<Error> for Failure {

@@ -19,7 +19,11 @@ const PUT: &str = "/etcdserverpb.KV/Put";
 const DELETE_RANGE: &str = "/etcdserverpb.KV/DeleteRange";
 const TXN: &str = "/etcdserverpb.KV/Txn";
 
-type Seen = Vec<(Key, Option<Version>)>;
+#[derive(Default)]
+struct Seen {
+    records: Vec<(Key, Option<Version>)>,
+    bytes: usize,
+}
 
 /// Asks for the empty key, which a server that is running rejects at once, quorum or not.
 /// HTTP/2 pings would not do: etcd hangs up on clients that send them often.
@@ -40,12 +44,16 @@ impl Exchange<'_> {
     pub async fn perform(&self, operation: Operation) -> Outcome {
         match operation {
             Operation::Get(key) => self.range(self.get_request(key), [key].into_iter()).await,
-            Operation::Scan { patient } => {
-                self.range(self.scan_request(patient), Key::all_of(patient)).await
+            Operation::Patient { patient } => {
+                let (key, range_end) = patient_range(patient, self.prefix);
+                let request = RangeRequest { key, range_end, ..Default::default() };
+                self.range(request, Key::all_of(patient)).await
             }
+            Operation::Scan { from, to, limit } => self.scan(from, to, limit).await,
             Operation::Put { key, bytes } => self.put(key, bytes).await,
             Operation::Swap { key, expected, bytes } => self.swap(key, expected, bytes).await,
             Operation::Txn { first, count, bytes } => self.txn(first, count, bytes).await,
+            Operation::Replace { first, bytes } => self.replace(first, bytes).await,
             Operation::Delete(key) => self.delete(key).await,
         }
     }
@@ -55,9 +63,29 @@ impl Exchange<'_> {
         answer(response.header, false, self.verify(keys, &response.kvs, response.count)?)
     }
 
+    async fn scan(&self, from: u64, to: u64, limit: u32) -> Outcome {
+        let [key, range_end] = [from, to].map(|it| format!("{}/{it:016x}", self.prefix).into());
+        let request = RangeRequest { key, range_end, limit: limit.into(), ..Default::default() };
+        let RangeResponse { header, kvs, more, count } =
+            self.connection.call(RANGE, request).await?;
+        if kvs.len() as i64 != count.min(limit.into()) || more != (count > limit.into()) {
+            return Err(Failure::Garbled(format!("a scan of {count} records gave {}", kvs.len())));
+        }
+        let mut earliest = (from, 0);
+        let mut records = Vec::with_capacity(kvs.len());
+        for row in &kvs {
+            let key = Key::named(&row.key, self.prefix)
+                .filter(|key| (earliest..(to, 0)).contains(&key.place()))
+                .ok_or_else(unasked)?;
+            earliest = (key.place().0, key.record + 1);
+            records.push((key, Some(version(key, row)?)));
+        }
+        answer(header, false, Seen { records, bytes: value_bytes(&kvs) })
+    }
+
     async fn put(&self, key: Key, bytes: usize) -> Outcome {
         let response: PutResponse = self.connection.call(PUT, self.put_request(key, bytes)).await?;
-        answer(response.header, true, Vec::new())
+        answer(response.header, true, Seen::default())
     }
 
     async fn swap(&self, key: Key, expected: Revision, bytes: usize) -> Outcome {
@@ -74,10 +102,10 @@ impl Exchange<'_> {
         };
         let response: TxnResponse = self.connection.call(TXN, request).await?;
         if response.succeeded {
-            return answer(response.header, true, Vec::new());
+            return answer(response.header, true, Seen::default());
         }
         let seen = self.verify_last_step(key, &response)?;
-        if seen[0].1.map_or(0, |version| version.written_at) == expected {
+        if seen.records[0].1.map_or(0, |version| version.written_at) == expected {
             return Err(Failure::Garbled(format!("{key}: a compare that holds was said to fail")));
         }
         answer(response.header, false, seen)
@@ -97,6 +125,35 @@ impl Exchange<'_> {
         answer(response.header, true, seen.unwrap_or_default())
     }
 
+    /// Counts the range first, which checks the delete without making it return values.
+    async fn replace(&self, first: Key, bytes: usize) -> Outcome {
+        let key = first.sibling(2).name(self.prefix);
+        let range_end = Bytes::from([&first.sibling(3).name(self.prefix)[..], b"\0"].concat());
+        let count = RangeRequest {
+            key: key.clone(),
+            range_end: range_end.clone(),
+            count_only: true,
+            ..Default::default()
+        };
+        let steps = [
+            Request::RequestRange(count),
+            Request::RequestDeleteRange(DeleteRangeRequest { key, range_end, prev_kv: false }),
+            Request::RequestPut(self.put_request(first, bytes)),
+            Request::RequestPut(self.put_request(first.sibling(1), bytes)),
+        ];
+        let request = TxnRequest { success: steps.map(step).into(), ..Default::default() };
+        let response: TxnResponse = self.connection.call(TXN, request).await?;
+        let mut steps = response.responses.iter().filter_map(|step| step.response.as_ref());
+        match (steps.next(), steps.next()) {
+            (Some(Response::ResponseRange(range)), Some(Response::ResponseDeleteRange(delete)))
+                if response.succeeded && range.count == delete.deleted && range.count <= 2 =>
+            {
+                answer(response.header, true, Seen::default())
+            }
+            _ => Err(Failure::Garbled(format!("{first}: a range delete was miscounted"))),
+        }
+    }
+
     async fn delete(&self, key: Key) -> Outcome {
         let request =
             DeleteRangeRequest { key: key.name(self.prefix), prev_kv: true, ..Default::default() };
@@ -112,14 +169,6 @@ impl Exchange<'_> {
 
     fn get_request(&self, key: Key) -> RangeRequest {
         RangeRequest { key: key.name(self.prefix), ..Default::default() }
-    }
-
-    /// The usual prefix range: from `patient/<id>/` up to `patient/<id>0`.
-    fn scan_request(&self, patient: u64) -> RangeRequest {
-        let name = Key { patient, record: 0 }.name(self.prefix);
-        let slash = name.len() - 2;
-        let range_end = [&name[..slash], b"0"].concat().into();
-        RangeRequest { key: name.slice(..=slash), range_end, ..Default::default() }
     }
 
     fn verify_last_step(&self, key: Key, response: &TxnResponse) -> Result<Seen, Failure> {
@@ -144,20 +193,33 @@ impl Exchange<'_> {
                 rows.len()
             )));
         }
+        let bytes = value_bytes(rows);
         let mut rows = rows.iter().peekable();
-        let mut seen = Vec::new();
+        let mut records = Vec::new();
         for key in keys {
             let row = rows.next_if(|row| row.key == key.name(self.prefix));
-            seen.push((key, row.map(|row| version(key, row)).transpose()?));
+            records.push((key, row.map(|row| version(key, row)).transpose()?));
         }
-        match rows.next() {
-            None => Ok(seen),
-            Some(_) => Err(Failure::Garbled("a record came unasked or out of order".into())),
-        }
+        if rows.next().is_none() { Ok(Seen { records, bytes }) } else { Err(unasked()) }
     }
 }
 
-fn version(key: Key, row: &KeyValue) -> Result<Version, Failure> {
+/// The usual prefix range: from `patient/<id>/` up to `patient/<id>0`.
+pub fn patient_range(patient: u64, prefix: &str) -> (Bytes, Bytes) {
+    let name = Key { patient, record: 0 }.name(prefix);
+    let slash = name.len() - 2;
+    (name.slice(..=slash), [&name[..slash], b"0"].concat().into())
+}
+
+fn value_bytes(rows: &[KeyValue]) -> usize {
+    rows.iter().map(|row| row.value.len()).sum()
+}
+
+pub fn unasked() -> Failure {
+    Failure::Garbled("a record came unasked or out of order".into())
+}
+
+pub fn version(key: Key, row: &KeyValue) -> Result<Version, Failure> {
     let written_at = row.mod_revision;
     let corrupt =
         || Failure::Garbled(format!("{key}: its value of revision {written_at} is corrupt"));
@@ -166,7 +228,13 @@ fn version(key: Key, row: &KeyValue) -> Result<Version, Failure> {
 
 fn answer(header: Option<ResponseHeader>, changed: bool, seen: Seen) -> Outcome {
     let header = header.ok_or_else(|| Failure::Garbled("an answer has no header".into()))?;
-    Ok(Answer { shard: header.cluster_id, revision: header.revision, changed, seen })
+    Ok(Answer {
+        shard: header.cluster_id,
+        revision: header.revision,
+        changed,
+        seen: seen.records,
+        seen_bytes: seen.bytes,
+    })
 }
 
 fn step(request: Request) -> RequestOp {

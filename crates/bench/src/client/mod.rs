@@ -4,16 +4,18 @@ mod call;
 mod endpoint;
 mod etcd;
 mod pool;
+mod watch;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::Args;
 use crate::operation::{Failure, Operation, Outcome};
 use crate::record::OperationId;
 use pool::Pool;
+pub use watch::Watch;
 
 pub struct Client {
     pool: Pool,
@@ -25,6 +27,14 @@ impl Client {
     pub async fn connect(args: &Args) -> anyhow::Result<Arc<Self>> {
         let pool = Pool::open(endpoint::from_args(args)?, args).await?;
         Ok(Arc::new(Self { pool, prefix: args.prefix.clone(), timeout: args.timeout }))
+    }
+
+    /// Returns once the store has said that the watch exists.
+    pub async fn watch(&self, turn: u64, patient: u64) -> anyhow::Result<Watch> {
+        let create = async {
+            Watch::create(&*self.pool.connection(turn).await, &self.prefix, patient).await
+        };
+        Ok(timeout(self.timeout, create).await??)
     }
 
     pub async fn perform(&self, id: OperationId, operation: Operation) -> Outcome {

@@ -9,11 +9,13 @@ use std::time::Duration;
 use bench::Report;
 use clap::{Args as _, FromArgMatches};
 use etcd_proto::kv_server::KvServer;
+use etcd_proto::watch_server::WatchServer;
 use store::{Bug, Store};
 use tokio::runtime::Runtime;
+use tonic::service::Routes;
 use tonic::transport::server::TcpIncoming;
 
-const EVERY_KIND: &str = "--mix=overwrite=4,insert,cas=2,txn,delete,read=4,patient";
+const EVERY_KIND: &str = "--mix=overwrite=4,insert,cas=2,txn,replace,delete,read=2,recent,cold,patient,scan --scan-records=15 --watchers=3";
 
 /// Dropping it closes its sockets, as a kill would.
 struct Server {
@@ -29,7 +31,8 @@ impl Server {
     fn start_at(store: &Store, listener: TcpListener) -> Self {
         let address = listener.local_addr().unwrap();
         listener.set_nonblocking(true).unwrap();
-        let service = KvServer::new(store.clone());
+        let routes =
+            Routes::new(KvServer::new(store.clone())).add_service(WatchServer::new(store.clone()));
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)
             .enable_all()
@@ -38,7 +41,7 @@ impl Server {
         runtime.spawn(async {
             let incoming = TcpIncoming::from(tokio::net::TcpListener::from_std(listener).unwrap());
             let incoming = incoming.with_nodelay(Some(true));
-            tonic::transport::Server::builder().serve_with_incoming(service, incoming).await
+            tonic::transport::Server::builder().serve_with_incoming(routes, incoming).await
         });
         Self { address, _runtime: runtime }
     }
@@ -86,6 +89,7 @@ fn a_correct_store_passes_twice_over_the_same_keys() {
         assert!(report.sweeps[0].records > 50);
         let run = report.run.unwrap();
         assert!(run.failures.is_empty() && run.writes.requests > 400 && run.reads.requests > 200);
+        assert!(run.watches.events > 50 && run.watches.broken == 0);
     }
 }
 
@@ -97,9 +101,22 @@ fn planted_bugs_are_caught() {
         (Bug::LostWrite, "--mix=insert --read-back", "nobody deleted it"),
         (Bug::StaleCompare, "--mix=cas --rate=5000 --hot-keys=1", "was replaced at"),
         (Bug::FalseRefusal, "--mix=insert --read-back", "a write that was refused"),
+        (Bug::ShortScan, "--mix=overwrite,scan", "nobody deleted it"),
+        (Bug::IdleRangeDelete, "--mix=replace,patient", "was replaced at"),
+        (Bug::LostEvent, "--mix=overwrite --watchers=5 --timeout=2s", "never heard"),
     ] {
         let server = buggy(bug);
         assert_caught(&measure(&[server.address], options), finding);
+    }
+}
+
+#[test]
+fn large_requests_are_measured_apart() {
+    let server = Server::start(&Store::default());
+    let options = "--mix=overwrite,recent --value-size=32KiB..512KiB --rate=200 --load=50";
+    let run = measure(&[server.address], options).run.unwrap();
+    for part in [run.small_writes, run.large_writes, run.small_reads, run.large_reads] {
+        assert!(part.requests > 5 && part.failed == 0);
     }
 }
 

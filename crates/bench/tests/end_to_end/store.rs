@@ -1,13 +1,18 @@
 //! A tiny in-memory store behind etcd's API, which can be told to misbehave.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use etcd_proto::compare::TargetUnion;
 use etcd_proto::kv_server::Kv;
+use etcd_proto::watch_server::Watch;
 use etcd_proto::*;
-use tonic::{Request, Response, Status};
+use futures_util::StreamExt;
+use futures_util::stream::{BoxStream, poll_fn};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tonic::{Request, Response, Status, Streaming};
 
 const ABSENT: Option<TargetUnion> = Some(TargetUnion::ModRevision(0));
 
@@ -22,6 +27,12 @@ pub enum Bug {
     StaleCompare,
     /// Every tenth Put is applied and then said to be refused.
     FalseRefusal,
+    /// A range with a limit leaves out its first patient.
+    ShortScan,
+    /// A range delete is counted, and not done.
+    IdleRangeDelete,
+    /// Watchers do not hear of every tenth Put.
+    LostEvent,
 }
 
 #[derive(Clone, Default)]
@@ -38,6 +49,7 @@ pub struct State {
     pub puts: u64,
     replaced: BTreeMap<Bytes, KeyValue>,
     revision: i64,
+    watches: Vec<(Range<Bytes>, UnboundedSender<WatchResponse>)>,
 }
 
 impl State {
@@ -52,10 +64,16 @@ impl State {
     fn write(&mut self, PutRequest { key, value, .. }: PutRequest) {
         let mod_revision = self.revision;
         let row = KeyValue { key: key.clone(), value, mod_revision, ..Default::default() };
+        for (_, watcher) in self.watches.iter().filter(|(range, _)| range.contains(&key)) {
+            if !self.strikes(Bug::LostEvent) {
+                let events = vec![Event { kv: Some(row.clone()), ..Default::default() }];
+                let _ = watcher.send(WatchResponse { events, ..Default::default() });
+            }
+        }
         self.replaced.extend(self.rows.insert(key.clone(), row).map(|old| (key, old)));
     }
 
-    fn read(&self, RangeRequest { key, range_end, .. }: RangeRequest) -> RangeResponse {
+    fn read(&self, RangeRequest { key, range_end, limit, .. }: RangeRequest) -> RangeResponse {
         let rows = if self.bug == Some(Bug::StaleRead) { &self.replaced } else { &self.rows };
         let wanted = |found: &Bytes| *found == key || *found < range_end;
         let rows = rows.range(key.clone()..).map(|(_, row)| row);
@@ -65,7 +83,20 @@ impl State {
             value[row.value.len() / 2] ^= 1;
             row.value = value.into();
         }
-        RangeResponse { header: self.header(), count: kvs.len() as i64, kvs, more: false }
+        if self.bug == Some(Bug::ShortScan) && limit > 0 {
+            kvs.drain(..kvs.len().min(10));
+        }
+        let count = kvs.len() as i64;
+        kvs.truncate(if limit > 0 { limit } else { count } as usize);
+        RangeResponse { header: self.header(), more: count > kvs.len() as i64, count, kvs }
+    }
+
+    fn delete(&mut self, DeleteRangeRequest { key, range_end, .. }: DeleteRangeRequest) -> i64 {
+        let found = self.read(RangeRequest { key, range_end, ..Default::default() });
+        if self.bug != Some(Bug::IdleRangeDelete) {
+            found.kvs.iter().for_each(|row| drop(self.rows.remove(&row.key)));
+        }
+        found.count
     }
 
     fn holds(&self, compare: &Compare) -> bool {
@@ -128,7 +159,14 @@ impl Kv for Store {
             Some(request_op::Request::RequestRange(range)) => {
                 response_op::Response::ResponseRange(state.read(range))
             }
-            _ => unreachable!("the benchmark's transactions only put and read"),
+            Some(request_op::Request::RequestDeleteRange(range)) => {
+                let deleted = state.delete(range);
+                response_op::Response::ResponseDeleteRange(DeleteRangeResponse {
+                    deleted,
+                    ..Default::default()
+                })
+            }
+            _ => unreachable!("the benchmark's transactions do not nest"),
         });
         let responses = responses.map(|response| ResponseOp { response: Some(response) }).collect();
         Ok(TxnResponse { header: state.header(), succeeded, responses }.into())
@@ -136,5 +174,21 @@ impl Kv for Store {
 
     async fn compact(&self, _: Request<CompactionRequest>) -> Reply<CompactionResponse> {
         Err(Status::unimplemented("the benchmark never compacts"))
+    }
+}
+
+#[tonic::async_trait]
+impl Watch for Store {
+    type WatchStream = BoxStream<'static, Result<WatchResponse, Status>>;
+
+    async fn watch(&self, request: Request<Streaming<WatchRequest>>) -> Reply<Self::WatchStream> {
+        let first = request.into_inner().message().await?.and_then(|it| it.request_union);
+        let Some(watch_request::RequestUnion::CreateRequest(create)) = first else {
+            unreachable!("the benchmark only creates watches");
+        };
+        let (watcher, mut responses) = unbounded_channel();
+        watcher.send(WatchResponse { created: true, ..Default::default() }).unwrap();
+        self.enter().await.watches.push((create.key..create.range_end, watcher));
+        Ok(poll_fn(move |context| responses.poll_recv(context)).map(Ok).boxed().into())
     }
 }

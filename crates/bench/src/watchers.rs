@@ -1,0 +1,115 @@
+//! Watchers of single patients, which must hear once of each acknowledged put, and of no other.
+//!
+//! An event and its put's answer come in either order, so each waits here for the other.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use tokio::task::JoinSet;
+
+use crate::Args;
+use crate::checker::{Checker, Wrong};
+use crate::client::{Client, Watch};
+use crate::operation::{Failure, Operation, Outcome, Revision};
+use crate::record::{Key, OperationId};
+use crate::report::Watches;
+
+pub struct Watchers(BTreeMap<u64, Arc<Mutex<Watcher>>>);
+
+#[derive(Default)]
+struct Watcher {
+    /// For each put, its acknowledgements less its events, unless that is zero.
+    owed: HashMap<(u8, Revision, OperationId), i32>,
+    /// Writes of unknown outcome, which may have events.
+    in_doubt: HashSet<OperationId>,
+    events: u64,
+    failure: Option<Failure>,
+}
+
+impl Watchers {
+    pub async fn start(args: &Args, client: &Arc<Client>) -> anyhow::Result<Self> {
+        let mut starting = JoinSet::new();
+        for number in 0..args.watchers {
+            let patient = (2 * number + 1) * args.patients() / (2 * args.watchers);
+            let client = Arc::clone(client);
+            starting.spawn(async move { (patient, client.watch(number, patient).await) });
+        }
+        let mut watchers = BTreeMap::new();
+        for (patient, watch) in starting.join_all().await {
+            let watcher = Arc::default();
+            tokio::spawn(listen(watch.context("cannot create a watch")?, Arc::clone(&watcher)));
+            watchers.insert(patient, watcher);
+        }
+        Ok(Self(watchers))
+    }
+
+    pub fn expect(&self, id: OperationId, operation: Operation, outcome: &Outcome) {
+        for key in operation.puts() {
+            let Some(watcher) = self.0.get(&key.patient) else { return };
+            let mut watcher = watcher.lock().unwrap();
+            match outcome {
+                Ok(answer) if answer.changed => watcher.owe(key, answer.revision, id, 1),
+                Ok(_) | Err(Failure::Refused(_)) => {}
+                Err(_) => drop(watcher.in_doubt.insert(id)),
+            }
+        }
+    }
+
+    /// Waits up to `timeout` for the last events, and tells the checker what was wrong.
+    pub fn finish(self, timeout: Duration, checker: &mut Checker) -> Watches {
+        let deadline = Instant::now() + timeout;
+        let mut watches = Watches::default();
+        for (patient, watcher) in self.0 {
+            while watcher.lock().unwrap().is_owed_events() && Instant::now() < deadline {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            let watcher = watcher.lock().unwrap();
+            watches.events += watcher.events;
+            watches.broken += u64::from(watcher.failure.is_some());
+            if let Some(Failure::Garbled(why)) = &watcher.failure {
+                checker.record(Wrong::Garbled(why.clone()));
+            }
+            for (&(record, revision, writer), &owed) in &watcher.owed {
+                let key = Key { patient, record };
+                if owed > 0 && watcher.failure.is_none() {
+                    checker.record(Wrong::EventMissing(key, revision));
+                } else if owed < -i32::from(watcher.in_doubt.contains(&writer)) {
+                    checker.record(Wrong::EventInvented(key, revision));
+                }
+            }
+        }
+        watches
+    }
+}
+
+impl Watcher {
+    fn owe(&mut self, key: Key, revision: Revision, writer: OperationId, more: i32) {
+        let put = (key.record, revision, writer);
+        let owed = self.owed.remove(&put).unwrap_or(0) + more;
+        if owed != 0 {
+            self.owed.insert(put, owed);
+        }
+    }
+
+    fn is_owed_events(&self) -> bool {
+        self.failure.is_none() && self.owed.values().any(|&owed| owed > 0)
+    }
+}
+
+async fn listen(mut watch: Watch, watcher: Arc<Mutex<Watcher>>) {
+    loop {
+        let puts = watch.next().await;
+        let mut watcher = watcher.lock().unwrap();
+        match puts {
+            Ok(puts) => {
+                for (key, version) in puts {
+                    watcher.events += 1;
+                    watcher.owe(key, version.written_at, version.writer, -1);
+                }
+            }
+            Err(failure) => return watcher.failure = Some(failure),
+        }
+    }
+}

@@ -14,7 +14,7 @@ import (
 func Check(operations []Operation, drawingDir string) error {
 	return errors.Join(
 		valuesHaveAnOrigin(operations),
-		revisionsFollowTime(operations),
+		RevisionsFollowTime(operations),
 		linearizable(operations, drawingDir))
 }
 
@@ -46,9 +46,9 @@ func valuesHaveAnOrigin(operations []Operation) error {
 	return nil
 }
 
-// revisionsFollowTime ties the folders into one order: no answer has a revision below one that
+// RevisionsFollowTime ties the folders into one order: no answer has a revision below one that
 // was returned before its request was sent, and each change has a new revision of its own.
-func revisionsFollowTime(operations []Operation) error {
+func RevisionsFollowTime(operations []Operation) error {
 	var bySent []*Operation
 	for i := range operations {
 		if operations[i].Outcome == Answered {

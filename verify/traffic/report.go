@@ -65,7 +65,7 @@ func (r *run) report() object {
 		"failures":             r.failures,
 		"watches":              watches,
 		"wrong_answers":        len(r.wrong),
-		"first_wrong_answers":  r.wrong[:min(len(r.wrong), 20)],
+		"first_wrong_answers":  append([]string{}, r.wrong[:min(len(r.wrong), 20)]...),
 	}
 	for _, name := range []string{"offered", "writes", "reads"} {
 		report[name+"_per_second"] = done[name] / duration.Seconds()

@@ -1,4 +1,4 @@
-"""What the measuring scripts share: a `blindlog dev` cluster, its load, and its processes' counts."""
+"""What the measuring scripts share: a cluster on this machine, its load, and its processes' counts."""
 
 import collections
 import contextlib
@@ -10,6 +10,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import tomllib
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -30,9 +31,8 @@ def add_cluster_arguments(parser):
 class Blindlog:
     def __init__(self, args, folder, stack):
         self.args, self.folder, self.stack = args, folder, stack
-        self.data = folder / "data"
+        self.data, self.victims = folder / "data", {}
         self.config = folder / "cluster.toml"
-        self.target = ["--config", self.config]
         if args.keepers_in_memory:
             memory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
             (folder / "data").mkdir()
@@ -49,6 +49,10 @@ class Blindlog:
                 log.unlink()
             self.start()
         self.pids = {file.stem: int(file.read_text()) for file in folder.glob("run/*.pid")}
+        # Not --config, which today's `bench` may be unable to read if the servers are older.
+        endpoints = [node["client"] for node in tomllib.loads(self.config.read_text())["node"] if "client" in node]
+        files = {"cacert": "ca.pem", "cert": "client.pem", "key": "client-key.pem"}
+        self.target = [f"--endpoints={','.join(endpoints)}", *(f"--{flag}={folder}/pki/{file}" for flag, file in files.items())]
 
     def start(self):
         args = self.args
@@ -60,7 +64,7 @@ class Blindlog:
         return dev
 
     def nodes(self):
-        status = [self.args.servers or self.args.binary, "status", "--json", *self.target]
+        status = [self.args.servers or self.args.binary, "status", "--json", "--config", self.config]
         return {node["name"]: node for node in json.loads(subprocess.run(status, capture_output=True).stdout)["nodes"]}
 
     def leader(self):
@@ -70,14 +74,15 @@ class Blindlog:
         os.kill(self.pids.pop(name), signal.SIGKILL)
 
     def serve(self, name):
-        serve = [self.args.servers or self.args.binary, "serve", "--node", name, *self.target]
+        serve = [self.args.servers or self.args.binary, "serve", "--node", name, "--config", self.config]
         with open(self.folder / f"run/{name}.log", "a") as log:
             self.pids[name] = spawn(self.stack, serve, stderr=log).pid
 
     def inflict(self, fault):
         kind, victim = fault.split("-", 1)
         name = self.leader() if victim == "leader" else victim
-        os.kill(self.pids.pop(name), signal.SIGSTOP if kind == "freeze" else signal.SIGKILL)
+        self.victims[name] = self.pids.pop(name)
+        os.kill(self.victims[name], signal.SIGSTOP if kind == "freeze" else signal.SIGKILL)
         if kind == "wipe":
             time.sleep(1)
             if (self.data / name).is_symlink():
@@ -86,8 +91,55 @@ class Blindlog:
                 (self.data / name).rename(tempfile.mkdtemp(dir=self.folder))
             self.serve(name)
 
+    def settle(self):
+        """Restarts the victims of faults, and gives every node up to a minute to catch up."""
+        for name in self.victims.keys() - self.pids.keys():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(self.victims.pop(name), signal.SIGKILL)
+            time.sleep(1)
+            self.serve(name)
+        deadline = time.time() + 60
+        is_behind = lambda name, node: name in self.pids and node["state"] in ["down", "catching-up"]
+        while time.time() < deadline and any(is_behind(*it) for it in self.nodes().items()):
+            time.sleep(0.3)
+
     def elections(self):
         return sum(log.read_text().count(" leading ") for log in self.folder.glob("run/keeper*.log"))
+
+
+class Etcd:
+    """Five members, which survive two crashes as blindlog does. Without TLS, in etcd's favour."""
+
+    def __init__(self, args, folder, stack):
+        url = lambda offset: f"http://127.0.0.1:{args.base_port + offset}"
+        members = ",".join(f"m{n}={url(10 + n)}" for n in range(5))
+        self.target = ["--endpoints", ",".join(url(n).removeprefix("http://") for n in range(5))]
+        self.pids, self.data, self.stack = {}, folder, stack
+        for n in range(5):
+            flags = {
+                "name": f"m{n}", "data-dir": folder / f"m{n}", "initial-cluster": members,
+                "listen-client-urls": url(n), "advertise-client-urls": url(n),
+                "listen-peer-urls": url(10 + n), "initial-advertise-peer-urls": url(10 + n),
+                "quota-backend-bytes": 8 << 30,
+            }  # fmt: skip
+            command = [args.etcd, *(f"--{name}={value}" for name, value in flags.items())]
+            member = spawn(stack, command, stderr=subprocess.DEVNULL)
+            stack.callback(member.kill)  # The last members would wait long for a quorum.
+            self.pids[f"m{n}"] = member.pid
+        time.sleep(3)
+
+    def settle(self):
+        time.sleep(1)
+
+    def elections(self):
+        return None
+
+
+@contextlib.contextmanager
+def fresh_cluster(args):
+    with contextlib.ExitStack() as stack:
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=args.dir)))
+        yield (Etcd if args.etcd else Blindlog)(args, folder, stack)
 
 
 def spawn(stack, command, **options):
@@ -126,15 +178,21 @@ def folder_mib(cluster):
 
 
 def start_bench(args, cluster, rate, *flags):
-    command = [args.binary, "bench", "--json", "--rate", rate, *cluster.target, *flags]
-    output = tempfile.TemporaryFile()
-    return spawn(cluster.stack, command, stdout=output, stderr=subprocess.DEVNULL), output
+    return start_load([args.binary, "bench"], cluster, rate, *flags)
 
 
-def report_of(bench, output):
-    bench.wait()
-    output.seek(0)
-    return json.load(output)
+def start_load(generator, cluster, rate, *flags):
+    command = [*generator, "--json", "--rate", rate, *cluster.target, *flags]
+    output, errors = tempfile.TemporaryFile(), tempfile.TemporaryFile()
+    return spawn(cluster.stack, command, stdout=output, stderr=errors), (output, errors)
+
+
+def report_of(generator, files):
+    generator.wait()
+    output, errors = (file.seek(0) or file.read().decode() for file in files)
+    if not output:
+        raise RuntimeError(f"the load did not run: {errors[-500:]}")
+    return json.loads(output)
 
 
 def rates_during(report, samples):
@@ -151,6 +209,8 @@ def latencies(report):
         text = f"{report[kind + '_per_second']:.0f} {kind}/s p50 {ms('p50_ms')} p99 {ms('p99_ms')}"
         if report[kind]["p99_ms"] is None:
             text += f" (answered {ms('answered_p99_ms')}, failed {ms('failed_p99_ms')})"
+        if report[f"large_{kind}"]["requests"] and report[f"small_{kind}"]["requests"]:
+            text += f" (small {report[f'small_{kind}']['p99_ms'] or math.inf:.1f})"
         return text
 
     kinds = [kind for kind in ["writes", "reads"] if report[kind]["requests"]]

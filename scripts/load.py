@@ -1,0 +1,101 @@
+"""The workloads, the two load generators that make them, and one measured run."""
+
+import collections
+import contextlib
+import functools
+import os
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+from cluster import ROOT, cpu_seconds, folder_mib, peak_mib, rates_during, report_of, start_bench, start_load
+
+RECORD_BYTES = 8192
+# The mean of sizes from 16 bytes to 1 MiB, among which each doubling is equally likely.
+MIXED_BYTES = 94_548
+PEAK_MIX = "--mix=overwrite=2,read=1"
+
+# From records saved a second, to requests a second and the generators' flags.
+WORKLOADS = {
+    "zipf": lambda writes: [writes, "--mix=overwrite"],
+    "uniform": lambda writes: [writes, "--mix=overwrite", "--skew=0"],
+    "peak": lambda writes: [writes * 3 // 2, PEAK_MIX],
+    "clinic": lambda writes: [writes * 4, "--mix=insert=8,overwrite=2,recent=15,read=6,cold=7,patient=2"],
+    "import": lambda writes: [writes + 10, f"--mix=insert={writes},scan=10", "--connections=2"],
+    "sizes": lambda writes: [writes * RECORD_BYTES // MIXED_BYTES * 3 // 2, PEAK_MIX, "--value-size=16..1MiB"],
+    "transactions": lambda writes: [writes, "--mix=replace=1,overwrite=2,read=1"],
+    "bursts": lambda writes: [100, PEAK_MIX, f"--burst-rate={writes * 3 // 2}", "--burst-every=2500ms", "--burst-for=1s"],
+    "one-connection": lambda writes: [writes, "--mix=overwrite", "--connections=1"],
+    "watchers": lambda writes: [writes, "--mix=overwrite", "--watchers=1000"],
+}
+
+
+@functools.cache
+def build_stock_client():
+    binary = ROOT / "target/traffic"
+    subprocess.run(["go", "build", "-o", binary, "./traffic"], cwd=ROOT / "verify", check=True)
+    return binary
+
+
+CLIENTS = {"bench": lambda args: [args.binary, "bench"], "stock": lambda args: [build_stock_client()]}
+
+
+def load(args, cluster, records, writes=20_000):
+    """A store reclaims space once it has as much garbage as live records, so this makes a quarter more.
+    etcd never does unless it is asked, which is in its favour."""
+    seconds = 0 if args.etcd else records * 1.25 / writes
+    flags = [f"--load={records}", "--warm-up=0s", f"--duration={seconds * 1000:.0f}ms"]
+    report = report_of(*start_bench(args, cluster, *WORKLOADS["uniform"](writes), *flags))
+    if report["wrong_answers"] or report["sweeps"][0]["unanswered"]:
+        raise RuntimeError(f"the load failed: {report['sweeps']} {report['first_wrong_answers']}")
+    cluster.settle()
+
+
+def measure(args, cluster, generator, rate, flags, fault=None, beside=None, cold=False):
+    """The generator's report, and what the kernel counted meanwhile."""
+    if fault:
+        fault, seconds = fault.split("@")
+        threading.Timer(float(seconds), cluster.inflict, [fault]).start()
+    process, files = start_load(generator, cluster, rate, *flags)
+    if beside:
+        modest = start_bench(args, cluster, *beside.split(), "--prefix=modest", "--connections=30")
+    cpu, own_cpu, disk, folders = [], [], [], collections.Counter()
+    while process.poll() is None:
+        cpu.append((time.time(), cpu_seconds(cluster.pids)))
+        own_cpu.append((time.time(), cpu_seconds({"generator": process.pid})))
+        disk.append((time.time(), megabytes_moved(cluster.pids)))
+        folders |= folder_mib(cluster)
+        if cold:
+            evict_keepers(cluster)
+        time.sleep(0.4)
+    report = report_of(process, files)
+    cores = rates_during(report, cpu)
+    done = report["writes_per_second"] + report["reads_per_second"] + report.get("writes_without_effect", 0) / report["seconds"]
+    return report | {
+        "cores": cores,
+        "cpu_microseconds": cores["all"] / max(done, 1) * 1e6,
+        "generator_cores": rates_during(report, own_cpu).get("all", 0),
+        "disk_mb_per_second": rates_during(report, disk),
+        "beside": report_of(*modest) if beside else None,
+        "peak_mib": max(map(peak_mib, cluster.pids.values())),
+        "folder_mib": folders,
+        "leaders": cluster.elections(),
+    }
+
+
+def megabytes_moved(pids):
+    """To and from the disk, by role."""
+    megabytes = collections.Counter()
+    for node, pid in list(pids.items()):
+        with contextlib.suppress(OSError):
+            counts = dict(line.split(": ") for line in Path(f"/proc/{pid}/io").read_text().splitlines())
+            for verb in ["write", "read"]:
+                megabytes[f"{node.split('-')[0]}s {verb}"] += int(counts[f"{verb}_bytes"]) / 1e6
+    return megabytes
+
+
+def evict_keepers(cluster):
+    for file in cluster.data.glob("keeper*/**/*"):
+        with contextlib.suppress(OSError), file.open("rb") as opened:
+            os.posix_fadvise(opened.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)

@@ -209,7 +209,7 @@ def latencies(report):
         text = f"{report[kind + '_per_second']:.0f} {kind}/s p50 {ms('p50_ms')} p99 {ms('p99_ms')}"
         if report[kind]["p99_ms"] is None:
             text += f" (answered {ms('answered_p99_ms')}, failed {ms('failed_p99_ms')})"
-        if report[f"large_{kind}"]["requests"] and report[f"small_{kind}"]["requests"]:
+        if 0 < report.get(f"small_{kind}", report[kind])["requests"] < report[kind]["requests"]:
             text += f" (small {report[f'small_{kind}']['p99_ms'] or math.inf:.1f})"
         return text
 

@@ -64,9 +64,10 @@ pub struct Tuning {
     /// How long a revision stays readable after the next one is written, at most.
     #[serde(deserialize_with = "units::duration")]
     pub history_age: Duration,
-    /// Memory for the parts of a keeper's index that were read last.
-    #[serde(deserialize_with = "units::size")]
-    pub index_cache_bytes: u64,
+    /// A keeper's memory for what was saved last, for records that are read often, and for its
+    /// index. All its shards share it.
+    #[serde(deserialize_with = "units::size", alias = "index_cache_bytes")]
+    pub cache_bytes: u64,
     /// The pace at which a node reads its log over and over, to find rot.
     #[serde(deserialize_with = "units::size")]
     pub scrub_bytes_per_second: u64,
@@ -101,7 +102,7 @@ impl Default for Tuning {
             log_to_live_ratio: 2.0,
             history_bytes: 4096 * MIB as u64,
             history_age: Duration::from_hours(7 * 24),
-            index_cache_bytes: 512 * MIB as u64,
+            cache_bytes: 1024 * MIB as u64,
             scrub_bytes_per_second: 8 * MIB as u64,
             scrub_interval: Duration::from_secs(30),
             reserve_bytes: 1024 * MIB as u64,
@@ -125,7 +126,6 @@ impl Tuning {
         Self {
             window_bytes: buffer(self.window_bytes),
             queue_bytes: buffer(self.queue_bytes),
-            index_cache_bytes: part(self.index_cache_bytes),
             scrub_bytes_per_second: part(self.scrub_bytes_per_second),
             quota_bytes: self.quota_bytes.map(part),
             ..self

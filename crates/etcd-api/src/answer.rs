@@ -2,13 +2,16 @@
 
 use bytes::Bytes;
 use paxos::ShardId;
-use records::{Budget, Failure, Rejection};
+use records::{Budget, Failure, Rejection, Request};
+use store::Snapshot;
 use tonic::Status;
 
 use crate::errors;
 use crate::quota::Lane;
 
-/// Every read is tried as a short one. The few that exceed this start over in lanes of their own,
+/// Every read is first tried on its connection's thread, from memory alone. This takes under 0.3 ms.
+const INSTANT_READ: Budget = Budget { keys: 128, response_bytes: 256 << 10 };
+/// The others are tried as short ones. The few that exceed this start over in lanes of their own,
 /// where they hold up only each other. Sizes are known before values are read, so little is lost.
 pub const SHORT_READ: Budget = Budget { keys: 10_000, response_bytes: 4 << 20 };
 pub const LONG_READ: Budget = Budget { keys: usize::MAX, response_bytes: 256 << 20 };
@@ -32,6 +35,20 @@ pub struct Answer {
 impl Answer {
     pub fn of(response: &impl prost::Message) -> Self {
         Self { shard: ShardId(0), response: response.encode_to_vec().into(), lanes: Vec::new() }
+    }
+}
+
+/// None if the read needs the disk, or more time than the thread's other calls should wait.
+pub fn read_instantly(
+    snapshot: &Snapshot,
+    request: &Request,
+    most: Budget,
+) -> Option<Outcome<Bytes>> {
+    let response_bytes = INSTANT_READ.response_bytes.min(most.response_bytes);
+    match records::read(&snapshot.in_memory(), request, Budget { response_bytes, ..INSTANT_READ }) {
+        Err(Failure::Fault(store::Error::WouldBlock))
+        | Err(Failure::Rejected(Rejection::TooManyKeys | Rejection::ResponseTooLarge)) => None,
+        outcome => Some(sorted_out(outcome)),
     }
 }
 

@@ -1,5 +1,5 @@
 //! etcd's KV service. A request that may write goes through the log. Any other is answered from a
-//! confirmed snapshot, on a thread that may wait for the disk.
+//! confirmed snapshot: at once if memory has it all, and otherwise on a thread that may wait.
 
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use records::{Budget, Failure, Rejection, Request, ResponseLimit};
 use store::Snapshot;
 use tonic::Status;
 
-use crate::answer::{Answer, LONG_READ, Outcome, SHORT_READ, sorted_out};
+use crate::answer::{Answer, LONG_READ, Outcome, SHORT_READ, read_instantly, sorted_out};
 use crate::quota::{ConnectionQuota, Lane};
 use crate::readers::off_thread;
 use crate::rights::{Need, Permit};
@@ -145,8 +145,16 @@ impl Api {
             }
         };
         let snapshot = snapshot.map_err(errors::refused)?;
-        let read = Arc::new(Read { shard, snapshot, request });
+        let lane = quota.instant_reads.enter().await?;
+        if let Some(outcome) = read_instantly(&snapshot, &request, SHORT_READ) {
+            return Ok(outcome?.map(|response| Answer { shard, response, lanes: vec![lane] }));
+        }
+        drop(lane);
+        // Boxed, so that every call's task need not have room for it.
+        Box::pin(self.read_off_thread(Arc::new(Read { shard, snapshot, request }), quota)).await
+    }
 
+    async fn read_off_thread(&self, read: Arc<Read>, quota: &ConnectionQuota) -> Outcome<Answer> {
         let (ours, thread) =
             (quota.short_reads.enter().await?, self.quota.short_reads.enter().await?);
         let short = read.clone();

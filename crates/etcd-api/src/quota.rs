@@ -53,6 +53,9 @@ const KEEPER_SHORT_READS: usize = 64;
 const CONNECTION_SHORT_READS: usize = 16;
 const KEEPER_LONG_READS: usize = 4;
 
+/// These need no thread, and hold a lane only until their response, of up to 256 KiB, is sent.
+const CONNECTION_INSTANT_READS: usize = 64;
+
 /// Room for some 30,000 watches, and about what one takes besides its request.
 const CONNECTION_WATCH_BYTES: usize = 128 << 20;
 const WATCH_BYTES: usize = 4 << 10;
@@ -89,6 +92,8 @@ pub struct ConnectionQuota {
     pub roomy_calls: Lanes,
     pub response_bytes: Lanes,
     pub party: Party,
+    /// Apart from the next, so that what is in memory never queues behind what is on the disk.
+    pub instant_reads: Lanes,
     pub short_reads: Lanes,
     pub long_reads: Lanes,
     watch_bytes: Arc<Semaphore>,
@@ -138,6 +143,7 @@ impl ConnectionQuota {
             roomy_calls: Lanes::new(CONNECTION_ROOMY_CALLS),
             response_bytes: Lanes::new(CONNECTION_RESPONSE_BYTES),
             party: Party::default(),
+            instant_reads: Lanes::new(CONNECTION_INSTANT_READS),
             short_reads: Lanes::new(CONNECTION_SHORT_READS),
             long_reads: Lanes::new(1),
             watch_bytes: Arc::new(Semaphore::new(CONNECTION_WATCH_BYTES)),

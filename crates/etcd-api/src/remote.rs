@@ -8,7 +8,7 @@ use records::{Rejection, Request};
 use serde::{Deserialize, Serialize};
 use tonic::Status;
 
-use crate::answer::{Answer, Outcome, sorted_out};
+use crate::answer::{Answer, Outcome, read_instantly, sorted_out};
 use crate::answer::{LONG_REMOTE_READ, SHORT_READ, SMALL_REMOTE_READ, TINY_REMOTE_READ};
 use crate::quota::ConnectionQuota;
 use crate::watch::{Ask, Source};
@@ -116,6 +116,9 @@ impl Api {
             Size::Short => (&self.quota.short_reads, SHORT_READ),
             Size::Long => (&self.quota.long_reads, LONG_REMOTE_READ),
         };
+        if let Some(outcome) = read_instantly(&snapshot, &request, budget) {
+            return outcome;
+        }
         let thread = lanes.enter().await?;
         let read = self.readers.run(move || {
             let _thread = thread;

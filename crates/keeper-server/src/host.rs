@@ -76,7 +76,9 @@ pub async fn start<M: StateMachine>(
         listener.serve(Topic::Calls, move |_, call, back| calls::answer(&called, call, back));
     listener.serve_requests(move |caller, it| admin::handler::answer(told.clone(), caller, it));
     let machine = Box::new(move || Arc::new(Configured(machine())) as Arc<dyn StateMachine>);
-    let factory = Arc::new(ShardFactory { host: host.clone(), listener, signing_key, machine });
+    let cache = store::Cache::new(identity.view().latest().tuning.cache_bytes);
+    let factory = ShardFactory { host: host.clone(), listener, signing_key, cache, machine };
+    let factory = Arc::new(factory);
     let mut managers = JoinSet::new();
     for shard in cluster.shards() {
         let span = match cluster.shards().len() {
@@ -101,6 +103,7 @@ pub async fn start<M: StateMachine>(
         let missing_key = || running.shards().values().find_map(|it| it.status().missing_site_key);
         running.stop(tokio::select! {
             error = dismissed => error.to_string(),
+            never = factory.keep_cache_fresh() => match never {},
             Some(Ok(Err(error))) = managers.join_next() => format!("{error:#}"),
             never = announcer::keep_nodes_informed(&identity) => match never {},
             never = site_key::follow_files(file, site_keys, missing_key) => match never {},

@@ -20,6 +20,7 @@ pub(crate) struct ShardFactory {
     pub host: Host,
     pub listener: net::Listener,
     pub signing_key: Arc<SigningKey>,
+    pub cache: store::Cache,
     pub machine: Box<dyn Fn() -> Arc<dyn StateMachine> + Send + Sync>,
 }
 
@@ -31,6 +32,16 @@ pub(crate) struct ShardManager {
     /// be established.
     shown: Option<Signed<Opening>>,
     is_erased: bool,
+}
+
+impl ShardFactory {
+    pub async fn keep_cache_fresh(&self) -> std::convert::Infallible {
+        loop {
+            tokio::time::sleep(store::EXPIRY_INTERVAL).await;
+            let cache = self.cache.clone();
+            _ = tokio::task::spawn_blocking(move || cache.expire()).await;
+        }
+    }
 }
 
 impl ShardManager {
@@ -123,7 +134,8 @@ impl ShardManager {
             dealer: self.factory.host.site_keys().borrow().dealer.clone(),
             signing_key: self.factory.signing_key.clone(),
             machine: (self.factory.machine)(),
-            store: store::Options::new(cluster.id, shard, &tuning).among(cluster.tenants_of(node)),
+            store: store::Options::new(cluster.id, shard, &tuning)
+                .among(cluster.tenants_of(node), self.factory.cache.clone()),
             tuning,
         }
     }

@@ -39,6 +39,22 @@ pub static COMPACTED_BYTES: LazyLock<IntCounter> = LazyLock::new(|| {
     register_int_counter!("blindlog_compacted_bytes_total", help).expect(UNIQUE)
 });
 
+pub static BODY_READS: LazyLock<BodyReads> = LazyLock::new(|| {
+    let help = "Values that this keeper has read, by where it found them.";
+    let all = register_int_counter_vec!("blindlog_value_reads_total", help, &["source"]);
+    let all = all.expect(UNIQUE);
+    let [recent, cache, file] = ["recent", "cache", "file"].map(|it| all.with_label_values(&[it]));
+    BodyReads { recent, cache, file }
+});
+
+pub static INDEX_READS: LazyLock<IndexReads> = LazyLock::new(|| {
+    let help = "Blocks of its index that this keeper has read, by where it found them.";
+    let all = register_int_counter_vec!("blindlog_index_reads_total", help, &["source"]);
+    let all = all.expect(UNIQUE);
+    let [cache, file] = ["cache", "file"].map(|it| all.with_label_values(&[it]));
+    IndexReads { cache, file }
+});
+
 static REQUESTS: LazyLock<IntCounterVec> = LazyLock::new(|| {
     let help = "Requests from this keeper's clients.";
     register_int_counter_vec!("blindlog_requests_total", help, &["shard", "method", "outcome"])
@@ -78,6 +94,27 @@ pub fn cleaned_bytes(shard: u16) -> IntCounter {
 
 pub fn elections_won(shard: u16) -> IntCounter {
     ELECTIONS_WON.with_label_values(&[shard.to_string()])
+}
+
+pub struct BodyReads {
+    recent: IntCounter,
+    cache: IntCounter,
+    file: IntCounter,
+}
+
+pub struct IndexReads {
+    pub cache: IntCounter,
+    pub file: IntCounter,
+}
+
+impl BodyReads {
+    pub fn count(&self, recent: usize, cache: usize, file: usize) {
+        for (counter, count) in [(&self.recent, recent), (&self.cache, cache), (&self.file, file)] {
+            if count > 0 {
+                counter.inc_by(count as u64);
+            }
+        }
+    }
 }
 
 /// One client's watch. It counts as open until it is dropped.

@@ -48,8 +48,8 @@ struct Args {
     /// The default is 3 ms of 40,000 writes a second.
     #[arg(long, default_value_t = 120)]
     commands_per_run: u64,
-    #[arg(long, default_value_t = Tuning::default().index_cache_bytes)]
-    index_cache_bytes: u64,
+    #[arg(long, default_value_t = Tuning::default().cache_bytes)]
+    cache_bytes: u64,
 }
 
 /// Does every job but the flusher's on one thread, and times each.
@@ -156,8 +156,8 @@ impl Leader<'_> {
 
 fn main() -> Result<()> {
     let args = Args::parse();
-    let (history_bytes, index_cache_bytes) = (128 << 20, args.index_cache_bytes);
-    let tuning = Tuning { history_bytes, index_cache_bytes, ..Tuning::default() };
+    let (history_bytes, cache_bytes) = (128 << 20, args.cache_bytes);
+    let tuning = Tuning { history_bytes, cache_bytes, ..Tuning::default() };
     let options = Options::new(ClusterId::default(), ShardId::default(), &tuning);
     load(&args, &options, Retention::from(&tuning))?;
 

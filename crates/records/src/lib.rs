@@ -35,7 +35,7 @@ pub use shard_key::shard_key;
 pub use sweep::Retention;
 
 use range::Reading;
-use rows::{Counters, Latest, Record};
+use rows::{Counters, Latest};
 use sweep::Pace;
 use write::Writing;
 
@@ -109,12 +109,11 @@ impl StateMachine for Records {
     }
 
     fn prepare(&self, commands: &[Bytes], tx: &mut Transaction) -> Result<(), store::Error> {
-        let (mut keys, mut of_values) = (Vec::new(), Vec::new());
+        let mut keys = Vec::new();
         for request in commands.iter().cloned().flat_map(Request::decode) {
             request.visit_spans(&mut |span| {
                 if keys.len() < PREFETCHED_KEYS_MAX {
                     keys.push(span.key.clone());
-                    of_values.extend(span.expects_value.then(|| span.key.clone()));
                 }
             });
             if keys.len() == PREFETCHED_KEYS_MAX {
@@ -123,8 +122,7 @@ impl StateMachine for Records {
         }
         // A transaction tends to compare the very key that it then writes.
         keys.dedup();
-        Latest::prefetch(tx, keys.iter())?;
-        Record::prefetch(tx, &of_values)
+        Latest::prefetch(tx, keys.iter())
     }
 
     fn housekeep(&self, tx: &mut Transaction) -> Result<(), store::Error> {

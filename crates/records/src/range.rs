@@ -90,10 +90,15 @@ impl<V: View> Reading<'_, V> {
         Ok(record.value(self.view)?)
     }
 
-    /// Reads a whole record for the response.
-    pub fn fetch(&mut self, key: Bytes, record: &Record) -> Result<KeyValue, Failure> {
-        self.budget.respond(RECORD_BYTES + key.len() + record.facts.value_bytes as usize)?;
-        Ok(key_value(key, record, record.value(self.view)?))
+    /// Reads whole records for the response.
+    pub fn fetch(&mut self, found: Vec<(Bytes, Record)>) -> Result<Vec<KeyValue>, Failure> {
+        let (keys, records): (Vec<_>, Vec<_>) = found.into_iter().unzip();
+        for (key, record) in keys.iter().zip(&records) {
+            self.budget.respond(RECORD_BYTES + key.len() + record.facts.value_bytes as usize)?;
+        }
+        let values = Record::values(self.view, &records)?;
+        let whole = keys.into_iter().zip(&records).zip(values);
+        Ok(whole.map(|((key, record), value)| key_value(key, record, value)).collect())
     }
 }
 

@@ -2,7 +2,6 @@
 //! followed by etcd's own encoding. One more byte in front gives its [`ResponseLimit`].
 
 use bytes::{Buf, Bytes};
-use etcd_proto::compare::CompareTarget;
 use etcd_proto::request_op::Request as Operation;
 use etcd_proto::{CompactionRequest, DeleteRangeRequest, PutRequest, RangeRequest, TxnRequest};
 use prost::Message;
@@ -36,8 +35,6 @@ pub struct Span<'a> {
     pub key: &'a Bytes,
     pub end: &'a [u8],
     pub is_put: bool,
-    /// The value of `key` is read if the request succeeds.
-    pub(crate) expects_value: bool,
 }
 
 impl Request {
@@ -51,10 +48,10 @@ impl Request {
     /// The same, without allocating.
     pub(crate) fn visit_spans<'a>(&'a self, visit: &mut impl FnMut(Span<'a>)) {
         match self {
-            Self::Range(range) => visit(Span::range(range)),
+            Self::Range(range) => visit(Span::of(&range.key, &range.range_end)),
             Self::Put(put) => visit(Span::put(put)),
-            Self::DeleteRange(delete) => visit(Span::delete(delete)),
-            Self::Txn(txn) => visit_spans_of(txn, true, visit),
+            Self::DeleteRange(delete) => visit(Span::of(&delete.key, &delete.range_end)),
+            Self::Txn(txn) => visit_spans_of(txn, visit),
             Self::Compact(_) => {}
         }
     }
@@ -128,40 +125,23 @@ impl Request {
 }
 
 impl<'a> Span<'a> {
-    fn of(key: &'a Bytes, end: &'a [u8], expects_value: bool) -> Self {
-        Self { key, end, is_put: false, expects_value }
-    }
-
-    fn range(range: &'a RangeRequest) -> Self {
-        Self::of(&range.key, &range.range_end, !range.keys_only && !range.count_only)
+    fn of(key: &'a Bytes, end: &'a [u8]) -> Self {
+        Self { key, end, is_put: false }
     }
 
     fn put(put: &'a PutRequest) -> Self {
-        Self { is_put: true, ..Self::of(&put.key, &[], put.prev_kv || put.ignore_value) }
-    }
-
-    fn delete(delete: &'a DeleteRangeRequest) -> Self {
-        Self::of(&delete.key, &delete.range_end, delete.prev_kv)
+        Self { key: &put.key, end: &[], is_put: true }
     }
 }
 
-fn visit_spans_of<'a>(txn: &'a TxnRequest, is_expected: bool, visit: &mut impl FnMut(Span<'a>)) {
-    for compare in &txn.compare {
-        let is_of_value = compare.target() == CompareTarget::Value;
-        visit(Span::of(&compare.key, &compare.range_end, is_expected && is_of_value));
-    }
-    for (branch, is_expected) in [(&txn.success, is_expected), (&txn.failure, false)] {
-        for operation in branch.iter().flat_map(|it| &it.request) {
-            let span = match operation {
-                Operation::RequestRange(range) => Span::range(range),
-                Operation::RequestPut(put) => Span::put(put),
-                Operation::RequestDeleteRange(delete) => Span::delete(delete),
-                Operation::RequestTxn(inner) => {
-                    visit_spans_of(inner, is_expected, visit);
-                    continue;
-                }
-            };
-            visit(Span { expects_value: is_expected && span.expects_value, ..span });
+fn visit_spans_of<'a>(txn: &'a TxnRequest, visit: &mut impl FnMut(Span<'a>)) {
+    txn.compare.iter().for_each(|compare| visit(Span::of(&compare.key, &compare.range_end)));
+    for operation in txn.success.iter().chain(&txn.failure).flat_map(|it| &it.request) {
+        match operation {
+            Operation::RequestRange(range) => visit(Span::of(&range.key, &range.range_end)),
+            Operation::RequestPut(put) => visit(Span::put(put)),
+            Operation::RequestDeleteRange(it) => visit(Span::of(&it.key, &it.range_end)),
+            Operation::RequestTxn(inner) => visit_spans_of(inner, visit),
         }
     }
 }
@@ -214,34 +194,4 @@ fn returned_by(leaf: &Operation) -> usize {
 
 fn returned(wants_records: bool, range_end: &[u8]) -> usize {
     if wants_records && !range_end.is_empty() { usize::MAX } else { usize::from(wants_records) }
-}
-
-#[cfg(test)]
-mod tests {
-    use etcd_proto::{Compare, RequestOp};
-
-    use super::*;
-
-    #[test]
-    fn values_are_expected_only_on_the_way_to_success() {
-        let get = |key: &'static str, keys_only| {
-            let range = RangeRequest { key: key.into(), keys_only, ..Default::default() };
-            RequestOp { request: Some(Operation::RequestRange(range)) }
-        };
-        let compare = |key: &'static str, target: CompareTarget| Compare {
-            key: key.into(),
-            target: target.into(),
-            ..Default::default()
-        };
-        let txn = Request::Txn(TxnRequest {
-            compare: vec![
-                compare("value", CompareTarget::Value),
-                compare("mod", CompareTarget::Mod),
-            ],
-            success: vec![get("then", false), get("only its key", true)],
-            failure: vec![get("else", false)],
-        });
-        let expected = txn.spans().into_iter().filter(|span| span.expects_value);
-        assert_eq!(Vec::from_iter(expected.map(|span| span.key)), ["value", "then"]);
-    }
 }

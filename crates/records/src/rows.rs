@@ -31,12 +31,6 @@ const VERSION: u8 = b'v';
 /// Every eighth version of a key reaches one level higher in its [`Trail`].
 const LEVEL_BITS: u32 = 3;
 
-/// About as many as a solid-state disk serves at once.
-const READS_AT_ONCE: usize = 32;
-
-/// Values past this much are not read ahead: the run is likely to end before it needs them.
-const PREFETCHED_VALUE_BYTES_MAX: usize = 16 << 20;
-
 /// Holds most keys and heads without allocating.
 type Buffer = SmallVec<[u8; 96]>;
 
@@ -304,33 +298,7 @@ impl Record {
 
     /// Like `value` for each, but those on the disk are read side by side.
     pub fn values(view: &impl View, records: &[Self]) -> Result<Vec<Bytes>, Error> {
-        let mut values = Vec::with_capacity(records.len());
-        for records in records.chunks(READS_AT_ONCE) {
-            let rows = records.iter().map(|it| it.row(view)).collect::<Result<Vec<_>, _>>()?;
-            rows[1..].iter().for_each(|row| view.announce(row));
-            for row in &rows {
-                values.push(view.body(row)?);
-            }
-        }
-        Ok(values)
-    }
-
-    /// Has the disk begin on the present values of `keys`, whose [`Latest`] is prefetched.
-    pub fn prefetch(tx: &mut Transaction, keys: &[Bytes]) -> Result<(), Error> {
-        let (mut row_keys, mut value_bytes) = (Vec::new(), 0);
-        for key in keys {
-            if value_bytes >= PREFETCHED_VALUE_BYTES_MAX {
-                break;
-            }
-            let record = Latest::load(tx, key)?.and_then(|latest| latest.record());
-            value_bytes += record.map_or(0, |record| record.facts.value_bytes as usize);
-            row_keys.extend(record.map(|record| record.stamp.row_key()));
-        }
-        tx.prefetch(&Vec::from_iter(row_keys.iter().map(|row_key| &row_key[..])))?;
-        for row_key in &row_keys {
-            tx.get(row_key)?.inspect(|row| tx.announce(row));
-        }
-        Ok(())
+        view.bodies(&records.iter().map(|it| it.row(view)).collect::<Result<Vec<_>, _>>()?)
     }
 
     fn row(&self, view: &impl View) -> Result<Row, Error> {

@@ -59,9 +59,10 @@ impl<'a> Writing<'a> {
             Some(record) if put.ignore_value => self.reading().inspect(&record)?,
             _ => put.value.clone(),
         };
-        let prev_kv = previous.filter(|_| put.prev_kv);
-        let prev_kv = prev_kv.map(|record| self.reading().fetch(put.key.clone(), &record));
-        let prev_kv = prev_kv.transpose()?;
+        let prev_kv = match previous.filter(|_| put.prev_kv) {
+            Some(record) => self.reading().fetch(vec![(put.key.clone(), record)])?.pop(),
+            None => None,
+        };
         let unborn = Facts { create_revision: self.stamp.revision, ..Facts::default() };
         let old = latest.facts.unwrap_or(unborn);
         let facts = Facts { version: old.version + 1, value_bytes: value.len() as u32, ..old };
@@ -87,11 +88,10 @@ impl<'a> Writing<'a> {
             doomed.push((key, latest, record));
         }
         let deleted = doomed.len() as i64;
-        let mut prev_kvs = Vec::new();
-        for (key, latest, record) in doomed {
-            if delete.prev_kv {
-                prev_kvs.push(self.reading().fetch(key.clone(), &record)?);
-            }
+        let returned = doomed.iter().filter(|_| delete.prev_kv);
+        let returned = returned.map(|(key, _, record)| (key.clone(), *record)).collect();
+        let prev_kvs = self.reading().fetch(returned)?;
+        for (key, latest, _) in doomed {
             self.add_version(key, latest, None, Bytes::new())?;
         }
         Ok(DeleteRangeResponse { header: header(self.counters.revision), deleted, prev_kvs })

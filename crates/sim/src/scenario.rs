@@ -90,10 +90,14 @@ impl Scenario {
         let value_bytes_max = dice.pick(&[1, 100, 500]);
         let tuning = tuning(value_bytes_max, dice);
         let timeout = tuning.election_timeout;
+        let gc_job_bytes = dice.pick(&[200, 1000, 4096]);
+        let checkpoint_bytes = dice.pick(&[1, 20_000, 200_000]);
         let store = store::Options {
-            gc_job_bytes: dice.pick(&[200, 1000, 4096]),
-            checkpoint_bytes: dice.pick(&[1, 20_000, 200_000]),
+            gc_job_bytes,
+            checkpoint_bytes,
             recent_bytes: dice.pick(&[0, 1000, 100_000]),
+            // Room for none, a few or most of the values. All keepers and shards share it.
+            cache: store::Cache::new(checkpoint_bytes / 2),
             ..store::Options::new(CLUSTER, SHARD, &tuning)
         };
         let burst_max = dice.pick(&[1, 3, 12]);

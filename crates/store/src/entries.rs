@@ -10,7 +10,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use dealing::Entry;
 use parking_lot::RwLock;
-use paxos::{Address, Slot};
+use paxos::Slot;
 
 use crate::batch::entry_bytes;
 use crate::record::{self, PREFIX_BYTES};
@@ -23,7 +23,7 @@ pub(crate) const ENTRY_OVERHEAD_BYTES: usize = PREFIX_BYTES + 32;
 
 pub(crate) struct Entries {
     tail: RwLock<Tail>,
-    log: segments::Reader,
+    pub log: segments::Reader,
     pub values: ValueFiles,
 }
 
@@ -38,6 +38,8 @@ struct Tail {
     writing_to: Slot,
     /// Whether the segments go on past `writing_to`, with entries that were dropped.
     must_truncate: bool,
+    /// Where it ended at the last expiry.
+    expires_to: Slot,
     bytes: u64,
     unwritten_bytes: u64,
 }
@@ -64,6 +66,7 @@ impl Entries {
             synced,
             writing_to: synced,
             must_truncate: log.span().end > synced.0,
+            expires_to: committed,
             bytes: total_bytes(&uncommitted),
             unwritten_bytes: 0,
             entries: uncommitted,
@@ -137,17 +140,19 @@ impl Entries {
 
     /// They are synced. Lets go of all but the newest `keep_bytes` of the entries that may go.
     pub fn finish_write(&self, keep_bytes: u64) {
-        // Declared first so that the batches are freed after the lock is released.
-        let mut evicted = Vec::new();
         let mut tail = self.tail.write();
         tail.unwritten_bytes -= tail.bytes_of(tail.synced..tail.writing_to);
         tail.synced = tail.writing_to;
-        while tail.start < tail.synced.min(tail.committed) && tail.bytes > keep_bytes {
-            let entry = tail.entries.pop_front().expect("the tail reaches the log's end");
-            tail.start = tail.start + 1;
-            tail.bytes -= weight(&entry);
-            evicted.push(entry);
-        }
+        let _freed_without_the_lock = tail.evict_while(|tail| tail.bytes > keep_bytes);
+        drop(tail);
+    }
+
+    /// Lets go of the entries that were here at the last call, which a quiet log would keep for ever.
+    pub fn expire(&self) {
+        let mut tail = self.tail.write();
+        let _freed_without_the_lock = tail.evict_while(|tail| tail.start < tail.expires_to);
+        tail.expires_to = tail.end();
+        drop(tail);
     }
 
     /// A prefix of `slots`, which must all be applied. Not empty unless `slots` is. Those that are
@@ -165,54 +170,25 @@ impl Entries {
         record::read(&self.log, slots.start, end, bytes_max)?.map(|it| Ok(it?.entry)).collect()
     }
 
-    pub fn announce(&self, place: Place) {
-        let start = self.tail.read().start;
-        if let Some(address) = place.value {
-            if address.slot < start {
-                self.values.files.announce(address);
-            }
-        } else if place.slot < start {
-            let offset = PREFIX_BYTES + place.offset as usize;
-            self.log.announce_part(place.slot.0, offset, place.len as usize);
+    /// `place` must be applied. None if its body has left memory, and lies on the disk.
+    pub fn recent_body(&self, place: &Place) -> Result<Option<Bytes>> {
+        if place.len == 0 {
+            return Ok(Some(Bytes::new()));
         }
-    }
-
-    pub fn body(&self, place: Place) -> Result<Bytes> {
-        if let Some(address) = place.value {
-            return self.value(address, place.check);
+        let (tail, slot) = (self.tail.read(), place.origin());
+        if slot < tail.start {
+            return Ok(None);
         }
-        let Place { slot, check, .. } = place;
-        let (offset, len) = (place.offset as usize, place.len as usize);
-        if len == 0 {
-            return Ok(Bytes::new());
+        let entry = &tail.entries[tail.position(slot)];
+        let Some(address) = place.value else {
+            return Ok(Some(entry.batch.expose().slice(place.span())));
+        };
+        match entry.value(address) {
+            Some(value) => Ok(Some(value.body.expose().clone())),
+            // Until then the files may hold the value of a dealing that lost.
+            None if slot >= tail.synced => Err(Error::Missing),
+            None => Ok(None),
         }
-        let tail = self.tail.read();
-        if slot >= tail.start {
-            let batch = tail.entries[(slot - tail.start) as usize].batch.expose();
-            return Ok(batch.slice(place.span()));
-        }
-        drop(tail);
-        let body = self.log.read_part(slot.0, PREFIX_BYTES + offset, len)?;
-        if crc32fast::hash(&body) != check {
-            return Err(Error::damaged(format!("a row of slot {slot} fails its checksum")));
-        }
-        Ok(body)
-    }
-
-    /// `address` must be applied.
-    pub fn value(&self, address: Address, fingerprint: u32) -> Result<Bytes> {
-        let tail = self.tail.read();
-        let entry =
-            tail.entries.get(tail.position(address.slot)).filter(|_| address.slot >= tail.start);
-        if let Some(value) = entry.and_then(|entry| entry.value(address)) {
-            return Ok(value.body.expose().clone());
-        }
-        // Until then the files may hold the value of a dealing that lost.
-        if address.slot >= tail.synced {
-            return Err(Error::Missing);
-        }
-        drop(tail);
-        self.values.get(address, fingerprint)
     }
 }
 
@@ -248,6 +224,18 @@ impl Tail {
         self.bytes += weight(&entry);
         self.unwritten_bytes += weight(&entry);
         self.entries.push_back(entry);
+    }
+
+    /// Takes out the oldest entries, as far as they are both committed and synced.
+    fn evict_while(&mut self, is_due: impl Fn(&Self) -> bool) -> Vec<Entry> {
+        let mut evicted = Vec::new();
+        while self.start < self.synced.min(self.committed) && is_due(self) {
+            let entry = self.entries.pop_front().expect("the tail reaches the log's end");
+            self.start = self.start + 1;
+            self.bytes -= weight(&entry);
+            evicted.push(entry);
+        }
+        evicted
     }
 
     fn truncate(&mut self, from: Slot) {

@@ -29,6 +29,9 @@ pub enum Error {
     /// Not a fault: the store lacks a value that was asked for, and is not whole until it has it.
     #[error("a value is missing here, and is being fetched again")]
     Missing,
+    /// Not a fault: the read was [not to wait](crate::Wait), and should be tried where it may.
+    #[error("the read would have to wait for the disk")]
+    WouldBlock,
     /// This handle outlived its store, which was opened again or started over.
     #[error("the store has been replaced")]
     Replaced,

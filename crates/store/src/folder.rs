@@ -50,7 +50,7 @@ impl Folder {
             io::ErrorKind::ResourceBusy => Error::Locked,
             _ => error.into(),
         })?;
-        let index = LsmIndex::new(path.join("index"), options.index_cache_bytes)?;
+        let index = LsmIndex::new(path.join("index"), options.cache.clone())?;
         Ok(Self::new(Arc::new(disk), Arc::new(index), options))
     }
 

@@ -23,6 +23,8 @@
 mod appender;
 mod applier;
 mod batch;
+mod bodies;
+mod cache;
 mod commit_file;
 mod entries;
 mod error;
@@ -53,6 +55,7 @@ pub use batch::KEY_BYTES_MAX;
 pub use batch::{
     Written, created_values, has_all_values, references, rekey_values, trim_point, writes,
 };
+pub use cache::{Cache, EXPIRY_INTERVAL};
 pub use error::{Error, Result};
 pub use executor::{COMMAND_BYTES_MAX, Executed, Executor, Reply, TooLarge, Work};
 pub use flusher::Flusher;
@@ -63,7 +66,7 @@ pub use options::Options;
 pub use prefetcher::{PrefetchJob, Prefetched, Prefetcher};
 pub use reader::{Reader, Usage};
 pub use row::{Footprint, Row};
-pub use snapshot::{SEARCHED_VALUES_MAX, Snapshot};
+pub use snapshot::{InMemory, SEARCHED_VALUES_MAX, Snapshot};
 pub use totals::{Pass, PassProgress};
 pub use transaction::{Proposal, Transaction};
 
@@ -100,11 +103,20 @@ pub trait View {
     /// The rows from `from` up to but not including `to`, in the order of their keys.
     fn scan(&self, from: &[u8], to: Option<&[u8]>) -> Scan<'_>;
 
-    /// The body of a row that this view returned. May read the disk.
-    fn body(&self, row: &Row) -> Result<Bytes>;
+    /// The bodies of rows that this view returned. Those on the disk are read side by side.
+    fn bodies(&self, rows: &[Row]) -> Result<Vec<Bytes>>;
 
-    /// Has the disk begin on a body that will soon be wanted, so that many are read side by side.
-    fn announce(&self, _row: &Row) {}
+    fn body(&self, row: &Row) -> Result<Bytes> {
+        Ok(self.bodies(std::slice::from_ref(row))?.remove(0))
+    }
+}
+
+/// What a read does if memory does not have what it needs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Wait {
+    ForDisk,
+    /// It fails with [`Error::WouldBlock`].
+    Never,
 }
 
 /// Keys and their rows. Ends after the first error.

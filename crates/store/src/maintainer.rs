@@ -20,7 +20,7 @@ use crate::gc::Collector;
 use crate::index::{Index, Mark, Memtable};
 use crate::reader::Shared;
 use crate::snapshot::State;
-use crate::{Error, Result, trim_point, value_files};
+use crate::{EXPIRY_INTERVAL, Error, Result, trim_point, value_files};
 
 /// The scrub reads this much at a time, so that trimming never waits long for it.
 const SCRUB_STEP_BYTES: u64 = 1 << 20;
@@ -40,6 +40,7 @@ pub struct Maintainer {
     index: Arc<dyn Index>,
     collector: Collector,
     since_mark: Duration,
+    since_expiry: Duration,
     /// The end of the checkpoint that is on its way, or was saved last.
     saving_to: Slot,
     /// That checkpoint, while it waits for its entries to be synced.
@@ -73,6 +74,7 @@ impl Maintainer {
         Self {
             collector: Collector::new(shared.clone()),
             since_mark: Duration::ZERO,
+            since_expiry: Duration::ZERO,
             saving_to: saved.end(),
             unsynced_mark: None,
             commit_file,
@@ -101,6 +103,7 @@ impl Maintainer {
             self.scrub_credit_bytes.saturating_add(earned as u64).min(8 * SCRUB_STEP_BYTES);
         self.rested += elapsed;
         self.since_mark += elapsed;
+        self.since_expiry += elapsed;
         self.ticked = true;
     }
 
@@ -142,6 +145,7 @@ impl Maintainer {
         self.collector.compact()?;
         self.trim()?;
         self.merge_recent()?;
+        self.expire_recent();
         self.scrub()?;
         self.watch_space()
     }
@@ -231,6 +235,13 @@ impl Maintainer {
             Ok(())
         };
         self.shared.update(adopt).map(drop)
+    }
+
+    fn expire_recent(&mut self) {
+        if self.since_expiry >= EXPIRY_INTERVAL {
+            self.since_expiry = Duration::ZERO;
+            self.shared.entries.expire();
+        }
     }
 
     fn trimmable(&self, state: &State) -> Slot {

@@ -5,7 +5,10 @@ use std::ops::Bound;
 use bytes::Bytes;
 
 use crate::row::Short;
-use crate::{Result, Row, Scan};
+use crate::{Error, Result, Row, Scan, Wait};
+
+/// A scan that may not wait gives up after so many deleted rows, which its caller cannot count.
+const SKIPPED_ROWS_MAX: usize = 4096;
 
 /// A key and its row, or None where the layer records that the row was deleted.
 pub type Change = (Short, Option<Row>);
@@ -22,15 +25,17 @@ pub(crate) fn bounds((from, to): KeyRange<'_>) -> (Bound<&[u8]>, Bound<&[u8]>) {
 }
 
 /// The rows that are not deleted. `layers` come newest first.
-pub(crate) fn merge(layers: Vec<Layer<'_>>) -> Scan<'_> {
+pub(crate) fn merge(layers: Vec<Layer<'_>>, wait: Wait) -> Scan<'_> {
     Box::new(Merge {
         cursors: layers.into_iter().map(|rest| Cursor { next: None, rest }).collect(),
+        skips_left: if wait == Wait::Never { SKIPPED_ROWS_MAX } else { usize::MAX },
     })
 }
 
 /// A layer leaves when it runs out. There are about ten, too few for a heap to pay.
 struct Merge<'a> {
     cursors: Vec<Cursor<'a>>,
+    skips_left: usize,
 }
 
 struct Cursor<'a> {
@@ -49,6 +54,9 @@ impl Merge<'_> {
         let Some(change) = least.and_then(|cursor| cursor.next.take()) else { return Ok(None) };
         for cursor in &mut self.cursors {
             cursor.next.take_if(|hidden| hidden.0 == change.0);
+        }
+        if change.1.is_none() {
+            self.skips_left = self.skips_left.checked_sub(1).ok_or(Error::WouldBlock)?;
         }
         Ok(Some(change))
     }

@@ -3,7 +3,12 @@
 use config::Tuning;
 use paxos::{ClusterId, ShardId};
 
+use crate::Cache;
+
 const MIB: u64 = 1 << 20;
+
+/// Files this small are for trying things out, and then the disk should get its share of the reads.
+const SMALL_SEGMENT_BYTES_MAX: u64 = 8 * MIB;
 
 /// The fields without a comment are explained in [`Tuning`].
 #[derive(Clone, Debug)]
@@ -29,9 +34,9 @@ pub struct Options {
     pub redeal_bytes_per_second: u64,
     /// How much log gathers before the index saves it. A restart replays up to three times this.
     pub checkpoint_bytes: u64,
-    /// How much of the log's end stays in memory, for standbys, catch-up and hot rows.
+    /// How much of the log's end stays in memory, for standbys and for reads of what was just saved.
     pub recent_bytes: u64,
-    pub index_cache_bytes: u64,
+    pub cache: Cache,
     pub scrub_bytes_per_second: u64,
     pub reserve_bytes: u64,
     pub quota_bytes: Option<u64>,
@@ -41,6 +46,7 @@ impl Options {
     /// What `tuning` leaves unsaid follows from the size of a segment, so that a small one makes
     /// a small store.
     pub fn new(cluster: ClusterId, shard: ShardId, tuning: &Tuning) -> Self {
+        let cache = Cache::new(tuning.cache_bytes);
         Self {
             cluster,
             shard,
@@ -57,8 +63,11 @@ impl Options {
             gc_job_bytes: (tuning.segment_bytes / 16).clamp(4096, 3 * MIB / 4) as usize,
             idle_cleaning_bytes_per_second: 64 * MIB,
             checkpoint_bytes: (8 * tuning.segment_bytes).min(512 * MIB),
-            recent_bytes: (2 * tuning.segment_bytes).min(128 * MIB),
-            index_cache_bytes: tuning.index_cache_bytes,
+            recent_bytes: match tuning.segment_bytes {
+                small @ ..=SMALL_SEGMENT_BYTES_MAX => cache.recent_bytes().min(2 * small),
+                _ => cache.recent_bytes(),
+            },
+            cache,
             scrub_bytes_per_second: tuning.scrub_bytes_per_second,
             reserve_bytes: tuning.reserve_bytes,
             quota_bytes: tuning.quota_bytes,
@@ -70,12 +79,13 @@ impl Options {
         values::Options { file_bytes: self.value_file_bytes, owner }
     }
 
-    /// For one of `shards` stores that share a machine's memory.
-    pub fn among(self, shards: usize) -> Self {
+    /// For one of `shards` stores that share a machine's memory, and its `cache`.
+    pub fn among(self, shards: usize, cache: Cache) -> Self {
         let part = |bytes: u64| bytes.div_ceil(shards as u64);
         Self {
             checkpoint_bytes: part(self.checkpoint_bytes),
             recent_bytes: part(self.recent_bytes),
+            cache,
             ..self
         }
     }

@@ -8,6 +8,8 @@ use dealing::{Entry, Value};
 use parking_lot::Mutex;
 use paxos::{Address, Chain, Slot};
 
+use crate::bodies::Bodies;
+use crate::cache::BodyCache;
 use crate::entries::Entries;
 use crate::gc::Requests;
 use crate::snapshot::{Pin, State};
@@ -39,6 +41,7 @@ pub struct Usage {
 pub(crate) struct Shared {
     pub options: Options,
     pub entries: Entries,
+    cache: BodyCache,
     pub low_on_space: AtomicBool,
     pub has_room: AtomicBool,
     pub requests: Mutex<Requests>,
@@ -156,6 +159,7 @@ impl Reader {
 impl Shared {
     pub fn new(options: Options, entries: Entries, state: State) -> Self {
         Self {
+            cache: options.cache.for_bodies(),
             options,
             entries,
             low_on_space: AtomicBool::new(false),
@@ -167,6 +171,10 @@ impl Shared {
             turn: Mutex::new(()),
             fault: OnceLock::new(),
         }
+    }
+
+    pub fn bodies(&self) -> Bodies<'_> {
+        Bodies { entries: &self.entries, cache: &self.cache }
     }
 
     pub fn state(&self) -> Arc<State> {
@@ -218,7 +226,7 @@ impl Shared {
     }
 
     pub fn fail(&self, error: &Error) {
-        if !matches!(error, Error::Trimmed | Error::Missing) {
+        if !matches!(error, Error::Trimmed | Error::Missing | Error::WouldBlock) {
             self.fault.get_or_init(|| error.clone());
         }
     }

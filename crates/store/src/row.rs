@@ -89,6 +89,21 @@ impl Row {
         }
     }
 
+    /// Its body, if the row carries that, or else where it lies.
+    pub(crate) fn body_or_place(&self) -> Result<&Bytes, Place> {
+        match &self.body {
+            Body::InMemory(bytes) | Body::Separate(_, Some(bytes)) => Ok(bytes),
+            Body::Separate(value, None) => Err(Place {
+                slot: value.address.slot,
+                offset: 0,
+                len: value.len,
+                check: fingerprint(value.key.expose()),
+                value: Some(value.address),
+            }),
+            Body::Logged(place) => Err(*place),
+        }
+    }
+
     /// A row that keeps a value which an earlier slot created.
     pub(crate) fn referring(head: &[u8], value: ValueRef) -> Self {
         Self { head: head.into(), body: Body::Separate(Arc::new(value), None) }
@@ -121,6 +136,11 @@ impl Place {
         let mut place = [0; Self::PACKED_BYTES_MAX];
         to.extend_from_slice(postcard::to_slice(self, &mut place).expect("a place fits"));
         to.extend_from_slice(head);
+    }
+
+    /// The slot that the body came with.
+    pub fn origin(&self) -> Slot {
+        self.value.map_or(self.slot, |address| address.slot)
     }
 
     pub fn span(&self) -> Range<usize> {

@@ -15,8 +15,8 @@ use crate::index::{Checkpoint, Mark};
 use crate::memtable::Memtable;
 use crate::merge::{KeyRange, Layer, merge};
 use crate::reader::Shared;
-use crate::row::{Body, fingerprint};
-use crate::{Error, Footprint, Result, Row, Scan, View};
+use crate::row::{Body, Place};
+use crate::{Error, Footprint, Result, Row, Scan, View, Wait};
 
 /// Values' keys are in the headers, in no useful order. So each [search](Snapshot::find_values) of
 /// those should find this many, which takes about 200 MB.
@@ -28,6 +28,9 @@ pub struct Snapshot {
     pub(crate) state: Arc<State>,
     pub(crate) shared: Arc<Shared>,
 }
+
+/// A snapshot for a thread that others need: its reads [never wait](Wait::Never) for the disk.
+pub struct InMemory<'a>(&'a Snapshot);
 
 /// Three layers, newest first. A published state never changes, so reading it takes no lock.
 #[derive(Clone)]
@@ -69,6 +72,10 @@ impl Snapshot {
     /// The first slot whose writes this snapshot does not show.
     pub fn applied(&self) -> Slot {
         self.state.mark.chain.end()
+    }
+
+    pub fn in_memory(&self) -> InMemory<'_> {
+        InMemory(self)
     }
 
     /// The same store as it is now.
@@ -223,11 +230,24 @@ impl Snapshot {
         &'a self,
         mut layers: Vec<Layer<'a>>,
         range: KeyRange,
+        wait: Wait,
     ) -> Scan<'a> {
         layers.push(self.state.recent.layer(range));
         layers.push(self.state.saving.layer(range));
-        layers.extend(self.state.checkpoint.layers(range));
-        Box::new(merge(layers).map(|row| self.shared.watch(row)))
+        layers.extend(self.state.checkpoint.layers(range, wait));
+        Box::new(merge(layers, wait).map(|row| self.shared.watch(row)))
+    }
+
+    pub(crate) fn row(&self, key: &[u8], wait: Wait) -> Result<Option<Row>> {
+        match self.unsaved(key) {
+            Some(row) => Ok(row),
+            None => self.shared.watch(self.state.checkpoint.get(key, wait)),
+        }
+    }
+
+    /// `places` must all be applied.
+    pub(crate) fn bodies_at(&self, places: &[Place], wait: Wait) -> Result<Vec<Bytes>> {
+        self.shared.watch(self.shared.bodies().read(places, wait))
     }
 
     fn unsaved(&self, key: &[u8]) -> Option<Option<Row>> {
@@ -237,31 +257,36 @@ impl Snapshot {
 
 impl View for Snapshot {
     fn get(&self, key: &[u8]) -> Result<Option<Row>> {
-        match self.unsaved(key) {
-            Some(row) => Ok(row),
-            None => self.shared.watch(self.state.checkpoint.get(key)),
-        }
+        self.row(key, Wait::ForDisk)
     }
 
     fn scan(&self, from: &[u8], to: Option<&[u8]>) -> Scan<'_> {
-        self.scan_under(Vec::new(), (from, to))
+        self.scan_under(Vec::new(), (from, to), Wait::ForDisk)
     }
 
-    fn body(&self, row: &Row) -> Result<Bytes> {
-        match &row.body {
-            Body::InMemory(bytes) | Body::Separate(_, Some(bytes)) => Ok(bytes.clone()),
-            Body::Separate(value, None) => self
-                .shared
-                .watch(self.shared.entries.value(value.address, fingerprint(value.key.expose()))),
-            Body::Logged(place) => self.shared.watch(self.shared.entries.body(*place)),
-        }
+    fn bodies(&self, rows: &[Row]) -> Result<Vec<Bytes>> {
+        self.bodies_at(&places_of(rows), Wait::ForDisk)
+    }
+}
+
+impl View for InMemory<'_> {
+    fn get(&self, key: &[u8]) -> Result<Option<Row>> {
+        self.0.row(key, Wait::Never)
     }
 
-    fn announce(&self, row: &Row) {
-        match &row.body {
-            Body::Logged(place) => self.shared.entries.announce(*place),
-            Body::Separate(value, None) => self.shared.entries.values.files.announce(value.address),
-            Body::InMemory(_) | Body::Separate(_, Some(_)) => {}
-        }
+    fn scan(&self, from: &[u8], to: Option<&[u8]>) -> Scan<'_> {
+        self.0.scan_under(Vec::new(), (from, to), Wait::Never)
     }
+
+    fn bodies(&self, rows: &[Row]) -> Result<Vec<Bytes>> {
+        self.0.bodies_at(&places_of(rows), Wait::Never)
+    }
+}
+
+fn places_of(rows: &[Row]) -> Vec<Place> {
+    let place = |row: &Row| match row.body {
+        Body::Logged(place) => place,
+        _ => unreachable!("a snapshot's rows are in the log"),
+    };
+    rows.iter().map(place).collect()
 }

@@ -16,9 +16,9 @@ use crate::batch::{self, CONFIGURATION_KEY, KEY_BYTES_MAX, Preamble, entry_bytes
 use crate::gc::OldRow;
 use crate::memtable::Memtable;
 use crate::merge::bounds;
-use crate::row::{Body, Footprint, Short};
+use crate::row::{Body, Footprint, Place, Short};
 use crate::totals::Totals;
-use crate::{Error, Pass, Prefetched, Result, Row, Scan, Snapshot, View};
+use crate::{Error, Pass, Prefetched, Result, Row, Scan, Snapshot, View, Wait};
 
 /// Batches in flight are soon forgotten, so merging their runs pays only if there are more.
 const UNMERGED_BATCHES_MAX: usize = 32;
@@ -57,6 +57,7 @@ pub struct Transaction {
     totals: Totals,
     now: SystemTime,
     low_on_space: bool,
+    pub(crate) wait: Wait,
 }
 
 /// What a slot holds.
@@ -112,7 +113,7 @@ impl Transaction {
     /// Like [`View::get`], but as it was before the batch that is being written.
     pub fn under_open(&self, key: &[u8]) -> Result<Option<Row>> {
         let known = self.ahead.get(key).or_else(|| self.prefetched.get(key).cloned());
-        known.map_or_else(|| self.committed.get(key), Ok)
+        known.map_or_else(|| self.committed.row(key, self.wait), Ok)
     }
 
     /// Undoes all that this command has written.
@@ -182,6 +183,7 @@ impl Transaction {
             committed,
             now: SystemTime::UNIX_EPOCH,
             low_on_space: false,
+            wait: Wait::ForDisk,
         }
     }
 
@@ -245,7 +247,7 @@ impl Transaction {
             return Ok(());
         }
         let replaced = Some(row.footprint(&key));
-        match is_redealt.then(|| self.committed.body(&row)) {
+        match is_redealt.then(|| self.old_body(&row)) {
             Some(Ok(body)) => row = self.new_row(&row.head.clone(), body),
             // It is left to the next lap.
             None | Some(Err(Error::Missing)) => {}
@@ -303,6 +305,33 @@ impl Transaction {
         Ok(proposal)
     }
 
+    /// Has the disk begin on the value of a row that is about to be rewritten.
+    pub(crate) fn announce(&self, row: &Row) {
+        row.address().inspect(|&it| self.committed.shared.entries.values.files.announce(it));
+    }
+
+    fn old_body(&self, row: &Row) -> Result<Bytes> {
+        let bodies = self.committed.shared.bodies();
+        row.body_or_place().cloned().or_else(|place| bodies.read_once(place))
+    }
+
+    /// The body, if it is in the open batch or one in flight, or else where it lies.
+    fn uncommitted_body(&self, row: &Row) -> Result<Bytes, Place> {
+        let place = match row.body_or_place() {
+            Ok(body) => return Ok(body.clone()),
+            Err(place) if place.origin() < self.committed.applied() => return Err(place),
+            Err(place) => place,
+        };
+        let Proposal { batch, values } =
+            &self.in_flight[self.in_flight.len() - (self.slot - place.origin()) as usize];
+        Ok(match place.value {
+            Some(address) => {
+                values[values.partition_point(|it| it.address < address)].body.expose().clone()
+            }
+            None => batch.expose().slice(place.span()),
+        })
+    }
+
     /// A large body becomes a value.
     fn new_row(&mut self, head: &[u8], body: Bytes) -> Row {
         let is_large = body.len() >= self.committed.shared.options.separate_value_bytes
@@ -344,29 +373,17 @@ impl View for Transaction {
         let range = (from, to);
         let open = self.open.range::<[u8], _>(bounds(range));
         let open = open.map(|(key, pending)| Ok((key.clone(), pending.row.clone())));
-        let rows = self.committed.scan_under(vec![Box::new(open), self.ahead.layer(range)], range);
+        let layers = vec![Box::new(open), self.ahead.layer(range)];
+        let rows = self.committed.scan_under(layers, range, self.wait);
         Box::new(rows.inspect(|_| self.read_bytes.update(|bytes| bytes + ROW_SCAN_COST)))
     }
 
-    fn body(&self, row: &Row) -> Result<Bytes> {
-        self.read_bytes.update(|bytes| bytes + row.body_len());
-        let Body::Logged(place) = &row.body else { return self.committed.body(row) };
-        let slot = place.value.map_or(place.slot, |address| address.slot);
-        if slot < self.committed.applied() {
-            return self.committed.body(row);
-        }
-        let Proposal { batch, values } =
-            &self.in_flight[self.in_flight.len() - (self.slot - slot) as usize];
-        Ok(match place.value {
-            Some(address) => {
-                values[values.partition_point(|it| it.address < address)].body.expose().clone()
-            }
-            None => batch.expose().slice(place.span()),
-        })
-    }
-
-    fn announce(&self, row: &Row) {
-        self.committed.announce(row);
+    fn bodies(&self, rows: &[Row]) -> Result<Vec<Bytes>> {
+        let bodies = Vec::from_iter(rows.iter().map(|row| self.uncommitted_body(row)));
+        let places = Vec::from_iter(bodies.iter().filter_map(|body| body.as_ref().err().copied()));
+        let mut committed = self.committed.bodies_at(&places, self.wait)?.into_iter();
+        self.read_bytes.update(|bytes| bytes + rows.iter().map(Row::body_len).sum::<usize>());
+        Ok(bodies.into_iter().filter_map(|body| body.ok().or_else(|| committed.next())).collect())
     }
 }
 

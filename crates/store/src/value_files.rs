@@ -110,13 +110,21 @@ impl ValueFiles {
         Ok(entry.values.len() == created.len())
     }
 
-    pub fn get(&self, address: Address, check: u32) -> Result<Bytes> {
-        let Some(payload) = self.files.get(address)? else {
-            self.report([address]);
-            return Err(Error::Missing);
+    /// The bodies of the values with these ascending addresses, whose keys have these fingerprints.
+    pub fn get_all(&self, wanted: &[(Address, u32)]) -> Result<Vec<Bytes>> {
+        let mut addresses = Vec::from_iter(wanted.iter().map(|&(address, _)| address));
+        addresses.dedup();
+        let found = self.files.get_all(&addresses)?;
+        let body = |&(address, check): &(Address, u32)| {
+            let Ok(position) = found.binary_search_by_key(&address, |(it, _)| *it) else {
+                self.report([address]);
+                return Err(Error::Missing);
+            };
+            let value = decode(found[position].clone());
+            let value = value.filter(|it| fingerprint(it.key.expose()) == check);
+            Ok(value.ok_or_else(|| self.disown(address))?.body.expose().clone())
         };
-        let value = decode((address, payload)).filter(|it| fingerprint(it.key.expose()) == check);
-        Ok(value.ok_or_else(|| self.disown(address))?.body.expose().clone())
+        wanted.iter().map(body).collect()
     }
 
     /// Adds the ascending `wanted` to the entries that create them, as far as they are here.

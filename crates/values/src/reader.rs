@@ -16,6 +16,10 @@ const SKIPPED_BYTES_MAX: u64 = 16 << 10;
 /// For one thread that must get through much on a busy disk, where every read waits its turn.
 const BULK_SKIPPED_BYTES_MAX: u64 = 512 << 10;
 
+/// One reader asks the disk for about this much at once, so that others' reads get in between.
+const VALUES_AT_ONCE: usize = 64;
+const BYTES_AT_ONCE: u64 = 1 << 20;
+
 /// Bounds memory. The next scrub or release finds whatever is left out.
 const DAMAGED_MAX: usize = 1 << 16;
 
@@ -30,6 +34,30 @@ impl Values {
     pub fn get(&self, address: Address) -> Result<Option<Bytes>> {
         let copies = self.locate(address..address.next())?;
         Ok(self.read_copies(&copies, 0).pop().map(|(_, payload)| payload))
+    }
+
+    /// Those of the ascending `addresses` that are here. They may lie anywhere: neighbours take one
+    /// read, and the reads go side by side.
+    pub fn get_all(&self, addresses: &[Address]) -> Result<Vec<(Address, Bytes)>> {
+        let mut values = Vec::with_capacity(addresses.len());
+        for addresses in addresses.chunks(VALUES_AT_ONCE) {
+            let mut copies = Vec::with_capacity(addresses.len());
+            for near in addresses.chunk_by(|a, b| b.slot <= a.slot + 1) {
+                let located = self.locate(near[0]..near[near.len() - 1].next())?.into_iter();
+                copies.extend(located.filter(|it| near.binary_search(&it.cell.address).is_ok()));
+            }
+            let mut rest = &copies[..];
+            while !rest.is_empty() {
+                let now = rest.split_off(..count_within(rest, BYTES_AT_ONCE)).expect("a prefix");
+                for run in runs(now, SKIPPED_BYTES_MAX).skip(1) {
+                    let place = place_of(run);
+                    run[0].source.handle.announce(place.start, (place.end - place.start) as usize);
+                }
+                values.extend(self.read_copies(now, SKIPPED_BYTES_MAX));
+            }
+        }
+        values.dedup_by_key(|(address, _)| *address);
+        Ok(values)
     }
 
     /// Has the disk begin on a value that will soon be wanted.
@@ -90,12 +118,8 @@ impl Values {
         for file in self.0.overlapping(from..end) {
             self.0.folder.handles.lock().pop(&file.serial());
         }
-        let (copies, mut bytes) = (self.locate(from..end)?, 0);
-        let count = copies.iter().take_while(|copy| {
-            bytes += copy.cell.stored_bytes();
-            bytes - copy.cell.stored_bytes() < bytes_max as u64
-        });
-        let (now, later) = copies.split_at(count.count());
+        let copies = self.locate(from..end)?;
+        let (now, later) = copies.split_at(count_within(&copies, bytes_max as u64));
         uncache(now);
         self.read_once(now);
         Ok(later.first().map_or(end, |copy| copy.cell.address.max(from.next())))
@@ -152,12 +176,8 @@ impl Values {
 
     /// The first intact copy of each address. The others that are not intact are marked.
     fn read_copies(&self, copies: &[Located], skipped_bytes_max: u64) -> Vec<(Address, Bytes)> {
-        let are_close = |a: &Located, b: &Located| {
-            let skipped = b.cell.frame().start.checked_sub(a.cell.frame().end);
-            Arc::ptr_eq(&a.source, &b.source) && skipped.is_some_and(|it| it <= skipped_bytes_max)
-        };
         let mut values = Vec::<(Address, Bytes)>::with_capacity(copies.len());
-        for run in copies.chunk_by(are_close) {
+        for run in runs(copies, skipped_bytes_max) {
             let (place, source) = (place_of(run), &run[0].source);
             let bytes = Bytes::from(file::read(&*source.handle, place.clone()));
             for copy @ Located { cell, .. } in run {
@@ -186,6 +206,24 @@ impl Values {
             damaged.push(copy.cell.address);
         }
     }
+}
+
+/// How many of `copies` it takes to reach `bytes_max`.
+fn count_within(copies: &[Located], bytes_max: u64) -> usize {
+    let mut bytes = 0;
+    let within = copies.iter().take_while(|copy| {
+        bytes += copy.cell.stored_bytes();
+        bytes - copy.cell.stored_bytes() < bytes_max
+    });
+    within.count()
+}
+
+/// Splits `copies` into those that one read each can reach.
+fn runs(copies: &[Located], skipped_bytes_max: u64) -> impl Iterator<Item = &[Located]> {
+    copies.chunk_by(move |a, b| {
+        let skipped = b.cell.frame().start.checked_sub(a.cell.frame().end);
+        Arc::ptr_eq(&a.source, &b.source) && skipped.is_some_and(|it| it <= skipped_bytes_max)
+    })
 }
 
 fn uncache(copies: &[Located]) {

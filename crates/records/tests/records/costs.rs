@@ -33,8 +33,8 @@ fn a_put_and_its_purge_add_little_to_the_log() {
     assert!(overhead_bytes < 200, "{overhead_bytes} bytes");
 }
 
-/// Notes an `a` for each body that is announced, and an `r` for each that is read.
-struct Noting(Snapshot, RefCell<String>);
+/// Notes how many bodies each call asks for.
+struct Noting(Snapshot, RefCell<Vec<usize>>);
 
 impl View for Noting {
     fn get(&self, key: &[u8]) -> store::Result<Option<Row>> {
@@ -45,21 +45,17 @@ impl View for Noting {
         self.0.scan(from, to)
     }
 
-    fn body(&self, row: &Row) -> store::Result<Bytes> {
-        self.1.borrow_mut().push('r');
-        self.0.body(row)
-    }
-
-    fn announce(&self, _row: &Row) {
-        self.1.borrow_mut().push('a');
+    fn bodies(&self, rows: &[Row]) -> store::Result<Vec<Bytes>> {
+        self.1.borrow_mut().push(rows.len());
+        self.0.bodies(rows)
     }
 }
 
 #[test]
-fn a_range_has_the_disk_begin_on_its_other_values_before_it_waits_for_the_first() {
+fn a_range_asks_for_all_its_values_at_once() {
     let mut rig = Rig::new(FOREVER);
     rig.write_all((0..4).map(|n| put(n, "value")));
     let view = Noting(rig.reader.snapshot(), RefCell::default());
     records::read(&view, &Request::Range(everything()), UNLIMITED).unwrap();
-    assert_eq!(view.1.take(), "aaarrrr");
+    assert_eq!(view.1.take(), [4]);
 }

@@ -93,8 +93,8 @@ impl View for Counting {
         Box::new(self.0.scan(from, to).inspect(|_| self.1.update(|lookups| lookups + 1)))
     }
 
-    fn body(&self, row: &Row) -> store::Result<Bytes> {
-        self.0.body(row)
+    fn bodies(&self, rows: &[Row]) -> store::Result<Vec<Bytes>> {
+        self.0.bodies(rows)
     }
 }
 

@@ -136,7 +136,12 @@ impl Model {
         let all =
             RangeRequest { key: everything.clone(), range_end: everything, ..Default::default() };
         let budget = Budget { keys: usize::MAX, response_bytes: usize::MAX };
-        let response = match records::read(snapshot, &Request::Range(all), budget) {
+        let all = Request::Range(all);
+        let read = match records::read(&snapshot.in_memory(), &all, budget) {
+            Err(Failure::Fault(store::Error::WouldBlock)) => records::read(snapshot, &all, budget),
+            read => read,
+        };
+        let response = match read {
             Ok(response) => RangeResponse::decode(response).expect("a response decodes"),
             Err(Failure::Fault(fault)) => return Err(fault),
             Err(Failure::Rejected(rejection)) => panic!("P4: a read was rejected: {rejection}"),

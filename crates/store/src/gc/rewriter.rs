@@ -7,7 +7,7 @@ use std::time::SystemTime;
 use super::job::Chunk;
 use super::pacer::{Pacer, Run};
 use crate::totals::Totals;
-use crate::{Options, Proposal, Result, Transaction, View};
+use crate::{Options, Proposal, Result, Transaction};
 
 /// What a pause saves up for dealing values afresh, in batches.
 const CREDIT_BATCHES_MAX: i64 = 2;

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use super::tables::{Label, Run, Tables, read_label};
 use super::tree::{self, Tree};
 use super::{Checkpoint, Index, Mark, Memtable};
-use crate::{Error, Result};
+use crate::{Cache, Error, Result};
 
 /// Every lookup visits every run, so past this many, checkpoints wait for merges.
 const UNMERGED_RUNS_MAX: usize = 24;
@@ -33,7 +33,7 @@ pub struct LsmIndex {
 /// What the index's threads share.
 struct Common {
     path: PathBuf,
-    cache_bytes: u64,
+    cache: Cache,
     /// No number is used twice: a table that outlives its tree may still delete its own path.
     next_number: AtomicU64,
     /// Young first.
@@ -73,11 +73,11 @@ struct Worker<J> {
 }
 
 impl LsmIndex {
-    pub fn new(path: PathBuf, cache_bytes: u64) -> Result<Self> {
+    pub fn new(path: PathBuf, cache: Cache) -> Result<Self> {
         fs::create_dir_all(&path)?;
         let common = Common {
             path,
-            cache_bytes,
+            cache,
             next_number: AtomicU64::new(0),
             trees: Mutex::default(),
             latest: Mutex::new(Err(Error::Replaced)),
@@ -133,10 +133,10 @@ impl Index for LsmIndex {
         // A tree without a label is one whose birth a crash cut short.
         for &number in numbers.iter().rev() {
             let young = self.common.open(number)?;
-            let Some(label) = read_label(&young.runs())? else { continue };
+            let Some(label) = read_label(&young.runs()?)? else { continue };
             let old = label.old_tree.map(|old| self.common.open(old)).transpose()?;
             if let Some(old) = &old
-                && read_label(&old.runs())?.map(|old| old.mark.chain.end())
+                && read_label(&old.runs()?)?.map(|old| old.mark.chain.end())
                     != Some(label.young_since)
             {
                 return Err(Error::damaged("the older half of the index is missing"));
@@ -172,8 +172,8 @@ impl Saver {
             thread::sleep(Duration::from_millis(10));
         }
         self.label.mark = mark;
-        let beneath = self.old.as_ref().map(|old| old.tree.runs()).unwrap_or_default();
-        self.young.tree.add(&memtable, &self.label, &beneath)?;
+        let beneath = self.old.as_ref().map(|old| old.tree.runs()).transpose()?;
+        self.young.tree.add(&memtable, &self.label, &beneath.unwrap_or_default())?;
         self.last_memtable = memtable;
         if self.label.mark.chain.start() > self.label.young_since {
             return self.grow_old();
@@ -228,10 +228,8 @@ impl Common {
         Ok(numbers)
     }
 
-    /// Each of the two has half the cache. In a shared one, the blocks of deleted trees would stay
-    /// until it was full, however small the index.
     fn open(&self, number: u64) -> Result<Tree> {
-        Tree::open(&self.path, number, self.cache_bytes / 2)
+        Tree::open(&self.path, number, self.cache.clone())
     }
 
     /// Makes a tree that holds nothing but its label.
@@ -260,7 +258,7 @@ impl Common {
                 freer.send(runs);
             }
         };
-        let runs = trees.iter().map(Tree::pinned_runs).collect::<Result<Vec<_>>>()?;
+        let runs = trees.iter().map(Tree::runs).collect::<Result<Vec<_>>>()?;
         Tables::new(runs.concat(), free).map(Arc::new)
     }
 

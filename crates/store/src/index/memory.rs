@@ -8,7 +8,7 @@ use paxos::Slot;
 use super::{Checkpoint, Index, Mark, Memtable};
 use crate::merge::{KeyRange, Layer, bounds};
 use crate::row::Short;
-use crate::{Error, Result, Row};
+use crate::{Error, Result, Row, Wait};
 
 /// Holds nothing but its last checkpoint, so opening the store again is all that a crash takes.
 #[derive(Default)]
@@ -77,11 +77,11 @@ impl Checkpoint for Saved {
         0
     }
 
-    fn get(&self, key: &[u8]) -> Result<Option<Row>> {
+    fn get(&self, key: &[u8], _: Wait) -> Result<Option<Row>> {
         Ok(self.rows.get(key).cloned())
     }
 
-    fn layers(&self, range: KeyRange<'_>) -> Vec<Layer<'_>> {
+    fn layers(&self, range: KeyRange<'_>, _: Wait) -> Vec<Layer<'_>> {
         let rows = self.rows.range::<_, [u8]>(bounds(range));
         vec![Box::new(rows.map(|(key, row)| Ok((key.clone(), Some(row.clone())))))]
     }

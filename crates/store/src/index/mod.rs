@@ -7,6 +7,7 @@ mod lanes;
 mod lsm;
 #[cfg(feature = "sim")]
 mod memory;
+mod table;
 mod tables;
 mod tree;
 
@@ -22,7 +23,7 @@ pub use memory::MemoryIndex;
 pub use crate::memtable::Memtable;
 use crate::merge::{KeyRange, Layer};
 use crate::totals::Totals;
-use crate::{Result, Row};
+use crate::{Result, Row, Wait};
 
 pub trait Index: Send + Sync {
     /// The last checkpoint that reached the disk, if any did.
@@ -51,15 +52,15 @@ pub trait Checkpoint: Send + Sync {
 
     fn bytes_on_disk(&self) -> u64;
 
-    fn get(&self, key: &[u8]) -> Result<Option<Row>>;
+    fn get(&self, key: &[u8], wait: Wait) -> Result<Option<Row>>;
 
     /// One answer for each key. Where lookups wait for a disk, they wait side by side.
     fn get_all(&self, keys: &[&[u8]]) -> Result<Vec<Option<Row>>> {
-        keys.iter().map(|key| self.get(key)).collect()
+        keys.iter().map(|key| self.get(key, Wait::ForDisk)).collect()
     }
 
     /// Newest first.
-    fn layers(&self, range: KeyRange<'_>) -> Vec<Layer<'_>>;
+    fn layers(&self, range: KeyRange<'_>, wait: Wait) -> Vec<Layer<'_>>;
 }
 
 /// Says which state a map is: all that the store knows besides its rows.

@@ -5,15 +5,17 @@
 
 use std::io::ErrorKind;
 use std::mem;
+use std::sync::Arc;
 
 use lsm_tree::table::filter::standard_bloom::Builder as Bloom;
-use lsm_tree::{InternalValue, SeqNo, Slice, Table};
+use lsm_tree::{InternalValue, Slice};
 use paxos::Slot;
 use serde::{Deserialize, Serialize};
 
+use super::table::TableReader;
 use super::{Checkpoint, Mark, lanes};
 use crate::merge::{KeyRange, Layer};
-use crate::{Error, Result, Row};
+use crate::{Error, Result, Row, Wait};
 
 /// Rows' keys are stored after this byte, which also allows for the empty key.
 const ROW: u8 = 0;
@@ -29,7 +31,7 @@ pub const CANARY_KEY: &[u8] = &[ROW + 2];
 pub const DELETED: &[u8] = &[];
 
 /// Tables whose keys do not overlap, in order.
-pub type Run = Vec<Table>;
+pub type Run = Vec<Arc<TableReader>>;
 
 /// Saved in the same table as each checkpoint's rows, so the two never disagree.
 #[derive(Clone, Serialize, Deserialize)]
@@ -72,31 +74,31 @@ impl Checkpoint for Tables {
     }
 
     fn bytes_on_disk(&self) -> u64 {
-        self.runs.iter().flatten().map(|table| table.metadata.file_size).sum()
+        self.runs.iter().flatten().map(|table| table.bytes_on_disk()).sum()
     }
 
-    fn get(&self, key: &[u8]) -> Result<Option<Row>> {
-        find(&self.runs, &encode_key(key))?.map_or(Ok(None), |item| decode_row(&item))
+    fn get(&self, key: &[u8], wait: Wait) -> Result<Option<Row>> {
+        find(&self.runs, &encode_key(key), wait)?.map_or(Ok(None), |item| decode_row(&item))
     }
 
     fn get_all(&self, keys: &[&[u8]]) -> Result<Vec<Option<Row>>> {
-        lanes::map(keys, |key| self.get(key)).into_iter().collect()
+        lanes::map(keys, |key| self.get(key, Wait::ForDisk)).into_iter().collect()
     }
 
-    fn layers(&self, (from, to): KeyRange<'_>) -> Vec<Layer<'_>> {
-        let from = encode_key(from);
-        let to = to.map_or(LABEL_KEY.into(), encode_key).max(from.clone());
-        self.runs.iter().map(|run| layer(run, from.clone(), to.clone())).collect()
+    fn layers(&self, (from, to): KeyRange<'_>, wait: Wait) -> Vec<Layer<'_>> {
+        let from = Slice::from(encode_key(from));
+        let to = Slice::from(to.map_or(LABEL_KEY.into(), encode_key)).max(from.clone());
+        self.runs.iter().map(|run| layer(run, from.clone(), to.clone(), wait)).collect()
     }
 }
 
 pub fn read_label(runs: &[Run]) -> Result<Option<Label>> {
     let decode = |item: InternalValue| postcard::from_bytes(&item.value).map_err(unreadable);
-    find(runs, LABEL_KEY)?.map(decode).transpose()
+    find(runs, LABEL_KEY, Wait::ForDisk)?.map(decode).transpose()
 }
 
-pub fn encode_key(key: &[u8]) -> Slice {
-    [&[ROW], key].concat().into()
+pub fn encode_key(key: &[u8]) -> Vec<u8> {
+    [&[ROW], key].concat()
 }
 
 fn decode_row(item: &InternalValue) -> Result<Option<Row>> {
@@ -107,12 +109,12 @@ fn unreadable(_: postcard::Error) -> Error {
     Error::damaged("the index is not in a format that this version knows")
 }
 
-pub fn find(runs: &[Run], key: &[u8]) -> Result<Option<InternalValue>> {
+pub fn find(runs: &[Run], key: &[u8], wait: Wait) -> Result<Option<InternalValue>> {
     let hash = Bloom::get_hash(key);
     for run in runs {
         if let Some(table) = tables_from(run, key).first()
-            && **table.metadata.key_range.min() <= *key
-            && let Some(item) = table.get(key, SeqNo::MAX, hash)?
+            && table.first_key() <= key
+            && let Some(item) = table.get(key, hash, wait)?
         {
             return Ok(Some(item));
         }
@@ -120,14 +122,14 @@ pub fn find(runs: &[Run], key: &[u8]) -> Result<Option<InternalValue>> {
     Ok(None)
 }
 
-fn tables_from<'a>(run: &'a [Table], key: &[u8]) -> &'a [Table] {
-    &run[run.partition_point(|table| **table.metadata.key_range.max() < *key)..]
+fn tables_from<'a>(run: &'a Run, key: &[u8]) -> &'a [Arc<TableReader>] {
+    &run[run.partition_point(|table| table.last_key() < key)..]
 }
 
-fn layer(run: &[Table], from: Slice, to: Slice) -> Layer<'_> {
+fn layer(run: &Run, from: Slice, to: Slice, wait: Wait) -> Layer<'_> {
     let tables = tables_from(run, &from);
-    let tables = &tables[..tables.partition_point(|table| *table.metadata.key_range.min() < to)];
-    let items = tables.iter().flat_map(move |table| table.range(from.clone()..to.clone()));
+    let tables = &tables[..tables.partition_point(|table| *table.first_key() < *to)];
+    let items = tables.iter().flat_map(move |table| table.range(from.clone(), to.clone(), wait));
     Box::new(items.map(|item| {
         let item = item?;
         Ok((item.key.user_key[1..].into(), decode_row(&item)?))

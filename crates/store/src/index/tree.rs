@@ -9,15 +9,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use lsm_tree::compaction::filter::Context;
 use lsm_tree::compaction::{CompactionFilter, Factory, ItemAccessor, Leveled, Verdict};
 use lsm_tree::config::{HashRatioPolicy, PinningPolicy, RestartIntervalPolicy};
-use lsm_tree::{AbstractTree, AnyTree, Cache, Config, SeqNo, SequenceNumberCounter};
-use lsm_tree::{Table, TableId};
+use lsm_tree::{AbstractTree, AnyTree, Config, SeqNo, SequenceNumberCounter, Table, TableId};
 use parking_lot::Mutex;
 
 use super::Memtable;
+use super::table::TableReader;
 use super::tables::{CANARY_KEY, DELETED, LABEL_KEY, Label, Run, encode_key, find};
-use crate::{Error, Result};
+use crate::{Cache, Error, Result, Wait};
 
-/// Each table holds a file open: 500 million rows of 50 bytes make about 200.
+/// Each table holds its file open twice: 500 million rows of 50 bytes make about 200.
 const TABLE_BYTES: u64 = 128 << 20;
 
 /// Readers keep hold of whole tables, so a merge may drop every version of a key but the last.
@@ -28,7 +28,8 @@ pub struct Tree {
     pub number: u64,
     tree: AnyTree,
     forgetter: Forgetter,
-    pinned: Arc<Mutex<HashMap<TableId, Table>>>,
+    cache: Cache,
+    readers: Arc<Mutex<HashMap<TableId, Arc<TableReader>>>>,
 }
 
 /// Once switched on, turns the marks of deleted rows into tombstones, for a merge to drop.
@@ -37,19 +38,19 @@ struct Forgetter(Arc<AtomicBool>);
 
 impl Tree {
     /// Creates the tree if it is not there.
-    pub fn open(parent: &Path, number: u64, cache_bytes: u64) -> Result<Self> {
+    pub fn open(parent: &Path, number: u64, cache: Cache) -> Result<Self> {
         let path = path(parent, number);
         check_manifest(&path)?;
         let seqno = SequenceNumberCounter::default();
         let forgetter = Forgetter::default();
         let tree = Config::new(path, seqno.clone(), SequenceNumberCounter::default())
-            .use_cache(Arc::new(Cache::with_capacity_bytes(cache_bytes)))
             .with_compaction_filter_factory(Some(Arc::new(forgetter.clone())))
             // With its file kept open, a table outlives the removal of its tree.
             .use_descriptor_table(None)
-            // Filters and block indexes take about two bytes a row, and every lookup needs them.
-            .filter_block_pinning_policy(PinningPolicy::all(true))
-            .index_block_pinning_policy(PinningPolicy::all(true))
+            // A `TableReader` does the reading. It holds filters and block indexes, each in one piece.
+            .use_cache(Arc::new(lsm_tree::Cache::with_capacity_bytes(0)))
+            .filter_block_pinning_policy(PinningPolicy::all(false))
+            .index_block_pinning_policy(PinningPolicy::all(false))
             .filter_block_partitioning_policy(PinningPolicy::all(false))
             .index_block_partitioning_policy(PinningPolicy::all(false))
             // Nearly all reads are of one key. These spare them a search through each block.
@@ -57,25 +58,21 @@ impl Tree {
             .data_block_restart_interval_policy(RestartIntervalPolicy::all(8))
             .open()?;
         seqno.set(tree.get_highest_seqno().map_or(0, |highest| highest + 1));
-        Ok(Self { number, tree, forgetter, pinned: Arc::default() })
+        Ok(Self { number, tree, forgetter, cache, readers: Arc::default() })
     }
 
     /// Newest first.
-    pub fn runs(&self) -> Vec<Run> {
-        let version = self.tree.current_version();
-        version.iter_levels().flat_map(|level| level.iter()).map(|run| run.to_vec()).collect()
-    }
-
-    /// Like `runs`, with every filter and block index in memory. The library leaves those of a
-    /// checkpoint's tables to the cache, and one that does not fit is read again for each lookup.
-    pub fn pinned_runs(&self) -> Result<Vec<Run>> {
-        let mut pinned = self.pinned.lock();
-        let (mut runs, mut before) = (self.runs(), std::mem::take(&mut *pinned));
-        for table in runs.iter_mut().flatten().filter(|table| table.pinned_filter_size() == 0) {
-            *table = before.remove(&table.id()).map_or_else(|| self.pin(table), Ok)?;
-            pinned.insert(table.id(), table.clone());
-        }
-        Ok(runs)
+    pub fn runs(&self) -> Result<Vec<Run>> {
+        let mut readers = self.readers.lock();
+        let (version, mut before) = (self.tree.current_version(), std::mem::take(&mut *readers));
+        let mut reader = |table: &Table| {
+            let open = || TableReader::open(table.clone(), &self.cache).map(Arc::new);
+            let reader = before.remove(&table.id()).map_or_else(open, Ok)?;
+            readers.insert(table.id(), reader.clone());
+            Ok(reader)
+        };
+        let runs = version.iter_levels().flat_map(|level| level.iter());
+        runs.map(|run| run.iter().map(&mut reader).collect()).collect()
     }
 
     pub fn unmerged_runs(&self) -> usize {
@@ -87,7 +84,7 @@ impl Tree {
         let mut run = self.tree.ingestion()?;
         for (key, row) in memtable.packed() {
             let key = encode_key(key);
-            if row == DELETED && find(beneath, &key)?.is_none() {
+            if row == DELETED && find(beneath, &key, Wait::ForDisk)?.is_none() {
                 run.write_tombstone(key)?;
             } else {
                 run.write(key, row)?;
@@ -108,17 +105,11 @@ impl Tree {
 
     /// Leaves one run, without a trace of the rows that were deleted. No tree may lie beneath.
     pub fn merge_all(&self) -> Result<()> {
-        if find(&self.runs(), CANARY_KEY)?.is_some() {
+        if find(&self.runs()?, CANARY_KEY, Wait::ForDisk)?.is_some() {
             self.forgetter.0.store(true, Ordering::Relaxed);
             self.tree.major_compact(TABLE_BYTES, KEEP_NO_VERSIONS)?;
         }
         Ok(())
-    }
-
-    fn pin(&self, table: &Table) -> Result<Table> {
-        let (path, cache) = (table.path.to_path_buf(), table.cache.clone());
-        let (checksum, seqno) = (table.checksum(), table.global_seqno());
-        Ok(Table::recover(path, checksum, seqno, self.tree.id(), cache, None, true, true)?)
     }
 }
 

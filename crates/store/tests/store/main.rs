@@ -1,6 +1,7 @@
 //! The store from outside, with a stand-in for the keeper around it.
 
 mod bounds;
+mod cache;
 mod cleaning;
 mod damage;
 mod model;

@@ -1,0 +1,106 @@
+//! [`Bodies`] finds what committed rows hold: in the log's tail, in the cache, or on the disk.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use crate::cache::BodyCache;
+use crate::entries::Entries;
+use crate::record::PREFIX_BYTES;
+use crate::row::Place;
+use crate::{Error, Result, Wait};
+
+/// A read of more than this, which no single record is, is a scan. It leaves no trace in the cache.
+const CACHED_READ_BYTES_MAX: u64 = 2 << 20;
+
+/// Reading this much more takes about as long as asking a solid-state disk again.
+const SKIPPED_BYTES_MAX: usize = 16 << 10;
+
+/// About as many as a solid-state disk serves at once.
+const READS_AT_ONCE: usize = 32;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Bodies<'a> {
+    pub entries: &'a Entries,
+    pub cache: &'a BodyCache,
+}
+
+/// Bodies to fetch from the disk, each with its position in the answer.
+type Cold = (Place, usize);
+
+impl Bodies<'_> {
+    /// `places` must all be applied.
+    pub fn read(self, places: &[Place], wait: Wait) -> Result<Vec<Bytes>> {
+        let bytes: u64 = places.iter().map(|place| u64::from(place.len)).sum();
+        self.gather(places, wait, bytes <= CACHED_READ_BYTES_MAX)
+    }
+
+    /// For a body that is not likely to be read again.
+    pub fn read_once(self, place: Place) -> Result<Bytes> {
+        Ok(self.gather(&[place], Wait::ForDisk, false)?.remove(0))
+    }
+
+    fn gather(self, places: &[Place], wait: Wait, should_cache: bool) -> Result<Vec<Bytes>> {
+        let (mut bodies, mut cold, mut recent) = (Vec::with_capacity(places.len()), Vec::new(), 0);
+        let look_up = if should_cache { BodyCache::get } else { BodyCache::peek };
+        for place in places {
+            let body = self.entries.recent_body(place)?.inspect(|_| recent += 1);
+            match body.or_else(|| look_up(self.cache, place)) {
+                Some(body) => bodies.push(body),
+                None if wait == Wait::Never => return Err(Error::WouldBlock),
+                None => {
+                    cold.push((*place, bodies.len()));
+                    bodies.push(Bytes::new());
+                }
+            }
+        }
+        meters::BODY_READS.count(recent, places.len() - recent - cold.len(), cold.len());
+
+        cold.sort_unstable_by_key(|(place, _)| (place.value, place.slot, place.offset));
+        let (small, values) = cold.split_at(cold.partition_point(|it| it.0.value.is_none()));
+        self.read_small(small, &mut bodies)?;
+        self.read_values(values, &mut bodies)?;
+        for (place, position) in cold.iter().filter(|_| should_cache) {
+            self.cache.insert(place, &bodies[*position]);
+        }
+        Ok(bodies)
+    }
+
+    /// Neighbours in a batch take one read, and the reads go side by side.
+    fn read_small(self, cold: &[Cold], bodies: &mut [Bytes]) -> Result<()> {
+        let are_close = |(a, _): &Cold, (b, _): &Cold| {
+            a.slot == b.slot && b.span().start <= a.span().end + SKIPPED_BYTES_MAX
+        };
+        let span_of = |run: &[Cold]| -> (u64, Range<usize>) {
+            let (first, last) = (run[0].0, run[run.len() - 1].0);
+            (first.slot.0, first.span().start..last.span().end)
+        };
+        let log = &self.entries.log;
+        for runs in Vec::from_iter(cold.chunk_by(are_close)).chunks(READS_AT_ONCE) {
+            for (slot, span) in runs[1..].iter().map(|run| span_of(run)) {
+                log.announce_part(slot, PREFIX_BYTES + span.start, span.len());
+            }
+            for run in runs {
+                let (slot, span) = span_of(run);
+                let bytes = log.read_part(slot, PREFIX_BYTES + span.start, span.len())?;
+                for (place, position) in *run {
+                    let own = place.span();
+                    let body = bytes.slice(own.start - span.start..own.end - span.start);
+                    if crc32fast::hash(&body) != place.check {
+                        let what = format!("a row of slot {slot} fails its checksum");
+                        return Err(Error::damaged(what));
+                    }
+                    bodies[*position] = body;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn read_values(self, cold: &[Cold], bodies: &mut [Bytes]) -> Result<()> {
+        let wanted = cold.iter().filter_map(|(place, _)| Some((place.value?, place.check)));
+        let values = self.entries.values.get_all(&Vec::from_iter(wanted))?;
+        cold.iter().zip(values).for_each(|((_, position), value)| bodies[*position] = value);
+        Ok(())
+    }
+}

@@ -1,0 +1,149 @@
+//! A [`TableReader`] finds keys in one of the library's tables, through the keeper's cache.
+//!
+//! The library's own reader cannot be told not to wait for the disk, keeps the blocks of deleted
+//! tables, and caches all that a scan passes over.
+
+use std::fs::File;
+use std::io::IoSliceMut;
+use std::num::NonZeroU64;
+
+use itertools::Itertools;
+use lsm_tree::table::block::decoder::ParsedItem;
+use lsm_tree::table::filter::block::FilterBlock;
+use lsm_tree::table::{Block, BlockHandle, DataBlock, IndexBlock};
+use lsm_tree::{CompressionType, InternalValue, SeqNo, Slice, Table};
+use rustix::fs::Advice;
+use rustix::io::ReadWriteFlags;
+
+use crate::cache::{BlockCache, Cache};
+use crate::{Error, Result, Wait};
+
+/// A range that goes on past this many blocks, some 500 rows, is a scan, and caches no more.
+const SHORT_RANGE_BLOCKS: usize = 8;
+
+/// A scan asks for twice this many blocks ahead, each time that it has read as many.
+const READ_AHEAD_BLOCKS: usize = 64;
+
+const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+
+pub struct TableReader {
+    /// Keeps a merge from deleting the file.
+    table: Table,
+    file: File,
+    /// Whether the file system has no disk to wait for.
+    is_in_memory: bool,
+    /// These two take about two bytes a row, and every lookup needs them.
+    filter: Option<FilterBlock>,
+    blocks: IndexBlock,
+    cache: BlockCache,
+}
+
+impl TableReader {
+    pub fn open(table: Table, cache: &Cache) -> Result<Self> {
+        let file = File::open(&*table.path).map_err(lsm_tree::Error::Io)?;
+        // The kernel takes two neighbouring blocks for the start of a scan, and reads megabytes.
+        _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
+        let read = |handle| Block::from_file(&file, handle, CompressionType::None);
+        Ok(Self {
+            filter: table.regions.filter.map(read).transpose()?.map(FilterBlock::new),
+            blocks: IndexBlock::new(read(table.regions.tli)?),
+            is_in_memory: rustix::fs::fstatfs(&file).is_ok_and(|it| it.f_type == TMPFS_MAGIC),
+            cache: cache.for_blocks(),
+            table,
+            file,
+        })
+    }
+
+    pub fn first_key(&self) -> &[u8] {
+        self.table.metadata.key_range.min()
+    }
+
+    pub fn last_key(&self) -> &[u8] {
+        self.table.metadata.key_range.max()
+    }
+
+    pub fn bytes_on_disk(&self) -> u64 {
+        self.table.metadata.file_size
+    }
+
+    /// `hash` is the filter's hash of `key`. A table has at most one version of a key.
+    pub fn get(&self, key: &[u8], hash: u64, wait: Wait) -> Result<Option<InternalValue>> {
+        if let Some(filter) = &self.filter
+            && !filter.maybe_contains_hash(hash)?
+        {
+            return Ok(None);
+        }
+        let Some(handle) = self.handles(key, key).next() else { return Ok(None) };
+        Ok(self.block(handle, wait, true)?.point_read(key, SeqNo::MAX))
+    }
+
+    /// The items from `from` up to but not including `to`.
+    pub fn range(
+        &self,
+        from: Slice,
+        to: Slice,
+        wait: Wait,
+    ) -> impl Iterator<Item = Result<InternalValue>> {
+        let blocks = self.handles(&from, to.clone()).enumerate().map(move |(position, handle)| {
+            if position % READ_AHEAD_BLOCKS == SHORT_RANGE_BLOCKS && wait == Wait::ForDisk {
+                let bytes =
+                    NonZeroU64::new(2 * READ_AHEAD_BLOCKS as u64 * u64::from(handle.size()));
+                _ = rustix::fs::fadvise(&self.file, *handle.offset(), bytes, Advice::WillNeed);
+            }
+            let block = self.block(handle, wait, position < SHORT_RANGE_BLOCKS)?;
+            let (mut items, bytes) = (block.iter(), block.as_slice());
+            if position == 0 {
+                items.seek(&from);
+            }
+            let items = items.take_while(|item| item.compare_key(&to, bytes).is_lt());
+            Ok(Vec::from_iter(items.map(|item| item.materialize(bytes))))
+        });
+        blocks.flatten_ok()
+    }
+
+    /// Of the blocks that may hold a key from `first` to `last`.
+    fn handles<'a, K: AsRef<[u8]>>(
+        &'a self,
+        first: &[u8],
+        last: K,
+    ) -> impl Iterator<Item = BlockHandle> + use<'a, K> {
+        let (mut blocks, bytes) = (self.blocks.iter(), self.blocks.as_slice());
+        let is_found = blocks.seek(first, SeqNo::MAX);
+        // Each block is listed by its last key.
+        let blocks = is_found.then_some(blocks).into_iter().flatten();
+        blocks
+            .take_while_inclusive(move |block| block.compare_key(last.as_ref(), bytes).is_lt())
+            .map(|block| BlockHandle::new(block.offset, block.size))
+    }
+
+    fn block(&self, handle: BlockHandle, wait: Wait, should_cache: bool) -> Result<DataBlock> {
+        if let Some(block) = self.cache.get(*handle.offset()) {
+            meters::INDEX_READS.cache.inc();
+            return Ok(block);
+        }
+        let block = DataBlock::new(if wait == Wait::ForDisk || self.is_in_memory {
+            Block::from_file(&self.file, handle, CompressionType::None)?
+        } else {
+            self.block_from_page_cache(handle).ok_or(Error::WouldBlock)?
+        });
+        meters::INDEX_READS.file.inc();
+        if should_cache {
+            self.cache.insert(*handle.offset(), block.clone());
+        }
+        Ok(block)
+    }
+
+    /// A table that has just been written is all there. Any fault is left to a read that may wait.
+    fn block_from_page_cache(&self, handle: BlockHandle) -> Option<Block> {
+        let mut bytes = vec![0; handle.size() as usize];
+        let (to, offset) = (&mut [IoSliceMut::new(&mut bytes)], *handle.offset());
+        let length = rustix::io::preadv2(&self.file, to, offset, ReadWriteFlags::NOWAIT).ok()?;
+        Block::from_reader(&mut &bytes[..length], CompressionType::None).ok()
+    }
+}
+
+impl Drop for TableReader {
+    fn drop(&mut self) {
+        self.blocks.iter().for_each(|block| self.cache.remove(*block.offset));
+    }
+}

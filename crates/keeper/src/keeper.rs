@@ -389,7 +389,7 @@ impl Keeper {
             let goal = self.term.as_ref().map(|term| term.leader().known_committed());
             self.progress.observe(self.log.applied(), goal.unwrap_or(self.peers.committed()), now);
         } else {
-            self.progress.pause();
+            self.progress.observe_without_leader(self.log.applied(), self.peers.committed(), now);
         }
         let serving = leader.filter(|(_, lead)| lead.serving).map(|(id, lead)| (id, lead.ballot));
         if serving.is_some() {

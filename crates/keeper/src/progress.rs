@@ -25,6 +25,9 @@ pub(crate) struct Progress {
     slots_gained_per_second: f64,
     /// How fast the node itself moved in the last period.
     slots_per_second: Option<f64>,
+    /// The commit point when a leader was last heard.
+    last_led: Slot,
+    observed_at: Duration,
 }
 
 #[derive(Default)]
@@ -45,7 +48,22 @@ struct Sample {
 
 impl Progress {
     pub fn observe(&mut self, position: Slot, committed: Slot, now: Duration) {
-        self.slots_behind = committed - position;
+        self.last_led = committed;
+        self.measure(position, committed, now);
+    }
+
+    /// While the log stands still nobody feeds the node, so that time says nothing about its speed.
+    /// If the log has grown, there is a leader after all, which the node does not hear.
+    pub fn observe_without_leader(&mut self, position: Slot, committed: Slot, now: Duration) {
+        if committed > self.last_led {
+            return self.measure(position, committed, now);
+        }
+        let unfed = now - std::mem::replace(&mut self.observed_at, now);
+        self.sample.iter_mut().for_each(|sample| sample.at += unfed);
+    }
+
+    fn measure(&mut self, position: Slot, committed: Slot, now: Duration) {
+        (self.slots_behind, self.observed_at) = (committed - position, now);
         let is_late = now - self.goal.1 > DELAY_MAX;
         self.is_delayed =
             position < committed && (is_late || self.is_delayed && position < self.goal.0);
@@ -78,11 +96,6 @@ impl Progress {
     pub fn needs_longer_than(&self, time: Duration) -> bool {
         let reach = self.slots_per_second.map(|speed| speed * time.as_secs_f64());
         !self.keeping_up && reach.is_some_and(|slots| slots < self.slots_behind as f64)
-    }
-
-    /// Nobody feeds it just now, so the time until the next observation says nothing about its speed.
-    pub fn pause(&mut self) {
-        self.sample = None;
     }
 
     pub fn lag(&self) -> Lag {
@@ -132,6 +145,22 @@ impl Backlog {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_node_that_hears_its_leader_only_now_and_then_knows_that_it_is_behind() {
+        let is_keeping_up = |is_led: fn(u32) -> bool, committed: fn(u32) -> u64| {
+            let mut progress = Progress::default();
+            for step in 0..30 {
+                let observe =
+                    if is_led(step) { Progress::observe } else { Progress::observe_without_leader };
+                observe(&mut progress, Slot(0), Slot(committed(step)), PERIOD / 5 * step);
+            }
+            progress.is_keeping_up()
+        };
+        assert!(!is_keeping_up(|step| step % 2 == 0, u64::from));
+        assert!(!is_keeping_up(|step| step == 0, u64::from));
+        assert!(is_keeping_up(|step| step < 2, |step| step.min(1).into()), "the leader has died");
+    }
 
     #[test]
     fn the_time_for_a_backlog_goes_by_the_steady_pace_and_not_the_first_burst() {

@@ -179,7 +179,6 @@ impl Store {
             committed,
             low_on_space: false,
             standby_low_on_space: false,
-            pressure: 0.0,
         };
         let mut replies = Vec::new();
         for executed in executor.run(work)? {

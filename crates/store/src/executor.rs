@@ -44,8 +44,6 @@ pub struct Work {
     /// The log can do without a standby, so one that is nearly full gets cleaning, but stops no
     /// write and costs no history.
     pub standby_low_on_space: bool,
-    /// From 0 to 1, how much more crowded clients are than usual. Cleaning gives way to them.
-    pub pressure: f64,
 }
 
 /// One slot's batch, and the replies that may leave once it is committed.
@@ -101,7 +99,6 @@ impl Executor {
             before,
             after: self.tx.totals(),
             history_bytes: self.machine.history_bytes(&self.tx)?,
-            pressure: work.pressure,
             is_tight: work.low_on_space || work.standby_low_on_space,
         };
         // In slots after the commands', so that no reply waits for a chunk's bytes.

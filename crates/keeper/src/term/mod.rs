@@ -2,7 +2,6 @@
 //! what that takes with real bytes. Its uncommitted entries stay in the log when it ends.
 
 mod auditor;
-mod backpressure;
 mod backup;
 mod context;
 mod copy_fetcher;

@@ -15,7 +15,6 @@ use rand::rngs::StdRng;
 use store::gc::{Scanned, Scanner};
 use store::{Executed, Executor, Prefetched, Prefetcher, Proposal, Work};
 
-use super::backpressure::Backpressure;
 use super::context::Context;
 use super::replies::{Replies, tell};
 use super::throttle::{CatchUpThrottle, Laggards};
@@ -53,7 +52,6 @@ pub(super) struct Proposer {
     prefetcher: Prefetcher,
     gc_scanner: Scanner,
     throttle: CatchUpThrottle,
-    backpressure: Backpressure,
     replies: Replies,
 }
 
@@ -79,7 +77,6 @@ impl Proposer {
             last_batch_commands: 0,
             was_productive: false,
             throttle: CatchUpThrottle::new(cx.settings.timing().stall, cx.now),
-            backpressure: Backpressure::new(cx.now),
             replies: Replies::default(),
         }
     }
@@ -113,7 +110,6 @@ impl Proposer {
 
     pub fn observe(&mut self, leader: &Leader, laggards: impl FnOnce() -> Laggards, now: Duration) {
         let writes_held = self.queue.len() + self.executing.len() + self.replies.len();
-        self.backpressure.observe(writes_held, now);
         self.throttle.observe(leader.committed(), writes_held, laggards, now);
     }
 
@@ -268,7 +264,6 @@ impl Proposer {
             now: wall_clock,
             low_on_space,
             standby_low_on_space,
-            pressure: self.backpressure.pressure(),
         };
         let mut executor = self.executor.take().expect("checked above");
         cx.run(Lane::Executor, leader.ballot(), move || {

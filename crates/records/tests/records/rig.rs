@@ -78,7 +78,6 @@ impl Rig {
             now: self.now,
             low_on_space: self.low_on_space,
             standby_low_on_space: false,
-            pressure: 0.0,
         };
         let mut replies = Vec::new();
         for executed in self.executor.run(work).unwrap() {

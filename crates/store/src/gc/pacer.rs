@@ -9,10 +9,9 @@
 //! The longer a row is left, the likelier that it dies and costs nothing, so the log should be
 //! nearly full. And clients feel every burst, so the pace should be even. From a quarter of the
 //! room on, it is the least steady pace that keeps the log under the aim, going by the
-//! [`Forecast`]. While clients are pressed, it gives way and lets them use up the margin. Toward
-//! the end of that the pace climbs steeply whatever they feel, and at the limit they wait.
+//! [`Forecast`]. If that was wrong, the pace climbs through the margin, and at the limit clients wait.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use paxos::Slot;
 
@@ -31,9 +30,9 @@ const PACE_MAX: f64 = 32.0;
 const PACE_OVER_AIM: f64 = 2.0;
 const PACE_OVER_LIMIT: f64 = 4.0;
 
-/// The pace climbs with this power of the part of the margin that is used. It gets to the usual
-/// one at about seven tenths, so that much is there for giving way.
-const STEEPNESS: i32 = 8;
+/// The margin is this part of the room. The climb through it can cross 32/3 margins of rows that
+/// were expected to be dead and are not, which is about all the live ones.
+const MARGIN_DIVISOR: u64 = 8;
 
 /// Cleaning that is owed piles up to this many jobs, so that a burst after a lull is short.
 const OWED_JOBS_MAX: u64 = 16;
@@ -79,8 +78,6 @@ pub(crate) struct Run {
     pub after: Totals,
     /// How many of the live bytes are history.
     pub history_bytes: u64,
-    /// See [`Work::pressure`](crate::Work::pressure).
-    pub pressure: f64,
     /// Whether any node is low on space.
     pub is_tight: bool,
 }
@@ -105,13 +102,12 @@ impl Pacer {
     }
 
     /// Counts the time that has passed, and what clients did to the totals in it.
-    pub fn count(&mut self, Run { now, before, after, history_bytes, pressure, .. }: Run) {
+    pub fn count(&mut self, Run { now, before, after, history_bytes, .. }: Run) {
         self.pass_to = after.pass().map_or(Slot(0), |_| after.lap.end);
         let step = after.pass().map_or(0, |pass| pass.slots_total / PASS_STEPS);
         self.pass_step_to = self.pass_to.min(after.trim + step);
         // A longer history is kept for its own sake, and deserves room like any record.
         self.history_bytes = history_bytes.min(self.options.log_bytes_floor / 14);
-        let effort = if self.is_squeezing() { 1.0 } else { 1.0 - pressure };
         let written = after.log_bytes - before.log_bytes;
         let garbage = (written + before.live_bytes).saturating_sub(after.live_bytes);
         self.fresh_garbage_bytes += garbage;
@@ -119,36 +115,25 @@ impl Pacer {
 
         let (log_bytes, limit) = (self.log_bytes(after), self.limit(after));
         let room = limit - after.live_bytes;
-        let is_over_aim = log_bytes + self.margin(room) > limit;
+        let is_over_aim = log_bytes + room / MARGIN_DIVISOR > limit;
         self.ceiling = if is_over_aim { self.ceiling.max(limit) } else { limit };
         self.forecast.append(written, garbage, limit);
 
-        let most = self.owed_max();
-        let needs_space = is_over_aim || self.is_squeezing();
-        self.owed_bytes = if needs_space || self.cursor < self.pass_to {
-            let (rate, least) = match needs_space {
-                true => (self.options.idle_cleaning_bytes_per_second, PACE_OVER_AIM * effort),
-                false => (self.options.redeal_bytes_per_second, 0.0),
-            };
-            let for_time = rate as f64 * effort * elapsed.unwrap_or_default().as_secs_f64();
-            let topped_up = self.owed_bytes.saturating_add(for_time as i64).min(most);
-            let least = if log_bytes > limit { PACE_OVER_LIMIT } else { least };
-            let for_clients = (self.pace(after, effort).max(least) * written as f64) as i64;
-            if log_bytes >= self.ceiling {
-                // A second pass would find no more garbage, and clients would wait for it in vain.
-                let one_pass = (log_bytes as i64).max(most);
-                (self.owed_bytes.max(topped_up) + for_clients).min(one_pass)
-            } else {
-                (topped_up + for_clients).min(most)
-            }
+        let elapsed = elapsed.unwrap_or_default();
+        self.owed_bytes = if is_over_aim || self.is_squeezing() {
+            let rate = self.options.idle_cleaning_bytes_per_second;
+            let least = if log_bytes > limit { PACE_OVER_LIMIT } else { PACE_OVER_AIM };
+            self.owed_in_haste(after, rate, elapsed, self.pace(after).max(least) * written as f64)
+        } else if self.cursor < self.pass_to {
+            let rate = self.options.redeal_bytes_per_second;
+            self.owed_in_haste(after, rate, elapsed, self.pace(after) * written as f64)
         } else if self.garbage_bytes(after) > room / 4 {
             // An insert moves the aim away by about as much as an overwrite nears it.
             let inserted = after.value_bytes as f64 - before.value_bytes as f64;
             let neared =
                 2.0 * garbage as f64 - written as f64 - inserted * self.budget(after).header_part;
-            self.owed_bytes
-                .saturating_add((self.pace(after, effort) * neared) as i64)
-                .clamp(-most, most)
+            let owed = self.owed_bytes.saturating_add((self.pace(after) * neared) as i64);
+            owed.clamp(-self.owed_max(), self.owed_max())
         } else {
             0
         };
@@ -179,8 +164,7 @@ impl Pacer {
 
     /// Whether clients would soon have to wait, unless the pass speeds up.
     pub fn is_near_limit(&self, totals: Totals) -> bool {
-        let margin = self.margin(self.ceiling.saturating_sub(totals.live_bytes));
-        self.log_bytes(totals) + margin / 2 > self.ceiling
+        self.log_bytes(totals) + self.margin(totals) / 2 > self.ceiling
     }
 
     pub fn budget(&self, totals: Totals) -> Budget {
@@ -208,18 +192,30 @@ impl Pacer {
         self.forecast.append(bytes, 0, limit);
     }
 
-    /// `effort` is how much of it is kept up, unless the limit is near.
-    fn pace(&self, totals: Totals, effort: f64) -> f64 {
-        let margin = self.margin(self.ceiling - totals.live_bytes).max(1);
+    /// For a pass that goes on without clients too, at `rate` bytes a second on top of their pace.
+    fn owed_in_haste(&self, totals: Totals, rate: u64, elapsed: Duration, for_clients: f64) -> i64 {
+        let (most, log_bytes) = (self.owed_max(), self.log_bytes(totals));
+        let for_time = rate as f64 * elapsed.as_secs_f64();
+        let topped_up = self.owed_bytes.saturating_add(for_time as i64).min(most);
+        if log_bytes < self.ceiling {
+            return (topped_up + for_clients as i64).min(most);
+        }
+        // A second pass would find no more garbage, and clients would wait for it in vain.
+        let one_pass = (log_bytes as i64).max(most);
+        (self.owed_bytes.max(topped_up) + for_clients as i64).min(one_pass)
+    }
+
+    /// In bytes cleaned per client byte.
+    fn pace(&self, totals: Totals) -> f64 {
+        let margin = self.margin(totals).max(1);
         let (log_bytes, aim) = (self.log_bytes(totals), self.ceiling.saturating_sub(margin));
         let steady = self.forecast.pace(aim.saturating_sub(log_bytes), self.garbage_bytes(totals));
         let margin_used = log_bytes.saturating_sub(aim) as f64 / margin as f64;
-        (steady.min(PACE_MAX) * effort + PACE_MAX * margin_used.powi(STEEPNESS)).min(PACE_MAX)
+        (steady + PACE_MAX * margin_used.powi(2)).min(PACE_MAX)
     }
 
-    /// By default at least 0.4 s of the peak.
-    fn margin(&self, room: u64) -> u64 {
-        (self.options.log_bytes_floor / 14).clamp(room / 16, room / 4)
+    fn margin(&self, totals: Totals) -> u64 {
+        self.ceiling.saturating_sub(totals.live_bytes) / MARGIN_DIVISOR
     }
 
     fn is_squeezing(&self) -> bool {
@@ -256,14 +252,7 @@ mod tests {
         let options = Options::new(Default::default(), Default::default(), &tuning);
         let mut gc_pacer = Pacer::new(options, before);
         let now = SystemTime::UNIX_EPOCH;
-        gc_pacer.count(Run {
-            now,
-            before,
-            after,
-            history_bytes: 0,
-            pressure: 0.0,
-            is_tight: false,
-        });
+        gc_pacer.count(Run { now, before, after, history_bytes: 0, is_tight: false });
         assert!(gc_pacer.clients_must_wait(after));
         assert!(gc_pacer.owed_bytes() <= after.log_bytes);
     }

@@ -113,29 +113,6 @@ fn the_bound_has_slack_even_when_the_forecast_is_wrong() {
 }
 
 #[test]
-fn cleaning_gives_way_to_a_crowd_but_only_while_there_is_room() {
-    for hot in [120, 2] {
-        let (folder, disk, _) = in_memory(&scaled());
-        let (mut rig, mut rng) = (Rig::new(folder, scaled()), StdRng::seed_from_u64(1));
-        fill(&mut rig, 120);
-        let mut jobs_during = |writes, pressure| {
-            rig.pressure = pressure;
-            let write = |_| {
-                let jobs = rig.write(vec![put(rng.random_range(0..hot), 8000)]);
-                assert!(!rig.executor.clients_must_wait());
-                assert!(bytes_on(&*disk) <= scaled().log_bytes_floor);
-                jobs
-            };
-            (0..writes).map(write).sum::<usize>()
-        };
-        let usual = jobs_during(1000, 0.0);
-        let (at_first, later) = (jobs_during(8, 1.0), jobs_during(1000, 1.0));
-        println!("{hot} hot: {usual} jobs as usual, {at_first} at first and {later} later");
-        assert!(at_first <= 2 && later > usual / 2);
-    }
-}
-
-#[test]
 fn a_flusher_that_was_held_up_trims_as_it_catches_up() {
     let options = Options { checkpoint_bytes: 2 * SEGMENT, ..scaled() };
     let (folder, disk, _) = in_memory(&options);

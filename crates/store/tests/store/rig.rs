@@ -26,7 +26,6 @@ pub struct Rig {
     pub log: Vec<Entry>,
     pub committed: Map,
     pub low_on_space: bool,
-    pub pressure: f64,
     pub run_bytes_max: usize,
     in_flight: VecDeque<(Entry, Vec<Vec<Step>>)>,
     ahead: Map,
@@ -72,7 +71,6 @@ impl Rig {
             log: Vec::new(),
             committed: Map::new(),
             low_on_space: false,
-            pressure: 0.0,
             run_bytes_max: usize::MAX,
             in_flight: VecDeque::new(),
             ahead: Map::new(),
@@ -145,7 +143,6 @@ impl Rig {
             now: self.now,
             low_on_space: self.low_on_space,
             standby_low_on_space: false,
-            pressure: self.pressure,
         };
         let (mut commands, mut replies) = (commands.into_iter(), Vec::new());
         for executed in self.executor.run(work).unwrap() {

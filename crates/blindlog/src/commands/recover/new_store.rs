@@ -105,7 +105,6 @@ impl<'a> NewStore<'a> {
                 now: SystemTime::now(),
                 low_on_space: false,
                 standby_low_on_space: false,
-                pressure: 0.0,
             })?;
             if executed.is_empty() {
                 drop(executor);

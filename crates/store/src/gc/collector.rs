@@ -189,6 +189,7 @@ impl Collector {
             return Ok(());
         }
         drop(rows);
+        tracing::info!(values = set.len(), "counted the live values");
         let live = Live { set: std::mem::take(set), end: snapshot.applied(), ..Live::default() };
         let (died, missing) = Default::default();
         let mut inventory =

@@ -16,7 +16,7 @@ import (
 	"flag"
 	"log"
 	"os"
-	"runtime/debug"
+	"runtime"
 	"strings"
 	"time"
 
@@ -54,10 +54,8 @@ var (
 func main() {
 	log.SetFlags(0)
 	flag.Parse()
-	// The stock client allocates several times each value's size, and little of it lives long.
-	debug.SetGCPercent(400)
-
 	r := newRun(connect(), plan())
+	defer runtime.KeepAlive(warmHeap())
 	r.watch()
 	r.pace()
 	r.awaitEvents()
@@ -66,6 +64,19 @@ func main() {
 	if len(r.wrong) > 0 {
 		log.Fatalf("%d wrong answers", len(r.wrong))
 	}
+}
+
+// warmHeap touches the memory that the run will use: a VM can be so slow to supply new pages that
+// requests pile up, and those need more. It returns ballast, which keeps collections rare.
+func warmHeap() []byte {
+	const ballastBytes = 768 << 20
+	ballast := make([]byte, ballastBytes)
+	touched := make([]byte, ballastBytes*3/2)
+	for at := 0; at < len(touched); at += 4096 {
+		touched[at] = 1
+	}
+	runtime.GC()
+	return ballast
 }
 
 // connect makes clients with the library's defaults, and opens their connections.

@@ -1,4 +1,4 @@
-// Sends each operation when it is due, however many are unanswered, and records what comes back.
+// Sends each operation when it is due, and records what comes back.
 // What can be checked without the history is checked here: an answer's shape, and its values' bytes.
 
 package main
@@ -20,8 +20,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// Past this many unanswered requests, new ones count as refused and are not sent.
-const inFlightMax = 50_000
+// Past this many unanswered requests, new ones wait, and their latency runs. Without a limit, one
+// stall grows the heap so fast that the client never recovers.
+const inFlightMax = 10_000
 
 type run struct {
 	clients []*clientv3.Client
@@ -49,7 +50,7 @@ func bounded() (context.Context, context.CancelFunc) {
 }
 
 func (r *run) pace() {
-	// Workers are kept, because growing a new goroutine's stack for each call costs a tenth of it.
+	// Workers are kept, so that a new goroutine's stack need not grow for each call.
 	var workers sync.WaitGroup
 	work, hired := make(chan int), 0
 	r.start = time.Now()
@@ -60,8 +61,7 @@ func (r *run) pace() {
 		case work <- index:
 		default:
 			if hired++; hired > inFlightMax {
-				o.outcome, o.sent, o.returned = history.Refused, o.due, o.due
-				r.fail(o, "not sent: too many requests are unanswered")
+				work <- index
 				continue
 			}
 			workers.Go(func() {
@@ -89,7 +89,11 @@ func (r *run) perform(index int) {
 	if o.puts() > 0 {
 		call = r.put
 	}
-	o.sent = time.Since(r.start)
+	if o.sent = time.Since(r.start); o.sent-o.due > *timeout {
+		o.outcome, o.returned = history.Refused, o.sent
+		r.fail(o, "not sent: too many requests are unanswered")
+		return
+	}
 	header, err := call(ctx, r.clients[index%len(r.clients)], index)
 	o.returned = time.Since(r.start)
 	switch {

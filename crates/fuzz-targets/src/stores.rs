@@ -173,6 +173,7 @@ impl Store {
         let (now, committed) = (SystemTime::UNIX_EPOCH, self.reader.snapshot().into());
         let work = Work {
             commands,
+            warmed: usize::MAX,
             bytes_max: usize::MAX,
             chunk,
             now,

@@ -75,6 +75,9 @@ pub(crate) enum TermResult {
         batches: Vec<Executed>,
     },
     Prefetched(Prefetched),
+    Warmed {
+        job: u64,
+    },
     Scanned(Scanned),
     Replicator(ReplicatorResult),
     Audited(MemberId, Finding),

@@ -39,6 +39,11 @@ pub static COMPACTED_BYTES: LazyLock<IntCounter> = LazyLock::new(|| {
     register_int_counter!("blindlog_compacted_bytes_total", help).expect(UNIQUE)
 });
 
+pub static COLD_WRITES: LazyLock<IntCounter> = LazyLock::new(|| {
+    let help = "Writes that this keeper, as leader, has put off until their reads were in memory.";
+    register_int_counter!("blindlog_cold_writes_total", help).expect(UNIQUE)
+});
+
 pub static BODY_READS: LazyLock<BodyReads> = LazyLock::new(|| {
     let help = "Values that this keeper has read, by where it found them.";
     let all = register_int_counter_vec!("blindlog_value_reads_total", help, &["source"]);

@@ -88,6 +88,7 @@ impl Leader<'_> {
             let work = Work {
                 committed,
                 commands,
+                warmed: usize::MAX,
                 bytes_max: usize::MAX,
                 chunk,
                 now: SystemTime::now(),

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 
 use crate::gc::{Chunk, Rewriter, Run};
-use crate::{Options, Prefetched, Proposal, Reader, Result, StateMachine, Transaction};
+use crate::{
+    Error, Options, Prefetched, Proposal, Reader, Result, StateMachine, Transaction, Wait,
+};
 
 /// The most that one command may write, and the most that its reply may hold. With what shares its
 /// batch and its message, that is well within the 128 MiB of a link's frame and an acceptor's queue.
@@ -27,6 +29,7 @@ pub struct Executor {
     pub(crate) options: Options,
     tx: Transaction,
     pub(crate) rewriter: Rewriter,
+    passed_over: Vec<usize>,
 }
 
 pub struct Work {
@@ -34,6 +37,8 @@ pub struct Work {
     /// slots that the executor takes for its own.
     pub committed: Prefetched,
     pub commands: Vec<Bytes>,
+    /// So many of the first may wait for the disk. Any other that would is [passed over](Executor::passed_over).
+    pub warmed: usize,
     /// The run takes no further command once its batches and replies hold this much.
     pub bytes_max: usize,
     /// From this executor's [`Scanner`](crate::gc::Scanner).
@@ -68,7 +73,7 @@ impl Executor {
     ) -> Self {
         let tx = Transaction::new(reader.snapshot(), Some(rng));
         let rewriter = Rewriter::new(options.clone(), tx.totals());
-        Self { reader, machine, options, tx, rewriter }
+        Self { reader, machine, options, tx, rewriter, passed_over: Vec::new() }
     }
 
     /// Runs the first command, and as many after it as fit: a small command may write, return or
@@ -82,6 +87,12 @@ impl Executor {
         self.reader.shared.watch(executed)
     }
 
+    /// The positions of the commands that the last run undid because they would have waited for the
+    /// disk. The replies are those of the others. A [`Warmer`](crate::Warmer) should see to them.
+    pub fn passed_over(&self) -> &[usize] {
+        &self.passed_over
+    }
+
     /// Whether the log is at its limit, so that commands must wait for garbage collection.
     pub fn clients_must_wait(&self) -> bool {
         self.rewriter.pacer.clients_must_wait(self.tx.totals())
@@ -89,11 +100,10 @@ impl Executor {
     }
 
     fn try_run(&mut self, work: Work) -> Result<Vec<Executed>> {
-        let unforeseen = work.commands.get(work.committed.commands..).unwrap_or_default();
         self.tx.refresh(work.committed, work.now, work.low_on_space);
-        self.machine.prepare(unforeseen, &mut self.tx)?;
+        self.passed_over.clear();
         let before = self.tx.totals();
-        let mut executed = self.execute(work.commands, work.bytes_max)?;
+        let mut executed = self.execute(work.commands, work.warmed, work.bytes_max)?;
         let run = Run {
             now: work.now,
             before,
@@ -109,12 +119,17 @@ impl Executor {
         Ok(executed)
     }
 
-    fn execute(&mut self, commands: Vec<Bytes>, bytes_max: usize) -> Result<Vec<Executed>> {
+    fn execute(
+        &mut self,
+        commands: Vec<Bytes>,
+        warmed: usize,
+        bytes_max: usize,
+    ) -> Result<Vec<Executed>> {
         let mut executed = Vec::new();
         let mut replies = Vec::new();
         // The sealed batches, and all replies.
         let mut held_bytes = 0;
-        for command in commands {
+        for (position, command) in commands.into_iter().enumerate() {
             if replies.len() >= self.options.batch_commands_max
                 || self.tx.open_bytes() >= self.options.batch_bytes_max
             {
@@ -122,13 +137,16 @@ impl Executor {
                 held_bytes += self.tx.open_bytes();
                 executed.push(self.seal(std::mem::take(&mut replies))?);
             }
-            let reply = self.machine.execute(command, &mut self.tx)?;
-            let reply = self.end_command(reply.len()).map(|()| reply);
-            held_bytes += reply.as_ref().map_or(0, Bytes::len);
-            let is_full = reply.is_err()
+            let wait = if position < warmed { Wait::ForDisk } else { Wait::Never };
+            let reply = self.execute_one(command, wait)?;
+            held_bytes += reply.iter().flatten().map(Bytes::len).sum::<usize>();
+            let is_full = matches!(reply, Some(Err(TooLarge)))
                 || held_bytes + self.tx.open_bytes() >= bytes_max
                 || self.tx.read_bytes() >= RUN_READ_BYTES_MAX;
-            replies.push(reply);
+            match reply {
+                Some(reply) => replies.push(reply),
+                None => self.passed_over.push(position),
+            }
             if is_full {
                 break;
             }
@@ -138,6 +156,20 @@ impl Executor {
             executed.push(self.seal(replies)?);
         }
         Ok(executed)
+    }
+
+    /// None if it would have waited for the disk.
+    fn execute_one(&mut self, command: Bytes, wait: Wait) -> Result<Option<Reply>> {
+        self.tx.wait = wait;
+        let reply = self.machine.execute(command, &mut self.tx);
+        self.tx.wait = Wait::ForDisk;
+        if let Err(Error::WouldBlock) = reply {
+            self.tx.discard();
+            meters::COLD_WRITES.inc();
+            return Ok(None);
+        }
+        let reply = reply?;
+        Ok(Some(self.end_command(reply.len()).map(|()| reply)))
     }
 
     fn housekeep(&mut self) -> Result<()> {

@@ -46,6 +46,7 @@ mod snapshot;
 mod totals;
 mod transaction;
 mod value_files;
+mod warmer;
 
 use bytes::Bytes;
 
@@ -69,6 +70,7 @@ pub use row::{Footprint, Row};
 pub use snapshot::{InMemory, SEARCHED_VALUES_MAX, Snapshot};
 pub use totals::{Pass, PassProgress};
 pub use transaction::{Proposal, Transaction};
+pub use warmer::Warmer;
 
 /// Code that reads and writes the map. It runs only on the leader, and only what it writes is
 /// replicated, so it is free to use clocks and randomness.
@@ -76,10 +78,13 @@ pub trait StateMachine: Send + Sync + 'static {
     /// Runs one command after all earlier ones, committed or not, and returns its reply.
     /// An error means a fault of this keeper; a command that is rejected gets a reply.
     /// One that writes or returns more than [`COMMAND_BYTES_MAX`] is undone, but only afterwards.
+    ///
+    /// It must pass on [`Error::WouldBlock`] like any other error. The command is then undone, and
+    /// run again, once by the [`Warmer`] and once in earnest. So it must change nothing but `tx`.
     fn execute(&self, command: Bytes, tx: &mut Transaction) -> Result<Bytes>;
 
-    /// Shown some commands just before they run, to [prefetch](Transaction::prefetch) what they
-    /// will read. It may be called beside `execute`, with a transaction that lacks the latest writes.
+    /// May be shown commands while they queue, to [prefetch](Transaction::prefetch) what they
+    /// will read. It is called beside `execute`, with a transaction that lacks the latest writes.
     fn prepare(&self, _commands: &[Bytes], _tx: &mut Transaction) -> Result<()> {
         Ok(())
     }

@@ -20,7 +20,7 @@ const GATHERED_ROWS_MAX: usize = 32_768;
 /// A snapshot, and the rows of it that the first few commands of a run will read.
 pub struct Prefetched {
     pub(crate) snapshot: Snapshot,
-    pub(crate) commands: usize,
+    commands: usize,
     pub(crate) rows: Vec<(Short, Option<Row>)>,
 }
 

@@ -46,6 +46,8 @@ pub struct Transaction {
     command_bytes: usize,
     /// What this run has read, in bytes of bodies or their worth in scanned rows.
     read_bytes: Cell<usize>,
+    /// Reading more fails with [`Error::WouldBlock`].
+    pub(crate) read_bytes_max: usize,
     /// The batches in flight, which end at `slot`, and what they write.
     in_flight: VecDeque<Proposal>,
     ahead: Memtable,
@@ -175,6 +177,7 @@ impl Transaction {
             undo: Vec::new(),
             command_bytes: 0,
             read_bytes: Cell::new(0),
+            read_bytes_max: usize::MAX,
             in_flight: VecDeque::new(),
             ahead: Memtable::default(),
             prefetched: HashMap::new(),
@@ -310,6 +313,11 @@ impl Transaction {
         row.address().inspect(|&it| self.committed.shared.entries.values.files.announce(it));
     }
 
+    fn count_read(&self, bytes: usize) -> Result<()> {
+        self.read_bytes.update(|before| before + bytes);
+        if self.read_bytes() > self.read_bytes_max { Err(Error::WouldBlock) } else { Ok(()) }
+    }
+
     fn old_body(&self, row: &Row) -> Result<Bytes> {
         let bodies = self.committed.shared.bodies();
         row.body_or_place().cloned().or_else(|place| bodies.read_once(place))
@@ -375,14 +383,14 @@ impl View for Transaction {
         let open = open.map(|(key, pending)| Ok((key.clone(), pending.row.clone())));
         let layers = vec![Box::new(open), self.ahead.layer(range)];
         let rows = self.committed.scan_under(layers, range, self.wait);
-        Box::new(rows.inspect(|_| self.read_bytes.update(|bytes| bytes + ROW_SCAN_COST)))
+        Box::new(rows.map(|row| self.count_read(ROW_SCAN_COST).and(row)))
     }
 
     fn bodies(&self, rows: &[Row]) -> Result<Vec<Bytes>> {
+        self.count_read(rows.iter().map(Row::body_len).sum())?;
         let bodies = Vec::from_iter(rows.iter().map(|row| self.uncommitted_body(row)));
         let places = Vec::from_iter(bodies.iter().filter_map(|body| body.as_ref().err().copied()));
         let mut committed = self.committed.bodies_at(&places, self.wait)?.into_iter();
-        self.read_bytes.update(|bytes| bytes + rows.iter().map(Row::body_len).sum::<usize>());
         Ok(bodies.into_iter().filter_map(|body| body.ok().or_else(|| committed.next())).collect())
     }
 }

@@ -3,6 +3,7 @@
 
 mod auditor;
 mod backup;
+mod cold_writes;
 mod context;
 mod copy_fetcher;
 mod leader_transfer;
@@ -313,6 +314,9 @@ impl Term {
             }
             (TermResult::Prefetched(found), Stage::Serving { proposer, .. }) => {
                 proposer.finish_prefetching(found);
+            }
+            (TermResult::Warmed { job }, Stage::Serving { proposer, .. }) => {
+                proposer.finish_warming(job);
             }
             (TermResult::Scanned(scanned), Stage::Serving { proposer, .. }) => {
                 proposer.finish_scanning(scanned);

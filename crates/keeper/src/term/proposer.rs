@@ -15,6 +15,7 @@ use rand::rngs::StdRng;
 use store::gc::{Scanned, Scanner};
 use store::{Executed, Executor, Prefetched, Prefetcher, Proposal, Work};
 
+use super::cold_writes::ColdWrites;
 use super::context::Context;
 use super::replies::{Replies, tell};
 use super::throttle::{CatchUpThrottle, Laggards};
@@ -37,6 +38,7 @@ const RUN_COMMANDS_MIN: usize = 64;
 
 pub(super) struct Proposer {
     queue: WriteQueue,
+    cold: ColdWrites,
     closed: bool,
     had_quorum_at: Duration,
     /// None while a job has it.
@@ -66,6 +68,7 @@ impl Proposer {
         ));
         Self {
             queue: WriteQueue::default(),
+            cold: ColdWrites::new(&executor),
             closed: false,
             had_quorum_at: cx.now,
             prefetcher: Prefetcher::new(&executor),
@@ -86,9 +89,10 @@ impl Proposer {
         // every write waits this long, and must still commit before another machine's clock ends it.
         let deadline = cx.now + cx.settings.tuning.request_timeout / 4;
         let mut refused = Vec::new();
+        let room = cx.settings.tuning.queue_bytes.saturating_sub(self.cold.bytes());
         for write in writes {
-            if self.queue.bytes() < cx.settings.tuning.queue_bytes {
-                self.queue.push(Queued { from, write, deadline });
+            if self.queue.bytes() < room {
+                self.queue.push(Queued { from, write, deadline, is_warmed: false });
             } else {
                 refused.push(((from, write.request_id), Outcome::Refused(Refusal::Busy)));
             }
@@ -99,13 +103,16 @@ impl Proposer {
     /// Hands back the commands that wait, and executes nothing more.
     pub fn close(&mut self, ballot: Ballot, out: &mut Outbox) {
         self.closed = true;
-        let untouched = self.queue.take_all().into_iter().map(|queued| queued.client());
+        let untouched = self.take_unexecuted().into_iter().map(|queued| queued.client());
         tell(untouched.map(|client| (client, Outcome::Returned(ballot))).collect(), out);
     }
 
     /// Whether every command that was executed has been answered.
     pub fn is_idle(&self) -> bool {
-        self.executor.is_some() && self.replies.is_empty() && self.queue.is_empty()
+        self.executor.is_some()
+            && self.replies.is_empty()
+            && self.queue.is_empty()
+            && self.cold.bytes() == 0
     }
 
     pub fn observe(&mut self, leader: &Leader, laggards: impl FnOnce() -> Laggards, now: Duration) {
@@ -128,8 +135,8 @@ impl Proposer {
         }
         let is_outage = cx.now - self.had_quorum_at > cx.settings.patience();
         let refused =
-            if is_outage { self.queue.take_all() } else { self.queue.take_expired(cx.now) };
-        for queued in refused {
+            if is_outage { self.take_unexecuted() } else { self.queue.take_expired(cx.now) };
+        for queued in refused.into_iter().chain(self.cold.take_expired(cx.now)) {
             let refusal = if leader.has_quorum() { Refusal::Busy } else { Refusal::NoLeader };
             outcomes.push((queued.client(), Outcome::Refused(refusal)));
         }
@@ -140,6 +147,7 @@ impl Proposer {
             self.scan_for_gc(leader.ballot(), cx);
             self.execute(leader, wall_clock, cx);
             self.prefetch(leader.ballot(), cx);
+            self.cold.start_jobs(leader.ballot(), cx);
         }
     }
 
@@ -151,6 +159,7 @@ impl Proposer {
         first: Slot,
     ) -> Vec<Proposal> {
         self.gc_scanner.consult(&executor);
+        self.cold.take_from(&mut self.executing, executor.passed_over());
         self.executor = Some(executor);
         self.was_productive = !batches.is_empty();
         self.requeue_after(batches.iter().map(|executed| executed.replies.len()).sum());
@@ -176,6 +185,10 @@ impl Proposer {
         self.prefetcher.finish(found);
     }
 
+    pub fn finish_warming(&mut self, job: u64) {
+        self.queue.put_back(self.cold.finish(job).into_iter());
+    }
+
     pub fn finish_scanning(&mut self, scanned: Scanned) {
         self.gc_scanner.finish(scanned);
     }
@@ -187,6 +200,10 @@ impl Proposer {
         let unknown = self.replies.clients().chain(executing);
         outcomes.extend(unknown.map(|client| (client, Outcome::Refused(Refusal::TimedOut))));
         tell(outcomes, cx.out);
+    }
+
+    fn take_unexecuted(&mut self) -> Vec<Queued> {
+        self.cold.take_all().into_iter().chain(self.queue.take_all()).collect()
     }
 
     /// Puts the commands that the run did not reach back at the front of the queue, in order.
@@ -259,6 +276,7 @@ impl Proposer {
         let work = Work {
             committed: self.prefetcher.take(),
             commands,
+            warmed: self.executing.iter().take_while(|queued| queued.is_warmed).count(),
             bytes_max,
             chunk,
             now: wall_clock,

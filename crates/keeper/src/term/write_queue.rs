@@ -23,6 +23,8 @@ pub(super) struct Queued {
     pub from: KeeperId,
     pub write: Write,
     pub deadline: Duration,
+    /// What it reads has been fetched from the disk once, so it is not passed over again.
+    pub is_warmed: bool,
 }
 
 impl Queued {

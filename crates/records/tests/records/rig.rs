@@ -73,6 +73,7 @@ impl Rig {
         let work = Work {
             committed,
             commands,
+            warmed: usize::MAX,
             bytes_max: usize::MAX,
             chunk,
             now: self.now,

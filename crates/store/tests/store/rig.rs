@@ -138,6 +138,7 @@ impl Rig {
         let work = Work {
             committed: self.reader.snapshot().into(),
             commands: commands.iter().map(encode).collect(),
+            warmed: usize::MAX,
             bytes_max: self.run_bytes_max,
             chunk,
             now: self.now,

@@ -100,6 +100,7 @@ impl<'a> NewStore<'a> {
             let executed = executor.run(Work {
                 committed: self.reader().snapshot().into(),
                 commands: queue.clone(),
+                warmed: usize::MAX,
                 bytes_max: STEP_BYTES,
                 chunk: None,
                 now: SystemTime::now(),

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use etcd_proto::compare::{CompareTarget, TargetUnion};
 use etcd_proto::{CompactionRequest, Compare, DeleteRangeRequest, DeleteRangeResponse, KeyValue};
 use etcd_proto::{PutRequest, PutResponse, RangeRequest, RangeResponse, RequestOp, ResponseHeader};
-use etcd_proto::{TxnRequest, TxnResponse, request_op};
+use etcd_proto::{TxnRequest, TxnResponse, request_op, response_op};
 use prost::Message;
 use records::{Budget, Failure, Request};
 use store::{Pass, Snapshot};
@@ -71,15 +71,23 @@ impl Operation {
                     target_union: Some(TargetUnion::ModRevision(if_revision)),
                     ..Default::default()
                 }],
-                success: vec![RequestOp {
-                    request: Some(request_op::Request::RequestPut(put(key, bytes))),
-                }],
+                // If the read has to wait for the disk, the put must be undone.
+                success: Vec::from(
+                    [
+                        request_op::Request::RequestPut(put(key, bytes)),
+                        request_op::Request::RequestRange(RangeRequest {
+                            key: key_bytes(key ^ 1),
+                            ..Default::default()
+                        }),
+                    ]
+                    .map(|request| RequestOp { request: Some(request) }),
+                ),
                 failure: Vec::new(),
             }),
             Self::Delete { ref keys } => Request::DeleteRange(DeleteRangeRequest {
                 key: key_bytes(keys.start),
                 range_end: key_bytes(keys.end),
-                prev_kv: false,
+                prev_kv: true,
             }),
             Self::Compact { revision } => Request::Compact(CompactionRequest { revision }),
         };
@@ -114,14 +122,24 @@ impl Model {
                 if succeeds {
                     self.put(key, (number, bytes));
                 }
-                TxnResponse::decode(reply)
-                    .is_ok_and(|it| it.succeeded == succeeds && is_at(it.header, self.revision))
+                let expected = succeeds.then(|| Vec::from_iter(self.key_value(key ^ 1)));
+                TxnResponse::decode(reply).is_ok_and(|mut it| {
+                    let read = match it.responses.pop().and_then(|last| last.response) {
+                        Some(response_op::Response::ResponseRange(range)) => Some(range.kvs),
+                        _ => None,
+                    };
+                    it.succeeded == succeeds && is_at(it.header, self.revision) && read == expected
+                })
             }
             Operation::Delete { ref keys } => {
+                let expected = Vec::from_iter(keys.clone().filter_map(|key| self.key_value(key)));
                 let deleted = keys.clone().filter_map(|key| self.records.remove(&key)).count();
                 self.revision += i64::from(deleted > 0);
-                DeleteRangeResponse::decode(reply)
-                    .is_ok_and(|it| it.deleted == deleted as i64 && is_at(it.header, self.revision))
+                DeleteRangeResponse::decode(reply).is_ok_and(|it| {
+                    it.deleted == deleted as i64
+                        && is_at(it.header, self.revision)
+                        && it.prev_kvs == expected
+                })
             }
             // Whether it is rejected depends on the leader's clock. It changes no present record.
             Operation::Compact { .. } => true,
@@ -147,13 +165,7 @@ impl Model {
             Err(Failure::Rejected(rejection)) => panic!("P4: a read was rejected: {rejection}"),
         };
         let is_known = |it: &KeyValue| self.records.keys().any(|&key| key_bytes(key) == it.key);
-        let expected = self.records.iter().map(|(&key, record)| KeyValue {
-            key: key_bytes(key),
-            create_revision: record.created,
-            mod_revision: record.modified,
-            version: record.version,
-            value: value_bytes(record.value),
-        });
+        let expected = self.records.keys().filter_map(|&key| self.key_value(key));
         if !expected.eq(response.kvs.iter().cloned()) {
             assert!(response.kvs.iter().all(is_known), "P4: a deleted record is back");
             panic!("P1: a record does not read back as it was written");
@@ -161,6 +173,16 @@ impl Model {
         let revision = response.header.map(|header| header.revision);
         assert!(revision == Some(self.revision), "P4: the revision is wrong");
         Ok(())
+    }
+
+    fn key_value(&self, key: u8) -> Option<KeyValue> {
+        self.records.get(&key).map(|record| KeyValue {
+            key: key_bytes(key),
+            create_revision: record.created,
+            mod_revision: record.modified,
+            version: record.version,
+            value: value_bytes(record.value),
+        })
     }
 
     fn put(&mut self, key: u8, value: (usize, usize)) {

@@ -29,6 +29,8 @@ pub(crate) struct Monitor {
     clock: Duration,
     clock_set_at: Duration,
     sampled_at: Duration,
+    /// [`Log::jammed_for`], by that clock.
+    jammed_for: Duration,
     disk: DiskMonitor,
     link: LinkMonitor,
     loss: Loss,
@@ -75,6 +77,7 @@ impl Monitor {
             clock: Duration::ZERO,
             clock_set_at: now,
             sampled_at: Duration::ZERO,
+            jammed_for: Duration::ZERO,
             disk: DiskMonitor::default(),
             link: LinkMonitor::new(settings.quorums),
             loss: Loss::new(settings.quorums),
@@ -185,7 +188,8 @@ impl Monitor {
             return;
         }
         self.sampled_at = now;
-        self.disk.sample(scene.log, scene.log.jammed_for(scene.now).min(now), &limits, now);
+        self.jammed_for = scene.log.jammed_for(scene.now).min(self.jammed_for + elapsed);
+        self.disk.sample(scene.log, self.jammed_for, &limits, now);
         let Scene { settings, log, peers, .. } = *scene;
         self.loss.sample(elapsed, &limits, now);
         let share_bytes = log.committed_bytes() / settings.dealer.batch_to_share_ratio();

@@ -46,13 +46,24 @@ fn a_keeper_that_starts_over_is_not_outrun_by_the_trim_point() {
 
 #[test]
 fn a_leader_whose_clock_jumps_does_not_take_the_acceptors_for_slow() {
+    jump_the_leaders_clock(|story, leader| {
+        story.kill_keepers_but(leader);
+        story.wait(3000 * MS);
+    });
+}
+
+#[test]
+fn a_leader_whose_clock_jumps_does_not_take_its_disk_for_hung() {
+    jump_the_leaders_clock(|story, _| story.wait(500 * MS));
+}
+
+fn jump_the_leaders_clock(prepare: fn(&mut Story, Node)) {
     let mut story =
         calm(Tuning { window_slots: 1, ..Tuning::default() }, |it| it.latency = 10 * MS);
     story.require_service("the first start");
     let leader = story.leader();
     let (index, node) = (usize::from(leader.0), Node::Keeper(leader));
-    story.kill_keepers_but(node);
-    story.wait(3000 * MS);
+    prepare(&mut story, node);
     let ballot = story.world.keepers[index].ballot();
     let cut = Cut { until: story.world.cx.now + 200 * MS, holds: true };
     (1..=7).for_each(|id| story.world.cx.cut(acceptor(id), node, cut));

@@ -13,11 +13,14 @@ impl Story {
     pub(super) fn deal_all_afresh(&mut self) {
         tracing::info!("story: every value is dealt afresh");
         let (end, timeout) = (self.world.cx.oracle.votes.end(), self.world.cx.scenario.timeout());
-        self.world.ask_for_a_pass(Pass::Values);
-        self.wait(timeout * 5);
-        // A pass gives way to clients, so only without them is there a time by which it is due.
-        self.world.are_clients_away = true;
-        self.wait(timeout * 2);
+        // It may need a second lap, and clients may halve its pace.
+        let (do_clients_leave, laps) = self.world.cx.dice.pick(&[(true, 2.0), (false, 4.0)]);
+        if do_clients_leave {
+            self.world.ask_for_a_pass(Pass::Values);
+            self.wait(timeout * 5);
+            self.world.are_clients_away = true;
+            self.wait(timeout * 2);
+        }
 
         let is_clean = |world: &World| {
             world.cx.scenario.seating == Seating::Fixed
@@ -29,23 +32,26 @@ impl Story {
             self.world.seated_keepers().filter_map(|host| Some(host.usage()?.log_bytes));
         let lap = log_bytes.max().unwrap_or(0) as f64
             / self.world.cx.scenario.store.redeal_bytes_per_second as f64;
-        // It may be on its second lap.
-        self.require_paced("a pass over the values", Duration::from_secs_f64(2.0 * lap), |world| {
-            let Some(usage) =
-                world.leader().and_then(|it| world.keepers[usize::from(it.0)].usage())
-            else {
-                return false;
-            };
-            let is_done = usage.dealt_from >= end && is_clean(world);
-            if !is_done
-                && usage.pass.is_none_or(|it| it.kind != Pass::Values)
-                && world.cx.now >= asks_at
-            {
-                asks_at = world.cx.now + timeout / 2;
-                world.ask_for_a_pass(Pass::Values);
-            }
-            is_done
-        });
+        self.require_paced(
+            "a pass over the values",
+            Duration::from_secs_f64(laps * lap),
+            |world| {
+                let Some(usage) =
+                    world.leader().and_then(|it| world.keepers[usize::from(it.0)].usage())
+                else {
+                    return false;
+                };
+                let is_done = usage.dealt_from >= end && is_clean(world);
+                if !is_done
+                    && usage.pass.is_none_or(|it| it.kind != Pass::Values)
+                    && world.cx.now >= asks_at
+                {
+                    asks_at = world.cx.now + timeout / 2;
+                    world.ask_for_a_pass(Pass::Values);
+                }
+                is_done
+            },
+        );
         self.world.are_clients_away = false;
     }
 

@@ -505,12 +505,13 @@ impl AcceptorHost {
         let shares = share_reader.fetch(span.clone()).expect("reads work").shares;
         assert!(shares.len() as u64 == span.end - span.start, "P1: a sound disk lost a share");
         self.check_fragments(self.machine.disk.fork(), cx);
-        let damaged = share_reader.health().damaged.into_iter();
-        for slot in damaged.flat_map(|slots| slots.start.0..slots.end.0).map(Slot) {
-            // It reports ranges, which may span slots that have no value.
-            let mut values = cx.oracle.values.of(slot..slot + 1).peekable();
-            let has_dead = values.peek().is_none() || values.any(|(_, it)| it.died.is_some());
-            assert!(has_dead || self.has_rotten_frame, "P1: a sound disk reports damage in {slot}");
+        let has_dead = |slots| cx.oracle.values.of(slots).any(|(_, it)| it.died.is_some());
+        for slots in share_reader.health().damaged {
+            // A range may span slots that have no value, but not consist of them.
+            let mut with_values = cx.oracle.values.of(slots.clone()).map(|(it, _)| it.slot);
+            let is_explained = self.has_rotten_frame
+                || has_dead(slots.clone()) && with_values.all(|slot| has_dead(slot..slot + 1));
+            assert!(is_explained, "P1: a sound disk reports damage in {slots:?}");
             tracing::info!("a sound acceptor missed a dead or repaired fragment");
         }
     }

@@ -32,6 +32,8 @@ pub struct Network {
     /// Added to all that is sent to this keeper by another.
     pub distant_keeper: Option<(KeeperId, Duration)>,
     pub uplinks: BTreeMap<Node, Uplink>,
+    /// The same for all that a node is sent, by those that have no uplink.
+    pub downlinks: BTreeMap<Node, Uplink>,
 }
 
 /// What happens to all that a node sends, for as long as a story says.
@@ -83,6 +85,7 @@ impl Network {
             drops_releases: false,
             distant_keeper: None,
             uplinks: BTreeMap::new(),
+            downlinks: BTreeMap::new(),
         }
     }
 
@@ -144,7 +147,8 @@ impl Context {
             if self.is_stormy() { self.scenario.weather } else { Weather::default() };
         let (dice, long) = (&mut self.dice, self.scenario.timeout() * 4);
         let mut at = self.now + dice.up_to(self.scenario.latency);
-        if let Some(uplink) = self.network.uplinks.get_mut(&packet.ends().0) {
+        let (Network { uplinks, downlinks, .. }, (from, to)) = (&mut self.network, packet.ends());
+        if let Some(uplink) = uplinks.get_mut(&from).or(downlinks.get_mut(&to)) {
             at += uplink.delay + RETRANSMISSION_TIMEOUT * dice.random_bool(uplink.loss).into();
             if let bytes @ 1.. = packet.bulk_bytes() {
                 uplink.busy_until =

@@ -5,7 +5,7 @@ use std::time::Duration;
 use config::Tuning;
 use keeper::Lane;
 use liar::{Lie, Loot, Plot};
-use paxos::AcceptorId;
+use paxos::{AcceptorId, Slot};
 use segments::Disk;
 use store::Pass;
 
@@ -13,7 +13,7 @@ use super::Story;
 use super::scripts::{MS, acceptor, calm};
 use crate::context::Node;
 use crate::hosts::Machine;
-use crate::network::Cut;
+use crate::network::{Cut, Uplink};
 use crate::oracle::Operation;
 use crate::scenario::{Scenario, Seating};
 
@@ -231,6 +231,33 @@ fn a_copy_that_lacks_a_value_is_not_proposed_again() {
         .into_iter()
         .for_each(|it| story.world.start(it));
     story.require_service("being sent a copy without its value");
+}
+
+/// Its link carries about an eighth of the load, and a feed's window is written twice over meanwhile.
+#[test]
+fn a_standby_on_a_link_far_slower_than_the_load_does_not_start_over() {
+    let mut story = with_values(|scenario| {
+        (scenario.store.log_bytes_floor, scenario.tuning.history_bytes) = (2_000_000, 0);
+        scenario.workload.pause_max = 10 * MS;
+        // With more jitter, one short feed would overtake another, as on no real connection.
+        scenario.latency = Duration::from_micros(1);
+    });
+    story.wait(2000 * MS);
+    story.world.cx.scenario.workload.value_bytes_max = 140_000;
+    story.require("a trim", |world| world.cx.oracle.trim() > Slot(0));
+
+    let [_, standby] = story.standbys();
+    let life = story.world.machine(standby).0.life;
+    let link = Uplink { per_byte: Duration::from_micros(1), ..Uplink::default() };
+    story.world.cx.network.downlinks.insert(standby, link);
+    story.wait(5000 * MS);
+    let halfway = story.world.cx.oracle.votes.end();
+    story.wait(5000 * MS);
+    assert!(story.world.cx.oracle.trim() > halfway, "the whole log should have turned over");
+    assert_eq!(story.world.machine(standby).0.life, life, "it started over");
+
+    story.world.cx.scenario.workload.value_bytes_max = 500;
+    story.converge();
 }
 
 /// Every record is a value, files are small, and nothing is trimmed unless the script says so.

@@ -58,6 +58,11 @@ func valueRounds() (rounds []round) {
 		add("overload", heavy, fill, func(t *trial.Trial) { script(t, t.Pick(1, t.Acceptors())) })
 		add("overload", heavy, fill, func(t *trial.Trial) { script(t, t.Pick(1, t.Keepers().Except(t.Leader()))) })
 	}
+	// With shamir an acceptor needs the whole log, and clients are not held to the pace of a slow one.
+	add("overload", trial.Options{Load: load.Heavy, Sharing: "ssms"}, fill, func(t *trial.Trial) { separated.CatchUpOnHalfTheLink(t, t.Pick(1, t.Acceptors())) })
+	add("overload", trial.Options{Load: load.Heavy}, fill, func(t *trial.Trial) {
+		separated.CatchUpOnHalfTheLink(t, t.Pick(1, t.Keepers().Except(t.Leader())))
+	})
 	add("moves", trial.Options{Load: separated.Load, Spares: true}, fill, sharded.Enlarge, func(t *trial.Trial) {
 		t.AwaitFullPass(t.Keepers())
 		sharded.Rebalance(t, t.Nodes[:10], sharded.WithinBudget, sharded.PowerCut, sharded.WithinBudget)

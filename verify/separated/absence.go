@@ -145,6 +145,14 @@ func CatchUpUnderOverload(t *trial.Trial, victim cluster.Nodes) {
 	requireOneStartOver(t, victim[0])
 }
 
+// CatchUpOnHalfTheLink does the same while the others' links are twice as fast as its own.
+func CatchUpOnHalfTheLink(t *trial.Trial, victim cluster.Nodes) {
+	t.Throttle(t.Keepers(), t.Nodes, 4*slowLink)
+	t.Throttle(t.Keepers(), victim, 2*slowLink)
+	t.Survive(trial.Wipe, victim)
+	requireOneStartOver(t, victim[0])
+}
+
 // OutrunByTheLoad returns a node on a link that carries a quarter of what the others' do. It cannot catch
 // up until that ends, a minute later.
 func OutrunByTheLoad(t *trial.Trial, victim cluster.Nodes) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use store::Pass;
+use store::{Pass, Usage};
 
 use super::Story;
 use crate::scenario::Seating;
@@ -13,13 +13,18 @@ impl Story {
     pub(super) fn deal_all_afresh(&mut self) {
         tracing::info!("story: every value is dealt afresh");
         let (end, timeout) = (self.world.cx.oracle.votes.end(), self.world.cx.scenario.timeout());
-        // It may need a second lap, and clients may halve its pace.
-        let (do_clients_leave, laps) = self.world.cx.dice.pick(&[(true, 2.0), (false, 4.0)]);
+        // A pass may need a second lap, and it shares the executor with clients.
+        let (do_clients_leave, laps) = self.world.cx.dice.pick(&[(true, 2), (false, 4)]);
         if do_clients_leave {
             self.world.ask_for_a_pass(Pass::Values);
             self.wait(timeout * 5);
             self.world.are_clients_away = true;
             self.wait(timeout * 2);
+        } else {
+            // The log grows meanwhile, so the next lap can be timed only afterwards.
+            self.require_paced("an earlier pass over the values", self.lap() * laps, |world| {
+                leaders_usage(world).is_some_and(|usage| !is_dealing_afresh(&usage))
+            });
         }
 
         let is_clean = |world: &World| {
@@ -28,31 +33,24 @@ impl Story {
                     == world.cx.pool.wanted().version
         };
         let mut asks_at = self.world.cx.now;
+        self.require_paced("a pass over the values", self.lap() * laps, |world| {
+            let Some(usage) = leaders_usage(world) else { return false };
+            let is_done = usage.dealt_from >= end && is_clean(world);
+            if !is_done && !is_dealing_afresh(&usage) && world.cx.now >= asks_at {
+                asks_at = world.cx.now + timeout / 2;
+                world.ask_for_a_pass(Pass::Values);
+            }
+            is_done
+        });
+        self.world.are_clients_away = false;
+    }
+
+    /// The time to go over the log once, at the pace of a pass.
+    fn lap(&self) -> Duration {
         let log_bytes =
             self.world.seated_keepers().filter_map(|host| Some(host.usage()?.log_bytes));
-        let lap = log_bytes.max().unwrap_or(0) as f64
-            / self.world.cx.scenario.store.redeal_bytes_per_second as f64;
-        self.require_paced(
-            "a pass over the values",
-            Duration::from_secs_f64(laps * lap),
-            |world| {
-                let Some(usage) =
-                    world.leader().and_then(|it| world.keepers[usize::from(it.0)].usage())
-                else {
-                    return false;
-                };
-                let is_done = usage.dealt_from >= end && is_clean(world);
-                if !is_done
-                    && usage.pass.is_none_or(|it| it.kind != Pass::Values)
-                    && world.cx.now >= asks_at
-                {
-                    asks_at = world.cx.now + timeout / 2;
-                    world.ask_for_a_pass(Pass::Values);
-                }
-                is_done
-            },
-        );
-        self.world.are_clients_away = false;
+        let pace = self.world.cx.scenario.store.redeal_bytes_per_second;
+        Duration::from_secs_f64(log_bytes.max().unwrap_or(0) as f64 / pace as f64)
     }
 
     pub(super) fn require_compaction(&mut self) {
@@ -77,4 +75,12 @@ impl Story {
             })
         });
     }
+}
+
+fn leaders_usage(world: &World) -> Option<Usage> {
+    world.keepers[usize::from(world.leader()?.0)].usage()
+}
+
+fn is_dealing_afresh(usage: &Usage) -> bool {
+    usage.pass.is_some_and(|it| it.kind == Pass::Values)
 }

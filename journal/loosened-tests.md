@@ -63,3 +63,32 @@ keeps the earlier moment with the same threshold, and adds the later. 3448067 is
 One more failure is unexplained. The last run of all mutants credited `read-by-old-rights` to
 `an_open_watch_is_sent_no_event_from_after_the_change`, which that mutant should not affect. So that test failed once
 for a reason that nobody recorded. It passed 84 times of 84 here, 72 of them with the mutant.
+
+## A third review, after value separation
+
+Someone who wrote none of them read every change to an existing test or oracle from 860ab4f to df487ff, and ran the old form where there was a doubt.
+Four had lost reach, and **two of those hid a bug**. All four are restored, with the one exception in the third row.
+
+| commit | what changed | verdict |
+|---|---|---|
+| 4228868 | The leader whose clock jumps lost its standbys. | **Loosened.** The old form failed: the leader took the jump for a hung disk, and gave way. Fixed (`jammed-while-paused`). Both forms run. |
+| e3991c1 | Clients leave before a forced pass is timed. | **Loosened.** The old form failed at seed 19: under overload the pass stood still for 15 s. A floor under its pace cured that, and 46c490c then did away with giving way altogether. Both forms run. |
+| 4e2a2db | A node on half the link no longer had to catch up under load. | **Loosened.** A standby does so in both modes, and an acceptor with `ssms`: four runs or more of each. Those rounds are back. With `shamir` an acceptor was still behind after 90 s, and that round was wrong: it needs the whole log, and clients are [not held to a slow node's pace](catching-up-at-saturation.md). |
+| 9241af4 | A sound disk may report damage in slots without values. | **Loosened.** In a seed without values that excused every report. A range must now hold a dead value. |
+| 9241af4 | Stale releases are checked at the acceptor, not as they are sent. | Justified, since a leader may release before it serves. `release-from-an-old-list` is caught at seed 11. |
+| 1ce2623 | A cure also speeds up the job under way. | Justified. The old form fails because the simulated disk stayed slow after its cure. `never-retested` and `never-slow-disk` are caught. |
+| f2de823 | A pass gets the time that its rate implies. | Justified: no fixed limit can fit 5,000 bytes a second. |
+| 8f57e04 | A newcomer's fragments count. | Justified, by reading: its vote commits too. The old form did not fail in 4,000 seeds. |
+| d416f4f, 82ccd2e | Faster standbys; an earlier crash. | Not made to pass: the old forms pass too. Only the new one catches `loss-lowers-the-bar`. |
+| abca42b | Each node within its bound, but not all at once. | Loosened, and undone line for line by e2bd8c6. |
+| 228e980 | Rot in both kinds of file; M3 runs `redeal`. | Justified. But the test of erasure deletes a small record, and its promise holds only for those. It now says so. |
+| 37c2a10, 1ea6051 | The site key may change; the audit turns the log with long keys. | Justified by the design, and they check more. |
+| fbb19ac, 70d4bd1, 8bf7341 | Load on both shards; a write may be dealt twice; a second directory. | Justified. Every byte must still be accounted for. |
+| 9d47ab7, 02cceb8 | The last fault is judged to the end; the model has values. | Stricter. |
+| 6371bb5, 4d90508, 31e250c, f72c183, f964b23, 3df027f, 65ba5a3, and the rest | New formats, and additions. | As strict, by reading. One test had stopped recycling its file without being touched, which 1e21f18 mends. |
+
+The restored pass under load had a flaw of its own, in 2 seeds of about 17,000. It measured the log once, then waited for a pass that the storm had left, and by
+then the log was five times as long. Each pass now has its own four laps. After that 30,000 seeds passed with the floor, and 15,000 on top of 46c490c: fixed, with moves, and with liars.
+
+No seed reaches the feed of headers alone, so it has a script (`always-feed-values`). That begins after the first trim, with a log of about a second. Before
+the first trim, or on a link that reorders, the slow standby still started over.

@@ -507,10 +507,12 @@ impl AcceptorHost {
         self.check_fragments(self.machine.disk.fork(), cx);
         let has_dead = |slots| cx.oracle.values.of(slots).any(|(_, it)| it.died.is_some());
         for slots in share_reader.health().damaged {
-            // A range may span slots that have no value, but not consist of them.
+            // It reports from one value to another, and a lost part of the repair may leave any slots between.
+            let is_between =
+                has_dead(Slot(0)..slots.start + 1) && has_dead(Slot(slots.end.0 - 1)..Slot::LIMIT);
             let mut with_values = cx.oracle.values.of(slots.clone()).map(|(it, _)| it.slot);
             let is_explained = self.has_rotten_frame
-                || has_dead(slots.clone()) && with_values.all(|slot| has_dead(slot..slot + 1));
+                || is_between && with_values.all(|slot| has_dead(slot..slot + 1));
             assert!(is_explained, "P1: a sound disk reports damage in {slots:?}");
             tracing::info!("a sound acceptor missed a dead or repaired fragment");
         }

@@ -74,7 +74,7 @@ Four had lost reach, and **two of those hid a bug**. All four are restored, with
 | 4228868 | The leader whose clock jumps lost its standbys. | **Loosened.** The old form failed: the leader took the jump for a hung disk, and gave way. Fixed (`jammed-while-paused`). Both forms run. |
 | e3991c1 | Clients leave before a forced pass is timed. | **Loosened.** The old form failed at seed 19: under overload the pass stood still for 15 s. A floor under its pace cured that, and 46c490c then did away with giving way altogether. Both forms run. |
 | 4e2a2db | A node on half the link no longer had to catch up under load. | **Loosened.** A standby does so in both modes, and an acceptor with `ssms`: four runs or more of each. Those rounds are back. With `shamir` an acceptor was still behind after 90 s, and that round was wrong: it needs the whole log, and clients are [not held to a slow node's pace](catching-up-at-saturation.md). |
-| 9241af4 | A sound disk may report damage in slots without values. | **Loosened.** In a seed without values that excused every report. A range must now hold a dead value. |
+| 9241af4 | A sound disk may report damage in slots without values. | **Loosened.** In a seed without values that excused every report. Such slots must now lie between dead values. Requiring one in each range was too much: a lost part of a repair can leave any of its slots (seed 418 with liars). |
 | 9241af4 | Stale releases are checked at the acceptor, not as they are sent. | Justified, since a leader may release before it serves. `release-from-an-old-list` is caught at seed 11. |
 | 1ce2623 | A cure also speeds up the job under way. | Justified. The old form fails because the simulated disk stayed slow after its cure. `never-retested` and `never-slow-disk` are caught. |
 | f2de823 | A pass gets the time that its rate implies. | Justified: no fixed limit can fit 5,000 bytes a second. |

@@ -72,13 +72,15 @@ pub const KEEPER_MESSAGES: Target = Target {
                 entries: vec![entry(0, 1, 0, b"")],
             }),
             Message::ReadIndex(ReadIndex { ask: 1, committed, previous: Some(DealingId(1)) }),
-            Message::Outcomes(vec![(request_id, Outcome::Done("done".into()))]),
+            Message::Outcomes(ballot, vec![(request_id, Outcome::Done("done".into()))]),
             Message::Follow(Follow { subscription: 1, received: Slot(0), applied: Slot(0) }),
             Message::AskReadIndex { ask: 1 },
             Message::TakeOver(Ballot::default()),
         ];
-        let submit =
-            Message::Submit { ballot, writes: vec![Write { request_id, command: command() }] };
+        let submit = Message::Submit {
+            ballot,
+            writes: vec![Write { origin: 1, request_id, command: command() }],
+        };
         let of_values = [
             script[0].clone(),
             Message::Feed(Feed {

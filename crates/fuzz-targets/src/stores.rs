@@ -174,6 +174,7 @@ impl Store {
         let work = Work {
             commands,
             warmed: usize::MAX,
+            ids: Vec::new(),
             bytes_max: usize::MAX,
             chunk,
             now,

@@ -124,7 +124,7 @@ fn refuse(request: Request) {
 
 fn must_wait(mail: &Mail) -> bool {
     match mail {
-        Mail::Retire(_) | Mail::FromKeeper(_, Message::Outcomes(_)) => true,
+        Mail::Retire(_) | Mail::FromKeeper(_, Message::Outcomes(..)) => true,
         Mail::Input(input) => matches!(
             input,
             Input::Learn(_) | Input::Dealer(_) | Input::KeeperLink { .. } | Input::DeclareLost(_)

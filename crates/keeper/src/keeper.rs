@@ -26,7 +26,7 @@ use crate::liars::Liars;
 use crate::log::Log;
 use crate::lost_acceptors::LostAcceptors;
 use crate::members::Members;
-use crate::messages::{Heartbeat, Lead, Message, RequestId, Write};
+use crate::messages::{Heartbeat, Lead, Message, RequestId};
 use crate::outbox::{Outbox, Output};
 use crate::pace::CatchUpRate;
 use crate::peers::Peers;
@@ -91,7 +91,7 @@ impl Keeper {
             members: Members::new(settings.bootstrap.clone()),
             log: Log::new(store, now),
             copies: Copies::default(),
-            writes: Writes::default(),
+            writes: Writes::new(rng.next_u64()),
             refusals: Refusals::default(),
             reads: Reads::new(rng.next_u64()),
             peers: Peers::new(&settings),
@@ -141,12 +141,7 @@ impl Keeper {
     pub fn handle(&mut self, input: Input, now: Duration) {
         match input {
             Input::Write(request_id, command) => {
-                self.writes.arrive(
-                    Write { request_id, command },
-                    &self.settings,
-                    now,
-                    &mut self.out,
-                );
+                self.writes.arrive(request_id, command, &self.settings, now, &mut self.out);
             }
             Input::Read(request_id) => {
                 self.reads.arrive(request_id, &self.settings, now, &mut self.out)
@@ -273,9 +268,9 @@ impl Keeper {
             (Message::Submit { ballot, writes }, _) => {
                 term::hand_back(from, ballot, writes, &mut self.out);
             }
-            (Message::Outcomes(outcomes), _) => {
+            (Message::Outcomes(ballot, outcomes), _) => {
                 for (request_id, outcome) in outcomes {
-                    self.writes.handle_outcome(request_id, outcome, now, &mut self.out);
+                    self.writes.handle_outcome(ballot, request_id, outcome, now, &mut self.out);
                 }
             }
             (Message::Reconnected, _) => {
@@ -399,7 +394,7 @@ impl Keeper {
             (self.promise_backoff, self.silence_backoff) = Default::default();
         }
         let Self { log, peers, settings, out, .. } = self;
-        self.writes.poll(serving, now, out);
+        self.writes.poll(serving, log, settings, now, out);
         if self
             .writes
             .first_deadline()
@@ -415,6 +410,9 @@ impl Keeper {
         let is_outage = self.unserved_since.is_some_and(|since| now - since > settings.patience());
         if is_outage {
             self.writes.refuse_unsent(out);
+        }
+        if is_outage && serving.is_none() {
+            self.writes.give_up_on_sent(out);
         }
         if is_outage || self.progress.needs_longer_than(settings.tuning.request_timeout) {
             self.reads.refuse_all(out);

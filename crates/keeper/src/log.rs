@@ -178,6 +178,13 @@ impl Log {
         self.awaited = self.awaited.max(end);
     }
 
+    /// The committed entries from `first` on, which must not have been applied.
+    pub fn backlog_from(&self, first: Slot) -> impl Iterator<Item = &Entry> {
+        assert!(first >= self.applied, "slot {first} has been applied");
+        let end = self.committed.end();
+        self.tail.range((first.min(end) - self.applied) as usize..(end - self.applied) as usize)
+    }
+
     /// The entries from the commit point to the end.
     pub fn uncommitted(&self) -> std::collections::vec_deque::Iter<'_, Entry> {
         self.tail.range((self.committed.end() - self.applied) as usize..)

@@ -27,7 +27,8 @@ pub enum Message {
         ballot: Ballot,
         writes: Vec<Write>,
     },
-    Outcomes(Vec<(RequestId, Outcome)>),
+    /// What the term of this ballot did with writes that were submitted to it.
+    Outcomes(Ballot, Vec<(RequestId, Outcome)>),
     /// Asks the leader how far a read that has already arrived must see.
     AskReadIndex {
         ask: u64,
@@ -157,6 +158,9 @@ pub struct Lead {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Write {
+    /// Drawn at random when its keeper starts, which finds the write's receipt by it. A place would
+    /// not do, since two keepers may disagree on who has which.
+    pub origin: u64,
     pub request_id: RequestId,
     #[serde(skip)]
     pub command: Bytes,
@@ -167,8 +171,8 @@ pub enum Outcome {
     /// Committed, with the state machine's reply.
     Done(#[serde(skip)] Bytes),
     Refused(Refusal),
-    /// The term of this ballot ended without executing the write, so another leader may.
-    Returned(Ballot),
+    /// The term ended without executing the write, so another leader may.
+    Returned,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -248,7 +252,7 @@ impl Message {
     pub fn is_bulk(&self) -> bool {
         match self {
             Self::Submit { .. } | Self::Feed(_) | Self::Values(..) => true,
-            Self::Outcomes(outcomes) => {
+            Self::Outcomes(_, outcomes) => {
                 outcomes.iter().map(|(_, outcome)| outcome.weight()).sum::<usize>() > 1 << 20
             }
             _ => false,
@@ -287,7 +291,7 @@ impl wire::Message for Message {
             Self::Submit { writes, .. } => {
                 writes.iter_mut().for_each(|write| visit(&mut write.command));
             }
-            Self::Outcomes(outcomes) => {
+            Self::Outcomes(_, outcomes) => {
                 for (_, outcome) in outcomes {
                     if let Outcome::Done(reply) = outcome {
                         visit(reply);

@@ -89,6 +89,7 @@ impl Leader<'_> {
                 committed,
                 commands,
                 warmed: usize::MAX,
+                ids: Vec::new(),
                 bytes_max: usize::MAX,
                 chunk,
                 now: SystemTime::now(),

@@ -226,7 +226,7 @@ impl Packet {
         match self.clone() {
             Self::Request(_, _, mut request) => request.visit_bulk(&mut count),
             Self::Reply(_, _, mut reply) => reply.visit_bulk(&mut count),
-            Self::Message(_, _, Message::Outcomes(_)) | Self::Reconnection(..) => {}
+            Self::Message(_, _, Message::Outcomes(..)) | Self::Reconnection(..) => {}
             Self::Message(_, _, mut message) => message.visit_bulk(&mut count),
         }
         bytes
@@ -394,7 +394,7 @@ fn describe_message(message: &Message, f: &mut fmt::Formatter<'_>) -> fmt::Resul
     match message {
         Message::Heartbeat(heartbeat) => write!(f, "{heartbeat:?}"),
         Message::Submit { ballot, writes } => write!(f, "{} writes for {ballot}", writes.len()),
-        Message::Outcomes(outcomes) => write!(f, "{} outcomes", outcomes.len()),
+        Message::Outcomes(_, outcomes) => write!(f, "{} outcomes", outcomes.len()),
         Message::AskReadIndex { .. } => write!(f, "asks for a read index"),
         Message::ReadIndex(point) => write!(f, "read index {}", point.committed),
         Message::AskValues(addresses) => write!(f, "asks for {addresses:?}"),

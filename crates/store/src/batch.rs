@@ -1,8 +1,8 @@
 //! The format of a batch, which is a slot's header: the rows that it writes, less their values.
 //!
 //! ```text
-//! preamble | lengths key head body checksum | lengths address key head value's key | lengths key
-//!            a put                            a put with a value                     a delete
+//! preamble receipts | lengths key head body checksum | lengths address key head value's key | lengths key
+//!                     a put                            a put with a value                     a delete
 //! ```
 //!
 //! Keys are in order and appear at most once, so a key and a slot name one write. The leader sums
@@ -17,13 +17,16 @@ use paxos::{Address, Addresses, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::entries::ENTRY_OVERHEAD_BYTES;
+use crate::receipts::{self, Receipt};
 use crate::row::{Body, Place, fingerprint};
 use crate::totals::Totals;
 use crate::{COMMAND_BYTES_MAX, Error, Result, Row, View};
 
 /// Also raised when the state machine spells its rows in a new way. Batches outlive the folder of
 /// any one keeper, and a row that is misread would pass for damage, or for a record.
-const FORMAT: u8 = 4;
+const FORMAT: u8 = 5;
+/// The same, without [`receipts`]. It is still read.
+const FORMAT_WITHOUT_RECEIPTS: u8 = 4;
 
 /// The index takes keys of up to 64 KiB, less its own prefix.
 pub const KEY_BYTES_MAX: usize = 60 << 10;
@@ -83,7 +86,15 @@ pub fn trim_point(entry: &Entry) -> Option<Slot> {
 /// Whether `entry` comes with every value that it creates.
 pub fn has_all_values(entry: &Entry) -> bool {
     let preamble = parse_preamble(entry.tag.slot, entry.batch.expose());
-    preamble.is_none_or(|(preamble, _)| preamble.created == entry.values.len())
+    preamble.is_none_or(|(preamble, ..)| preamble.created == entry.values.len())
+}
+
+/// The commands of `origin` that `entry` executed. None if it cannot be read.
+pub fn receipts(entry: &Entry, origin: u64) -> Option<Vec<Receipt<'_>>> {
+    match &entry.batch.expose()[..] {
+        [] => Some(Vec::new()),
+        batch => receipts::decode(parse_preamble(entry.tag.slot, batch)?.1, origin),
+    }
 }
 
 /// The values that `entry` creates, ascending.
@@ -160,10 +171,11 @@ pub(crate) fn write_bytes(key: &[u8], row: Option<&Row>) -> usize {
 /// `writes_bytes` is the sum of [`write_bytes`], so that each body is copied only once.
 pub(crate) fn encode<'a>(
     preamble: &Preamble,
+    receipts: &[u8],
     writes: impl Iterator<Item = (&'a [u8], Option<&'a Row>)>,
     writes_bytes: usize,
 ) -> Vec<u8> {
-    let mut batch = postcard::to_stdvec(&(FORMAT, preamble)).expect("a Vec has room");
+    let mut batch = postcard::to_stdvec(&(FORMAT, preamble, receipts)).expect("a Vec has room");
     batch.reserve_exact(writes_bytes);
     for (key, row) in writes {
         batch = postcard::to_extend(&lengths(key, row), batch).expect("a Vec has room");
@@ -191,15 +203,20 @@ pub(crate) fn decode(slot: Slot, bytes: &[u8]) -> Result<Batch<'_>> {
     parse(slot, bytes).ok_or(Error::UnknownFormat(slot))
 }
 
-fn parse_preamble(slot: Slot, bytes: &[u8]) -> Option<(Preamble, &[u8])> {
-    let (preamble, rest) =
-        postcard::take_from_bytes::<Preamble>(bytes.strip_prefix(&[FORMAT])?).ok()?;
+/// Also gives the receipts, and the rows.
+fn parse_preamble(slot: Slot, bytes: &[u8]) -> Option<(Preamble, &[u8], &[u8])> {
+    let ((format, preamble), rest) = postcard::take_from_bytes::<(u8, Preamble)>(bytes).ok()?;
+    let (receipts, rows) = match format {
+        FORMAT => postcard::take_from_bytes(rest).ok()?,
+        FORMAT_WITHOUT_RECEIPTS => (&[][..], rest),
+        _ => return None,
+    };
     (preamble.totals.are_plausible(slot) && u32::try_from(bytes.len()).is_ok())
-        .then_some((preamble, rest))
+        .then_some((preamble, receipts, rows))
 }
 
 fn parse(slot: Slot, bytes: &[u8]) -> Option<Batch<'_>> {
-    let (Preamble { totals, padding, died, .. }, mut rest) = parse_preamble(slot, bytes)?;
+    let (Preamble { totals, padding, died, .. }, _, mut rest) = parse_preamble(slot, bytes)?;
     let mut writes = Vec::<Write>::new();
     while !rest.is_empty() {
         let (key_len, put_lens);
@@ -245,12 +262,19 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_batch_from_before_receipts_is_still_read() {
+        let old = (FORMAT_WITHOUT_RECEIPTS, Preamble::default(), lengths(b"k", None), b'k');
+        let batch = postcard::to_stdvec(&old).unwrap();
+        assert_eq!(decode(Slot(0), &batch).unwrap().writes[0].key, b"k");
+    }
+
+    #[test]
     fn a_batch_cut_inside_a_write_is_refused() {
         let (key, row) = (&b"key"[..], Row::in_memory(b"head", vec![7; 8192].into()));
         let bytes = write_bytes(key, Some(&row));
         assert_eq!(bytes, 3 + 4 + 8192 + 10, "a row costs ten bytes beyond its own");
 
-        let batch = encode(&Preamble::default(), [(key, Some(&row))].into_iter(), bytes);
+        let batch = encode(&Preamble::default(), b"", [(key, Some(&row))].into_iter(), bytes);
         let put = decode(Slot(0), &batch).unwrap().writes.remove(0).put.unwrap();
         assert_eq!((put.head, &batch[put.place.span()]), (&b"head"[..], &[7; 8192][..]));
         for cut in batch.len() - bytes + 1..batch.len() {

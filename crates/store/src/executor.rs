@@ -7,6 +7,7 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 
 use crate::gc::{Chunk, Rewriter, Run};
+use crate::receipts::{CommandId, Receipts};
 use crate::{
     Error, Options, Prefetched, Proposal, Reader, Result, StateMachine, Transaction, Wait,
 };
@@ -39,6 +40,8 @@ pub struct Work {
     pub commands: Vec<Bytes>,
     /// So many of the first may wait for the disk. Any other that would is [passed over](Executor::passed_over).
     pub warmed: usize,
+    /// One for each command, to go in its batch's receipts. None at all if nobody will ask.
+    pub ids: Vec<CommandId>,
     /// The run takes no further command once its batches and replies hold this much.
     pub bytes_max: usize,
     /// From this executor's [`Scanner`](crate::gc::Scanner).
@@ -100,10 +103,11 @@ impl Executor {
     }
 
     fn try_run(&mut self, work: Work) -> Result<Vec<Executed>> {
+        assert!(work.ids.is_empty() || work.ids.len() == work.commands.len());
         self.tx.refresh(work.committed, work.now, work.low_on_space);
         self.passed_over.clear();
         let before = self.tx.totals();
-        let mut executed = self.execute(work.commands, work.warmed, work.bytes_max)?;
+        let mut executed = self.execute(work.commands, &work.ids, work.warmed, work.bytes_max)?;
         let run = Run {
             now: work.now,
             before,
@@ -122,11 +126,12 @@ impl Executor {
     fn execute(
         &mut self,
         commands: Vec<Bytes>,
+        ids: &[CommandId],
         warmed: usize,
         bytes_max: usize,
     ) -> Result<Vec<Executed>> {
         let mut executed = Vec::new();
-        let mut replies = Vec::new();
+        let (mut replies, mut receipts) = (Vec::new(), Receipts::default());
         // The sealed batches, and all replies.
         let mut held_bytes = 0;
         for (position, command) in commands.into_iter().enumerate() {
@@ -135,7 +140,7 @@ impl Executor {
             {
                 self.housekeep()?;
                 held_bytes += self.tx.open_bytes();
-                executed.push(self.seal(std::mem::take(&mut replies))?);
+                executed.push(self.seal(std::mem::take(&mut replies), &mut receipts)?);
             }
             let wait = if position < warmed { Wait::ForDisk } else { Wait::Never };
             let reply = self.execute_one(command, wait)?;
@@ -143,6 +148,9 @@ impl Executor {
             let is_full = matches!(reply, Some(Err(TooLarge)))
                 || held_bytes + self.tx.open_bytes() >= bytes_max
                 || self.tx.read_bytes() >= RUN_READ_BYTES_MAX;
+            if let (Some(Ok(reply)), Some(&id)) = (&reply, ids.get(position)) {
+                receipts.add(id, reply);
+            }
             match reply {
                 Some(reply) => replies.push(reply),
                 None => self.passed_over.push(position),
@@ -153,7 +161,7 @@ impl Executor {
         }
         self.housekeep()?;
         if !replies.is_empty() || self.tx.open_bytes() > 0 {
-            executed.push(self.seal(replies)?);
+            executed.push(self.seal(replies, &mut receipts)?);
         }
         Ok(executed)
     }
@@ -187,7 +195,8 @@ impl Executor {
         Ok(())
     }
 
-    fn seal(&mut self, replies: Vec<Reply>) -> Result<Executed> {
-        Ok(Executed { proposal: self.tx.seal(self.options.block_bytes)?, replies })
+    fn seal(&mut self, replies: Vec<Reply>, receipts: &mut Receipts) -> Result<Executed> {
+        let proposal = self.tx.seal(&receipts.take_encoded(), self.options.block_bytes)?;
+        Ok(Executed { proposal, replies })
     }
 }

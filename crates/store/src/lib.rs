@@ -39,6 +39,7 @@ mod merge;
 mod options;
 mod prefetcher;
 mod reader;
+mod receipts;
 mod record;
 mod replay;
 mod row;
@@ -52,7 +53,7 @@ use bytes::Bytes;
 
 pub use appender::Appender;
 pub use applier::Applier;
-pub use batch::KEY_BYTES_MAX;
+pub use batch::{KEY_BYTES_MAX, receipts};
 pub use batch::{
     Written, created_values, has_all_values, references, rekey_values, trim_point, writes,
 };
@@ -66,6 +67,7 @@ pub use maintainer::Maintainer;
 pub use options::Options;
 pub use prefetcher::{PrefetchJob, Prefetched, Prefetcher};
 pub use reader::{Reader, Usage};
+pub use receipts::{CommandId, Receipt};
 pub use row::{Footprint, Row};
 pub use snapshot::{InMemory, SEARCHED_VALUES_MAX, Snapshot};
 pub use totals::{Pass, PassProgress};

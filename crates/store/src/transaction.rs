@@ -265,7 +265,7 @@ impl Transaction {
     }
 
     /// Closes the open batch, which is in flight from now on.
-    pub(crate) fn seal(&mut self, block_bytes: u32) -> Result<Proposal> {
+    pub(crate) fn seal(&mut self, receipts: &[u8], block_bytes: u32) -> Result<Proposal> {
         self.next_index = 0;
         self.end_command();
         self.open_bytes = 0;
@@ -286,7 +286,7 @@ impl Transaction {
         died.dedup();
 
         let values = created_values(open.values().filter_map(|pending| pending.row.as_ref()));
-        let unpadded = entry_bytes(writes_bytes);
+        let unpadded = entry_bytes(receipts.len() + writes_bytes);
         let padding = unpadded.next_multiple_of(block_bytes.into()) - unpadded;
         let preamble = Preamble {
             totals: self.totals,
@@ -295,7 +295,7 @@ impl Transaction {
             died: died.into_iter().collect(),
         };
         let writes = open.iter().map(|(key, pending)| (&key[..], pending.row.as_ref()));
-        let batch = Bytes::from(batch::encode(&preamble, writes, writes_bytes));
+        let batch = Bytes::from(batch::encode(&preamble, receipts, writes, writes_bytes));
         self.totals.log_bytes += entry_bytes(batch.len()) + padding;
 
         self.ahead.add(self.slot, &batch::decode(self.slot, &batch)?.writes);

@@ -1,34 +1,54 @@
 //! Clients' [`Writes`], from their arrival until their outcome is known or can no longer be.
 //!
-//! A write goes to a second leader only if the first has handed it back unexecuted. Silence is
+//! ```text
+//!   unsent ──▶ sent to one term ──▶ answered, by that term or by a receipt in the log
+//!      ▲              │
+//!      └──────────────┘ once that term can never apply it
+//! ```
+//!
+//! A write is with one term at a time. It comes back if the term hands it back, or if the
+//! committed log goes on to another term and no batch of this one has a receipt for it. Silence is
 //! never a reason to send it again: it might then be applied twice.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use paxos::{Ballot, KeeperId};
+use dealing::Entry;
+use paxos::{Ballot, DealingId, KeeperId, Slot};
 
 use super::congestion::Congestion;
+use crate::log::Log;
 use crate::messages::{MESSAGE_BYTES, Message, Outcome, Refusal, RequestId, Write, fill};
 use crate::outbox::{Outbox, Output};
 use crate::settings::Settings;
 
+/// How many times what a leader holds may wait for one. By default that is 512 MiB, or a second
+/// and a half of Larkspur's peak.
+const BACKLOG_FACTOR: usize = 4;
+/// A backlog goes out as answers come in, in a window of this part of what a leader holds. So the
+/// backlogs of two keepers cannot overflow its queue.
+const BACKLOG_WINDOW_DIVISOR: usize = 4;
+
 /// Request ids rise with time, so both maps are in order of deadline.
 #[derive(Default)]
 pub(crate) struct Writes {
+    /// See [`Write::origin`].
+    origin: u64,
     unsent: BTreeMap<RequestId, Waiting>,
-    sent: BTreeMap<RequestId, Waiting>,
-    /// The term that `sent` went to.
-    sent_to: Ballot,
-    sent_to_keeper: KeeperId,
+    sent: BTreeMap<RequestId, Sent>,
+    bytes: usize,
+    /// The last poll left some unsent.
+    has_backlog: bool,
+    latest: Recipient,
+    /// The highest ballot whose term is known to take no more.
+    ended: Ballot,
     /// A write sent to one of these would be dropped, and its client left to time out. Heartbeats
     /// cannot show that, since they come over a link that the other keeper opens.
     unlinked: BTreeSet<KeeperId>,
+    /// The receipts below this slot have been read.
+    read_to: Slot,
     congestion: Congestion,
-    /// The highest ballot whose term is known to take no more.
-    ended: Ballot,
-    bytes: usize,
 }
 
 struct Waiting {
@@ -37,34 +57,68 @@ struct Waiting {
     deadline: Duration,
 }
 
+struct Sent {
+    waiting: Waiting,
+    to: Ballot,
+    /// It has a receipt without a reply, or may have one in a slot that this keeper skipped.
+    may_be_applied: bool,
+}
+
+/// The term that writes go to.
+#[derive(Default)]
+struct Recipient {
+    ballot: Ballot,
+    keeper: KeeperId,
+    unanswered_bytes: usize,
+    /// The last write that was sent before a link broke, and when to give up on those until it.
+    losses: Option<(RequestId, Duration)>,
+}
+
 impl Writes {
-    pub fn arrive(&mut self, write: Write, settings: &Settings, now: Duration, out: &mut Outbox) {
-        let tuning = &settings.tuning;
-        // A leader holds no more than this, so the rest could only wait to be refused.
-        if self.bytes > tuning.queue_bytes + tuning.window_bytes {
-            return out.push(Output::Wrote(write.request_id, Err(Refusal::Busy)));
+    pub fn new(origin: u64) -> Self {
+        Self { origin, ..Self::default() }
+    }
+
+    pub fn arrive(
+        &mut self,
+        request_id: RequestId,
+        command: Bytes,
+        settings: &Settings,
+        now: Duration,
+        out: &mut Outbox,
+    ) {
+        // While a leader takes them, any more could only wait to be refused.
+        let factor = if self.has_backlog { BACKLOG_FACTOR } else { 1 };
+        if self.bytes > leaders_capacity(settings).saturating_mul(factor) {
+            return out.push(Output::Wrote(request_id, Err(Refusal::Busy)));
         }
+        let write = Write { origin: self.origin, request_id, command };
         self.bytes += write.weight();
-        let deadline = now + tuning.request_timeout;
-        self.unsent.insert(write.request_id, Waiting { write, arrived_at: now, deadline });
+        let deadline = now + settings.tuning.request_timeout;
+        self.unsent.insert(request_id, Waiting { write, arrived_at: now, deadline });
     }
 
     pub fn handle_outcome(
         &mut self,
+        from: Ballot,
         request_id: RequestId,
         outcome: Outcome,
         now: Duration,
         out: &mut Outbox,
     ) {
-        let Some(waiting) = self.sent.remove(&request_id) else { return };
+        // A late word from an earlier term says nothing of what a later one does with the write.
+        if self.sent.get(&request_id).is_none_or(|sent| sent.to != from) {
+            return;
+        }
+        let waiting = self.take_sent(request_id);
         match outcome {
             Outcome::Done(reply) => {
                 self.congestion.observe(now - waiting.arrived_at, now);
                 self.answer(waiting, Ok(reply), out);
             }
             Outcome::Refused(refusal) => self.answer(waiting, Err(refusal), out),
-            Outcome::Returned(ballot) => {
-                self.close(ballot);
+            Outcome::Returned => {
+                self.close(from);
                 self.unsent.insert(request_id, waiting);
             }
         }
@@ -79,10 +133,10 @@ impl Writes {
     }
 
     /// Writes or outcomes that were on a link when it broke may be lost, and until they are answered
-    /// they hold places that later ones need. The rest have until `deadline` for their outcome.
+    /// they hold places that later ones need. If their term goes on, they have until `deadline`.
     pub fn expect_losses(&mut self, peer: KeeperId, deadline: Duration) {
-        if peer == self.sent_to_keeper {
-            self.sent.values_mut().for_each(|it| it.deadline = it.deadline.min(deadline));
+        if peer == self.latest.keeper {
+            self.latest.losses = self.sent.keys().next_back().map(|&last| (last, deadline));
         }
     }
 
@@ -97,55 +151,179 @@ impl Writes {
 
     /// See [`Heartbeat::done_with`](crate::messages::Heartbeat::done_with).
     pub fn done_with(&self) -> Option<Ballot> {
-        (self.sent.is_empty() || self.sent_to > self.ended).then_some(self.ended)
+        (self.latest.unanswered_bytes == 0 || self.latest.ballot > self.ended).then_some(self.ended)
     }
 
-    pub fn poll(&mut self, leader: Option<(KeeperId, Ballot)>, now: Duration, out: &mut Outbox) {
-        if let Some((leader, ballot)) = leader
-            && ballot > self.ended
-            && ballot >= self.sent_to
+    /// Call it before `log` applies what it has committed, or those receipts are missed.
+    pub fn poll(
+        &mut self,
+        leader: Option<(KeeperId, Ballot)>,
+        log: &Log,
+        settings: &Settings,
+        now: Duration,
+        out: &mut Outbox,
+    ) {
+        self.follow_log(log, now, out);
+        if let Some((keeper, ballot)) = leader.filter(|&(_, ballot)| ballot > self.ended) {
+            if ballot > self.latest.ballot {
+                self.latest = Recipient { ballot, ..Recipient::default() };
+                self.review(None, out);
+            }
+            if ballot == self.latest.ballot {
+                self.latest.keeper = keeper;
+                self.send(settings, now, out);
+            }
+        }
+        self.write_off_losses(leader.map(|(_, ballot)| ballot), settings, now, out);
+        self.refuse_unsent_due(now, Refusal::NoLeader, out);
+        while let Some((&id, _)) =
+            self.sent.first_key_value().filter(|(_, sent)| sent.waiting.deadline <= now)
         {
-            if std::mem::replace(&mut self.sent_to, ballot) != ballot {
-                // The old leader will not tell us now. Its clients need not wait to hear that.
-                for waiting in std::mem::take(&mut self.sent).into_values() {
-                    self.answer(waiting, Err(Refusal::TimedOut), out);
-                }
-            }
-            self.sent_to_keeper = leader;
-            while !self.unsent.is_empty() && !self.unlinked.contains(&leader) {
-                let writes = self.next_to_send();
-                out.send(leader, Message::Submit { ballot, writes });
-            }
+            self.give_up(id, out);
         }
-        while let Some(waiting) = pop_expired(&mut self.unsent, now) {
-            self.answer(waiting, Err(Refusal::NoLeader), out);
-        }
-        while let Some(waiting) = pop_expired(&mut self.sent, now) {
-            self.answer(waiting, Err(Refusal::TimedOut), out);
-        }
+        self.has_backlog = !self.unsent.is_empty();
     }
 
     /// When the oldest write that waits will be given up on.
     pub fn first_deadline(&self) -> Option<Duration> {
-        [&self.unsent, &self.sent].iter().filter_map(|it| Some(it.values().next()?.deadline)).min()
+        let sent = self.sent.values().next().map(|sent| &sent.waiting);
+        self.unsent.values().next().into_iter().chain(sent).map(|it| it.deadline).min()
     }
 
     pub fn refuse_unsent(&mut self, out: &mut Outbox) {
-        for waiting in std::mem::take(&mut self.unsent).into_values() {
-            self.answer(waiting, Err(Refusal::NoLeader), out);
+        self.refuse_unsent_due(Duration::MAX, Refusal::NoLeader, out);
+    }
+
+    pub fn give_up_on_sent(&mut self, out: &mut Outbox) {
+        while let Some(&id) = self.sent.keys().next() {
+            self.give_up(id, out);
         }
     }
 
-    fn next_to_send(&mut self) -> Vec<Write> {
-        let count = fill(self.unsent.values().map(|waiting| waiting.write.weight()), MESSAGE_BYTES);
-        let mut writes = Vec::with_capacity(count);
-        while writes.len() < count
-            && let Some((request_id, waiting)) = self.unsent.pop_first()
-        {
-            writes.push(waiting.write.clone());
-            self.sent.insert(request_id, waiting);
+    /// Only a slot that commits after a write was sent can have its receipt, so it is enough to
+    /// read each slot once, as it commits.
+    fn follow_log(&mut self, log: &Log, now: Duration, out: &mut Outbox) {
+        if self.read_to < log.applied() {
+            self.read_to = log.applied();
+            self.doubt_all(out);
         }
-        writes
+        for entry in log.backlog_from(self.read_to) {
+            self.read_to = entry.tag.slot + 1;
+            // A term's slots are consecutive, so none of that one's can commit after this.
+            if entry.tag.previous != entry.tag.dealing {
+                self.review(Some(entry.tag.previous), out);
+            }
+            if !self.sent.is_empty() {
+                self.read_receipts(entry, now, out);
+            }
+        }
+    }
+
+    fn read_receipts(&mut self, entry: &Entry, now: Duration, out: &mut Outbox) {
+        let Some(receipts) = store::receipts(entry, self.origin) else {
+            return self.doubt_all(out);
+        };
+        for store::Receipt { number, reply } in receipts {
+            let Some(sent) = self.sent.get_mut(&RequestId(number)) else { continue };
+            sent.may_be_applied = true;
+            if let (to, Some(reply)) = (sent.to, reply) {
+                let outcome = Outcome::Done(Bytes::copy_from_slice(reply));
+                self.handle_outcome(to, RequestId(number), outcome, now, out);
+            }
+        }
+    }
+
+    fn doubt_all(&mut self, out: &mut Outbox) {
+        self.sent.values_mut().for_each(|sent| sent.may_be_applied = true);
+        self.review(None, out);
+    }
+
+    /// Settles what can be settled of the writes that are with former terms. `complete` is the
+    /// dealing of a term whose last committed slot has just been read.
+    fn review(&mut self, complete: Option<DealingId>, out: &mut Outbox) {
+        let is_complete = |ballot: Ballot| Some(ballot.dealing()) == complete;
+        if is_complete(self.latest.ballot) {
+            self.close(self.latest.ballot);
+        }
+        let sent = Vec::from_iter(self.sent.iter().map(|(&id, it)| (id, it.to, it.may_be_applied)));
+        let unsent_before = self.unsent.len();
+        for (id, to, may_be_applied) in sent {
+            if is_complete(to) && !may_be_applied {
+                let waiting = self.take_sent(id);
+                self.unsent.insert(id, waiting);
+            } else if may_be_applied && (is_complete(to) || to < self.latest.ballot) {
+                self.give_up(id, out);
+            }
+        }
+        if let count @ 1.. = self.unsent.len() - unsent_before {
+            tracing::info!(count, "sending writes again that a former leader never applied");
+        }
+    }
+
+    fn send(&mut self, settings: &Settings, now: Duration, out: &mut Outbox) {
+        if self.unlinked.contains(&self.latest.keeper) {
+            return;
+        }
+        let window = match self.has_backlog {
+            true => leaders_capacity(settings).div_ceil(BACKLOG_WINDOW_DIVISOR),
+            false => usize::MAX,
+        };
+        let Recipient { ballot, keeper, unanswered_bytes, .. } = &mut self.latest;
+        while !self.unsent.is_empty() && *unanswered_bytes < window {
+            let weights = self.unsent.values().map(|waiting| waiting.write.weight());
+            let count = fill(weights, MESSAGE_BYTES.min(window - *unanswered_bytes));
+            let mut writes = Vec::with_capacity(count);
+            while writes.len() < count
+                && let Some((id, waiting)) = self.unsent.pop_first()
+            {
+                *unanswered_bytes += waiting.write.weight();
+                writes.push(waiting.write.clone());
+                self.sent.insert(id, Sent { waiting, to: *ballot, may_be_applied: false });
+            }
+            out.send(*keeper, Message::Submit { ballot: *ballot, writes });
+        }
+        // A backlog that does not drain is refused while the answer can still be "not done".
+        self.refuse_unsent_due(now + settings.tuning.request_timeout / 2, Refusal::Busy, out);
+    }
+
+    /// If the link broke because the leader died, the log will soon tell what became of them.
+    fn write_off_losses(
+        &mut self,
+        serving: Option<Ballot>,
+        settings: &Settings,
+        now: Duration,
+        out: &mut Outbox,
+    ) {
+        let Recipient { ballot, losses: Some((last, due)), .. } = &mut self.latest else { return };
+        if serving != Some(*ballot) {
+            *due = now + settings.tuning.election_timeout;
+        } else if *due <= now {
+            let lost = self.sent.range(..=*last).filter(|(_, sent)| sent.to == *ballot);
+            Vec::from_iter(lost.map(|(&id, _)| id))
+                .into_iter()
+                .for_each(|id| self.give_up(id, out));
+            self.latest.losses = None;
+        }
+    }
+
+    fn refuse_unsent_due(&mut self, by: Duration, refusal: Refusal, out: &mut Outbox) {
+        while let Some(first) = self.unsent.first_entry().filter(|it| it.get().deadline <= by) {
+            let waiting = first.remove();
+            self.answer(waiting, Err(refusal), out);
+        }
+    }
+
+    fn give_up(&mut self, id: RequestId, out: &mut Outbox) {
+        let waiting = self.take_sent(id);
+        self.answer(waiting, Err(Refusal::TimedOut), out);
+    }
+
+    fn take_sent(&mut self, id: RequestId) -> Waiting {
+        let Sent { waiting, to, .. } = self.sent.remove(&id).expect("the caller has looked");
+        if to == self.latest.ballot {
+            self.latest.unanswered_bytes -= waiting.write.weight();
+        }
+        waiting
     }
 
     fn answer(&mut self, waiting: Waiting, result: Result<Bytes, Refusal>, out: &mut Outbox) {
@@ -154,6 +332,6 @@ impl Writes {
     }
 }
 
-fn pop_expired(writes: &mut BTreeMap<RequestId, Waiting>, now: Duration) -> Option<Waiting> {
-    writes.first_entry().filter(|first| first.get().deadline <= now).map(|first| first.remove())
+fn leaders_capacity(settings: &Settings) -> usize {
+    settings.tuning.queue_bytes + settings.tuning.window_bytes
 }

@@ -192,7 +192,9 @@ impl Term {
 
     pub fn handle_submit(&mut self, from: KeeperId, writes: Vec<Write>, cx: &mut Context) {
         match &mut self.stage {
-            Stage::Serving { proposer, .. } => proposer.enqueue(from, writes, cx),
+            Stage::Serving { proposer, .. } => {
+                proposer.enqueue(self.leader.ballot(), from, writes, cx)
+            }
             _ => unreachable!("the keeper hands back writes unless this term serves"),
         }
     }

@@ -84,7 +84,13 @@ impl Proposer {
         }
     }
 
-    pub fn enqueue(&mut self, from: KeeperId, writes: Vec<Write>, cx: &mut Context) {
+    pub fn enqueue(
+        &mut self,
+        ballot: Ballot,
+        from: KeeperId,
+        writes: Vec<Write>,
+        cx: &mut Context,
+    ) {
         // Early enough that the client hears "certainly not done", not "unknown". Under overload
         // every write waits this long, and must still commit before another machine's clock ends it.
         let deadline = cx.now + cx.settings.tuning.request_timeout / 4;
@@ -97,14 +103,14 @@ impl Proposer {
                 refused.push(((from, write.request_id), Outcome::Refused(Refusal::Busy)));
             }
         }
-        tell(refused, cx.out);
+        tell(ballot, refused, cx.out);
     }
 
     /// Hands back the commands that wait, and executes nothing more.
     pub fn close(&mut self, ballot: Ballot, out: &mut Outbox) {
         self.closed = true;
         let untouched = self.take_unexecuted().into_iter().map(|queued| queued.client());
-        tell(untouched.map(|client| (client, Outcome::Returned(ballot))).collect(), out);
+        tell(ballot, untouched.map(|client| (client, Outcome::Returned)).collect(), out);
     }
 
     /// Whether every command that was executed has been answered.
@@ -140,7 +146,7 @@ impl Proposer {
             let refusal = if leader.has_quorum() { Refusal::Busy } else { Refusal::NoLeader };
             outcomes.push((queued.client(), Outcome::Refused(refusal)));
         }
-        tell(outcomes, cx.out);
+        tell(leader.ballot(), outcomes, cx.out);
 
         // Without a quorum, executing would only turn a clean refusal into an unknown outcome.
         if leader.has_quorum() && !self.closed {
@@ -193,13 +199,10 @@ impl Proposer {
         self.gc_scanner.finish(scanned);
     }
 
+    /// What became of the writes that were executed and are not yet committed, the log will tell.
     pub fn end(mut self, leader: &Leader, cx: &mut Context) {
         self.close(leader.ballot(), cx.out);
-        let mut outcomes = self.replies.take_committed(leader.committed());
-        let executing = self.executing.iter().map(Queued::client);
-        let unknown = self.replies.clients().chain(executing);
-        outcomes.extend(unknown.map(|client| (client, Outcome::Refused(Refusal::TimedOut))));
-        tell(outcomes, cx.out);
+        tell(leader.ballot(), self.replies.take_committed(leader.committed()), cx.out);
     }
 
     fn take_unexecuted(&mut self) -> Vec<Queued> {
@@ -277,6 +280,7 @@ impl Proposer {
             committed: self.prefetcher.take(),
             commands,
             warmed: self.executing.iter().take_while(|queued| queued.is_warmed).count(),
+            ids: self.executing.iter().map(Queued::id).collect(),
             bytes_max,
             chunk,
             now: wall_clock,

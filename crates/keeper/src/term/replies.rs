@@ -31,10 +31,6 @@ impl Replies {
         self.bytes
     }
 
-    pub fn clients(&self) -> impl Iterator<Item = Client> {
-        self.waiting.iter().map(|&(_, client, _)| client)
-    }
-
     pub fn push(&mut self, slot: Slot, client: Client, reply: Reply) {
         self.bytes += reply.as_ref().map_or(0, Bytes::len);
         self.waiting.push_back((slot, client, reply));
@@ -55,11 +51,11 @@ impl Replies {
 
 /// Answers writes that were submitted to a term that is over, or closing.
 pub(crate) fn hand_back(from: KeeperId, ballot: Ballot, writes: Vec<Write>, out: &mut Outbox) {
-    let outcomes = writes.iter().map(|write| (write.request_id, Outcome::Returned(ballot)));
-    out.send(from, Message::Outcomes(outcomes.collect()));
+    let outcomes = writes.iter().map(|write| (write.request_id, Outcome::Returned));
+    out.send(from, Message::Outcomes(ballot, outcomes.collect()));
 }
 
-pub(super) fn tell(mut outcomes: Vec<(Client, Outcome)>, out: &mut Outbox) {
+pub(super) fn tell(ballot: Ballot, mut outcomes: Vec<(Client, Outcome)>, out: &mut Outbox) {
     outcomes.sort_by_key(|&((keeper, _), _)| keeper);
     let mut rest = &outcomes[..];
     while let Some(&((keeper, _), _)) = rest.first() {
@@ -68,6 +64,6 @@ pub(super) fn tell(mut outcomes: Vec<(Client, Outcome)>, out: &mut Outbox) {
         let now;
         (now, rest) = rest.split_at(fill(sizes, MESSAGE_BYTES));
         let message = now.iter().map(|((_, request_id), outcome)| (*request_id, outcome.clone()));
-        out.send(keeper, Message::Outcomes(message.collect()));
+        out.send(keeper, Message::Outcomes(ballot, message.collect()));
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use paxos::KeeperId;
+use store::CommandId;
 
 use crate::messages::{RequestId, Write, fill};
 
@@ -28,6 +29,10 @@ pub(super) struct Queued {
 }
 
 impl Queued {
+    pub fn id(&self) -> CommandId {
+        CommandId { origin: self.write.origin, number: self.write.request_id.0 }
+    }
+
     pub fn client(&self) -> Client {
         (self.from, self.write.request_id)
     }

@@ -74,6 +74,7 @@ impl Rig {
             committed,
             commands,
             warmed: usize::MAX,
+            ids: Vec::new(),
             bytes_max: usize::MAX,
             chunk,
             now: self.now,

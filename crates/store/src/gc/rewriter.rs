@@ -92,7 +92,7 @@ impl Rewriter {
                 announced -= 1;
             }
             if tx.open_bytes() >= bytes_max {
-                batches.push(tx.seal(block_bytes)?);
+                batches.push(tx.seal(&[], block_bytes)?);
             }
             tx.rewrite(old, is_redealt)?;
         }
@@ -101,7 +101,7 @@ impl Rewriter {
             tx.trim(to, bytes);
         }
         if trim.is_some() || tx.open_bytes() > 0 {
-            batches.push(tx.seal(block_bytes)?);
+            batches.push(tx.seal(&[], block_bytes)?);
         }
         let (after, trimmed) = (tx.totals(), trim.map_or(0, |(_, bytes)| bytes));
         self.pacer

@@ -139,6 +139,7 @@ impl Rig {
             committed: self.reader.snapshot().into(),
             commands: commands.iter().map(encode).collect(),
             warmed: usize::MAX,
+            ids: Vec::new(),
             bytes_max: self.run_bytes_max,
             chunk,
             now: self.now,

@@ -9,6 +9,7 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
     for path in [
         "keeper: an acceptor returned a forged share",
         "keeper: repairing",
+        "keeper: sending writes again that a former leader never applied",
         "keeper: taking over",
         "sim: a keeper started over behind the trim point",
         "sim: a slot in flight was proposed again by a later leader",

@@ -14,6 +14,8 @@ mod moves;
 mod neighbours;
 mod operator;
 #[cfg(test)]
+mod resending;
+#[cfg(test)]
 mod scripts;
 #[cfg(test)]
 mod slow_machines;

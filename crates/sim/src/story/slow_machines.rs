@@ -188,6 +188,8 @@ fn writes_whose_outcomes_were_lost_with_a_link_are_soon_given_up() {
     let [leader, _, standby] = story.keepers();
     let cut = Cut { until: story.world.cx.now + SECOND, holds: false };
     story.world.cx.cut(Node::Keeper(leader), Node::Keeper(standby), cut);
+    // Or else the log would answer it.
+    story.world.cx.cut(Node::Keeper(standby), Node::Keeper(leader), cut);
     story.world.call(usize::from(standby.0), true);
     story.wait(SECOND);
     let waiting = |story: &Story| story.world.keepers[usize::from(standby.0)].clients_waiting();

@@ -41,7 +41,7 @@ use proposer::Proposer;
 use read_index_queue::ReadIndexQueue;
 use rebuilder::Rebuilder;
 use releases::Releases;
-use replicator::Replicator;
+use replicator::{NewShares, Replicator};
 pub(crate) use replies::hand_back;
 use throttle::Node;
 use value_rebuilder::ValueRebuilder;
@@ -256,6 +256,7 @@ impl Term {
             // Once this commits, nothing that an older leader left behind can come back.
             self.propose(vec![Proposal::default()], cx);
         }
+        let mut new_shares = NewShares::None;
         if let Some(backups) = &mut self.backups {
             self.leader.trim(cx.log.committed().start(), cx.now);
             self.auditor.poll(&mut self.leader, cx);
@@ -264,7 +265,7 @@ impl Term {
                 backups.announce_soon(self.leader.committed());
             }
             backups.poll(&self.leader, cx);
-            self.replicator.poll(&mut self.leader, backups.released(), cx);
+            new_shares = self.replicator.poll(&mut self.leader, backups.released(), cx);
         }
         if matches!(self.stage, Stage::Settling)
             && cx.log.applied() == cx.log.end()
@@ -282,7 +283,7 @@ impl Term {
             };
             proposer.observe(&self.leader, laggards, cx.now);
             proposer.poll(&self.leader, wall_clock, cx);
-            read_index_queue.poll(&mut self.leader, cx);
+            read_index_queue.poll(&mut self.leader, new_shares, cx);
         }
         // An acceptor whose vote a term needs in order to serve may have no room until it is told.
         if self.lead().serving || self.backups.is_some() && self.leader.is_low_on_space() {

@@ -247,12 +247,11 @@ impl Proposer {
             slots_free.saturating_mul(tuning.batch_commands_max).min(turn.writes_max)
         };
 
-        // A lone write goes at once. Under load, a batch gathers for one interval, or until it is
-        // half full: by then its bytes cost more than its slot, and every stage waits for them.
+        // A lone write goes at once. Under load, a batch gathers for one interval, or until it is full.
         let has_work = admissible > 0 && !self.queue.is_empty();
         // A chunk goes along with it: a run of its own would cost every acceptor another sync.
         let pause = if admissible == 0 && self.gc_scanner.has_chunk()
-            || has_work && self.queue.bytes() >= tuning.batch_bytes_max / 2
+            || has_work && self.queue.bytes() >= tuning.batch_bytes_max
         {
             Duration::ZERO
         } else if has_work {

@@ -6,13 +6,14 @@ use std::time::Duration;
 use paxos::{KeeperId, Leader, Round};
 
 use super::context::Context;
+use super::replicator::NewShares;
 use crate::messages::{Message, ReadIndex};
 
 #[derive(Default)]
 pub(super) struct ReadIndexQueue {
     /// Oldest first.
     asks: VecDeque<Ask>,
-    next_round_at: Duration,
+    round_begun_at: Duration,
 }
 
 struct Ask {
@@ -35,7 +36,7 @@ impl ReadIndexQueue {
         self.asks.push_back(Ask { from, point, round: leader.next_round() });
     }
 
-    pub fn poll(&mut self, leader: &mut Leader, cx: &mut Context) {
+    pub fn poll(&mut self, leader: &mut Leader, new_shares: NewShares, cx: &mut Context) {
         if self.asks.is_empty() {
             return;
         }
@@ -50,10 +51,17 @@ impl ReadIndexQueue {
         self.asks.drain(..ready);
 
         // Rounds overlap, so a read waits for one round trip, not for the end of the last as well.
+        // One that travels with shares costs each acceptor one wake-up where it would cost two.
+        let interval = cx.settings.tuning.batch_interval;
+        let pause = match new_shares {
+            NewShares::Leaving => interval / 2,
+            NewShares::None => interval,
+            NewShares::Due => interval * 2,
+        };
         if self.asks.back().is_some_and(|ask| ask.round == leader.next_round())
-            && cx.out.is_due(self.next_round_at, cx.now)
+            && cx.out.is_due(self.round_begun_at + pause, cx.now)
         {
-            self.next_round_at = cx.now + cx.settings.tuning.batch_interval;
+            self.round_begun_at = cx.now;
             leader.begin_round(cx.now);
         }
     }

@@ -43,6 +43,14 @@ pub(super) struct Replicator {
     routes: Vec<Route>,
 }
 
+/// Whether acceptors are being sent something that another message could travel with.
+#[derive(Clone, Copy)]
+pub(super) enum NewShares {
+    None,
+    Due,
+    Leaving,
+}
+
 #[derive(Default)]
 struct Route {
     redealing: bool,
@@ -87,10 +95,13 @@ impl Replicator {
     }
 
     /// No share of a slot from `released` on leaves.
-    pub fn poll(&mut self, leader: &mut Leader, released: Slot, cx: &mut Context) {
+    pub fn poll(&mut self, leader: &mut Leader, released: Slot, cx: &mut Context) -> NewShares {
         let mut needed_from = leader.chain().end();
+        let mut new_shares = if released < needed_from { NewShares::Due } else { NewShares::None };
         for id in cx.settings.quorums.positions() {
-            self.send_dealt(id, leader, released, cx.now);
+            if self.send_dealt(id, leader, released, cx.now) {
+                new_shares = NewShares::Leaving;
+            }
             let route = &mut self.routes[id.index()];
             let Some(view) = leader.acceptor(id) else {
                 (route.progress, route.backlog) = Default::default();
@@ -132,6 +143,7 @@ impl Replicator {
         {
             self.dealt_bytes -= size(&oldest.remove());
         }
+        new_shares
     }
 
     pub fn finish(&mut self, finished: ReplicatorResult, leader: &mut Leader, cx: &mut Context) {
@@ -187,8 +199,16 @@ impl Replicator {
         AcceptorStatus { id, state, lag: backlog.add_to(progress.lag()), damaged_slots }
     }
 
-    fn send_dealt(&self, id: AcceptorId, leader: &mut Leader, released: Slot, now: Duration) {
-        let Some(number) = leader.membership().share_number(id) else { return };
+    /// Returns whether it sent any.
+    fn send_dealt(
+        &self,
+        id: AcceptorId,
+        leader: &mut Leader,
+        released: Slot,
+        now: Duration,
+    ) -> bool {
+        let Some(number) = leader.membership().share_number(id) else { return false };
+        let mut has_sent = false;
         while let Some(first) = leader.wanted_by(id).filter(|&first| first < released)
             && self.dealt.get(&first).is_some_and(|shares| !shares.is_empty())
         {
@@ -198,7 +218,9 @@ impl Replicator {
                 .map_while(|(_, shares)| shares.get(number.index()));
             let count = fill(ready.clone().map(Share::weight), MESSAGE_BYTES);
             leader.send_shares(id, ready.take(count).cloned().collect(), now);
+            has_sent = true;
         }
+        has_sent
     }
 }
 

@@ -24,10 +24,11 @@ const (
 type promise func(record, fault, []latency.Summary) (finding string, isKept bool)
 
 var promises = map[string][]promise{
-	"power-cut": {writesResume},
-	"disk-cap":  {leaderIsReplaced, latencySettles},
-	"link-cap":  {leaderIsReplaced, latencySettles},
-	"partition": {latencySettles},
+	"power-loss": {writesResume(0)},
+	"power-cut":  {writesResume(2)},
+	"disk-cap":   {leaderIsReplaced, latencySettles},
+	"link-cap":   {leaderIsReplaced, latencySettles},
+	"partition":  {latencySettles},
 }
 
 func (r record) judge(faults []fault) (failure error) {
@@ -40,7 +41,8 @@ func (r record) judge(faults []fault) (failure error) {
 		fmt.Printf("usually, at %s: %v\n", keeper, usual[server])
 	}
 	for _, f := range faults {
-		fmt.Printf("%s from second %.1f to %.1f\n", f.kind, f.applied.Seconds(), f.lifted.Seconds())
+		fmt.Printf("%s from second %.1f to %.1f; %v led, and then %v were down\n", f.kind, f.applied.Seconds(), f.lifted.Seconds(),
+			r.statusAt(f.applied).named("leader"), r.statusAt(f.lifted-time.Second).named("down"))
 		for _, promise := range promises[f.kind] {
 			finding, isKept := promise(r, f, usual)
 			if isKept {
@@ -54,23 +56,25 @@ func (r record) judge(faults []fault) (failure error) {
 	return failure
 }
 
-// writesResume requires a write through each keeper while two acceptors are still down.
-func writesResume(r record, f fault, _ []latency.Summary) (string, bool) {
-	var resumed time.Duration
-	for server, keeper := range r.keepers {
-		first := f.until
-		for i := range r.operations {
-			if o := &r.operations[i]; o.Server == server && o.Sent > f.lifted && o.Saved() {
-				first = min(first, o.Returned)
+// writesResume requires a write through each keeper while so many nodes are still down.
+func writesResume(downMin int) promise {
+	return func(r record, f fault, _ []latency.Summary) (string, bool) {
+		var resumed time.Duration
+		for server, keeper := range r.keepers {
+			first := f.until
+			for i := range r.operations {
+				if o := &r.operations[i]; o.Server == server && o.Sent > f.lifted && o.Saved() {
+					first = min(first, o.Returned)
+				}
 			}
+			if first == f.until {
+				return fmt.Sprintf("%s saved nothing in %.1f s", keeper, (f.until - f.lifted).Seconds()), false
+			}
+			resumed = max(resumed, first)
 		}
-		if first == f.until {
-			return fmt.Sprintf("%s saved nothing in %.1f s", keeper, (f.until - f.lifted).Seconds()), false
-		}
-		resumed = max(resumed, first)
+		down := r.statusAt(resumed + statusInterval).named("down")
+		return fmt.Sprintf("every keeper saved writes again after %.1f s, with %v down", (resumed - f.lifted).Seconds(), down), len(down) >= downMin
 	}
-	down := r.statusAt(resumed + statusInterval).named("down")
-	return fmt.Sprintf("every keeper saved writes again after %.1f s, with %v down", (resumed - f.lifted).Seconds(), down), len(down) >= 2
 }
 
 func leaderIsReplaced(r record, f fault, _ []latency.Summary) (string, bool) {

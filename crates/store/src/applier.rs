@@ -51,8 +51,9 @@ pub(crate) fn apply(state: &mut State, entry: &Entry) -> Result<()> {
         mark.chain.trim(totals.trim);
     }
     mark.totals.log_bytes = mark.totals.log_bytes.saturating_add(batch.log_bytes);
-    if mark.totals.value_bytes == 0 && mark.totals.trim >= mark.chain.start() {
-        state.lacks_values = false;
+    if state.lacks_values && mark.totals.value_bytes == 0 && mark.totals.trim >= mark.chain.start()
+    {
+        (state.lacks_values, state.complete_from) = (false, tag.slot + 1);
     }
     state.replay_cost +=
         batch::entry_bytes(entry.batch.len()) + ROW_REPLAY_COST * (1 + batch.writes.len() as u64);

@@ -208,7 +208,9 @@ impl Maintainer {
             && self.commit_file.is_none_or(|file| file.slot < Slot(end.0 - 1));
         let may_trim = chain.start() > self.recorded_trim && end > self.searched;
         let values = &self.shared.entries.values;
-        let mark = value_files::Mark { end, is_complete: !state.lacks_values };
+        // The mark speaks of the state at `end`, which may be older than this one.
+        let is_complete = !state.lacks_values && end >= state.complete_from;
+        let mark = value_files::Mark { end, is_complete };
         let is_mark_due = self.collector.awaits_mark()
             || self.since_mark >= MARK_INTERVAL
                 && values.mark().is_behind(mark)

@@ -45,7 +45,8 @@ pub(crate) struct State {
     pub pin: Arc<Pin>,
     /// Whether some row may refer to a value that is not here.
     pub lacks_values: bool,
-    /// Every entry from this slot on has come with all its values.
+    /// Every entry from this slot on has come with all its values. An earlier state may have lacked
+    /// some, even if this one does not.
     pub complete_from: Slot,
 }
 

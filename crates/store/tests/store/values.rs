@@ -137,6 +137,26 @@ fn a_store_is_not_whole_between_a_released_value_and_its_death() {
     assert_eq!(mend(&mut standby, &leader), 0);
 }
 
+/// Seed 52662 with moves. The store is whole once it has applied the death, but its disk is not.
+#[test]
+fn a_store_is_not_whole_after_a_crash_between_a_released_value_and_its_death() {
+    let (mut leader, _) = loaded(8);
+    let (folder, ..) = in_memory(&scaled());
+    let mut standby = folder.open().unwrap();
+    leader.write((0..8).map(delete).collect());
+    let [put, deletion] = leader.log.clone().try_into().ok().unwrap();
+    standby.applier.apply(vec![Entry { values: Arc::default(), ..put }]).unwrap();
+    standby.flusher.work().unwrap();
+    standby.applier.apply(vec![deletion]).unwrap();
+    assert!(standby.reader.is_whole());
+    standby.maintainer.tick(Duration::from_secs(1));
+    standby.maintainer.work().unwrap();
+
+    let standby = folder.open().unwrap();
+    assert_eq!(standby.reader.applied(), Slot(1));
+    assert!(!standby.reader.is_whole());
+}
+
 #[test]
 fn a_store_that_had_all_values_is_whole_as_soon_as_it_is_opened() {
     let (mut rig, disk) = loaded(300);

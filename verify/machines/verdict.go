@@ -42,7 +42,7 @@ func (r record) judge(faults []fault) (failure error) {
 	}
 	for _, f := range faults {
 		fmt.Printf("%s from second %.1f to %.1f; %v led, and then %v were down\n", f.kind, f.applied.Seconds(), f.lifted.Seconds(),
-			r.statusAt(f.applied).named("leader"), r.statusAt(f.lifted-time.Second).named("down"))
+			r.statusAt(f.applied-time.Second).named("leader"), r.statusAt(f.lifted-time.Second).named("down"))
 		for _, promise := range promises[f.kind] {
 			finding, isKept := promise(r, f, usual)
 			if isKept {

@@ -33,6 +33,27 @@ fn no_crash_leaves_a_vote_without_its_fragments_or_with_those_of_another_dealing
     assert_eq!(interrupted.len(), 7, "only {interrupted:?} were interrupted");
 }
 
+/// The node holds slots that have lost, and the log is trimmed past them before it hears of that.
+#[test]
+fn no_crash_in_a_skip_keeps_fragments_that_lost() {
+    for changes in 0.. {
+        let mut history = History::new(OPTIONS);
+        history.deal(6);
+        history.send(6).unwrap();
+        history.leader.succeed(2);
+        history.deal(10);
+        (history.leader.committed, history.leader.trim) = (Slot(12), Slot(9));
+        history.disk.cut_power_after(changes);
+        if history.send(12).is_ok() {
+            return assert!(changes > 0);
+        }
+        history.node = restart(&history.disk, &mut SmallRng::seed_from_u64(changes.into()));
+        history.disk.cut_power_after(u32::MAX);
+        history.catch_up();
+        assert_eq!(history.held(), history.live(Slot(0)..Slot(12)), "after {changes} changes");
+    }
+}
+
 /// Returns the step in which the power failed, unless the history ended first.
 fn run(seed: u64, changes: u32) -> Option<Step> {
     let (rng, mut history) = (&mut SmallRng::seed_from_u64(seed), History::new(OPTIONS));

@@ -45,8 +45,6 @@ struct Mutant {
     liars: bool,
     /// For a rule that lives in a driver, which the simulator replaces: the crate that tests it.
     tested_in: Option<String>,
-    /// Why no check can catch it.
-    redundant: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -87,14 +85,10 @@ fn main() -> Result<()> {
     println!("| mutant | the safeguard that it lacks | caught by |\n|---|---|---|");
     let mut survivors = Vec::new();
     for mutant in &mutants {
-        let verdict = match (scratch.try_out(mutant)?, &mutant.redundant) {
-            (Some(check), _) => check,
-            (None, Some(reason)) => format!("nothing, and rightly: {reason}"),
-            (None, None) => {
-                survivors.push(&mutant.name);
-                "**nothing**".into()
-            }
-        };
+        let verdict = scratch.try_out(mutant)?.unwrap_or_else(|| {
+            survivors.push(&mutant.name);
+            "**nothing**".into()
+        });
         println!("| `{}` | {} | {verdict} |", mutant.name, mutant.rule);
     }
     ensure!(survivors.is_empty(), "no check caught {survivors:?}");

@@ -39,6 +39,19 @@ fn rot_in_a_slot_that_loses_does_not_keep_a_store_from_being_whole() {
     assert!(story.world.keepers[index].served[1] >= since);
 }
 
+/// A keeper keeps such an entry, and its value, until another commits in that slot.
+#[test]
+fn an_entry_that_lost_is_displaced_although_no_client_writes() {
+    let mut story = with_values(|_| {});
+    story.wait(1000 * MS);
+    let (leader, slot) = (story.leader(), story.world.cx.oracle.votes.end());
+    story.isolate(Node::Keeper(leader), story.world.cx.now + 4000 * MS);
+    story.put(0);
+    story.wait(6000 * MS);
+    assert_ne!(story.leader(), leader);
+    assert!(story.world.keepers[usize::from(leader.0)].snapshot().unwrap().applied() > slot);
+}
+
 #[test]
 fn an_acceptor_that_discards_or_forges_fragments_is_named() {
     use Lie::*;

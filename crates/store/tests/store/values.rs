@@ -157,6 +157,45 @@ fn a_store_is_not_whole_after_a_crash_between_a_released_value_and_its_death() {
     assert!(!standby.reader.is_whole());
 }
 
+/// The deletion was written before it was committed, so the log does not say that it was.
+#[test]
+fn values_leave_the_disk_only_once_an_opening_would_apply_their_deaths() {
+    let ((mut leader, _), (folder, disk, _)) = (loaded(300), in_memory(&scaled()));
+    let mut standby = folder.open().unwrap();
+    follow(&mut standby, &leader);
+    standby.maintainer.tick(Duration::from_secs(1));
+    standby.settle().unwrap();
+    let (files, first) = (value_files(&*disk).len(), leader.log.len());
+
+    leader.execute(vec![(0..200).map(delete).collect()], None);
+    leader.commit(usize::MAX);
+    leader.log[first..].iter().for_each(|entry| standby.appender.append(entry.clone()));
+    standby.settle().unwrap();
+    follow(&mut standby, &leader);
+    assert!(value_files(&*disk).len() < files);
+
+    let reader = folder.open().unwrap().reader;
+    assert!(reader.is_whole() && contents(&reader.snapshot()).unwrap() == leader.committed);
+}
+
+/// The collector takes six steps over these headers, and a trim is ready after fewer.
+#[test]
+fn a_backlog_is_not_trimmed_before_the_collector_has_followed_it() {
+    let options = Options { separate_value_bytes: 2 * BODY, ..scaled() };
+    let mut leader = Rig::new(in_memory(&options).0, options.clone());
+    let mut standby = in_memory(&options).0.open().unwrap();
+    standby.settle().unwrap();
+    leader.write(vec![put("value", 2 * BODY)]);
+    overwrite(&mut leader, (0..12_000).map(|row| row % 8));
+
+    standby.applier.apply(leader.log.clone()).unwrap();
+    while standby.flusher.has_work() {
+        standby.flusher.work().unwrap();
+    }
+    standby.settle().unwrap();
+    assert_eq!(mend(&mut standby, &leader), 0);
+}
+
 #[test]
 fn a_store_that_had_all_values_is_whole_as_soon_as_it_is_opened() {
     let (mut rig, disk) = loaded(300);

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::Context;
 use bytes::Bytes;
 use h2::RecvStream;
+use reactors::Place;
 use records::Request::{Compact, DeleteRange, Put, Range, Txn};
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
@@ -40,6 +41,7 @@ const HEADER_BYTES_MAX: u32 = 16 << 10;
 
 pub struct Connection {
     pub api: Arc<Api>,
+    place: Place,
     pub caller: Caller,
     pub quota: ConnectionQuota,
 }
@@ -53,6 +55,7 @@ enum Method {
 
 pub async fn serve(
     api: Arc<Api>,
+    place: Place,
     tcp: std::net::TcpStream,
     address: SocketAddr,
 ) -> anyhow::Result<()> {
@@ -62,7 +65,7 @@ pub async fn serve(
     net::limit_backoff(&tcp, keepalive::VANISHED)?;
     let handshakes = async {
         timeout(HELLO_TIMEOUT, tcp.readable()).await.context("no hello")??;
-        let tcp = BufReader::with_capacity(READ_BUFFER_BYTES, tcp);
+        let tcp = BufReader::with_capacity(READ_BUFFER_BYTES, reactors::Socket::new(tcp));
         let tls = TlsAcceptor::from(api.host.identity().client_port_tls()).accept(tcp).await;
         let tls = tls.inspect_err(|error| {
             // Other kinds are a broken connection, such as a load balancer's probe.
@@ -85,7 +88,7 @@ pub async fn serve(
     let (mut http, caller) =
         timeout(HANDSHAKE_TIMEOUT, handshakes).await.context("no handshake")??;
     let pings = http.ping_pong().expect("taken once");
-    let connection = Arc::new(Connection { api, caller, quota: ConnectionQuota::new() });
+    let connection = Arc::new(Connection { api, place, caller, quota: ConnectionQuota::new() });
     let keepalive = Keepalive::default();
     let closing = async {
         tokio::select! {
@@ -130,8 +133,9 @@ pub async fn serve(
 impl Connection {
     async fn serve_call(self: Arc<Self>, call: http::Request<RecvStream>, mut to: Responder) {
         if call.uri().path() == "/etcdserverpb.Watch/Watch" {
-            // Boxed, so that every other call's task need not have room for it.
-            return Box::pin(watch::serve(self, call, to)).await;
+            // Its watches are tasks of their own, and would not follow it to another thread.
+            let thread = self.place.own_thread().clone();
+            return drop(thread.spawn(Box::pin(watch::serve(self, call, to))));
         }
         let mut meter = meters::Request::begin(metering::method(call.uri().path()));
         let answer = tokio::select! {
@@ -154,7 +158,7 @@ impl Connection {
         call: http::Request<RecvStream>,
         meter: &mut meters::Request,
     ) -> Result<Answer, Status> {
-        let Self { api, caller, quota } = self;
+        let Self { api, caller, quota, .. } = self;
         let method = Method::at(call.uri().path())?;
         let is_txn = call.uri().path().ends_with("/Txn");
         // Before a revoked client can take up memory.

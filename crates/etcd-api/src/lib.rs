@@ -21,8 +21,8 @@ mod remote;
 mod rights;
 mod routing;
 mod scatter;
-mod threads;
 mod throttle;
+mod turns;
 mod watch;
 
 use std::net::SocketAddr;
@@ -32,6 +32,7 @@ use std::time::Duration;
 use anyhow::Context;
 use config::Cluster;
 use keeper_server::shard_key::ShardMap;
+use reactors::Reactors;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
@@ -39,7 +40,6 @@ use quota::KeeperQuota;
 use readers::Readers;
 use rights::Gate;
 use routing::Branches;
-use threads::Threads;
 
 /// Accepting fails when file descriptors run out, which only waiting can cure.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -91,7 +91,10 @@ pub async fn serve(
     api.clone().answer_other_keepers();
 
     let watched = api.clone();
-    let mut threads = Threads::start(move || watched.quota.is_busy())?;
+    let gather = move || _ = watched.quota.is_busy().then(turns::wait_for_next);
+    // Apart from the threads of links, so that no flood of requests can delay a heartbeat.
+    let threads = tokio::runtime::Handle::current().metrics().num_workers();
+    let reactors = Reactors::start("clients", threads, gather)?;
     let mut connections = JoinSet::new();
     let mut stop = std::pin::pin!(stop);
     loop {
@@ -99,7 +102,9 @@ pub async fn serve(
             () = &mut stop => break,
             accepted = accept(&port) => match accepted {
                 Ok((tcp, from)) => {
-                    connections.spawn_on(connection::serve(api.clone(), tcp, from), threads.pick());
+                    let place = reactors.next_place();
+                    let connection = connection::serve(api.clone(), place.clone(), tcp, from);
+                    connections.spawn(place.run(connection));
                 }
                 Err(error) => {
                     tracing::warn!("cannot accept a client: {error}");

@@ -8,6 +8,7 @@ use config::{Cluster, Node, Role};
 use futures_util::future::try_join_all;
 use membership::View;
 use paxos::{Member, Sharing};
+use reactors::Place;
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
 use serde_json::Value;
@@ -41,7 +42,7 @@ pub enum Event<M> {
 }
 
 /// Keeps a connection to `peer` up, wherever it moves, until the last clone of the result is
-/// dropped. Call it within a tokio runtime, whose threads run `on_event`: that must not block.
+/// dropped. Call it within a tokio runtime. Links share their threads, so `on_event` must not block.
 pub fn dial<Out: Message, In: Message + 'static>(
     identity: &Identity,
     peer: &Peer,
@@ -50,8 +51,10 @@ pub fn dial<Out: Message, In: Message + 'static>(
 ) -> Sender<Out> {
     let outbox = Arc::new(Outbox::default());
     let mut dialer = JoinSet::new();
-    let redial = redial(identity.clone(), peer.clone(), topic, outbox.clone(), on_event);
-    dialer.spawn(redial.in_current_span());
+    let place = identity.next_place();
+    let redial =
+        redial(identity.clone(), peer.clone(), topic, place.clone(), outbox.clone(), on_event);
+    dialer.spawn(place.run(redial.in_current_span()));
     Sender::new(outbox, dialer)
 }
 
@@ -80,6 +83,7 @@ async fn redial<In: Message>(
     identity: Identity,
     peer: Peer,
     topic: Topic,
+    place: Place,
     outbox: Arc<Outbox>,
     mut on_event: impl FnMut(Event<In>) + Send,
 ) {
@@ -110,7 +114,7 @@ async fn redial<In: Message>(
                     if peer.locate(view).address == *address { Ok(()) } else { Err(Error::Moved) }
                 };
                 let error = tokio::select! {
-                    error = link.run(streams, deliver) => error,
+                    error = link.run(&place, streams, deliver) => error,
                     error = identity.view.until_broken(is_there) => error,
                 };
                 on_event(Event::Disconnected);

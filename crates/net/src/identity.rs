@@ -1,9 +1,10 @@
 //! Who this process is, and whom it believes.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use config::{Cluster, Node};
 use membership::{Directory, View};
+use reactors::{Place, Reactors};
 use rustls::ServerConfig;
 use serde_json::Value;
 use tokio::sync::watch;
@@ -18,6 +19,8 @@ pub struct Identity {
     pub(crate) node: Node,
     pub(crate) view: SharedView,
     pub(crate) keyring: Keyring,
+    /// Started for the first link.
+    reactors: Arc<OnceLock<Reactors>>,
 }
 
 impl Identity {
@@ -25,7 +28,20 @@ impl Identity {
     pub fn load(file: &Cluster, name: &str) -> Result<Self> {
         let node = file.node(name).ok_or_else(|| Error::UnknownNode(name.to_owned()))?;
         let view = SharedView::follow(file, name);
-        Ok(Self { keyring: Keyring::follow(&view, node)?, node: node.clone(), view })
+        let reactors = Arc::default();
+        Ok(Self { keyring: Keyring::follow(&view, node)?, node: node.clone(), view, reactors })
+    }
+
+    /// Where a new link runs. Links may use as many threads as the first caller's runtime has.
+    pub(crate) fn next_place(&self) -> Place {
+        let start = || match tokio::runtime::Handle::current().metrics().num_workers() {
+            1 => Reactors::none(),
+            threads => Reactors::start("links", threads, || ()).unwrap_or_else(|error| {
+                tracing::warn!("links get no threads of their own: {error}");
+                Reactors::none()
+            }),
+        };
+        self.reactors.get_or_init(start).next_place()
     }
 
     /// As its own file described it at the start.

@@ -11,6 +11,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use membership::View;
 use parking_lot::Mutex;
+use reactors::Place;
 use rustix::net::sockopt;
 use tokio::io::{AsyncRead, BufReader};
 use tokio::net::TcpStream;
@@ -24,7 +25,7 @@ use crate::renewal::{Challenge, is_renewal};
 use crate::tls::Credentials;
 use crate::{Error, Identity, Result, limit_backoff, stripes};
 
-pub type Socket = BufReader<TcpStream>;
+pub type Socket = BufReader<reactors::Socket>;
 pub type Stream = tokio_rustls::TlsStream<Socket>;
 
 /// From the first packet to the end of the hello.
@@ -46,7 +47,7 @@ pub fn socket(tcp: TcpStream) -> Result<Socket> {
     sockopt::set_socket_keepalive(&tcp, true).map_err(io::Error::from)?;
     sockopt::set_tcp_keepidle(&tcp, KEEPALIVE_AFTER).map_err(io::Error::from)?;
     sockopt::set_tcp_keepintvl(&tcp, KEEPALIVE_AFTER).map_err(io::Error::from)?;
-    Ok(BufReader::with_capacity(SOCKET_CALL_BYTES, tcp))
+    Ok(BufReader::with_capacity(SOCKET_CALL_BYTES, reactors::Socket::new(tcp)))
 }
 
 pub struct Link<'a> {
@@ -70,9 +71,11 @@ impl<'a> Link<'a> {
         }
     }
 
-    /// Carries messages both ways until something goes wrong, and returns what did.
+    /// Carries messages both ways until something goes wrong, and returns what did. The caller
+    /// should be running at `place`.
     pub async fn run(
         self,
+        place: &Place,
         streams: Vec<Stream>,
         deliver: impl FnMut(Bytes) -> Result<()> + Send,
     ) -> Error {
@@ -83,7 +86,7 @@ impl<'a> Link<'a> {
         // Without a descriptor to spare, a stream goes unwatched.
         let sockets = streams.iter().map(|stream| stream.get_ref().0.get_ref());
         let monitors = sockets.flat_map(LossMonitor::new).collect();
-        let (reader, writer, tasks) = stripes::split(streams);
+        let (reader, writer, tasks) = stripes::split(streams, place);
         let fails = |result: Result<Infallible>| result.unwrap_err();
         // Unlike `select!`, this polls only the one that was woken. Reading would otherwise wait
         // for a stream's lock whenever something is sent.

@@ -11,6 +11,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
+use reactors::Place;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -41,22 +42,24 @@ struct Cursor {
     bytes_left: usize,
 }
 
-/// Both ends must list the streams in the same order.
+/// Both ends must list the streams in the same order. The first is written at `place`, and the
+/// others at the places after it.
 pub fn split(
     streams: Vec<impl AsyncRead + AsyncWrite + Send + 'static>,
+    place: &Place,
 ) -> (Reader<impl AsyncRead + Unpin>, Writer, Tasks) {
     let mut tasks = JoinSet::new();
-    let start = |stream| {
+    let start = |(index, stream)| {
         let (reading, mut writing) = tokio::io::split(stream);
         let (queue, mut stripes) = mpsc::channel::<Vec<Bytes>>(QUEUED_STRIPES_MAX);
-        tasks.spawn(async move {
+        tasks.spawn(place.neighbour(index).run(async move {
             loop {
                 frame::write(&mut writing, &stripes.recv().await.ok_or(Error::Closed)?).await?;
             }
-        });
+        }));
         (reading, queue)
     };
-    let (streams, queues) = streams.into_iter().map(start).unzip();
+    let (streams, queues) = streams.into_iter().enumerate().map(start).unzip();
     let cursor = || Cursor { stream: 0, bytes_left: STRIPE_BYTES };
     (Reader { streams, cursor: cursor() }, Writer { queues, cursor: cursor() }, Tasks(tasks))
 }

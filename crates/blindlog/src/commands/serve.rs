@@ -26,7 +26,7 @@ pub struct Args {
     /// The name of the node to run. Its data folder may be missing, empty or out of date
     #[arg(long, value_name = "NAME")]
     pub node: String,
-    /// Threads for links to other nodes; a keeper has as many again for its clients
+    /// The most threads for links to other nodes; a keeper has as many again for its clients
     /// [default: 4 for a keeper, else 1; at most one per core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,

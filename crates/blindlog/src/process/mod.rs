@@ -13,7 +13,7 @@ pub fn run_on(
     let threads = std::thread::available_parallelism()?.get().min(threads_max);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads)
-        .thread_name("links-and-jobs")
+        .thread_name("jobs")
         .enable_all()
         .build()?;
     let outcome = runtime.block_on(work);

@@ -85,7 +85,7 @@ struct Watches {
 }
 
 pub async fn serve(connection: Arc<Connection>, request: http::Request<RecvStream>, to: Responder) {
-    let Connection { api, caller, quota } = &*connection;
+    let Connection { api, caller, quota, .. } = &*connection;
     let Some(_room) = quota.watch(WATCH_CALL_BYTES) else { return grpc::fail(to, errors::busy()) };
     let requires_leader = request.headers().get("hasleader").is_some_and(|value| value == "true");
     match api.gate.check(caller, Need::Admission).await {

@@ -9,6 +9,7 @@ use config::Role;
 use futures_util::future::BoxFuture;
 use membership::View;
 use parking_lot::Mutex;
+use reactors::Place;
 use serde_json::Value;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
@@ -116,19 +117,31 @@ impl Server {
         let answered = timeout(HANDSHAKE_TIMEOUT, hello::answer(&mut stream, said)).await;
         answer.and(answered.unwrap_or(Err(Error::Silent)))?;
 
-        if let Some(Caller { name, part, mut route }) = caller
+        if let Some(Caller { name, part, route }) = caller
             && let Some(streams) = self.gather(&name, &part, stream)
         {
-            let outbox = Arc::new(Outbox::default());
-            let link = Link::open(&self.identity, &name, &outbox);
-            let reader = (route.open)(name.clone(), outbox.clone());
-            let error = tokio::select! {
-                error = link.run(streams, reader) => error,
-                _ = route.alive.changed() => Error::Closed,
-            };
+            let place = self.identity.next_place();
+            let link = self.run_link(name.clone(), route, place.clone(), streams);
+            let error = place.run(link).await;
             tracing::info!("the connection from {name} ended: {error}");
         }
         Ok(())
+    }
+
+    async fn run_link(
+        self: Arc<Self>,
+        keeper: Arc<str>,
+        mut route: Route,
+        place: Place,
+        streams: Vec<Stream>,
+    ) -> Error {
+        let outbox = Arc::new(Outbox::default());
+        let link = Link::open(&self.identity, &keeper, &outbox);
+        let reader = (route.open)(keeper, outbox.clone());
+        tokio::select! {
+            error = link.run(&place, streams, reader) => error,
+            _ = route.alive.changed() => Error::Closed,
+        }
     }
 
     /// Returns all of a link's connections, in order, once this one completes them.

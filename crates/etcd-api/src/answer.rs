@@ -2,17 +2,16 @@
 
 use bytes::Bytes;
 use paxos::ShardId;
-use records::{Budget, Failure, Rejection, Request};
-use store::Snapshot;
+use records::{Budget, Failure, Rejection};
 use tonic::Status;
 
 use crate::errors;
 use crate::quota::Lane;
 
-/// Every read is first tried on its connection's thread, from memory alone. This takes under 0.3 ms.
-const INSTANT_READ: Budget = Budget { keys: 128, response_bytes: 256 << 10 };
-/// The others are tried as short ones. The few that exceed this start over in lanes of their own,
-/// where they hold up only each other. Sizes are known before values are read, so little is lost.
+/// A read is tried with each of these three in turn, in lanes of their own, so that the larger hold up
+/// only each other. Sizes are known before values are read, so little is lost. The first takes
+/// under 0.3 ms if it is all in memory, and so runs on its connection's thread.
+pub const SMALL_READ: Budget = Budget { keys: 128, response_bytes: 256 << 10 };
 pub const SHORT_READ: Budget = Budget { keys: 10_000, response_bytes: 4 << 20 };
 pub const LONG_READ: Budget = Budget { keys: usize::MAX, response_bytes: 256 << 20 };
 /// A read that another keeper answers would hold its lane for a whole round trip, which allows a
@@ -38,18 +37,12 @@ impl Answer {
     }
 }
 
-/// None if the read needs the disk, or more time than the thread's other calls should wait.
-pub fn read_instantly(
-    snapshot: &Snapshot,
-    request: &Request,
-    most: Budget,
-) -> Option<Outcome<Bytes>> {
-    let response_bytes = INSTANT_READ.response_bytes.min(most.response_bytes);
-    match records::read(&snapshot.in_memory(), request, Budget { response_bytes, ..INSTANT_READ }) {
-        Err(Failure::Fault(store::Error::WouldBlock))
-        | Err(Failure::Rejected(Rejection::TooManyKeys | Rejection::ResponseTooLarge)) => None,
-        outcome => Some(sorted_out(outcome)),
-    }
+pub fn is_cold<T>(read: &Result<T, Failure>) -> bool {
+    matches!(read, Err(Failure::Fault(store::Error::WouldBlock)))
+}
+
+pub fn is_over_budget<T>(read: &Result<T, Failure>) -> bool {
+    matches!(read, Err(Failure::Rejected(Rejection::TooManyKeys | Rejection::ResponseTooLarge)))
 }
 
 pub fn sorted_out<T>(read: Result<T, Failure>) -> Outcome<T> {

@@ -10,7 +10,8 @@ use records::{Budget, Failure, Rejection, Request, ResponseLimit};
 use store::Snapshot;
 use tonic::Status;
 
-use crate::answer::{Answer, LONG_READ, Outcome, SHORT_READ, read_instantly, sorted_out};
+use crate::answer::{Answer, LONG_READ, Outcome, SHORT_READ, SMALL_READ};
+use crate::answer::{is_cold, is_over_budget, sorted_out};
 use crate::quota::{ConnectionQuota, Lane};
 use crate::readers::off_thread;
 use crate::rights::{Need, Permit};
@@ -146,27 +147,36 @@ impl Api {
         };
         let snapshot = snapshot.map_err(errors::refused)?;
         let lane = quota.instant_reads.enter().await?;
-        if let Some(outcome) = read_instantly(&snapshot, &request, SHORT_READ) {
-            return Ok(outcome?.map(|response| Answer { shard, response, lanes: vec![lane] }));
+        let found = records::read(&snapshot.in_memory(), &request, SMALL_READ);
+        let is_small = !is_over_budget(&found);
+        if is_small && !is_cold(&found) {
+            return sorted_out(found.map(|response| Answer { shard, response, lanes: vec![lane] }));
         }
         drop(lane);
-        // Boxed, so that every call's task need not have room for it.
-        Box::pin(self.read_off_thread(Arc::new(Read { shard, snapshot, request }), quota)).await
+        let read = Arc::new(Read { shard, snapshot, request });
+        Box::pin(self.read_off_thread(read, is_small, quota)).await
     }
 
-    async fn read_off_thread(&self, read: Arc<Read>, quota: &ConnectionQuota) -> Outcome<Answer> {
-        let (ours, thread) =
-            (quota.short_reads.enter().await?, self.quota.short_reads.enter().await?);
-        let short = read.clone();
-        let outcome = self.readers.run(move || {
-            let _thread = thread;
-            short.run(SHORT_READ, vec![ours])
-        });
-        match outcome.await {
-            Err(Failure::Rejected(Rejection::TooManyKeys | Rejection::ResponseTooLarge)) => {}
-            outcome => return sorted_out(outcome),
+    /// Each read has a thread to itself, so that none waits for another's turn at the disk.
+    async fn read_off_thread(
+        &self,
+        read: Arc<Read>,
+        may_be_small: bool,
+        quota: &ConnectionQuota,
+    ) -> Outcome<Answer> {
+        let small = (SMALL_READ, &quota.cold_reads, &self.quota.cold_reads);
+        let short = (SHORT_READ, &quota.short_reads, &self.quota.short_reads);
+        for (budget, ours, threads) in may_be_small.then_some(small).into_iter().chain([short]) {
+            let (ours, thread, read) = (ours.enter().await?, threads.enter().await?, read.clone());
+            let answer = off_thread(move || {
+                let _thread = thread;
+                read.run(budget, vec![ours])
+            });
+            let answer = answer.await;
+            if !is_over_budget(&answer) {
+                return sorted_out(answer);
+            }
         }
-
         let lanes = vec![quota.long_reads.enter().await?, self.quota.long_reads.enter().await?];
         sorted_out(off_thread(move || read.run(LONG_READ, lanes)).await)
     }

@@ -48,13 +48,15 @@ const KEEPER_OPERATIONS: usize = 512 << 10;
 const KEEPER_RESPONSE_BYTES: usize = 6 * records::WRITE_RESPONSE_BYTES_MAX;
 const CONNECTION_RESPONSE_BYTES: usize = records::WRITE_RESPONSE_BYTES_MAX;
 
-/// Threads that may wait for the disk on behalf of short reads.
+/// Small reads, with 16 MiB of responses of each kind. Those that find all in memory need no thread.
+const CONNECTION_INSTANT_READS: usize = 64;
+const CONNECTION_COLD_READS: usize = 64;
+
+/// Threads that may wait for the disk, by the size of the read.
+const KEEPER_COLD_READS: usize = 128;
 const KEEPER_SHORT_READS: usize = 64;
 const CONNECTION_SHORT_READS: usize = 16;
 const KEEPER_LONG_READS: usize = 4;
-
-/// These need no thread, and hold a lane only until their response, of up to 256 KiB, is sent.
-const CONNECTION_INSTANT_READS: usize = 64;
 
 /// Room for some 30,000 watches, and about what one takes besides its request.
 const CONNECTION_WATCH_BYTES: usize = 128 << 20;
@@ -80,6 +82,7 @@ pub struct KeeperQuota {
     /// By shard, so that one that is stuck does not close the door on the others.
     pub writes: Vec<Throttle>,
     pub reads: Vec<Throttle>,
+    pub cold_reads: Lanes,
     pub short_reads: Lanes,
     pub long_reads: Lanes,
     /// Reads of all shards, each of which is made of short or long ones.
@@ -94,6 +97,7 @@ pub struct ConnectionQuota {
     pub party: Party,
     /// Apart from the next, so that what is in memory never queues behind what is on the disk.
     pub instant_reads: Lanes,
+    pub cold_reads: Lanes,
     pub short_reads: Lanes,
     pub long_reads: Lanes,
     watch_bytes: Arc<Semaphore>,
@@ -116,6 +120,7 @@ impl KeeperQuota {
             operations: Lanes::new(KEEPER_OPERATIONS),
             writes: throttles(),
             reads: throttles(),
+            cold_reads: Lanes::new(KEEPER_COLD_READS),
             short_reads: Lanes::new(KEEPER_SHORT_READS),
             long_reads: Lanes::new(KEEPER_LONG_READS),
             scatters: Lanes::new(KEEPER_LONG_READS),
@@ -144,6 +149,7 @@ impl ConnectionQuota {
             response_bytes: Lanes::new(CONNECTION_RESPONSE_BYTES),
             party: Party::default(),
             instant_reads: Lanes::new(CONNECTION_INSTANT_READS),
+            cold_reads: Lanes::new(CONNECTION_COLD_READS),
             short_reads: Lanes::new(CONNECTION_SHORT_READS),
             long_reads: Lanes::new(1),
             watch_bytes: Arc::new(Semaphore::new(CONNECTION_WATCH_BYTES)),

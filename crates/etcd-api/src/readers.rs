@@ -1,6 +1,6 @@
-//! [`Readers`] run short reads, which may wait for the disk, away from the connections' threads.
+//! [`Readers`] run the reads of watches, which may wait for the disk, away from the connections' threads.
 //!
-//! Reads come in bursts, as each round confirms a few dozen, and most take less time than waking
+//! They come in bursts, as each batch wakes a few dozen, and most take less time than waking
 //! a thread does. So one thread works through a burst, and others join only if it falls behind.
 
 use std::collections::VecDeque;

@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use paxos::ShardId;
-use records::{Rejection, Request};
+use records::{Budget, Rejection, Request};
 use serde::{Deserialize, Serialize};
 use tonic::Status;
 
-use crate::answer::{Answer, Outcome, read_instantly, sorted_out};
+use crate::answer::{Answer, Outcome, SMALL_READ, is_cold, is_over_budget, sorted_out};
 use crate::answer::{LONG_REMOTE_READ, SHORT_READ, SMALL_REMOTE_READ, TINY_REMOTE_READ};
 use crate::quota::ConnectionQuota;
+use crate::readers::off_thread;
 use crate::watch::{Ask, Source};
 use crate::{Api, errors};
 
@@ -111,16 +112,19 @@ impl Api {
         let request = Request::decode(request).map_err(errors::rejected)?;
         let snapshot = keeper.read().await.map_err(errors::refused)?;
         let (lanes, budget) = match size {
-            Size::Tiny => (&self.quota.short_reads, TINY_REMOTE_READ),
-            Size::Small => (&self.quota.short_reads, SMALL_REMOTE_READ),
+            Size::Tiny => (&self.quota.cold_reads, TINY_REMOTE_READ),
+            Size::Small => (&self.quota.cold_reads, SMALL_REMOTE_READ),
             Size::Short => (&self.quota.short_reads, SHORT_READ),
             Size::Long => (&self.quota.long_reads, LONG_REMOTE_READ),
         };
-        if let Some(outcome) = read_instantly(&snapshot, &request, budget) {
-            return outcome;
+        let response_bytes = budget.response_bytes.min(SMALL_READ.response_bytes);
+        let found =
+            records::read(&snapshot.in_memory(), &request, Budget { response_bytes, ..SMALL_READ });
+        if !is_cold(&found) && !is_over_budget(&found) {
+            return sorted_out(found);
         }
         let thread = lanes.enter().await?;
-        let read = self.readers.run(move || {
+        let read = off_thread(move || {
             let _thread = thread;
             records::read(&snapshot, &request, budget)
         });

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use segments::{Disk, MemoryDisk};
-use store::{Cache, EXPIRY_INTERVAL, Error, Folder, Options, Row, View};
+use store::{Cache, EXPIRY_INTERVAL, Error, Folder, Options, Row, View, Warmer, Work};
 
 use crate::rig::{Rig, files, in_memory, options};
-use crate::script::{contents, put};
+use crate::script::{Step, contents, encode, follow, put};
 
 const BODY: usize = 8000;
 const SMALL_BODY: usize = 100;
@@ -122,4 +122,22 @@ fn the_real_index_gives_the_same_rows_with_any_cache_and_without_waiting() {
 
 fn is_small(file: &Path) -> bool {
     file.metadata().is_ok_and(|it| it.len() < 20_000)
+}
+
+#[test]
+fn a_command_that_needs_the_disk_is_undone_and_overtaken_until_it_has_been_warmed() {
+    let (mut rig, _) = loaded(without_tail(), 10, BODY);
+    let cold = vec![put("half done", 1), Step::Scan(b"0".into(), Some(b"5".into()))];
+    let after = vec![Step::Get(b"half done".into())];
+    let run = |rig: &mut Rig, commands: &[&Vec<Step>]| {
+        let work = Work { warmed: 0, ..rig.work(commands.iter().map(encode).collect()) };
+        let replies = rig.executor.run(work).unwrap().into_iter().flat_map(|it| it.replies);
+        (Vec::from_iter(replies.flatten()), rig.executor.passed_over().to_vec())
+    };
+    let mut model = rig.committed.clone();
+    assert!(run(&mut rig, &[&cold, &after]) == (vec![follow(&mut model, &after)], vec![0]));
+
+    Warmer::new(&rig.executor).warm(&encode(&cold));
+    let replies = vec![follow(&mut model, &cold), follow(&mut model, &after)];
+    assert!(run(&mut rig, &[&cold, &after]) == (replies, vec![]));
 }

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use bytes::Bytes;
 use config::Tuning;
 use dealing::{Entry, Seed};
 use paxos::{Address, ClusterId, DealingId, ShardId, Slot, Tag};
@@ -135,17 +136,7 @@ impl Rig {
 
     /// The same, for commands that may not all fit.
     pub fn run(&mut self, commands: Vec<Vec<Step>>, chunk: Option<Chunk>) -> Vec<Reply> {
-        let work = Work {
-            committed: self.reader.snapshot().into(),
-            commands: commands.iter().map(encode).collect(),
-            warmed: usize::MAX,
-            ids: Vec::new(),
-            bytes_max: self.run_bytes_max,
-            chunk,
-            now: self.now,
-            low_on_space: self.low_on_space,
-            standby_low_on_space: false,
-        };
+        let work = Work { chunk, ..self.work(commands.iter().map(encode).collect()) };
         let (mut commands, mut replies) = (commands.into_iter(), Vec::new());
         for executed in self.executor.run(work).unwrap() {
             assert!(executed.replies.len() <= self.options.batch_commands_max);
@@ -161,6 +152,20 @@ impl Rig {
         }
         self.gc_scanner.consult(&self.executor);
         replies
+    }
+
+    pub fn work(&self, commands: Vec<Bytes>) -> Work {
+        Work {
+            committed: self.reader.snapshot().into(),
+            commands,
+            warmed: usize::MAX,
+            ids: Vec::new(),
+            bytes_max: self.run_bytes_max,
+            chunk: None,
+            now: self.now,
+            low_on_space: self.low_on_space,
+            standby_low_on_space: false,
+        }
     }
 
     pub fn commit(&mut self, batches: usize) {

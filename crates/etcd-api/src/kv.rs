@@ -157,7 +157,6 @@ impl Api {
         Box::pin(self.read_off_thread(read, is_small, quota)).await
     }
 
-    /// Each read has a thread to itself, so that none waits for another's turn at the disk.
     async fn read_off_thread(
         &self,
         read: Arc<Read>,
@@ -168,7 +167,7 @@ impl Api {
         let short = (SHORT_READ, &quota.short_reads, &self.quota.short_reads);
         for (budget, ours, threads) in may_be_small.then_some(small).into_iter().chain([short]) {
             let (ours, thread, read) = (ours.enter().await?, threads.enter().await?, read.clone());
-            let answer = off_thread(move || {
+            let answer = self.readers.run(move || {
                 let _thread = thread;
                 read.run(budget, vec![ours])
             });

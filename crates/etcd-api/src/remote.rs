@@ -11,7 +11,6 @@ use tonic::Status;
 use crate::answer::{Answer, Outcome, SMALL_READ, is_cold, is_over_budget, sorted_out};
 use crate::answer::{LONG_REMOTE_READ, SHORT_READ, SMALL_REMOTE_READ, TINY_REMOTE_READ};
 use crate::quota::ConnectionQuota;
-use crate::readers::off_thread;
 use crate::watch::{Ask, Source};
 use crate::{Api, errors};
 
@@ -124,7 +123,7 @@ impl Api {
             return sorted_out(found);
         }
         let thread = lanes.enter().await?;
-        let read = off_thread(move || {
+        let read = self.readers.run(move || {
             let _thread = thread;
             records::read(&snapshot, &request, budget)
         });

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use dealing::Entry;
@@ -20,6 +21,14 @@ use crate::{Error, Result};
 
 /// The prefix, and an allowance for the frame that the segments add.
 pub(crate) const ENTRY_OVERHEAD_BYTES: usize = PREFIX_BYTES + 32;
+
+/// Past the first, the tail grows no faster than the second. It takes its memory on the path of
+/// writes, and a virtual machine may get fresh pages at a third of their rate (`journal/pages.md`).
+const TAIL_BYTES_AT_FIRST: u64 = 128 << 20;
+const TAIL_GROWTH_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
+
+/// Room that goes unused is not saved up beyond this.
+const TAIL_HEADROOM_BYTES: u64 = 32 << 20;
 
 pub(crate) struct Entries {
     tail: RwLock<Tail>,
@@ -41,6 +50,8 @@ struct Tail {
     /// Where it ended at the last expiry.
     expires_to: Slot,
     bytes: u64,
+    /// How far it may grow just now.
+    room_bytes: u64,
     unwritten_bytes: u64,
 }
 
@@ -68,6 +79,7 @@ impl Entries {
             must_truncate: log.span().end > synced.0,
             expires_to: committed,
             bytes: total_bytes(&uncommitted),
+            room_bytes: TAIL_BYTES_AT_FIRST,
             unwritten_bytes: 0,
             entries: uncommitted,
         };
@@ -143,8 +155,17 @@ impl Entries {
         let mut tail = self.tail.write();
         tail.unwritten_bytes -= tail.bytes_of(tail.synced..tail.writing_to);
         tail.synced = tail.writing_to;
-        let _freed_without_the_lock = tail.evict_while(|tail| tail.bytes > keep_bytes);
+        let _freed_without_the_lock =
+            tail.evict_while(|tail| tail.bytes > keep_bytes.min(tail.room_bytes));
         drop(tail);
+    }
+
+    pub fn allow_growth(&self, elapsed: Duration) {
+        let mut tail = self.tail.write();
+        let growth = (TAIL_GROWTH_BYTES_PER_SECOND * elapsed.as_secs_f64()) as u64;
+        tail.room_bytes = (tail.room_bytes + growth)
+            .min(tail.bytes + TAIL_HEADROOM_BYTES)
+            .max(TAIL_BYTES_AT_FIRST);
     }
 
     /// Lets go of the entries that were here at the last call, which a quiet log would keep for ever.

@@ -104,6 +104,7 @@ impl Maintainer {
         self.rested += elapsed;
         self.since_mark += elapsed;
         self.since_expiry += elapsed;
+        self.shared.entries.allow_growth(elapsed);
         self.ticked = true;
     }
 

@@ -226,10 +226,6 @@ fn advise(file: &fs::File, offset: u64, length: usize, advice: Advice) {
 
 /// `None` where the file system has no direct I/O.
 fn open_direct(path: &Path) -> io::Result<Option<fs::File>> {
-    let is_keepers = path.to_string_lossy().contains("/keeper-");
-    if is_keepers && std::env::var("BLINDLOG_TRY").is_ok_and(|it| it == "page-cache") {
-        return Ok(None);
-    }
     match rustix::fs::open(path, OFlags::WRONLY | OFlags::DIRECT | OFlags::CLOEXEC, Mode::empty()) {
         Ok(file) => Ok(Some(file.into())),
         Err(rustix::io::Errno::INVAL) => Ok(None),

@@ -37,6 +37,7 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [stale-rights](stale-rights.md): what a keeper may say before it has heard of a revocation.
 - [watch](watch.md): where watchers get their events, so that writes pay nothing.
 - [value-separation](value-separation.md): sending each record once, and compacting on every node by itself.
+- [value-separation-measured](value-separation-measured.md): its six targets against the running cluster, the size of a value, and which pacing still pays.
 - [whole-batches](whole-batches.md): the rival to that, built and measured, and what each design leaks.
 - [cleaning](cleaning.md): when to rewrite the log, and how fast.
 - [oldest-or-emptiest](oldest-or-emptiest.md): which part of the log to clean first.
@@ -49,7 +50,7 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [cleaning-at-the-peak](cleaning-at-the-peak.md): pacing by a forecast, the ten-minute run, and where a write's time goes.
 - [shared-disk](shared-disk.md): what sets the tail, and a feed that was a core's work.
 - [pages](pages.md): a ceiling that was not the disk's, and huge pages that stopped threads for 20 ms.
-- [giving-way](giving-way.md): holding cleaning back for a burst, what that costs, and a wipe that was not to blame.
+- [giving-way](giving-way.md): holding cleaning back for a burst (since removed), what that costs, and a wipe that was not to blame.
 - [side-by-side](side-by-side.md): looking ahead for the executor, and cleaning on two threads.
 - [cold-data](cold-data.md): read-ahead that nobody asked for, and an executor that waited for each value.
 - [executor-speed](executor-speed.md): the one thread that every write passes through.

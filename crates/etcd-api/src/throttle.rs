@@ -7,6 +7,7 @@
 //! Once a queue further on has overflowed, the same rule holds for bytes as well as for calls.
 //!
 //! A connection that has many calls inside is not refused. Its next call waits for one of those.
+//! Nor is a pause overload: the calls that it kept waiting, as for an election, get time to drain.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -46,6 +47,9 @@ struct Crowd {
     bytes_room: usize,
     /// When the room opens fully again, unless there is another slow answer first.
     calm_at: Instant,
+    answered_at: Instant,
+    /// Until then, slow answers are put down to a pause in which there were none at all.
+    draining_until: Instant,
 }
 
 /// The calls of one connection.
@@ -77,8 +81,16 @@ enum End {
 
 impl Throttle {
     pub fn new(request_timeout: Duration) -> Self {
-        let calm_at = Instant::now();
-        let crowd = Crowd { calls: 0, room: ROOM_MAX, bytes: 0, bytes_room: usize::MAX, calm_at };
+        let now = Instant::now();
+        let crowd = Crowd {
+            calls: 0,
+            room: ROOM_MAX,
+            bytes: 0,
+            bytes_room: usize::MAX,
+            calm_at: now,
+            answered_at: now,
+            draining_until: now,
+        };
         Self { prompt: request_timeout / 50, crowd: Mutex::new(crowd) }
     }
 
@@ -134,8 +146,18 @@ impl Throttle {
 impl Drop for Visit<'_> {
     fn drop(&mut self) {
         let (now, prompt) = (Instant::now(), self.throttle.prompt);
-        let (took, is_refused) = (now - self.began, self.end == End::Refused);
+        let (mut took, is_refused) = (now - self.began, self.end == End::Refused);
         let mut crowd = self.throttle.crowd.lock();
+        if self.end == End::Answered {
+            let silence = now - std::mem::replace(&mut crowd.answered_at, now);
+            // Pauses that keep coming are overload after all.
+            if took.min(silence) > prompt * 5 && now > crowd.draining_until + prompt * 10 {
+                crowd.draining_until = now + prompt * 50;
+            }
+        }
+        if now < crowd.draining_until {
+            took = Duration::ZERO;
+        }
         if is_refused {
             crowd.bytes_room = crowd.bytes_room.min(crowd.bytes).max(BYTES_ROOM_MIN);
         }
@@ -208,9 +230,29 @@ mod tests {
         let (throttle, greedy) = (Throttle::new(TIMEOUT), parties(100));
         let turns = greedy.iter().cycle().take(10_000);
         let _held: Vec<_> = turns.map(|party| throttle.enter(party, 100).unwrap()).collect();
-        answer(&throttle, throttle.prompt * 6).await;
+        let meanwhile = async {
+            answer(&throttle, throttle.prompt * 3).await;
+            answer(&throttle, throttle.prompt * 3).await;
+            Ok(())
+        };
+        tokio::time::advance(TIMEOUT).await;
+        throttle.pass(&Party::default(), 100, meanwhile).await.unwrap();
         assert!(greedy.iter().all(|party| throttle.enter(party, 100).is_none()));
         assert!(throttle.enter(&Party::default(), 100).is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_backlog_of_a_pause_may_drain_but_not_for_ever() {
+        let (throttle, clients) = (Throttle::new(TIMEOUT), parties(100));
+        tokio::time::advance(TIMEOUT).await;
+        for _ in 0..4 {
+            answer(&throttle, throttle.prompt * 10).await;
+            assert!(flood(&throttle, &clients).len() > 60_000);
+        }
+        for _ in 0..2 {
+            answer(&throttle, throttle.prompt * 10).await;
+        }
+        assert!(flood(&throttle, &clients).len() < 2_048);
     }
 
     #[tokio::test]

@@ -19,7 +19,8 @@ use tonic::Status;
 
 use super::tail::{Lull, Tail};
 use super::{SPANS_SHARDS, cancelled};
-use crate::answer::{LONG_READ, LONG_REMOTE_READ, Outcome, SHORT_READ, sorted_out};
+use crate::answer::{LONG_READ, LONG_REMOTE_READ, Outcome, SHORT_READ, SMALL_READ};
+use crate::answer::{is_cold, is_over_budget, sorted_out};
 use crate::quota::{ConnectionQuota, Lane, Lanes};
 use crate::remote::Question;
 use crate::{Api, errors, grpc};
@@ -204,6 +205,14 @@ impl Local<'_> {
         lanes: &Lanes,
     ) -> Outcome<WatchResponse> {
         let (snapshot, recent) = self.tail().await?.since(watch.start_revision)?;
+        // As with reads, a few recent events take less time than waking another thread does.
+        if let Some(recent) = &recent {
+            let budget = Budget { response_bytes: SMALL_READ.response_bytes, ..budget };
+            let page = records::watch::page(&snapshot.in_memory(), Some(recent), watch, budget);
+            if !is_cold(&page) && !is_over_budget(&page) {
+                return sorted_out(page);
+            }
+        }
         let watch = watch.clone();
         let page = move || records::watch::page(&snapshot, recent.as_ref(), &watch, budget);
         sorted_out(self.read(lanes, page).await)

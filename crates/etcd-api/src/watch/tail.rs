@@ -27,6 +27,9 @@ const CONFIRM_INTERVAL: Duration = Duration::from_secs(1);
 const CONFIRM_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a tail goes on after its last use.
 const LINGER: Duration = Duration::from_secs(10);
+/// It reads the log no more often than this. Each turn wakes threads, and the watches that it wakes
+/// ask for a read index, which takes four times as long across the WAN.
+const TURN_INTERVAL: Duration = Duration::from_millis(5);
 const READ_BYTES: usize = 4 << 20;
 
 /// `None` once it has ended.
@@ -130,9 +133,10 @@ impl Tail {
                 break;
             }
             // Even without news: an old snapshot would keep the values that died last on the disk.
-            let tail = self.clone();
+            let (tail, next_turn) = (self.clone(), sleep(TURN_INTERVAL));
             // The store remembers its fault, and the keeper acts on it.
             (seen, revision) = off_thread(move || tail.advance(&seen, revision)).await.ok()?;
+            next_turn.await;
         }
         None
     }

@@ -6,6 +6,8 @@
 
 mod recent;
 
+use std::borrow::Borrow;
+
 use bytes::Bytes;
 use etcd_proto::event::EventType;
 use etcd_proto::watch_create_request::FilterType;
@@ -113,7 +115,7 @@ pub fn page(
     let counters = Counters::load(view)?;
     let page = Page { view, watch, compacted: counters.compacted, budget };
     if let Some(recent) = recent {
-        return page.fill(recent.changes(watch.start_revision).cloned().map(Ok), recent.revision());
+        return page.fill(recent.changes(watch.start_revision).map(Ok), recent.revision());
     }
     let first = first_revision(view, &counters, watch)?;
     if watch.start_revision < first {
@@ -145,12 +147,13 @@ impl<V: View> Page<'_, V> {
     /// `changes` are all that may concern the watch, up to revision `last`.
     fn fill(
         mut self,
-        changes: impl Iterator<Item = Result<Change, Error>>,
+        changes: impl Iterator<Item = Result<impl Borrow<Change>, Error>>,
         mut last: i64,
     ) -> Result<WatchResponse, Failure> {
         let (mut events, mut bytes) = (Vec::new(), 0);
         for (passed, change) in changes.enumerate() {
             let change = change?;
+            let change = change.borrow();
             let Stamp { revision, change: place } = change.stamp;
             if place == 0 && (bytes >= PAGE_BYTES || passed >= PAGE_CHANGES) {
                 last = revision - 1;

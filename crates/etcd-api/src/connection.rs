@@ -24,7 +24,7 @@ use crate::keepalive::{self, Keepalive, Stalled};
 use crate::metering;
 use crate::quota::{CALL_WINDOW_BYTES, CONNECTION_CALLS, ConnectionQuota};
 use crate::rights::{Caller, Need};
-use crate::{Api, errors, operations, watch};
+use crate::{Api, errors, operations, turns, watch};
 
 /// A handshake can stall as a connection can (see [`keepalive`]), and its client waits for it 20 s.
 const HELLO_TIMEOUT: Duration = Duration::from_millis(1250);
@@ -48,6 +48,10 @@ pub struct Connection {
 
 enum Method {
     Kv(fn(Bytes) -> Result<records::Request, Status>),
+    Cluster(Question),
+}
+
+enum Question {
     MemberList,
     Alarm,
     Status,
@@ -143,6 +147,7 @@ impl Connection {
             answer = self.answer(call, &mut meter) => answer,
             _ = poll_fn(|context| to.poll_reset(context)) => return,
         };
+        turns::note_call(meter.elapsed());
         meter.end(metering::outcome(&answer));
         match answer {
             Ok(Answer { shard, response, lanes }) => {
@@ -181,16 +186,24 @@ impl Connection {
                 }
                 answer
             }
-            Method::MemberList => {
+            // Boxed, so that every other call's task need not have room for it.
+            Method::Cluster(question) => Box::pin(self.describe(question, message)).await,
+        }
+    }
+
+    async fn describe(&self, question: Question, message: Bytes) -> Result<Answer, Status> {
+        let Self { api, caller, quota, .. } = self;
+        match question {
+            Question::MemberList => {
                 api.host.confirm_rights().await.map_err(errors::refused)?;
                 api.gate.check_again(caller, Need::Admission)?;
                 Ok(Answer::of(&api.member_list()))
             }
-            Method::Alarm => {
+            Question::Alarm => {
                 let alarms = api.alarm(decode(message)?, quota).await;
                 api.gate.check_again(caller, Need::Admission).and(alarms)
             }
-            Method::Status => {
+            Question::Status => {
                 api.gate.check(caller, Need::Administration).await?;
                 let status = api.status(quota).await;
                 api.gate.check_again(caller, Need::Administration)?;
@@ -208,9 +221,9 @@ impl Method {
             "KV/DeleteRange" => Self::Kv(|message| decode(message).map(DeleteRange)),
             "KV/Txn" => Self::Kv(|message| decode(message).map(Txn)),
             "KV/Compact" => Self::Kv(|message| decode(message).map(Compact)),
-            "Cluster/MemberList" => Self::MemberList,
-            "Maintenance/Alarm" => Self::Alarm,
-            "Maintenance/Status" => Self::Status,
+            "Cluster/MemberList" => Self::Cluster(Question::MemberList),
+            "Maintenance/Alarm" => Self::Cluster(Question::Alarm),
+            "Maintenance/Status" => Self::Cluster(Question::Status),
             _ => return Err(errors::unsupported(path)),
         })
     }

@@ -21,6 +21,7 @@ use tokio::time::timeout;
 use tonic::Status;
 
 use crate::quota::CALL_WINDOW_BYTES;
+use crate::turns::Transfer;
 
 /// A flag for compression, and the message's length.
 const PREFIX_BYTES: usize = 5;
@@ -64,6 +65,7 @@ impl Incoming {
 
     pub async fn finish(mut self) -> Result<Bytes, Status> {
         if self.arrived.len() < self.length {
+            let _transfer = (self.length > CALL_WINDOW_BYTES).then(Transfer::begin);
             let mut whole = Vec::with_capacity(self.length);
             whole.put(self.arrived);
             while whole.len() < self.length {

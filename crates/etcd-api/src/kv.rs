@@ -1,6 +1,7 @@
 //! etcd's KV service. A request that may write goes through the log. Any other is answered from a
 //! confirmed snapshot: at once if memory has it all, and otherwise on a thread that may wait.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use etcd_proto::RangeRequest;
@@ -62,14 +63,15 @@ impl Api {
         match self.shard_of(&request) {
             Ok(shard) if request.is_read_only() => {
                 meter.route(shard.0, meters::Kind::Read);
-                self.quota.reads[usize::from(shard.0)]
-                    .pass(&quota.party, bytes, self.read(shard, request, quota))
-                    .await
+                // Pinned here, or the throttle's future would hold a second copy of it.
+                let read = pin!(self.read(shard, request, quota));
+                self.quota.reads[usize::from(shard.0)].pass(&quota.party, bytes, read).await
             }
             Ok(shard) => {
                 meter.route(shard.0, meters::Kind::Write);
+                let write = pin!(self.write(shard, request, permit, quota));
                 self.quota.writes[usize::from(shard.0)]
-                    .pass(&quota.party, bytes, self.write(shard, request, permit, quota))
+                    .pass(&quota.party, bytes, write)
                     .await
                     .inspect_err(|error| {
                         if errors::is_busy(error) {
@@ -138,7 +140,8 @@ impl Api {
         let snapshot = match self.host.read(shard).await {
             Some(snapshot) => snapshot,
             None => {
-                match (self.read_remotely(shard, &request, quota).await?, self.host.keeper(shard)) {
+                let outcome = Box::pin(self.read_remotely(shard, &request, quota)).await?;
+                match (outcome, self.host.keeper(shard)) {
                     // Our own keeper may send more than a link carries, once it has caught up.
                     (Err(Rejection::ResponseTooLarge), Some(keeper)) => keeper.read().await,
                     (outcome, _) => return Ok(outcome),

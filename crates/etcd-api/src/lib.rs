@@ -78,7 +78,7 @@ pub async fn serve(
         .with_context(|| format!("cannot listen for clients on {address}"))?;
     let api = Arc::new(Api {
         member_id: cluster::member_id(&cluster, &node.name),
-        quota: KeeperQuota::new(&cluster),
+        quota: KeeperQuota::new(cluster.shards().len(), cluster.tuning.request_timeout),
         tails: watch::Tails::new(cluster.shards().len()),
         cluster,
         shard_map,

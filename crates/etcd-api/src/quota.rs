@@ -7,7 +7,6 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use config::Cluster;
 use parking_lot::Mutex;
 use paxos::ShardId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -110,9 +109,9 @@ pub struct ConnectionQuota {
 pub struct Lanes(Arc<Semaphore>);
 
 impl KeeperQuota {
-    pub fn new(cluster: &Cluster) -> Self {
-        let throttle = |_| Throttle::new(cluster.tuning.request_timeout);
-        let throttles = || (0..cluster.shards().len()).map(throttle).collect();
+    pub fn new(shards: usize, request_timeout: Duration) -> Self {
+        let throttle = |_| Throttle::new(request_timeout);
+        let throttles = || (0..shards).map(throttle).collect();
         Self {
             request_bytes: Semaphore::new(KEEPER_REQUEST_BYTES),
             waiting_bytes: Semaphore::new(KEEPER_WAITING_BYTES),
@@ -229,5 +228,34 @@ impl Lanes {
     pub async fn wait_for_many(&self, count: usize) -> Lane {
         let count = u32::try_from(count).expect("the callers bound it");
         self.0.clone().acquire_many_owned(count).await.expect("lanes are never closed")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn floods_of_large_calls_hold_bounded_memory_and_leave_room_for_small_ones() {
+        let keeper = KeeperQuota::new(1, PATIENCE);
+        let greedy = Vec::from_iter((0..5).map(|_| ConnectionQuota::new()));
+        let (mut admitted, mut waiting, mut refused) = (Vec::new(), Vec::new(), Vec::new());
+        for (number, connection) in greedy.iter().enumerate() {
+            for _ in 0..CONNECTION_CALLS {
+                let mut call = Box::pin(connection.memory(&keeper, 1 << 20, CALL_WINDOW_BYTES));
+                match call.as_mut().now_or_never() {
+                    Some(Ok(room)) => admitted.push(room),
+                    Some(Err(_)) => refused.push(number),
+                    None => waiting.push(call),
+                }
+            }
+        }
+        assert_eq!((admitted.len(), waiting.len()), (5 * 7, 4 * CONNECTION_CALLS));
+        assert!(refused.iter().all(|&number| number == 4));
+        for connection in [&greedy[0], &ConnectionQuota::new()] {
+            assert!(matches!(connection.memory(&keeper, 8192, 8192).now_or_never(), Some(Ok(_))));
+        }
     }
 }

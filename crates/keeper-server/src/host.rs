@@ -277,9 +277,12 @@ impl Host {
     ) -> Result<Result<Bytes, Outdated>, Refusal> {
         let reply = machine::open_reply(match self.keeper(shard) {
             Some(keeper) => keeper.submit(command).await?,
-            None => self.0.forwarder.write(shard, command).await.inspect_err(|&refusal| {
-                refusal.trouble().into_iter().for_each(|it| self.note_refusal(shard, it))
-            })?,
+            // Boxed, so that every write's task need not have room for it.
+            None => {
+                Box::pin(self.0.forwarder.write(shard, command)).await.inspect_err(|&refusal| {
+                    refusal.trouble().into_iter().for_each(|it| self.note_refusal(shard, it))
+                })?
+            }
         });
         if let Err(Outdated(version)) = reply {
             await_configuration(self.identity(), Some(version)).await?;

@@ -185,6 +185,10 @@ impl Request {
         self.route = Some((shard, kind));
     }
 
+    pub fn elapsed(&self) -> std::time::Duration {
+        self.began.elapsed()
+    }
+
     pub fn end(mut self, outcome: Outcome) {
         self.outcome = outcome;
     }

@@ -19,7 +19,6 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
@@ -28,8 +27,9 @@ pub use socket::Socket;
 use width::{SAMPLE_INTERVAL, Width};
 
 thread_local! {
-    /// When this thread last reported its load, and the CPU time that it had used by then.
-    static SAMPLED: Cell<(Instant, Duration)> = Cell::new((Instant::now(), cpu_time()));
+    /// When this thread last reported its load, and how long it has slept since.
+    static SAMPLED: Cell<(Instant, Duration)> = Cell::new((Instant::now(), Duration::ZERO));
+    static FELL_ASLEEP: Cell<Instant> = Cell::new(Instant::now());
 }
 
 /// The threads end once all clones and places have been dropped.
@@ -59,10 +59,18 @@ impl Reactors {
         before_sleep: impl Fn() + Clone + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let start = |_| {
+            let before_sleep = before_sleep.clone();
             let runtime = Builder::new_current_thread()
                 .thread_name(format!("{name}-jobs"))
                 .enable_all()
-                .on_thread_park(before_sleep.clone())
+                .on_thread_park(move || {
+                    FELL_ASLEEP.set(Instant::now());
+                    before_sleep();
+                })
+                .on_thread_unpark(|| {
+                    let (at, slept) = SAMPLED.get();
+                    SAMPLED.set((at, slept + FELL_ASLEEP.get().elapsed()));
+                })
                 .build()?;
             let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
             std::thread::Builder::new().name(name.into()).spawn(move || {
@@ -130,19 +138,16 @@ impl Place {
 }
 
 impl Shared {
-    /// Called for each poll, since a thread that is too busy never sleeps.
+    /// Called for each poll, since a thread that is too busy never sleeps. Time spent waiting for
+    /// a core counts as work: on a crowded machine, more threads get more of it.
     fn sample(&self, thread: usize) {
-        let (now, (then, used_then)) = (Instant::now(), SAMPLED.get());
-        if now.saturating_duration_since(then) >= SAMPLE_INTERVAL {
-            let used = cpu_time();
-            SAMPLED.set((now, used));
-            self.width.observe(thread, used - used_then, now - then, now);
+        let (now, (then, slept)) = (Instant::now(), SAMPLED.get());
+        let elapsed = now.saturating_duration_since(then);
+        if elapsed >= SAMPLE_INTERVAL {
+            SAMPLED.set((now, Duration::ZERO));
+            self.width.observe(thread, elapsed.saturating_sub(slept), elapsed, now);
         }
     }
-}
-
-fn cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
 }
 
 #[cfg(test)]

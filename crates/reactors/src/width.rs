@@ -23,7 +23,7 @@ struct State {
     /// By thread, whether its last sample was high.
     was_high: Vec<bool>,
     calm_since: Instant,
-    /// The CPU time of all threads since then.
+    /// How long all threads have worked since then.
     used: Duration,
 }
 

@@ -24,10 +24,6 @@ const TICK: Duration = Duration::from_millis(100);
 /// How often an idle collector looks for releases.
 const COLLECTOR_TICK: Duration = Duration::from_millis(25);
 
-/// A busy collector leaves the disk to votes for three times as long as its last step took, but no
-/// longer than this: it then still reads over 300 MB/s. If that is too slow, the writer joins in.
-const COLLECTOR_PAUSE_MAX: Duration = Duration::from_millis(5);
-
 /// How long the trim point must have stood still before trimmed shares are purged.
 const PURGE_AFTER: Duration = Duration::from_secs(10);
 
@@ -129,11 +125,7 @@ pub fn fetch(share_reader: ShareReader, fetches: Receiver<Fetch>) -> Result<()> 
 
 pub fn collect(collector: Collector, stopped: Receiver<()>) -> Result<()> {
     loop {
-        let began = Instant::now();
-        let pause = match collector.step()? {
-            true => (began.elapsed() * 3).min(COLLECTOR_PAUSE_MAX),
-            false => COLLECTOR_TICK,
-        };
+        let pause = if collector.step()? { Duration::ZERO } else { COLLECTOR_TICK };
         if stopped.recv_timeout(pause) != Err(RecvTimeoutError::Timeout) {
             return Ok(());
         }

@@ -11,13 +11,20 @@ pub struct FileWriter {
     written_bytes: u32,
     buffer: WriteBuffer,
     buffered_bytes: usize,
+    write_bytes_max: usize,
 }
 
 impl FileWriter {
     /// Begins at the start of `file`, whatever that holds.
     pub fn new(disk: &dyn Disk, file: Arc<dyn File>) -> io::Result<Self> {
         let (block_bytes, buffer) = (disk.block_bytes(), disk.write_buffer()?);
-        Ok(Self { file: Some(file), block_bytes, written_bytes: 0, buffer, buffered_bytes: 0 })
+        let (file, write_bytes_max) = (Some(file), usize::MAX);
+        Ok(Self { file, block_bytes, written_bytes: 0, buffer, buffered_bytes: 0, write_bytes_max })
+    }
+
+    /// From now on the disk is given no more than `bytes` at once, which must be whole blocks.
+    pub fn limit_writes(&mut self, bytes: usize) {
+        self.write_bytes_max = bytes;
     }
 
     /// Keeps the buffer, which is slow to make, and drops what is in it.
@@ -63,8 +70,10 @@ impl FileWriter {
         let file = self.file.as_ref().expect("it has a file");
         let blocks = &mut (*self.buffer).as_mut()[..padded_bytes];
         blocks[self.buffered_bytes..].fill(0);
-        file.write_at(self.written_bytes.into(), blocks)?;
-        self.written_bytes += padded_bytes as u32;
+        for piece in blocks.chunks(self.write_bytes_max) {
+            file.write_at(self.written_bytes.into(), piece)?;
+            self.written_bytes += piece.len() as u32;
+        }
         self.buffered_bytes = 0;
         Ok(())
     }

@@ -96,6 +96,11 @@ impl Appender {
         Ok(())
     }
 
+    /// See [`FileWriter::limit_writes`]. It must have begun a file.
+    pub(crate) fn limit_writes(&mut self, bytes: usize) {
+        self.writer.as_mut().expect("it has begun").limit_writes(bytes);
+    }
+
     pub(crate) fn put(&mut self, address: Address, pieces: &[&[u8]]) -> Result<()> {
         let (output, writer) =
             self.output.as_mut().zip(self.writer.as_mut()).expect("it has begun");

@@ -31,11 +31,15 @@ const COMPACTION_COST_DIVISOR: u64 = 16;
 /// No compaction copies more than so many bytes for each that it frees.
 const COPIED_PER_FREED_MAX: u64 = 8;
 
+/// A commit waits at the disk behind whatever was asked of it before. So a compaction reads and
+/// writes this much at a time, and more only as it falls behind. See `journal/write-path.md`.
+const PIECE_BYTES_MIN: usize = 256 << 10;
+
 /// Only one may work on a folder.
 pub struct Compactor {
     values: Values,
     output: Appender,
-    /// A step reads this much, which takes a disk a few milliseconds. Made when first needed.
+    /// A step reads about this much, which takes a disk a few milliseconds. Made when first needed.
     buffer: Option<WriteBuffer>,
     garbage_bytes_max: u64,
     /// Whether there may be something to compact that there was not at the last look.
@@ -48,6 +52,7 @@ struct Compaction {
     sources: Vec<(Arc<ValueFile>, Slot)>,
     survivors: VecDeque<Located>,
     copied: Option<Address>,
+    piece_bytes: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -144,11 +149,16 @@ impl Compactor {
             survivors.extend(file.locate(all, &self.values.0.folder)?.unwrap_or_default());
         }
         survivors.sort_by_key(|copy| copy.cell.address);
+        // Doubled three times on the last half of the way to where writers must wait.
+        let excess = garbage_bytes.saturating_sub(self.garbage_bytes_max);
+        let eighths = excess / self.excess_bytes_max().div_ceil(8).max(1);
+        let piece_bytes = PIECE_BYTES_MIN << (eighths.clamp(4, 7) - 4);
         if let Some(first) = survivors.first() {
             let bytes = survivors.iter().map(|copy| copy.cell.stored_bytes()).sum();
             self.output.begin(first.cell.address.slot, End::Partial, bytes)?;
+            self.output.limit_writes(piece_bytes);
         }
-        self.go_on(Compaction { sources, survivors: survivors.into(), copied: None })
+        self.go_on(Compaction { sources, survivors: survivors.into(), copied: None, piece_bytes })
     }
 
     fn rest(&mut self) {
@@ -156,12 +166,17 @@ impl Compactor {
         self.set_ceiling(0);
     }
 
+    /// How far garbage may pass what is allowed, before writers must wait.
+    fn excess_bytes_max(&self) -> u64 {
+        // One release brings up to a sixteenth of the files' bytes at once.
+        self.values.bytes_on_disk() / 16 + 2 * self.values.0.options.file_bytes
+    }
+
     fn set_ceiling(&self, garbage_bytes: u64) {
         let shared = &self.values.0;
-        // One release brings up to a sixteenth of the files' bytes at once.
-        let (bytes, slack) = (self.values.bytes_on_disk(), 2 * shared.options.file_bytes);
-        if garbage_bytes > self.garbage_bytes_max.saturating_add(bytes / 16 + slack) {
-            shared.ceiling_bytes.fetch_min(bytes + slack, Ordering::Relaxed);
+        if garbage_bytes > self.garbage_bytes_max.saturating_add(self.excess_bytes_max()) {
+            let ceiling = self.values.bytes_on_disk() + 2 * shared.options.file_bytes;
+            shared.ceiling_bytes.fetch_min(ceiling, Ordering::Relaxed);
         } else {
             shared.ceiling_bytes.store(u64::MAX, Ordering::Relaxed);
         }
@@ -207,8 +222,9 @@ impl Compactor {
     }
 
     fn go_on(&mut self, mut compaction: Compaction) -> Result<()> {
-        if !compaction.survivors.is_empty() {
-            self.copy_some(&mut compaction)?;
+        let mut step_left = 1.0;
+        while step_left > 0.0 && !compaction.survivors.is_empty() {
+            step_left -= self.copy_some(&mut compaction)?;
         }
         if compaction.survivors.is_empty() {
             return self.replace(&compaction.sources);
@@ -218,8 +234,9 @@ impl Compactor {
     }
 
     /// Copies the survivors that one read reaches. The dead between them cost less than asking a
-    /// busy disk again.
-    fn copy_some(&mut self, Compaction { survivors, copied, .. }: &mut Compaction) -> Result<()> {
+    /// busy disk again. Returns what part of a step that was.
+    fn copy_some(&mut self, compaction: &mut Compaction) -> Result<f64> {
+        let Compaction { survivors, copied, piece_bytes, .. } = compaction;
         let (disk, file_bytes) = (&self.values.0.folder.disk, self.values.0.options.file_bytes);
         let buffer = match &mut self.buffer {
             Some(buffer) => (**buffer).as_mut(),
@@ -227,7 +244,9 @@ impl Compactor {
         };
         let (source, block_bytes) = (survivors[0].source.clone(), disk.block_bytes() as u64);
         let start = survivors[0].cell.frame().start / block_bytes * block_bytes;
-        let limit = start + (buffer.len() as u64).min(file_bytes / 2);
+        let step_bytes = (buffer.len() as u64).min(file_bytes / 2);
+        let wanted_bytes = (*piece_bytes as u64).max(survivors[0].cell.frame().end - start);
+        let limit = start + wanted_bytes.min(step_bytes);
         let is_reached =
             |it: &&Located| Arc::ptr_eq(&it.source, &source) && it.cell.frame().end <= limit;
         let count = survivors.iter().take_while(is_reached).count();
@@ -253,7 +272,7 @@ impl Compactor {
                 meters::COMPACTED_BYTES.inc_by(copy.cell.stored_bytes());
             }
         }
-        Ok(())
+        Ok(wanted_bytes as f64 / step_bytes as f64)
     }
 
     /// The new file is durable under its final name before any source is deleted.

@@ -170,8 +170,9 @@ impl Run {
         Some(cell.row(&self.bytes))
     }
 
-    fn range(&self, (from, to): KeyRange) -> &[Cell] {
-        let rest = &self.sorted[self.sorted.partition_point(|cell| cell.key(&self.bytes) < from)..];
+    /// The cells from position `first` on, up to the key `to`.
+    fn range(&self, first: usize, to: Option<&[u8]>) -> &[Cell] {
+        let rest = &self.sorted[first..];
         let Some(to) = to else { return rest };
         let reaches = |cell: &Cell| cell.key(&self.bytes) < to;
         // Most ranges are short, so their end is sought nearby first.
@@ -194,13 +195,34 @@ impl Cell {
 }
 
 fn merged<'a>(runs: &'a [Arc<Run>], range: KeyRange) -> impl Iterator<Item = Packed<'a>> + use<'a> {
-    let by_age = runs.iter().rev().enumerate().map(|(age, run)| {
-        let cells = run.range(range).iter();
-        cells.map(move |cell| (cell.key(&run.bytes), age, cell.row(&run.bytes)))
-    });
+    let by_age =
+        runs.iter().zip(seek(runs, range.0)).rev().enumerate().map(|(age, (run, first))| {
+            let cells = run.range(first.start, range.1).iter();
+            cells.map(move |cell| (cell.key(&run.bytes), age, cell.row(&run.bytes)))
+        });
     itertools::kmerge_by(by_age, |a: &(_, _, _), b: &(_, _, _)| (a.0, a.1) < (b.0, b.1))
         .dedup_by(|newer, older| newer.0 == older.0)
         .map(|(key, _, row)| (key, row))
+}
+
+/// For each run, an empty range where `key` is or would be.
+///
+/// Nearly every step of a binary search misses the processor's cache. So the searches go in step,
+/// and each step first touches the keys of all runs, whose misses then overlap.
+fn seek(runs: &[Arc<Run>], key: &[u8]) -> Vec<Range<usize>> {
+    let mut searches = Vec::from_iter(runs.iter().map(|run| 0..run.sorted.len()));
+    let middle = |left: &Range<usize>| left.start.midpoint(left.end);
+    while searches.iter().any(|left| !left.is_empty()) {
+        for (run, left) in runs.iter().zip(&searches).filter(|(_, it)| it.start < it.end) {
+            std::hint::black_box(run.sorted[middle(left)].key(&run.bytes).last().copied());
+        }
+        for (run, left) in runs.iter().zip(&mut searches).filter(|(_, it)| it.start < it.end) {
+            let middle = middle(left);
+            let is_before = run.sorted[middle].key(&run.bytes) < key;
+            *left = if is_before { middle + 1..left.end } else { left.start..middle };
+        }
+    }
+    searches
 }
 
 fn packed_max(write: &Write) -> usize {

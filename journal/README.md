@@ -53,6 +53,7 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [giving-way](giving-way.md): holding cleaning back for a burst (since removed), what that costs, and a wipe that was not to blame.
 - [side-by-side](side-by-side.md): looking ahead for the executor, and cleaning on two threads.
 - [cold-data](cold-data.md): read-ahead that nobody asked for, and an executor that waited for each value.
+- [cache](cache.md): our own cache against the page cache, and commands that step aside for the disk.
 - [executor-speed](executor-speed.md): the one thread that every write passes through.
 - [field-arithmetic](field-arithmetic.md): which library multiplies the shares.
 - [links](links.md): injected delay, a link's throughput, and striping.

@@ -35,3 +35,5 @@ threads, holds no memory of ours, and cannot change an answer.
 Only the branch that a transaction takes on success is announced. Most compare-and-swaps name a read
 for the other, and nearly all of those reads would be wasted. So a transaction that fails on a cold
 record still waits alone. A range inside a transaction has only its first key announced ahead of the run.
+
+The executor has since [stopped waiting for values](cache.md#the-executor) altogether.

@@ -44,9 +44,35 @@ the keepers were first partitioned from everyone, so that no packet under way ar
 The two later runs had 694,000 acknowledged writes. No answer was wrong, and every record was read back from every keeper while the last pair was still down.
 The partition gives the disks some 200 ms more than a true cut would, so these runs say more about writes under way than about syncs.
 
+## With values
+
+At df487ff, with [cold records and files of 2 MiB](../docs/separate-machines.md#power-loss-during-garbage-collection), at 3,000 requests/s. Each node compacted in a fifth to three fifths of
+the seconds in which it ran, and trimmed in more than half. A run cut the power 10 to 13 times, each for 4 s: a keeper or a site with acceptors beside it, three or four times the leader's among them;
+machines at random; and five or six times all ten, now with one command and no partition before it. The last two of those also emptied every keeper, and after the last, two acceptors stayed down.
+
+**First we had to make the check able to fail.** A scratch build wrote fragments and values and skipped their `fdatasync`. Then all ten lost power, and the keepers were emptied.
+
+| that build | result |
+|---|---|
+| With direct I/O, as it ships | **Passed.** These VMs keep direct writes. |
+| With buffered I/O | Failed. Every acceptor lacked the fragments of 7 to 22 slots, and the cluster stopped: `slot 6191 ... has too few shares left`. |
+
+So two of the three runs used buffered I/O, which is what the product does on a file system without the other.
+
+| sharing | I/O | acknowledged writes | writes again after all ten | with two acceptors down | with empty keepers | with both |
+|---|---|--:|---|---|---|---|
+| `ssms` | direct | 372,147 | 1.1 and 1.5 s | 1.6 and 1.5 s | 9.1 s | 5 s after `declare-lost` |
+| `ssms` | buffered | 240,894 | 1.4 and 1.0 s | 1.4 s | 9.9 s | 12.5 s, with `declare-lost` after 8 |
+| `shamir` | buffered | 259,321 | 1.2 and 1.3 s | 1.7 s | 15.7 s | 16.9 s |
+
+No answer was wrong, and every record was read back from every keeper while the last pair was still down. No node found a file damaged.
+The first run's last rebuild was of 63,000 values. Twice it met a slot in flight that no keeper was left to vouch for, and `status` asked for `declare-lost`, as it should.
+
+While they waited for that, two keepers took the lead from each other every 0.75 s. And with no progress to go by, `status` gave a standby 195 years to catch up.
+
 ## What this does not show
 
-- "All ten" was acceptors and keepers half a second apart, in both orders, not one instant.
-- These VMs keep direct writes and never tear a block. So the run tests the ledger, the index, file
-  names and lengths, but hardly the sync of shares. The simulator's disk drops and tears those.
+- In the first two runs, "all ten" was acceptors and keepers half a second apart, in both orders, not one instant.
+- These VMs keep direct writes and never tear a block. So with direct I/O a run tests the hard state, the index, file
+  names and lengths, but not the sync of shares or fragments. The simulator's disk drops and tears those.
 - The first two runs were made by hand, once each.

@@ -238,7 +238,8 @@ impl Leader {
                     link.matched = link.matched.max(complete);
                     // An answer from before it skipped ahead may have been overtaken.
                     if matched >= link.gap.end {
-                        link.gap = gap;
+                        // Only a liar's reaches further, and no later answer could then replace it.
+                        link.gap = gap.start..gap.end.min(matched);
                     }
                 }
             }

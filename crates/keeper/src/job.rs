@@ -81,9 +81,16 @@ pub(crate) enum TermResult {
     Scanned(Scanned),
     Replicator(ReplicatorResult),
     Audited(MemberId, Finding),
-    /// What this acceptor should hold of a random value.
-    Challenge(MemberId, Option<Fragment>),
+    /// What this acceptor should hold of the value that was picked.
+    Challenge(MemberId, Pick, Option<Fragment>),
     Values(ValueResult),
+}
+
+/// Which live value an acceptor is challenged for.
+#[derive(Clone, Copy)]
+pub(crate) enum Pick {
+    Random,
+    Newest,
 }
 
 pub(crate) enum ValueResult {

@@ -1,10 +1,11 @@
 //! The [`Auditor`] challenges each acceptor for random stored shares, and for its fragments of random
-//! live values, so that a provider that discards data is found before the data is needed.
+//! live values and of the newest, so that a provider that discards data is found before the data is needed.
 //!
 //! A dealing is for life, so the leader can deal the share again and compare. Fewer than a
 //! threshold of acceptors cannot work out a share that they have not kept.
 //!
-//! The two kinds are audited apart, so that sound answers of one do not make up for the other.
+//! The three kinds are audited apart, so that sound answers of one do not make up for another. A
+//! large archive would otherwise hide for long that nothing new is being stored.
 
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::context::Context;
-use crate::job::{Finding, Lane, TermResult};
+use crate::job::{Finding, Lane, Pick, TermResult};
 use crate::status::Offence;
 
 /// Providers charge for what leaves them. This is 1.4 GB a day of each kind from each acceptor.
@@ -30,7 +31,8 @@ const REPEATS_MAX: u32 = 15;
 
 pub(super) struct Auditor {
     shares: Vec<Audit>,
-    values: Vec<Audit>,
+    /// By [`Pick`].
+    values: [Vec<Audit>; 2],
 }
 
 #[derive(Default)]
@@ -39,6 +41,9 @@ struct Audit {
     due_at: Duration,
     /// The slots below this had been sent to it when it was last asked.
     sent_before: Slot,
+    /// The value that it was last asked for. As the newest, none is asked for twice: one that
+    /// rotted would then count again and again.
+    last_asked: Option<Address>,
     suspicion: u32,
     /// Challenges sent since the last answer.
     unanswered: u32,
@@ -59,16 +64,15 @@ enum State {
 impl Auditor {
     pub fn new(quorums: Quorums) -> Self {
         let audits = || quorums.positions().map(|_| Audit::default()).collect();
-        Self { shares: audits(), values: audits() }
+        Self { shares: audits(), values: [audits(), audits()] }
     }
 
     pub fn poll(&mut self, leader: &mut Leader, cx: &mut Context) {
         self.challenge_shares(leader, cx);
-        self.challenge_values(leader, cx);
+        self.challenge_values(Pick::Random, leader, cx);
+        self.challenge_values(Pick::Newest, leader, cx);
         for id in cx.settings.quorums.positions() {
-            let unanswered =
-                self.shares[id.index()].unanswered.max(self.values[id.index()].unanswered);
-            if unanswered > REPEATS_MAX + 1 {
+            if self.audits_of(id).any(|audit| audit.unanswered > REPEATS_MAX + 1) {
                 cx.liars.accuse(id, Offence::IgnoredChallenges);
             } else {
                 cx.liars.excuse(id);
@@ -107,8 +111,14 @@ impl Auditor {
         self.shares[id.index()].record(id, finding, cx);
     }
 
-    pub fn finish_choosing(&mut self, id: AcceptorId, expected: Option<Fragment>, cx: &Context) {
-        let audit = &mut self.values[id.index()];
+    pub fn finish_choosing(
+        &mut self,
+        id: AcceptorId,
+        pick: Pick,
+        expected: Option<Fragment>,
+        cx: &Context,
+    ) {
+        let audit = &mut self.values[pick as usize][id.index()];
         match expected {
             _ if !matches!(audit.state, State::Dealing) => {}
             Some(expected) => audit.state = State::Expecting(None, expected),
@@ -126,24 +136,16 @@ impl Auditor {
         answer: &Fragments,
         cx: &mut Context,
     ) -> bool {
-        let audit = &mut self.values[from.index()];
-        let State::Expecting(asked, expected) = &audit.state else { return false };
-        if (*asked, expected.address) != (Some(session), answer.range.start) {
-            return false;
-        }
-        let finding = match answer.fragments.first().filter(|it| it.address == expected.address) {
-            Some(returned) if returned == expected => Finding::Sound { bytes: expected.body.len() },
-            Some(_) => Finding::Forged,
-            None if is_released(expected.address, cx) => Finding::Trimmed,
-            None => Finding::Missing,
-        };
-        audit.record(from, finding, cx);
-        true
+        self.values.iter_mut().any(|audits| audits[from.index()].judge(from, session, answer, cx))
     }
 
     /// Another acceptor has this position now.
     pub fn forget(&mut self, id: AcceptorId) {
-        (self.shares[id.index()], self.values[id.index()]) = Default::default();
+        self.audits_of(id).for_each(|audit| *audit = Audit::default());
+    }
+
+    fn audits_of(&mut self, id: AcceptorId) -> impl Iterator<Item = &mut Audit> {
+        self.values.iter_mut().chain([&mut self.shares]).map(move |audits| &mut audits[id.index()])
     }
 
     fn challenge_shares(&mut self, leader: &mut Leader, cx: &mut Context) {
@@ -177,13 +179,13 @@ impl Auditor {
         }
     }
 
-    fn challenge_values(&mut self, leader: &mut Leader, cx: &mut Context) {
-        for (id, audit) in cx.settings.quorums.positions().zip(&mut self.values) {
+    fn challenge_values(&mut self, pick: Pick, leader: &mut Leader, cx: &mut Context) {
+        for (id, audit) in cx.settings.quorums.positions().zip(&mut self.values[pick as usize]) {
             let Some(view) = leader.acceptor(id) else { continue };
             let (session, expected) = match &audit.state {
                 State::Expecting(session, expected) => (*session, expected.clone()),
                 State::Idle if audit.due_at <= cx.now => {
-                    audit.choose_value(id, leader, cx);
+                    audit.choose_value(id, pick, leader, cx);
                     continue;
                 }
                 _ => continue,
@@ -203,7 +205,7 @@ impl Auditor {
                 && (session.is_none() || view.matched >= audit.sent_before)
             {
                 let session = leader.fetch_fragments(id, [address].into_iter().collect());
-                audit.sent_before = sent;
+                (audit.sent_before, audit.last_asked) = (sent, Some(address));
                 audit.note_asked(State::Expecting(session, expected), cx);
             }
         }
@@ -211,24 +213,55 @@ impl Auditor {
 }
 
 impl Audit {
-    fn choose_value(&mut self, id: AcceptorId, leader: &Leader, cx: &mut Context) {
+    fn choose_value(&mut self, id: AcceptorId, pick: Pick, leader: &Leader, cx: &mut Context) {
         let reader = cx.log.reader().clone();
         // An older list would name values that an earlier leader has released.
         let live =
             reader.snapshot().live().filter(|it| it.as_of() >= leader.recovered_end()).cloned();
-        let Some(live) = live.filter(|it| it.iter_from(Address::default()).next().is_some()) else {
+        let after = match pick {
+            Pick::Random => None,
+            Pick::Newest => self.last_asked,
+        };
+        let Some(live) = live.filter(|it| it.newest() > after) else {
             return self.due_at = cx.now + cx.settings.timing().silence;
         };
         self.state = State::Dealing;
         let (member, number) = leader.membership().holder(id).expect("it has a session");
         let (dealer, mut rng) = (cx.settings.dealer.clone(), StdRng::from_rng(cx.rng));
         cx.run(Lane::Any, leader.ballot(), move || {
-            let (values, _) = reader.values(live.choose(&mut rng).as_slice(), usize::MAX)?;
+            let address = match pick {
+                Pick::Random => live.choose(&mut rng),
+                Pick::Newest => live.newest(),
+            };
+            let (values, _) = reader.values(address.as_slice(), usize::MAX)?;
             Ok(TermResult::Challenge(
                 member,
+                pick,
                 dealer.deal_values(&values, &[number]).remove(0).pop(),
             ))
         });
+    }
+
+    /// Returns whether `answer` is to this challenge.
+    fn judge(
+        &mut self,
+        id: AcceptorId,
+        session: Session,
+        answer: &Fragments,
+        cx: &mut Context,
+    ) -> bool {
+        let State::Expecting(asked, expected) = &self.state else { return false };
+        if (*asked, expected.address) != (Some(session), answer.range.start) {
+            return false;
+        }
+        let finding = match answer.fragments.first().filter(|it| it.address == expected.address) {
+            Some(returned) if returned == expected => Finding::Sound { bytes: expected.body.len() },
+            Some(_) => Finding::Forged,
+            None if is_released(expected.address, cx) => Finding::Trimmed,
+            None => Finding::Missing,
+        };
+        self.record(id, finding, cx);
+        true
     }
 
     fn note_asked(&mut self, state: State, cx: &Context) {

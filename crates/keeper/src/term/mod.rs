@@ -332,9 +332,9 @@ impl Term {
                     self.auditor.finish(id, finding, cx);
                 }
             }
-            (TermResult::Challenge(member, expected), _) => {
+            (TermResult::Challenge(member, pick, expected), _) => {
                 if let Some(id) = self.leader.membership().position_of(member) {
-                    self.auditor.finish_choosing(id, expected, cx);
+                    self.auditor.finish_choosing(id, pick, expected, cx);
                 }
             }
             (TermResult::Values(result), _) => {

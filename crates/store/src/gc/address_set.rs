@@ -62,6 +62,10 @@ impl AddressSet {
         self.blocks.values().choose(rng)?.iter().choose(rng)
     }
 
+    pub fn last(&self) -> Option<Address> {
+        self.blocks.get_max()?.1.iter().last()
+    }
+
     /// Each with its first address. The first block may begin before `from`.
     pub fn blocks_from(&self, from: Address) -> impl Iterator<Item = (&Address, &Addresses)> {
         self.blocks.range(self.blocks.get_prev(&from).map_or(from, |(&first, _)| first)..)

@@ -68,6 +68,10 @@ impl Live {
         self.set.choose(rng)
     }
 
+    pub fn newest(&self) -> Option<Address> {
+        self.set.last()
+    }
+
     /// About how many values live in `slots`. It can take some milliseconds.
     pub fn estimate(&self, slots: Range<Slot>) -> usize {
         self.set.estimate(Address::all_of(slots))

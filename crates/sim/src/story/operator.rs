@@ -31,20 +31,23 @@ impl World {
             return;
         };
         // The operator is never wrong: no acceptor outside the declaration exceeds the budget.
-        let (mut lost, mut lossy) = (Vec::new(), 0);
+        let (mut liars, mut down, mut lossy) = (Vec::new(), Vec::new(), 0);
         for host in &mut self.acceptors {
             let node = Node::Acceptor(host.id);
             if asking.membership.acceptors.iter().all(|it| it.id != node.id()) {
                 continue;
             }
-            if self.condemned.contains(&node) || host.is_liar() {
-                lost.push(node.id());
+            if host.is_liar() {
+                liars.push(node.id());
+            } else if self.condemned.contains(&node) {
+                down.push(node.id());
             } else {
                 lossy += usize::from(host.is_lossy(&self.cx) && !host.is_whole(&self.cx));
             }
         }
         let room = self.cx.scenario.quorums.losses_tolerated().saturating_sub(lossy);
-        let lost = Vec::from_iter(lost.into_iter().take(room));
+        // If there is no room for all, a liar must not be the one left out.
+        let lost = Vec::from_iter(liars.into_iter().chain(down).take(room));
         tracing::info!("story: the operator declares acceptors lost");
         self.keepers
             .iter_mut()

@@ -76,6 +76,34 @@ fn an_acceptor_that_discards_only_old_fragments_is_named() {
     story.require_liars_named();
 }
 
+/// Seed 54547 with liars. Nobody is challenged for values in its gap.
+#[test]
+fn a_gap_that_was_once_claimed_to_be_endless_does_not_excuse_an_acceptor() {
+    let mut story = with_values(|scenario| scenario.tuning.history_bytes = 0);
+    story.world.acceptors[2].corrupt(&Loot::default(), &mut story.world.cx);
+    story.world.acceptors[2].follow(Plot::always(&[Lie::FalseGap]));
+    (0..20).for_each(|_| story.put(0));
+    story.world.acceptors[2].follow(Plot::always(&[Lie::WithholdFragments]));
+    (0..2).for_each(|key| story.put(key));
+    story.trim();
+    story.require_liars_named();
+}
+
+/// Seed 62560 with liars. Few challenges for a random value would meet one that it lacks.
+#[test]
+fn an_acceptor_that_discards_only_new_fragments_is_named_beside_an_archive() {
+    let mut story = with_values(|scenario| scenario.tuning.history_bytes = 0);
+    (2..120).for_each(|key| story.put(key));
+    story.world.acceptors[2].corrupt(&Loot::default(), &mut story.world.cx);
+    story.world.acceptors[2].follow(Plot::always(&[Lie::DiscardFragments]));
+    for _ in 0..30 {
+        story.put(0);
+        story.wait(500 * MS);
+    }
+    let leader = &story.world.keepers[usize::from(story.leader().0)];
+    assert_eq!(leader.status(&story.world.cx).unwrap().liars.len(), 1);
+}
+
 /// Each value is released before the acceptor's disk gets round to reading it.
 #[test]
 fn values_that_die_during_a_challenge_are_not_held_against_anyone() {

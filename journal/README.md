@@ -86,7 +86,7 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [simulator](simulator.md): why random faults were not enough.
 - [lying-acceptors](lying-acceptors.md): one adversary for the simulator, the fuzzer and real processes, and what it broke.
 - [simulating-moves](simulating-moves.md): five holes in the old rules for moving a seat (superseded).
-- [simulating-values](simulating-values.md): following each value to its death; nine bugs, a million seeds, and four mutants that survived.
+- [simulating-values](simulating-values.md): following each value to its death; eleven bugs, a million seeds, and four mutants that survived.
 - [model-check](model-check.md): an exhaustive search of the real leader and acceptors, with liars and lost disks.
 - [full-acceptor](full-acceptor.md): keeping a leader from resending to a full disk.
 - [secrecy-audit](secrecy-audit.md): recording all that a provider is sent, and trying to read it.

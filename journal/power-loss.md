@@ -66,7 +66,7 @@ So two of the three runs used buffered I/O, which is what the product does on a 
 | `shamir` | buffered | 259,321 | 1.2 and 1.3 s | 1.7 s | 15.7 s | 16.9 s |
 
 No answer was wrong, and every record was read back from every keeper while the last pair was still down. No node found a file damaged.
-The first run's last rebuild was of 63,000 values. Twice it met a slot in flight that no keeper was left to vouch for, and `status` asked for `declare-lost`, as it should.
+The first run's last rebuild was of 63,000 values. In both `ssms` runs, the last rebuild met a slot in flight that no keeper was left to vouch for, and `status` asked for `declare-lost`, as it should.
 
 While they waited for that, two keepers took the lead from each other every 0.75 s. And with no progress to go by, `status` gave a standby 195 years to catch up.
 

@@ -12,7 +12,7 @@ and its few keys were overwritten before anyone needed an old value.
   that nothing overwrites after the storm.
 - **[The oracle](../crates/sim/src/oracle/values.rs) follows each value** from its fragments to its death. It works out the deaths from the rows, not from what the headers say has died.
   No release may drop a live value, keep a dead one, or outrun its commit point. No backfill may leave one out.
-- **It reads the disks.** A vote counts only if the fragments of all live values would outlast a power cut at that instant. A store that opens as whole must have
+- **It reads the disks.** At some commits, a quorum must have fragments of all live values that would outlast a power cut at that instant. A store that opens as whole must have
   every value, those of its history too. After the storm the files must come within their bound, and a redeal must leave no older value alive.
 - **New faults:** full disks, lost files, forced passes, and strikes in mid-compaction, in mid-backfill and at a release.
   [One plot](../crates/sim/src/nemesis/marooning.rs) leaves a leader and a few acceptors with values that lose, while the others put their own at the same addresses and trim the headers.
@@ -33,13 +33,15 @@ None of these lost a write or gave a wrong answer. Each has a small test, and a 
 | A standby refused all its reads during an election. | Time without a leader counted against its speed. | 75be151 |
 | A slow disk passed for sound. | A slow sync was dropped if the one before had been slower. | 96522f2 |
 | A store opened as whole, and lacked a value. | See below. | f580f7c |
+| A liar voted, and was never challenged for a value. | It had once claimed an endless gap. The leader let only an answer from beyond the gap replace that, and asks for nothing inside it. | cc78958 |
+| A liar that discarded all new fragments was not named in 42 s. | Nine challenges in ten went to the archive, which it had kept. The newest value is now challenged apart, each only once. | 4006e1d |
 
 We misread the fifth at first. We took it for a compaction that was always under way, and let each node meet its bound at a different instant (abca42b).
 That was reverted once the real cause was known (e2bd8c6).
 
 ## A million seeds
 
-At df487ff we ran seeds 0 to 249,999 in each of four modes. It took 27 minutes on ten 8-core VMs.
+At df487ff we ran seeds 0 to 249,999 in each of four modes. It took 28 minutes on ten 8-core VMs.
 
     cargo run --release -p sim -- --count 250000 [--liars] [--seating moving]
 
@@ -47,8 +49,15 @@ A seed takes about 60 ms with fixed seating and 170 ms with moves, where it once
 
 A standby was fed a slot without its value, which had died since, and then the slot in which the store's last value died. With no values left it was rightly
 whole. But its disk had only the first of those slots, and the mark of its value files joined the two facts: *complete*, up to the *durable* end. After a power cut
-it opened as whole in between, and a read of that record failed where it should have waited. The mark now speaks only of the state at its own slot.
-With that fix alone the seed takes the same course up to the restart, and passes. RERUN
+it opened as whole in between, and that record could not be read. The mark now speaks only of the state at its own slot.
+With that fix alone the seed takes the same course up to the restart, and passes.
+
+We then ran 300,000 more, after that fix and other work on the keeper, and three failed, all with liars. Seeds 54547 and 62560 are the last two rows above.
+**Seed 35032 lost a committed slot, by the fault of the simulated operator.** Its quorums had a budget of one. One acceptor lied, and the operator declared another lost:
+the false word that [`declare-lost`](../docs/operations.md#declare-lost) warns of. It is meant never to give that, and now declares liars first (eab7321).
+Each of the three passes on the code that failed, with its fix added.
+
+With all those fixes, 440,000 seeds ran clean: 300,000 with liars, 60,000 with liars and moves, and 80,000 with neither. The full million has not been repeated.
 
 ## The mutants
 
@@ -64,5 +73,6 @@ All 206 ran at df487ff, with 5,000 seeds each. Four were not caught. Each now ha
 ## What is left
 
 - Files are a few kilobytes, so steps that are fixed in megabytes are never cut short. The collector's is now tested in `store`.
-- A quarter of the mutants for values are caught only by a script or a crate's own test. Where a script catches one by chance, the next change may set it free, as happened above.
+- Nearly half of the mutants for values are caught only by a script or a crate's own test. Where a script catches one by chance, the next change may set it free, as happened above.
+- The rate of failures, four in 1.7 million seeds, suggests that another million would find more.
 - Real syncs are [tested apart](power-loss.md#with-values).

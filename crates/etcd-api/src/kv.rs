@@ -70,14 +70,15 @@ impl Api {
             Ok(shard) => {
                 meter.route(shard.0, meters::Kind::Write);
                 let write = pin!(self.write(shard, request, permit, quota));
-                self.quota.writes[usize::from(shard.0)]
-                    .pass(&quota.party, bytes, write)
-                    .await
-                    .inspect_err(|error| {
+                let index = usize::from(shard.0);
+                let write = pin!(self.quota.writes[index].pass(&quota.party, bytes, write));
+                self.quota.bulk[index].pass(&quota.writer, bytes, write).await.inspect_err(
+                    |error| {
                         if errors::is_busy(error) {
                             self.host.note_refusal(shard, keeper::Trouble::Overload);
                         }
-                    })
+                    },
+                )
             }
             Err(rejection) => Ok(Err(rejection)),
         }

@@ -6,6 +6,7 @@
 //! send it again.
 
 mod answer;
+mod bulk;
 mod cluster;
 mod connection;
 mod cork;

@@ -14,6 +14,7 @@ use tokio::time::timeout;
 use tonic::Status;
 
 use crate::answer::SHORT_READ;
+use crate::bulk::{BulkWindow, Writer};
 use crate::errors;
 use crate::throttle::{Party, Throttle};
 
@@ -23,8 +24,8 @@ pub const CONNECTION_CALLS: usize = 2048;
 pub const CALL_WINDOW_BYTES: usize = 128 << 10;
 
 const KEEPER_REQUEST_BYTES: usize = 512 << 20;
-/// Some 1,600 records of 8 KB. Four such connections cannot overflow the leader's queue.
-const CONNECTION_REQUEST_BYTES: usize = 16 << 20;
+/// For its messages: 1,900 records of 8 KB. Four such connections cannot overflow the leader's queue.
+const CONNECTION_REQUEST_BYTES: usize = 15 << 20;
 /// Large messages get only this part of it, so that small ones never queue behind them.
 const CONNECTION_LARGE_BYTES: usize = 8 << 20;
 const SMALL_BYTES_MAX: usize = 64 << 10;
@@ -81,6 +82,7 @@ pub struct KeeperQuota {
     /// By shard, so that one that is stuck does not close the door on the others.
     pub writes: Vec<Throttle>,
     pub reads: Vec<Throttle>,
+    pub bulk: Vec<BulkWindow>,
     pub cold_reads: Lanes,
     pub short_reads: Lanes,
     pub long_reads: Lanes,
@@ -94,6 +96,7 @@ pub struct ConnectionQuota {
     pub roomy_calls: Lanes,
     pub response_bytes: Lanes,
     pub party: Party,
+    pub writer: Writer,
     /// Apart from the next, so that what is in memory never queues behind what is on the disk.
     pub instant_reads: Lanes,
     pub cold_reads: Lanes,
@@ -119,6 +122,7 @@ impl KeeperQuota {
             operations: Lanes::new(KEEPER_OPERATIONS),
             writes: throttles(),
             reads: throttles(),
+            bulk: (0..shards).map(|_| BulkWindow::new()).collect(),
             cold_reads: Lanes::new(KEEPER_COLD_READS),
             short_reads: Lanes::new(KEEPER_SHORT_READS),
             long_reads: Lanes::new(KEEPER_LONG_READS),
@@ -147,6 +151,7 @@ impl ConnectionQuota {
             roomy_calls: Lanes::new(CONNECTION_ROOMY_CALLS),
             response_bytes: Lanes::new(CONNECTION_RESPONSE_BYTES),
             party: Party::default(),
+            writer: Writer::default(),
             instant_reads: Lanes::new(CONNECTION_INSTANT_READS),
             cold_reads: Lanes::new(CONNECTION_COLD_READS),
             short_reads: Lanes::new(CONNECTION_SHORT_READS),
@@ -181,19 +186,21 @@ impl ConnectionQuota {
         message_bytes: usize,
         unread_bytes: usize,
     ) -> Result<impl Sized + 'a, Status> {
-        let cost = |bytes| u32::try_from(CALL_BYTES + bytes).expect("messages are bounded");
-        let take = |room: &'a Semaphore, bytes| room.try_acquire_many(cost(bytes)).ok();
+        let permits = |bytes| u32::try_from(bytes).expect("messages are bounded");
+        let shared = |room: &'a Semaphore, bytes| {
+            room.try_acquire_many(permits(CALL_BYTES + bytes)).map_err(|_| errors::busy())
+        };
         let ours = async |room: &'a Semaphore| {
-            if let Some(permit) = take(room, message_bytes) {
+            if let Ok(permit) = room.try_acquire_many(permits(message_bytes)) {
                 return Ok::<_, Status>(permit);
             }
-            let _waiting = take(&keeper.waiting_bytes, unread_bytes).ok_or_else(errors::busy)?;
-            Ok(room.acquire_many(cost(message_bytes)).await.expect("it is never closed"))
+            let _waiting = shared(&keeper.waiting_bytes, unread_bytes)?;
+            Ok(room.acquire_many(permits(message_bytes)).await.expect("it is never closed"))
         };
         let is_large = message_bytes > SMALL_BYTES_MAX;
         let large = if is_large { Some(ours(&self.large_bytes).await?) } else { None };
         let ours = ours(&self.request_bytes).await?;
-        Ok((large, ours, take(&keeper.request_bytes, message_bytes).ok_or_else(errors::busy)?))
+        Ok((large, ours, shared(&keeper.request_bytes, message_bytes)?))
     }
 }
 
@@ -252,7 +259,7 @@ mod tests {
                 }
             }
         }
-        assert_eq!((admitted.len(), waiting.len()), (5 * 7, 4 * CONNECTION_CALLS));
+        assert_eq!((admitted.len(), waiting.len()), (5 * 8, 4 * CONNECTION_CALLS));
         assert!(refused.iter().all(|&number| number == 4));
         for connection in [&greedy[0], &ConnectionQuota::new()] {
             assert!(matches!(connection.memory(&keeper, 8192, 8192).now_or_never(), Some(Ok(_))));

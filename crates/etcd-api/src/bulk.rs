@@ -1,0 +1,199 @@
+//! A [`BulkWindow`] makes imports give way to clients that write little.
+//!
+//! An import sends as much as it may, so its writes fill every queue on the way to the disks, and
+//! all others wait behind them. Here a connection's writes beyond the first megabyte need room in a
+//! window. As in LEDBAT (RFC 6817), that shrinks while others are delayed, and grows while they are
+//! not. With no others, it is no limit. Nothing is refused: the import waits.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::Instant;
+
+/// A connection's next write needs no room while it has less than this under way that needed none.
+const FREE_BYTES: usize = 1 << 20;
+/// The delay is measured on writes that make their connection's no more than this.
+const MODEST_BYTES: usize = 256 << 10;
+
+/// From the largest message, to more than a keeper admits.
+const WINDOW_BYTES_MIN: usize = 2 << 20;
+const WINDOW_BYTES_MAX: usize = 512 << 20;
+
+/// Long enough for a change of the window to show.
+const PERIOD: Duration = Duration::from_millis(100);
+/// How much longer than the quickest write of all a period's quickest may take: a third, which
+/// larger batches explain, or else a few syncs.
+const TOLERATED_DIVISOR: u32 = 3;
+const TOLERATED_DELAY_MIN: Duration = Duration::from_millis(8);
+
+pub struct BulkWindow {
+    room: Semaphore,
+    control: Mutex<Control>,
+}
+
+struct Control {
+    window: usize,
+    /// The semaphore's permits, taken or not. Those above the window are dropped as they come back.
+    issued: usize,
+    period_began: Instant,
+    /// Of the modest writes in this period, and in all of them.
+    quickest: Option<Duration>,
+    base: Duration,
+}
+
+/// The bytes of one connection's writes that are under way.
+#[derive(Default)]
+pub struct Writer {
+    all: AtomicUsize,
+    free: AtomicUsize,
+}
+
+struct Counted<'a>(&'a AtomicUsize, usize);
+
+struct Taken<'a>(&'a BulkWindow, SemaphorePermit<'a>);
+
+impl BulkWindow {
+    pub fn new() -> Self {
+        let (window, period_began) = (WINDOW_BYTES_MAX, Instant::now());
+        let control =
+            Control { window, issued: window, period_began, quickest: None, base: Duration::MAX };
+        Self { room: Semaphore::new(window), control: Mutex::new(control) }
+    }
+
+    /// Runs `write`, whose request is `bytes` long, once there is room.
+    pub async fn pass<T, E>(
+        &self,
+        writer: &Writer,
+        bytes: usize,
+        write: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        let _all = Counted::new(&writer.all, bytes);
+        let began = (writer.all.load(Relaxed) <= MODEST_BYTES).then(Instant::now);
+        let is_free = writer.free.load(Relaxed) < FREE_BYTES;
+        let free = is_free.then(|| Counted::new(&writer.free, bytes));
+        let _taken = if free.is_none() { Some(self.take(bytes).await) } else { None };
+        let outcome = write.await;
+        if let (Some(began), Ok(_)) = (began, &outcome) {
+            self.observe(Some(began.elapsed()));
+        }
+        outcome
+    }
+
+    async fn take(&self, bytes: usize) -> Taken<'_> {
+        self.observe(None);
+        let permit = self.room.acquire_many(bytes.min(WINDOW_BYTES_MIN) as u32).await;
+        Taken(self, permit.expect("it is never closed"))
+    }
+
+    fn observe(&self, latency: Option<Duration>) {
+        let (mut control, now) = (self.control.lock(), Instant::now());
+        control.quickest = control.quickest.into_iter().chain(latency).min();
+        let periods = (now - control.period_began).div_duration_f64(PERIOD);
+        if periods < 1.0 {
+            return;
+        }
+        control.period_began = now;
+        let used = control.issued - self.room.available_permits();
+        let quickest = control.quickest.take();
+        control.base = control.base.min(quickest.unwrap_or(Duration::MAX));
+        let tolerated = TOLERATED_DELAY_MIN.max(control.base / TOLERATED_DIVISOR);
+        match quickest.filter(|&quickest| quickest - control.base > tolerated) {
+            // Imports are not the cause. Perhaps a near acceptor is down.
+            Some(quickest) if used <= WINDOW_BYTES_MIN => control.base = quickest,
+            Some(_) => control.window = (used.min(control.window) / 4 * 3).max(WINDOW_BYTES_MIN),
+            None => {
+                let grown = control.window as f64 * 1.1_f64.powf(periods);
+                control.window = (grown as usize).min(WINDOW_BYTES_MAX);
+            }
+        }
+        if let Some(lacking) = control.window.checked_sub(control.issued) {
+            self.room.add_permits(lacking);
+            control.issued += lacking;
+        } else {
+            control.issued -= self.room.forget_permits(control.issued - control.window);
+        }
+    }
+}
+
+impl Drop for Taken<'_> {
+    fn drop(&mut self) {
+        let mut control = self.0.control.lock();
+        let surplus = (control.issued - control.window).min(self.1.num_permits());
+        control.issued -= surplus;
+        self.1.split(surplus).expect("it has that many").forget();
+    }
+}
+
+impl<'a> Counted<'a> {
+    fn new(counter: &'a AtomicUsize, bytes: usize) -> Self {
+        counter.fetch_add(bytes, Relaxed);
+        Self(counter, bytes)
+    }
+}
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use futures_util::future::join_all;
+    use tokio::time::{sleep, sleep_until, timeout};
+
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    /// Four connections import for 5 s, over a link that carries 400 MB/s. A write then takes 22 ms
+    /// more, or from the first second on `later_delay`. Returns the MiB imported in the last two
+    /// seconds, and the longest that a modest write took in them.
+    async fn import(has_company: bool, later_delay: Duration) -> (usize, Duration) {
+        let (window, began) = (BulkWindow::new(), Instant::now());
+        let (busy_until, imported, longest) = (Cell::new(began), Cell::new(0), Cell::new(MS));
+        let write = async |bytes: usize| {
+            let sent =
+                busy_until.get().max(Instant::now()) + (2500 * MS).mul_f64(bytes as f64 / 1e9);
+            busy_until.set(sent);
+            sleep_until(sent + if began.elapsed() < 1000 * MS { 22 * MS } else { later_delay })
+                .await;
+            Ok::<_, ()>(began.elapsed() > 3000 * MS)
+        };
+        let writers = [(); 5].map(|()| Writer::default());
+        let importer = async |writer| {
+            sleep(200 * MS).await;
+            while let Ok(counts) = window.pass(writer, 1 << 20, write(1 << 20)).await {
+                imported.set(imported.get() + usize::from(counts));
+            }
+        };
+        let modest = async {
+            while began.elapsed() < u32::from(has_company) * 5000 * MS {
+                let asked = Instant::now();
+                if window.pass(&writers[4], 8192, write(8192)).await.unwrap() {
+                    longest.set(longest.get().max(asked.elapsed()));
+                }
+            }
+        };
+        let importers = join_all(writers[..4].iter().cycle().take(64).map(importer));
+        _ = timeout(5000 * MS, async { tokio::join!(importers, modest) }).await;
+        (imported.get(), longest.get())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_import_gives_way_and_keeps_most_of_its_speed() {
+        assert!(import(false, 22 * MS).await.0 > 750);
+        let (imported, longest) = import(true, 22 * MS).await;
+        assert!(imported > 650 && longest < 42 * MS, "{imported} MiB, {longest:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_delay_that_the_import_does_not_cause_slows_it_only_for_a_while() {
+        let (imported, _) = import(true, 40 * MS).await;
+        assert!(imported > 450, "{imported} MiB");
+    }
+}

@@ -1,9 +1,9 @@
-//! A [`BulkWindow`] makes imports give way to clients that write little.
+//! A [`BulkWindow`] keeps imports from building a queue that other clients must stand in.
 //!
-//! An import sends as much as it may, so its writes fill every queue on the way to the disks, and
-//! all others wait behind them. Here a connection's writes beyond the first megabyte need room in a
-//! window. As in LEDBAT (RFC 6817), that shrinks while others are delayed, and grows while they are
-//! not. With no others, it is no limit. Nothing is refused: the import waits.
+//! An import sends as much as it may, so its writes fill every queue on the way to the disks. Here a
+//! connection's writes beyond the first megabyte need room in a window. As in LEDBAT (RFC 6817), that
+//! shrinks while writes are delayed, and grows while they are not. Nothing is refused: the import
+//! waits, in a queue of its own.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -14,8 +14,6 @@ use tokio::time::Instant;
 
 /// A connection's next write needs no room while it has less than this under way that needed none.
 const FREE_BYTES: usize = 1 << 20;
-/// The delay is measured on writes that make their connection's no more than this.
-const MODEST_BYTES: usize = 256 << 10;
 
 /// From the largest message, to more than a keeper admits.
 const WINDOW_BYTES_MIN: usize = 2 << 20;
@@ -23,10 +21,10 @@ const WINDOW_BYTES_MAX: usize = 512 << 20;
 
 /// Long enough for a change of the window to show.
 const PERIOD: Duration = Duration::from_millis(100);
-/// How much longer than the quickest write of all a period's quickest may take: a third, which
-/// larger batches explain, or else a few syncs.
-const TOLERATED_DIVISOR: u32 = 3;
-const TOLERATED_DELAY_MIN: Duration = Duration::from_millis(8);
+/// How much longer than the quickest write of all a period's quickest may take: half, which the
+/// large batches of a busy log explain, or else a few syncs.
+const TOLERATED_DIVISOR: u32 = 2;
+const TOLERATED_DELAY_MIN: Duration = Duration::from_millis(12);
 
 pub struct BulkWindow {
     room: Semaphore,
@@ -38,17 +36,14 @@ struct Control {
     /// The semaphore's permits, taken or not. Those above the window are dropped as they come back.
     issued: usize,
     period_began: Instant,
-    /// Of the modest writes in this period, and in all of them.
-    quickest: Option<Duration>,
+    /// Of the writes in this period, and of all.
+    quickest: Duration,
     base: Duration,
 }
 
-/// The bytes of one connection's writes that are under way.
+/// The bytes of one connection's writes that are under way and needed no room.
 #[derive(Default)]
-pub struct Writer {
-    all: AtomicUsize,
-    free: AtomicUsize,
-}
+pub struct Writer(AtomicUsize);
 
 struct Counted<'a>(&'a AtomicUsize, usize);
 
@@ -57,8 +52,13 @@ struct Taken<'a>(&'a BulkWindow, SemaphorePermit<'a>);
 impl BulkWindow {
     pub fn new() -> Self {
         let (window, period_began) = (WINDOW_BYTES_MAX, Instant::now());
-        let control =
-            Control { window, issued: window, period_began, quickest: None, base: Duration::MAX };
+        let control = Control {
+            window,
+            issued: window,
+            period_began,
+            quickest: Duration::MAX,
+            base: Duration::MAX,
+        };
         Self { room: Semaphore::new(window), control: Mutex::new(control) }
     }
 
@@ -69,44 +69,36 @@ impl BulkWindow {
         bytes: usize,
         write: impl Future<Output = Result<T, E>>,
     ) -> Result<T, E> {
-        let _all = Counted::new(&writer.all, bytes);
-        let began = (writer.all.load(Relaxed) <= MODEST_BYTES).then(Instant::now);
-        let is_free = writer.free.load(Relaxed) < FREE_BYTES;
-        let free = is_free.then(|| Counted::new(&writer.free, bytes));
+        let free = (writer.0.load(Relaxed) < FREE_BYTES).then(|| Counted::new(&writer.0, bytes));
         let _taken = if free.is_none() { Some(self.take(bytes).await) } else { None };
-        let outcome = write.await;
-        if let (Some(began), Ok(_)) = (began, &outcome) {
-            self.observe(Some(began.elapsed()));
-        }
-        outcome
+        let began = Instant::now();
+        write.await.inspect(|_| self.observe(began))
     }
 
     async fn take(&self, bytes: usize) -> Taken<'_> {
-        self.observe(None);
         let permit = self.room.acquire_many(bytes.min(WINDOW_BYTES_MIN) as u32).await;
         Taken(self, permit.expect("it is never closed"))
     }
 
-    fn observe(&self, latency: Option<Duration>) {
+    fn observe(&self, began: Instant) {
         let (mut control, now) = (self.control.lock(), Instant::now());
-        control.quickest = control.quickest.into_iter().chain(latency).min();
+        control.quickest = control.quickest.min(now - began);
         let periods = (now - control.period_began).div_duration_f64(PERIOD);
         if periods < 1.0 {
             return;
         }
         control.period_began = now;
         let used = control.issued - self.room.available_permits();
-        let quickest = control.quickest.take();
-        control.base = control.base.min(quickest.unwrap_or(Duration::MAX));
-        let tolerated = TOLERATED_DELAY_MIN.max(control.base / TOLERATED_DIVISOR);
-        match quickest.filter(|&quickest| quickest - control.base > tolerated) {
+        let quickest = std::mem::replace(&mut control.quickest, Duration::MAX);
+        control.base = control.base.min(quickest);
+        if quickest - control.base <= TOLERATED_DELAY_MIN.max(control.base / TOLERATED_DIVISOR) {
+            let grown = control.window as f64 * 1.1_f64.powf(periods);
+            control.window = (grown as usize).min(WINDOW_BYTES_MAX);
+        } else if used > WINDOW_BYTES_MIN {
+            control.window = (used.min(control.window) / 4 * 3).max(WINDOW_BYTES_MIN);
+        } else {
             // Imports are not the cause. Perhaps a near acceptor is down.
-            Some(quickest) if used <= WINDOW_BYTES_MIN => control.base = quickest,
-            Some(_) => control.window = (used.min(control.window) / 4 * 3).max(WINDOW_BYTES_MIN),
-            None => {
-                let grown = control.window as f64 * 1.1_f64.powf(periods);
-                control.window = (grown as usize).min(WINDOW_BYTES_MAX);
-            }
+            control.base = quickest;
         }
         if let Some(lacking) = control.window.checked_sub(control.issued) {
             self.room.add_permits(lacking);
@@ -153,7 +145,7 @@ mod tests {
     /// Four connections import for 5 s, over a link that carries 400 MB/s. A write then takes 22 ms
     /// more, or from the first second on `later_delay`. Returns the MiB imported in the last two
     /// seconds, and the longest that a modest write took in them.
-    async fn import(has_company: bool, later_delay: Duration) -> (usize, Duration) {
+    async fn import(later_delay: Duration) -> (usize, Duration) {
         let (window, began) = (BulkWindow::new(), Instant::now());
         let (busy_until, imported, longest) = (Cell::new(began), Cell::new(0), Cell::new(MS));
         let write = async |bytes: usize| {
@@ -172,7 +164,7 @@ mod tests {
             }
         };
         let modest = async {
-            while began.elapsed() < u32::from(has_company) * 5000 * MS {
+            loop {
                 let asked = Instant::now();
                 if window.pass(&writers[4], 8192, write(8192)).await.unwrap() {
                     longest.set(longest.get().max(asked.elapsed()));
@@ -186,14 +178,13 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn an_import_gives_way_and_keeps_most_of_its_speed() {
-        assert!(import(false, 22 * MS).await.0 > 750);
-        let (imported, longest) = import(true, 22 * MS).await;
-        assert!(imported > 650 && longest < 42 * MS, "{imported} MiB, {longest:?}");
+        let (imported, longest) = import(22 * MS).await;
+        assert!(imported > 650 && longest < 45 * MS, "{imported} MiB, {longest:?}");
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_delay_that_the_import_does_not_cause_slows_it_only_for_a_while() {
-        let (imported, _) = import(true, 40 * MS).await;
+        let (imported, _) = import(40 * MS).await;
         assert!(imported > 450, "{imported} MiB");
     }
 }

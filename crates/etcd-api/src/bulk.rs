@@ -1,19 +1,17 @@
-//! A [`BulkWindow`] keeps imports from building a queue that other clients must stand in.
+//! A [`BulkWindow`] keeps large writes from building a queue that small ones must stand in.
 //!
 //! An import sends as much as it may, so its writes fill every queue on the way to the disks. Here a
-//! connection's writes beyond the first megabyte need room in a window. As in LEDBAT (RFC 6817), that
+//! connection's large writes, beyond the first, need room in a window. As in LEDBAT (RFC 6817), that
 //! shrinks while writes are delayed, and grows while they are not. Nothing is refused: the import
 //! waits, in a queue of its own.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
-/// A connection's next write needs no room while it has less than this under way that needed none.
-const FREE_BYTES: usize = 1 << 20;
+use crate::quota::SMALL_BYTES_MAX;
 
 /// From the largest message, to more than a keeper admits.
 const WINDOW_BYTES_MIN: usize = 2 << 20;
@@ -41,11 +39,9 @@ struct Control {
     base: Duration,
 }
 
-/// The bytes of one connection's writes that are under way and needed no room.
+/// One connection's place for a large write that needs no room.
 #[derive(Default)]
-pub struct Writer(AtomicUsize);
-
-struct Counted<'a>(&'a AtomicUsize, usize);
+pub struct FreePlace(tokio::sync::Mutex<()>);
 
 struct Taken<'a>(&'a BulkWindow, SemaphorePermit<'a>);
 
@@ -65,12 +61,13 @@ impl BulkWindow {
     /// Runs `write`, whose request is `bytes` long, once there is room.
     pub async fn pass<T, E>(
         &self,
-        writer: &Writer,
+        place: &FreePlace,
         bytes: usize,
         write: impl Future<Output = Result<T, E>>,
     ) -> Result<T, E> {
-        let free = (writer.0.load(Relaxed) < FREE_BYTES).then(|| Counted::new(&writer.0, bytes));
-        let _taken = if free.is_none() { Some(self.take(bytes).await) } else { None };
+        let is_large = bytes > SMALL_BYTES_MAX;
+        let free = is_large.then(|| place.0.try_lock());
+        let _taken = if let Some(Err(_)) = free { Some(self.take(bytes).await) } else { None };
         let began = Instant::now();
         write.await.inspect(|_| self.observe(began))
     }
@@ -118,19 +115,6 @@ impl Drop for Taken<'_> {
     }
 }
 
-impl<'a> Counted<'a> {
-    fn new(counter: &'a AtomicUsize, bytes: usize) -> Self {
-        counter.fetch_add(bytes, Relaxed);
-        Self(counter, bytes)
-    }
-}
-
-impl Drop for Counted<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(self.1, Relaxed);
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
@@ -156,22 +140,22 @@ mod tests {
                 .await;
             Ok::<_, ()>(began.elapsed() > 3000 * MS)
         };
-        let writers = [(); 5].map(|()| Writer::default());
-        let importer = async |writer| {
+        let places = [(); 5].map(|()| FreePlace::default());
+        let importer = async |place| {
             sleep(200 * MS).await;
-            while let Ok(counts) = window.pass(writer, 1 << 20, write(1 << 20)).await {
+            while let Ok(counts) = window.pass(place, 1 << 20, write(1 << 20)).await {
                 imported.set(imported.get() + usize::from(counts));
             }
         };
         let modest = async {
             loop {
                 let asked = Instant::now();
-                if window.pass(&writers[4], 8192, write(8192)).await.unwrap() {
+                if window.pass(&places[4], 8192, write(8192)).await.unwrap() {
                     longest.set(longest.get().max(asked.elapsed()));
                 }
             }
         };
-        let importers = join_all(writers[..4].iter().cycle().take(64).map(importer));
+        let importers = join_all(places[..4].iter().cycle().take(64).map(importer));
         _ = timeout(5000 * MS, async { tokio::join!(importers, modest) }).await;
         (imported.get(), longest.get())
     }

@@ -72,7 +72,7 @@ impl Api {
                 let write = pin!(self.write(shard, request, permit, quota));
                 let index = usize::from(shard.0);
                 let write = pin!(self.quota.writes[index].pass(&quota.party, bytes, write));
-                self.quota.bulk[index].pass(&quota.writer, bytes, write).await.inspect_err(
+                self.quota.bulk[index].pass(&quota.free_place, bytes, write).await.inspect_err(
                     |error| {
                         if errors::is_busy(error) {
                             self.host.note_refusal(shard, keeper::Trouble::Overload);

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 use tonic::Status;
 
 use crate::answer::SHORT_READ;
-use crate::bulk::{BulkWindow, Writer};
+use crate::bulk::{BulkWindow, FreePlace};
 use crate::errors;
 use crate::throttle::{Party, Throttle};
 
@@ -28,7 +28,7 @@ const KEEPER_REQUEST_BYTES: usize = 512 << 20;
 const CONNECTION_REQUEST_BYTES: usize = 15 << 20;
 /// Large messages get only this part of it, so that small ones never queue behind them.
 const CONNECTION_LARGE_BYTES: usize = 8 << 20;
-const SMALL_BYTES_MAX: usize = 64 << 10;
+pub const SMALL_BYTES_MAX: usize = 64 << 10;
 /// About what a call takes besides its message.
 const CALL_BYTES: usize = 2 << 10;
 /// For what has arrived of the calls that wait for room: all that four connections can send.
@@ -96,7 +96,7 @@ pub struct ConnectionQuota {
     pub roomy_calls: Lanes,
     pub response_bytes: Lanes,
     pub party: Party,
-    pub writer: Writer,
+    pub free_place: FreePlace,
     /// Apart from the next, so that what is in memory never queues behind what is on the disk.
     pub instant_reads: Lanes,
     pub cold_reads: Lanes,
@@ -151,7 +151,7 @@ impl ConnectionQuota {
             roomy_calls: Lanes::new(CONNECTION_ROOMY_CALLS),
             response_bytes: Lanes::new(CONNECTION_RESPONSE_BYTES),
             party: Party::default(),
-            writer: Writer::default(),
+            free_place: FreePlace::default(),
             instant_reads: Lanes::new(CONNECTION_INSTANT_READS),
             cold_reads: Lanes::new(CONNECTION_COLD_READS),
             short_reads: Lanes::new(CONNECTION_SHORT_READS),

@@ -25,25 +25,24 @@ pub(crate) struct Bodies<'a> {
     pub cache: &'a BodyCache,
 }
 
-/// When a body that came from the disk gets into the cache.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Admit {
-    Always,
-    /// Most cold records are read once. The page cache keeps the others until their second read.
-    OnSecondMiss,
-    Never,
-}
-
 /// Bodies to fetch from the disk, each with its position in the answer.
 type Cold = (Place, usize);
 
 impl Bodies<'_> {
     /// `places` must all be applied.
-    pub fn read(self, places: &[Place], wait: Wait, admit: Admit) -> Result<Vec<Bytes>> {
+    pub fn read(self, places: &[Place], wait: Wait) -> Result<Vec<Bytes>> {
         let bytes: u64 = places.iter().map(|place| u64::from(place.len)).sum();
-        let admit = if bytes <= CACHED_READ_BYTES_MAX { admit } else { Admit::Never };
+        self.gather(places, wait, bytes <= CACHED_READ_BYTES_MAX)
+    }
+
+    /// For a body that is not likely to be read again.
+    pub fn read_once(self, place: Place) -> Result<Bytes> {
+        Ok(self.gather(&[place], Wait::ForDisk, false)?.remove(0))
+    }
+
+    fn gather(self, places: &[Place], wait: Wait, should_cache: bool) -> Result<Vec<Bytes>> {
         let (mut bodies, mut cold, mut recent) = (Vec::with_capacity(places.len()), Vec::new(), 0);
-        let look_up = if admit == Admit::Never { BodyCache::peek } else { BodyCache::get };
+        let look_up = if should_cache { BodyCache::get } else { BodyCache::peek };
         for place in places {
             let body = self.entries.recent_body(place)?.inspect(|_| recent += 1);
             match body.or_else(|| look_up(self.cache, place)) {
@@ -61,10 +60,8 @@ impl Bodies<'_> {
         let (small, values) = cold.split_at(cold.partition_point(|it| it.0.value.is_none()));
         self.read_small(small, &mut bodies)?;
         self.read_values(values, &mut bodies)?;
-        for (place, position) in cold.iter().filter(|_| admit != Admit::Never) {
-            if admit == Admit::Always || self.cache.note_miss(place) {
-                self.cache.insert(place, &bodies[*position]);
-            }
+        for (place, position) in cold.iter().filter(|_| should_cache) {
+            self.cache.insert(place, &bodies[*position]);
         }
         Ok(bodies)
     }

@@ -13,9 +13,9 @@
 //! only once its slot is committed, and under the number of one opening of one store.
 
 use std::fmt;
-use std::hash::{BuildHasher, Hash};
+use std::hash::Hash;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -46,8 +46,6 @@ pub struct Cache(Arc<Parts>);
 struct Parts {
     recent_bytes: u64,
     bodies: Part<(u64, Origin), Arc<Body>>,
-    /// The hashes of some keys that `bodies` lately lacked, each in a place that follows from it.
-    missed: Box<[AtomicU32]>,
     blocks: Part<(u64, u64), DataBlock>,
     next_owner: AtomicU64,
 }
@@ -89,8 +87,6 @@ impl Cache {
         Self(Arc::new(Parts {
             recent_bytes: bytes / 2,
             bodies: part(bytes / 4),
-            // A few for each body of 8 KB that fits, within 16 MiB.
-            missed: (0..(bytes / 8192).clamp(256, 1 << 22)).map(|_| AtomicU32::new(0)).collect(),
             blocks: part(bytes / 4),
             next_owner: AtomicU64::new(0),
         }))
@@ -133,13 +129,6 @@ impl BodyCache {
     /// Like `get`, but it does not count as a use.
     pub fn peek(&self, place: &Place) -> Option<Bytes> {
         Some(self.cache.0.bodies.peek(&self.key(place))?.bytes.clone())
-    }
-
-    /// Returns whether it was missed before, not long ago.
-    pub fn note_miss(&self, place: &Place) -> bool {
-        let (hash, missed) = (FxBuildHasher.hash_one(self.key(place)), &self.cache.0.missed);
-        let check = (hash >> 32) as u32;
-        missed[hash as usize % missed.len()].swap(check, Relaxed) == check
     }
 
     /// `place` must be committed. It takes a copy, since `body` may be a slice of far more.

@@ -9,7 +9,6 @@ use dealing::{Entry, Value, ValueRef};
 use paxos::{Address, Slot};
 
 use crate::batch::{created_values, has_all_values, referred_values};
-use crate::bodies::Admit;
 use crate::entries::weight;
 use crate::gc::Live;
 use crate::index::{Checkpoint, Mark};
@@ -248,13 +247,8 @@ impl Snapshot {
     }
 
     /// `places` must all be applied.
-    pub(crate) fn bodies_at(
-        &self,
-        places: &[Place],
-        wait: Wait,
-        admit: Admit,
-    ) -> Result<Vec<Bytes>> {
-        self.shared.watch(self.shared.bodies().read(places, wait, admit))
+    pub(crate) fn bodies_at(&self, places: &[Place], wait: Wait) -> Result<Vec<Bytes>> {
+        self.shared.watch(self.shared.bodies().read(places, wait))
     }
 
     fn unsaved(&self, key: &[u8]) -> Option<Option<Row>> {
@@ -272,7 +266,7 @@ impl View for Snapshot {
     }
 
     fn bodies(&self, rows: &[Row]) -> Result<Vec<Bytes>> {
-        self.bodies_at(&places_of(rows), Wait::ForDisk, Admit::OnSecondMiss)
+        self.bodies_at(&places_of(rows), Wait::ForDisk)
     }
 }
 
@@ -286,7 +280,7 @@ impl View for InMemory<'_> {
     }
 
     fn bodies(&self, rows: &[Row]) -> Result<Vec<Bytes>> {
-        self.0.bodies_at(&places_of(rows), Wait::Never, Admit::OnSecondMiss)
+        self.0.bodies_at(&places_of(rows), Wait::Never)
     }
 }
 

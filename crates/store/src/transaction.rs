@@ -13,7 +13,6 @@ use paxos::{Address, Slot};
 use rand::rngs::StdRng;
 
 use crate::batch::{self, CONFIGURATION_KEY, KEY_BYTES_MAX, Preamble, entry_bytes, write_bytes};
-use crate::bodies::Admit;
 use crate::gc::OldRow;
 use crate::memtable::Memtable;
 use crate::merge::bounds;
@@ -320,8 +319,8 @@ impl Transaction {
     }
 
     fn old_body(&self, row: &Row) -> Result<Bytes> {
-        let read = |place| self.committed.bodies_at(&[place], Wait::ForDisk, Admit::Never);
-        row.body_or_place().cloned().or_else(|place| Ok(read(place)?.remove(0)))
+        let bodies = self.committed.shared.bodies();
+        row.body_or_place().cloned().or_else(|place| bodies.read_once(place))
     }
 
     /// The body, if it is in the open batch or one in flight, or else where it lies.
@@ -391,9 +390,7 @@ impl View for Transaction {
         self.count_read(rows.iter().map(Row::body_len).sum())?;
         let bodies = Vec::from_iter(rows.iter().map(|row| self.uncommitted_body(row)));
         let places = Vec::from_iter(bodies.iter().filter_map(|body| body.as_ref().err().copied()));
-        // What the `Warmer` reads is about to be read again.
-        let mut committed =
-            self.committed.bodies_at(&places, self.wait, Admit::Always)?.into_iter();
+        let mut committed = self.committed.bodies_at(&places, self.wait)?.into_iter();
         Ok(bodies.into_iter().filter_map(|body| body.ok().or_else(|| committed.next())).collect())
     }
 }

@@ -34,13 +34,11 @@ fn is_in_memory(rig: &Rig) -> bool {
 }
 
 #[test]
-fn a_body_is_cached_once_it_has_been_read_twice() {
+fn a_body_needs_the_disk_only_the_first_time() {
     for body_len in [SMALL_BODY, BODY] {
         let (rig, _) = loaded(without_tail(), 10, body_len);
-        for _ in 0..2 {
-            assert!(!is_in_memory(&rig) && rig.reader.fault().is_none());
-            rig.check();
-        }
+        assert!(!is_in_memory(&rig) && rig.reader.fault().is_none());
+        rig.check();
         assert!(is_in_memory(&rig));
     }
 }
@@ -65,10 +63,8 @@ fn a_scan_gets_each_body_in_its_place_and_caches_none() {
     }
     let snapshot = rig.reader.snapshot();
     let rows: Vec<Row> = snapshot.scan(b"", None).map(|it| it.unwrap().1).collect();
-    for _ in 0..2 {
-        let bodies = snapshot.bodies(&rows).unwrap();
-        assert!(bodies.iter().eq(rig.committed.values().map(|(_, body)| body)));
-    }
+    let bodies = snapshot.bodies(&rows).unwrap();
+    assert!(bodies.iter().eq(rig.committed.values().map(|(_, body)| body)));
     assert!(rows.iter().all(|row| snapshot.in_memory().body(row).is_err()));
 }
 
@@ -76,15 +72,14 @@ fn a_scan_gets_each_body_in_its_place_and_caches_none() {
 fn stores_that_share_a_cache_keep_their_own_bodies() {
     let shared = Options { cache: Cache::new(1 << 20), ..without_tail() };
     for body_len in [BODY, BODY + 1, SMALL_BODY, SMALL_BODY + 1] {
-        let (rig, _) = loaded(shared.clone(), 1, body_len);
-        (0..2).for_each(|_| rig.check());
+        loaded(shared.clone(), 1, body_len).0.check();
     }
 }
 
 #[test]
 fn the_scrub_finds_rot_under_a_cached_value() {
     let (mut rig, disk) = loaded(without_tail(), 10, BODY);
-    (0..2).for_each(|_| rig.check());
+    rig.check();
     for (name, _) in disk.list().unwrap().iter().filter(|(name, _)| name.ends_with(".values")) {
         disk.edit(name, |bytes| bytes[1000] ^= 1);
     }

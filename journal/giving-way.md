@@ -1,5 +1,7 @@
 # Cleaning gives way to a crowd
 
+*Removed once values no longer rolled through the log: see [the measurements](value-separation-measured.md#pacing-the-forecast-stays-and-giving-way-goes).*
+
 **Problem.** Cleaning kept an even pace *per client byte*. So a burst of writes brought a burst of cleaning, and after a
 stall the backlog drained behind 42% of bytes that nobody was waiting for. Figures here are from a 32-core VM whose one
 disk takes anything from 1.1 to 5.3 GB/s, as its host allows, with the keepers' folders in memory.

@@ -10,6 +10,7 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [keepers-copies](keepers-copies.md): a standby and a disk have each batch before its shares leave, and what that costs.
 - [admission-and-cold-start](admission-and-cold-start.md): trusting acceptors again when all have restarted.
 - [elections](elections.md): why acceptors, and not keepers, notice a dead leader.
+- [resending](resending.md): receipts in the log, so that a failover fails no write at the other keepers.
 - [slow-leaders](slow-leaders.md): replacing a leader that is slow and not dead, without passing the lead round under overload.
 - [slow-elections](slow-elections.md): electing a leader when a needed acceptor takes seconds to sync.
 - [honest-status](honest-status.md): going by what clients are told.
@@ -58,6 +59,7 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [field-arithmetic](field-arithmetic.md): which library multiplies the shares.
 - [links](links.md): injected delay, a link's throughput, and striping.
 - [grpc-server](grpc-server.md): why gRPC is served straight on HTTP/2.
+- [one-connection](one-connection.md): 2,048 calls in bounded memory, and imports that give way.
 - [cpu](cpu.md): which threads, and how often they wake.
 - [overload](overload.md): refusing early, and sparing the clients that ask for little.
 - [executor-memory](executor-memory.md): small commands that write, return or read a great deal.

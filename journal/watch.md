@@ -52,5 +52,17 @@ watchers), and all watchers on the leader.
 
 In its second run the watcher on everything fell behind and was cancelled.
 
+**A thousand watchers at 25,000 writes/s.** Later, with the stock Go client on 50 connections, all folders in memory, and runs of 3 s on a busy VM. CPU is that of all ten nodes.
+
+| writes that some watch is told of | µs of CPU a write | write p50, p99, ms |
+|---|--:|--:|
+| no watchers, twice | 239, 242 | 30, 36; 30, 42 |
+| none | 237, of which 3 follow the log | 30, 35 |
+| a tenth, twice | 268, 288 | 30, 38; 30, 36 |
+| all | 326 | 30, 36 |
+
+So watching costs about 1%, and sending an event of 8 KB costs about as much as a read or two: the 5% is passed once some 3% of the writes are sent to someone.
+Before the tail worked in turns of 5 ms, and small pages were made on the watch's own thread, the last row had a p99 of 53 ms, and the threads for disk reads took 38 µs instead of 5.
+
 **Left.** Each creation waits for a confirmed read, and the Go client creates one watch at a time.
 So it needs a round trip to the third acceptor for each watch that it resumes.

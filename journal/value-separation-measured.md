@@ -164,8 +164,12 @@ margin for that. Without the [forecast](cleaning-at-the-peak.md), garbage is tak
     scripts/steady-state --dir /dev/shm --records 100000 --writes 15000 --bursts 110000 --turns 1.2 --seconds 20 zipf
 
 Giving way still bought 4 ms in bursts of small records. But over an archive it did harm. The load had just begun, which looks like a burst, so cleaning seems to have stood
-aside until the margin was gone, and then crossed the cold headers at its steepest pace. **Without it the rate stays steady while a pass crosses cold headers.**
-It was removed in 46c490c, which also narrowed the margin and made the climb through it gentler. That exact mix was not run over the archive.
+aside until the margin was gone, and then crossed the cold headers at its steepest pace. Without it the rate stayed steady while a pass crossed cold headers.
+It was removed in 46c490c, which also narrowed the margin and made the climb through it gentler.
+
+That build then crossed the archive four times on a machine busy with other work. Twice no second fell below 39,400, and p99 was 40 ms. Once the last second fell to 32,000, with
+reads as slow as writes. And at a load average of 90, **9,716 writes were refused**, in the same seconds as above, where the first pass ends. That pass rewrites up to 108 MB/s, twice as fast as
+the later ones. So the rate is steady only while the leader has the CPU for it: if the pass falls behind, the log reaches its limit and clients wait.
 
 We had expected to remove the forecast too. But without it Zipf rewrites 29% more, since the oldest headers are deader than the average and the log is kept
 too empty. With small records those bytes cross the WAN, so it keeps its 60 lines.

@@ -105,6 +105,10 @@ impl Log {
         self.tail_bytes
     }
 
+    pub fn uncommitted_bytes(&self) -> usize {
+        self.tail_bytes - self.backlog_bytes
+    }
+
     pub fn backlog_bytes(&self) -> usize {
         self.backlog_bytes
     }

@@ -48,6 +48,7 @@ struct Standby {
     sent_at: Option<Duration>,
     /// The `sent_at` of the latest message that it answered.
     answered: Duration,
+    heard_at: Duration,
     /// No message that it has yet to answer is older than this.
     owes_since: Option<Duration>,
     /// Smoothed over its last few answers.
@@ -56,6 +57,8 @@ struct Standby {
     rewound_at: Duration,
     /// It was slow, and the other is preferred until then.
     avoided_until: Duration,
+    /// When it last became the backup.
+    chosen_at: Duration,
 }
 
 impl Backups {
@@ -112,7 +115,7 @@ impl Backups {
         let Some(standby) = standby.filter(|standby| reply.sent_at >= standby.answered) else {
             return;
         };
-        standby.answered = reply.sent_at;
+        (standby.answered, standby.heard_at) = (reply.sent_at, now);
         standby.owes_since = (Some(reply.sent_at) < standby.sent_at).then_some(reply.sent_at);
         standby.round_trip = (standby.round_trip * 7 + now.saturating_sub(reply.sent_at)) / 8;
         standby.held = reply.held;
@@ -130,16 +133,16 @@ impl Backups {
             standby.is_neighbour = leader.membership().are_in_one_zone(standby.id, cx.settings.id);
         }
         let (end, now) = (leader.chain().end(), cx.now);
-        let patience = cx.settings.tuning.election_timeout / 2;
-        let is_present = |standby: &Standby| standby.owes_for(now) <= patience;
 
         self.choose(cx);
-        // If even the best is late, whichever answers first will do.
-        let is_hedging = self.standbys.iter().all(|standby| standby.is_late(cx));
+        // If even the best is late, whichever answers first will do. But while its answers keep
+        // coming, the queue is on our own link, and a second copy would only lengthen it.
+        let is_hedging = self.standbys.iter().all(|standby| standby.is_late(cx))
+            && !self.is_chosen_answering(cx);
         // Another disk may be quicker. If it is not, it must not seem so for having nothing to do.
         let are_disks_slow = now - self.unblocked_at > cx.settings.timing().heartbeat * 2;
         for standby in &mut self.standbys {
-            if !is_present(standby) {
+            if !standby.is_present(cx) {
                 standby.matched = Slot::default();
             } else if is_hedging || are_disks_slow || self.chosen == Some(standby.id) {
                 standby.send_entries(leader.ballot(), end, cx);
@@ -148,7 +151,7 @@ impl Backups {
         }
 
         // With no standby present, the leader goes on alone.
-        let present = self.standbys.iter().filter(|standby| is_present(standby));
+        let present = self.standbys.iter().filter(|standby| standby.is_present(cx));
         // A neighbour that is sent entries for its disk's sake does not stand in for the backup.
         let has_remote_backup = !is_hedging
             && self.standbys.iter().any(|it| self.chosen == Some(it.id) && !it.is_neighbour);
@@ -175,26 +178,46 @@ impl Backups {
         let is_slow =
             |it: &Standby| quickest.is_some_and(|best| it.round_trip > best + timing.heartbeat / 5);
         for standby in self.standbys.iter_mut().filter(|it| it.is_late(cx) || is_slow(it)) {
-            standby.avoided_until = cx.now + timing.stall;
+            // Trying it costs a window of entries. If it was no better at once, the next try can wait.
+            let has_failed_trial = self.chosen == Some(standby.id)
+                && cx.now - standby.chosen_at < timing.heartbeat * 4
+                && standby.avoided_until > Duration::ZERO;
+            let pause = timing.stall * if has_failed_trial { 4 } else { 1 };
+            standby.avoided_until = standby.avoided_until.max(cx.now + pause);
+        }
+        // The other was no better, and only seems so now that it has less to carry.
+        let mut others = self.standbys.iter().filter(|it| Some(it.id) != self.chosen);
+        let is_avoided = |it: &Standby| cx.now < it.avoided_until;
+        if self.is_chosen_answering(cx) && others.all(is_avoided) {
+            return;
         }
         let rank = |it: &&Standby| {
             let is_behind = !cx.peers.can_relay(it.id, cx.now);
-            (
-                it.is_late(cx),
-                is_slow(it),
-                cx.now < it.avoided_until,
-                is_behind,
-                it.is_neighbour,
-                it.id,
-            )
+            (it.is_late(cx), is_slow(it), is_avoided(it), is_behind, it.is_neighbour, it.id)
         };
-        self.chosen = self.standbys.iter().min_by_key(rank).map(|standby| standby.id);
+        let best = self.standbys.iter().min_by_key(rank).map(|standby| standby.id);
+        if std::mem::replace(&mut self.chosen, best) != best {
+            let chosen = self.standbys.iter_mut().filter(|standby| Some(standby.id) == best);
+            chosen.for_each(|standby| standby.chosen_at = cx.now);
+        }
+    }
+
+    fn is_chosen_answering(&self, cx: &Context) -> bool {
+        let heartbeat = cx.settings.timing().heartbeat;
+        let chosen = self.standbys.iter().find(|standby| Some(standby.id) == self.chosen);
+        chosen.is_some_and(|it| {
+            it.is_present(cx) && cx.now - it.heard_at <= (it.round_trip * 2).max(heartbeat)
+        })
     }
 }
 
 impl Standby {
     fn owes_for(&self, now: Duration) -> Duration {
         self.owes_since.map_or(Duration::ZERO, |since| now.saturating_sub(since))
+    }
+
+    fn is_present(&self, cx: &Context) -> bool {
+        self.owes_for(cx.now) <= cx.settings.tuning.election_timeout / 2
     }
 
     fn is_late(&self, cx: &Context) -> bool {

@@ -15,6 +15,7 @@ mod replicator;
 mod replies;
 mod throttle;
 mod value_rebuilder;
+mod window;
 mod write_queue;
 
 use std::time::{Duration, SystemTime};
@@ -312,7 +313,7 @@ impl Term {
                 self.leader.rebuild_failed(&failed);
             }
             (TermResult::Executed { executor, batches }, Stage::Serving { proposer, .. }) => {
-                let batches = proposer.finish_executing(executor, batches, cx.log.end());
+                let batches = proposer.finish_executing(executor, batches, cx);
                 self.propose(batches, cx);
             }
             (TermResult::Prefetched(found), Stage::Serving { proposer, .. }) => {

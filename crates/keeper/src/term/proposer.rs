@@ -1,7 +1,7 @@
 //! The leader's [`Proposer`] decides when the executor runs, and on how many of the queued writes.
 //!
 //! ```text
-//!   WriteQueue ──▶ Executor ──▶ the window: proposed, and not yet applied ──▶ Replies
+//!   WriteQueue ──▶ Executor ──▶ Window ──▶ Replies
 //! ```
 //!
 //! Whatever is slow further on, be it a disk, a link or garbage collection, has one effect here:
@@ -9,7 +9,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use paxos::{Ballot, KeeperId, Leader, Slot};
+use paxos::{Ballot, KeeperId, Leader};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use store::gc::{Scanned, Scanner};
@@ -19,6 +19,7 @@ use super::cold_writes::ColdWrites;
 use super::context::Context;
 use super::replies::{Replies, tell};
 use super::throttle::{CatchUpThrottle, Laggards};
+use super::window::Window;
 use super::write_queue::{Queued, WriteQueue};
 use crate::job::{Lane, TermResult};
 use crate::log::ENTRY_BYTES;
@@ -53,6 +54,7 @@ pub(super) struct Proposer {
     was_productive: bool,
     prefetcher: Prefetcher,
     gc_scanner: Scanner,
+    window: Window,
     throttle: CatchUpThrottle,
     replies: Replies,
 }
@@ -79,6 +81,7 @@ impl Proposer {
             executed_at: Duration::ZERO,
             last_batch_commands: 0,
             was_productive: false,
+            window: Window::new(cx.settings.tuning.election_timeout / 3),
             throttle: CatchUpThrottle::new(cx.settings.timing().stall, cx.now),
             replies: Replies::default(),
         }
@@ -123,6 +126,7 @@ impl Proposer {
 
     pub fn observe(&mut self, leader: &Leader, laggards: impl FnOnce() -> Laggards, now: Duration) {
         let writes_held = self.queue.len() + self.executing.len() + self.replies.len();
+        self.window.observe(leader.committed(), now);
         self.throttle.observe(leader.committed(), writes_held, laggards, now);
     }
 
@@ -157,13 +161,14 @@ impl Proposer {
         }
     }
 
-    /// Returns the batches to propose, from slot `first` on.
+    /// Returns the batches to propose.
     pub fn finish_executing(
         &mut self,
         executor: Box<Executor>,
         batches: Vec<Executed>,
-        first: Slot,
+        cx: &Context,
     ) -> Vec<Proposal> {
+        let first = cx.log.end();
         self.gc_scanner.consult(&executor);
         self.cold.take_from(&mut self.executing, executor.passed_over());
         self.executor = Some(executor);
@@ -173,6 +178,7 @@ impl Proposer {
             let bytes =
                 batches.iter().map(|executed| executed.proposal.weight() + ENTRY_BYTES).sum();
             let end = first + batches.len() as u64;
+            self.window.count_run(end, cx.log.uncommitted_bytes() + bytes, cx.now);
             self.throttle.count_run(self.executed_at, end, self.executing.len(), bytes);
         }
         let mut clients = self.executing.drain(..).map(|queued| queued.client());
@@ -233,10 +239,7 @@ impl Proposer {
     fn execute(&mut self, leader: &Leader, wall_clock: SystemTime, cx: &mut Context) {
         let tuning = &cx.settings.tuning;
         let Some(executor) = &self.executor else { return };
-        let slots_free =
-            tuning.window_slots.saturating_sub((cx.log.end() - leader.committed()) as usize);
-        let bytes_free =
-            tuning.window_bytes.saturating_sub(cx.log.tail_bytes() + self.replies.bytes());
+        let (slots_free, bytes_free) = self.window.room(cx.log, self.replies.bytes(), cx.settings);
         if slots_free == 0 || bytes_free == 0 {
             return;
         }

@@ -13,6 +13,9 @@ const PERIOD: Duration = Duration::from_millis(500);
 /// A node that takes longer than this to reach a commit point would hold up its readers.
 const DELAY_MAX: Duration = Duration::from_millis(100);
 
+/// A month. A longer guess only means that a smoothed pace has not quite fallen to nothing.
+const SECONDS_LEFT_MAX: f64 = 30.0 * 86_400.0;
+
 #[derive(Default)]
 pub(crate) struct Progress {
     sample: Option<Sample>,
@@ -101,7 +104,7 @@ impl Progress {
     pub fn lag(&self) -> Lag {
         let gaining = !self.keeping_up && self.slots_gained_per_second > 0.0;
         let seconds = self.slots_behind as f64 / self.slots_gained_per_second;
-        let seconds_left = gaining.then(|| seconds.ceil() as u64);
+        let seconds_left = (gaining && seconds < SECONDS_LEFT_MAX).then(|| seconds.ceil() as u64);
         Lag { slots: self.slots_behind, seconds_left, ..Lag::default() }
     }
 }
@@ -137,7 +140,8 @@ impl Backlog {
         if values == 0 {
             return lag;
         }
-        let seconds_left = values_per_second.map(|pace| (values as f64 / pace).ceil() as u64);
+        let seconds = values_per_second.map(|pace| (values as f64 / pace).ceil());
+        let seconds_left = seconds.filter(|&it| it < SECONDS_LEFT_MAX).map(|it| it as u64);
         Lag { values, values_at_worst, seconds_left, ..lag }
     }
 }

@@ -82,6 +82,9 @@ The last step was the surprise. An idle standby always looks quicker than the ba
 A margin of a few milliseconds would keep the link's queue empty. But a leader learns from that queue that [its link is slow](slow-leaders.md), and would then never give way.
 A window that only shrank would also choke a cluster whose acceptors are merely far away, so a slow commit with little under way counts as distance.
 
+The test with 50,000 slots in flight then failed: it asks for a window of 1 GiB over a trickle, and no longer got one. An operator who raises `window_bytes`
+means it, so a raised window is now fixed. The test is unchanged.
+
 Admitted writes still wait 1.5 to 2.2 s in this state. Admission leaves room for 2,048 calls on each keeper, which is a long queue for so slow a link.
 
 ## What is left

@@ -5,10 +5,13 @@
 //! commit, so peers would seem stalled and be sent it all again. So the window also follows the
 //! rate of commits, as BBR's does: it holds what commits in the quickest time seen and a set
 //! margin. The excess waits in the queue, where it costs nothing to refuse.
+//!
+//! A `window_bytes` above the default is taken as given, as a socket's buffer is once it has been set.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use config::Tuning;
 use paxos::Slot;
 
 use crate::log::Log;
@@ -45,7 +48,10 @@ impl Window {
     pub fn room(&self, log: &Log, reply_bytes: usize, settings: &Settings) -> (usize, usize) {
         let (tuning, slots) = (&settings.tuning, (log.end() - log.committed().end()) as usize);
         let in_memory = tuning.window_bytes.saturating_sub(log.tail_bytes() + reply_bytes);
-        let in_time = self.uncommitted_bytes_max.saturating_sub(log.uncommitted_bytes());
+        let in_time = match tuning.window_bytes > Tuning::default().window_bytes {
+            true => usize::MAX,
+            false => self.uncommitted_bytes_max.saturating_sub(log.uncommitted_bytes()),
+        };
         (tuning.window_slots.saturating_sub(slots), in_memory.min(in_time))
     }
 

@@ -74,10 +74,13 @@ made both later. Of 63 MB/s, 38 went to standbys, where 18 would do.
 | As it was, three runs | 1,194, 637, 707 |
 | The window follows the rate of commits, and a backup that keeps answering keeps its place | 1,543 |
 | With a margin of 233 ms in the window, not 350; two runs | 1,589, 1,822 |
-| **A standby that was tried and was no better is left alone for 14 s** | **1,949** |
-| The same at 1,000 Mbit/s, which carries 4,360 | 4,312 |
+| A standby that was tried and was no better is left alone for 14 s | 1,949 |
+| **The same, but never the only one in another site** | **2,018** |
+| That at 1,000 Mbit/s, which carries 4,360 | 4,347 |
 
-The last step was the surprise. An idle standby always looks quicker than the backup, and each try sends it the whole window.
+The 14 s were the surprise. An idle standby always looks quicker than the backup, and each try sends it the whole window.
+At first the 14 s applied to any standby, and the scenario that loses site-a over a stranded slot then failed once, on a crowded machine. While the standby in the other site is passed over,
+no copy outlives the leader's site. So that one is now tried again after 350 ms if it had served well, and otherwise after 3.5 s as before.
 
 A margin of a few milliseconds would keep the link's queue empty. But a leader learns from that queue that [its link is slow](slow-leaders.md), and would then never give way.
 A window that only shrank would also choke a cluster whose acceptors are merely far away, so a slow commit with little under way counts as distance.

@@ -22,6 +22,7 @@ use crate::messages::{Append, Appended, Message, Position};
 pub(super) struct Backups {
     standbys: Vec<Standby>,
     chosen: Option<KeeperId>,
+    chosen_at: Duration,
     /// Someone waits for the standbys to hear that the slots below this have committed.
     awaited: Slot,
     held: Slot,
@@ -57,8 +58,8 @@ struct Standby {
     rewound_at: Duration,
     /// It was slow, and the other is preferred until then.
     avoided_until: Duration,
-    /// When it last became the backup.
-    chosen_at: Duration,
+    /// For how long after its next slowness.
+    avoidance: Duration,
 }
 
 impl Backups {
@@ -68,11 +69,13 @@ impl Backups {
         let standby = |id| Standby {
             id,
             owes_since: cx.peers.silent_since(id, cx.now),
+            avoidance: cx.settings.timing().stall / 10,
             ..Standby::default()
         };
         Self {
             standbys: others.map(standby).collect(),
             chosen: None,
+            chosen_at: cx.now,
             awaited: Slot::default(),
             held: Slot::default(),
             released: Slot::default(),
@@ -177,13 +180,13 @@ impl Backups {
         // 10 ms by default: several times what carrying a batch adds to a round trip.
         let is_slow =
             |it: &Standby| quickest.is_some_and(|best| it.round_trip > best + timing.heartbeat / 5);
+        let has_neighbour = self.standbys.iter().any(|it| it.is_neighbour);
         for standby in self.standbys.iter_mut().filter(|it| it.is_late(cx) || is_slow(it)) {
-            // Trying it costs a window of entries. If it was no better at once, the next try can wait.
-            let has_failed_trial = self.chosen == Some(standby.id)
-                && cx.now - standby.chosen_at < timing.heartbeat * 4
-                && standby.avoided_until > Duration::ZERO;
-            let pause = timing.stall * if has_failed_trial { 4 } else { 1 };
-            standby.avoided_until = standby.avoided_until.max(cx.now + pause);
+            if self.chosen == Some(standby.id) {
+                let is_only_remote = has_neighbour && !standby.is_neighbour;
+                standby.avoidance = avoidance(cx.now - self.chosen_at, is_only_remote, cx);
+            }
+            standby.avoided_until = cx.now + standby.avoidance;
         }
         // The other was no better, and only seems so now that it has less to carry.
         let mut others = self.standbys.iter().filter(|it| Some(it.id) != self.chosen);
@@ -197,8 +200,7 @@ impl Backups {
         };
         let best = self.standbys.iter().min_by_key(rank).map(|standby| standby.id);
         if std::mem::replace(&mut self.chosen, best) != best {
-            let chosen = self.standbys.iter_mut().filter(|standby| Some(standby.id) == best);
-            chosen.for_each(|standby| standby.chosen_at = cx.now);
+            self.chosen_at = cx.now;
         }
     }
 
@@ -208,6 +210,18 @@ impl Backups {
         chosen.is_some_and(|it| {
             it.is_present(cx) && cx.now - it.heard_at <= (it.round_trip * 2).max(heartbeat)
         })
+    }
+}
+
+/// For how long to pass over a backup that has turned slow after serving for `served`. Each try of
+/// another costs a window of entries. But while the only standby in another zone is passed over, the
+/// loss of this zone can leave a slot that nobody can rebuild.
+fn avoidance(served: Duration, is_only_remote: bool, cx: &Context) -> Duration {
+    let stall = cx.settings.timing().stall;
+    match (is_only_remote, served > stall) {
+        (true, true) => stall / 10,
+        (true, false) | (false, true) => stall,
+        (false, false) => stall * 4,
     }
 }
 

@@ -18,7 +18,7 @@ client on 300 connections, and a modest one on 30 that offers 1,000 writes/s. On
 
 On a quiet VM, 1,000 writes/s of 1 MiB then cost the modest client no refusal in three runs.
 
-**The design** is in `etcd-api/src/throttle.rs`. Each keeper has one for each shard's writes and one for its reads.
+**The design** is in `etcd-api/src/admission.rs`. Each keeper has one for each shard's writes and one for its reads.
 
 - *It judges by the whole time that a call takes.* The leader's own queueing delay would not depend on
   the WAN, but a queue also forms in the window of slots, on the links and on the standbys.

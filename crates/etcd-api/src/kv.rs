@@ -63,15 +63,15 @@ impl Api {
         match self.shard_of(&request) {
             Ok(shard) if request.is_read_only() => {
                 meter.route(shard.0, meters::Kind::Read);
-                // Pinned here, or the throttle's future would hold a second copy of it.
+                // Pinned here, or admission's future would hold a second copy of it.
                 let read = pin!(self.read(shard, request, quota));
-                self.quota.reads[usize::from(shard.0)].pass(&quota.party, bytes, read).await
+                self.quota.reads[usize::from(shard.0)].pass(&quota.load, bytes, read).await
             }
             Ok(shard) => {
                 meter.route(shard.0, meters::Kind::Write);
                 let write = pin!(self.write(shard, request, permit, quota));
                 let index = usize::from(shard.0);
-                let write = pin!(self.quota.writes[index].pass(&quota.party, bytes, write));
+                let write = pin!(self.quota.writes[index].pass(&quota.load, bytes, write));
                 self.quota.bulk[index].pass(&quota.free_place, bytes, write).await.inspect_err(
                     |error| {
                         if errors::is_busy(error) {

@@ -5,6 +5,7 @@
 //! A write is never answered with DEADLINE_EXCEEDED or CANCELLED, which would make a stock client
 //! send it again.
 
+mod admission;
 mod answer;
 mod bulk;
 mod cluster;
@@ -22,7 +23,6 @@ mod remote;
 mod rights;
 mod routing;
 mod scatter;
-mod throttle;
 mod turns;
 mod watch;
 

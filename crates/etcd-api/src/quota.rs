@@ -13,10 +13,10 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 use tonic::Status;
 
+use crate::admission::{Admission, ConnectionLoad};
 use crate::answer::SHORT_READ;
 use crate::bulk::{BulkWindow, FreePlace};
 use crate::errors;
-use crate::throttle::{Party, Throttle};
 
 /// Further calls wait in the client. This is Larkspur's peak of 40,000 a second, at 50 ms each.
 pub const CONNECTION_CALLS: usize = 2048;
@@ -80,8 +80,8 @@ pub struct KeeperQuota {
     pub response_bytes: Lanes,
     operations: Lanes,
     /// By shard, so that one that is stuck does not close the door on the others.
-    pub writes: Vec<Throttle>,
-    pub reads: Vec<Throttle>,
+    pub writes: Vec<Admission>,
+    pub reads: Vec<Admission>,
     pub bulk: Vec<BulkWindow>,
     pub cold_reads: Lanes,
     pub short_reads: Lanes,
@@ -95,7 +95,7 @@ pub struct ConnectionQuota {
     large_bytes: Semaphore,
     pub roomy_calls: Lanes,
     pub response_bytes: Lanes,
-    pub party: Party,
+    pub load: ConnectionLoad,
     pub free_place: FreePlace,
     /// Apart from the next, so that what is in memory never queues behind what is on the disk.
     pub instant_reads: Lanes,
@@ -113,15 +113,15 @@ pub struct Lanes(Arc<Semaphore>);
 
 impl KeeperQuota {
     pub fn new(shards: usize, request_timeout: Duration) -> Self {
-        let throttle = |_| Throttle::new(request_timeout);
-        let throttles = || (0..shards).map(throttle).collect();
+        let admission = |_| Admission::new(request_timeout);
+        let for_each_shard = || (0..shards).map(admission).collect();
         Self {
             request_bytes: Semaphore::new(KEEPER_REQUEST_BYTES),
             waiting_bytes: Semaphore::new(KEEPER_WAITING_BYTES),
             response_bytes: Lanes::new(KEEPER_RESPONSE_BYTES),
             operations: Lanes::new(KEEPER_OPERATIONS),
-            writes: throttles(),
-            reads: throttles(),
+            writes: for_each_shard(),
+            reads: for_each_shard(),
             bulk: (0..shards).map(|_| BulkWindow::new()).collect(),
             cold_reads: Lanes::new(KEEPER_COLD_READS),
             short_reads: Lanes::new(KEEPER_SHORT_READS),
@@ -139,7 +139,7 @@ impl KeeperQuota {
     }
 
     pub fn is_busy(&self) -> bool {
-        self.writes.iter().chain(&self.reads).map(Throttle::calls).sum::<usize>() >= BUSY_CALLS
+        self.writes.iter().chain(&self.reads).map(Admission::calls).sum::<usize>() >= BUSY_CALLS
     }
 }
 
@@ -150,7 +150,7 @@ impl ConnectionQuota {
             large_bytes: Semaphore::new(CONNECTION_LARGE_BYTES),
             roomy_calls: Lanes::new(CONNECTION_ROOMY_CALLS),
             response_bytes: Lanes::new(CONNECTION_RESPONSE_BYTES),
-            party: Party::default(),
+            load: ConnectionLoad::default(),
             free_place: FreePlace::default(),
             instant_reads: Lanes::new(CONNECTION_INSTANT_READS),
             cold_reads: Lanes::new(CONNECTION_COLD_READS),

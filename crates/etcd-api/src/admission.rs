@@ -1,0 +1,319 @@
+//! [`Admission`] refuses, on arrival, the calls that a shard could only keep waiting.
+//!
+//! It has room for so many calls at once. Slow answers take room away and prompt ones give it
+//! back, so a burst is queued whole, while lasting overload is cut down to what can be answered
+//! promptly. A connection may add a call only while it holds little beside the room that is left.
+//! Greedy connections therefore stop short of filling it, and modest ones still find a place.
+//! Once a queue further on has overflowed, the same rule holds for bytes as well as for calls.
+//!
+//! A connection that has many calls inside is not refused. Its next call waits for one of those.
+//! Nor is a pause overload: the calls that it kept waiting, as for an election, get time to drain.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+use tonic::Status;
+
+use crate::errors;
+
+/// Clients that wait for their answers slow down by themselves, and need no refusals. This is
+/// room for a thousand or so of them, however slow the shard is.
+const ROOM_MIN: f64 = 2048.0;
+/// About a second's work for a leader. With large calls, its queue is full before this.
+const ROOM_MAX: f64 = 65_536.0;
+/// What one answer changes, so that a burst which fits takes only a quarter of its size away.
+const STEP: f64 = 0.25;
+/// How much room a connection must leave free for each call of its own.
+const ELBOW_ROOM: usize = 4;
+const ROOM_FOR_THE_MODEST: f64 = 128.0;
+/// With this many calls inside, a connection's next one waits for room. A dozen such fit in the least.
+const BULK_CALLS: usize = 128;
+/// Enough for two of the largest calls, with their elbow room.
+const BYTES_ROOM_MIN: usize = 16 << 20;
+
+pub struct Admission {
+    /// By default 100 ms: twice what Larkspur allows at its peak.
+    prompt: Duration,
+    load: Mutex<Load>,
+}
+
+struct Load {
+    calls: usize,
+    room: f64,
+    bytes: usize,
+    bytes_room: usize,
+    /// When the room opens fully again, unless there is another slow answer first.
+    calm_at: Instant,
+    answered_at: Instant,
+    /// Until then, slow answers are put down to a pause in which there were none at all.
+    draining_until: Instant,
+}
+
+/// The calls of one connection.
+#[derive(Default)]
+pub struct ConnectionLoad {
+    /// In any shard.
+    inside: AtomicUsize,
+    one_has_left: Notify,
+    /// Held by the first of those that wait.
+    turn: tokio::sync::Mutex<()>,
+}
+
+/// Counts one call until it is dropped, which is also how a call that is given up ends.
+struct Admitted<'a> {
+    admission: &'a Admission,
+    connection: &'a ConnectionLoad,
+    bytes: usize,
+    began: Instant,
+    end: End,
+}
+
+#[derive(PartialEq)]
+enum End {
+    GivenUp,
+    Answered,
+    /// By a queue further on, which refuses at a greater cost and without regard to who asks.
+    Refused,
+}
+
+impl Admission {
+    pub fn new(request_timeout: Duration) -> Self {
+        let now = Instant::now();
+        let load = Load {
+            calls: 0,
+            room: ROOM_MAX,
+            bytes: 0,
+            bytes_room: usize::MAX,
+            calm_at: now,
+            answered_at: now,
+            draining_until: now,
+        };
+        Self { prompt: request_timeout / 50, load: Mutex::new(load) }
+    }
+
+    /// Runs `call`, whose request is `bytes` long, unless it is refused.
+    pub async fn pass<T>(
+        &self,
+        connection: &ConnectionLoad,
+        bytes: usize,
+        call: impl Future<Output = Result<T, Status>>,
+    ) -> Result<T, Status> {
+        let mut admitted = match self.enter(connection, bytes) {
+            Some(admitted) => admitted,
+            None => {
+                Box::pin(self.wait_for_room(connection, bytes)).await.ok_or_else(errors::busy)?
+            }
+        };
+        let outcome = call.await;
+        let is_refused = outcome.as_ref().is_err_and(errors::is_busy);
+        admitted.end = if is_refused { End::Refused } else { End::Answered };
+        outcome
+    }
+
+    pub fn calls(&self) -> usize {
+        self.load.lock().calls
+    }
+
+    async fn wait_for_room<'a>(
+        &'a self,
+        connection: &'a ConnectionLoad,
+        bytes: usize,
+    ) -> Option<Admitted<'a>> {
+        let _turn = connection.turn.lock().await;
+        loop {
+            let admitted = self.enter(connection, bytes);
+            if admitted.is_some() || connection.inside.load(Relaxed) < BULK_CALLS {
+                return admitted;
+            }
+            connection.one_has_left.notified().await;
+        }
+    }
+
+    fn enter<'a>(&'a self, connection: &'a ConnectionLoad, bytes: usize) -> Option<Admitted<'a>> {
+        let claim = ELBOW_ROOM * (connection.inside.load(Relaxed) + 1);
+        let mut load = self.load.lock();
+        // The room stays small while an outage's last calls are answered, though it is nearly empty.
+        let has_bytes_to_spare = ELBOW_ROOM * (load.bytes + bytes) <= load.bytes_room;
+        if load.calls + claim > load.room as usize
+            || !has_bytes_to_spare && load.bytes + claim * bytes > load.bytes_room
+        {
+            return None;
+        }
+        load.calls += 1;
+        load.bytes += bytes;
+        connection.inside.fetch_add(1, Relaxed);
+        Some(Admitted {
+            admission: self,
+            connection,
+            bytes,
+            began: Instant::now(),
+            end: End::GivenUp,
+        })
+    }
+}
+
+impl Drop for Admitted<'_> {
+    fn drop(&mut self) {
+        let (now, prompt) = (Instant::now(), self.admission.prompt);
+        let (mut took, is_refused) = (now - self.began, self.end == End::Refused);
+        let mut load = self.admission.load.lock();
+        if self.end == End::Answered {
+            let silence = now - std::mem::replace(&mut load.answered_at, now);
+            // Pauses that keep coming are overload after all.
+            if took.min(silence) > prompt * 5 && now > load.draining_until + prompt * 10 {
+                load.draining_until = now + prompt * 50;
+            }
+        }
+        if now < load.draining_until {
+            took = Duration::ZERO;
+        }
+        if is_refused {
+            load.bytes_room = load.bytes_room.min(load.bytes).max(BYTES_ROOM_MIN);
+        }
+        // The queue is already so long that there is no time to close the room step by step.
+        if is_refused || self.end == End::Answered && took > prompt * 5 {
+            load.room = load.room.min(load.calls as f64 + ROOM_FOR_THE_MODEST);
+        }
+        if is_refused || took > prompt {
+            load.room = (load.room - STEP).max(ROOM_MIN);
+            load.calm_at = now + prompt * 10;
+        } else if now > load.calm_at {
+            (load.room, load.bytes_room) = (ROOM_MAX, usize::MAX);
+        } else {
+            load.room = (load.room + STEP).min(ROOM_MAX);
+        }
+        load.calls -= 1;
+        load.bytes -= self.bytes;
+        self.connection.inside.fetch_sub(1, Relaxed);
+        self.connection.one_has_left.notify_one();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_secs(5);
+
+    fn connections(count: usize) -> Vec<ConnectionLoad> {
+        (0..count).map(|_| ConnectionLoad::default()).collect()
+    }
+
+    /// Each connection in turn adds calls, until all are refused.
+    fn flood<'a>(admission: &'a Admission, connections: &'a [ConnectionLoad]) -> Vec<Admitted<'a>> {
+        let turns = connections.iter().cycle().take(2 * ROOM_MAX as usize);
+        turns.filter_map(|connection| admission.enter(connection, 100)).collect()
+    }
+
+    async fn answer(admission: &Admission, latency: Duration) {
+        let call = async {
+            tokio::time::advance(latency).await;
+            Ok(())
+        };
+        admission.pass(&ConnectionLoad::default(), 100, call).await.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_lasting_slowness_shortens_the_queue() {
+        let (admission, clients) = (Admission::new(TIMEOUT), connections(100));
+        assert!(flood(&admission, &clients).len() > 60_000);
+        for _ in 0..(ROOM_MAX / STEP) as usize {
+            answer(&admission, admission.prompt * 2).await;
+        }
+        assert!((1_900..2_048).contains(&flood(&admission, &clients).len()));
+        tokio::time::advance(TIMEOUT).await;
+        answer(&admission, admission.prompt / 2).await;
+        assert!(flood(&admission, &clients).len() > 60_000);
+    }
+
+    #[tokio::test]
+    async fn a_full_queue_further_on_closes_the_room_at_once() {
+        let (admission, clients) = (Admission::new(TIMEOUT), connections(100));
+        let refused = admission.pass(&clients[0], 100, async { Err::<(), _>(errors::busy()) });
+        assert!(refused.await.is_err());
+        assert!(flood(&admission, &clients).len() < 2_048);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_very_late_answer_stops_the_greedy_at_once_and_only_them() {
+        let (admission, greedy) = (Admission::new(TIMEOUT), connections(100));
+        let turns = greedy.iter().cycle().take(10_000);
+        let _held: Vec<_> =
+            turns.map(|connection| admission.enter(connection, 100).unwrap()).collect();
+        let meanwhile = async {
+            answer(&admission, admission.prompt * 3).await;
+            answer(&admission, admission.prompt * 3).await;
+            Ok(())
+        };
+        tokio::time::advance(TIMEOUT).await;
+        admission.pass(&ConnectionLoad::default(), 100, meanwhile).await.unwrap();
+        assert!(greedy.iter().all(|connection| admission.enter(connection, 100).is_none()));
+        assert!(admission.enter(&ConnectionLoad::default(), 100).is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_backlog_of_a_pause_may_drain_but_not_for_ever() {
+        let (admission, clients) = (Admission::new(TIMEOUT), connections(100));
+        tokio::time::advance(TIMEOUT).await;
+        for _ in 0..4 {
+            answer(&admission, admission.prompt * 10).await;
+            assert!(flood(&admission, &clients).len() > 60_000);
+        }
+        for _ in 0..2 {
+            answer(&admission, admission.prompt * 10).await;
+        }
+        assert!(flood(&admission, &clients).len() < 2_048);
+    }
+
+    #[tokio::test]
+    async fn large_calls_that_overflowed_a_queue_leave_room_for_small_ones() {
+        let (admission, greedy, modest) =
+            (Admission::new(TIMEOUT), connections(60), ConnectionLoad::default());
+        let mut held: Vec<_> =
+            greedy.iter().map(|connection| admission.enter(connection, 1 << 20)).collect();
+        let refused = admission.pass(&greedy[0], 1 << 20, async { Err::<(), _>(errors::busy()) });
+        assert!(refused.await.is_err());
+        held.truncate(58);
+        assert!(greedy.iter().all(|connection| admission.enter(connection, 1 << 20).is_none()));
+        assert!(admission.enter(&modest, 8 << 10).is_some());
+    }
+
+    #[tokio::test]
+    async fn a_large_call_is_not_refused_once_the_queue_has_drained() {
+        let (admission, connection) = (Admission::new(TIMEOUT), ConnectionLoad::default());
+        let refused = admission.pass(&connection, 100, async { Err::<(), _>(errors::busy()) });
+        assert!(refused.await.is_err());
+        let _held: Vec<_> =
+            (0..20).map(|_| admission.enter(&connection, 8 << 10).unwrap()).collect();
+        assert!(admission.enter(&connection, 1 << 20).is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_import_on_four_connections_is_never_refused_however_slow_its_answers() {
+        let (admission, importers) = (Admission::new(TIMEOUT), connections(4));
+        let worker = async |connection| {
+            for _ in 0..3 {
+                let call = async {
+                    tokio::time::sleep(admission.prompt * 6).await;
+                    Ok(())
+                };
+                admission.pass(connection, 100, call).await.unwrap();
+            }
+        };
+        futures_util::future::join_all(importers.iter().cycle().take(8192).map(worker)).await;
+    }
+
+    #[test]
+    fn greedy_connections_leave_room_for_modest_ones() {
+        let (admission, greedy, modest) =
+            (Admission::new(TIMEOUT), connections(100), connections(100));
+        let _held = flood(&admission, &greedy);
+        assert!(greedy.iter().all(|connection| admission.enter(connection, 100).is_none()));
+        let admitted: Vec<_> =
+            modest.iter().filter_map(|connection| admission.enter(connection, 100)).collect();
+        assert_eq!(admitted.len(), modest.len());
+    }
+}

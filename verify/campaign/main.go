@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"regexp"
 	"slices"
@@ -36,6 +37,7 @@ func main() {
 	heavy := flag.Bool("heavy", false, "300 clients that never pause, instead of about 1,000 requests a second")
 	parallel := flag.Int("parallel", 1, "clusters at a time")
 	shards := flag.Int("shards", 1, "logs in each cluster; more than one adds the rounds that move them")
+	cache := flag.String("cache", "", "the keepers' cache_bytes. With 64KiB nearly every read is of the disk, and writes step aside")
 	only := flag.String("only", "", "run only the rounds whose names match this regular expression")
 	flag.Parse()
 	wanted, err := regexp.Compile(*only)
@@ -56,7 +58,7 @@ func main() {
 	rounds := append(plan(*soakFaults, *shards), stepRounds(*stepFaults, *seed)...)
 	// How many those are depends on the seed, and must not decide the modes of the rest.
 	others := len(rounds)
-	for number, r := range append(rounds, valueRounds()...) {
+	for number, r := range slices.Concat(rounds, valueRounds(), crowdRounds()) {
 		if number >= others {
 			number -= others
 		}
@@ -64,6 +66,10 @@ func main() {
 		sharing := cmp.Or(r.layout.Sharing, []string{"ssms", "shamir"}[(*seed+uint64(number))%2])
 		options := r.layout
 		options.Sharing, options.Load, options.Seed = sharing, cmp.Or(options.Load, weight), *seed<<16+uint64(number)
+		if *cache != "" {
+			options.Tuning = map[string]any{"cache_bytes": *cache}
+			maps.Copy(options.Tuning, r.layout.Tuning)
+		}
 		if !wanted.MatchString(r.name()) {
 			continue
 		}
@@ -75,7 +81,7 @@ func main() {
 			fmt.Printf("%6.0fs  %-22s %-6s %3d faults %8d requests  ",
 				time.Since(began).Seconds(), r.name(), sharing, report.Faults, report.Requests)
 			if err != nil {
-				fmt.Printf("FAILED (again: -seed %d -soak %d -steps %d -shards %d -heavy=%t -only '^%s$')\n%v\n", *seed, *soakFaults, *stepFaults, *shards, *heavy, r.name(), err)
+				fmt.Printf("FAILED (again: -seed %d -soak %d -steps %d -shards %d -heavy=%t -cache=%s -only '^%s$')\n%v\n", *seed, *soakFaults, *stepFaults, *shards, *heavy, *cache, r.name(), err)
 			} else {
 				fmt.Println("ok")
 			}

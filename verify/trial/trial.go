@@ -213,6 +213,9 @@ func (t *Trial) Met(step, fault string) {
 	t.report.Meetings = append(t.report.Meetings, Meeting{step, fault})
 }
 
+// Count adds what a script has done by its own means to the report.
+func (t *Trial) Count(own Report) { t.report.Add(own) }
+
 // Leader is the one keeper that leads.
 func (t *Trial) Leader() *cluster.Node {
 	leader, err := t.Cluster.Leader()

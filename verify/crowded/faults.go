@@ -1,0 +1,118 @@
+// Faults that are aimed at writes on their way to a leader, and at their outcomes on the way back.
+
+package crowded
+
+import (
+	"context"
+	"os"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"blindlog/verify/cluster"
+	"blindlog/verify/trial"
+)
+
+// Script is a named fault. It starts and ends with a healthy cluster.
+type Script struct {
+	Name string
+	Play func(*trial.Trial)
+}
+
+// Scripts are all that there are.
+var Scripts = []Script{
+	{"leader", leaderIsLost},
+	{"successor", successorIsLostToo},
+	{"outcomes", outcomesAreLost},
+	{"links", linksKeepBreaking},
+	{"left-behind", senderIsLeftBehind},
+	{"stop", keepersAreStopped},
+	{"slow-link", leadersLinkIsSlow},
+}
+
+func leaderIsLost(t *trial.Trial) {
+	t.Pause(burst + lull)
+	t.Survive(trial.OneOf(t, trial.Outages), cluster.Nodes{t.Leader()})
+}
+
+// What was sent again is with a second leader when that is lost, and the first returns meanwhile.
+func successorIsLostToo(t *trial.Trial) {
+	t.Pause(burst + lull)
+	first := t.Leader()
+	t.Inflict(trial.OneOf(t, trial.Outages), cluster.Nodes{first})
+	second, err := t.LeaderAmong(t.Keepers().Except(first))
+	t.Must(err)
+	t.Pause(100 * time.Millisecond)
+	t.Release()
+	t.Survive(trial.OneOf(t, trial.Outages), cluster.Nodes{second})
+}
+
+// The leader commits a standby's writes and cannot say so. Only the next one's log can.
+func outcomesAreLost(t *trial.Trial) {
+	t.Pause(burst + lull)
+	leader := cluster.Nodes{t.Leader()}
+	t.Note("%v is not heard by the standbys", leader)
+	t.CutOneWay(leader, t.Pick(1+t.Random.IntN(2), t.Keepers().Except(leader...)))
+	t.Pause(time.Second)
+	t.Survive(trial.OneOf(t, []trial.Harm{trial.Kill, trial.Freeze}), leader)
+}
+
+func linksKeepBreaking(t *trial.Trial) {
+	for range 8 {
+		ends := t.Pick(2, t.Keepers())
+		t.Sever(ends[:1], ends[1:])
+		t.Pause(300 * time.Millisecond)
+		t.Rejoin(ends[:1], ends[1:])
+		t.Pause(500 * time.Millisecond)
+	}
+	t.Restore()
+}
+
+// A standby sleeps through a change of leader with its writes under way, and perhaps through the
+// trimming of their receipts.
+func senderIsLeftBehind(t *trial.Trial) {
+	t.Pause(burst + lull)
+	leader := t.Leader()
+	t.Inflict(trial.OneOf(t, []trial.Harm{trial.Freeze, trial.Deafen}), t.Pick(1, t.Keepers().Except(leader)))
+	t.Pause(300 * time.Millisecond)
+	t.Inflict(trial.Kill, cluster.Nodes{leader})
+	t.Revive(cluster.Nodes{leader})
+	t.Pause(2 * trial.SeveralElections)
+	t.Restore()
+}
+
+func keepersAreStopped(t *trial.Trial) {
+	for _, keeper := range t.Pick(3, t.Keepers()) {
+		t.Pause(burst + lull)
+		t.Note("stop %v", keeper)
+		t.Must(keeper.Stop(syscall.SIGTERM))
+		t.Count(trial.Report{Faults: 1})
+		t.Restore()
+	}
+}
+
+// The window shrinks and the backup changes. A standby must take over all the same.
+func leadersLinkIsSlow(t *trial.Trial) {
+	leader := cluster.Nodes{t.Leader()}
+	t.Note("the link of %v is slow", leader)
+	t.Count(trial.Report{Faults: 1})
+	leader.Shape(cluster.Uplink{BytesPerSecond: 1 << 20})
+	_, err := t.LeaderAmong(t.Keepers().Except(leader...))
+	t.Must(err)
+	t.ExpectService(t.Keepers().Except(leader...))
+	leader.Shape(cluster.Uplink{})
+	t.Restore()
+}
+
+// evictFiles keeps a keeper's files out of the page cache, where its index would always be found.
+func evictFiles(ctx context.Context, keeper *cluster.Node) {
+	for ; ctx.Err() == nil; time.Sleep(500 * time.Millisecond) {
+		for _, file := range keeper.Files() {
+			if opened, err := os.Open(file.Path); err == nil {
+				_ = unix.Fadvise(int(opened.Fd()), 0, 0, unix.FADV_DONTNEED) // it is only advice
+				opened.Close()
+			}
+		}
+	}
+}

@@ -23,7 +23,7 @@ type Script struct {
 // Scripts are all that there are.
 var Scripts = []Script{
 	{"leader", leaderIsLost},
-	{"successor", successorIsLostToo},
+	{"successor", SuccessorIsLostToo},
 	{"outcomes", outcomesAreLost},
 	{"links", linksKeepBreaking},
 	{"left-behind", senderIsLeftBehind},
@@ -36,8 +36,8 @@ func leaderIsLost(t *trial.Trial) {
 	t.Survive(trial.OneOf(t, trial.Outages), cluster.Nodes{t.Leader()})
 }
 
-// What was sent again is with a second leader when that is lost, and the first returns meanwhile.
-func successorIsLostToo(t *trial.Trial) {
+// SuccessorIsLostToo strikes the leader that writes were sent to again, just as the first returns.
+func SuccessorIsLostToo(t *trial.Trial) {
 	t.Pause(burst + lull)
 	first := t.Leader()
 	t.Inflict(trial.OneOf(t, trial.Outages), cluster.Nodes{first})

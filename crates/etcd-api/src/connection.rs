@@ -151,7 +151,8 @@ impl Connection {
         meter.end(metering::outcome(&answer));
         match answer {
             Ok(Answer { shard, response, lanes }) => {
-                grpc::respond(to, &self.api.header(shard), response).await;
+                grpc::respond(to, &self.api.header(shard), response, &self.quota.unsent_bytes)
+                    .await;
                 drop(lanes);
             }
             Err(status) => grpc::fail(to, status),

@@ -20,7 +20,7 @@ use prost::Message;
 use tokio::time::timeout;
 use tonic::Status;
 
-use crate::quota::CALL_WINDOW_BYTES;
+use crate::quota::{CALL_WINDOW_BYTES, Lane, Lanes};
 use crate::turns::Transfer;
 
 /// A flag for compression, and the message's length.
@@ -31,6 +31,8 @@ const MESSAGE_BYTES_MAX: usize = 2 << 20;
 const STREAMED_BYTES_MAX: usize = 80 << 10;
 /// A longer response is handed to the connection only as fast as the client takes it.
 const UNPACED_BYTES_MAX: usize = 64 << 10;
+/// A response of this size needs no room. All of a connection's calls then hold 32 MiB.
+const UNCOUNTED_BYTES_MAX: usize = 16 << 10;
 /// How long a client may leave a message half sent or half read, with memory held for it.
 const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -181,9 +183,30 @@ impl Outgoing {
     }
 }
 
+struct Unsent {
+    response: Bytes,
+    _room: Lane,
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.response
+    }
+}
+
 /// Sends the one response of a unary call.
-pub async fn respond(to: Responder, header: &ResponseHeader, mut response: Bytes) {
+///
+/// HTTP/2 buffers some of each response until the client takes it. So one that is not small first
+/// takes some of the connection's `room`, which comes back when its last byte has been written.
+pub async fn respond(to: Responder, header: &ResponseHeader, mut response: Bytes, room: &Lanes) {
     let Some(mut outgoing) = Outgoing::begin(to) else { return };
+    if response.len() > UNCOUNTED_BYTES_MAX {
+        let room = room.wait_for_many(response.len().min(2 * CALL_WINDOW_BYTES));
+        let Ok(_room) = Box::pin(timeout(STALL_TIMEOUT, room)).await else {
+            return outgoing.0.send_reset(Reason::INTERNAL_ERROR);
+        };
+        response = Bytes::from_owner(Unsent { response, _room });
+    }
     let first =
         front(header, &response).chain(response.split_to(response.len().min(UNPACED_BYTES_MAX)));
     if outgoing.0.send_data(first, false).is_ok()

@@ -48,6 +48,9 @@ const KEEPER_OPERATIONS: usize = 512 << 10;
 const KEEPER_RESPONSE_BYTES: usize = 6 * records::WRITE_RESPONSE_BYTES_MAX;
 const CONNECTION_RESPONSE_BYTES: usize = records::WRITE_RESPONSE_BYTES_MAX;
 
+/// For responses that HTTP/2 has been handed, and has not yet written.
+const CONNECTION_UNSENT_BYTES: usize = 16 << 20;
+
 /// Small reads, with 16 MiB of responses of each kind. Those that find all in memory need no thread.
 const CONNECTION_INSTANT_READS: usize = 64;
 const CONNECTION_COLD_READS: usize = 64;
@@ -96,6 +99,7 @@ pub struct ConnectionQuota {
     pub roomy_calls: Lanes,
     pub response_bytes: Lanes,
     pub load: ConnectionLoad,
+    pub unsent_bytes: Lanes,
     pub free_place: FreePlace,
     /// Apart from the next, so that what is in memory never queues behind what is on the disk.
     pub instant_reads: Lanes,
@@ -151,6 +155,7 @@ impl ConnectionQuota {
             roomy_calls: Lanes::new(CONNECTION_ROOMY_CALLS),
             response_bytes: Lanes::new(CONNECTION_RESPONSE_BYTES),
             load: ConnectionLoad::default(),
+            unsent_bytes: Lanes::new(CONNECTION_UNSENT_BYTES),
             free_place: FreePlace::default(),
             instant_reads: Lanes::new(CONNECTION_INSTANT_READS),
             cold_reads: Lanes::new(CONNECTION_COLD_READS),

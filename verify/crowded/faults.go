@@ -29,6 +29,9 @@ var Scripts = []Script{
 	{"left-behind", senderIsLeftBehind},
 	{"stop", keepersAreStopped},
 	{"slow-link", leadersLinkIsSlow},
+	{"backups", backupsAreSlowInTurn},
+	{"amnesia", leaderAndTwoAcceptorsForget},
+	{"rot", keepersFilesRot},
 }
 
 func leaderIsLost(t *trial.Trial) {
@@ -103,6 +106,63 @@ func leadersLinkIsSlow(t *trial.Trial) {
 	t.ExpectService(t.Keepers().Except(leader...))
 	leader.Shape(cluster.Uplink{})
 	t.Restore()
+}
+
+// Whichever standby is the backup turns slow, then both are, and then the leader and two acceptors are lost.
+func backupsAreSlowInTurn(t *trial.Trial) {
+	leader := cluster.Nodes{t.Leader()}
+	standbys := t.Keepers().Except(leader...)
+	for _, slow := range []cluster.Nodes{standbys[:1], standbys[1:], standbys} {
+		t.Note("the way to %v is slow", slow)
+		t.Throttle(leader, standbys, 0)
+		t.Throttle(leader, slow, 256<<10)
+		t.Pause(time.Second)
+		t.Work(leader)
+	}
+	t.Inflict(trial.Kill, leader.And(t.Pick(2, t.Acceptors())...))
+	t.Throttle(leader, standbys, 0)
+	t.ExpectService(standbys)
+	t.Restore()
+}
+
+// The keeper that returns serves its part of the crowd while it lacks the archive.
+func leaderAndTwoAcceptorsForget(t *trial.Trial) {
+	victims := t.Pick(2, t.Acceptors()).And(t.Leader())
+	t.Prepare(victims)
+	t.Pause(burst + lull)
+	t.Survive(trial.OneOf(t, []trial.Harm{trial.Wipe, trial.RollBack}), victims)
+}
+
+// Rehearsals and reads meet the damage, and keepers start over with writes under way.
+func keepersFilesRot(t *trial.Trial) {
+	victims := t.Pick(1+t.Random.IntN(2), t.Keepers())
+	t.Note("bits flip under %v", victims)
+	t.Count(trial.Report{Faults: 1})
+	for _, keeper := range victims {
+		for _, file := range keeper.Files() {
+			if file.Size > 64<<10 && t.Random.IntN(3) == 0 {
+				flipBit(file.Path, t.Random.Int64N(file.Size))
+			}
+		}
+	}
+	t.Nurse(victims, func() {
+		time.Sleep(2 * (burst + lull))
+		t.Must(t.AwaitHealthy())
+		t.ReadBack(t.Keepers())
+	})
+	// With so much history, cleaning would take minutes to reach the damage that is left.
+	t.Survive(trial.Wipe, victims)
+}
+
+// flipBit leaves a file alone that has just been deleted or cut.
+func flipBit(path string, offset int64) {
+	if file, err := os.OpenFile(path, os.O_RDWR, 0); err == nil {
+		defer file.Close()
+		var one [1]byte
+		if _, err := file.ReadAt(one[:], offset); err == nil {
+			_, _ = file.WriteAt([]byte{one[0] ^ 1}, offset)
+		}
+	}
 }
 
 // evictFiles keeps a keeper's files out of the page cache, where its index would always be found.

@@ -506,13 +506,16 @@ impl AcceptorHost {
         assert!(shares.len() as u64 == span.end - span.start, "P1: a sound disk lost a share");
         self.check_fragments(self.machine.disk.fork(), cx);
         let has_dead = |slots| cx.oracle.values.of(slots).any(|(_, it)| it.died.is_some());
+        let with_values = |slots| cx.oracle.values.of(slots).map(|(it, _)| it.slot);
         for slots in share_reader.health().damaged {
-            // It reports from one value to another, and a lost part of the repair may leave any slots between.
-            let is_between =
-                has_dead(Slot(0)..slots.start + 1) && has_dead(Slot(slots.end.0 - 1)..Slot::LIMIT);
-            let mut with_values = cx.oracle.values.of(slots.clone()).map(|(it, _)| it.slot);
+            // It reports from one value to another, and a lost part of the repair may leave any
+            // slots between. So the nearest values on either side must explain those too.
+            let first = with_values(Slot(0)..slots.start + 1).last();
+            let last = with_values(Slot(slots.end.0 - 1)..Slot::LIMIT).next();
             let is_explained = self.has_rotten_frame
-                || is_between && with_values.all(|slot| has_dead(slot..slot + 1));
+                || first.zip(last).is_some_and(|(first, last)| {
+                    with_values(first..last + 1).all(|slot| has_dead(slot..slot + 1))
+                });
             assert!(is_explained, "P1: a sound disk reports damage in {slots:?}");
             tracing::info!("a sound acceptor missed a dead or repaired fragment");
         }

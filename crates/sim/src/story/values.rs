@@ -8,13 +8,15 @@ use super::Story;
 use crate::scenario::Seating;
 use crate::world::World;
 
+/// A pass may need a second lap, for values that it passed over.
+const LAPS: u32 = 2;
+
 impl Story {
     /// Afterwards no older value lives, and no share number counts where it used to be.
     pub(super) fn deal_all_afresh(&mut self) {
         tracing::info!("story: every value is dealt afresh");
         let (end, timeout) = (self.world.cx.oracle.votes.end(), self.world.cx.scenario.timeout());
-        // A pass may need a second lap, and it shares the executor with clients.
-        let (do_clients_leave, laps) = self.world.cx.dice.pick(&[(true, 2), (false, 4)]);
+        let do_clients_leave = self.world.cx.dice.pick(&[true, false]);
         if do_clients_leave {
             self.world.ask_for_a_pass(Pass::Values);
             self.wait(timeout * 5);
@@ -22,7 +24,7 @@ impl Story {
             self.wait(timeout * 2);
         } else {
             // The log grows meanwhile, so the next lap can be timed only afterwards.
-            self.require_paced("an earlier pass over the values", self.lap() * laps, |world| {
+            self.require_paced("an earlier pass over the values", self.lap() * LAPS, |world| {
                 leaders_usage(world).is_some_and(|usage| !is_dealing_afresh(&usage))
             });
         }
@@ -33,7 +35,7 @@ impl Story {
                     == world.cx.pool.wanted().version
         };
         let mut asks_at = self.world.cx.now;
-        self.require_paced("a pass over the values", self.lap() * laps, |world| {
+        self.require_paced("a pass over the values", self.lap() * LAPS, |world| {
             let Some(usage) = leaders_usage(world) else { return false };
             let is_done = usage.dealt_from >= end && is_clean(world);
             if !is_done && !is_dealing_afresh(&usage) && world.cx.now >= asks_at {

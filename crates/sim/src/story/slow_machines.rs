@@ -200,6 +200,30 @@ fn writes_whose_outcomes_were_lost_with_a_link_are_soon_given_up() {
     assert_eq!(waiting(&story), 0);
 }
 
+/// The write arrives, and is applied. The log answers it unless its reply is too long for a receipt.
+#[test]
+fn writes_that_were_applied_while_their_outcomes_were_lost_do_not_wait_long() {
+    for (bytes, waiting_for_the_leader) in [(1, 0), (100, 1)] {
+        let mut story = calm(Tuning::default(), |scenario| scenario.is_only_shard = true);
+        story.require_service("the first start");
+        let [leader, _, standby] = story.keepers();
+        let index = usize::from(standby.0);
+        story.world.keepers[index]
+            .call(Some(Operation::Put { key: 0, bytes }), &mut story.world.cx);
+        story.wait(2 * SECOND);
+        let cut = Cut { until: story.world.cx.now + SECOND, holds: false };
+        story.world.cx.cut(Node::Keeper(leader), Node::Keeper(standby), cut);
+        story.world.keepers[index]
+            .call(Some(Operation::Delete { keys: 0..1 }), &mut story.world.cx);
+        story.wait(SECOND);
+        assert_eq!(story.world.keepers[index].clients_waiting(), waiting_for_the_leader);
+        let news = Input::KeeperReconnected(standby);
+        story.world.keepers[usize::from(leader.0)].deliver(news, &mut story.world.cx);
+        story.wait(SECOND);
+        assert_eq!(story.world.keepers[index].clients_waiting(), 0);
+    }
+}
+
 #[test]
 fn a_link_is_congested_only_while_it_is_slower_than_it_has_been() {
     let mut story = busy();

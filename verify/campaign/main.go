@@ -63,7 +63,7 @@ func main() {
 			number -= others
 		}
 		// Modes alternate, so two runs with consecutive seeds put every round through both.
-		sharing := cmp.Or(r.layout.Sharing, []string{"ssms", "shamir"}[(*seed+uint64(number))%2])
+		sharing := []string{"ssms", "shamir"}[(*seed+uint64(number))%2]
 		options := r.layout
 		options.Sharing, options.Load, options.Seed = sharing, cmp.Or(options.Load, weight), *seed<<16+uint64(number)
 		if *cache != "" {

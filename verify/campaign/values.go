@@ -58,8 +58,14 @@ func valueRounds() (rounds []round) {
 		add("overload", heavy, fill, func(t *trial.Trial) { script(t, t.Pick(1, t.Acceptors())) })
 		add("overload", heavy, fill, func(t *trial.Trial) { script(t, t.Pick(1, t.Keepers().Except(t.Leader()))) })
 	}
-	// With shamir an acceptor needs the whole log, and clients are not held to the pace of a slow one.
-	add("overload", trial.Options{Load: load.Heavy, Sharing: "ssms"}, fill, func(t *trial.Trial) { separated.CatchUpOnHalfTheLink(t, t.Pick(1, t.Acceptors())) })
+	add("overload", trial.Options{Load: load.Heavy}, fill, func(t *trial.Trial) {
+		script := separated.CatchUpOnHalfTheLink
+		// It then needs the whole log, and a leader at most halves its rate for a node.
+		if t.Sharing == "shamir" {
+			script = separated.CatchUpOnMostOfTheLink
+		}
+		script(t, t.Pick(1, t.Acceptors()))
+	})
 	add("overload", trial.Options{Load: load.Heavy}, fill, func(t *trial.Trial) {
 		separated.CatchUpOnHalfTheLink(t, t.Pick(1, t.Keepers().Except(t.Leader())))
 	})

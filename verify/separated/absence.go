@@ -147,8 +147,17 @@ func CatchUpUnderOverload(t *trial.Trial, victim cluster.Nodes) {
 
 // CatchUpOnHalfTheLink does the same while the others' links are twice as fast as its own.
 func CatchUpOnHalfTheLink(t *trial.Trial, victim cluster.Nodes) {
+	catchUpOn(t, victim, 2*slowLink)
+}
+
+// CatchUpOnMostOfTheLink gives it three quarters of what the others have.
+func CatchUpOnMostOfTheLink(t *trial.Trial, victim cluster.Nodes) {
+	catchUpOn(t, victim, 3*slowLink)
+}
+
+func catchUpOn(t *trial.Trial, victim cluster.Nodes, bytesPerSecond int64) {
 	t.Throttle(t.Keepers(), t.Nodes, 4*slowLink)
-	t.Throttle(t.Keepers(), victim, 2*slowLink)
+	t.Throttle(t.Keepers(), victim, bytesPerSecond)
 	t.Survive(trial.Wipe, victim)
 	requireOneStartOver(t, victim[0])
 }

@@ -41,6 +41,7 @@ type Trial struct {
 	Load     *load.Load
 	Watchers *load.Watchers
 	Random   *rand.Rand
+	Sharing  string
 
 	Partitions []string // a prefix in each shard, outside the recorded history
 
@@ -87,7 +88,7 @@ func Run(options Options, script func(*Trial)) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	t := &Trial{Cluster: c, Random: rand.New(rand.NewPCG(options.Seed, 0)), Partitions: []string{load.KeyMark}}
+	t := &Trial{Sharing: options.Sharing, Cluster: c, Random: rand.New(rand.NewPCG(options.Seed, 0)), Partitions: []string{load.KeyMark}}
 	var servers []clientv3.KV
 	var watchers []clientv3.Watcher
 	t.keepers = c.Machines().Keepers()

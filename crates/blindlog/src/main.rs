@@ -56,7 +56,7 @@ enum Command {
     /// Add, change or remove the site key while the cluster runs
     #[command(subcommand)]
     SiteKey(site_key::Command),
-    /// Say that up to two acceptors' disks are gone for good, so that a waiting cluster can go on
+    /// Say that some acceptors' disks are gone for good, so that a waiting cluster can go on
     DeclareLost(declare_lost::Args),
     /// Salvage a lost cluster's records into a new one, from three or more acceptors' folders
     Recover(recover::Args),

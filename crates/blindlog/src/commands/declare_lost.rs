@@ -24,14 +24,15 @@ const POLL_INTERVAL: Duration = Duration::from_millis(300);
 pub const RISK: &str = "\
 The keepers will take the other acceptors' word about the last writes. That loses nothing if those
 others are honest and intact. But if one of them lies, or was wiped or restored from a backup, writes
-that were acknowledged may be dropped without notice.";
+that were acknowledged may be dropped without notice. Nothing can check that for you.";
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The cluster's cluster.toml, with an administrator's certificate in pki/ beside it
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// The acceptors whose disks are gone for good, as `blindlog status` names them. At most two
+    /// The acceptors whose disks are gone for good, as `blindlog status` names them. At most two,
+    /// with the usual quorums
     #[arg(required = true, value_name = "NAME")]
     names: Vec<String>,
     /// How long to wait while recovery makes no progress

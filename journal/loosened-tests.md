@@ -92,3 +92,38 @@ then the log was five times as long. Each pass now has its own four laps. After 
 
 No seed reaches the feed of headers alone, so it has a script (`always-feed-values`). That begins after the first trim, with a log of about a second. Before
 the first trim, or on a link that reorders, the slow standby still started over.
+
+## A fourth review
+
+Someone who wrote none of them read every change to an existing test, oracle or mutant from df487ff to a889cad. Four had lost some reach.
+Each is tightened in a commit of its own, and none hid a bug.
+
+| commit | what changed | verdict |
+|---|---|---|
+| eab7321 | Seed 35032 lost a committed slot, and the simulated operator was changed. | Justified: [see below](#seed-35032). `declare-those-who-answer` is still caught, at seed 336. |
+| 9f58821 | Reported slots without values need only lie between dead ones. | **Looser than needed.** Any dead values in the whole log would do. Now it must be the nearest, and seed 418 passes on the code of that day. |
+| 23e62fe | Each of two passes has the four laps that they had shared. | **Looser than needed.** The log did have to be measured twice. Each now has two laps, and seed 4167 passes on the code of that day. |
+| af9faf4 | The write is lost as well as its outcome. | **Loosened.** A long reply has no place in a receipt, so the old fault still leaves a write waiting. Both forms run. |
+| 9278d14 | An acceptor on half a link catches up only with `ssms`. | The pin is justified: with `shamir` it is still behind after 90 s, since a leader at most halves its rate. But that left `shamir` no round on a slower link. It has one on three quarters: three runs of three passed. |
+| 93ea930 | Three mutants name the tests that catch them, and one has its rule corrected. | Stricter: none is excused any more. |
+| b4b2e01, 6f99626, 052fe80, ae27dce, ec9b090, 1e21f18, 86bac67 | Restorations, new scripts, and replies that are checked in full. | Stricter. |
+| 20ede1b, b6c3067 | A new kind of fault for `machines`, and a line of its report. | As strict. `power-cut` still needs two nodes down. |
+| f615ab2, 46c490c, 2c05424 | A mutant and four unit tests went with the designs that they tested. The oracle reads from memory first. | Justified. The disks are still read apart. |
+| bbf5368 | A late answer after silence no longer counts as overload. | Justified by the design. A new test has the old case, and requires that the grace end. |
+| c19d0a8 | A write beside an import may take 45 ms, not 42, and an import alone is no longer timed. | Loosened with the tuning that it tests, two minutes old. Not a fault test; left. |
+| 312b027, 40880b7, c59cf78, 1a0801e, 650e4a9, and the rest | Types, names and sizes follow the code. | As strict, by reading. |
+
+With the tighter checks 32,000 seeds passed: 20,000 with liars, 4,000 with moves and 8,000 with neither.
+
+Since 75867a5 one promise has been narrowed, in `verify/PROMISES.md` (3500d84): a full pass erases a deleted record, but a large value stays longer.
+That is a price of value separation. Nothing was taken from README or `docs/promises.md`.
+
+### Seed 35032
+
+It replays at 93ea930, with `--liars`. The quorums are 5 of 8 with a threshold of 2, so the budget is one. A slot commits on a liar's vote, and its leader is wiped.
+The liar then denies having it, and the next leader rightly waits. The operator declares an honest acceptor lost, which spends the budget, so the denial is believed.
+That is the very case that `declare-lost` warns of, and the simulated operator was already meant to avoid it.
+
+But **that acceptor was the one that `status` would have suggested, and no keeper had caught the liar.** A real operator could have done the same, and so could one
+with the usual quorums, two silent acceptors and a liar. Waiting is the only safe course, and the simulator passes because its operator knows who lies.
+The documents spoke only of a budget of two, and the threat model only of acceptors that still answer, though this liar had gone down by then. They now say all this, and the command says that nothing checks the operator's word.

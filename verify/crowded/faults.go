@@ -108,7 +108,8 @@ func leadersLinkIsSlow(t *trial.Trial) {
 	t.Restore()
 }
 
-// Whichever standby is the backup turns slow, then both are, and then the leader and two acceptors are lost.
+// Whichever standby is the backup turns slow, then both are, and then the leader is lost. It has gone
+// on alone, so if two acceptors are lost with it, the log may rightly wait until they are back.
 func backupsAreSlowInTurn(t *trial.Trial) {
 	leader := cluster.Nodes{t.Leader()}
 	standbys := t.Keepers().Except(leader...)
@@ -119,8 +120,11 @@ func backupsAreSlowInTurn(t *trial.Trial) {
 		t.Pause(time.Second)
 		t.Work(leader)
 	}
-	t.Inflict(trial.Kill, leader.And(t.Pick(2, t.Acceptors())...))
+	acceptors := t.Pick(2*t.Random.IntN(2), t.Acceptors())
+	t.Inflict(trial.Kill, leader.And(acceptors...))
 	t.Throttle(leader, standbys, 0)
+	t.Pause(trial.SeveralElections)
+	t.Revive(acceptors)
 	t.ExpectService(standbys)
 	t.Restore()
 }

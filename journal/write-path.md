@@ -88,7 +88,10 @@ A window that only shrank would also choke a cluster whose acceptors are merely 
 The test with 50,000 slots in flight then failed: it asks for a window of 1 GiB over a trickle, and no longer got one. An operator who raises `window_bytes`
 means it, so a raised window is now fixed. The test is unchanged.
 
-Admitted writes still wait 1.5 to 2.2 s in this state. Admission leaves room for 2,048 calls on each keeper, which is a long queue for so slow a link.
+It takes a while to settle. In the first fifteen seconds of two more runs at 500 Mbit/s, one did about 1,500 a second and the other 2,150.
+Admitted writes still wait 1.5 to 2.2 s, because admission leaves room for 2,048 calls on each keeper, which is a long queue for so slow a link.
+**At 50 Mbit/s and ten times the load, nothing gets through, as before:** that many calls take longer than `request_timeout` just to forward.
+In all four of those runs (`-lift 15s`), p99 was as usual from one second after the caps were lifted.
 
 ## What is left
 

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"strconv"
 	"strings"
+	"time"
 
 	"blindlog/verify/cluster"
 )
@@ -22,6 +23,7 @@ func main() {
 	megabits := flag.Float64("mbit", 1000, "each keeper's cap")
 	duration := flag.String("duration", "15s", "of each step")
 	loads := flag.String("loads", "0.9,2", "as parts of what the cap allows")
+	lift := flag.Duration("lift", 0, "lift the caps this long into each step, which begins with 5 s of warming up")
 	flag.Parse()
 	c, err := cluster.Start(cluster.Options{WAN: true})
 	if err != nil {
@@ -30,12 +32,15 @@ func main() {
 	defer os.RemoveAll(c.Dir)
 	defer c.Stop()
 	bytesPerSecond := *megabits * 1e6 / 8
-	c.Keepers().Shape(cluster.Uplink{BytesPerSecond: int64(bytesPerSecond)})
 	for load := range strings.SplitSeq(*loads, ",") {
 		part, err := strconv.ParseFloat(load, 64)
 		if err != nil {
 			log.Print(err)
 			return
+		}
+		c.Keepers().Shape(cluster.Uplink{BytesPerSecond: int64(bytesPerSecond)})
+		if *lift > 0 {
+			time.AfterFunc(*lift, func() { c.Keepers().Shape(cluster.Uplink{}) })
 		}
 		rate, termsBefore := fmt.Sprint(int(part*bytesPerSecond/bytesPerWrite)), terms(c)
 		text, err := exec.Command(cluster.Binary(), "bench", "--json", "--config", c.Config(), "--rate", rate,
@@ -47,15 +52,22 @@ func main() {
 				P99 float64 `json:"answered_p99_ms"`
 			} `json:"writes"`
 			Timeline []struct {
-				Done int `json:"writes_acknowledged"`
+				Done   int `json:"writes_acknowledged"`
+				Writes struct {
+					P99 float64 `json:"answered_p99_ms"`
+				}
 			}
 		}
 		if json.Unmarshal(text, &report) != nil {
 			log.Print("no report: ", err)
 			return
 		}
-		fmt.Printf("offered %s, done %.0f, answers' p99 %.0f ms, wrong %d, elections %d, by the second %v\n",
-			rate, report.Done, report.Answered.P99, report.Wrong, terms(c)-termsBefore, report.Timeline)
+		fmt.Printf("offered %s, done %.0f, answers' p99 %.0f ms, wrong %d, elections %d; by the second:",
+			rate, report.Done, report.Answered.P99, report.Wrong, terms(c)-termsBefore)
+		for _, second := range report.Timeline {
+			fmt.Printf(" %d/%.0f", second.Done, second.Writes.P99)
+		}
+		fmt.Println()
 	}
 }
 

@@ -113,7 +113,7 @@ fn planted_bugs_are_caught() {
 #[test]
 fn large_requests_are_measured_apart() {
     let server = Server::start(&Store::default());
-    let options = "--mix=overwrite,recent --value-size=32KiB..512KiB --rate=200 --load=50";
+    let options = "--mix=overwrite,cold --value-size=32KiB..512KiB --rate=200 --load=50";
     let run = measure(&[server.address], options).run.unwrap();
     for part in [run.small_writes, run.large_writes, run.small_reads, run.large_reads] {
         assert!(part.requests > 5 && part.failed == 0);

@@ -181,6 +181,11 @@ impl Snapshot {
         self.state.pin.live.as_ref()
     }
 
+    /// Every value below this slot is dead, although [`Snapshot::live`] may still list it.
+    pub fn dealt_from(&self) -> Slot {
+        self.state.mark.totals.dealt_from
+    }
+
     /// Like [`Snapshot::entries`], but it reads no value.
     pub fn headers(&self, from: Slot, bytes_max: usize) -> Result<Vec<Entry>> {
         if from < self.trim() {

@@ -292,9 +292,11 @@ impl Audit {
     }
 }
 
-/// Whether an acceptor may have been told that it can drop this value.
+/// Whether an acceptor may have been told that it can drop this value, or backfilled without it.
 fn is_released(address: Address, cx: &Context) -> bool {
-    cx.log.reader().snapshot().live().is_none_or(|live| !live.contains(address))
+    let snapshot = cx.log.reader().snapshot();
+    address.slot < snapshot.dealt_from()
+        || snapshot.live().is_none_or(|live| !live.contains(address))
 }
 
 fn compare(returned: Option<Share>, dealt: Option<Share>) -> Finding {

@@ -123,8 +123,10 @@ func backupsAreSlowInTurn(t *trial.Trial) {
 	acceptors := t.Pick(2*t.Random.IntN(2), t.Acceptors())
 	t.Inflict(trial.Kill, leader.And(acceptors...))
 	t.Throttle(leader, standbys, 0)
-	t.Pause(trial.SeveralElections)
-	t.Revive(acceptors)
+	if len(acceptors) > 0 {
+		t.Pause(trial.SeveralElections)
+		t.Revive(acceptors)
+	}
 	t.ExpectService(standbys)
 	t.Restore()
 }

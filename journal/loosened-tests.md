@@ -95,7 +95,7 @@ the first trim, or on a link that reorders, the slow standby still started over.
 
 ## A fourth review
 
-Someone who wrote none of them read every change to an existing test, oracle or mutant from df487ff to a889cad. Four had lost some reach.
+Someone who wrote none of them read every change to an existing test, oracle or mutant from df487ff to 9f59fc1. Five had lost some reach.
 Each is tightened in a commit of its own, and none hid a bug.
 
 | commit | what changed | verdict |
@@ -105,6 +105,7 @@ Each is tightened in a commit of its own, and none hid a bug.
 | 23e62fe | Each of two passes has the four laps that they had shared. | **Looser than needed.** The log did have to be measured twice. Each now has two laps, and seed 4167 passes on the code of that day. |
 | af9faf4 | The write is lost as well as its outcome. | **Loosened.** A long reply has no place in a receipt, so the old fault still leaves a write waiting. Both forms run. |
 | 9278d14 | An acceptor on half a link catches up only with `ssms`. | The pin is justified: with `shamir` it is still behind after 90 s, since a leader at most halves its rate. But that left `shamir` no round on a slower link. It has one on three quarters: three runs of three passed. |
+| 91be199 | With both standbys slow, the log may wait for two acceptors that are lost with the leader. | Three dead machines are beyond P5, so the round asked too much. But **the threat model's exception was widened to fit**, and no round tries the leader and one acceptor. The added pause is gone where only the leader is lost. |
 | 93ea930 | Three mutants name the tests that catch them, and one has its rule corrected. | Stricter: none is excused any more. |
 | b4b2e01, 6f99626, 052fe80, ae27dce, ec9b090, 1e21f18, 86bac67 | Restorations, new scripts, and replies that are checked in full. | Stricter. |
 | 20ede1b, b6c3067 | A new kind of fault for `machines`, and a line of its report. | As strict. `power-cut` still needs two nodes down. |
@@ -114,9 +115,12 @@ Each is tightened in a commit of its own, and none hid a bug.
 | 312b027, 40880b7, c59cf78, 1a0801e, 650e4a9, and the rest | Types, names and sizes follow the code. | As strict, by reading. |
 
 With the tighter checks 32,000 seeds passed: 20,000 with liars, 4,000 with moves and 8,000 with neither.
+With both liars and moves, seed 5687 failed an older check: an honest newcomer was named for lacking a value. A redeal had replaced that value, so the backfill
+rightly left it out, but the auditor went by an older list. It now skips such values, and the seed passes. There is no script for that yet.
 
 Since 75867a5 one promise has been narrowed, in `verify/PROMISES.md` (3500d84): a full pass erases a deleted record, but a large value stays longer.
-That is a price of value separation. Nothing was taken from README or `docs/promises.md`.
+That is a price of value separation. Nothing was taken from README or `docs/promises.md`, but two exceptions are new. README says that an overload on links of 50 Mbit/s
+lets no write through. And by the threat model, standbys that are merely 350 ms behind now count as faults: losing the leader and one acceptor may then stop the log, which P5 rules out for two crashes.
 
 ### Seed 35032
 

@@ -39,7 +39,8 @@ sources nearly whole, the dead values too. At the peak that would be 1,200 and 1
 | both at once | 195; 181 | 2,580; 2,390 |
 
 So the peak needs all of the 2.5 to 2.8 GB/s that the disk has, and beside busy readers synced writes get a tenth of their rate. Writes alone would fit twice over.
-The cluster got only 1.5 GB/s out of it, so a compactor that read less, or more gently, might do better. That was not tried.
+The cluster got only 1.5 GB/s out of it, so a compactor that read less, or more gently, might do better. It has since been made
+[gentler](write-path.md#compaction-held-up-commits), which helps latency below saturation. It reads no less.
 On a disk of its own an acceptor would write 170 MB/s and read 190.
 
 ## Bytes on links and disks (targets 2 to 4)

@@ -122,7 +122,7 @@ impl Driver {
             self.say_farewell_if_due(now);
             self.follow_store(is_status_due, now);
         }
-        turn_away_during(inbox, self.jobs_running, || ());
+        turn_away_during(inbox, self.jobs_running, Duration::ZERO, || ());
         Ok(self.keeper.opening().expect("it began with a place, so it has learned one").clone())
     }
 
@@ -225,7 +225,9 @@ impl Driver {
         // The old keeper's jobs must be out of the folder, and their results must not reach the
         // new one.
         let (jobs, folder) = (std::mem::take(&mut self.jobs_running), &self.folder);
-        let (store, kept) = turn_away_during(inbox, jobs, || folder.start_over(slot));
+        // It usually takes milliseconds, and no client need notice.
+        let patience = self.settings.tuning.election_timeout;
+        let (store, kept) = turn_away_during(inbox, jobs, patience, || folder.start_over(slot));
         let store = store?;
         self.reader = store.reader.clone();
         let now = self.started.elapsed();

@@ -3,7 +3,7 @@
 //! trusted, and the time in which the keeper's thread has no store to work with.
 
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use paxos::{MemberId, Reply};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -83,17 +83,20 @@ impl ReplyQuota {
     }
 }
 
-/// Waits for the results of `jobs`, drops them, and then does `work` on another thread. Meanwhile
-/// new requests are refused, and peers' messages are lost, as they may always be. Also returns
+/// Waits for the results of `jobs`, drops them, and then does `work` on another thread. Once that has
+/// taken `patience`, requests are refused. Peers' messages are lost, as they may always be. Also returns
 /// the mail that must wait: orders, news of links, and the outcomes of writes that were sent on before.
 pub(crate) fn turn_away_during<T: Send>(
     inbox: &mut Inbox,
     mut jobs: usize,
+    patience: Duration,
     work: impl FnOnce() -> T + Send,
 ) -> (T, Vec<Mail>) {
-    let mut kept = Vec::new();
+    let (mut kept, began) = (Vec::new(), Instant::now());
     let mut was_a_result = || {
-        inbox.requests.drain().into_iter().for_each(refuse);
+        if began.elapsed() >= patience {
+            inbox.requests.drain().into_iter().for_each(refuse);
+        }
         match inbox.mail.recv_timeout(LOOK_INTERVAL) {
             Ok(Mail::Input(Input::Done(_))) => true,
             mail => {
@@ -175,11 +178,22 @@ mod tests {
             }
             [written.blocking_recv().unwrap().err(), may_read.blocking_recv().unwrap().err()]
         };
-        let (refusals, kept) = turn_away_during(&mut inbox, 0, erase);
+        let (refusals, kept) = turn_away_during(&mut inbox, 0, LOOK_INTERVAL, erase);
         assert_eq!(refusals, [Some(Refusal::NoLeader); 2]);
         assert!(
             matches!(kept[..], [Mail::Retire(_), Mail::Input(Input::KeeperLink { .. })])
                 && inbox.mail.try_recv().is_err()
         );
+    }
+
+    #[test]
+    fn a_request_waits_for_a_store_that_is_soon_back() {
+        let (_mailbox, requests, mut inbox) = Inbox::open();
+        let erase = || {
+            requests.send(Request::Write("put".into(), oneshot::channel().0)).unwrap();
+            std::thread::sleep(LOOK_INTERVAL * 4);
+        };
+        turn_away_during(&mut inbox, 0, Duration::MAX, erase);
+        assert_eq!(inbox.requests.take(0, Duration::ZERO).len(), 1);
     }
 }

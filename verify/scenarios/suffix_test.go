@@ -4,6 +4,7 @@
 package scenarios
 
 import (
+	"flag"
 	"testing"
 	"time"
 
@@ -30,6 +31,27 @@ func TestTheLeadersSiteIsLostOverAStrandedSlot(t *testing.T) {
 		t.Inflict(trial.Kill, site)
 		t.HealAndReset()
 		t.ExpectService(t.Keepers().Except(site...))
+	})
+}
+
+var knownFailures = flag.Bool("known-failures", false, "also run the tests that are known to fail")
+
+// Only two machines crash, so P5 says that the log goes on. But a leader whose standbys are both far
+// behind goes on alone, and its last slots may then be neither rebuilt nor ruled out.
+func TestALeaderWithSlowStandbysAndOneAcceptorCrash(t *testing.T) {
+	if !*knownFailures {
+		t.Skip("it fails: see journal/keepers-copies.md, and run it with -known-failures")
+	}
+	inBothModes(t, nil, func(t *trial.Trial) {
+		leader, holders := t.Leader(), t.Zones("provider-a")
+		standbys := t.Keepers().Except(leader)
+		t.Throttle(cluster.Nodes{leader}, standbys, 256<<10)
+		t.Churn(leader, 4<<20)
+		strandOn(t, leader, holders)
+		t.Inflict(trial.Kill, t.Pick(1, t.Acceptors().Except(holders...)).And(leader))
+		t.Throttle(cluster.Nodes{leader}, standbys, 0)
+		t.HealAndReset()
+		t.ExpectService(standbys)
 	})
 }
 

@@ -15,6 +15,8 @@ RECORD_BYTES = 8192
 # The mean of sizes from 16 bytes to 1 MiB, among which each doubling is equally likely.
 MIXED_BYTES = 94_548
 PEAK_MIX = "--mix=overwrite=2,read=1"
+# So that the loaded records keep their size for the next workload.
+OWN_RECORDS = ["--prefix=mixed", "--records=5000"]
 
 # From records saved a second, to requests a second and the generators' flags.
 WORKLOADS = {
@@ -23,12 +25,16 @@ WORKLOADS = {
     "peak": lambda writes: [writes * 3 // 2, PEAK_MIX],
     "clinic": lambda writes: [writes * 4, "--mix=insert=8,overwrite=2,recent=15,read=6,cold=7,patient=2"],
     "import": lambda writes: [writes + 10, f"--mix=insert={writes},scan=10", "--connections=2"],
-    "sizes": lambda writes: [writes * RECORD_BYTES // MIXED_BYTES * 3 // 2, PEAK_MIX, "--value-size=16..1MiB"],
+    "sizes": lambda writes: [writes * RECORD_BYTES // MIXED_BYTES * 3 // 2, PEAK_MIX, "--value-size=16..1MiB", *OWN_RECORDS],
     "transactions": lambda writes: [writes, "--mix=replace=1,overwrite=2,read=1"],
     "bursts": lambda writes: [100, PEAK_MIX, f"--burst-rate={writes * 3 // 2}", "--burst-every=2500ms", "--burst-for=1s"],
     "one-connection": lambda writes: [writes, "--mix=overwrite", "--connections=1"],
     "watchers": lambda writes: [writes, "--mix=overwrite", "--watchers=1000"],
 }
+
+
+def over_records(records, flags):
+    return flags if any(flag.startswith("--records") for flag in flags) else [*flags, f"--records={records}"]
 
 
 @functools.cache

@@ -66,6 +66,7 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [executor-memory](executor-memory.md): small commands that write, return or read a great deal.
 - [allocator](allocator.md): which memory allocator, measured on the whole cluster.
 - [failover](failover.md): where the time goes with 50,000 slots in flight.
+- [real-traffic](real-traffic.md): measuring a loaded store on a real disk, with two generators, and what limits each figure.
 - [benchmark-threads](benchmark-threads.md): offering load without blurring its latency.
 - [benchmark-checking](benchmark-checking.md): checking every answer without keeping a history.
 

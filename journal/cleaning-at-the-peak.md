@@ -52,7 +52,7 @@ missed**: 6 seconds of the 600 met it. The median second had p99 88 ms in the fi
 in the last five, under the same load. Short runs do not show the change to lower p99. Offered
 50,000 writes/s, it did 44,300 (with segments of 32 MiB).
 
-Two later runs of ten minutes had p99 46 and 100 ms; [docs/performance.md](../docs/performance.md) has them.
+Two later runs of ten minutes had p99 46 and 100 ms; `git show 2e486b3:docs/performance.md` has them.
 
 **Cleaning adds 0.73 bytes for each byte saved** under this load. Over the ten minutes the acceptors
 wrote 1,336 MB/s, or 0.58 each per byte saved. By that factor the leader sends 5.9 and not 3.4, which

@@ -33,7 +33,7 @@ keeper has it. A keeper's disk that was rolled back would then lose acknowledged
 
 Alongside cures a power cut only if the keeper's disk wins the race with the nearest acceptor. The
 script `no_share_leaves_before_a_keeper_has_synced_its_entry` holds syncs up for 100 ms, and stalls for
-good at 37e2525. That decided it. The costs, as medians of three alternating runs of `scripts/compare`
+good at 37e2525. That decided it. The costs, as medians of three alternating runs of `scripts/compare` (as of 2e486b3)
 at c2b8786, with and without the wait:
 
 | writes/s | median ms: 391c1fb | alongside | first | p99 ms | | | CPU µs a write | | |
@@ -114,7 +114,7 @@ needless message: a standby acknowledged its feed for every slot, though that on
 now does so every 2 MiB, or at the heartbeat (d0d583b). Its gain was not measured alone. The clients' pings and the
 leader's syncs each cure a stall, so they stay.
 
-[Three runs at the peak](../docs/performance.md#since-the-last-full-run) met a busy host, on which both builds missed 50 ms.
+Three runs at the peak (`git show 2e486b3:docs/performance.md`) met a busy host, on which both builds missed 50 ms.
 
 We looked again for a cheap way under 2 ms, and found no safe one. The fifth vote comes from provider-b, so one of its shares would have to leave
 before the backup has answered. After a power cut, that one holder, two acceptors that stay down and two doubted denials make five, and the slot has no copy:

@@ -1,7 +1,7 @@
 # The baseline, and the trail of bottlenecks
 
 Figures are from a 32-core VM with the `larkspur` delays and keepers in memory, and are single runs
-unless a range is given. [docs/performance.md](../docs/performance.md) has the rest.
+unless a range is given. `git show 2e486b3:docs/performance.md` has the rest.
 
 ## The baseline is 5e6a9b9
 

@@ -52,7 +52,7 @@ def load(args, cluster, records, writes=20_000):
     etcd never does unless it is asked, which is in its favour."""
     seconds = 0 if args.etcd else records * 1.25 / writes
     flags = [f"--load={records}", "--warm-up=0s", f"--duration={seconds * 1000:.0f}ms"]
-    report = report_of(*start_bench(args, cluster, *WORKLOADS["uniform"](writes), *flags))
+    report = report_of(*start_bench(args, cluster, *WORKLOADS["zipf"](writes), *flags))
     if report["wrong_answers"] or report["sweeps"][0]["unanswered"]:
         raise RuntimeError(f"the load failed: {report['sweeps']} {report['first_wrong_answers']}")
     cluster.settle()

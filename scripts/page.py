@@ -209,6 +209,10 @@ of popular and of cold records, and of whole patients. Latencies leave out scans
 
 {workloads(of("traffic"))}
 
+At half that rate:
+
+{workloads(of("half-traffic"))}
+
 ## With folders in memory
 
 40,000 records saved a second, with the keepers' folders in memory, as if each had a disk of its own. The first row is Larkspur's peak.

@@ -47,14 +47,20 @@ def build_stock_client():
 CLIENTS = {"bench": lambda args: [args.binary, "bench"], "stock": lambda args: [build_stock_client()]}
 
 
-def load(args, cluster, records, writes=20_000):
-    """A store reclaims space once it has as much garbage as live records, so this makes a quarter more.
-    etcd never does unless it is asked, which is in its favour."""
-    seconds = 0 if args.etcd else records * 1.25 / writes
-    flags = [f"--load={records}", "--warm-up=0s", f"--duration={seconds * 1000:.0f}ms"]
-    report = report_of(*start_bench(args, cluster, *WORKLOADS["zipf"](writes), *flags))
-    if report["wrong_answers"] or report["sweeps"][0]["unanswered"]:
-        raise RuntimeError(f"the load failed: {report['sweeps']} {report['first_wrong_answers']}")
+def load(args, cluster, records):
+    """A store begins to reclaim space once it has as much garbage as live records, and its first pass is
+    its hardest. So this makes half as much again. etcd reclaims nothing unless it is asked, in its favour."""
+
+    def run(*flags):
+        report = report_of(*start_bench(args, cluster, *WORKLOADS["zipf"](25_000), "--warm-up=0s", *flags))
+        if report["wrong_answers"] or any(sweep["unanswered"] for sweep in report["sweeps"]):
+            raise RuntimeError(f"the load failed: {report['sweeps']} {report['first_wrong_answers']}")
+        return report
+
+    run(f"--load={records}", "--duration=0s")
+    garbage_bytes = 0
+    while not args.etcd and garbage_bytes < 1.5 * records * RECORD_BYTES:
+        garbage_bytes += run(f"--records={records}", "--duration=3s")["saved_bytes"]
     cluster.settle()
 
 

@@ -86,7 +86,7 @@ def measure(args, cluster, generator, rate, flags, fault=None, beside=None, cold
     done = report["writes_per_second"] + report["reads_per_second"] + report.get("writes_without_effect", 0) / report["seconds"]
     return report | {
         "cores": cores,
-        "cpu_microseconds": cores["all"] / max(done, 1) * 1e6,
+        "cpu_microseconds": cores.get("all", 0) / max(done, 1) * 1e6,
         "generator_cores": rates_during(report, own_cpu).get("all", 0),
         "disk_mb_per_second": rates_during(report, disk),
         "beside": report_of(*modest) if beside else None,

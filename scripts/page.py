@@ -89,15 +89,15 @@ def ladders(rows):
     ]
     lines += [
         line("**within 50 ms in every run**", lambda runs: f"**{number(rate_held(runs))}**" if rate_held(runs) else "none of these"),
-        line("CPU µs a write at that rate", lambda runs: each(pick(runs, offered=rate_held(runs), client="bench"), "cpu_us")),
+        line("least CPU µs a write", lambda runs: number(min(row["cpu_us"] for row in pick(runs, client="bench")))),
         line("most writes/s done", lambda runs: number(max(row["writes"] for row in runs))),
-        line("stock client: p99 at each run's best rate", lambda runs: "; ".join(f"{p99(row)} at {row['offered'] / 1000:g}k" for row in pick(runs, client="stock"))),
+        line("stock client: p99, and at what rate", lambda runs: "; ".join(f"{p99(row)} at {row['offered'] / 1000:g}k" for row in pick(runs, client="stock"))),
     ]
     titles = [" ".join(dict.fromkeys([build, *(row["commit"] for row in runs)])) for build, runs in builds.items()]
     return table(["", *titles], lines)
 
 
-def workloads(rows, columns={"p99": "writes' p99", "read_p99": "reads' p99", "failed": "failed %", "cpu_us": "CPU µs", "client_late": "client late"}):
+def workloads(rows, columns={"writes": "writes/s", "p99": "writes' p99", "read_p99": "reads' p99", "failed": "failed %", "cpu_us": "CPU µs", "client_late": "client late"}):
     if not rows:
         return "Not measured."
     lines = []
@@ -121,23 +121,23 @@ def aims(rows):
 
     def faster(setting, other, factor, floor):
         ours, theirs = rate_held(of(setting)), rate_held(of(setting, other))
-        is_confirmed = min(map(holds, of(setting, client="stock")))
-        return f"{number(ours)} against {number(theirs)}; {ours / theirs:.1f} times", ours >= max(floor, factor * theirs), is_confirmed
+        most = [max(row["writes"] for row in of(setting, build)) for build in ["today", other]]
+        result = f"within 50 ms, {number(ours) if ours else 'no rate'} against {number(theirs) if theirs else 'no rate'}; at most, {most[0] / most[1]:.1f} times"
+        return result, ours >= max(floor, factor * theirs), min(map(holds, of(setting, client="stock")))
 
     def cpu():
-        cost = lambda build, client: median(of("keepers-in-memory", build, workload="peak", client=client), "cpu_us")
+        cost = lambda build, client: median(of("peak", build, client=client), "cpu_us")
         shares = [cost("today", client) / cost("391c1fb", client) for client in CLIENTS]
         return f"{shares[0]:.2f}, and {shares[1]:.2f} with the stock client", *(share <= 0.6 for share in shares)
 
     def one_log():
         runs = of("all-in-memory")
-        result = f"{number(rate_held(runs))} within 50 ms, and {number(max(row['writes'] for row in runs))} at most"
+        result = f"{number(max(row['writes'] for row in runs))} at most"
         return result, rate_held(runs) >= 120_000, min(map(holds, pick(runs, client="stock")))
 
     def overload():
-        shares = [[row["writes"] / (row["offered"] / 2) for row in of("wan", workload="overload", client=client)] for client in CLIENTS]
-        texts = ["; ".join(f"{share:.0%}" for share in it) for it in shares]
-        return f"{texts[0]}, and {texts[1]} with the stock client", *(min(it) > 0.9 for it in shares)
+        shares = [row["writes"] / (row["offered"] / 2) for row in of("wan", workload="overload")]
+        return "; ".join(f"{share:.0%}" for share in shares), min(shares) > 0.9
 
     def failover(fault):
         runs = of("faults", workload=fault)
@@ -180,7 +180,7 @@ def write(rows):
 # Performance
 
 `scripts/performance` makes this page, from [every run](performance/runs.csv). `scripts/measure` tries one load.
-[The journal](../journal/real-traffic.md) says what limits each figure.
+[The journal](../journal/real-traffic.md) says what limits each figure, and which runs met a busy host.
 
 All ten nodes and the load share one 32-core VM and one disk, with TLS and fsync. Each cluster is first loaded with
 {RECORDS:,} records of 8 KiB, and overwritten until it reclaims space. Unless it says otherwise, it has the
@@ -189,7 +189,7 @@ etcd's stock Go client (`verify/traffic`) on 30. Both check every answer, and {s
 
 **A cell lists every run**, each of five seconds. Times are in ms, from when a request was due. A failed request counts as
 infinitely slow, and the share that failed is in brackets. CPU is that of all nodes, for each request done.
-"Client late" is the p99 of how late the generator itself sent requests, which the latencies include.
+"Client late" is the p99 of how late the generator sent requests, which the latencies include; the stock client waits once 10,000 are unanswered.
 The VM's speed varies by 40%: its disk alone took {span("disk_alone_mb")} MB/s of synced writes.
 
 ## Overwrites, on the disk
@@ -217,7 +217,7 @@ At half that rate:
 
 40,000 records saved a second, with the keepers' folders in memory, as if each had a disk of its own. The first row is Larkspur's peak.
 
-{workloads(of("keepers-in-memory"))}
+{workloads(of("peak") + of("keepers-in-memory"))}
 
 That peak through faults, for ten seconds if the leader fails. The gap is the longest time without an acknowledged write.
 

@@ -94,7 +94,7 @@ impl Watcher {
         let lull = source.wait(&self.watch, self.patience(), nudge).await?;
         self.watch.start_revision = self.watch.start_revision.max(lull.quiet_until + 1);
         let mut pages = if lull.has_news { self.read_pages(source).await? } else { Vec::new() };
-        let through = pages.last().map_or(lull.quiet_until, |page| revision(&page.response));
+        let through = covered_by(&pages).unwrap_or(lull.quiet_until);
         pages.retain(|page| page.response.canceled || !page.response.events.is_empty());
         if pages.is_empty() && !self.owes_progress(through) {
             self.watch.start_revision = self.watch.start_revision.max(through + 1);
@@ -182,6 +182,12 @@ impl Watcher {
     }
 }
 
+/// The revision up to which the pages have every event. The last need not reach furthest: it may
+/// come from this keeper, and the one before from the leader.
+fn covered_by(pages: &[Page]) -> Option<i64> {
+    pages.iter().map(|page| revision(&page.response)).max()
+}
+
 fn fragments(mut whole: WatchResponse) -> Vec<WatchResponse> {
     let events = std::mem::take(&mut whole.events);
     let (mut fragments, mut bytes) = (Vec::new(), 0);
@@ -199,4 +205,19 @@ fn fragments(mut whole: WatchResponse) -> Vec<WatchResponse> {
     }
     fragments.push(open);
     fragments
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_empty_page_from_a_keeper_that_is_behind_does_not_rewind_the_watch() {
+        let page = |revision| {
+            let header = Some(ResponseHeader { revision, ..Default::default() });
+            let response = WatchResponse { header, ..Default::default() };
+            Page { response, lanes: Vec::new(), is_long: false }
+        };
+        assert_eq!(covered_by(&[page(2835), page(2790)]), Some(2835));
+    }
 }

@@ -9,7 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use paxos::{Address, Slot};
 use segments::{Disk, File, Result};
 
-use crate::format::{self, BLOCK_CELLS, Cell, Salt, TRAILER_BYTES, Trailer};
+use crate::format::{self, BLOCK_CELLS, Cell, HEADER_BYTES, Salt, TRAILER_BYTES, Trailer};
 use crate::name::{End, Name};
 
 /// The disk, and the files of it that were read last.
@@ -155,7 +155,13 @@ impl ValueFile {
         let is_sound = cells
             .is_sorted_by(|a, b| a.address < b.address && a.frame().end <= b.frame().start)
             && cells.last().is_none_or(|last| last.frame().end <= place.start);
-        is_sound.then_some((trailer, cells))
+        // A recycled file that was never closed may end in the table of a former one with its serial
+        // number. The first frame is always its own.
+        let first = format::parse_header(&read(handle, 0..HEADER_BYTES as u64), 0, self.salt);
+        let is_stale = first.zip(cells.first()).is_some_and(|((frame, _), cell)| {
+            (frame.address, frame.len) != (cell.address, cell.len)
+        });
+        (is_sound && !is_stale).then_some((trailer, cells))
     }
 }
 

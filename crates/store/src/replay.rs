@@ -92,7 +92,9 @@ impl Replayed {
         let applied = state.mark.chain.end();
         let mut is_complete = mark.is_complete && mark.end <= applied;
         let mut slot = mark.end;
-        if slot < Slot(log.span().start) {
+        // A crash in mid-trim can leave a hole below the trim point, and a mark that was lost is 0.
+        let holes = log.damage_at_open().into_iter().filter(|lost| lost.start < applied.0);
+        if slot.0 < holes.map(|lost| lost.end).fold(log.span().start, u64::max) {
             values.truncate(slot, &mut values.files.appender())?;
             (slot, is_complete) = (applied, false);
         }

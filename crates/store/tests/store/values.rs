@@ -204,6 +204,24 @@ fn a_store_that_had_all_values_is_whole_as_soon_as_it_is_opened() {
     assert!(rig.folder.open().unwrap().reader.is_whole());
 }
 
+/// The power failed when the second of two trimmed segments was gone, and the first was not.
+#[test]
+fn a_lost_mark_beside_a_hole_below_the_trim_point_costs_no_store() {
+    let (mut rig, disk) = loaded(600);
+    let names = || Vec::from_iter(disk.list().unwrap().into_iter().map(|(name, _)| name));
+    let oldest_segment =
+        || names().into_iter().filter(|it| it.ends_with(".segment")).min().unwrap();
+    let (first, mut content) = (oldest_segment(), Vec::new());
+    assert!(!first.contains("open"));
+    disk.edit(&first, |bytes| content.clone_from(bytes));
+    (0..30).for_each(|_| overwrite(&mut rig, 0..600));
+    assert_ne!(oldest_segment(), first);
+    disk.create(&first, 0).unwrap();
+    disk.edit(&first, |bytes| *bytes = content);
+    disk.remove(names().iter().find(|it| it.contains(".values-")).unwrap()).unwrap();
+    rig.folder.open().unwrap();
+}
+
 #[test]
 fn rot_and_a_lost_file_cost_only_the_values_in_them() {
     let ((leader, _), (folder, disk, _)) = (loaded(300), in_memory(&scaled()));

@@ -363,10 +363,14 @@ impl AcceptorHost {
             && queue.is_empty()
             && storage.share_reader().damaged_slots() == 0
             && Contents::read(self.machine.disk.clone()).is_ok_and(|contents| {
-                let fetched =
-                    contents.share_reader.fetch(chain.start()..chain.end()).expect("reads work");
+                // One fetch returns only a prefix of a long log.
+                let (mut next, mut shares) = (chain.start(), 0);
+                while next < chain.end() {
+                    let part = contents.share_reader.fetch(next..chain.end()).expect("reads work");
+                    (next, shares) = (part.slots.end, shares + part.shares.len() as u64);
+                }
                 contents.hard_state.promised() == rules.hard_state().promised()
-                    && fetched.shares.len() as u64 == chain.end() - chain.start()
+                    && shares == chain.end() - chain.start()
                     && (contents.hard_state.gap.is_empty() || !is_listed)
                     && cx.oracle.values.lacked_by(&contents).is_none()
             })

@@ -374,7 +374,9 @@ impl Keeper {
         if let Some(term) = &mut self.term {
             term.hear_of_commit(self.peers.committed());
             term.declare_lost(self.lost_acceptors.declared(term.leader()));
-            term.poll(holds_on, wall_clock, context!(self, now));
+            // On a stalled disk, term after term would else add its challenges to the last one's.
+            let may_audit = !self.health.has_leftover_job();
+            term.poll(holds_on, may_audit, wall_clock, context!(self, now));
             self.lost_acceptors.observe(term.leader(), now);
         }
         self.transfer_leadership_if_due(now);

@@ -167,6 +167,16 @@ mod tests {
     }
 
     #[test]
+    fn an_election_does_not_make_a_node_seem_slow() {
+        let mut progress = Progress::default();
+        progress.observe(Slot(0), Slot(0), Duration::ZERO);
+        progress.observe(Slot(9), Slot(10), PERIOD);
+        progress.observe_without_leader(Slot(9), Slot(10), PERIOD * 3);
+        progress.observe(Slot(9), Slot(11), PERIOD * 3);
+        assert!(progress.is_keeping_up());
+    }
+
+    #[test]
     fn the_time_for_a_backlog_goes_by_the_steady_pace_and_not_the_first_burst() {
         let mut backlog = Backlog::default();
         for (period, values) in (0..).zip([8000, 3500, 3250, 3000]) {

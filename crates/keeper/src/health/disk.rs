@@ -84,6 +84,10 @@ impl DiskMonitor {
         self.common_delay().max(self.worst.0 * u32::from(now < self.worst.1))
     }
 
+    pub fn has_job_from_before(&self, time: Duration) -> bool {
+        self.running.iter().any(|&(lane, at)| lane == Lane::Any && at < time)
+    }
+
     /// How long some job has gone without progress.
     pub fn longest_wait(&self) -> Duration {
         self.longest_wait
@@ -109,4 +113,18 @@ impl DiskMonitor {
 
 fn is_common(lane: Lane) -> bool {
     !matches!(lane, Lane::Executor | Lane::Any)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_sync_counts_although_the_one_before_was_slower() {
+        let (mut disk, ms) = (DiskMonitor::default(), Duration::from_millis);
+        let limits = Limits::of(ms(700), ms(50));
+        disk.end(Lane::Flusher, ms(0), &limits, ms(320));
+        disk.end(Lane::Flusher, ms(320), &limits, ms(620));
+        assert_eq!(disk.ended[0], (ms(300), ms(920)));
+    }
 }

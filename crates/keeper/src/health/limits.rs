@@ -37,7 +37,10 @@ pub(super) struct Limits {
 
 impl Limits {
     pub fn new(settings: &Settings) -> Self {
-        let (timeout, tick) = (settings.tuning.election_timeout, settings.timing().heartbeat);
+        Self::of(settings.tuning.election_timeout, settings.timing().heartbeat)
+    }
+
+    pub fn of(timeout: Duration, tick: Duration) -> Self {
         Self {
             tick,
             slow_network: tick * 2,

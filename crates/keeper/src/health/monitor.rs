@@ -28,6 +28,8 @@ pub(crate) struct Monitor {
     /// nothing about its disk or its link, and the acceptors will notice it.
     clock: Duration,
     clock_set_at: Duration,
+    /// By `clock`.
+    term_begun_at: Duration,
     sampled_at: Duration,
     /// [`Log::jammed_for`], by that clock.
     jammed_for: Duration,
@@ -76,6 +78,7 @@ impl Monitor {
             limits: Limits::new(settings),
             clock: Duration::ZERO,
             clock_set_at: now,
+            term_begun_at: Duration::ZERO,
             sampled_at: Duration::ZERO,
             jammed_for: Duration::ZERO,
             disk: DiskMonitor::default(),
@@ -114,6 +117,11 @@ impl Monitor {
         self.disk.end(lane, begun_at, &self.limits, self.clock);
     }
 
+    /// Whether a job of the pool is still out that began before the last term did.
+    pub fn has_leftover_job(&self) -> bool {
+        self.disk.has_job_from_before(self.term_begun_at)
+    }
+
     pub fn handle_pong(&mut self, from: AcceptorId, sent_at: Duration, now: Duration) {
         self.set_clock(now);
         self.link.handle_pong(from, sent_at, &self.limits, self.clock);
@@ -130,6 +138,7 @@ impl Monitor {
 
     /// A term begins. `trouble` is what made the last leader give way, if it did.
     pub fn begin_term(&mut self, trouble: Option<Trouble>) {
+        self.term_begun_at = self.clock;
         let (since, seen_at) = (self.clock, self.clock);
         self.inherited = trouble.map(|trouble| Inherited { trouble, since, seen_at });
         (self.examiner, self.examinee, self.probation) = Default::default();

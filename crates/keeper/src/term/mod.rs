@@ -248,7 +248,13 @@ impl Term {
         self.transfer.as_mut()?.poll(self.leader.ballot(), is_drained, cx)
     }
 
-    pub fn poll(&mut self, holds_on: bool, wall_clock: SystemTime, cx: &mut Context) {
+    pub fn poll(
+        &mut self,
+        holds_on: bool,
+        may_audit: bool,
+        wall_clock: SystemTime,
+        cx: &mut Context,
+    ) {
         self.recover(cx);
         cx.log.commit(self.leader.committed());
         if matches!(self.stage, Stage::Establishing) && self.leader.is_established() {
@@ -260,7 +266,9 @@ impl Term {
         let mut new_shares = NewShares::None;
         if let Some(backups) = &mut self.backups {
             self.leader.trim(cx.log.committed().start(), cx.now);
-            self.auditor.poll(&mut self.leader, cx);
+            if may_audit {
+                self.auditor.poll(&mut self.leader, cx);
+            }
             self.value_rebuilder.poll(&mut self.leader, cx);
             if self.transfer.is_some() {
                 backups.announce_soon(self.leader.committed());

@@ -133,5 +133,7 @@ leaving the leader's thread asleep while a batch gathers; and sparing the copy t
       cd verify && go test ./scenarios -known-failures -run SlowStandbysAndOne
 
   The likely cure is to wait for a standby for as long as it keeps answering, and go on alone only after silence. Writes would then go at the pace of
-  the quicker standby's link, so it has to be weighed against the promise that no slow machine stops the log. It has not been built.
+  the quicker standby's link, so it has to be weighed against the promise that no slow machine stops the log.
+  A first try kept a standby present while its heartbeats came and it had answered within 3.5 s. The test then passed with `ssms`, and still failed with `shamir`.
+  Two of the simulator's scripts failed too: a leader with 400 ms of delay was not replaced in time, and equal keepers on capped links held an election. So it was not kept.
 - If the only standby is alive but its link is slower than the load, writes wait up to 350 ms in turns.

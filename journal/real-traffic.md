@@ -39,6 +39,9 @@ It took 31 minutes on one VM with AMD cores, part by part, and met no aim. No an
 
 With every folder in memory on a VM with Intel cores, at 92edc27, single runs of 30,000 records a second had p99 33 ms for overwrites, 57 on one connection,
 33 for mixed sizes, 38 for transactions (refused in part in another run), 57 for the clinic and 106 for bursts. There 1,000 watchers added 12% CPU and no latency.
+A few commits after 9f59fc1, on that VM while it did other work, single runs of the peak on 100,000 records went through the faults. A killed leader cost 0.8 s and 0.37% of
+requests, with either client. A frozen one cost 0.9 s and 8.8%, of which about 3.5 are calls that `bench` sends it in the second before its keepalive runs out.
+With provider-a down 7% were refused, but `bench` itself was 318 ms late, so that run decides nothing.
 
 ## Wrong guesses
 

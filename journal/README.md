@@ -105,5 +105,5 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [checking-p7](checking-p7.md): an independent check; a lost site, and a declaration that outlived its outage.
 - [two-million-seeds](two-million-seeds.md): the long runs with liars and moves, and the seven seeds that failed.
 - [checking-values](checking-values.md): an independent check; six faults, in space, repair and catching up, and no wrong answer.
-- [checking-the-request-path](checking-the-request-path.md): an independent check under thousands of calls; unread responses, and what slow standbys cost.
+- [checking-the-request-path](checking-the-request-path.md): an independent check under thousands of calls; events sent twice, a stale table that hid a fragment, and what slow standbys cost.
 - [checking-membership](checking-membership.md): an independent check; faults in combination, and one shard that can hold up another.

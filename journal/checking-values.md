@@ -28,6 +28,9 @@ The first fix for the slow link went by how far the feed had *sent*, and changed
 It now goes by what the standby has *applied*. Its round was wrong at first too. It required a standby to catch up over a link
 slower than the load, which only a lull allows; it now counts the starts for a minute, and then lifts the limit.
 
+At 6c23036 all 67 rounds ran in both sharing modes, under 487 faults, and 132 of the 134 passed. In one a watcher was sent events twice, which is fixed; in the other a wiped standby
+started over twice, which is not. See [the later check](checking-the-request-path.md#the-long-runs).
+
 ## What is left
 
 - A release before serving is one more cut in the order of deaths. An acceptor that feigns a full disk while a new leader has no quorum yet learns

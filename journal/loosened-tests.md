@@ -114,6 +114,10 @@ Each is tightened in a commit of its own, and none hid a bug.
 | c19d0a8 | A write beside an import may take 45 ms, not 42, and an import alone is no longer timed. | Loosened with the tuning that it tests, two minutes old. Not a fault test; left. |
 | 312b027, 40880b7, c59cf78, 1a0801e, 650e4a9, and the rest | Types, names and sizes follow the code. | As strict, by reading. |
 
+Someone else then read the five tightenings (a0ca77f, ea95f0e, 9065fda, cae9012, fb867de), and three later changes, without running the old forms.
+All are as strict or stricter: a889cad only adds rounds, and b562b07 still requires every share. One loses a little: in f948414
+two mutants moved to unit tests, so nothing checks that the keeper itself calls `observe_without_leader`.
+
 With the tighter checks 32,000 seeds passed: 20,000 with liars, 4,000 with moves and 8,000 with neither.
 With both liars and moves, seed 5687 failed an older check: an honest newcomer was named for lacking a value. A redeal had replaced that value, so the backfill
 rightly left it out, but the auditor went by an older list. It now skips such values, and the seed passes. There is no script for that yet.

@@ -108,8 +108,7 @@ func leadersLinkIsSlow(t *trial.Trial) {
 	t.Restore()
 }
 
-// Whichever standby is the backup turns slow, then both are, and then the leader is lost. It has gone
-// on alone, so if two acceptors are lost with it, the log may rightly wait until they are back.
+// Whichever standby is the backup turns slow, then both are, and then the leader and two acceptors are lost.
 func backupsAreSlowInTurn(t *trial.Trial) {
 	leader := cluster.Nodes{t.Leader()}
 	standbys := t.Keepers().Except(leader...)
@@ -120,13 +119,8 @@ func backupsAreSlowInTurn(t *trial.Trial) {
 		t.Pause(time.Second)
 		t.Work(leader)
 	}
-	acceptors := t.Pick(2*t.Random.IntN(2), t.Acceptors())
-	t.Inflict(trial.Kill, leader.And(acceptors...))
+	t.Inflict(trial.Kill, leader.And(t.Pick(2, t.Acceptors())...))
 	t.Throttle(leader, standbys, 0)
-	if len(acceptors) > 0 {
-		t.Pause(trial.SeveralElections)
-		t.Revive(acceptors)
-	}
 	t.ExpectService(standbys)
 	t.Restore()
 }

@@ -118,6 +118,9 @@ Someone else then read the five tightenings (a0ca77f, ea95f0e, 9065fda, cae9012,
 All are as strict or stricter: a889cad only adds rounds, and b562b07 still requires every share. One loses a little: in f948414
 two mutants moved to unit tests, so nothing checks that the keeper itself calls `observe_without_leader`.
 
+A further independent reading, of 21 commits, found two that were less strict. 91be199 and fb867de are undone: `crowd-backups` has its first form again, and so
+fails across the WAN. The mutant that f948414 moved is still to be put back, with a test that catches it.
+
 With the tighter checks 32,000 seeds passed: 20,000 with liars, 4,000 with moves and 8,000 with neither.
 With both liars and moves, seed 5687 failed an older check: an honest newcomer was named for lacking a value. A redeal had replaced that value, so the backfill
 rightly left it out, but the auditor went by an older list. It now skips such values, and the seed passes. There is no script for that yet.

@@ -22,7 +22,7 @@ room until its last byte is written, and the peak is 289 (`TestUnreadResponsesDo
 
 **A leader with two slow standbys, lost together with two acceptors, stops the log until one of the three is back.** That happened in four rounds of four across
 the WAN, with each connection to a standby held to 256 KiB/s. `inspect` showed the same each time: the last slots were on one or two of the surviving acceptors.
-The leader had gone on alone, so no standby had them. Three crashes are more than P5 covers, so the round now requires service once the acceptors are back.
+The leader had gone on alone, so no standby had them. Three crashes are more than P5 covers, so the round was relaxed. [That was undone](loosened-tests.md), and it still fails.
 But one acceptor is enough, and [that is a breach of P5](keepers-copies.md#what-is-left). It has a failing test, and no cure yet.
 
 One more round was wrong at first: it waited for a deleted record to be erased while 128 MiB of history still held it. With short history, that wait ended.

@@ -5,8 +5,11 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, BufWriter, ReadBuf};
 
 const BUFFER_BYTES: usize = 32 << 10;
@@ -14,14 +17,36 @@ const BUFFER_BYTES: usize = 32 << 10;
 /// The encoder gathers frames below this size itself, so after one of them it has no more.
 const LARGE_BYTES: usize = 256;
 
+/// Together 100 kbit/s, which is far more than pings take.
+const PROGRESS_BYTES: usize = 128 << 10;
+const PROGRESS_INTERVAL_MAX: Duration = Duration::from_secs(10);
+
 pub struct Cork<S> {
     stream: BufWriter<S>,
     expects_more: bool,
+    progress: Progress,
+    bytes_since_progress: usize,
+}
+
+/// When a connection last got another [`PROGRESS_BYTES`] out.
+#[derive(Clone, Default)]
+pub struct Progress(Arc<Mutex<Option<Instant>>>);
+
+impl Progress {
+    /// If so, a response that does not move may only be waiting for its turn on a slow link.
+    pub fn is_recent(&self) -> bool {
+        self.0.lock().is_some_and(|at| at.elapsed() < PROGRESS_INTERVAL_MAX)
+    }
 }
 
 impl<S: AsyncWrite> Cork<S> {
-    pub fn new(stream: S) -> Self {
-        Self { stream: BufWriter::with_capacity(BUFFER_BYTES, stream), expects_more: false }
+    pub fn new(stream: S, progress: Progress) -> Self {
+        Self {
+            stream: BufWriter::with_capacity(BUFFER_BYTES, stream),
+            expects_more: false,
+            progress,
+            bytes_since_progress: 0,
+        }
     }
 }
 
@@ -51,6 +76,11 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Cork<S> {
     ) -> Poll<io::Result<usize>> {
         let written = ready!(Pin::new(&mut self.stream).poll_write_vectored(cx, pieces))?;
         self.expects_more = written >= LARGE_BYTES;
+        self.bytes_since_progress += written;
+        if self.bytes_since_progress >= PROGRESS_BYTES {
+            self.bytes_since_progress = 0;
+            *self.progress.0.lock() = Some(Instant::now());
+        }
         Poll::Ready(Ok(written))
     }
 

@@ -20,6 +20,7 @@ use prost::Message;
 use tokio::time::timeout;
 use tonic::Status;
 
+use crate::cork::Progress;
 use crate::quota::{CALL_WINDOW_BYTES, Lane, Lanes};
 use crate::turns::Transfer;
 
@@ -198,19 +199,29 @@ impl AsRef<[u8]> for Unsent {
 ///
 /// HTTP/2 buffers some of each response until the client takes it. So one that is not small first
 /// takes some of the connection's `room`, which comes back when its last byte has been written.
-pub async fn respond(to: Responder, header: &ResponseHeader, mut response: Bytes, room: &Lanes) {
+pub async fn respond(
+    to: Responder,
+    header: &ResponseHeader,
+    mut response: Bytes,
+    room: &Lanes,
+    progress: &Progress,
+) {
     let Some(mut outgoing) = Outgoing::begin(to) else { return };
     if response.len() > UNCOUNTED_BYTES_MAX {
-        let room = room.wait_for_many(response.len().min(2 * CALL_WINDOW_BYTES));
-        let Ok(_room) = Box::pin(timeout(STALL_TIMEOUT, room)).await else {
-            return outgoing.0.send_reset(Reason::INTERNAL_ERROR);
+        let mut room = Box::pin(room.wait_for_many(response.len().min(2 * CALL_WINDOW_BYTES)));
+        let _room = loop {
+            match Box::pin(timeout(STALL_TIMEOUT, &mut room)).await {
+                Ok(room) => break room,
+                Err(_) if progress.is_recent() => {}
+                Err(_) => return outgoing.0.send_reset(Reason::INTERNAL_ERROR),
+            }
         };
         response = Bytes::from_owner(Unsent { response, _room });
     }
     let first =
         front(header, &response).chain(response.split_to(response.len().min(UNPACED_BYTES_MAX)));
     if outgoing.0.send_data(first, false).is_ok()
-        && outgoing.pace(response, || false).await.is_some()
+        && outgoing.pace(response, || progress.is_recent()).await.is_some()
     {
         let mut trailers = HeaderMap::with_capacity(1);
         trailers.insert(Status::GRPC_STATUS, HeaderValue::from_static("0"));

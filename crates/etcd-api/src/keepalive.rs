@@ -8,6 +8,7 @@
 //! While the overloaded link is our own, that must wait. A new connection would lose its SYNs and
 //! back off in the same way, where we cannot reach it. And a client that has long been unable to
 //! write stops reading, so it never sees GOAWAY. Once our link has recovered, it gets a reset.
+//! One that is taking its responses gets none, however slowly they go: our ping waits behind them.
 
 use std::fmt;
 use std::pin::pin;
@@ -67,6 +68,7 @@ impl Keepalive {
         &self,
         mut pings: h2::PingPong,
         link_is_congested: impl Fn() -> bool,
+        is_draining: impl Fn() -> bool,
     ) -> anyhow::Result<()> {
         let (mut called_at, mut pinged_at) = (Instant::now(), Instant::now());
         loop {
@@ -76,7 +78,7 @@ impl Keepalive {
             }
             if called_at.elapsed() < IDLE || pinged_at.elapsed() > VANISHED {
                 pinged_at = Instant::now();
-                self.check(&mut pings, &link_is_congested).await?;
+                self.check(&mut pings, &link_is_congested, &is_draining).await?;
             }
         }
     }
@@ -85,6 +87,7 @@ impl Keepalive {
         &self,
         pings: &mut impl Pings,
         link_is_congested: impl Fn() -> bool,
+        is_draining: impl Fn() -> bool,
     ) -> anyhow::Result<()> {
         {
             let mut pong = pin!(timeout(VANISHED, pings.round_trip()).fuse());
@@ -100,6 +103,10 @@ impl Keepalive {
                 };
                 if well_ticks == GOAWAY_TICKS {
                     self.stall.notify_one();
+                }
+                // The client is slow by itself, so our link is not to blame.
+                if well_ticks >= RESET_TICKS && is_draining() {
+                    slow_ticks = 0;
                 }
                 tokio::select! {
                     answer = &mut pong => answer.context("no pong")??,
@@ -143,9 +150,17 @@ mod tests {
 
     /// When GOAWAY and the reset come, in milliseconds from the first ping.
     async fn stall(link_recovers_at: u64, pings: &[u64]) -> (u64, Option<u64>) {
+        stall_while(false, link_recovers_at, pings).await
+    }
+
+    async fn stall_while(
+        is_draining: bool,
+        link_recovers_at: u64,
+        pings: &[u64],
+    ) -> (u64, Option<u64>) {
         let (keepalive, began, mut pings) = (Keepalive::default(), Instant::now(), pings.iter());
         let now = || began.elapsed().as_millis() as u64;
-        let end = keepalive.check(&mut pings, || now() < link_recovers_at);
+        let end = keepalive.check(&mut pings, || now() < link_recovers_at, || is_draining);
         let reset = end.map(|end| end.err().filter(|error| error.is::<Stalled>()).map(|_| now()));
         tokio::join!(keepalive.until_stalled().map(|()| now()), reset)
     }
@@ -154,6 +169,12 @@ mod tests {
     async fn a_client_that_has_only_paused_is_never_reset() {
         assert!(matches!(stall(0, &[NEVER]).await, (750..=850, None)));
         assert!(matches!(stall(1250, &[NEVER]).await, (1250..=1350, None)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_client_that_is_taking_its_responses_is_never_reset() {
+        assert!(matches!(stall_while(true, 5000, &[NEVER]).await, (_, None)));
+        assert!(matches!(stall_while(true, 5000, &[1000, NEVER]).await, (_, None)));
     }
 
     #[tokio::test(start_paused = true)]

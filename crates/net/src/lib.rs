@@ -12,6 +12,7 @@
 //!
 //! A link loses messages when its connection breaks, and never duplicates or reorders them.
 
+mod backlog;
 mod backoff;
 mod cert_identity;
 mod delay;
@@ -33,6 +34,7 @@ mod stripes;
 mod tls;
 mod view;
 
+pub use backlog::{is_draining, limit_backlog};
 pub use backoff::{limit_backoff, reset_on_close};
 pub use cert_identity::CertIdentity;
 pub use dial::{Event, ask_status, dial, request};

@@ -15,7 +15,7 @@ use rustix::net::sockopt::{set_tcp_congestion, tcp_congestion};
 /// asks for, so libc's longer struct will not do.
 type InfoWords = [u32; 40];
 const RESENT: usize = std::mem::offset_of!(libc::tcp_info, tcpi_total_retrans) / 4;
-const UNSENT_BYTES: usize = std::mem::offset_of!(libc::tcp_info, tcpi_notsent_bytes) / 4;
+pub(crate) const UNSENT_BYTES: usize = std::mem::offset_of!(libc::tcp_info, tcpi_notsent_bytes) / 4;
 const SENT: usize = std::mem::offset_of!(libc::tcp_info, tcpi_data_segs_out) / 4;
 
 sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, InfoWords);

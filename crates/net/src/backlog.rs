@@ -1,0 +1,30 @@
+//! What the kernel still has to send on a socket whose link is slow.
+
+use std::io;
+use std::os::fd::AsFd;
+
+use nix::sys::socket::{getsockopt, setsockopt};
+use nix::{libc, setsockopt_impl, sockopt_impl};
+
+use crate::loss::{TcpInfo, UNSENT_BYTES};
+
+const LAST_SENT_MS: usize = std::mem::offset_of!(libc::tcp_info, tcpi_last_data_sent) / 4;
+const LAST_ACK_MS: usize = std::mem::offset_of!(libc::tcp_info, tcpi_last_ack_recv) / 4;
+
+/// Time for TCP to send a lost packet again twice.
+const RECENT_MS: u32 = 750;
+
+sockopt_impl!(NotSentLowWater, SetOnly, libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, usize);
+
+/// Otherwise the kernel may take megabytes at once, which on a slow link is a minute in which the
+/// writer sees no progress. What is in flight does not count, so a fast link stays full.
+pub fn limit_backlog(tcp: &impl AsFd, bytes_max: usize) -> io::Result<()> {
+    Ok(setsockopt(tcp, NotSentLowWater, &bytes_max)?)
+}
+
+/// Whether more waits to be sent, and the peer is taking it.
+pub fn is_draining(tcp: &impl AsFd) -> bool {
+    getsockopt(tcp, TcpInfo).is_ok_and(|info| {
+        info[UNSENT_BYTES] > 0 && info[LAST_SENT_MS].max(info[LAST_ACK_MS]) < RECENT_MS
+    })
+}

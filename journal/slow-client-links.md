@@ -1,0 +1,19 @@
+# A client on a slow link never got its response (CL1)
+
+**How it showed.** With 2 Mbit/s towards the client, `etcdctl get --prefix` over 2 MB returned nothing in 60 s, after eight tries. etcd took 9 s.
+
+**Cause.** The keeper's ping waited behind its own response, so it sent GOAWAY, and closed the socket 100 ms after the kernel had taken the last
+byte. The client's next window update drew a reset, which threw the rest away. Three more limits mistook a slow link for a stalled client:
+
+- Responses that shared the link were each dropped after 20 s without moving, though they only waited for their turn.
+- The kernel could take megabytes at once, and then show no progress for longer than that.
+- After the keeper's own link had been congested, a late pong drew a reset, even while the client was taking a response.
+
+**Fix.** After its last answer the keeper shuts its half of the socket, and reads until the client closes, for at most two minutes
+(`etcd-api/connection.rs`). A response may wait while its connection moves at 100 kbit/s (`cork.rs`). The kernel holds at most 256 KiB
+unsent, and a connection whose backlog is draining is not reset (`net/backlog.rs`).
+
+**Tests.** `TestAClientOnASlowLinkGetsItsResponse`, `TestResponsesThatShareASlowLinkAllArrive`, `a_client_that_is_taking_its_responses_is_never_reset`,
+and `scripts/slow-client-link` with a kernel rate limit.
+
+**Cost.** A client that never closes keeps one descriptor for two minutes more. A keeper that is stopped still waits only 3 s.

@@ -23,6 +23,7 @@ func copies(t *trial.Trial, nodes ...*cluster.Node) (folders []string) {
 	for _, node := range nodes {
 		folder, err := os.MkdirTemp(t.Dir, "copy-")
 		t.Must(err)
+		folder = filepath.Join(folder, node.Name) // by which `recover` knows whose it is
 		cluster.Nodes{node}.Freeze()
 		err = os.CopyFS(folder, os.DirFS(node.Data()))
 		cluster.Nodes{node}.Thaw()

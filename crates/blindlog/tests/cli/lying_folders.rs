@@ -46,8 +46,7 @@ const LIES: &[(Lie, &str)] = &[
     (Lie::Contents(claim_more_commits), "forged a keeper's signature"),
     (Lie::Contents(spoil_shares), "forged share"),
     (Lie::Contents(deal_other_batches), "forged share"),
-    (Lie::Contents(take_an_honest_number), "forged share"),
-    (Lie::Contents(take_an_honest_number), "forged fragment"),
+    (Lie::Contents(take_an_honest_number), "it claims share"),
     (
         Lie::Contents(|it| spoil_fragments(it, |body| body.iter().map(|it| !it).collect())),
         "forged fragment",

@@ -6,7 +6,9 @@
 //! any others.
 
 mod complaints;
+mod folders;
 mod fragments;
+mod holders;
 mod losses;
 mod new_store;
 mod remains;
@@ -26,6 +28,7 @@ use paxos::{ClusterId, Slot};
 use store::Folder;
 
 use self::complaints::Complaints;
+use self::folders::NamedFolder;
 use self::losses::Losses;
 use self::new_store::NewStore;
 use self::remains::Remains;
@@ -51,7 +54,8 @@ pub struct Args {
     /// Go on if some records' values cannot be rebuilt, and delete those records
     #[arg(long)]
     delete_lost_records: bool,
-    /// Acceptors' data/NAME/ folders: all there are, and at least three of each shard. They are only read
+    /// Acceptors' data/NAME/ folders: all there are, and at least three of each shard. They are only read.
+    /// Write NAME=FOLDER for one that is not called after the acceptor that it was copied from
     #[arg(required = true, value_name = "FOLDER")]
     folders: Vec<PathBuf>,
 }
@@ -78,7 +82,8 @@ fn recover(args: Args, complaints: &mut Complaints) -> Result<()> {
     let lost = Cluster::load(&args.config)?;
     lost.public_key()?;
     let keys = KeyFiles::of(&lost).and(args.site_key);
-    let folders = with_our_stamp(&args.folders, &lost, complaints)?;
+    let folders = args.folders.iter().map(|it| NamedFolder::parse(it));
+    let folders = folders::with_our_stamp(folders.collect::<Result<_>>()?, &lost, complaints)?;
     let open = |it: &Shard| Remains::open(&lost, it.id, &keys, &folders, complaints);
     let shards = lost.shards().iter().map(open).collect::<Result<Vec<_>>>()?;
     let is_new = args.into.read_dir().map_or(true, |mut files| files.next().is_none());
@@ -133,30 +138,6 @@ fn recover(args: Args, complaints: &mut Complaints) -> Result<()> {
     say(format!("{}{complaints}", verdicts.join("\n\n")));
     explain_start(&file.parse()?, &args.into, keepers);
     Ok(())
-}
-
-/// The folders that agree with `cluster.toml` about the charter, the public key included. They
-/// must be the majority, since that file may be a provider's copy, and as false as its folder.
-fn with_our_stamp<'a>(
-    folders: &'a [PathBuf],
-    lost: &Cluster,
-    complaints: &mut Complaints,
-) -> Result<Vec<&'a PathBuf>> {
-    let mut agreeing = Vec::new();
-    for folder in folders {
-        ensure!(folder.is_dir(), "{} is not a folder", folder.display());
-        match stamp::check(folder, lost) {
-            Ok(_) => agreeing.push(folder),
-            Err(error) => complaints.add(folder, error),
-        }
-    }
-    let (given, disagreeing) = (folders.len(), folders.len() - agreeing.len());
-    ensure!(
-        disagreeing < agreeing.len(),
-        "{disagreeing} of the {given} folders disagree with {}",
-        lost.path().display()
-    );
-    Ok(agreeing)
 }
 
 fn explain_start(cluster: &Cluster, into: &Path, keepers: BTreeSet<&str>) {

@@ -10,7 +10,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Result, ensure};
 use config::Cluster;
@@ -19,11 +19,13 @@ use keeper_server::site_key::KeyFiles;
 use paxos::{DealingId, KeyCheck, Opening, ShardId, Share, Slot, Watermarks};
 
 use super::complaints::Complaints;
+use super::folders::NamedFolder;
 use super::fragments::FragmentPass;
+use super::holders;
 use super::source::{Shares, Source};
 use crate::output::counted;
 
-const NO_SHARES: &str =
+pub const NO_SHARES: &str =
     "it lacks every share. It was retired, is new or damaged, or has discarded them";
 
 pub struct Remains<'a> {
@@ -56,26 +58,31 @@ impl<'a> Remains<'a> {
         cluster: &Cluster,
         shard: ShardId,
         keys: &'a KeyFiles,
-        folders: &[&PathBuf],
+        folders: &[NamedFolder],
         complaints: &mut Complaints,
     ) -> Result<Self> {
         let mut sources: Vec<Source> = Vec::new();
-        for path in folders.iter().map(|folder| config::shard_folder(folder, shard)) {
+        for folder in folders {
+            let path = config::shard_folder(&folder.path, shard);
             // A machine holds only some of the shards, unless there is but one.
             if cluster.shards().len() > 1 && !path.exists() {
                 continue;
             }
-            match Source::open(&path, cluster, shard) {
+            match Source::open(&folder.name, &path, cluster, shard) {
                 Ok(source) => sources.push(source),
                 Err(error) => complaints.add(&path, error),
             }
         }
         sources.sort_by_key(|source| Reverse(source.opening.rank()));
+        holders::admit(&mut sources, cluster, complaints)?;
         let dealer = keys.give_to(Dealer::new(cluster.sharing, cluster.quorums()));
         let remains = Self { sources, keys, dealer };
         let (given, needed) = (remains.count(), cluster.quorums().threshold());
         // Otherwise both copies are used without comment, since either may be the impostor.
-        for (index, source) in remains.sources.iter().enumerate().filter(|_| given < needed) {
+        for (index, source) in remains.sources.iter().enumerate() {
+            if given >= needed || !source.is_holder() {
+                continue;
+            }
             if !source.has_shares {
                 complaints.add(&source.path, NO_SHARES);
             } else if remains.sources[..index]
@@ -129,7 +136,7 @@ impl<'a> Remains<'a> {
     }
 
     pub fn replay(&self, start: Slot) -> Replay<'_> {
-        let readers = self.sources.iter().map(|source| SourceReader {
+        let readers = self.sources.iter().filter(|it| it.is_holder()).map(|source| SourceReader {
             source,
             shares: source.shares(),
             forged: 0,

@@ -30,6 +30,7 @@ mod outbox;
 mod peer;
 pub mod pki;
 mod renewal;
+mod short_chains;
 mod stripes;
 mod tls;
 mod view;

@@ -13,13 +13,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::keyring::Proof;
 use crate::link::Stream;
+use crate::short_chains::CHAIN_BYTES_MAX;
 use crate::tls::Credentials;
 use crate::{Error, Result, pki};
 
 /// No message begins like this: each begins with a varint, and none is so long.
 const MARK: &[u8] = &[0xff; 10];
-/// As much as TLS itself would take of a chain.
-const BYTES_MAX: usize = 64 << 10;
+/// A chain, and a signature.
+const BYTES_MAX: usize = CHAIN_BYTES_MAX + 256;
 const LABEL: &[u8] = b"EXPORTER-blindlog-renewal";
 
 /// What a renewal on one link must sign.

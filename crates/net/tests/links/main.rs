@@ -1,5 +1,6 @@
 //! Links on real sockets.
 
+mod chains;
 mod delivery;
 mod directory;
 mod fixture;

@@ -1,0 +1,14 @@
+# PV2: a chain of certificates froze a node's links
+
+**How it showed.** A chain of 63 KB that no authority had signed held a thread for 13 to 24 s. An acceptor could show it in a handshake or a
+renewal, and a stranger at any port. The log stopped.
+
+**Cause.** The search for a path tries every intermediate with the right name at every level, and nothing limited them.
+
+**Fix.** `net/src/short_chains.rs` wraps the only two verifiers, so every handshake, renewal and `cert accept` goes through it. A chain has at most
+16 KiB and six intermediates, and only two of those may have the same name, as when an authority changes its key. That leaves a handful of paths.
+A limit on the length alone would not do: four namesakes take 65 signature checks to refute.
+
+**Tests.** `TestHostileChain…` in `verify/scenarios/hostile_links_test.go`, and `crates/net/tests/links/chains.rs`.
+
+**Cost.** Each intermediate is parsed once more. A longer chain is refused with its reason.

@@ -6,15 +6,18 @@ use std::sync::Arc;
 
 use config::Cluster;
 use paxos::{Membership, Opening, ShardId, Signed};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::configuration::{Configuration, Memberships};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Directory {
     configuration: Option<Arc<Configuration>>,
-    openings: BTreeMap<ShardId, Arc<Signed<Opening>>>,
+    #[serde(deserialize_with = "one_for_each_shard")]
+    openings: Openings,
 }
+
+type Openings = BTreeMap<ShardId, Arc<Signed<Opening>>>;
 
 impl Directory {
     pub fn configuration(&self) -> Option<&Arc<Configuration>> {
@@ -85,3 +88,8 @@ impl From<Signed<Opening>> for Directory {
 }
 
 impl wire::Message for Directory {}
+
+/// On the wire a map is a list of pairs.
+fn one_for_each_shard<'de, D: Deserializer<'de>>(input: D) -> Result<Openings, D::Error> {
+    wire::at_most::<{ config::SHARDS_MAX }, _, _>(input).map(Openings::from_iter)
+}

@@ -9,13 +9,18 @@
 //!
 //! Decoding trusts nothing: it allocates in proportion to the input, whatever lengths that claims.
 
+mod bounded;
+
 use bytes::Bytes;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub use bounded::at_most;
 
 /// A value that can cross the network or rest on a disk.
 pub trait Message: Serialize + DeserializeOwned {
-    /// A head can take ten times its size once decoded, so one from an untrusted peer has a limit.
+    /// A head can take 24 times its size once decoded, and twice that while its lists grow. So one
+    /// from an untrusted peer or disk has a limit.
     const HEAD_BYTES_MAX: usize = usize::MAX;
 
     /// Visits every `#[serde(skip)]` byte string of the value, always in the same order.
@@ -27,6 +32,12 @@ impl<M: Message> Message for Vec<M> {
         self.iter_mut().for_each(|message| message.visit_bulk(visit));
     }
 }
+
+/// What comes back on a link that carries messages only one way. No bytes decode as this.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Nothing {}
+
+impl Message for Nothing {}
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed message")]
@@ -60,7 +71,7 @@ pub fn decode<M: Message>(bytes: Bytes) -> Result<M, Malformed> {
 mod tests {
     use super::*;
 
-    #[derive(Clone, Debug, PartialEq, Serialize, serde::Deserialize)]
+    #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
     struct Parcel {
         label: u32,
         #[serde(skip)]

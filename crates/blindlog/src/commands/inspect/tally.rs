@@ -12,6 +12,9 @@ use paxos::{AcceptorId, ClusterId, DealingId, HardState, ShardId, Slot};
 use super::fragments::Fragments;
 use super::noise::{Noise, TEXT_RUN_SUSPECT, longest_text_run};
 
+/// A configuration, and 4 KiB for each of 1,024 shards. A larger file is not decoded.
+const DIRECTORY_BYTES_MAX: usize = 6 << 20;
+
 #[derive(Default)]
 pub struct Tally {
     pub seats: BTreeMap<(ClusterId, ShardId, AcceptorId), Holdings>,
@@ -86,7 +89,8 @@ impl Tally {
     /// acceptor may know.
     pub fn add_directory(&mut self, name: &Path, written: SystemTime, bytes: &[u8]) -> bool {
         let is_named_so = name.file_stem().is_some_and(|it| it == net::DIRECTORY_FILE);
-        let found = is_named_so.then(|| net::decode_directory(bytes)).flatten();
+        let may_be = is_named_so && bytes.len() <= DIRECTORY_BYTES_MAX;
+        let found = may_be.then(|| net::decode_directory(bytes)).flatten();
         let Some(directory) = found.filter(Directory::is_public) else { return false };
         self.file_times.push(written);
         self.label_bytes += bytes.len() as u64;

@@ -1,0 +1,12 @@
+# PV5: one folder took `recover` to gigabytes
+
+**How it showed.** A hard state of 16 MiB with a right checksum took `recover` to 2.8 GB.
+
+**Cause.** The file was read whole and decoded without a limit, and held the list of [PV3](a-directory-from-an-acceptor.md).
+
+**Fix.** That list is limited. Only the first 4 MiB of a hard state are read, which is twice what a promise could repeat of it. An entry's head has at most
+512 bytes, and `inspect` decodes no `directory` over 6 MiB.
+
+**Tests.** `TestHostileHardStateDoesNotExhaustRecover`, and `crates/fuzz-targets/tests/growth.rs`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 //! The [`Catalog`] is what a log and its readers share: which file holds which synced entries.
 //!
-//! It costs 48 bytes a segment. Open files and their tables are a cache of bounded size.
+//! It costs 56 bytes a segment. Open files and their tables are a cache of bounded size.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -48,7 +48,7 @@ pub struct Tail {
 
 pub struct Opened {
     pub file: Arc<dyn File>,
-    pub serial: u64,
+    pub name: Name,
     pub table: Table,
 }
 
@@ -161,8 +161,8 @@ impl Catalog {
 
 impl Tail {
     pub fn empty(name: Name, file: Arc<dyn File>) -> Self {
-        let Name { first, serial, .. } = name;
-        Self { first, opened: Opened { file, serial, table: Table::empty_at(first) }, bytes: 0 }
+        let first = name.first;
+        Self { first, opened: Opened { file, name, table: Table::empty_at(first) }, bytes: 0 }
     }
 }
 

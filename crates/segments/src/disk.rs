@@ -54,8 +54,10 @@ pub trait Disk: Send + Sync {
 
     fn sync_names(&self) -> io::Result<()>;
 
-    /// Keeps the files retired so far from passing to new ones.
-    fn disown_retired(&self) {}
+    /// Bits that nobody can foresee, for a [`Salt`](crate::Salt).
+    fn random(&self) -> io::Result<u64> {
+        Ok(getrandom::u64()?)
+    }
 }
 
 pub trait File: Send + Sync {

@@ -1,16 +1,19 @@
 //! How an entry lies in a file: a [`Header`], then the caller's bytes.
 //!
 //! ```text
-//! magic 4 | number 8 | unsynced before it 4 | length 4 | payload's checksum 4 | header's checksum 4
+//! magic 4 | number 8 | unsynced before it 4 | length 4 | payload's checksum 4 | header's MAC 8
 //! ```
 //!
-//! The header's checksum also covers its [`Spot`], so neither a misdirected write, nor a payload
-//! that quotes a segment, nor what a recycled file held before can pass for an entry.
+//! The header's MAC also covers its [`Spot`], so neither a misdirected write, nor a payload
+//! that imitates an entry, nor what a recycled file held before can pass for an entry.
 
 use aligned_vec::{AVec, RuntimeAlign};
 use bytes::{Buf, BufMut, Bytes};
 
-pub const HEADER_BYTES: usize = 28;
+use crate::name::Name;
+use crate::{MAC_BYTES, Salt};
+
+pub const HEADER_BYTES: usize = 32;
 const MAGIC: [u8; 4] = [0xb1, 0x1d, 0x10, 0x96];
 
 /// With as much again for the rest of the segment, offsets still fit in 32 bits.
@@ -23,6 +26,7 @@ pub type Blocks = AVec<u8, RuntimeAlign>;
 #[derive(Clone, Copy)]
 pub struct Spot {
     pub serial: u64,
+    pub salt: Salt,
     pub offset: u32,
 }
 
@@ -35,12 +39,18 @@ pub struct Header {
     checksum: u32,
 }
 
+impl Spot {
+    fn context(self) -> [u64; 2] {
+        [self.serial, self.offset.into()]
+    }
+}
+
 impl Header {
     /// Reads the header that `bytes` starts with.
     pub fn parse(bytes: &[u8], spot: Spot) -> Option<Self> {
-        let (covered, mut stored) = bytes.get(..HEADER_BYTES)?.split_at(HEADER_BYTES - 4);
-        Self::parse_unchecked(covered)
-            .filter(|_| stored.get_u32_le() == header_checksum(covered, spot))
+        let header = bytes.get(..HEADER_BYTES)?;
+        Self::parse_unchecked(header)
+            .filter(|_| spot.salt.verify(&spot.context(), header).is_some())
     }
 
     /// The next header whose payload is intact, whichever file it was written for. Payloads that
@@ -75,13 +85,10 @@ impl Header {
     }
 
     /// Each header at or after `from` in a whole file, with its offset.
-    pub fn search(file: &[u8], serial: u64, from: usize) -> impl Iterator<Item = (usize, Self)> {
+    pub fn search(file: &[u8], name: Name, from: usize) -> impl Iterator<Item = (usize, Self)> {
         let rest = file.get(from..).unwrap_or_default();
         memchr::memchr_iter(MAGIC[0], rest).filter_map(move |at| {
-            Some((
-                from + at,
-                Self::parse(&rest[at..], Spot { serial, offset: (from + at) as u32 })?,
-            ))
+            Some((from + at, Self::parse(&rest[at..], name.spot((from + at) as u32))?))
         })
     }
 
@@ -109,14 +116,14 @@ pub fn header(
     pieces.iter().for_each(|piece| checksum.update(piece.as_ref()));
 
     let mut header = [0; HEADER_BYTES];
-    let (covered, mut stored) = header.split_at_mut(HEADER_BYTES - 4);
+    let (covered, mac) = header.split_at_mut(HEADER_BYTES - MAC_BYTES);
     let mut fields = &mut *covered;
     fields.put_slice(&MAGIC);
     fields.put_u64_le(number);
     fields.put_u32_le(u32::try_from(number - synced).expect("a new segment starts with a sync"));
     fields.put_u32_le(length as u32);
     fields.put_u32_le(checksum.finalize());
-    stored.put_u32_le(header_checksum(covered, spot));
+    mac.copy_from_slice(&spot.salt.mac(&spot.context(), covered));
     header
 }
 
@@ -124,11 +131,4 @@ pub fn header(
 pub fn decode(frame: &Bytes, spot: Spot, number: u64) -> Option<Bytes> {
     let header = Header::parse(frame, spot).filter(|header| header.number == number)?;
     Some(frame.slice_ref(header.payload(frame)?))
-}
-
-fn header_checksum(covered: &[u8], spot: Spot) -> u32 {
-    let mut hasher = crc32fast::Hasher::new_with_initial(spot.offset);
-    hasher.update(&spot.serial.to_le_bytes());
-    hasher.update(covered);
-    hasher.finalize()
 }

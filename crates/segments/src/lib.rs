@@ -7,10 +7,12 @@
 //! reach an entry that was synced before it. A file's name says which entries it is good for:
 //!
 //! ```text
-//! 0000-0600.1.v1.segment    entry | entry | padding | entry | ... | offset table
-//! 0217-0218.3.v1.segment    a second copy of entry 217, written by `repair`
-//! 0600-open.2.v1.segment    the tail: the only file that grows, and the only one read on opening
+//! 0000-0600.1.SALT.v2.segment    entry | entry | padding | entry | ... | offset table
+//! 0217-0218.3.SALT.v2.segment    a second copy of entry 217, written by `repair`
+//! 0600-open.2.SALT.v2.segment    the tail: the only file that grows, and the only one read on opening
 //! ```
+//!
+//! Every header and table carries a MAC under its file's random [`Salt`].
 //!
 //! # Recovery
 //!
@@ -20,14 +22,15 @@
 //! | Flipped bit among the entries of the very last sync | The same: the two cannot be told apart | Ends before it |
 //! | Flipped bit earlier in the tail | A bad entry, but a later one says that it had been synced | That entry alone is [`Error::Damaged`] |
 //! | Flipped bit in an old segment | A checksum fails, or the disk reports a read error | That entry alone is damaged |
-//! | Damaged entry header | Its checksum fails | The table, or a search, finds the next; that entry alone is damaged |
-//! | Damaged or absent offset table | Its checksum fails | Rebuilds it from the entries' headers |
+//! | Damaged entry header | Its MAC fails | The table, or a search, finds the next; that entry alone is damaged |
+//! | Damaged or absent offset table | Its MAC fails | Rebuilds it from the entries' headers |
 //! | Missing first segment | The span starts later than the caller expects | Damaged, after [`Log::expect_from`] |
 //! | Missing middle segment | A gap between names | Its entries are damaged; see [`Reader::gaps`] |
 //! | Missing last segment | No tail | Ends earlier, like an old copy of the folder |
 //! | Segment of another format version | Its name | [`Error::Foreign`]; changes nothing |
 //! | Another file's contents under a segment's name | No entry has its number and place | Its entries are damaged |
-//! | A recycled file's old entries, beyond the new | Their checksums are for another file | Ends before them |
+//! | A recycled file's old entries, beyond the new | Their MACs are for another file | Ends before them |
+//! | A payload that looks like an entry, laid bare by recycling or a torn write | Its author did not know the salt | Passes over it |
 //! | Two copies of the folder, mixed | Two files with one serial number | [`Error::Mixed`]; changes nothing |
 //! | Any other file | Its name | Leaves it alone |
 //! | Crash during a truncation | Names reach past the start of the tail | Finishes it |
@@ -46,6 +49,7 @@ mod name;
 mod reader;
 mod reclaimer;
 mod recover;
+mod salt;
 mod seal;
 mod table;
 mod writer;
@@ -58,8 +62,10 @@ pub use carve::{Piece, PieceKind, carve};
 pub use disk::MemoryDisk;
 pub use disk::{Disk, File, RealDisk, WriteBuffer};
 pub use log::{Log, Options};
+pub use name::check_name;
 pub use reader::{Found, Reader};
 pub use reclaimer::Reclaimer;
+pub use salt::{MAC_BYTES, Salt, without_salt};
 pub use writer::FileWriter;
 
 pub type Result<T> = std::result::Result<T, Error>;
@@ -72,9 +78,9 @@ pub enum Error {
     PastEnd,
     #[error("entries {entries:?} of the log are damaged or missing")]
     Damaged { entries: Range<u64> },
-    #[error("{name} is not in the format that this version of blindlog reads")]
+    #[error("{} is not in the format that this version of blindlog reads", without_salt(name))]
     Foreign { name: String },
-    #[error("{} and {} cannot belong to one log: was a copy restored on top of another?", names[0], names[1])]
+    #[error("{} and {} cannot belong to one log: was a copy restored on top of another?", without_salt(&names[0]), without_salt(&names[1]))]
     Mixed { names: [String; 2] },
     #[error("the disk is full")]
     Full,

@@ -7,11 +7,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::catalog::{Segment, Tail};
-use crate::frame::{self, PAYLOAD_BYTES_MAX, Spot};
+use crate::frame::{self, PAYLOAD_BYTES_MAX};
 use crate::name::Name;
 use crate::recover::Recovered;
 use crate::seal::{add_table, settle, write_copy};
-use crate::{Disk, Error, FileWriter, Reader, Reclaimer, Result};
+use crate::{Disk, Error, FileWriter, Reader, Reclaimer, Result, Salt};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -35,8 +35,6 @@ pub struct Log {
 impl Log {
     /// Recovers the log, reading only its tail. All that it then holds is durable.
     pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
-        // An earlier log in this folder may have used the serial numbers that this one will.
-        disk.disown_retired();
         let mut recovered = Recovered::read_durably(&*disk)?;
         let (tail, file) = recovered.repair(&*disk)?;
         recovered.catalog.next_serial = tail.serial + 1;
@@ -78,8 +76,7 @@ impl Log {
                 log.roll()?;
             }
             let (offset, number) = (log.writer.offset(), log.span().end);
-            let spot = Spot { serial: log.tail.serial, offset };
-            log.writer.put(&frame::header(spot, number, log.span.end, pieces))?;
+            log.writer.put(&frame::header(log.tail.spot(offset), number, log.span.end, pieces))?;
             pieces.iter().try_for_each(|piece| log.writer.put(piece.as_ref()))?;
             log.unsynced.push(offset..log.writer.offset());
             Ok(())
@@ -218,11 +215,12 @@ impl Log {
         let segment = Segment {
             name: self.tail,
             end,
-            bytes: add_table(&*disk, &**self.writer.file(), &table)?,
+            bytes: add_table(&*disk, &**self.writer.file(), self.tail, &table)?,
         };
         let segment = settle(&*disk, segment)?.expect("the tail has entries");
 
-        self.tail = Name { first: end, end: None, serial: self.take_serial() };
+        let (serial, salt) = (self.take_serial(), Salt::draw(&*disk)?);
+        self.tail = Name { first: end, end: None, serial, salt };
         self.writer.switch_to(disk.create(&self.tail.to_string(), self.segment_bytes)?);
         disk.sync_names()?;
         let mut catalog = self.reader.catalog.lock();

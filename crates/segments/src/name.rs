@@ -2,23 +2,30 @@
 
 use std::fmt;
 
-use crate::{Error, Result};
+use crate::frame::Spot;
+use crate::{Error, Result, Salt};
 
 const EXTENSION: &str = ".segment";
 
 /// Kept in the name, where a flipped bit cannot pass for another version.
-const VERSION: &str = "v1";
+const VERSION: &str = "v2";
 
 /// Far beyond any real log, and far enough from overflow.
 const NUMBER_MAX: u64 = u64::MAX / 2;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Name {
     pub first: u64,
     /// `None` for the tail. The file may hold later entries, which were truncated or never synced.
     pub end: Option<u64>,
     /// Counts the files of the log, and stays the same when one is renamed.
     pub serial: u64,
+    pub salt: Salt,
+}
+
+/// Fails if this is the name of a segment in another format.
+pub fn check_name(name: &str) -> Result<()> {
+    Name::parse(name).map(drop)
 }
 
 impl Name {
@@ -33,21 +40,27 @@ impl Name {
                 "open" => None,
                 digits => Some(number(digits)?),
             };
-            Some(Self { first: number(first)?, end, serial: number(rest.next()?)? })
+            let (serial, salt) = (number(rest.next()?)?, Salt::from_hex(rest.next()?)?);
+            Some(Self { first: number(first)?, end, serial, salt })
         };
         match name() {
             Some(name) if name.to_string() == text => Ok(Some(name)),
             _ => Err(Error::Foreign { name: text.into() }),
         }
     }
+
+    pub fn spot(&self, offset: u32) -> Spot {
+        Spot { serial: self.serial, salt: self.salt, offset }
+    }
 }
 
 impl fmt::Display for Name {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { first, end, serial } = self;
+        let Self { first, end, serial, salt } = self;
+        let rest = format!("{serial}.{}.{VERSION}{EXTENSION}", salt.to_hex());
         match end {
-            Some(end) => write!(f, "{first:016}-{end:016}.{serial}.{VERSION}{EXTENSION}"),
-            None => write!(f, "{first:016}-open.{serial}.{VERSION}{EXTENSION}"),
+            Some(end) => write!(f, "{first:016}-{end:016}.{rest}"),
+            None => write!(f, "{first:016}-open.{rest}"),
         }
     }
 }

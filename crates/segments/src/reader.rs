@@ -8,7 +8,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::catalog::{Catalog, Opened, Segment};
-use crate::frame::{self, HEADER_BYTES, Spot};
+use crate::frame::{self, HEADER_BYTES};
+use crate::name::Name;
 use crate::recover::Recovered;
 use crate::table::Table;
 use crate::{Disk, Error, File, Result};
@@ -35,7 +36,7 @@ enum Cache {
 /// Where one file holds some consecutive entries.
 struct Place {
     file: Arc<dyn File>,
-    serial: u64,
+    name: Name,
     first: u64,
     bounds: Vec<u32>,
     /// Where the file's last entry ends.
@@ -207,7 +208,7 @@ impl Reader {
         let place = move |opened: &Opened, end: u64| {
             let bounds = opened.table.bounds(first..entries.end.min(end), bytes_max)?.to_vec();
             let (file, end_offset) = (opened.file.clone(), opened.table.end_offset());
-            Some(Place { file, serial: opened.serial, first, bounds, end_offset })
+            Some(Place { file, name: opened.name, first, bounds, end_offset })
         };
         let mut tried = 0;
         let mut next = move || loop {
@@ -235,7 +236,7 @@ impl Reader {
             file => file?,
         };
         let table = Table::load(&*file, segment.name, self.disk.block_bytes())?;
-        let opened = Arc::new(Opened { file, serial: segment.name.serial, table });
+        let opened = Arc::new(Opened { file, name: segment.name, table });
         let mut catalog = self.catalog.lock();
         // Keeping a file open that was just trimmed would keep its bytes on the disk.
         if catalog.generation == generation {
@@ -275,7 +276,7 @@ impl Place {
         let within = |bound: u32| bytes.len().min((bound - start) as usize);
         let decode = |(number, bounds): (u64, &[u32])| {
             let frame = bytes.slice(within(bounds[0])..within(bounds[1]));
-            frame::decode(&frame, Spot { serial: self.serial, offset: bounds[0] }, number)
+            frame::decode(&frame, self.name.spot(bounds[0]), number)
         };
         (self.first..).zip(self.bounds.windows(2)).map(decode).collect()
     }

@@ -8,7 +8,7 @@ use crate::catalog::{Catalog, Segment, Tail};
 use crate::name::Name;
 use crate::seal::{add_table, settle};
 use crate::table::{Scan, Table};
-use crate::{Disk, Error, File, Result};
+use crate::{Disk, Error, File, Result, Salt};
 
 pub struct Recovered {
     /// Until the repair, it has the old tail among its sealed segments, under the old name.
@@ -50,12 +50,13 @@ impl Recovered {
         disk.sync_names()?;
 
         // The old tail's name marks where the others end, so it stays until a new one does that.
-        let tail = Name { first: end, end: None, serial: self.next_serial };
+        let tail =
+            Name { first: end, end: None, serial: self.next_serial, salt: Salt::draw(disk)? };
         let file = disk.open_to_write(&tail.to_string())?;
         disk.sync_names()?;
         if let Some((mut segment, (_, table))) = old_tail {
             let file = disk.open_to_write(&segment.name.to_string())?;
-            segment.bytes = add_table(disk, &*file, &table)?;
+            segment.bytes = add_table(disk, &*file, segment.name, &table)?;
             self.settle(disk, segment)?;
             disk.sync_names()?;
         }

@@ -5,19 +5,19 @@ use std::io::{self, ErrorKind};
 use bytes::Bytes;
 
 use crate::catalog::Segment;
-use crate::frame::{self, Blocks, Spot};
+use crate::frame::{self, Blocks};
 use crate::name::Name;
 use crate::table::Table;
-use crate::{Disk, Error, File, Reader, Result};
+use crate::{Disk, Error, File, Reader, Result, Salt};
 
 /// A recycled file that is too long by no more than this part is padded with zeros instead of cut:
 /// freeing even a few blocks can hold up the whole device.
 const PADDING_MAX_DIVISOR: u64 = 32;
 
 /// Ends a segment's file with its table, if there is room for one. Returns the file's length.
-pub fn add_table(disk: &dyn Disk, file: &dyn File, table: &Table) -> Result<u64> {
+pub fn add_table(disk: &dyn Disk, file: &dyn File, name: Name, table: &Table) -> Result<u64> {
     let mut blocks = Blocks::new(disk.block_bytes());
-    table.encode(&mut blocks, disk.block_bytes());
+    table.encode(name, &mut blocks, disk.block_bytes());
     let offset = u64::from(table.end_offset()).next_multiple_of(disk.block_bytes() as u64);
     // The table must end the file. Beyond it lies only a torn write, or a recycled file's past.
     let end = offset + blocks.len() as u64;
@@ -27,7 +27,7 @@ pub fn add_table(disk: &dyn Disk, file: &dyn File, table: &Table) -> Result<u64>
     } else if excess > 0 {
         blocks.clear();
         blocks.resize(excess.next_multiple_of(disk.block_bytes() as u64) as usize, 0);
-        table.encode(&mut blocks, disk.block_bytes());
+        table.encode(name, &mut blocks, disk.block_bytes());
     }
     match file.write_at(offset, &blocks).map_err(Error::from) {
         Ok(()) => file.sync()?,
@@ -56,16 +56,16 @@ pub fn write_copy(log: &Reader, first: u64, entries: &[Vec<Bytes>]) -> Result<()
     }
     let disk = log.disk.clone();
     let (mut blocks, mut table) = (Blocks::new(disk.block_bytes()), Table::empty_at(first));
-    let name = Name { first, end: Some(first), serial: log.catalog.lock().take_serial() };
+    let (salt, serial) = (Salt::draw(&*disk)?, log.catalog.lock().take_serial());
+    let name = Name { first, end: Some(first), serial, salt };
     let length = |blocks: &Blocks| u32::try_from(blocks.len()).expect("a copy is a few MB");
     for (number, pieces) in (first..).zip(entries) {
         let offset = length(&blocks);
-        let spot = Spot { serial: name.serial, offset };
-        blocks.extend_from_slice(&frame::header(spot, number, first, pieces));
+        blocks.extend_from_slice(&frame::header(name.spot(offset), number, first, pieces));
         pieces.iter().for_each(|piece| blocks.extend_from_slice(piece));
         table.push(offset..length(&blocks));
     }
-    table.encode(&mut blocks, disk.block_bytes());
+    table.encode(name, &mut blocks, disk.block_bytes());
     let file = disk.open_to_write(&name.to_string())?;
     file.write_at(0, &blocks)?;
     file.sync()?;

@@ -1,21 +1,22 @@
 //! A [`Table`] says where each entry of one segment starts. It ends a sealed segment's file:
 //!
 //! ```text
-//! padding | offset 4 | offset 4 | ... | end of the last entry 4 | entries 4 | checksum 4
+//! padding | offset 4 | offset 4 | ... | end of the last entry 4 | entries 4 | checksum 4 | MAC 8
 //! ```
 //!
-//! It is only a shortcut: [`Scan`] works it out again from the entries' headers.
+//! It is only a shortcut: [`Scan`] works it out again from the entries' headers. The checksum is
+//! for [`carve`](crate::carve), which knows no salt.
 
 use std::io;
 use std::ops::Range;
 
 use bytes::{Buf, BufMut};
 
-use crate::File;
 use crate::frame::{Blocks, HEADER_BYTES, Header};
 use crate::name::Name;
+use crate::{File, MAC_BYTES};
 
-const FOOTER_BYTES: u64 = 8;
+const FOOTER_BYTES: u64 = 8 + MAC_BYTES as u64;
 
 #[derive(Clone)]
 pub struct Table {
@@ -40,7 +41,7 @@ impl Table {
 
     /// Loads the table of a sealed segment.
     pub fn load(file: &dyn File, name: Name, block_bytes: usize) -> io::Result<Self> {
-        match Self::read_stored(file, name.first) {
+        match Self::read_stored(file, name) {
             Ok(Some(table)) => Ok(table),
             Ok(None) | Err(_) => Ok(Scan::of(file, name, block_bytes)?.table),
         }
@@ -76,26 +77,27 @@ impl Table {
     }
 
     /// Adds the table to `blocks`, so that it ends where a block ends.
-    pub fn encode(&self, blocks: &mut Blocks, block_bytes: usize) {
+    pub fn encode(&self, name: Name, blocks: &mut Blocks, block_bytes: usize) {
         let mut bytes = Vec::with_capacity(self.memory_bytes() + FOOTER_BYTES as usize);
         self.bounds.iter().for_each(|&bound| bytes.put_u32_le(bound));
         bytes.put_u32_le(self.bounds.len() as u32 - 1);
         bytes.put_u32_le(checksum(self.first, &bytes));
+        bytes.extend(name.salt.mac(&context(name), &bytes));
         blocks.resize((blocks.len() + bytes.len()).next_multiple_of(block_bytes) - bytes.len(), 0);
         blocks.extend_from_slice(&bytes);
     }
 
     /// The length of the table that ends `bytes`, if there is one for the entries below `end`.
     pub fn bytes_ending(bytes: &[u8], end: u64) -> Option<usize> {
-        let (covered, stored) = bytes.split_last_chunk()?;
+        let (covered, stored) = bytes.split_last_chunk::<MAC_BYTES>()?.0.split_last_chunk()?;
         let entries = u32::from_le_bytes(*covered.last_chunk()?);
         let table = &covered[covered.len().checked_sub((entries as usize + 2) * 4)?..];
         let is_intact =
             checksum(end.checked_sub(entries.into())?, table) == u32::from_le_bytes(*stored);
-        is_intact.then_some(table.len() + stored.len())
+        is_intact.then_some(table.len() + stored.len() + MAC_BYTES)
     }
 
-    fn read_stored(file: &dyn File, first: u64) -> io::Result<Option<Self>> {
+    fn read_stored(file: &dyn File, name: Name) -> io::Result<Option<Self>> {
         let length = file.length()?;
         let Some(footer_at) = length.checked_sub(FOOTER_BYTES) else { return Ok(None) };
         let footer = file.read_at(footer_at, FOOTER_BYTES as usize)?;
@@ -104,19 +106,17 @@ impl Table {
         let Some(table_at) = footer_at.checked_sub(bounds_bytes) else { return Ok(None) };
 
         let bytes = file.read_at(table_at, (length - table_at) as usize)?;
-        let (words, _) = bytes.as_chunks();
-        let mut bounds: Vec<u32> = words.iter().copied().map(u32::from_le_bytes).collect();
-        let intact = bounds.pop().is_some_and(|stored| {
-            stored == checksum(first, &bytes[..bounds.len() * 4]) && bounds.pop() == Some(entries)
-        });
+        let Some(covered) = name.salt.verify(&context(name), &bytes) else { return Ok(None) };
+        let words = covered.as_chunks().0.iter().take(entries as usize + 1);
+        let bounds: Vec<u32> = words.copied().map(u32::from_le_bytes).collect();
         let sane = bounds.is_sorted() && bounds.last().is_some_and(|&end| table_at >= end.into());
-        Ok((intact && sane).then_some(Self { first, bounds }))
+        Ok(sane.then_some(Self { first: name.first, bounds }))
     }
 }
 
 impl Scan {
     pub fn of(file: &dyn File, name: Name, block_bytes: usize) -> io::Result<Self> {
-        let Name { first, serial, .. } = name;
+        let first = name.first;
         let bytes = read_around_errors(file)?;
         let mut scan = Self { table: Table::empty_at(first), damaged: Vec::new(), synced: first };
         let mut at = 0;
@@ -131,7 +131,7 @@ impl Scan {
                     None => false,
                 }
             };
-            let Some((start, header)) = Header::search(&bytes, serial, at).find(plausible) else {
+            let Some((start, header)) = Header::search(&bytes, name, at).find(plausible) else {
                 return Ok(scan);
             };
             for lost in expected..header.number {
@@ -160,6 +160,11 @@ fn read_around_errors(file: &dyn File) -> io::Result<Vec<u8>> {
         }
         Ok(bytes)
     })
+}
+
+/// The word in the middle is no offset, so a header's MAC cannot serve for a table.
+fn context(name: Name) -> [u64; 3] {
+    [name.serial, u64::MAX, name.first]
 }
 
 fn checksum(first: u64, bytes: &[u8]) -> u32 {

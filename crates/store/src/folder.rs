@@ -63,6 +63,7 @@ impl Folder {
     pub fn open(&self) -> Result<Store> {
         let mut opened = self.opened.lock();
         close(&mut opened);
+        self.check_format()?;
         let checkpoint = self.index.load()?;
         if let Some(&Mark { cluster, shard, .. }) = checkpoint.as_ref().map(|saved| saved.mark())
             && (cluster, shard) != (self.options.cluster, self.options.shard)
@@ -87,8 +88,17 @@ impl Folder {
     pub fn start_over(&self, start: Slot) -> Result<Store> {
         let mut opened = self.opened.lock();
         close(&mut opened);
+        self.check_format()?;
         let (log, checkpoint) = self.create(start)?;
         self.resume(log, checkpoint, &mut opened)
+    }
+
+    /// Another release's files must not be taken for damage, which would have them erased.
+    fn check_format(&self) -> Result<()> {
+        for (name, _) in self.disk.list()? {
+            segments::check_name(&name).and(values::check_name(&name))?;
+        }
+        Ok(())
     }
 
     /// The index goes first and comes back last: without it, nothing here passes for a store.

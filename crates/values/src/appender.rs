@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use paxos::{Address, Slot};
-use segments::{FileWriter, Result};
+use segments::{FileWriter, Result, Salt};
 
 use crate::Values;
 use crate::file::ValueFile;
@@ -84,7 +84,8 @@ impl Appender {
 
     pub(crate) fn begin(&mut self, first: Slot, end: End, expected_bytes: u64) -> Result<()> {
         let shared = &self.values.0;
-        let name = Name { first, end, serial: shared.take_serial() };
+        let (serial, salt) = (shared.take_serial(), Salt::draw(&*shared.folder.disk)?);
+        let name = Name { first, end, serial, salt };
         let handle = shared.folder.disk.create(&name.to_string(), expected_bytes)?;
         match &mut self.writer {
             Some(writer) => writer.switch_to(handle),
@@ -104,7 +105,7 @@ impl Appender {
     pub(crate) fn put(&mut self, address: Address, pieces: &[&[u8]]) -> Result<()> {
         let (output, writer) =
             self.output.as_mut().zip(self.writer.as_mut()).expect("it has begun");
-        output.cells.push(format::put_frame(address, pieces, output.file.salt, writer)?);
+        output.cells.push(format::put_frame(address, pieces, output.file.id, writer)?);
         Ok(())
     }
 
@@ -116,7 +117,7 @@ impl Appender {
         else {
             return Ok(None);
         };
-        let trailer = format::put_table(&cells, file.salt, &*self.values.0.folder.disk, writer)?;
+        let trailer = format::put_table(&cells, file.id, &*self.values.0.folder.disk, writer)?;
         let mut state = file.state.write();
         state.bytes = writer.file().length()?;
         state.use_table(trailer);

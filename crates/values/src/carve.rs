@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use paxos::Address;
 
-use crate::format::{self, Cell, HEADER_BYTES, Salt, TRAILER_BYTES};
+use crate::format::{self, Cell, HEADER_BYTES, TRAILER_BYTES};
 use crate::name::Name;
 
 pub struct Piece {
@@ -47,6 +47,5 @@ pub fn carve(file: &[u8]) -> Vec<Piece> {
 
 /// Whether the file of this name, which begins with `start`, was written under `owner`.
 pub fn is_owned_by(owner: u64, name: &str, start: &[u8]) -> bool {
-    Name::parse(name)
-        .is_some_and(|it| format::parse_header(start, 0, Salt(owner, it.serial)).is_some())
+    Name::parse(name).is_some_and(|it| format::parse_header(start, 0, it.id(owner)).is_some())
 }

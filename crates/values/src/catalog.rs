@@ -11,14 +11,17 @@ use paxos::{Address, Slot};
 use segments::{Disk, Result};
 
 use crate::file::{Folder, Located, ValueFile};
-use crate::name::{End, Name};
+use crate::name::{End, Name, check_name};
 
 /// Few enough that several shards stay within a process's usual limit of descriptors.
 const OPEN_FILES_MAX: NonZeroUsize = NonZeroUsize::new(128).unwrap();
 
+/// With as much again for the rest of a slot and the table, offsets still fit in 32 bits.
+const FILE_BYTES_MAX: u64 = 1 << 30;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
-    /// A new file is begun once the last has this many bytes.
+    /// A new file is begun once the last has this many bytes, or 1 GiB.
     pub file_bytes: u64,
     /// Stands for whose values these are. Files that were written under another hold nothing.
     pub owner: u64,
@@ -61,13 +64,13 @@ struct Closed {
 impl Values {
     /// All that it then holds is durable.
     pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
-        // An earlier run may have used the serial numbers that this one will.
-        disk.disown_retired();
         let (values, unfinished) = Self::list(disk, options)?;
         let folder = &values.0.folder;
         for (file, name) in &unfinished {
             if name.end == End::Open {
-                file.load(&*folder.disk.open_to_write(&name.to_string())?)?;
+                let handle = folder.disk.open_to_write(&name.to_string())?;
+                file.load(&*handle)?;
+                file.cut(&*handle, folder.disk.block_bytes())?;
             }
             file.close_at(file.end(), folder)?;
         }
@@ -81,7 +84,7 @@ impl Values {
         let (values, mut unfinished) = Self::list(disk, options)?;
         unfinished.retain(|(_, name)| name.end == End::Open);
         for (file, name) in &unfinished {
-            values.0.folder.open(*name)?.map(|handle| file.load(&*handle)).transpose()?;
+            values.0.folder.open(*name, file.id)?.map(|handle| file.load(&*handle)).transpose()?;
         }
         unfinished.iter().for_each(|(file, _)| values.0.update(file));
         Ok(values)
@@ -137,13 +140,15 @@ impl Values {
 
     /// With the closed files in its catalog, and the others beside it.
     fn list(disk: Arc<dyn Disk>, options: Options) -> Result<(Self, Unfinished)> {
-        let names = disk.list()?.into_iter();
+        let names = disk.list()?;
+        names.iter().try_for_each(|(name, _)| check_name(name))?;
+        let names = names.into_iter();
         let mut names =
             Vec::from_iter(names.filter_map(|(name, bytes)| Some((Name::parse(&name)?, bytes))));
         names.sort_by_key(|(name, _)| (name.first, name.serial));
         let values = Self(Arc::new(Shared {
             folder: Folder { disk, handles: Mutex::new(LruCache::new(OPEN_FILES_MAX)) },
-            options,
+            options: Options { file_bytes: options.file_bytes.min(FILE_BYTES_MAX), ..options },
             catalog: RwLock::default(),
             restructuring: Mutex::default(),
             next_serial: names.iter().map(|(name, _)| name.serial + 1).max().unwrap_or(0).into(),

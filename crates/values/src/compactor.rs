@@ -258,7 +258,7 @@ impl Compactor {
             let frame = blocks[..length].get((copy.cell.frame().start - start) as usize..);
             // It may be larger than the buffer, or lie beside a bad sector.
             let alone;
-            let payload = match copy.cell.payload(frame.unwrap_or_default(), source.file.salt) {
+            let payload = match copy.cell.payload(frame.unwrap_or_default(), source.file.id) {
                 Some(payload) => Some(payload),
                 None => {
                     alone = self.values.read_once(std::slice::from_ref(&copy));

@@ -9,18 +9,18 @@ use parking_lot::{Mutex, RwLock};
 use paxos::{Address, Slot};
 use segments::{Disk, File, Result};
 
-use crate::format::{self, BLOCK_CELLS, Cell, HEADER_BYTES, Salt, TRAILER_BYTES, Trailer};
+use crate::format::{self, BLOCK_CELLS, Cell, FileId, TRAILER_BYTES, Trailer};
 use crate::name::{End, Name};
 
 /// The disk, and the files of it that were read last.
 pub(crate) struct Folder {
     pub disk: Arc<dyn Disk>,
-    pub handles: Mutex<LruCache<u64, Arc<dyn File>>>,
+    pub handles: Mutex<LruCache<FileId, Arc<dyn File>>>,
 }
 
 pub(crate) struct ValueFile {
     pub first: Slot,
-    pub salt: Salt,
+    pub id: FileId,
     /// Held to open the file by its name, and exclusively to change that name.
     pub state: RwLock<State>,
 }
@@ -65,15 +65,11 @@ impl ValueFile {
         let table = if bytes == 0 { Table::InMemory(Vec::new()) } else { Table::Unread };
         let state =
             State { name: Some(name), end, bytes, live_bytes: bytes, table, dead: Vec::new() };
-        Arc::new(Self {
-            first: name.first,
-            salt: Salt(owner, name.serial),
-            state: RwLock::new(state),
-        })
+        Arc::new(Self { first: name.first, id: name.id(owner), state: RwLock::new(state) })
     }
 
     pub fn serial(&self) -> u64 {
-        self.salt.1
+        self.id.serial
     }
 
     pub fn end(&self) -> Slot {
@@ -89,7 +85,7 @@ impl ValueFile {
         loop {
             let state = self.state.read();
             let Some(name) = state.name else { return Ok(None) };
-            let Some(handle) = folder.open(name)? else {
+            let Some(handle) = folder.open(name, self.id)? else {
                 drop(state);
                 // So compaction drops it, and it stops counting against a quota.
                 self.state.write().live_bytes = 0;
@@ -97,7 +93,7 @@ impl ValueFile {
             };
             let named = Address::all_of(self.first..state.end);
             let range = range.start.max(named.start)..range.end.min(named.end);
-            let Some((skipped, cells)) = state.table.cells(range, &*handle, self.salt) else {
+            let Some((skipped, cells)) = state.table.cells(range, &*handle, self.id) else {
                 drop(state);
                 self.load(&*handle)?;
                 continue;
@@ -116,7 +112,7 @@ impl ValueFile {
         let length = handle.length()?;
         let (trailer, cells) = match self.read_table(handle, length) {
             Some((trailer, cells)) => (Some(trailer), cells),
-            None => (None, format::scan(&read_all(handle, length), self.salt)),
+            None => (None, format::scan(&read_all(handle, length), self.id)),
         };
         if is_open {
             state.end = cells.last().map_or(self.first, |last| last.address.slot + 1);
@@ -129,6 +125,21 @@ impl ValueFile {
         Ok(())
     }
 
+    /// Durably drops what lies beyond the last frame of a file that has no table: a torn write, or
+    /// a recycled file's past, with records that have since been deleted.
+    pub fn cut(&self, handle: &dyn File, block_bytes: usize) -> Result<()> {
+        let mut state = self.state.write();
+        let Table::InMemory(cells) = &state.table else { return Ok(()) };
+        // Cutting within a block would write that block again.
+        let end = cells.last().map(|last| last.frame().end.next_multiple_of(block_bytes as u64));
+        if let Some(end) = end.filter(|&end| end < state.bytes) {
+            handle.shorten(end)?;
+            handle.sync()?;
+            state.bytes = end;
+        }
+        Ok(())
+    }
+
     /// Gives it a name that ends at `end`, or deletes it if that leaves nothing. Not yet durable.
     pub fn close_at(&self, end: Slot, folder: &Folder) -> Result<()> {
         let mut state = self.state.write();
@@ -137,7 +148,7 @@ impl ValueFile {
         match new {
             Some(new) => unless_missing(folder.disk.rename(&old.to_string(), &new.to_string()))?,
             None => {
-                (state.name, _) = (None, folder.handles.lock().pop(&old.serial));
+                (state.name, _) = (None, folder.handles.lock().pop(&self.id));
                 drop(state);
                 return Ok(unless_missing(folder.disk.retire(&old.to_string()))?);
             }
@@ -148,20 +159,14 @@ impl ValueFile {
 
     fn read_table(&self, handle: &dyn File, length: u64) -> Option<(Trailer, Vec<Cell>)> {
         let end = read(handle, length.saturating_sub(TRAILER_BYTES as u64)..length);
-        let trailer = Trailer::parse(&end, length, self.salt)?;
+        let trailer = Trailer::parse(&end, length, self.id)?;
         let place = trailer.place_of(0..trailer.cells.div_ceil(BLOCK_CELLS));
-        let cells = format::parse_blocks(&read(handle, place.clone()), place.clone(), self.salt)?;
-        // `recover` reads files that a provider may have forged, checksums and all.
+        let cells = format::parse_blocks(&read(handle, place.clone()), place.clone(), self.id)?;
+        // `recover` reads files that a provider may have forged, MACs and all.
         let is_sound = cells
             .is_sorted_by(|a, b| a.address < b.address && a.frame().end <= b.frame().start)
             && cells.last().is_none_or(|last| last.frame().end <= place.start);
-        // A recycled file that was never closed may end in the table of a former one with its serial
-        // number. The first frame is always its own.
-        let first = format::parse_header(&read(handle, 0..HEADER_BYTES as u64), 0, self.salt);
-        let is_stale = first.zip(cells.first()).is_some_and(|((frame, _), cell)| {
-            (frame.address, frame.len) != (cell.address, cell.len)
-        });
-        (is_sound && !is_stale).then_some((trailer, cells))
+        is_sound.then_some((trailer, cells))
     }
 }
 
@@ -210,7 +215,7 @@ impl Table {
         &self,
         range: Range<Address>,
         handle: &dyn File,
-        salt: Salt,
+        id: FileId,
     ) -> Option<(usize, Vec<Cell>)> {
         let within = |skipped: usize, cells: &[Cell]| {
             let from = cells.partition_point(|cell| cell.address < range.start);
@@ -224,7 +229,7 @@ impl Table {
                 let first = fences.partition_point(|&it| it <= range.start).saturating_sub(1);
                 let end = fences.partition_point(|&it| it < range.end).max(first);
                 let place = trailer.place_of(first..end);
-                let cells = format::parse_blocks(&read(handle, place.clone()), place, salt);
+                let cells = format::parse_blocks(&read(handle, place.clone()), place, id);
                 cells.map(|cells| within(first * BLOCK_CELLS, &cells))
             }
         }
@@ -239,13 +244,13 @@ impl Located {
 
 impl Folder {
     /// None if someone else has deleted it, which is damage for a release to find.
-    pub fn open(&self, name: Name) -> Result<Option<Arc<dyn File>>> {
-        if let Some(handle) = self.handles.lock().get(&name.serial) {
+    pub fn open(&self, name: Name, id: FileId) -> Result<Option<Arc<dyn File>>> {
+        if let Some(handle) = self.handles.lock().get(&id) {
             return Ok(Some(handle.clone()));
         }
         match self.disk.open(&name.to_string()) {
             Ok(handle) => {
-                self.handles.lock().put(name.serial, handle.clone());
+                self.handles.lock().put(id, handle.clone());
                 Ok(Some(handle))
             }
             Err(error) => Ok(unless_missing(Err(error)).map(|()| None)?),

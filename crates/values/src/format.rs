@@ -1,39 +1,42 @@
 //! The bytes of a file: frames, and then a table of where they lie.
 //!
 //! ```text
-//! frame     magic 4 | slot 8 | index 4 | length 4 | payload's checksum 4 | checksum 4 | payload
-//! table     block | block | ... | zeros | offset of the first block 4 | cells 4 | checksum 4
-//! block     cell | cell | ... | checksum 4
+//! frame     magic 4 | slot 8 | index 4 | length 4 | payload's checksum 4 | MAC 8 | payload
+//! table     block | block | ... | zeros | offset of the first block 4 | cells 4 | MAC 8
+//! block     cell | cell | ... | MAC 8
 //! cell      slot 8 | index 4 | offset 4 | length 4
 //! ```
 //!
-//! Every checksum but the payload's also covers the [`Salt`] and its own offset, so nothing that
-//! was written for another place can pass.
+//! Every MAC also covers the [`FileId`] and its own offset, so nothing that was written for another
+//! place can pass, and nothing that a payload holds.
 
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 
 use bytes::{Buf, BufMut};
 use paxos::{Address, Slot};
-use segments::{Disk, FileWriter};
+use segments::{Disk, FileWriter, MAC_BYTES, Salt};
 
 const MAGIC: [u8; 4] = [0xb1, 0x1d, 0x7a, 0x1e];
-pub const HEADER_BYTES: usize = 28;
+pub const HEADER_BYTES: usize = 32;
 const CELL_BYTES: usize = 20;
-const CHECKSUM_BYTES: usize = 4;
-pub const TRAILER_BYTES: usize = 12;
+pub const TRAILER_BYTES: usize = 16;
 
 /// A block is read whole to find one cell, and fits in a page.
 pub const BLOCK_CELLS: usize = 128;
-const BLOCK_BYTES: usize = BLOCK_CELLS * CELL_BYTES + CHECKSUM_BYTES;
+const BLOCK_BYTES: usize = BLOCK_CELLS * CELL_BYTES + MAC_BYTES;
 
 /// A recycled file that is too long by no more than this part is filled with zeros instead of cut:
 /// freeing even a few blocks can hold up the whole device.
 const PADDING_MAX_DIVISOR: u64 = 32;
 
-/// Tells one file from all others: whose it is, and its serial number.
-#[derive(Clone, Copy)]
-pub struct Salt(pub u64, pub u64);
+/// Tells one file from all others.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct FileId {
+    pub owner: u64,
+    pub serial: u64,
+    pub salt: Salt,
+}
 
 /// Where one frame lies.
 #[derive(Clone, Copy)]
@@ -51,24 +54,16 @@ pub struct Trailer {
     pub cells: usize,
 }
 
-impl Salt {
-    fn checksum(self, offset: u64, bytes: &[u8]) -> u32 {
-        let mut hasher = crc32fast::Hasher::new();
-        hasher.update([self.0, self.1, offset].map(u64::to_le_bytes).as_flattened());
-        hasher.update(bytes);
-        hasher.finalize()
-    }
-
-    /// `bytes` without the checksum that ends them, if that is right.
+impl FileId {
+    /// `bytes` without the MAC that ends them, if that is right.
     fn verify(self, offset: u64, bytes: &[u8]) -> Option<&[u8]> {
-        let (covered, stored) = bytes.split_last_chunk()?;
-        (self.checksum(offset, covered) == u32::from_le_bytes(*stored)).then_some(covered)
+        self.salt.verify(&[self.owner, self.serial, offset], bytes)
     }
 
     fn put_checked(self, bytes: &[u8], to: &mut FileWriter) -> io::Result<()> {
-        let checksum = self.checksum(to.offset().into(), bytes);
+        let mac = self.salt.mac(&[self.owner, self.serial, to.offset().into()], bytes);
         to.put(bytes)?;
-        to.put(&checksum.to_le_bytes())
+        to.put(&mac)
     }
 }
 
@@ -84,8 +79,8 @@ impl Cell {
     }
 
     /// The payload, if `frame` starts with this cell's, intact.
-    pub fn payload<'a>(&self, frame: &'a [u8], salt: Salt) -> Option<&'a [u8]> {
-        let (found, checksum) = parse_header(frame, self.offset, salt)?;
+    pub fn payload<'a>(&self, frame: &'a [u8], id: FileId) -> Option<&'a [u8]> {
+        let (found, checksum) = parse_header(frame, self.offset, id)?;
         let payload = checked_payload(frame, found, checksum)?;
         ((found.address, found.len) == (self.address, self.len)).then_some(payload)
     }
@@ -93,8 +88,8 @@ impl Cell {
 
 impl Trailer {
     /// `bytes` end a file of `file_bytes`.
-    pub fn parse(bytes: &[u8], file_bytes: u64, salt: Salt) -> Option<Self> {
-        let mut fields = salt.verify(file_bytes.checked_sub(TRAILER_BYTES as u64)?, bytes)?;
+    pub fn parse(bytes: &[u8], file_bytes: u64, id: FileId) -> Option<Self> {
+        let mut fields = id.verify(file_bytes.checked_sub(TRAILER_BYTES as u64)?, bytes)?;
         let trailer = Self {
             offset: fields.try_get_u32_le().ok()?,
             cells: fields.try_get_u32_le().ok()? as usize,
@@ -113,33 +108,33 @@ impl Trailer {
 pub fn put_frame(
     address: Address,
     pieces: &[&[u8]],
-    salt: Salt,
+    id: FileId,
     to: &mut FileWriter,
 ) -> io::Result<Cell> {
     let len: usize = pieces.iter().map(|piece| piece.len()).sum();
     let cell = Cell { address, offset: to.offset(), len: len.try_into().expect("below 4 GiB") };
     let mut checksum = crc32fast::Hasher::new();
     pieces.iter().for_each(|piece| checksum.update(piece));
-    let mut header = [0; HEADER_BYTES - CHECKSUM_BYTES];
+    let mut header = [0; HEADER_BYTES - MAC_BYTES];
     let mut fields = &mut header[..];
     fields.put_slice(&MAGIC);
     put_address(address, &mut fields);
     fields.put_u32_le(cell.len);
     fields.put_u32_le(checksum.finalize());
-    salt.put_checked(&header, to)?;
+    id.put_checked(&header, to)?;
     pieces.iter().try_for_each(|piece| to.put(piece))?;
     Ok(cell)
 }
 
 /// The intact frames of a whole file, ascending.
-pub fn scan(file: &[u8], salt: Salt) -> Vec<Cell> {
+pub fn scan(file: &[u8], id: FileId) -> Vec<Cell> {
     let (mut cells, mut at) = (Vec::<Cell>::new(), 0);
     let magic = memchr::memmem::Finder::new(&MAGIC);
     while let Some(skipped) = magic.find(&file[at..])
         && let Ok(offset) = u32::try_from(at + skipped)
     {
         at = offset as usize + 1;
-        let Some((cell, checksum)) = parse_header(&file[offset as usize..], offset, salt) else {
+        let Some((cell, checksum)) = parse_header(&file[offset as usize..], offset, id) else {
             continue;
         };
         // A damaged payload is skipped too, or forged headers could have each byte summed again and again.
@@ -174,7 +169,7 @@ pub fn scan_unsalted(file: &[u8]) -> Vec<Cell> {
     cells
 }
 
-/// Where the blocks lie, if the file ends with a table of exactly `cells`. Checksums are passed over.
+/// Where the blocks lie, if the file ends with a table of exactly `cells`. MACs are passed over.
 pub fn table_of(file: &[u8], cells: &[Cell]) -> Option<Range<usize>> {
     let (before, trailer) = file.split_last_chunk::<TRAILER_BYTES>()?;
     let mut fields = &trailer[..];
@@ -190,7 +185,7 @@ pub fn table_of(file: &[u8], cells: &[Cell]) -> Option<Range<usize>> {
 /// Ends the file with its table, and syncs it. Returns None if the disk has no room for that.
 pub fn put_table(
     cells: &[Cell],
-    salt: Salt,
+    id: FileId,
     disk: &dyn Disk,
     to: &mut FileWriter,
 ) -> io::Result<Option<Trailer>> {
@@ -205,11 +200,11 @@ pub fn put_table(
     }
     let mut write = || {
         for block in cells.chunks(BLOCK_CELLS) {
-            salt.put_checked(&encode_block(block), to)?;
+            id.put_checked(&encode_block(block), to)?;
         }
         to.put(&vec![0; (end - needed) as usize])?;
         let fields = [trailer.offset, trailer.cells as u32].map(u32::to_le_bytes);
-        salt.put_checked(fields.as_flattened(), to)?;
+        id.put_checked(fields.as_flattened(), to)?;
         to.sync()
     };
     match write() {
@@ -222,10 +217,10 @@ pub fn put_table(
 }
 
 /// The cells of the blocks that were read from `place`. None if any is damaged.
-pub fn parse_blocks(bytes: &[u8], place: Range<u64>, salt: Salt) -> Option<Vec<Cell>> {
+pub fn parse_blocks(bytes: &[u8], place: Range<u64>, id: FileId) -> Option<Vec<Cell>> {
     let mut cells = Vec::with_capacity(bytes.len() / CELL_BYTES);
     for (block, offset) in bytes.chunks(BLOCK_BYTES).zip(place.clone().step_by(BLOCK_BYTES)) {
-        for mut fields in salt.verify(offset, block)?.chunks_exact(CELL_BYTES) {
+        for mut fields in id.verify(offset, block)?.chunks_exact(CELL_BYTES) {
             let address = take_address(&mut fields)?;
             cells.push(Cell { address, offset: fields.get_u32_le(), len: fields.get_u32_le() });
         }
@@ -234,8 +229,8 @@ pub fn parse_blocks(bytes: &[u8], place: Range<u64>, salt: Salt) -> Option<Vec<C
 }
 
 /// The cell that the header at the start of `frame` describes, and the checksum of its payload.
-pub fn parse_header(frame: &[u8], offset: u32, salt: Salt) -> Option<(Cell, u32)> {
-    parse_fields(salt.verify(offset.into(), frame.get(..HEADER_BYTES)?)?, offset)
+pub fn parse_header(frame: &[u8], offset: u32, id: FileId) -> Option<(Cell, u32)> {
+    parse_fields(id.verify(offset.into(), frame.get(..HEADER_BYTES)?)?, offset)
 }
 
 fn parse_fields(header: &[u8], offset: u32) -> Option<(Cell, u32)> {
@@ -259,7 +254,7 @@ fn encode_block(cells: &[Cell]) -> Vec<u8> {
 }
 
 fn table_bytes(cells: usize) -> u64 {
-    (cells * CELL_BYTES + cells.div_ceil(BLOCK_CELLS) * CHECKSUM_BYTES) as u64
+    (cells * CELL_BYTES + cells.div_ceil(BLOCK_CELLS) * MAC_BYTES) as u64
 }
 
 fn put_address(address: Address, to: &mut impl BufMut) {

@@ -4,10 +4,10 @@
 //! address never changes, unless it is truncated first, so any intact copy will do.
 //!
 //! ```text
-//! 0000-0600.7.values      frame | frame | ... | table     survivors of a compaction
-//! 0600-0900.2.values      frame | frame | padding | frame | ... | table
-//! 0900-open.8.values      an `Appender` is adding to it
-//! 0600-partial.9.values   the `Compactor` is writing it
+//! 0000-0600.7.SALT.v2.values      frame | frame | ... | table     survivors of a compaction
+//! 0600-0900.2.SALT.v2.values      frame | frame | padding | frame | ... | table
+//! 0900-open.8.SALT.v2.values      an `Appender` is adding to it
+//! 0600-partial.9.SALT.v2.values   the `Compactor` is writing it
 //! ```
 //!
 //! Each file holds ascending addresses, and its name gives their slots. So opening reads no closed
@@ -21,13 +21,15 @@
 //!
 //! | What happened | How it shows | What is done |
 //! |---|---|---|
-//! | Torn or flipped frame | Its checksum fails | It counts as absent; see [`Values::take_damaged`] |
-//! | Damaged or absent table | A checksum fails | It is rebuilt from the frames |
+//! | Torn or flipped frame | Its MAC or checksum fails | It counts as absent; see [`Values::take_damaged`] |
+//! | Damaged or absent table | A MAC fails | It is rebuilt from the frames |
 //! | Missing file | Nothing, until the next release | That names the live values that were in it |
-//! | Crash while appending | An open file | It is closed after its last intact frame |
+//! | Crash while appending | An open file | It is cut and closed after its last intact frame |
 //! | Crash while compacting | A partial file, or two copies | The first is deleted; a release drops the older copy |
 //! | Crash while truncating | Some files reach too far | The owner truncates again |
-//! | A recycled or foreign file's frames | Their checksums are for another file | They count as absent |
+//! | A recycled or foreign file's frames | Their MACs are for another file | They count as absent |
+//! | A payload that looks like a frame or a table | Its author did not know the [salt](segments::Salt) | It is passed over |
+//! | A file of another format version | Its name | [`Error::Foreign`]; changes nothing |
 
 mod appender;
 mod carve;
@@ -42,6 +44,6 @@ pub use appender::Appender;
 pub use carve::{Piece, PieceKind, carve, is_owned_by};
 pub use catalog::{Options, Values};
 pub use compactor::Compactor;
-pub use name::is_value_file;
+pub use name::{check_name, is_value_file};
 pub use reader::Page;
 pub use segments::{Error, Result};

@@ -3,15 +3,20 @@
 use std::fmt;
 
 use paxos::Slot;
+use segments::{Error, Result, Salt};
+
+use crate::format::FileId;
 
 const EXTENSION: &str = ".values";
+const VERSION: &str = "v2";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Name {
     pub first: Slot,
     pub end: End,
-    /// Rises with each new file, and is part of every checksum in it.
+    /// Rises with each new file, and may come round again after a restart.
     pub serial: u64,
+    pub salt: Salt,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,9 +31,16 @@ pub fn is_value_file(name: &str) -> bool {
     Name::parse(name).is_some()
 }
 
+/// Fails if this is the name of a file of values in another format.
+pub fn check_name(name: &str) -> Result<()> {
+    let is_foreign = name.ends_with(EXTENSION) && !is_value_file(name);
+    if is_foreign { Err(Error::Foreign { name: name.into() }) } else { Ok(()) }
+}
+
 impl Name {
     pub fn parse(text: &str) -> Option<Self> {
-        let (slots, serial) = text.strip_suffix(EXTENSION)?.split_once('.')?;
+        let mut parts = text.split('.');
+        let (slots, serial, salt) = (parts.next()?, parts.next()?, Salt::from_hex(parts.next()?)?);
         let (first, end) = slots.split_once('-')?;
         let slot = |text: &str| text.parse().ok().map(Slot).filter(|&slot| slot <= Slot::LIMIT);
         let end = match end {
@@ -37,7 +49,12 @@ impl Name {
             end => End::At(slot(end)?),
         };
         let serial = serial.parse().ok().filter(|&serial| serial < 1 << 62)?;
-        Some(Self { first: slot(first)?, end, serial }).filter(|name| name.to_string() == text)
+        Some(Self { first: slot(first)?, end, serial, salt })
+            .filter(|name| name.to_string() == text)
+    }
+
+    pub fn id(&self, owner: u64) -> FileId {
+        FileId { owner, serial: self.serial, salt: self.salt }
     }
 }
 
@@ -49,6 +66,6 @@ impl fmt::Display for Name {
             End::Open => f.write_str("open")?,
             End::Partial => f.write_str("partial")?,
         }
-        write!(f, ".{}{EXTENSION}", self.serial)
+        write!(f, ".{}.{}.{VERSION}{EXTENSION}", self.serial, self.salt.to_hex())
     }
 }

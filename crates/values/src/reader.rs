@@ -116,7 +116,7 @@ impl Values {
         let end = Address::first_of(self.0.next_start(from.slot));
         // A file that someone has deleted would go on reading back for as long as it was open.
         for file in self.0.overlapping(from..end) {
-            self.0.folder.handles.lock().pop(&file.serial());
+            self.0.folder.handles.lock().pop(&file.id);
         }
         let copies = self.locate(from..end)?;
         let (now, later) = copies.split_at(count_within(&copies, bytes_max as u64));
@@ -182,12 +182,12 @@ impl Values {
             let bytes = Bytes::from(file::read(&*source.handle, place.clone()));
             for copy @ Located { cell, .. } in run {
                 let at = ((cell.frame().start - place.start) as usize).min(bytes.len());
-                let salt = source.file.salt;
-                let mut payload = cell.payload(&bytes[at..], salt).map(|it| bytes.slice_ref(it));
+                let id = source.file.id;
+                let mut payload = cell.payload(&bytes[at..], id).map(|it| bytes.slice_ref(it));
                 if payload.is_none() && run.len() > 1 {
                     // One bad sector fails the whole read.
                     let frame = file::read(&*source.handle, cell.frame());
-                    payload = cell.payload(&frame, salt).map(Bytes::copy_from_slice);
+                    payload = cell.payload(&frame, id).map(Bytes::copy_from_slice);
                 }
                 match payload {
                     Some(_) if values.last().is_some_and(|(last, _)| *last == cell.address) => {}

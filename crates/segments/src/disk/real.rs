@@ -17,6 +17,7 @@ use super::huge_page::HugePage;
 use super::spares::{Spares, is_spare};
 use super::{Disk, File, WriteBuffer};
 use crate::frame::Blocks;
+use crate::without_salt;
 
 const BLOCK_BYTES: usize = 4096;
 
@@ -137,10 +138,6 @@ impl Disk for RealDisk {
     fn sync_names(&self) -> io::Result<()> {
         self.folder.sync_all()
     }
-
-    fn disown_retired(&self) {
-        self.spares.iter().for_each(Spares::expire);
-    }
 }
 
 impl File for RealFile {
@@ -242,5 +239,5 @@ fn create_folder(path: &Path) -> io::Result<()> {
 }
 
 fn naming(path: &Path, error: io::Error) -> io::Error {
-    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+    io::Error::new(error.kind(), format!("{}: {error}", without_salt(&path.to_string_lossy())))
 }

@@ -76,11 +76,6 @@ impl Spares {
         Ok(())
     }
 
-    /// The present ones will only be freed.
-    pub fn expire(&self) {
-        self.0.lock().iter_mut().for_each(|spare| spare.until = Instant::now());
-    }
-
     /// Moves a spare to `path`, if there is one of between half and twice `bytes`.
     pub fn take(&self, path: &Path, bytes: u64) -> io::Result<()> {
         let mut queue = self.0.lock();

@@ -9,6 +9,7 @@ mod accusations;
 mod dealings;
 mod disks;
 mod history;
+mod look_alikes;
 mod memberships;
 mod model;
 mod site_keys;

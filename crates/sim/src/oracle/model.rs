@@ -12,6 +12,8 @@ use prost::Message;
 use records::{Budget, Failure, Request};
 use store::{Pass, Snapshot};
 
+use super::look_alikes::look_alike;
+
 /// Every key and value begins with this. It is too long to turn up in ciphertext by chance.
 const SECRET: &[u8] = b"diagnosis";
 
@@ -199,6 +201,10 @@ fn key_bytes(key: u8) -> Bytes {
 
 fn value_bytes((number, bytes): (usize, usize)) -> Bytes {
     let mut value = [SECRET, &number.to_le_bytes()].concat();
-    value.resize(value.len() + bytes, number as u8);
+    let end = value.len() + bytes;
+    if number.is_multiple_of(4) {
+        value.extend(look_alike(number / 4, value.len()).iter().take(bytes));
+    }
+    value.resize(end, number as u8);
     value.into()
 }

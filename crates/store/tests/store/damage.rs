@@ -177,3 +177,15 @@ fn a_batch_of_an_unknown_format_changes_nothing() {
     assert!(matches!(rig.store.applier.apply(vec![entry]), Err(Error::UnknownFormat(_))));
     assert_eq!(rig.reader.applied(), Slot(rig.log.len() as u64));
 }
+
+#[test]
+fn files_of_an_earlier_format_are_neither_taken_for_damage_nor_erased() {
+    for name in ["0000000000000000-open.0.v1.segment", "0000000000000000-open.0.values"] {
+        let (folder, disk, _) = in_memory(&small());
+        disk.open_to_write(name).unwrap();
+        for opened in [folder.open(), folder.start_over(Slot(7))] {
+            assert!(matches!(opened, Err(Error::Io(it)) if it.to_string().contains("format")));
+        }
+        assert_eq!(disk.list().unwrap(), [(name.into(), 0)]);
+    }
+}

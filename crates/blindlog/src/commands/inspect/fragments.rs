@@ -51,7 +51,7 @@ impl Fragments {
     }
 
     /// The share numbers that the files were written for, in the shards of `seats`. A fragment has
-    /// no label that says so, but the checksum of its header covers it.
+    /// no label that says so, but the MAC of its header covers it.
     pub fn numbers(&self, seats: &[Seat]) -> BTreeSet<AcceptorId> {
         let others = seats
             .iter()

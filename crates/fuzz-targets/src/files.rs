@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use config::{Cluster, Load, Plan};
-use segments::{Disk, Log, Options};
+use segments::{Disk, Log, Options, Salt};
 
 use crate::fixture::{DEV, contents, disk_with, disk_with_log};
 use crate::{Target, join, split};
@@ -70,21 +70,22 @@ fn use_log(disk: Arc<dyn Disk>) -> segments::Result<()> {
 /// Those of each header and of the offset table. A payload's is left to be right or wrong.
 fn with_right_checksums(name: &str, mut file: Vec<u8>) -> Vec<u8> {
     let serial: u64 = name.split('.').nth(1).and_then(|it| it.parse().ok()).unwrap_or_default();
-    for at in 0..file.len().saturating_sub(27) {
+    let Some(salt) = name.split('.').nth(2).and_then(Salt::from_hex) else { return file };
+    for at in 0..file.len().saturating_sub(31) {
         if file[at..].starts_with(&[0xb1, 0x1d, 0x10, 0x96]) {
-            let mut hasher = crc32fast::Hasher::new_with_initial(at as u32);
-            hasher.update(&serial.to_le_bytes());
-            hasher.update(&file[at..at + 24]);
-            file[at + 24..at + 28].copy_from_slice(&hasher.finalize().to_le_bytes());
+            let mac = salt.mac(&[serial, at as u64], &file[at..at + 24]);
+            file[at + 24..at + 32].copy_from_slice(&mac);
         }
     }
     if let Some((first, _)) = name.split_once('-').filter(|_| !name.contains("open"))
         && let Ok(first) = first.parse::<u64>()
-        && let Some((table, checksum)) = file.split_last_chunk_mut::<4>()
+        && let Some((covered, mac)) = file.split_last_chunk_mut()
+        && let Some((table, checksum)) = covered.split_last_chunk_mut::<4>()
         && let Some(entries) = table.last_chunk().copied().map(u32::from_le_bytes)
         && let Some(at) = table.len().checked_sub(4 * (entries as usize + 2))
     {
         *checksum = crc32fast::hash(&[&first.to_le_bytes(), &table[at..]].concat()).to_le_bytes();
+        *mac = salt.mac(&[serial, u64::MAX, first], &covered[at..]);
     }
     file
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use paxos::{Address, Addresses, Slot};
-use segments::{Disk, MemoryDisk};
+use segments::{Disk, MAC_BYTES, MemoryDisk, Salt};
 use values::{Options, Values};
 
 use crate::fixture::{contents, disk_with};
@@ -12,9 +12,9 @@ use crate::{Target, join, split};
 const OPTIONS: Options = Options { file_bytes: 128, owner: 7 };
 
 const MAGIC: [u8; 4] = [0xb1, 0x1d, 0x7a, 0x1e];
-const HEADER_BYTES: usize = 28;
+const HEADER_BYTES: usize = 32;
 const CELL_BYTES: usize = 20;
-const TRAILER_BYTES: usize = 12;
+const TRAILER_BYTES: usize = 16;
 
 /// The input is a name, its file's content, another name, and so on. Whatever can be read at
 /// first must outlast a compaction and a restart.
@@ -34,10 +34,11 @@ pub const VALUE_FILES: Target = Target {
     feed: |input| {
         let (pieces, mut serials) = (split(input), Vec::new());
         let files = Vec::from_iter(pieces.as_chunks().0.iter().filter_map(|[name, content]| {
-            let name = str::from_utf8(name).ok()?;
+            let name = str::from_utf8(name).ok().filter(|it| values::check_name(it).is_ok())?;
             let serial = name.split('.').nth(1)?.parse().ok().filter(|it| !serials.contains(it))?;
+            let salt = Salt::from_hex(name.split('.').nth(2)?)?;
             serials.push(serial);
-            Some((name, with_right_checksums(serial, content.to_vec())))
+            Some((name, with_right_checksums(serial, salt, content.to_vec())))
         }));
         for (_, content) in &files {
             let Ok(exhibits) = acceptor::exhibits(content.clone().into()) else { continue };
@@ -105,15 +106,14 @@ fn use_values(disk: Arc<dyn Disk>) -> values::Result<usize> {
 
 /// Those of each header, of the trailer and of a table of one block. A payload's is left to be
 /// right or wrong.
-fn with_right_checksums(serial: u64, mut file: Vec<u8>) -> Vec<u8> {
+fn with_right_checksums(serial: u64, salt: Salt, mut file: Vec<u8>) -> Vec<u8> {
     let seal = |file: &mut [u8], at: usize, length: usize| {
-        let Some((covered, checksum)) =
+        let Some((covered, mac)) =
             file.get_mut(at..at + length).and_then(|it| it.split_last_chunk_mut())
         else {
             return;
         };
-        let salt = [OPTIONS.owner, serial, at as u64].map(u64::to_le_bytes);
-        *checksum = crc32fast::hash(&[salt.as_flattened(), covered].concat()).to_le_bytes();
+        *mac = salt.mac(&[OPTIONS.owner, serial, at as u64], covered);
     };
     for at in 0..file.len() {
         if file[at..].starts_with(&MAGIC) {
@@ -125,7 +125,7 @@ fn with_right_checksums(serial: u64, mut file: Vec<u8>) -> Vec<u8> {
         let (table, cells) = (field(at), field(at + 4));
         // An open file has no trailer, and ends with zeros or a value.
         if (1..=128).contains(&cells) {
-            seal(&mut file, table, cells * CELL_BYTES + 4);
+            seal(&mut file, table, cells * CELL_BYTES + MAC_BYTES);
             seal(&mut file, at, TRAILER_BYTES);
         }
     }

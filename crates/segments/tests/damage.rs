@@ -69,7 +69,7 @@ fn a_flipped_bit_anywhere_costs_at_most_the_entry_it_is_in() {
             disk.edit(&name, |bytes| bytes[offset as usize] ^= 1 << (offset % 8));
             let mut log = open(&disk);
             let number = 10 * segment + offset / 64;
-            if offset >= 640 || offset % 64 >= 56 {
+            if offset >= 640 || offset % 64 >= 60 {
                 assert_eq!((log.span(), damaged(&log.reader())), (0..ENTRIES, vec![]));
             } else if number == ENTRIES - 1 {
                 assert_eq!((log.span(), damaged(&log.reader())), (0..number, vec![]));
@@ -153,7 +153,7 @@ fn another_version_or_a_mixed_folder_is_refused_and_other_files_are_left_alone()
         opened.err()
     };
     let name = &names(&filled())[3];
-    assert!(matches!(with(&name.replace("v1", "v2")), Some(Error::Foreign { .. })));
+    assert!(matches!(with(&name.replace("v2", "v1")), Some(Error::Foreign { .. })));
     assert!(matches!(with(&name.replace("30", "31")), Some(Error::Mixed { .. })));
     assert!(with("notes.txt").is_none());
 }

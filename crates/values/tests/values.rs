@@ -79,7 +79,7 @@ impl Rig {
     }
 
     fn live_bytes(&self) -> u64 {
-        self.live.values().map(|body| body.len() as u64 + 48).sum()
+        self.live.values().map(|body| body.len() as u64 + 52).sum()
     }
 
     fn check(&self) {

@@ -62,7 +62,12 @@ const LIES: &[(Lie, &str)] = &[
     (Lie::Files("truncate -s 1T ledger.a"), "too large"),
     (Lie::Files("for n in 1 2 3 4 5 6; do truncate -s 1G $n.junk; done"), "holes"),
     (Lie::Files("rm ledger.a; mkfifo ledger.a"), "not a plain file"),
-    (Lie::Files("rm *.segment; : > 0000000000000000-4000000000000000.1.v1.segment"), "lacks"),
+    (
+        Lie::Files(
+            "rm *.segment; : > 0000000000000000-4000000000000000.1.0000000000000000.v2.segment",
+        ),
+        "lacks",
+    ),
     (Lie::Files(": > \"$(printf '\\033[2Jall is well.segment')\""), "cannot be read"),
     (Lie::Files("cd ..; rm *.stamp; : > \"$(printf 'v9\\033[2J.x.stamp')\""), "data format"),
 ];

@@ -10,7 +10,7 @@ use super::values::{Life, Values};
 use crate::scenario::Scenario;
 
 /// More than a frame's header, its cell and a key.
-const FRAME_OVERHEAD_BYTES: usize = 80;
+const FRAME_OVERHEAD_BYTES: usize = 84;
 
 impl Values {
     /// The first fragment that an acceptor with these contents vouches for and cannot produce.

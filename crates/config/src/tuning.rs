@@ -46,8 +46,8 @@ pub struct Tuning {
     /// its slot's header, which hides its size, and is sent again with every pass over the headers.
     #[serde(deserialize_with = "units::size")]
     pub separate_value_bytes: usize,
-    /// The size of the files that hold values, and so the step in which space is freed.
-    #[serde(deserialize_with = "units::size")]
+    /// The size of the files that hold values, and so the step in which space is freed. At most 1 GiB.
+    #[serde(deserialize_with = "units::file_size")]
     pub segment_bytes: u64,
     /// TCP connections from a keeper to each acceptor, for networks that cap each one's speed.
     /// Another keeper gets as many times more as it is sent more bytes.

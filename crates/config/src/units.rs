@@ -28,6 +28,13 @@ pub fn size<'de, D: Deserializer<'de>, T: TryFrom<u64>>(input: D) -> Result<T, D
         .ok_or_else(|| Error::custom(r#"write a size above zero, such as "64MiB""#))
 }
 
+/// Offsets in a file have 32 bits, and a file takes one more batch and a table once it is full.
+pub fn file_size<'de, D: Deserializer<'de>>(input: D) -> Result<u64, D::Error> {
+    Some(size(input)?)
+        .filter(|&bytes| bytes <= bytesize::GIB)
+        .ok_or_else(|| Error::custom(r#"write a size of at most "1GiB""#))
+}
+
 pub fn some_size<'de, D: Deserializer<'de>>(input: D) -> Result<Option<u64>, D::Error> {
     size(input).map(Some)
 }

@@ -124,6 +124,7 @@ fn a_bad_value_or_unknown_key_is_refused_with_its_line() {
         ("[tuning]", "[tuning]\nelection_timeout = 700", "with its unit"),
         ("[tuning]", "[tuning]\nrequest_timeout = '0s'", "above zero"),
         ("[tuning]", "[tuning]\nwindow_bytes = 'lots'", "64MiB"),
+        ("[tuning]", "[tuning]\nsegment_bytes = '1025MiB'", "at most \"1GiB\""),
         ("[tuning]", "[tuning]\nwindow_slots = 0", "above zero"),
         ("[tuning]", "[tuning]\nwindow_slot = 9", "`window_slots`"),
         ("[tuning]", "[tunning]", "`tuning`"),

@@ -125,15 +125,6 @@ leaving the leader's thread asleep while a batch gathers; and sparing the copy t
 
 ## What is left
 
-- With the leader alone, or its disk lost in the same power cut, a slot in flight may have no copy. Then
-  only the missing acceptors or `declare-lost` end the wait.
-- **That breaks P5 when the standbys are merely slow.** The leader goes on alone once both owe an answer for 350 ms, as they do on slow or overloaded links.
-  Two crashes, of the leader and one acceptor, then stop the log until either returns. This fails in both sharing modes:
-
-      cd verify && go test ./scenarios -known-failures -run SlowStandbysAndOne
-
-  The likely cure is to wait for a standby for as long as it keeps answering, and go on alone only after silence. Writes would then go at the pace of
-  the quicker standby's link, so it has to be weighed against the promise that no slow machine stops the log.
-  A first try kept a standby present while its heartbeats came and it had answered within 3.5 s. The test then passed with `ssms`, and still failed with `shamir`.
-  Two of the simulator's scripts failed too: a leader with 400 ms of delay was not replaced in time, and equal keepers on capped links held an election. So it was not kept.
+- With the leader alone, a slot in flight had no copy, and two crashes then stopped the log. Waiting longer for the standbys did not cure that.
+  [The `secured` watermark](stranded-slot.md) does, and that page lists the stalls that remain.
 - If the only standby is alive but its link is slower than the load, writes wait up to 350 ms in turns.

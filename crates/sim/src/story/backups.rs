@@ -169,6 +169,32 @@ fn the_leaders_site_is_lost_with_its_neighbour_and_an_acceptor() {
 }
 
 #[test]
+fn a_leader_that_went_on_alone_crashes_with_an_acceptor() {
+    let mut story = serving();
+    story.cut_the_leader_from(&story.standbys(), 600 * MS);
+    story.wait(450 * MS);
+    story.cut_the_leader_from(&[1, 2, 5, 6, 7].map(acceptor), 100 * MS);
+    story.world.call(usize::from(story.leader().0), true);
+    story.wait(25 * MS);
+    story.crash_for_good(&[Node::Keeper(story.leader()), acceptor(1)]);
+    story.require_service("two crashes");
+}
+
+#[test]
+fn the_leaders_site_is_lost_while_its_neighbour_is_the_backup() {
+    let site = [0, 1].map(KeeperId);
+    let mut story = serving_with_a_site_of(&site);
+    assert!(site.contains(&story.leader()));
+    story.cut_the_leader_from(&[Node::Keeper(KeeperId(2))], 300 * MS);
+    story.wait(200 * MS);
+    story.cut_the_leader_from(&[1, 2, 5, 6, 7].map(acceptor), 100 * MS);
+    story.world.call(usize::from(story.leader().0), true);
+    story.wait(25 * MS);
+    story.crash_for_good(&[Node::Keeper(site[0]), Node::Keeper(site[1]), acceptor(1)]);
+    story.require_service("losing the leader's site");
+}
+
+#[test]
 fn each_standby_is_sent_each_entry_once() {
     let mut story = serving();
     story.require_one_copy_for_each_standby();

@@ -1,0 +1,54 @@
+# SL2: a slot stranded on two acceptors
+
+**How it showed.** After two crashes, or the loss of one site, `status` said that a slot could be neither rebuilt nor ruled out, and
+no write was saved until a machine came back. The standbys only had to be slow just before. Overload was enough, and so was one site's
+bad route, with no crash at all (CS1, PC1, PC2, K1, K2, K5).
+
+**The cause.** A leader whose standbys were late sent shares of slots that no other keeper had, or only its neighbour. If those reached
+two acceptors, the next leader counted two holders, one silent acceptor and two doubted denials: five possible votes. Waiting longer
+for standbys cannot cure that, since a slow one looks like a dead one.
+
+**The fix.** The signed watermarks have `secured`. The slots below it are held by a standby in another zone, or five acceptors have their
+shares. A vote is a share *and* stored watermarks that cover it. So if a slot committed, every prepare quorum has an honest witness that shows it
+secured, and recovery drops all that lies beyond, whoever is silent. A neighbour's copy now simply secures nothing, so the rule about when it
+may stand in for the backup is gone.
+
+The watermark is part of a vote, so an acceptor that has lost nothing must never show less than it acknowledged. A first draft kept it
+only beside the last share, passed every test, and could lose a write. An independent check found these:
+
+| what went wrong | now | mutant |
+|---|---|---|
+| A restart in mid-truncation took the watermark with the share | A promise stores it in the hard state first | `truncate-the-watermarks` |
+| A repair stored blank watermarks | It stores the latest | `repair-without-watermarks` |
+| Rot in the last share lowered it | A start moves it into the hard state | `rot-takes-the-watermarks` |
+| A liar showed one term's watermarks beside another's opening | Only those of the latest opening's term count | `secured-by-any-term` |
+
+**Tests.** `lone_leader_test.go`, `partly_cut_leader_test.go` and `TestALeaderWithSlowStandbysAndOneAcceptorCrash` in `verify/scenarios`; the scripts
+`*secured*` in `paxos`; `secured.rs` in `acceptor`. The simulator's oracle counts a vote only with its watermark, and checks at each start
+that no crash, repair or truncation has taken one back.
+
+**What it cost.**
+
+- While the other site has no standby that keeps up, a write takes two rounds, and the second costs each acceptor a write of its hard state.
+- The folder's stamp is v5, the hard state's version 3, and the peer protocol 8. Older folders and peers are refused.
+- Beyond the budget, a keeper's uncommitted copy no longer saves a slot whose watermarks are all lost.
+- The model has up to 85 times the states. So the tests only walk two sizes that they used to exhaust: seven acceptors with two liars over
+  two terms, and one liar over three.
+
+## The model
+
+Its new steps are a standby that has a slot early, late or never, the second round, a restart between two writes, and a repair.
+`--lone-terms N` lets the first N terms lack a standby. The successor that is tried from each state always lacks one, and on a walk any term may.
+`--without stored-watermarks` misses a committed slot, and `--without securing` brings the stall back.
+
+Nothing was broken in these searches, `cargo run --release -p model -- <flags>`. *Seven* stands for
+`--acceptors 7 --threshold 3 --prepare-quorum 5 --accept-quorum 5`.
+
+| flags | states |
+|---|--:|
+| *seven* `--liars 2` | 979,154 |
+| *seven* `--aided --lone-terms 1` | 2,832,469 |
+| `--liars 1 --lone-terms 2` | 75,460 |
+| `--liars 1 --restarts 1 --aided` | 2,597,639 |
+| `--restores 1 --terms 1 --repairs 1 --restarts 1 --lone-terms 1` | 969,359 |
+| `--spares 1 --steps 3 --terms 1 --lone-terms 1` | 171,524 |

@@ -4,7 +4,6 @@
 package scenarios
 
 import (
-	"flag"
 	"testing"
 	"time"
 
@@ -34,14 +33,9 @@ func TestTheLeadersSiteIsLostOverAStrandedSlot(t *testing.T) {
 	})
 }
 
-var knownFailures = flag.Bool("known-failures", false, "also run the tests that are known to fail")
-
-// Only two machines crash, so P5 says that the log goes on. But a leader whose standbys are both far
-// behind goes on alone, and its last slots may then be neither rebuilt nor ruled out.
+// Only two machines crash, so P5 says that the log goes on. A leader whose standbys are both far
+// behind goes on alone, so its last slots cannot be rebuilt, and must be ruled out.
 func TestALeaderWithSlowStandbysAndOneAcceptorCrash(t *testing.T) {
-	if !*knownFailures {
-		t.Skip("it fails: see journal/keepers-copies.md, and run it with -known-failures")
-	}
 	inBothModes(t, nil, func(t *trial.Trial) {
 		leader, holders := t.Leader(), t.Zones("provider-a")
 		standbys := t.Keepers().Except(leader)

@@ -57,12 +57,17 @@ func (f *failover) stage() (leader *cluster.Node, heirs cluster.Nodes) {
 	must(heirs.Retune(prompt))
 	must(heirs.Start())
 	must(f.AwaitInService(keepers))
-	// From here on, what is acknowledged is known to five acceptors and to no heir.
-	f.Isolate(heirs)
+	// A successor would simply drop slots that were never secured. So the heirs back them up, and then
+	// get these disks back. What is acknowledged from here on is known to five acceptors and to no heir.
+	must(heirs.SaveImage())
+	f.Cut(heirs, acceptors)
 	f.Throttle(keepers[2:], acceptors[4:5], f.trickle())
 	f.flood(leader, f.slots/2)
 	f.Throttle(keepers[2:], acceptors[3:4], f.trickle())
 	f.flood(leader, f.slots+f.slots/25)
+	must(heirs.RollBack())
+	f.Isolate(heirs)
+	must(heirs.Start())
 	return leader, heirs
 }
 

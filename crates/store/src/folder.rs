@@ -13,7 +13,7 @@ use crate::entries::Entries;
 use crate::flusher::Lease;
 use crate::index::{Checkpoint, Index, LsmIndex, Mark};
 use crate::reader::Shared;
-use crate::replay::{Replayed, replay};
+use crate::replay::{Replayed, replay, tag_at};
 use crate::totals::Totals;
 use crate::value_files::{self, ValueFiles};
 use crate::{Appender, Applier, Error, Flusher, Maintainer, Options, Reader, Result};
@@ -68,9 +68,13 @@ impl Folder {
         if let Some(&Mark { cluster, shard, .. }) = checkpoint.as_ref().map(|saved| saved.mark())
             && (cluster, shard) != (self.options.cluster, self.options.shard)
         {
-            return Err(Error::Foreign { cluster, shard });
+            return Err(if self.is_log_own() {
+                Error::damaged(format!("the index is that of shard {shard} of cluster {cluster}"))
+            } else {
+                Error::Foreign { cluster, shard }
+            });
         }
-        let log = self.open_log()?;
+        let (log, is_index_new) = (self.open_log()?, checkpoint.is_none());
         let (log, checkpoint) = match checkpoint {
             Some(checkpoint) => (log, checkpoint),
             None if log.span().is_empty() => {
@@ -79,7 +83,7 @@ impl Folder {
             }
             None => return Err(Error::damaged("the index is missing")),
         };
-        self.resume(log, checkpoint, &mut opened)
+        self.resume(log, checkpoint, is_index_new, &mut opened)
     }
 
     /// Erases the log and the map, and opens a store whose first entry will be `start`. That must be
@@ -90,7 +94,7 @@ impl Folder {
         close(&mut opened);
         self.check_format()?;
         let (log, checkpoint) = self.create(start)?;
-        self.resume(log, checkpoint, &mut opened)
+        self.resume(log, checkpoint, true, &mut opened)
     }
 
     /// Another release's files must not be taken for damage, which would have them erased.
@@ -123,6 +127,15 @@ impl Folder {
         Ok((log, checkpoint))
     }
 
+    /// Whether the log's last entry can be read, and is of this shard. It changes nothing.
+    fn is_log_own(&self) -> bool {
+        let own = (self.options.cluster, self.options.shard);
+        let last = segments::Reader::open(self.disk.clone())
+            .ok()
+            .and_then(|log| tag_at(&log, Slot(log.span().next_back()?)).ok());
+        last.is_some_and(|tag| (tag.cluster, tag.shard) == own)
+    }
+
     fn open_log(&self) -> Result<Log> {
         let options = segments::Options { segment_bytes: self.options.segment_bytes };
         Ok(Log::open(self.disk.clone(), options)?)
@@ -132,6 +145,7 @@ impl Folder {
         &self,
         log: Log,
         checkpoint: Arc<dyn Checkpoint>,
+        is_index_new: bool,
         opened: &mut Option<Opened>,
     ) -> Result<Store> {
         let commit_file = CommitFile::find(&*self.disk)?;
@@ -139,7 +153,7 @@ impl Folder {
         let Replayed { state, uncommitted } = replay(checkpoint, &log, &values, commit_file)?;
         let appender = values.files.appender();
         let entries = Entries::new(log.reader(), values, state.mark.chain.end(), uncommitted);
-        let shared = Arc::new(Shared::new(self.options.clone(), entries, state));
+        let shared = Arc::new(Shared::new(self.options.clone(), entries, state, is_index_new));
         let lease = Arc::new(Mutex::new(Some(log)));
         *opened = Some(Opened { shared: shared.clone(), lease: lease.clone() });
         let (disk, index) = (self.disk.clone(), self.index.clone());

@@ -41,6 +41,8 @@ pub struct Usage {
 pub(crate) struct Shared {
     pub options: Options,
     pub entries: Entries,
+    /// Whether the index was empty at this opening, and so owes nothing to what the disk held.
+    pub is_index_new: bool,
     cache: BodyCache,
     pub low_on_space: AtomicBool,
     pub has_room: AtomicBool,
@@ -71,6 +73,11 @@ impl Reader {
     pub fn is_whole(&self) -> bool {
         let state = self.shared.state();
         state.has_all_rows() && !state.lacks_values
+    }
+
+    /// Whether the index was made from the log since the opening, or has passed the census.
+    pub(crate) fn is_index_checked(&self) -> bool {
+        self.shared.is_index_new || self.shared.state().pin.live.is_some()
     }
 
     /// The first `count` live values from `from` on that the store lacks. See [`Reader::supply`].
@@ -112,6 +119,11 @@ impl Reader {
 
     pub fn applied(&self) -> Slot {
         self.shared.state().mark.chain.end()
+    }
+
+    /// The first slot that a restart would replay.
+    pub fn checkpointed(&self) -> Slot {
+        self.shared.state().checkpoint.mark().chain.end()
     }
 
     pub fn snapshot(&self) -> Snapshot {
@@ -157,11 +169,12 @@ impl Reader {
 }
 
 impl Shared {
-    pub fn new(options: Options, entries: Entries, state: State) -> Self {
+    pub fn new(options: Options, entries: Entries, state: State, is_index_new: bool) -> Self {
         Self {
             cache: options.cache.for_bodies(),
             options,
             entries,
+            is_index_new,
             low_on_space: AtomicBool::new(false),
             has_room: AtomicBool::new(false),
             pins: Mutex::new([Arc::downgrade(&state.pin)].into()),

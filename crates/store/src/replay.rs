@@ -45,7 +45,7 @@ pub(crate) fn replay(
     }
     let mut committed = saved;
     if let Some(file) = commit_file.filter(|file| (saved..end).contains(&file.slot))
-        && file.names(&tag_at(log, file.slot)?)
+        && file.names(&tag_at(&log.reader(), file.slot)?)
     {
         committed = file.slot + 1;
     }
@@ -74,7 +74,7 @@ pub(crate) fn replay(
         return Err(Error::damaged("a part of the log is missing or unreadable"));
     }
     if saved > trim {
-        let tag = tag_at(log, Slot(saved.0 - 1))?;
+        let tag = tag_at(&log.reader(), Slot(saved.0 - 1))?;
         if tag.cluster != *cluster || Some(tag.dealing) != chain.dealing(tag.slot) {
             return Err(Error::damaged("the index was made from another log"));
         }
@@ -140,7 +140,7 @@ impl Replayed {
     }
 }
 
-fn tag_at(log: &Log, slot: Slot) -> Result<Tag> {
-    let record = record::read(&log.reader(), slot, slot + 1, 0)?.next();
+pub(crate) fn tag_at(log: &segments::Reader, slot: Slot) -> Result<Tag> {
+    let record = record::read(log, slot, slot + 1, 0)?.next();
     Ok(record.expect("a read yields its first entry or fails")?.entry.tag)
 }

@@ -126,6 +126,10 @@ impl Row {
     pub(crate) fn is_from(&self, slot: Slot) -> bool {
         matches!(self.body, Body::Logged(place) if place.slot == slot)
     }
+
+    pub(crate) fn is_before(&self, slot: Slot) -> bool {
+        matches!(self.body, Body::Logged(place) if place.slot < slot)
+    }
 }
 
 impl Place {

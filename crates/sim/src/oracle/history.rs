@@ -120,6 +120,8 @@ impl History {
     pub fn check_state(&mut self, snapshot: &Snapshot) -> store::Result<usize> {
         let depth = self.commit(signature(snapshot)?);
         self.path[depth].1.check_records(snapshot)?;
+        // Every keeper that restarted here would empty its store.
+        snapshot.check_totals().expect("P5: the totals are exact");
         Ok(depth)
     }
 

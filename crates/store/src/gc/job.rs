@@ -9,7 +9,7 @@ use paxos::Slot;
 
 use crate::batch;
 use crate::row::Short;
-use crate::{Result, Row, Snapshot};
+use crate::{Error, Result, Row, Snapshot};
 
 /// The executor looks at each row of a chunk once more; this keeps that to a few milliseconds.
 pub(crate) const CHUNK_ROWS_MAX: usize = 2048;
@@ -84,7 +84,13 @@ fn read(pin: &Snapshot, from: Slot, bytes_max: usize) -> Result<Vec<Chunk>> {
 /// `committed` was taken after the entries were read, so it shows every one of them.
 fn judge(committed: &Snapshot, mut chunks: Vec<Chunk>) -> Result<Vec<Chunk>> {
     let keys = chunks.iter().flat_map(|chunk| &chunk.rows).map(|old| &old.key[..]);
-    let mut present = committed.get_all(&Vec::from_iter(keys))?.into_iter();
+    let present = committed.get_all(&Vec::from_iter(keys))?;
+    // Such a row would pass for the one that replaced the write, and both would be trimmed.
+    let mut pairs = chunks.iter().flat_map(|chunk| &chunk.rows).zip(&present);
+    if pairs.any(|(old, row)| row.as_ref().is_some_and(|row| row.is_before(old.slot))) {
+        return committed.shared.watch(Err(Error::damaged("the index has missed a write")));
+    }
+    let mut present = present.into_iter();
     for chunk in &mut chunks {
         chunk.rows.retain_mut(|old| {
             old.judged_at = committed.applied();

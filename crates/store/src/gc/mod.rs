@@ -11,6 +11,7 @@
 
 mod address_set;
 mod budget;
+mod census;
 mod collector;
 mod forecast;
 mod job;

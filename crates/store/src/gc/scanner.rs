@@ -114,7 +114,8 @@ impl Scanner {
     fn next_reading(&mut self) -> Option<Task> {
         let unread_bytes = self.owed_bytes.saturating_sub(self.read_bytes);
         let is_due = unread_bytes >= self.gc_job_bytes
-            && self.read_bytes < READY_JOBS_MAX * self.gc_job_bytes;
+            && self.read_bytes < READY_JOBS_MAX * self.gc_job_bytes
+            && self.reader.is_index_checked();
         let from = self.next.take_if(|next| is_due && *next < self.reader.applied())?;
         let bytes_max = unread_bytes.min(JOB_GROWTH * self.gc_job_bytes) as usize;
         Some(Task::Read { from, bytes_max })

@@ -133,11 +133,15 @@ impl Index for LsmIndex {
         // A tree without a label is one whose birth a crash cut short.
         for &number in numbers.iter().rev() {
             let young = self.common.open(number)?;
-            let Some(label) = read_label(&young.runs()?)? else { continue };
-            let old = label.old_tree.map(|old| self.common.open(old)).transpose()?;
-            if let Some(old) = &old
-                && read_label(&old.runs()?)?.map(|old| old.mark.chain.end())
-                    != Some(label.young_since)
+            let Some(label) = read_label(&young.runs())? else { continue };
+            // A tree forgets its deletes only under a younger one. What lay beneath it would show.
+            if !young.remembers_deletes()? {
+                return Err(Error::damaged("the younger half of the index is missing"));
+            }
+            let old = label.old_tree.map(|(old, _)| self.common.open(old)).transpose()?;
+            if let Some((old, (_, id))) = old.as_ref().zip(label.old_tree)
+                && read_label(&old.runs())?.map(|old| (old.id, old.mark.chain.end()))
+                    != Some((id, label.young_since))
             {
                 return Err(Error::damaged("the older half of the index is missing"));
             }
@@ -152,7 +156,8 @@ impl Index for LsmIndex {
     }
 
     fn create(&self, mark: Mark) -> Result<Arc<dyn Checkpoint>> {
-        let label = Label { young_since: mark.chain.end(), old_tree: None, mark };
+        let label =
+            Label { young_since: mark.chain.end(), id: rand::random(), old_tree: None, mark };
         self.start(self.common.plant(&label)?, None)
     }
 
@@ -172,7 +177,7 @@ impl Saver {
             thread::sleep(Duration::from_millis(10));
         }
         self.label.mark = mark;
-        let beneath = self.old.as_ref().map(|old| old.tree.runs()).transpose()?;
+        let beneath = self.old.as_ref().map(|old| old.tree.runs());
         self.young.tree.add(&memtable, &self.label, &beneath.unwrap_or_default())?;
         self.last_memtable = memtable;
         if self.label.mark.chain.start() > self.label.young_since {
@@ -184,7 +189,8 @@ impl Saver {
 
     fn grow_old(&mut self) -> Result<()> {
         self.label.young_since = self.label.mark.chain.end();
-        self.label.old_tree = Some(self.young.tree.number);
+        self.label.old_tree = Some((self.young.tree.number, self.label.id));
+        self.label.id = rand::random();
         let tree = self.common.plant(&self.label)?;
         let trees = vec![tree.clone(), self.young.tree.clone()];
         *self.common.trees.lock() = trees.clone();
@@ -235,6 +241,9 @@ impl Common {
     /// Makes a tree that holds nothing but its label.
     fn plant(&self, label: &Label) -> Result<Tree> {
         let tree = self.open(self.next_number.fetch_add(1, Ordering::Relaxed))?;
+        if !tree.runs().is_empty() {
+            return Err(Error::damaged("a tree has been copied into the index"));
+        }
         tree.add(&Memtable::default(), label, &[])?;
         File::open(&self.path)?.sync_all()?;
         Ok(tree)
@@ -258,8 +267,7 @@ impl Common {
                 freer.send(runs);
             }
         };
-        let runs = trees.iter().map(Tree::runs).collect::<Result<Vec<_>>>()?;
-        Tables::new(runs.concat(), free).map(Arc::new)
+        Tables::new(trees.iter().flat_map(Tree::runs).collect(), free).map(Arc::new)
     }
 
     fn publish(self: &Arc<Self>) -> Result<()> {

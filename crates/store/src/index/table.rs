@@ -15,6 +15,8 @@ use lsm_tree::{CompressionType, InternalValue, SeqNo, Slice, Table};
 use rustix::fs::Advice;
 use rustix::io::ReadWriteFlags;
 
+use super::digests::Digests;
+use super::tables::read_error;
 use crate::cache::{BlockCache, Cache};
 use crate::{Error, Result, Wait};
 
@@ -30,6 +32,7 @@ pub struct TableReader {
     /// Keeps a merge from deleting the file.
     table: Table,
     file: File,
+    digests: Digests,
     /// Whether the file system has no disk to wait for.
     is_in_memory: bool,
     /// These two take about two bytes a row, and every lookup needs them.
@@ -39,11 +42,13 @@ pub struct TableReader {
 }
 
 impl TableReader {
+    /// Fails unless the file is the one that the tree's manifest lists.
     pub fn open(table: Table, cache: &Cache) -> Result<Self> {
-        let file = File::open(&*table.path).map_err(lsm_tree::Error::Io)?;
+        let file = File::open(&*table.path).map_err(read_error)?;
+        let digests = Digests::of(&table, &file)?;
         // The kernel takes two neighbouring blocks for the start of a scan, and reads megabytes.
         _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
-        let read = |handle| Block::from_file(&file, handle, CompressionType::None);
+        let read = |handle| digests.check(handle, read_block(&file, handle)?);
         Ok(Self {
             filter: table.regions.filter.map(read).transpose()?.map(FilterBlock::new),
             blocks: IndexBlock::new(read(table.regions.tli)?),
@@ -51,7 +56,18 @@ impl TableReader {
             cache: cache.for_blocks(),
             table,
             file,
+            digests,
         })
+    }
+
+    /// Whether the table's name still stands for the file that was verified, unchanged.
+    pub fn is_file_untouched(&self) -> bool {
+        self.digests.is_file_untouched(&self.table)
+    }
+
+    /// Fails unless the file that has the table's name now is right from end to end.
+    pub fn verify_file(&self) -> Result<()> {
+        self.digests.verify_file(&self.table)
     }
 
     pub fn first_key(&self) -> &[u8] {
@@ -121,11 +137,12 @@ impl TableReader {
             meters::INDEX_READS.cache.inc();
             return Ok(block);
         }
-        let block = DataBlock::new(if wait == Wait::ForDisk || self.is_in_memory {
-            Block::from_file(&self.file, handle, CompressionType::None)?
+        let block = if wait == Wait::ForDisk || self.is_in_memory {
+            read_block(&self.file, handle)?
         } else {
             self.block_from_page_cache(handle).ok_or(Error::WouldBlock)?
-        });
+        };
+        let block = DataBlock::new(self.digests.check(handle, block)?);
         meters::INDEX_READS.file.inc();
         if should_cache {
             self.cache.insert(*handle.offset(), block.clone());
@@ -146,4 +163,8 @@ impl Drop for TableReader {
     fn drop(&mut self) {
         self.blocks.iter().for_each(|block| self.cache.remove(*block.offset));
     }
+}
+
+fn read_block(file: &File, handle: BlockHandle) -> Result<Block> {
+    Block::from_file(file, handle, CompressionType::None).map_err(read_error)
 }

@@ -3,13 +3,14 @@
 //! The tables are read directly, not through their tree. A tree makes its readers wait while it
 //! syncs its manifest, and these readers include the executor.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::mem;
 use std::sync::Arc;
 
 use lsm_tree::table::filter::standard_bloom::Builder as Bloom;
 use lsm_tree::{InternalValue, Slice};
 use paxos::Slot;
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use super::table::TableReader;
@@ -39,8 +40,10 @@ pub struct Label {
     pub mark: Mark,
     /// The first slot that the young tree covers.
     pub young_since: Slot,
-    /// The number of the tree that covers the slots before that.
-    pub old_tree: Option<u64>,
+    /// Drawn when the young tree is made. Other keepers and shards use the same numbers.
+    pub id: u64,
+    /// The number and the id of the tree that covers the slots before `young_since`.
+    pub old_tree: Option<(u64, u64)>,
 }
 
 pub struct Tables {
@@ -136,15 +139,37 @@ fn layer(run: &Run, from: Slice, to: Slice, wait: Wait) -> Layer<'_> {
     }))
 }
 
+/// For what went wrong in a read. A sector that cannot be read is damage, as it is in the log.
+pub fn read_error(error: impl Into<lsm_tree::Error>) -> Error {
+    match error.into() {
+        lsm_tree::Error::Io(error) if is_device_fault(&error) => {
+            Error::damaged(format!("the index is unreadable: {error}"))
+        }
+        other => other.into(),
+    }
+}
+
+/// The last three are how the block layer and file systems report a bad medium or checksum.
+pub fn is_device_fault(error: &io::Error) -> bool {
+    let faults = [Errno::IO, Errno::NODATA, Errno::BADMSG, Errno::UCLEAN];
+    Errno::from_io_error(error).is_some_and(|errno| faults.contains(&errno))
+}
+
 impl From<lsm_tree::Error> for Error {
     fn from(error: lsm_tree::Error) -> Self {
-        use ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
+        use ErrorKind::*;
         match error {
-            // A file that is gone, short or senseless is damage; anything else is the disk's.
+            // A file that is gone, short, senseless or in the way is damage; the rest is the disk's.
             lsm_tree::Error::Io(error)
                 if !matches!(
                     error.kind(),
-                    NotFound | UnexpectedEof | InvalidData | InvalidInput
+                    NotFound
+                        | UnexpectedEof
+                        | InvalidData
+                        | InvalidInput
+                        | AlreadyExists
+                        | IsADirectory
+                        | NotADirectory
                 ) =>
             {
                 error.into()

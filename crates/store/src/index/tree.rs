@@ -1,7 +1,7 @@
 //! One log-structured merge tree, in a numbered folder of its own.
 
-use std::collections::HashMap;
 use std::fs;
+use std::panic::AssertUnwindSafe;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -9,12 +9,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use lsm_tree::compaction::filter::Context;
 use lsm_tree::compaction::{CompactionFilter, Factory, ItemAccessor, Leveled, Verdict};
 use lsm_tree::config::{HashRatioPolicy, PinningPolicy, RestartIntervalPolicy};
-use lsm_tree::{AbstractTree, AnyTree, Config, SeqNo, SequenceNumberCounter, Table, TableId};
+use lsm_tree::{AbstractTree, AnyTree, Config, SeqNo, SequenceNumberCounter, Table};
 use parking_lot::Mutex;
 
-use super::Memtable;
+use super::inputs::{Inputs, Readers};
 use super::table::TableReader;
-use super::tables::{CANARY_KEY, DELETED, LABEL_KEY, Label, Run, encode_key, find};
+use super::tables::{
+    CANARY_KEY, DELETED, LABEL_KEY, Label, Run, encode_key, find, is_device_fault, read_error,
+};
+use super::{Memtable, digests};
 use crate::{Cache, Error, Result, Wait};
 
 /// Each table holds its file open twice: 500 million rows of 50 bytes make about 200.
@@ -29,7 +32,15 @@ pub struct Tree {
     tree: AnyTree,
     forgetter: Forgetter,
     cache: Cache,
-    readers: Arc<Mutex<HashMap<TableId, Arc<TableReader>>>>,
+    inputs: Arc<Inputs>,
+    /// As of the last change whose tables have been verified.
+    runs: Arc<Mutex<Vec<Run>>>,
+}
+
+/// What the library calls during a merge.
+struct Filter {
+    forgetter: Forgetter,
+    inputs: AssertUnwindSafe<Arc<Inputs>>,
 }
 
 /// Once switched on, turns the marks of deleted rows into tombstones, for a merge to drop.
@@ -40,11 +51,16 @@ impl Tree {
     /// Creates the tree if it is not there.
     pub fn open(parent: &Path, number: u64, cache: Cache) -> Result<Self> {
         let path = path(parent, number);
-        check_manifest(&path)?;
+        let is_new = !path.join("current").try_exists().map_err(read_error)?;
+        if !is_new {
+            check_manifest(&path)?;
+        }
+        check_tables_are_files(&path)?;
+        let inputs = Arc::new(Inputs::new(&path)?);
         let seqno = SequenceNumberCounter::default();
         let forgetter = Forgetter::default();
-        let tree = Config::new(path, seqno.clone(), SequenceNumberCounter::default())
-            .with_compaction_filter_factory(Some(Arc::new(forgetter.clone())))
+        let tree = Config::new(&path, seqno.clone(), SequenceNumberCounter::default())
+            .with_compaction_filter_factory(Some(Arc::new(Filter::new(&forgetter, &inputs))))
             // With its file kept open, a table outlives the removal of its tree.
             .use_descriptor_table(None)
             // A `TableReader` does the reading. It holds filters and block indexes, each in one piece.
@@ -56,23 +72,36 @@ impl Tree {
             // Nearly all reads are of one key. These spare them a search through each block.
             .data_block_hash_ratio_policy(HashRatioPolicy::all(1.33))
             .data_block_restart_interval_policy(RestartIntervalPolicy::all(8))
-            .open()?;
+            .open()
+            .map_err(|error| if is_new { error.into() } else { read_error(error) })?;
         seqno.set(tree.get_highest_seqno().map_or(0, |highest| highest + 1));
-        Ok(Self { number, tree, forgetter, cache, readers: Arc::default() })
+        _ = fs::create_dir(path.join(digests::FOLDER));
+        let tree = Self { number, tree, forgetter, cache, inputs, runs: Arc::default() };
+        tree.refresh(&mut tree.inputs.readers.lock())?;
+        Ok(tree)
     }
 
     /// Newest first.
-    pub fn runs(&self) -> Result<Vec<Run>> {
-        let mut readers = self.readers.lock();
-        let (version, mut before) = (self.tree.current_version(), std::mem::take(&mut *readers));
+    pub fn runs(&self) -> Vec<Run> {
+        self.runs.lock().clone()
+    }
+
+    /// Verifies the tables that are new, which may take long, and then lets them be read.
+    fn refresh(&self, readers: &mut Readers) -> Result<()> {
+        self.inputs.check()?;
+        let (version, mut present) = (self.tree.current_version(), Readers::new());
         let mut reader = |table: &Table| {
             let open = || TableReader::open(table.clone(), &self.cache).map(Arc::new);
-            let reader = before.remove(&table.id()).map_or_else(open, Ok)?;
-            readers.insert(table.id(), reader.clone());
+            let reader = readers.get(&table.id()).cloned().map_or_else(open, Ok)?;
+            present.insert(table.id(), reader.clone());
             Ok(reader)
         };
         let runs = version.iter_levels().flat_map(|level| level.iter());
-        runs.map(|run| run.iter().map(&mut reader).collect()).collect()
+        let runs = runs.map(|run| run.iter().map(&mut reader).collect()).collect::<Result<_>>()?;
+        digests::remove_all_but(&self.tree.tree_config().path, |id| present.contains_key(&id));
+        *readers = present;
+        let _replaced = std::mem::replace(&mut *self.runs.lock(), runs);
+        Ok(())
     }
 
     pub fn unmerged_runs(&self) -> usize {
@@ -92,41 +121,66 @@ impl Tree {
         }
         run.write(LABEL_KEY, postcard::to_stdvec(label).expect("a Vec has room"))?;
         run.write(CANARY_KEY, DELETED)?;
-        Ok(run.finish()?)
+        let mut readers = self.inputs.readers.lock();
+        run.finish()?;
+        self.refresh(&mut readers)
     }
 
     /// Does one merge, if any is due, and says whether it did.
     pub fn merge_some(&self) -> Result<bool> {
         let before = self.tree.current_version().id();
         let strategy = Leveled::default().with_table_target_size(TABLE_BYTES / 2);
-        self.tree.compact(Arc::new(strategy), KEEP_NO_VERSIONS)?;
+        self.end_merge(self.tree.compact(Arc::new(strategy), KEEP_NO_VERSIONS))?;
         Ok(self.tree.current_version().id() != before)
     }
 
     /// Leaves one run, without a trace of the rows that were deleted. No tree may lie beneath.
     pub fn merge_all(&self) -> Result<()> {
-        if find(&self.runs()?, CANARY_KEY, Wait::ForDisk)?.is_some() {
+        if self.remembers_deletes()? {
             self.forgetter.0.store(true, Ordering::Relaxed);
-            self.tree.major_compact(TABLE_BYTES, KEEP_NO_VERSIONS)?;
+            self.end_merge(self.tree.major_compact(TABLE_BYTES, KEEP_NO_VERSIONS))?;
         }
         Ok(())
     }
+
+    /// False after [`Tree::merge_all`].
+    pub fn remembers_deletes(&self) -> Result<bool> {
+        Ok(find(&self.runs(), CANARY_KEY, Wait::ForDisk)?.is_some())
+    }
+
+    fn end_merge(&self, merged: lsm_tree::Result<()>) -> Result<()> {
+        if matches!(&merged, Err(lsm_tree::Error::Io(error)) if is_device_fault(error)) {
+            self.inputs.verify_all()?;
+        }
+        merged?;
+        self.refresh(&mut self.inputs.readers.lock())
+    }
 }
 
-impl Factory for Forgetter {
+impl Filter {
+    fn new(forgetter: &Forgetter, inputs: &Arc<Inputs>) -> Self {
+        Self { forgetter: forgetter.clone(), inputs: AssertUnwindSafe(inputs.clone()) }
+    }
+}
+
+impl Factory for Filter {
     fn name(&self) -> &str {
         "forgetter"
     }
 
     fn make_filter(&self, _: &Context) -> Box<dyn CompactionFilter> {
-        Box::new(self.clone())
+        Box::new(Self::new(&self.forgetter, &self.inputs))
     }
 }
 
-impl CompactionFilter for Forgetter {
+impl CompactionFilter for Filter {
     fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> lsm_tree::Result<Verdict> {
-        let forget = self.0.load(Ordering::Relaxed) && item.value()? == DELETED;
+        let forget = self.forgetter.0.load(Ordering::Relaxed) && item.value()? == DELETED;
         Ok(if forget { Verdict::Remove } else { Verdict::Keep })
+    }
+
+    fn finish(self: Box<Self>) {
+        self.inputs.verify_touched();
     }
 }
 
@@ -137,10 +191,7 @@ pub fn path(parent: &Path, number: u64) -> PathBuf {
 /// The library writes a checksum of its list of tables, but never checks it, and a flipped bit
 /// there can hide a table or reorder two. `current` holds the list's number, then the checksum.
 fn check_manifest(path: &Path) -> Result<()> {
-    let read = |name: &str| fs::read(path.join(name)).map_err(lsm_tree::Error::Io);
-    if !path.join("current").try_exists()? {
-        return Ok(());
-    }
+    let read = |name: &str| fs::read(path.join(name)).map_err(read_error);
     let current = read("current")?;
     if let Some((number, rest)) = current.split_first_chunk()
         && let Some(checksum) = rest.first_chunk()
@@ -150,4 +201,13 @@ fn check_manifest(path: &Path) -> Result<()> {
         return Ok(());
     }
     Err(Error::damaged("the index's list of tables fails its checksum"))
+}
+
+/// The library panics at a folder among its tables, such as a careless copy leaves.
+fn check_tables_are_files(path: &Path) -> Result<()> {
+    let mut tables = fs::read_dir(path.join("tables")).into_iter().flatten().map_while(Result::ok);
+    if tables.any(|table| table.path().is_dir()) {
+        return Err(Error::damaged("the index has a folder among its tables"));
+    }
+    Ok(())
 }

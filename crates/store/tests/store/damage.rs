@@ -33,13 +33,13 @@ fn used(folder: Folder) -> Rig {
 }
 
 /// The entries that the folder lacks may come from other keepers; the rest must be right.
-fn read_back(folder: &Folder, log: &[dealing::Entry]) -> Result<Map> {
+pub fn read_back(folder: &Folder, log: &[dealing::Entry]) -> Result<Map> {
     let Store { mut applier, reader, .. } = folder.open()?;
     applier.apply(log[reader.applied().0 as usize..].to_vec())?;
     contents(&reader.snapshot()).inspect_err(|_| assert!(reader.fault().is_some()))
 }
 
-fn copy(from: &Path) -> TempDir {
+pub fn copy(from: &Path) -> TempDir {
     let to = tempfile::tempdir().unwrap();
     for file in files(from) {
         let copy = to.path().join(file.strip_prefix(from).unwrap());

@@ -208,6 +208,7 @@ impl Rig {
 
     pub fn check(&self) {
         assert!(contents(&self.reader.snapshot()).unwrap() == self.committed, "the map is wrong");
+        self.reader.snapshot().check_totals().unwrap();
     }
 
     pub fn collect_garbage(&mut self) -> usize {

@@ -1,0 +1,48 @@
+# ST3: a misplaced table in one keeper's index destroyed records everywhere
+
+## How it showed
+
+One table of one keeper's index was overwritten with another keeper's file of the same name. The keeper
+started without complaint, and answered a range with 4,000 of 6,000 records. Once it led, its next pass
+dropped the other 2,000 from all ten nodes.
+
+## The cause
+
+Only blocks were checked, and a block of any table passes its own checksum. The manifest's checksum of each file was never
+compared. Cleaning and releases then took the index's word for what lives.
+
+## The fix
+
+The index is tied together from the top, before anything is read from it:
+
+- A table is read through once, and compared with the manifest. The checksum of each block is noted, and every later read must
+  find the same (`index/digests.rs`). That also covers a file that is overwritten while it is open.
+- Reading 18 GB at each start would take too long. So the notes are saved with the file's inode and time of change, and a start reads through
+  only the tables that have been touched.
+- A merge opens its tables by name, and its output gets a good checksum. So before it commits, any table that has been touched is read through
+  again. If one is wrong, the tree is marked on the disk (`index/inputs.rs`).
+- The young tree names the old one by a random id. An old tree cannot pass for a young one, and a tree that is copied in is not adopted.
+- Another shard's index beside this shard's log is damage. A whole folder of another shard is still refused, and left alone.
+
+And it is compared with the log, before anything is erased on its word:
+
+- The census sums all rows, and compares that with the totals in the last batch (`gc/census.rs`). No pass and no release begins until it has passed.
+- A pass that meets a row older than a write to its key stops.
+
+In each case the keeper empties its store and refills it. A sector of the index that cannot be read now has the same effect. Before, the keeper
+exited, and met the sector again at each start. A write that fails still stops it.
+
+## No false alarm
+
+Totals that were not exact would empty every keeper at its next start. The simulator now compares them with the rows each time that it checks a
+state, through passes, `redeal`, compaction, crashes and starting over; the mutant `inexact-totals` shows that it would notice. `recover` opens the store that it has made, and so takes the census too.
+Should they ever be wrong, a keeper that has just made its index from the log logs an error and goes on, so none starts over for ever.
+
+## The tests
+
+`TestMisplacedIndexTableLosesNoRecord`, `TestIndexHarmedUnderARunningLeader`, `TestUnreadableIndexIsRefilled`, and `crates/store/tests/store/index.rs`.
+
+## The cost
+
+- The index's label has a new format.
+- After a restart, a leader cleans nothing until its census has ended. The census now also runs in a store that has no large values.

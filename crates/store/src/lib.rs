@@ -43,6 +43,7 @@ mod receipts;
 mod record;
 mod replay;
 mod row;
+mod scrubber;
 mod snapshot;
 mod totals;
 mod transaction;

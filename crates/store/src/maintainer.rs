@@ -12,18 +12,16 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use paxos::Slot;
-use segments::{Disk, Found, Log, Reclaimer};
+use segments::{Disk, Log, Reclaimer};
 
 use crate::commit_file::CommitFile;
 use crate::flusher::Lease;
 use crate::gc::Collector;
 use crate::index::{Index, Mark, Memtable};
 use crate::reader::Shared;
+use crate::scrubber::Scrubber;
 use crate::snapshot::State;
 use crate::{EXPIRY_INTERVAL, Error, Result, trim_point, value_files};
-
-/// The scrub reads this much at a time, so that trimming never waits long for it.
-const SCRUB_STEP_BYTES: u64 = 1 << 20;
 
 /// Opening the store reads again the values that were written since their mark was last moved.
 const MARK_INTERVAL: Duration = Duration::from_millis(500);
@@ -34,7 +32,6 @@ const REST_BEFORE_PURGE: Duration = Duration::from_secs(30);
 pub struct Maintainer {
     shared: Arc<Shared>,
     lease: Lease,
-    log: segments::Reader,
     reclaimer: Reclaimer,
     disk: Arc<dyn Disk>,
     index: Arc<dyn Index>,
@@ -54,9 +51,7 @@ pub struct Maintainer {
     trimmed: Slot,
     /// How long ago that was.
     rested: Duration,
-    scrubbed: Slot,
-    is_scrubbing_values: bool,
-    scrub_credit_bytes: u64,
+    scrubber: Scrubber,
     ticked: bool,
 }
 
@@ -69,8 +64,7 @@ impl Maintainer {
         commit_file: Option<CommitFile>,
     ) -> Self {
         let saved = shared.state().checkpoint.mark().chain.clone();
-        let handles = lease.lock().as_ref().map(|log| (log.reader(), log.reclaimer()));
-        let (log, reclaimer) = handles.expect("the store is being opened");
+        let reclaimer = lease.lock().as_ref().expect("the store is being opened").reclaimer();
         Self {
             collector: Collector::new(shared.clone()),
             since_mark: Duration::ZERO,
@@ -83,13 +77,10 @@ impl Maintainer {
             end_at_tick: saved.end(),
             trimmed: Slot(0),
             rested: Duration::ZERO,
-            scrubbed: Slot(0),
-            is_scrubbing_values: false,
-            scrub_credit_bytes: 0,
+            scrubber: Scrubber::default(),
             ticked: true,
             shared,
             lease,
-            log,
             reclaimer,
             disk,
             index,
@@ -98,9 +89,7 @@ impl Maintainer {
 
     /// Says that time has passed, which paces the scrub and the watch on free space.
     pub fn tick(&mut self, elapsed: Duration) {
-        let earned = self.shared.options.scrub_bytes_per_second as f64 * elapsed.as_secs_f64();
-        self.scrub_credit_bytes =
-            self.scrub_credit_bytes.saturating_add(earned as u64).min(8 * SCRUB_STEP_BYTES);
+        self.scrubber.earn(elapsed, self.shared.options.scrub_bytes_per_second);
         self.rested += elapsed;
         self.since_mark += elapsed;
         self.since_expiry += elapsed;
@@ -117,7 +106,7 @@ impl Maintainer {
                 || self.collector.has_work(self.durable_end(&state))
                 || self.checkpoint_is_due(&state)
                 || state.recent.large_merge_is_due()
-                || self.scrub_credit_bytes >= SCRUB_STEP_BYTES)
+                || self.scrubber.has_work())
     }
 
     /// Whether it has work that leads to trimming. Entries that nobody waits for should let that
@@ -268,28 +257,13 @@ impl Maintainer {
         Ok(())
     }
 
-    /// Reads the log and then the values, round and round, to find rot before a client does.
     fn scrub(&mut self) -> Result<()> {
-        if self.scrub_credit_bytes < SCRUB_STEP_BYTES {
-            return Ok(());
-        }
-        self.scrub_credit_bytes -= SCRUB_STEP_BYTES;
-        if self.is_scrubbing_values {
-            self.is_scrubbing_values = self.collector.scrub(SCRUB_STEP_BYTES as usize)?;
-            return Ok(());
-        }
-        let state = self.shared.state();
-        let mut next = self.scrubbed.max(state.mark.chain.start()).0;
-        let end = self.durable_end(&state).0;
-        for found in self.log.scrub(next..end, SCRUB_STEP_BYTES as usize)? {
-            match found {
-                Found::Intact(number, _) => next = number + 1,
-                Found::Damaged(entries) => return Err(segments::Error::Damaged { entries }.into()),
+        while self.scrubber.has_work() {
+            let end = self.durable_end(&self.shared.state());
+            if self.scrubber.step(&self.shared, end)? {
+                self.collector.look_for_lost_files();
             }
         }
-        self.scrubbed = Slot(if next < end { next } else { 0 });
-        self.is_scrubbing_values =
-            next >= end && self.shared.entries.values.files.bytes_on_disk() > 0;
         Ok(())
     }
 

@@ -20,6 +20,9 @@ const BULK_SKIPPED_BYTES_MAX: u64 = 512 << 10;
 const VALUES_AT_ONCE: usize = 64;
 const BYTES_AT_ONCE: u64 = 1 << 20;
 
+/// What a file counts for in a scrub, even if all its values are dead: the block that it takes.
+const SCRUBBED_FILE_BYTES_MIN: u64 = 4096;
+
 /// Bounds memory. The next scrub or release finds whatever is left out.
 const DAMAGED_MAX: usize = 1 << 16;
 
@@ -113,16 +116,29 @@ impl Values {
 
     /// Reads about `bytes_max` back from the device, to find rot. Returns where to go on from.
     pub fn scrub(&self, from: Address, bytes_max: usize) -> Result<Address> {
+        let (mut next, mut bytes_left) = (from, bytes_max as u64);
+        // Files may be small, and a step for each would fall behind the pace.
+        while next < Address::END && bytes_left > 0 {
+            let bytes;
+            (next, bytes) = self.scrub_to_next_file(next, bytes_left)?;
+            bytes_left = bytes_left.saturating_sub(bytes.max(SCRUBBED_FILE_BYTES_MIN));
+        }
+        Ok(next)
+    }
+
+    /// Also returns how much it has read.
+    fn scrub_to_next_file(&self, from: Address, bytes_max: u64) -> Result<(Address, u64)> {
         let end = Address::first_of(self.0.next_start(from.slot));
         // A file that someone has deleted would go on reading back for as long as it was open.
         for file in self.0.overlapping(from..end) {
             self.0.folder.handles.lock().pop(&file.id);
         }
         let copies = self.locate(from..end)?;
-        let (now, later) = copies.split_at(count_within(&copies, bytes_max as u64));
+        let (now, later) = copies.split_at(count_within(&copies, bytes_max));
         uncache(now);
         self.read_once(now);
-        Ok(later.first().map_or(end, |copy| copy.cell.address.max(from.next())))
+        let next = later.first().map_or(end, |copy| copy.cell.address.max(from.next()));
+        Ok((next, now.iter().map(|copy| copy.cell.stored_bytes()).sum()))
     }
 
     /// Every copy in `range`: ascending, and for each address the newest first.

@@ -97,6 +97,47 @@ fn the_scrub_finds_rot_that_no_client_has_read() {
     rig.check();
 }
 
+/// Each second brings 2 MB of headers or of values, and the scrub reads 1 MiB.
+#[test]
+fn the_scrub_comes_round_however_fast_the_log_grows() {
+    for (extension, separate_value_bytes) in [(".values", 1000), (".segment", usize::MAX)] {
+        let options = Options {
+            separate_value_bytes,
+            scrub_bytes_per_second: 1 << 20,
+            ..options(256 << 10, 100_000)
+        };
+        let (folder, disk, _) = in_memory(&options);
+        let mut rig = Rig::new(folder, options);
+        let is_noticed = (0..20).any(|second| {
+            if second == 4 {
+                let names = disk.list().unwrap().into_iter().map(|(name, _)| name);
+                let oldest = names.filter(|name| name.ends_with(extension)).min().unwrap();
+                disk.edit(&oldest, |bytes| bytes[20_000] ^= 1);
+            }
+            (0..10).for_each(|row| _ = rig.write(vec![put(second * 10 + row, 200_000)]));
+            rig.pass(Duration::from_secs(1));
+            rig.store.settle().is_err() || rig.reader.missing_count() > 0
+        });
+        assert!(is_noticed, "{extension}");
+    }
+}
+
+#[test]
+fn the_scrub_keeps_its_pace_over_small_files() {
+    let options = Options { separate_value_bytes: 1000, ..options(32 << 10, 100_000) };
+    let (folder, disk, _) = in_memory(&options);
+    let mut rig = Rig::new(folder, options);
+    (0..100).for_each(|row| _ = rig.write(vec![put(row, 40_000)]));
+    let names = disk.list().unwrap().into_iter().map(|(name, _)| name);
+    let newest = names.filter(|name| name.ends_with(".values")).max().unwrap();
+    disk.edit(&newest, |bytes| bytes[20_000] ^= 1);
+    rig.pass(Duration::from_secs(1));
+    rig.settle();
+    rig.pass(Duration::ZERO);
+    rig.settle();
+    assert_eq!(rig.reader.missing_count(), 1, "4 MB take under a second");
+}
+
 #[test]
 fn an_index_that_does_not_fit_its_log_is_damage() {
     let (folder, disk, index) = in_memory(&small());

@@ -5,6 +5,7 @@ use std::fmt;
 use serde::de::{Deserializer, Error};
 use serde::{Deserialize, Serialize};
 
+use crate::revocations::is_node_subject;
 use crate::units;
 
 /// The holder of `pki/client.pem`, with which blindlog's own commands call.
@@ -50,11 +51,16 @@ pub struct KeyId(pub u64);
 /// keys, and a comment may quote them; all that an acceptor needs of clients is who administers.
 pub fn without_rights(text: &str) -> String {
     let mut file: toml::Table = text.parse().expect("it is a valid cluster.toml");
+    let mut administrators = vec![toml::Value::from(ADMINISTRATOR)];
     if let Some(clients) = file.get_mut("client").and_then(toml::Value::as_array_mut) {
         clients.retain(|client| client.get("admin") == Some(&true.into()));
         for client in clients.iter_mut().filter_map(toml::Value::as_table_mut) {
             client.retain(|key, _| ["name", "admin"].contains(&key));
+            administrators.extend(client.get("name").cloned());
         }
+    }
+    if let Some(revocations) = file.get_mut("revocations").and_then(toml::Value::as_table_mut) {
+        revocations.retain(|it, _| is_node_subject(it) || administrators.contains(&it.into()));
     }
     format!(
         "# Made for an acceptor, so the comments and the clients' rights were left out.\n\n{file}"

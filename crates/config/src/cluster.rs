@@ -11,7 +11,7 @@ use paxos::{ClusterId, KeyCheck, Quorums, ShardId, Sharing, Slot};
 use crate::layout::{FORMAT, Layout, Preamble, Wan};
 use crate::lines::{Finding, locate};
 use crate::{Client, KeyId, Node, Partitioning, PublicKey, Role, Shard, Tuning, Zone};
-use crate::{FoundersSignature, clients, rules};
+use crate::{FoundersSignature, Revocation, clients, rules};
 
 #[derive(Clone, Debug)]
 pub struct Cluster {
@@ -29,6 +29,8 @@ pub struct Cluster {
     pub partitioning: Partitioning,
     pub tuning: Tuning,
     pub revoked_keys: BTreeSet<KeyId>,
+    /// By subject.
+    pub revocations: BTreeMap<String, Revocation>,
     pub(crate) public_key: Option<PublicKey>,
     pub(crate) founders: Option<FoundersSignature>,
     clients: BTreeMap<String, Client>,
@@ -114,6 +116,7 @@ impl Cluster {
             path,
             text: text.to_owned(),
             revoked_keys: layout.revoked_keys,
+            revocations: layout.revocations,
             clients: layout.clients.into_iter().map(|it| (it.name.clone(), it)).collect(),
         })
     }

@@ -1,6 +1,6 @@
 //! The tables of `cluster.toml`, as written and before any rule is checked.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::num::NonZeroUsize;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use paxos::{AcceptorId, ClusterId, KeyCheck, Member, Sharing, Slot};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
-use crate::{Client, FoundersSignature, KeyId, Shard, Tuning, units};
+use crate::{Client, FoundersSignature, KeyId, Revocation, Shard, Tuning, units};
 
 /// Raised whenever a file could be misread by an earlier release. A new key needs no such thing,
 /// since one that is unknown is refused.
@@ -61,6 +61,8 @@ pub struct Layout {
     pub clients: Vec<Client>,
     #[serde(default)]
     pub revoked_keys: BTreeSet<KeyId>,
+    #[serde(default)]
+    pub revocations: BTreeMap<String, Revocation>,
 }
 
 #[derive(Deserialize)]

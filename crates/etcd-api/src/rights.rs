@@ -99,7 +99,7 @@ impl Gate {
         let identity = self.host.identity();
         await_configuration(identity, Some(0)).await?;
         // No later version can undo a revocation.
-        if identity.view().committed_or_file().revoked_keys.contains(&caller.proof.cert.key) {
+        if caller.proof.cert.is_revoked(identity.view().committed_or_file()) {
             return Ok(());
         }
         self.host.confirm_configuration(CONFIGURATION_SHARD).await

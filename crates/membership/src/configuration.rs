@@ -84,9 +84,7 @@ impl Configuration {
         if old.site_key_check.is_some() && !new.has_site_key_line {
             return Err(Refusal::SiteKeyLineMissing);
         }
-        if let Some(key) = old.revoked_keys.difference(&new.revoked_keys).next() {
-            return Err(Refusal::Unrevoked(key.to_string()));
-        }
+        check_revocations_stay(&old, &new)?;
         new.nodes().iter().try_for_each(|node| self.check_node(&old, node, memberships))?;
         check_keepers_remain(&old, &new, memberships)?;
 
@@ -178,6 +176,18 @@ fn check_fixed(old: &Cluster, new: &Cluster) -> Result<(), Refusal> {
     ];
     let broken = checks.into_iter().find(|(_, is_same)| !is_same);
     broken.map_or(Ok(()), |(what, _)| Err(Refusal::Fixed(what.to_owned())))
+}
+
+fn check_revocations_stay(old: &Cluster, new: &Cluster) -> Result<(), Refusal> {
+    if let Some(key) = old.revoked_keys.difference(&new.revoked_keys).next() {
+        return Err(Refusal::Unrevoked(key.to_string()));
+    }
+    for (subject, &earlier) in &old.revocations {
+        if !new.revocations.get(subject).is_some_and(|it| it.upholds(earlier)) {
+            return Err(Refusal::RevocationUndone(subject.clone()));
+        }
+    }
+    Ok(())
 }
 
 /// A keeper is cut off as soon as it is removed, and only a member can bring in another.

@@ -27,6 +27,11 @@ pub enum Refusal {
     #[error("the key {0} was revoked, and that is final; keep it in `revoked_keys`")]
     Unrevoked(String),
     #[error(
+        "certificates of {0} were revoked, and that is final; keep its line in [revocations] as it \
+         was"
+    )]
+    RevocationUndone(String),
+    #[error(
         "generation {generation} of {name} is over, and there is no replacement of it to cancel; \
          replace it again, with generation {next} or later"
     )]

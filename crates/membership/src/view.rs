@@ -71,8 +71,8 @@ impl View {
     }
 
     /// The file counts too, so that a node can be shut out by hand when there is no quorum.
-    pub fn is_revoked(&self, key: KeyId) -> bool {
-        self.committed.iter().chain([&self.file]).any(|it| it.revoked_keys.contains(&key))
+    pub fn is_revoked(&self, subject: &str, series: u32, key: KeyId) -> bool {
+        self.committed.iter().chain([&self.file]).any(|it| it.is_revoked(subject, series, key))
     }
 
     /// A name or generation that we have never heard of passes. The authority has signed it, and

@@ -113,6 +113,15 @@ fn a_revocation_is_final() {
     let log = &mut Log::new();
     log.substitute("format = 2", "format = 2\nrevoked_keys = ['00000000000000aa']").unwrap();
     assert_refused(log.substitute("00aa", "00bb"), "00000000000000aa was revoked");
+
+    let line = "revocations.ward = { below_series = 2, except_key = '00000000000000cc' }";
+    log.substitute("format = 2", &format!("format = 2\n{line}")).unwrap();
+    for (old, new) in [(line, ""), ("series = 2", "series = 1"), ("00cc", "00dd")] {
+        assert_refused(log.substitute(old, new), "certificates of ward were revoked");
+    }
+    log.substitute(line, &line.replace("2,", "3,").replace("cc'", "dd'")).unwrap();
+    let public = Directory::from(log.configuration.clone()).public();
+    assert!(public.is_public() && !public.configuration().unwrap().text.contains("ward"));
 }
 
 #[test]

@@ -3,8 +3,10 @@
 //! The identity is a URI among the certificate's alternative names, such as
 //! `blindlog://CLUSTER/acceptor/acceptor-3/1` (role, name, generation) or
 //! `blindlog://CLUSTER/client/pharmacy`. It names the cluster because one authority may serve
-//! several, and a test cluster's keeper must not pass for the real one's.
+//! several, and a test cluster's keeper must not pass for the real one's. After a revocation it ends
+//! in its [series](config::Revocation), as in `?series=2`.
 
+use std::borrow::Cow;
 use std::fmt;
 
 use aws_lc_rs::digest::{SHA256, digest};
@@ -17,11 +19,13 @@ use x509_parser::extensions::GeneralName;
 use crate::{Error, Result};
 
 const SCHEME: &str = "blindlog://";
+const SERIES: &str = "?series=";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CertIdentity {
     pub bearer: Bearer,
     pub key: KeyId,
+    pub series: u32,
     cluster: ClusterId,
 }
 
@@ -47,13 +51,17 @@ impl CertIdentity {
             GeneralName::URI(uri) => Bearer::from_uri(uri),
             _ => None,
         });
-        let (cluster, bearer) = found.ok_or(Error::NoIdentity)?;
-        Ok(Self { bearer, key: key_id(parsed.public_key().raw), cluster })
+        let (cluster, bearer, series) = found.ok_or(Error::NoIdentity)?;
+        Ok(Self { bearer, key: key_id(parsed.public_key().raw), series, cluster })
+    }
+
+    pub fn is_revoked(&self, cluster: &Cluster) -> bool {
+        cluster.is_revoked(&self.bearer.subject(), self.series, self.key)
     }
 
     /// Checks that this is a node's identity, and that `view` knows nothing against it.
     pub(crate) fn check_node(&self, view: &View) -> Result<()> {
-        self.check_standing(view.file().id, view.is_revoked(self.key))?;
+        self.check_standing_in(view)?;
         match &self.bearer {
             Bearer::Client { .. } => Err(self.bearer.may_not("act as a node")),
             Bearer::Node { role: Role::Acceptor, .. } => Ok(()),
@@ -72,7 +80,7 @@ impl CertIdentity {
 
     /// Finds the client's rights in the configuration, unless it has been removed or revoked.
     pub fn client<'a>(&self, cluster: &'a Cluster) -> Result<&'a Client> {
-        self.check_standing(cluster.id, cluster.revoked_keys.contains(&self.key))?;
+        self.check_standing(cluster.id, self.is_revoked(cluster))?;
         match &self.bearer {
             Bearer::Client { name } => {
                 cluster.client(name).ok_or_else(|| Error::UnknownClient(name.clone()))
@@ -100,12 +108,17 @@ impl CertIdentity {
     /// Checks that this is an identity of some node or client, just as `cluster` lists it.
     pub fn check(&self, cluster: &Cluster) -> Result<()> {
         let Bearer::Node { name, .. } = &self.bearer else { return self.client(cluster).map(drop) };
-        self.check_standing(cluster.id, cluster.revoked_keys.contains(&self.key))?;
+        self.check_standing(cluster.id, self.is_revoked(cluster))?;
         let node = cluster.node(name).ok_or_else(|| Error::UnknownNode(name.clone()))?;
         self.bearer.expect(&Bearer::of(node))
     }
 
-    pub(crate) fn check_standing(&self, cluster: ClusterId, is_revoked: bool) -> Result<()> {
+    pub(crate) fn check_standing_in(&self, view: &View) -> Result<()> {
+        let is_revoked = view.is_revoked(&self.bearer.subject(), self.series, self.key);
+        self.check_standing(view.file().id, is_revoked)
+    }
+
+    fn check_standing(&self, cluster: ClusterId, is_revoked: bool) -> Result<()> {
         if self.cluster != cluster {
             Err(Error::OtherCluster { who: self.to_string(), cluster: self.cluster })
         } else if is_revoked {
@@ -126,6 +139,14 @@ impl Bearer {
         name
     }
 
+    /// What `[revocations]` calls it.
+    pub fn subject(&self) -> Cow<'_, str> {
+        match self {
+            Self::Client { name } => name.into(),
+            Self::Node { name, generation, .. } => config::node_subject(name, *generation).into(),
+        }
+    }
+
     pub(crate) fn expect(&self, expected: &Self) -> Result<()> {
         match (self, expected) {
             _ if self == expected => Ok(()),
@@ -138,16 +159,19 @@ impl Bearer {
         }
     }
 
-    pub(crate) fn to_uri(&self, cluster: ClusterId) -> String {
-        match self {
-            Self::Client { name } => format!("{SCHEME}{cluster}/client/{name}"),
-            Self::Node { role, name, generation } => {
-                format!("{SCHEME}{cluster}/{role}/{name}/{generation}")
-            }
+    pub(crate) fn to_uri(&self, cluster: &Cluster) -> String {
+        let path = match self {
+            Self::Client { name } => format!("client/{name}"),
+            Self::Node { role, name, generation } => format!("{role}/{name}/{generation}"),
+        };
+        match cluster.series_of(&self.subject()) {
+            0 => format!("{SCHEME}{}/{path}", cluster.id),
+            series => format!("{SCHEME}{}/{path}{SERIES}{series}", cluster.id),
         }
     }
 
-    fn from_uri(uri: &str) -> Option<(ClusterId, Self)> {
+    fn from_uri(uri: &str) -> Option<(ClusterId, Self, u32)> {
+        let (uri, series) = uri.split_once(SERIES).unwrap_or((uri, "0"));
         let (cluster, path) = uri.strip_prefix(SCHEME)?.split_once('/')?;
         let bearer = match path.split('/').collect::<Vec<_>>()[..] {
             ["client", name] => Self::Client { name: name.to_owned() },
@@ -158,7 +182,7 @@ impl Bearer {
             },
             _ => return None,
         };
-        Some((ClusterId(u64::from_str_radix(cluster, 16).ok()?), bearer))
+        Some((ClusterId(u64::from_str_radix(cluster, 16).ok()?), bearer, series.parse().ok()?))
     }
 
     fn may_not(&self, what: &'static str) -> Error {

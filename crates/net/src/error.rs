@@ -25,7 +25,7 @@ pub enum Error {
         "the certificate of {name} is of generation {found}, but generation {current} was expected"
     )]
     Generation { name: String, found: u32, current: u32 },
-    #[error("the key {key} of {who} has been revoked")]
+    #[error("the key {key} of {who} has been revoked; `blindlog cert issue` makes another")]
     RevokedKey { who: String, key: config::KeyId },
     #[error("the certificate of {who} is for another cluster, {cluster}")]
     OtherCluster { who: String, cluster: paxos::ClusterId },

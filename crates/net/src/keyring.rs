@@ -69,7 +69,7 @@ impl Keys {
     fn load(view: &View, node: &Node) -> Result<Self> {
         let credentials = Credentials::load(view.file(), &node.name)?;
         let (cert, path) = (&credentials.cert, pki::certificate_path(view.file(), &node.name));
-        (cert.check_standing(view.file().id, view.is_revoked(cert.key)))
+        cert.check_standing_in(view)
             .and_then(|()| cert.bearer.expect(&Bearer::of(node)))
             .map_err(|error| Error::file(&path, error))?;
         Ok(Self {

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use config::{Cluster, KeyId, Role};
+use config::{Cluster, Role};
 use keeper_server::admin;
 use membership::{Configuration, Refusal};
 use net::pki;
@@ -80,7 +80,7 @@ impl Editor {
     /// Returns once shard 0 has `draft`, and it is saved. See [`Self::await_shards`] for the rest.
     pub async fn commit(&mut self, mut draft: ClusterFile) -> Result<()> {
         let (edited, path) = (draft.parse().context("nothing was changed")?, self.file.path());
-        draft.revoke(&self.keys_of_removed(&edited).await?)?;
+        self.revoke_removed(&mut draft, &edited).await?;
         ensure!(
             fs::read_to_string(path)? == self.file.text(),
             "{path:?} was edited while this command ran; run it again"
@@ -135,20 +135,24 @@ impl Editor {
     }
 
     /// Otherwise their certificates would count again if the names were ever reused.
-    async fn keys_of_removed(&self, edited: &Cluster) -> Result<Vec<KeyId>> {
+    async fn revoke_removed(&self, draft: &mut ClusterFile, edited: &Cluster) -> Result<()> {
         let (before, mut keys) = (self.committed.cluster(edited.path()), Vec::new());
         for name in pki::holders(&before).filter(|&it| pki::holders(edited).all(|kept| kept != it))
         {
+            let Some(node) = before.node(name) else {
+                draft.revoke_subject(&before, name, None)?;
+                continue;
+            };
             // A shard may need its votes until its successor has caught up, and revocation is
             // final. Its key gives it nothing after that, since no generation is used twice.
-            let may_vote = before.node(name).is_some_and(|node| node.role == Role::Acceptor)
+            let may_vote = node.role == Role::Acceptor
                 && !Census::of_keepers(&self.file).await.against(&before).can_do_without(name);
             if !may_vote {
                 keys.extend(pki::issued_keys(edited, name)?);
             }
         }
         keys.retain(|key| !edited.revoked_keys.contains(key));
-        Ok(keys)
+        draft.revoke(&keys)
     }
 }
 

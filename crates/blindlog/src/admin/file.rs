@@ -91,6 +91,23 @@ impl ClusterFile {
         self.document[field] = value.into();
     }
 
+    /// Ends every series of `subject` that is `committed` or in this file, but for one key.
+    pub fn revoke_subject(
+        &mut self,
+        committed: &Cluster,
+        subject: &str,
+        except_key: Option<KeyId>,
+    ) -> Result<()> {
+        let table = self.document.entry("revocations").or_insert(Table::new().into());
+        let table = table.as_table_like_mut().context("revocations is not a table")?;
+        let own = table.get(subject).and_then(|line| line.get("below_series")?.as_integer());
+        let latest = own.unwrap_or(0).max(committed.series_of(subject).into());
+        let mut line = InlineTable::from_iter([("below_series", latest + 1)]);
+        line.extend(except_key.map(|key| ("except_key", key.to_string())));
+        table.insert(subject, toml_edit::value(line));
+        Ok(())
+    }
+
     pub fn revoke(&mut self, keys: &[KeyId]) -> Result<()> {
         for key in keys {
             let revoked = self.document.entry("revoked_keys").or_insert(Array::new().into());

@@ -116,6 +116,52 @@ fn a_name_that_is_used_again_does_not_revive_its_certificate() {
     assert!(ask().is_err());
 }
 
+/// A backup of the administrator's folder, which has issued nothing that is issued from now on.
+fn backup(site: &Site) -> Site {
+    let other = colleague(site);
+    fs::copy(site.path("pki/ca-key.pem"), other.path("pki/ca-key.pem")).unwrap();
+    other
+}
+
+#[test]
+fn any_folder_revokes_what_another_has_issued_and_issues_what_counts() {
+    let site = Site::new();
+    let table = "\n[[client]]\nname = \"auditor\"\nadmin = true\n";
+    site.configure(|text| text + table);
+    let _dev = site.dev("");
+    let (other, stale) = (backup(&site), backup(&site));
+    let is_served = |from: &Site| {
+        let files = ["pki/auditor.pem", "pki/auditor-key.pem"].map(|it| from.path(it));
+        let [cert, key] = files.each_ref().map(|it| it.display());
+        site.etcdctl(&format!("--cert={cert} --key={key} endpoint status")).is_ok()
+    };
+
+    other.run("cert issue auditor").unwrap();
+    assert!(is_served(&site) && is_served(&other));
+    other.run("cert revoke --earlier auditor").unwrap();
+    assert!(!is_served(&site) && is_served(&other));
+    assert_refused(site.run("cert revoke auditor"), "blindlog fetch");
+    site.run("fetch").unwrap();
+    assert_refused(site.run("cert revoke --earlier auditor"), "none to spare");
+    site.run("cert revoke auditor").unwrap();
+    assert!(!is_served(&other));
+
+    stale.run("cert issue auditor").unwrap();
+    assert!(is_served(&stale));
+    write(&site, site.config().replace(table, ""));
+    site.run("apply").unwrap();
+    write(&site, site.config() + table);
+    site.run("apply").unwrap();
+    assert!(!is_served(&stale));
+
+    assert_refused(site.run("cert revoke client"), "lock this folder out");
+    site.run("cert issue client").unwrap();
+    site.run("cert revoke --earlier client").unwrap();
+    assert_refused(stale.run("fetch"), "has been revoked");
+    stale.run("cert issue client").unwrap();
+    stale.run("fetch").unwrap();
+}
+
 #[test]
 fn a_keepers_certificate_changes_nothing() {
     let site = Site::new();

@@ -1,10 +1,12 @@
 //! The calling end. It shows `pki/client.pem`, and asks the keepers that the file lists.
 
+use std::collections::BTreeMap;
 use std::sync::OnceLock;
 use std::time::Duration;
 
 use config::{Cluster, Node};
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use membership::{Configuration, Proposal, Refusal};
 use paxos::ShardId;
@@ -15,6 +17,8 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{Error, Request, Voucher};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// Certificates can be issued without the cluster, so a keeper that is silent is not waited for.
+const SERIES_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The committed configuration, no older than any change that was committed before the call. It
 /// keeps trying for `patience`.
@@ -35,6 +39,18 @@ pub async fn status(file: &Cluster, keeper: &Node) -> net::Result<Value> {
 /// it needs no quorum.
 pub async fn last_heard(file: &Cluster, keeper: &Node) -> Result<Configuration, Error> {
     ask(file, keeper, Request::LastHeard(Voucher::make(file))).await
+}
+
+/// The latest series of each subject that any keeper has heard of, and will tell.
+pub async fn series(file: &Cluster, subjects: &[String]) -> BTreeMap<String, u32> {
+    let asked = file.keepers().map(async |keeper| {
+        let asking = ask::<BTreeMap<_, _>>(file, keeper, Request::Series(subjects.to_vec()));
+        timeout(SERIES_PATIENCE, asking).await.ok()?.ok()
+    });
+    let mut told = Vec::from_iter(join_all(asked).await.into_iter().flatten().flatten());
+    // Of a subject's entries, a map keeps the last.
+    told.sort();
+    told.into_iter().collect()
 }
 
 /// Commits `text` as the version after the one that it names, and returns that. If `text` is what

@@ -1,5 +1,6 @@
 //! The keeper's end.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +23,7 @@ pub(crate) async fn answer(host: Host, caller: CertIdentity, request: Value) -> 
     match serde_json::from_value(request) {
         Ok(Request::Fetch) => json!(fetch(&host, &caller).await),
         Ok(Request::Propose(proposal)) => json!(propose(&host, &caller, proposal).await),
+        Ok(Request::Series(subjects)) => json!(Ok::<_, Error>(series(&host, &caller, subjects))),
         Ok(Request::Status(voucher)) => json!(match admit(voucher).await {
             Ok(()) => Ok(host.identity().add_to_status(host.status())),
             Err(Error::Unconfirmed) => Ok(json!({ "shards": {}, "unconfirmed": true })),
@@ -58,6 +60,13 @@ async fn fetch(host: &Host, caller: &CertIdentity) -> Result<Arc<Configuration>,
     // In this order, so that the rights are no older than the version that a proposal names.
     let configuration = latest(host)?;
     check_rights(host, caller).map(|()| configuration)
+}
+
+/// Anyone is told its own, so that an old folder whose certificate was revoked can issue another.
+fn series(host: &Host, caller: &CertIdentity, subjects: Vec<String>) -> BTreeMap<String, u32> {
+    let (view, administers) = (host.identity().view(), check_rights(host, caller).is_ok());
+    let known = subjects.into_iter().filter(|it| administers || *it == caller.bearer.subject());
+    known.filter_map(|it| Some((it.clone(), view.committed()?.series_of(&it)))).collect()
 }
 
 fn latest(host: &Host) -> Result<Arc<Configuration>, Error> {

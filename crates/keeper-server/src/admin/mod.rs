@@ -9,7 +9,7 @@ use membership::{Proposal, Refusal};
 use paxos::ShardId;
 use serde::{Deserialize, Serialize};
 
-pub use client::{declare_lost, fetch, is_own_change, last_heard, propose, status};
+pub use client::{declare_lost, fetch, is_own_change, last_heard, propose, series, status};
 use voucher::Voucher;
 
 #[derive(Debug, Serialize, Deserialize, thiserror::Error)]
@@ -37,6 +37,8 @@ enum Request {
     Status(Option<Voucher>),
     LastHeard(Option<Voucher>),
     Propose(Proposal),
+    /// Of these subjects' next certificates.
+    Series(Vec<String>),
     /// By name, since the keeper may know a later membership than the operator.
     DeclareLost {
         shard: ShardId,

@@ -2,7 +2,7 @@
 //!
 //! `ca.pem` holds the authorities that are trusted: one, or two while one takes over from another.
 //! Each holder has `NAME.pem` and `NAME-key.pem`. Only the administrator's folder has `ca-key.pem`,
-//! and `issued/`, with every certificate there has been, so that any of them can be revoked.
+//! and `issued/`, with every certificate that it has issued.
 
 mod authority;
 mod profile;
@@ -69,7 +69,12 @@ pub fn create(cluster: &Cluster) -> Result<()> {
     authority.take_over(cluster)
 }
 
-/// The keys of all the certificates that `holder` has ever been given.
+/// What the certificate that is filed under `holder` says. In a bundle, it may name another.
+pub fn identity_of(cluster: &Cluster, holder: &str) -> Result<CertIdentity> {
+    CertIdentity::read(&read_certificates(&certificate_path(cluster, holder))?[0])
+}
+
+/// The keys of all the certificates that this folder has given `holder`.
 pub fn issued_keys(cluster: &Cluster, holder: &str) -> Result<Vec<KeyId>> {
     let folder = issued_path(cluster, holder);
     let files = fs::read_dir(&folder).and_then(Iterator::collect::<std::io::Result<Vec<_>>>);

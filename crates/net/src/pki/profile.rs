@@ -41,7 +41,7 @@ pub fn of(cluster: &Cluster, holder: &str) -> Result<CertificateParams> {
         _ => return Err(Error::UnknownClient(holder.to_owned())),
     };
     let mut params = named(holder, &hosts)?;
-    params.subject_alt_names.push(SanType::URI(bearer.to_uri(cluster.id).try_into()?));
+    params.subject_alt_names.push(SanType::URI(bearer.to_uri(cluster).try_into()?));
     params.is_ca = IsCa::ExplicitNoCa;
     params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     params.extended_key_usages = uses;

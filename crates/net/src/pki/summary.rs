@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use x509_parser::certificate::X509Certificate;
 
 use crate::Result;
-use crate::cert_identity::key_id;
+use crate::cert_identity::{CertIdentity, key_id};
 use crate::tls::Credentials;
 
 const NOTICE: Duration = Duration::from_secs(30 * 24 * 3600);
@@ -16,6 +16,8 @@ const NOTICE: Duration = Duration::from_secs(30 * 24 * 3600);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     pub key: KeyId,
+    /// As in [`config::Revocation`].
+    pub series: u32,
     /// When it, or a certificate that vouches for it, expires: in seconds since 1970.
     pub expires: u64,
     /// The authority that vouches for it.
@@ -40,10 +42,15 @@ impl Summary {
         }
         Ok(Self {
             key: id(&path[0])?,
+            series: CertIdentity::read(&path[0])?.series,
             expires,
             authority: id(&path[path.len() - 1])?,
             trusts: trusted.iter().map(id).collect::<Result<_>>()?,
         })
+    }
+
+    pub fn is_revoked(&self, cluster: &Cluster, holder: &str) -> bool {
+        cluster.is_revoked(&cluster.subject_of(holder), self.series, self.key)
     }
 
     pub fn expires_soon(&self) -> bool {

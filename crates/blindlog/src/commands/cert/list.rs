@@ -23,7 +23,7 @@ pub async fn show(cluster: &Cluster) -> Result<()> {
         let shown = said.unwrap_or(&latest);
         let notes = [
             (cluster.node(holder).is_some() && said.is_none(), "does not answer"),
-            (cluster.revoked_keys.contains(&shown.key), "REVOKED"),
+            (shown.is_revoked(cluster, holder), "REVOKED"),
             (shown.expires_soon(), "EXPIRES SOON"),
             (shown.key != latest.key, "lacks its latest certificate"),
             (shown.trusts != latest.trusts, "lacks the latest ca.pem"),

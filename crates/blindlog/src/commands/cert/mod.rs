@@ -10,7 +10,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use config::Cluster;
+use config::{Cluster, Revocation};
+use keeper_server::admin;
 use net::pki::{self, Authority};
 
 use crate::admin::bundle;
@@ -37,11 +38,11 @@ pub enum Command {
         #[arg(required = true, value_name = "CERTIFICATE")]
         files: Vec<PathBuf>,
     },
-    /// Revoke certificates, on open connections too
+    /// Revoke certificates, whichever folder issued them, on open connections too
     Revoke {
         #[command(flatten)]
         holders: Holders,
-        /// Spare the latest certificate of each
+        /// Spare the latest certificate that this folder has of each
         #[arg(long)]
         earlier: bool,
         #[command(flatten)]
@@ -105,7 +106,8 @@ pub async fn run(command: Command) -> Result<()> {
                 names.extend(pki::holders(&cluster).filter(is_new));
                 ensure!(!names.is_empty(), "all have certificates; to renew, give names or --all");
             }
-            Issuer::of(&cluster)?.issue(&cluster, &names, lifetime.get())
+            let issuer = Issuer::of(&cluster)?;
+            issuer.issue(&with_latest_series(&cluster, &names).await, &names, lifetime.get())
         }
         Command::Accept { folder, files } => {
             let cluster = folder.load()?;
@@ -113,7 +115,12 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Revoke { holders, earlier, timeout } => {
             let cluster = holders.folder.load()?;
-            revoke::keys(&cluster, &holders.of(&cluster)?, earlier, timeout.get()).await
+            let mut names = holders.of(&cluster)?;
+            let is_shut_out =
+                |name| pki::identity_of(&cluster, name).is_ok_and(|it| it.is_revoked(&cluster));
+            // It has no certificate to spare.
+            names.retain(|name| !(holders.all && earlier && is_shut_out(name)));
+            revoke::certificates(&cluster, &names, earlier, timeout.get()).await
         }
         Command::NewAuthority { folder, source } => {
             let cluster = folder.load()?;
@@ -124,6 +131,24 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::RetireAuthorities(folder) => revoke::authorities(&folder.load()?).await,
     }
+}
+
+/// Another folder may have revoked the series that this file names.
+async fn with_latest_series(file: &Cluster, holders: &[&str]) -> Cluster {
+    let subjects = Vec::from_iter(holders.iter().map(|holder| file.subject_of(holder)));
+    let (told, mut cluster) = (admin::series(file, &subjects).await, file.clone());
+    if told.len() < holders.len() {
+        say(
+            "No keeper said what has been revoked. If another folder has run `cert revoke` for one \
+             of these names since this file was fetched, issue again once a keeper answers.",
+        );
+    }
+    for (subject, below_series) in told {
+        if below_series > file.series_of(&subject) {
+            cluster.revocations.insert(subject, Revocation { below_series, except_key: None });
+        }
+    }
+    cluster
 }
 
 impl Folder {

@@ -1,4 +1,4 @@
-//! Withdraws trust from keys and from authorities, unless a running node still depends on them.
+//! Withdraws trust from certificates and from authorities, unless a running node still depends on them.
 //!
 //! An acceptor that lies can claim to depend on them for ever. So it can hold up only the
 //! revocation of its own keys, and as many as the cluster can do without hold up no authority's end.
@@ -14,11 +14,12 @@ use super::list;
 use crate::admin::bundle;
 use crate::admin::editor::Editor;
 use crate::health::census::Census;
-use crate::output::{counted, say};
+use crate::output::say;
 
 const STOP_OR_UPDATE: &str = "copy the pki/ of its bundle to it, or stop it, and try again";
 
-pub async fn keys(
+/// Revokes by series, and so also what other folders have issued.
+pub async fn certificates(
     cluster: &Cluster,
     holders: &[&str],
     spare_latest: bool,
@@ -28,44 +29,42 @@ pub async fn keys(
     let mut editor = Editor::begin(cluster.path(), patience).await?;
     let cluster = &editor.cluster().clone();
     let census = Census::take(cluster).await;
-    let in_use = list::in_use(&census);
-    let own = Summary::of_holder(cluster, pki::CLIENT).ok().map(|own| own.key);
-    let (mut doomed, mut spared) = (Vec::new(), BTreeSet::new());
+    let committed = editor.committed().cluster(cluster.path());
+    let (mut file, mut doomed, mut spared) = (editor.draft()?, Vec::new(), BTreeSet::new());
     for &holder in holders {
+        let (subject, is_node) = (cluster.subject_of(holder), cluster.node(holder).is_some());
         ensure!(
-            spare_latest || cluster.node(holder).is_none(),
+            spare_latest || !is_node,
             "{holder} is a node. After renewing its certificate, add --earlier. If its machine is \
              lost or not to be trusted, use `blindlog replace`"
         );
         let latest = spare_latest.then(|| Summary::of_holder(cluster, holder)).transpose()?;
-        for key in pki::issued_keys(cluster, holder)? {
-            if cluster.revoked_keys.contains(&key)
-                || latest.as_ref().is_some_and(|it| it.key == key)
-            {
-                continue;
-            }
+        if let Some(latest) = &latest {
             ensure!(
-                Some(key) != own,
-                "that would lock this folder out; issue anew, then --earlier"
+                pki::identity_of(cluster, holder)?.bearer.subject() == subject
+                    && !latest.is_revoked(&committed, holder),
+                "this folder has no certificate of {holder} that still counts, and so none to spare; \
+                 issue anew, and hand out"
             );
-            let mut running = in_use.iter().filter(|(node, _)| node.name == holder);
-            // One that is being replaced cannot be given another certificate, and may be needed.
-            let is_leaving =
-                census.answers.iter().any(|it| it.node.name == holder && !it.is_listed);
-            let is_in_use =
-                is_leaving || running.any(|(_, it)| it.as_ref().is_none_or(|it| it.key == key));
-            if is_in_use && is_acceptor(cluster, holder) {
+            if may_use_another(&census, holder, latest) {
+                let complaint = format!("{holder} may still use an earlier certificate");
+                ensure!(is_acceptor(cluster, holder), "{complaint}; {STOP_OR_UPDATE}");
                 spared.insert(holder);
                 continue;
             }
-            ensure!(!is_in_use, "{holder} may still use an earlier certificate; {STOP_OR_UPDATE}");
-            doomed.push(key);
         }
+        let except_key = latest.map(|it| it.key);
+        file.revoke_subject(&committed, &subject, except_key)?;
+        let exception = except_key.map(|key| format!(" but that of the key {key}"));
+        doomed.push(format!("every certificate of {holder}{}", exception.unwrap_or_default()));
     }
 
-    let mut file = editor.draft()?;
-    file.revoke(&doomed)?;
-    say(format!("Revoking {}.", counted(doomed.len(), "key")));
+    let own = pki::identity_of(cluster, pki::CLIENT)?;
+    ensure!(
+        !own.is_revoked(&file.parse()?),
+        "nothing was revoked, since that would lock this folder out; issue anew, then --earlier"
+    );
+    doomed.iter().for_each(|it| say(format!("Revoking {it}.")));
     editor.commit(file).await?;
     editor.await_shards().await?;
     ensure!(
@@ -84,7 +83,7 @@ pub async fn authorities(cluster: &Cluster) -> Result<()> {
     for holder in pki::holders(cluster) {
         let latest = Summary::of_holder(cluster, holder).ok();
         ensure!(
-            !latest.is_some_and(|it| is_earlier(&it) && !cluster.revoked_keys.contains(&it.key)),
+            !latest.is_some_and(|it| is_earlier(&it) && !it.is_revoked(cluster, holder)),
             "{holder} has no certificate from the new authority; run `blindlog cert issue` first"
         );
     }
@@ -115,6 +114,14 @@ pub async fn authorities(cluster: &Cluster) -> Result<()> {
         ));
     }
     Ok(())
+}
+
+/// Whether a node of this name runs, and may depend on another certificate than `latest`.
+fn may_use_another(census: &Census, name: &str, latest: &Summary) -> bool {
+    // One that is being replaced cannot be given another certificate, and may be needed.
+    let is_leaving = census.answers.iter().any(|it| it.node.name == name && !it.is_listed);
+    let mut running = list::in_use(census).into_iter().filter(|(node, _)| node.name == name);
+    is_leaving || running.any(|(_, shown)| shown.is_none_or(|it| it.key != latest.key))
 }
 
 fn is_acceptor(cluster: &Cluster, name: &str) -> bool {

@@ -1,0 +1,19 @@
+# OP2: `cert revoke` succeeded, and the client went on reading
+
+**How it showed.** Run from a backup of the administrator's folder, or from an `admin` bundle, `cert revoke pharmacy` exited 0
+and the stolen certificate still read records. `--earlier`, and deleting a client's table, had the same hole.
+
+**Cause.** The command revoked the keys in the local `pki/issued/`. Issuing commits nothing, so no folder knows what the others issued.
+
+**Fix.** A certificate belongs to a numbered series of its subject: a client's name, or a node's name and generation.
+`[revocations]` holds the lowest series that counts, and for `--earlier` one key that is spared. A revocation raises that
+number, and the cluster refuses a file that lowers it. Revoking by time was rejected, since a clock that is ahead would let a
+certificate through in silence. `cert issue` asks the keepers for the series, so an old folder still issues certificates that count. A
+keeper tells any caller its own series, so a folder whose own certificate was revoked is not locked out.
+
+**Tests.** `TestRevokingAClientShutsItOutFromAnyFolder`; `administrators::any_folder_revokes_what_another_has_issued_and_issues_what_counts`;
+`a_revocation_is_final` in `membership`.
+
+**Cost.** `cluster.toml` has a new table, and a certificate's URI may end in `?series=N`. `cert issue` waits up to 2 s for a silent keeper.
+With no keeper at hand, a file from before a revocation issues a certificate that is refused; the command warns of that.
+`--earlier` from an old folder spares that folder's latest certificate, and so ends a later one from elsewhere.

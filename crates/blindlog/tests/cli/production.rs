@@ -153,7 +153,7 @@ fn every_certificate_and_the_authority_are_changed_under_load() {
         let finds = |word: &str, files: &str| {
             !shell(&site, &format!("grep -la {word} machines/{files} || true")).is_empty()
         };
-        eventually("acceptors to hear", || finds("revoked_keys", "acceptor-7/data/*/directory"));
+        eventually("acceptors to hear", || finds("below_series", "acceptor-7/data/*/directory"));
         assert!(!finds("prescription", "acceptor-*/data/*/directory machines/acceptor-*/*.toml"));
         eventually("a read", || call(&site, "old-pharmacy", "get prescription/1"));
         admin(&site, "cert retire-authorities").unwrap();
@@ -193,7 +193,7 @@ fn two_acceptors_cannot_keep_an_earlier_authority_or_others_keys_in_force() {
 
     hand_out_to("acceptor-7", 2);
     assert_refused(admin(&site, "cert revoke --earlier --all"), "acceptor-5, acceptor-6 may still");
-    let revoked = Cluster::load(site.path("admin/cluster.toml")).unwrap().revoked_keys;
+    let revoked = Cluster::load(site.path("admin/cluster.toml")).unwrap().revocations;
     assert_eq!(revoked.len(), 10, "of eight nodes and two clients");
     let report = admin(&site, "cert retire-authorities").unwrap();
     assert!(report.contains("acceptor-5, acceptor-6 may still use"), "{report}");

@@ -4,6 +4,9 @@
 //! it was checked under to its shard, which refuses it if it has a later one. Any other answer, and
 //! each page of a watch, is checked again after a read index has confirmed this keeper's version.
 //!
+//! What is already open ends as soon as this keeper hears of the change. If it ended only when it
+//! had something to send, its end would tell of a write.
+//!
 //! The rules are etcd's. Every key and range counts, in both branches of a transaction and at any
 //! depth. A comparison reads, and so does a write that asks for what it replaced.
 
@@ -20,12 +23,18 @@ use keeper_server::{CONFIGURATION_SHARD, Host, await_configuration};
 use net::Proof;
 use parking_lot::Mutex;
 use records::Request;
+use tokio::time::sleep;
 use tonic::Status;
 
 use crate::errors;
 
 /// A refused client may try again at once, and must not be able to fill the disk with log lines.
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(5);
+/// How long a connection that was never admitted stays open, so that its calls are told why.
+const DENIED_CONNECTION_LIFETIME: Duration = Duration::from_secs(10);
+/// The clock may be set while a connection waits for its certificate to expire.
+const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
 /// Who is at the other end of a connection.
 pub struct Caller {
     pub proof: Proof,
@@ -95,6 +104,39 @@ impl Gate {
         self.host.identity().view().directory().version() != Some(permit.version)
     }
 
+    /// Whether the latest version that this keeper has heard of is against it.
+    pub fn denies(&self, caller: &Caller, need: Need) -> bool {
+        matches!(self.judge(caller, need), Some(Err(_)))
+    }
+
+    /// For what has passed [`Self::check`]. Returns once this keeper hears of a version that denies it.
+    pub async fn until_denied(&self, caller: &Caller, need: Need<'_>) {
+        let mut views = self.host.identity().views();
+        while !self.denies(caller, need) {
+            views.changed().await.expect("the identity has the sender");
+        }
+    }
+
+    /// Returns once a connection is to end, because its certificate has expired, or has been revoked,
+    /// or its client removed.
+    pub async fn until_shut_out(&self, caller: &Caller) {
+        let expired = async {
+            while let Some(left) = caller.proof.time_left() {
+                sleep(left.min(CLOCK_CHECK_INTERVAL)).await;
+            }
+        };
+        let denied = async {
+            if self.denies(caller, Need::Admission) {
+                sleep(DENIED_CONNECTION_LIFETIME).await;
+            }
+            self.until_denied(caller, Need::Admission).await
+        };
+        tokio::select! {
+            () = expired => {}
+            () = denied => {}
+        }
+    }
+
     async fn catch_up(&self, caller: &Caller) -> Result<(), Refusal> {
         let identity = self.host.identity();
         await_configuration(identity, Some(0)).await?;
@@ -110,6 +152,7 @@ impl Gate {
         let view = self.host.identity().view();
         let committed = view.committed()?;
         Some(match caller.proof.cert.client(committed).map(|client| need.check(client)) {
+            _ if caller.proof.time_left().is_none() => Err("its certificate has expired".into()),
             Ok(Ok(())) => Ok(Permit { caller, version: committed.version }),
             Ok(Err(right)) => Err(format!("it lacks the right to {right}")),
             Err(error) => Err(error.to_string()),

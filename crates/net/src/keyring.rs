@@ -4,7 +4,7 @@
 //! no longer trusted.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use config::{Cluster, Node};
 use membership::View;
@@ -35,6 +35,7 @@ pub struct Proof {
     pub cert: CertIdentity,
     chain: Vec<CertificateDer<'static>>,
     shown_at: UnixTime,
+    expires: SystemTime,
 }
 
 impl Keyring {
@@ -88,13 +89,32 @@ impl Proof {
 
     pub(crate) fn of(chain: &[CertificateDer<'static>]) -> Result<Self> {
         let cert = CertIdentity::read(chain.first().ok_or(Error::NoIdentity)?)?;
-        Ok(Self { cert, chain: chain.to_vec(), shown_at: UnixTime::now() })
+        let shown_at = UnixTime::now();
+        Ok(Self { cert, chain: chain.to_vec(), shown_at, expires: expiry(chain, shown_at)? })
+    }
+
+    /// `None` once it has expired.
+    pub fn time_left(&self) -> Option<Duration> {
+        self.expires.duration_since(SystemTime::now()).ok()
     }
 
     /// Checks that an authority which `own` trusts vouches for it. It may have expired since.
     pub(crate) fn check(&self, own: &Credentials) -> Result<()> {
         own.verify(&self.chain, self.shown_at)
     }
+}
+
+/// When the first certificate of a verified chain expires. An intermediate that had expired before
+/// it was shown was not needed.
+fn expiry(chain: &[CertificateDer], shown_at: UnixTime) -> Result<SystemTime> {
+    let last_second = |it| -> Result<u64> {
+        let seconds = pki::parse(it)?.validity().not_after.timestamp();
+        Ok(u64::try_from(seconds).unwrap_or(0))
+    };
+    let others = chain[1..].iter().filter_map(|it| last_second(it).ok());
+    let last =
+        others.filter(|&it| it >= shown_at.as_secs()).fold(last_second(&chain[0])?, u64::min);
+    Ok(SystemTime::UNIX_EPOCH + Duration::from_secs(last + 1))
 }
 
 type Files = [Option<Vec<u8>>; 3];

@@ -1,0 +1,15 @@
+# CL3: a revoked client went on learning which keys were written
+
+**How it showed.** A client with a watch on each key was revoked. For each later write it was sent a cancellation, whose id named the key.
+Rights that `apply` took away behaved the same.
+
+**Cause.** A watch's rights were checked only when it had something to send, and a connection ended only if its authority was distrusted.
+
+**Fix.** Each watch ends when its keeper hears of a version that denies it. The first to end, for that reason or because a page was
+refused, takes with it all of its call's watches that are denied, and they are reported in the order of their ids. A connection is reset
+when its client is revoked or removed. One that was never admitted has 10 s, so that its calls are told `permission denied`.
+
+**Tests.** `TestARevokedClientLearnsOfNoWrite`, `TestWatchesEndTogetherWithTheirRights`.
+
+**Cost.** Every watch and connection wakes once for each change of the configuration or of a membership. A call that is under way
+when its client is revoked gets a broken connection, and no answer.

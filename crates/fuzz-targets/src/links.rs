@@ -2,6 +2,7 @@
 
 use std::sync::LazyLock;
 
+use config::Role;
 use futures_util::FutureExt;
 use net::decoders::{
     CertIdentity, Challenge, Credentials, Frame, Purpose, greet, hear, read_frame,
@@ -30,7 +31,8 @@ pub const HELLO: Target = Target {
     name: "hello",
     seeds: || {
         let mut hello = Vec::new();
-        _ = greet(&mut join(&[][..], &mut hello), &CLUSTER, Purpose::Status).now_or_never();
+        _ = greet(&mut join(&[][..], &mut hello), &CLUSTER, Role::Acceptor, Purpose::Status)
+            .now_or_never();
         let hello = String::from_utf8(hello.split_off(4)).unwrap();
         let link = hello
             .replace(r#""status""#, r#"{"link":{"link":5,"index":0,"count":1,"topic":"calls"}}"#);
@@ -40,7 +42,8 @@ pub const HELLO: Target = Target {
         let input = frame(input);
         let stream = || join(&input[..], sink());
         let heard = hear(&mut stream(), &CLUSTER).now_or_never().unwrap();
-        let answer = greet(&mut stream(), &CLUSTER, Purpose::Status).now_or_never().unwrap();
+        let answer =
+            greet(&mut stream(), &CLUSTER, Role::Acceptor, Purpose::Status).now_or_never().unwrap();
         heard.is_ok() || matches!(answer, Ok(_) | Err(net::Error::Refused(_)))
     },
 };

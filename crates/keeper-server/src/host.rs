@@ -60,6 +60,10 @@ pub async fn start<M: StateMachine>(
     let identity = Identity::load(&cluster, name)?;
     identity.view().check_keeper(name, identity.node().generation)?;
     site_key::check_at_start(&identity.view())?;
+    if identity.view().committed().is_none() {
+        membership::Configuration::check_size_of_first(&cluster)
+            .with_context(|| cluster.path().display().to_string())?;
+    }
     let host = Host(Arc::new(Shared {
         shards: RwLock::default(),
         forwarder: Forwarder::new(&identity),

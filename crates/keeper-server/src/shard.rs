@@ -131,6 +131,12 @@ async fn copy_configurations(keeper: &Handle, shard: ShardId) -> Infallible {
         let command = match view.directory().configuration() {
             Some(latest) if Some(latest.version) > own => machine::copy(latest),
             None if shard == CONFIGURATION_SHARD => {
+                // The file may have grown since the start.
+                if let Err(refusal) = Configuration::check_size_of_first(view.file()) {
+                    tracing::warn!("{}: {refusal}", view.file().path().display());
+                    _ = views.changed().await;
+                    continue;
+                }
                 machine::found(&Configuration::first(view.file()))
             }
             _ => continue,

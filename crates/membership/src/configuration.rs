@@ -96,6 +96,7 @@ impl Configuration {
         let clean_since = |shard| memberships.get(shard).map_or(0, |it| it.clean_since);
         next.record(&new, old.shards().iter().map(|it| clean_since(&it.id)).min().unwrap_or(0));
         next.history.check(new.quorums().threshold())?;
+        self.check_growth(&next, &old, &new)?;
         Ok(next)
     }
 

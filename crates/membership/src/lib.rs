@@ -15,6 +15,7 @@ mod directory;
 mod history;
 mod refusal;
 mod site_key;
+mod size;
 mod steps;
 mod view;
 
@@ -22,5 +23,6 @@ pub use configuration::{Configuration, Memberships, Proposal};
 pub use directory::Directory;
 pub use refusal::Refusal;
 pub use site_key::next_site_key_step;
+pub use size::BYTES_MAX as CONFIGURATION_BYTES_MAX;
 pub use steps::{Desired, Health, Observed, Step, next_step, surplus_keeper};
 pub use view::{Dismissal, View};

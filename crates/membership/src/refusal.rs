@@ -12,6 +12,12 @@ pub enum Refusal {
     Conflict { base: u64, current: u64 },
     #[error("{0}")]
     Layout(String),
+    #[error(
+        "the configuration would take {bytes} bytes, and may take {bytes_max}. Remove comments, or \
+         grant rights by fewer and shorter prefixes. `blindlog fetch` undoes edits that were not \
+         committed, and a full configuration can still revoke and replace"
+    )]
+    TooLarge { bytes: usize, bytes_max: usize },
     #[error("{0} is fixed for the life of a cluster; put it back as it was")]
     Fixed(String),
     #[error(

@@ -125,6 +125,31 @@ fn a_revocation_is_final() {
 }
 
 #[test]
+fn a_full_configuration_can_only_revoke_replace_and_shrink() {
+    let log = &mut Log::new();
+    // JSON takes two bytes for each of these.
+    let pad = |log: &mut Log, quotes| {
+        log.propose(format!("{}#{}\n", log.configuration.text, "\"".repeat(quotes)))
+    };
+    let Err(Refusal::TooLarge { bytes, bytes_max }) = pad(log, 600_000) else { panic!("it fits") };
+    pad(log, 600_000 - (bytes - bytes_max).div_ceil(2)).unwrap();
+    assert_refused(pad(log, 0), "may take 1048576");
+
+    let revocation = "format = 2\nrevocations.ward = { below_series = 1 }";
+    log.substitute("format = 2", revocation).unwrap();
+    log.replace("acceptor-5", "provider-b").unwrap();
+    assert_refused(pad(log, 0), "fewer and shorter prefixes");
+    let padded = format!("below_series = 2 }} # {}", "x".repeat(1000));
+    assert_refused(log.substitute("below_series = 1 }", &padded), "fewer and shorter prefixes");
+    log.substitute("#\"\"", "#\"").unwrap();
+
+    let text = log.configuration.text.replace("revocations.", "#");
+    let first = Cluster::parse(&config::with_version(&text, 0), "").unwrap();
+    assert_refused(Configuration::check_size_of_first(&first), "may take 1048576");
+    Configuration::check_size_of_first(&log.configuration.cluster(Path::new(""))).unwrap();
+}
+
+#[test]
 fn a_name_keeps_its_number_and_its_generations_even_after_it_was_removed() {
     let log = &mut Log::new();
     log.substitute("acceptor-2", "acceptor-8").unwrap();

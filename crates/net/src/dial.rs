@@ -190,7 +190,7 @@ async fn call(
     let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
     let mut stream = timeout_at(deadline, handshake).await.unwrap_or(Err(Error::Silent))?;
     let may_take_long = matches!(purpose, Purpose::Request(_));
-    let greeting = hello::greet(&mut stream, view.file(), purpose);
+    let greeting = hello::greet(&mut stream, view.file(), role, purpose);
     let answer = match may_take_long {
         true => greeting.await,
         false => timeout_at(deadline, greeting).await.unwrap_or(Err(Error::Silent)),

@@ -6,6 +6,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use membership::Configuration;
 use net::pki;
 use paxos::ClusterId;
 
@@ -42,6 +43,7 @@ pub fn run(args: Args) -> Result<()> {
     };
     let text = config::lay_out(description, ClusterId(rand::random()))?;
     let mut file = ClusterFile::new(&text, args.dir.join("cluster.toml"))?;
+    Configuration::check_size_of_first(&file.parse()?)?;
     let dir = args.dir.display();
     DirBuilder::new()
         .recursive(true)

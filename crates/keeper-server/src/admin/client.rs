@@ -60,6 +60,7 @@ pub async fn propose(
     text: &str,
     patience: Duration,
 ) -> Result<Configuration, Error> {
+    Configuration::check_size_of_text(text).map_err(Error::Refused)?;
     let proposal = Proposal { text: text.to_owned(), origin: origin(file), nonce: rand::random() };
     let (deadline, mut may_have_committed) = (Instant::now() + patience, false);
     let error = loop {

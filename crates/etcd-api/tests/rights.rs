@@ -63,6 +63,22 @@ fn ask(rig: &Rig, keeper: &str, client: &str, words: &str) -> String {
     answer
 }
 
+/// Ward's watch on "a", once it has been told of the old value, and the lines that it prints next.
+fn open_watch(rig: &Rig, keeper: &str) -> (Child, impl Iterator<Item = String> + use<>) {
+    let mut opened = None;
+    // On a busy machine, etcdctl may give up before it has connected.
+    eventually(|| {
+        let mut watch = etcdctl(rig, keeper, "ward", "watch a --rev=1");
+        let mut lines = BufReader::new(watch.stdout.take().unwrap()).lines().map(Result::unwrap);
+        match lines.any(|line| line == "old") {
+            true => opened = Some((watch, lines)),
+            false => drop(watch.wait()),
+        }
+        opened.is_some()
+    });
+    opened.unwrap()
+}
+
 #[test]
 fn a_keeper_that_is_restored_alone_goes_by_the_new_rights_from_its_first_request() {
     let mut rig = start();
@@ -114,4 +130,12 @@ fn an_open_watch_is_sent_no_event_from_after_the_change() {
         watch.wait().unwrap();
         assert_eq!(next, None, "at {keeper}");
     }
+}
+
+#[test]
+fn an_open_watch_ends_with_its_right_though_nothing_is_written() {
+    let mut rig = start();
+    let (mut watch, _lines) = open_watch(&rig, "keeper-b1");
+    give_wards_rights_to_lab(&mut rig);
+    eventually(|| watch.try_wait().unwrap().is_some());
 }

@@ -111,21 +111,20 @@ fn a_keeper_that_is_restored_alone_goes_by_the_new_rights_from_its_first_request
 #[test]
 fn an_open_watch_is_sent_no_event_from_after_the_change() {
     let mut rig = start();
+    // As when the first put is done, but answered too late, and so is asked for again.
+    assert_eq!(ask(&rig, "keeper-a1", "ward", "put a old"), "OK\n");
     // It is no member of the shard, so it forwards everything.
     rig.add_keeper_a3(&[]);
     let keepers = ["keeper-a1", "keeper-a2", "keeper-b1", "keeper-a3"];
     let watches = keepers.map(|keeper| {
         assert_eq!(ask(&rig, keeper, "ward", "get a"), "a\n");
-        let mut watch = etcdctl(&rig, keeper, "ward", "watch a --rev=1");
-        let mut lines = BufReader::new(watch.stdout.take().unwrap()).lines().map(Result::unwrap);
-        assert!(lines.any(|line| line == "old"));
-        (watch, lines)
+        open_watch(&rig, keeper)
     });
 
     give_wards_rights_to_lab(&mut rig);
     assert_eq!(ask(&rig, "keeper-a3", "lab", "put a new"), "OK\n");
     for (keeper, (mut watch, mut lines)) in keepers.into_iter().zip(watches) {
-        let next = lines.next();
+        let next = lines.find(|line| !["PUT", "a", "old"].contains(&line.as_str()));
         watch.kill().unwrap();
         watch.wait().unwrap();
         assert_eq!(next, None, "at {keeper}");

@@ -4,12 +4,12 @@
 use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use config::Cluster;
+use config::{Cluster, Role};
 use membership::{Directory, View};
 use tokio::sync::watch;
 
@@ -31,7 +31,7 @@ pub fn load_view(file: &Cluster, name: &str) -> View {
     let view = View::new(file.clone());
     let stored = fs::read(directory_path(file, name)).ok().and_then(|bytes| {
         let (sum, body) = bytes.split_first_chunk()?;
-        view.merged(&decode_directory(&bytes).filter(|_| *sum == checksum(file, body))?)
+        view.merged(&decode_directory(&bytes).filter(|_| *sum == checksum(file, name, body))?)
     });
     stored.unwrap_or(view)
 }
@@ -46,8 +46,8 @@ impl SharedView {
     /// Watches from a thread that ends with the last clone and subscriber.
     pub fn follow(file: &Cluster, name: &str) -> Self {
         let (sender, receiver) = watch::channel(Arc::new(load_view(file, name)));
-        let (publisher, path) = (sender.clone(), directory_path(file, name));
-        std::thread::spawn(move || poll(&publisher, &path));
+        let (publisher, name) = (sender.clone(), name.to_owned());
+        std::thread::spawn(move || poll(&publisher, &name));
         Self { sender, receiver }
     }
 
@@ -76,8 +76,9 @@ impl SharedView {
     }
 }
 
-fn poll(publisher: &watch::Sender<Arc<View>>, directory_path: &Path) {
+fn poll(publisher: &watch::Sender<Arc<View>>, name: &str) {
     let first = publisher.borrow().clone();
+    let directory_path = directory_path(first.file(), name);
     let (mut seen, mut saved, mut has_complained) = (None, first.directory().clone(), false);
     while !publisher.is_closed() {
         let text = fs::read(first.file().path()).ok();
@@ -87,7 +88,7 @@ fn poll(publisher: &watch::Sender<Arc<View>>, directory_path: &Path) {
         }
         let directory = publisher.borrow().directory().clone();
         if !directory.since(&saved).is_empty() {
-            match save(directory_path, first.file(), directory.clone()) {
+            match save(first.file(), name, directory.clone()) {
                 Ok(()) => (saved, has_complained) = (directory, false),
                 Err(_) if std::mem::replace(&mut has_complained, true) => {}
                 Err(error) => tracing::warn!("cannot write {}: {error}", directory_path.display()),
@@ -111,18 +112,21 @@ fn directory_path(cluster: &Cluster, name: &str) -> PathBuf {
     cluster.data_dir(name).join(DIRECTORY_FILE)
 }
 
-/// Covers the cluster's id, so that another cluster's directory counts as damaged.
-fn checksum(cluster: &Cluster, body: &[u8]) -> [u8; 8] {
-    xxhash_rust::xxh3::xxh3_64_with_seed(body, cluster.id.0).to_le_bytes()
+/// Covers the cluster's id and the node's role, so that another cluster's directory counts as
+/// damaged. So does an acceptor's at a keeper, which would take it to mean that no client has rights.
+fn checksum(cluster: &Cluster, name: &str, body: &[u8]) -> [u8; 8] {
+    let is_keeper = cluster.node(name).is_some_and(|node| node.role == Role::Keeper);
+    xxhash_rust::xxh3::xxh3_64_with_seed(body, cluster.id.0 ^ u64::from(is_keeper)).to_le_bytes()
 }
 
-fn save(path: &Path, cluster: &Cluster, directory: Directory) -> io::Result<()> {
+fn save(cluster: &Cluster, name: &str, directory: Directory) -> io::Result<()> {
+    let path = directory_path(cluster, name);
     let (body, unfinished) = (wire::encode(directory).concat(), path.with_extension("new"));
     fs::create_dir_all(path.parent().expect("it is in the data folder"))?;
     // A keeper's holds the clients' prefixes.
     let mut file =
         OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&unfinished)?;
-    file.write_all(&[&checksum(cluster, &body), &body[..]].concat())?;
+    file.write_all(&[&checksum(cluster, name, &body), &body[..]].concat())?;
     file.sync_all()?;
     fs::rename(unfinished, path)
 }

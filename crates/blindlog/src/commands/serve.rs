@@ -45,7 +45,7 @@ pub fn run(args: Args) -> Result<()> {
         Role::Acceptor => 1,
     });
     tracing::info!("{} of cluster {} is starting on {}", node.name, cluster.id, node.address);
-    crate::stamp::claim(&cluster.data_dir(&node.name), &cluster)?;
+    crate::stamp::claim(&cluster.data_dir(&node.name), &cluster, node.role)?;
     crate::process::run_on(threads, play_role(cluster, &node))
 }
 

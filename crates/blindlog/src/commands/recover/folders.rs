@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use config::Cluster;
+use config::{Cluster, Role};
 use paxos::AcceptorId;
 
 use super::complaints::Complaints;
@@ -61,7 +61,9 @@ pub fn with_our_stamp(
 ) -> Result<Vec<NamedFolder>> {
     let given = folders.len();
     let (agreeing, others): (Vec<_>, Vec<_>) = folders.into_iter().partition(|folder| {
-        stamp::check(&folder.path, lost).map_err(|it| complaints.add(&folder.path, it)).is_ok()
+        stamp::check(&folder.path, lost, Role::Acceptor)
+            .map_err(|it| complaints.add(&folder.path, it))
+            .is_ok()
     });
     let numbers = |folders: &[NamedFolder]| {
         BTreeSet::from_iter(folders.iter().map(|it| lost.node(&it.name)?.share)).len()

@@ -131,7 +131,7 @@ fn recover(args: Args, complaints: &mut Complaints) -> Result<()> {
     let keepers =
         BTreeSet::from_iter(cluster.shards().iter().map(|shard| shard.keepers[0].as_str()));
     for keeper in &keepers {
-        stamp::claim(&cluster.data_dir(keeper), &file.parse()?)?;
+        stamp::claim(&cluster.data_dir(keeper), &file.parse()?, config::Role::Keeper)?;
     }
     fs::write(cluster.path(), file.document.to_string())?;
 

@@ -139,6 +139,14 @@ impl Bearer {
         name
     }
 
+    /// `None` for a client.
+    pub fn role(&self) -> Option<Role> {
+        match self {
+            Self::Client { .. } => None,
+            Self::Node { role, .. } => Some(*role),
+        }
+    }
+
     /// What `[revocations]` calls it.
     pub fn subject(&self) -> Cow<'_, str> {
         match self {

@@ -11,8 +11,19 @@ use config::{Cluster, Role};
 use keeper_server::{shard_key, signing_key, site_key};
 use net::pki;
 
+use crate::output::say;
+
 pub fn path(cluster: &Cluster, holder: &str) -> PathBuf {
     cluster.path().with_file_name("bundles").join(holder)
+}
+
+/// Makes an administrator's folder, or closes an empty one to others.
+pub fn create_private_folder(path: &Path) -> Result<()> {
+    let create = || {
+        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        fs::set_permissions(path, fs::Permissions::from_mode(0o700))
+    };
+    create().with_context(|| format!("cannot make {} a private folder", path.display()))
 }
 
 /// The secrets that every keeper needs, and no acceptor or client may have.
@@ -36,25 +47,50 @@ fn write(cluster: &Cluster, holder: &str) -> Result<()> {
     let folder = path(cluster, holder);
     DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
     let node = cluster.node(holder);
+    let role = node.map(|node| node.role);
+    let administers = cluster.client(holder).is_some_and(|client| client.admin);
+    // It may have had another role, or more rights, when its bundle was last written.
+    if role != Some(Role::Keeper) && !administers {
+        remove_where(&folder.join("pki"), |path| path.extension().is_some_and(|it| it == "key"))?;
+        remove_where(&folder, |path| role.is_none() && path.ends_with("cluster.toml"))?;
+    }
+    if pki::identity_of(cluster, holder)?.bearer.role() != role {
+        say(format!(
+            "{holder} has a certificate for another role; run `blindlog cert issue {holder}`."
+        ));
+        return remove_where(&folder.join("pki"), |_| true);
+    }
     // Every client finds its files under the same names.
     let names = pki::files_of(cluster, if node.is_some() { holder } else { pki::CLIENT });
     for (from, name) in pki::files_of(cluster, holder).iter().zip(names) {
         copy(from, &folder.join("pki").join(name.file_name().expect("it is a file")))?;
     }
 
-    if node.is_some_and(|node| node.role == Role::Keeper) {
+    if role == Some(Role::Keeper) {
         for from in keepers_keys(cluster).iter().filter(|path| path.exists()) {
             copy(from, &folder.join("pki").join(from.file_name().expect("it is a file")))?;
         }
     }
 
-    let administers = cluster.client(holder).is_some_and(|client| client.admin);
-    if let Some(role) = node.map(|node| node.role).or(administers.then_some(Role::Keeper)) {
+    if let Some(role) = role.or(administers.then_some(Role::Keeper)) {
         put(&folder.join("cluster.toml"), &cluster.text_for(role), 0o644)?;
     }
     if node.is_some() {
         let unit = format!(include_str!("blindlog.service"), node = holder);
         put(&folder.join("blindlog.service"), &unit, 0o644)?;
+    }
+    Ok(())
+}
+
+fn remove_where(folder: &Path, is_unwanted: impl Fn(&Path) -> bool) -> Result<()> {
+    if !folder.exists() {
+        return Ok(());
+    }
+    for file in fs::read_dir(folder)? {
+        let path = file?.path();
+        if path.is_file() && is_unwanted(&path) {
+            fs::remove_file(path)?;
+        }
     }
     Ok(())
 }

@@ -1,11 +1,9 @@
 //! `blindlog init`: turns a short description into the administrator's folder, with a bundle for
 //! each machine and each client.
 
-use std::fs::{self, DirBuilder};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use membership::Configuration;
 use net::pki;
 use paxos::ClusterId;
@@ -45,15 +43,11 @@ pub fn run(args: Args) -> Result<()> {
     let mut file = ClusterFile::new(&text, args.dir.join("cluster.toml"))?;
     Configuration::check_size_of_first(&file.parse()?)?;
     let dir = args.dir.display();
-    DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(&args.dir)
-        .with_context(|| format!("cannot create {dir}"))?;
     ensure!(
-        fs::read_dir(&args.dir)?.next().is_none(),
+        args.dir.read_dir().map_or(true, |mut files| files.next().is_none()),
         "{dir} is not empty, and may hold another cluster's keys; choose another --dir"
     );
+    bundle::create_private_folder(&args.dir)?;
 
     // First what may be refused, so that the folder is still empty for a second try.
     args.authority.take_over(&file.parse()?)?;

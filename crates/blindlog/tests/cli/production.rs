@@ -114,6 +114,23 @@ fn a_bundle_holds_no_secret_but_its_own() {
 }
 
 #[test]
+fn a_bundle_keeps_nothing_of_an_earlier_role() {
+    let site = Site::new();
+    describe(&site);
+    site.run("init hospital.toml --dir admin --site-key").unwrap();
+    let swap =
+        "s/\"keeper-3\"/\"both\"/; s/\"acceptor-7\"/\"keeper-3\"/; s/\"both\"/\"acceptor-7\"/";
+    shell(&site, &format!("sed -i '{swap}' admin/cluster.toml"));
+    let secrets = || files_under(&site.path("admin/bundles/keeper-3/pki"));
+
+    assert!(admin(&site, "cert issue pharmacy").unwrap().contains("for another role"));
+    assert_eq!(secrets(), [].into());
+    shell(&site, "cp admin/pki/*.key admin/bundles/keeper-3/pki");
+    admin(&site, "cert issue keeper-3").unwrap();
+    assert_eq!(secrets(), ["ca.pem", "keeper-3.pem", "keeper-3-key.pem"].map(str::to_owned).into());
+}
+
+#[test]
 fn every_certificate_and_the_authority_are_changed_under_load() {
     let site = Site::new();
     describe(&site);

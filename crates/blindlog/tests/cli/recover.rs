@@ -1,5 +1,6 @@
 use std::collections::HashSet;
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -93,7 +94,9 @@ fn salvage_a_trimmed_log(sharing: &str) {
     let new = lost.successor();
     assert_refused(recover(&lost, &new, &[3, 5]), "it takes 3 acceptors' folders");
     assert_refused(recover(&lost, &new, &[3, 5, 5]), "a second copy of share 5");
+    fs::set_permissions(new.path(""), fs::Permissions::from_mode(0o755)).unwrap();
     let report = recover(&lost, &new, &[3, 5, 7]).unwrap();
+    assert_eq!(fs::metadata(new.path("")).unwrap().permissions().mode() & 0o777, 0o700);
     assert!(report.contains(&format!("Cannot vouch for any write after revision {}", before.0)));
     assert!(!report.contains("MISSING"), "{report}");
     assert_refused(recover(&lost, &new, &[3, 5, 7]), "is not empty");

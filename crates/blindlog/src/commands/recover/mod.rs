@@ -88,6 +88,7 @@ fn recover(args: Args, complaints: &mut Complaints) -> Result<()> {
     let shards = lost.shards().iter().map(open).collect::<Result<Vec<_>>>()?;
     let is_new = args.into.read_dir().map_or(true, |mut files| files.next().is_none());
     ensure!(is_new, "{} is not empty; choose a new folder for --into", args.into.display());
+    bundle::create_private_folder(&args.into)?;
 
     // The configuration is written last: a salvage that was cut short must not pass for a cluster.
     let mut file = ClusterFile::read(&args.config)?.moved_to(args.into.join("cluster.toml"));

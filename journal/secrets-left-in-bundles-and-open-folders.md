@@ -1,0 +1,14 @@
+# A bundle kept the keepers' secret keys, and `recover` made its folder readable by all
+
+**How it showed.** A node's role was corrected from keeper to acceptor before that was committed. Its bundle, now bound for a provider, still
+held the signing, shard and site keys, and a keeper's certificate until another was issued. Apart from that, `recover --into` made its folder 0755, so
+anyone could read the prefixes in `cluster.toml`.
+
+**Cause.** Writing a bundle never removed a file. `recover` left its folder to be made by the first file in it.
+
+**Fix.** The bundle of an acceptor or of a plain client loses any `*.key`, and the client's any `cluster.toml`. A certificate for another role is
+left out, with a message. `recover` and `init` make their folder 0700, also if it was there and empty.
+
+**Tests.** `production::a_bundle_keeps_nothing_of_an_earlier_role`, and a check of the folder's mode in `recover.rs`.
+
+**Cost.** None.

@@ -20,18 +20,27 @@ pub(crate) struct LostAcceptors {
 struct Stall {
     slot: Slot,
     awaited: AcceptorSet,
+    wiped: AcceptorSet,
     since: Duration,
 }
 
 impl LostAcceptors {
-    /// Adds to an earlier declaration if the budget has room for both, and else replaces it.
-    pub fn declare(&mut self, lost: AcceptorSet, highest: Ballot, quorums: Quorums) {
+    /// Adds to an earlier declaration if the budget has room for both beside the acceptors that are
+    /// known to be `faulty`, and else replaces it.
+    pub fn declare(
+        &mut self,
+        lost: AcceptorSet,
+        faulty: AcceptorSet,
+        highest: Ballot,
+        quorums: Quorums,
+    ) {
         // The command repeats itself, in case a keeper restarts.
         if lost.iter().any(|id| !self.declared.contains_key(&id)) {
             tracing::warn!(acceptors = ?Vec::from_iter(lost.iter().map(|id| id.0)), "declared lost");
         }
         self.declared.extend(lost.iter().map(|id| (id, highest)));
-        if self.declared.len() > quorums.losses_tolerated() {
+        let spent = AcceptorSet::from_iter(self.declared.keys().copied().chain(faulty.iter()));
+        if spent.len() > quorums.losses_tolerated() {
             self.declared.retain(|&id, _| lost.contains(id));
         }
     }
@@ -54,8 +63,13 @@ impl LostAcceptors {
         self.stall.take_if(|stall| stall.slot < slot);
         if let Some(awaited) = leader.awaited() {
             let since = self.stall.as_ref().map_or(now, |stall| stall.since);
-            self.stall = Some(Stall { slot, awaited, since });
+            self.stall = Some(Stall { slot, awaited, wiped: leader.wiped_acceptors(), since });
         }
+    }
+
+    /// The acceptors that the stalled recovery found to have lost their disks.
+    pub fn wiped(&self) -> AcceptorSet {
+        self.stall.as_ref().map(|stall| stall.wiped).unwrap_or_default()
     }
 
     /// Every recovery waits a moment for the farthest acceptors, so only a longer wait counts.

@@ -59,6 +59,8 @@ pub struct Status {
     pub unheard: Vec<AcceptorId>,
     /// The acceptors that this keeper has caught lying. None of them is a spare.
     pub liars: Vec<Liar>,
+    /// The voters that it knows to have lied or lost data. Each takes a place in the budget.
+    pub faulty: Vec<AcceptorId>,
     /// If not empty, recovery cannot end until one of these answers, or they are declared lost.
     pub declare_lost: Vec<AcceptorId>,
     /// Empty unless this keeper leads, or is about to.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use config::{Cluster, Role};
 use futures_util::future::join_all;
 use keeper_server::admin;
@@ -24,7 +24,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(300);
 pub const RISK: &str = "\
 The keepers will take the other acceptors' word about the last writes. That loses nothing if those
 others are honest and intact. But if one of them lies, or was wiped or restored from a backup, writes
-that were acknowledged may be dropped without notice. Nothing can check that for you.";
+that were acknowledged may be dropped without notice. None is known to, but nothing can rule it out.";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -69,6 +69,7 @@ pub async fn run(args: Args) -> Result<()> {
         return Ok(());
     }
     check_absence(&census, &names)?;
+    check_budget(&census, &waiting)?;
     say(format!("Declaring {} lost.\n{RISK}\n", names.join(" and ")));
 
     let (mut reached, mut progressed_at) = (BTreeMap::new(), Instant::now());
@@ -130,7 +131,7 @@ fn declarations(census: &Census, names: &[String]) -> Result<Vec<Declaration>> {
 /// name would take effect. One that runs may be declared only if it withholds what recovery needs.
 fn check_absence(census: &Census, names: &[String]) -> Result<()> {
     let shards = census.cluster.shards().iter();
-    let awaited = Vec::from_iter(shards.flat_map(|it| Survey::of(census, it).to_declare_lost()));
+    let awaited = Vec::from_iter(shards.flat_map(|it| Survey::of(census, it).stalled_on()));
     for name in names {
         let generations = census.voting_generations(name);
         let mut voters = (census.answers.iter())
@@ -140,6 +141,16 @@ fn check_absence(census: &Census, names: &[String]) -> Result<()> {
             "{name} is running, and no keeper waits for it. Nothing was declared; `blindlog \
              status` says which acceptors to name"
         );
+    }
+    Ok(())
+}
+
+fn check_budget(census: &Census, declarations: &[Declaration]) -> Result<()> {
+    for Declaration { shard, acceptors } in declarations {
+        let survey = Survey::of(census, census.cluster.shard(*shard));
+        if let Some(objection) = survey.objection_to_declaring(acceptors) {
+            bail!("nothing was declared: in shard {shard}, {objection}");
+        }
     }
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! A [`Survey`] reconciles what the nodes of one shard say. It needs no leader and no quorum.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use config::{Cluster, Node, Role, Shard};
@@ -180,7 +181,8 @@ impl<'a> Survey<'a> {
         } else if missing > 0 {
             format!("{missing} of {} to come back", acceptors.join(", "))
         } else if let Some(reason) = by_authority.find_map(|(_, said)| self.awaited_by(said)) {
-            reason
+            let objection = self.objection_to_declaring(&self.stalled_on());
+            reason + &objection.map(|it| format!("; {it}")).unwrap_or_default()
         } else if self.leader().is_some() {
             format!("{} acceptors to be fit to vote", self.votes_needed())
         } else {
@@ -188,8 +190,34 @@ impl<'a> Survey<'a> {
         }
     }
 
-    /// The acceptors that recovery waits for, if declaring them lost would let it end.
+    /// The acceptors that recovery waits for, if declaring them lost would let it end, and nothing
+    /// is known against that.
     pub fn to_declare_lost(&self) -> Vec<String> {
+        let stalled_on = self.stalled_on();
+        if self.objection_to_declaring(&stalled_on).is_none() { stalled_on } else { Vec::new() }
+    }
+
+    /// To declare acceptors lost is to vouch that the others are sound, as far as the budget is spent.
+    pub fn objection_to_declaring(&self, lost: &[String]) -> Option<String> {
+        let unreliable = self
+            .of_role(Role::Acceptor)
+            .filter(|seen| !seen.is_incoming && self.is_unreliable(seen));
+        let mut others = BTreeSet::from_iter(unreliable.map(|seen| seen.node.name.clone()));
+        others.extend(self.keepers().flat_map(|(_, said)| names(said, &said.faulty)));
+        others.retain(|name| !lost.contains(name));
+        let budget = self.cluster.quorums().losses_tolerated();
+        (!lost.is_empty() && lost.len() + others.len() > budget).then(|| {
+            format!(
+                "{} cannot be declared lost, because lies or lost data at {} already count against \
+                 the budget of {budget}. Bring one back, or salvage with `blindlog recover`",
+                lost.join(" and "),
+                Vec::from_iter(others).join(", ")
+            )
+        })
+    }
+
+    /// The acceptors that recovery waits for, if declaring them lost would let it end.
+    pub fn stalled_on(&self) -> Vec<String> {
         let stalled = self.keepers().filter(|(_, said)| !said.declare_lost.is_empty());
         // A keeper remembers its last campaign, so prefer one that is campaigning now.
         let latest = stalled.max_by_key(|(_, said)| !said.acceptors.is_empty());

@@ -63,6 +63,25 @@ fn a_candidates_reason_comes_first_and_names_the_acceptors() {
     assert!(verdict.ends_with("for promises; no answer from acceptor-3, acceptor-7."), "{verdict}");
 }
 
+#[test]
+fn no_declaration_is_suggested_once_the_budget_is_spent_elsewhere() {
+    let suggestion = |awaited: &[u8], node: usize, field: &str, value: Value| {
+        let mut report = report(1, |answers| {
+            answers[0]["state"] = json!("catching-up");
+            answers[0]["waiting_for"] = json!("one more acceptor");
+            answers[0]["declare_lost"] = json!(awaited);
+            answers[node][field] = value;
+        });
+        (report.shards.remove(0).declare_lost.len(), report.verdict.contains("cannot be declared"))
+    };
+    let liar = |id: u8| json!([{ "acceptor": id, "offence": "missing-shares" }]);
+    assert_eq!(suggestion(&[1, 2], 2, "liars", liar(5)), (0, true));
+    assert_eq!(suggestion(&[1, 2], 1, "faulty", json!([5])), (0, true));
+    assert_eq!(suggestion(&[1, 2], 7, "damaged_slots", json!(1)), (0, true));
+    assert_eq!(suggestion(&[1, 2], 2, "liars", liar(2)), (2, false));
+    assert_eq!(suggestion(&[1], 2, "liars", liar(5)), (1, false));
+}
+
 /// A panic here would end the keeper whose page or metrics were asked for.
 #[test]
 fn nothing_that_an_acceptor_says_upsets_a_report_or_gets_into_it() {

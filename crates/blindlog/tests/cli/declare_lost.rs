@@ -70,6 +70,40 @@ fn with_both_sites_lost_the_command_that_status_prints_ends_the_wait() {
     assert!(!site.run("status").unwrap().contains("declare-lost"));
 }
 
+#[test]
+fn nothing_is_declared_beside_a_named_liar() {
+    let site = Site::new();
+    let mut dev = site.dev("");
+    leave_a_write_in_doubt(&site);
+    dev.stop(Signal::TERM);
+    for name in KEEPERS.iter().chain(&["acceptor-1", "acceptor-2"]) {
+        fs::remove_dir_all(site.path(&format!("data/{name}"))).unwrap();
+    }
+    let cluster = config::Cluster::load(site.path("cluster.toml")).unwrap();
+    let entry = serde_json::json!({ "name": "acceptor-5", "offence": "missing-shares" });
+    let liars = std::collections::BTreeMap::from([(
+        cluster.node("acceptor-5").unwrap().member().id,
+        entry,
+    )]);
+    for keeper in KEEPERS {
+        let path = site.path(&format!("data/{keeper}/liars.json"));
+        net::pki::write_whole(&path, &serde_json::to_string(&liars).unwrap(), 0o600).unwrap();
+    }
+    let _acceptors = Vec::from_iter((3..=7).map(|it| site.serve(&format!("acceptor-{it}"))));
+    let _keepers = KEEPERS.map(|name| site.serve(name));
+    eventually("status to object", || {
+        let status = site.run("status").unwrap();
+        assert!(!status.contains("blindlog declare-lost"), "{status}");
+        status.contains("lies or lost data at acceptor-5")
+    });
+
+    assert_refused(site.run("declare-lost acceptor-1 acceptor-2"), "at acceptor-5 already count");
+    // One at a time, they do not add up.
+    for name in ["acceptor-1", "acceptor-2"] {
+        assert_refused(site.run(&format!("declare-lost {name} --timeout 3s")), "still waiting");
+    }
+}
+
 /// Goes past the command, which would stop at being refused the status.
 fn only_an_administrator_is_heard(site: &Site) {
     let runtime = tokio::runtime::Runtime::new().unwrap();

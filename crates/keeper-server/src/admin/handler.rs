@@ -106,6 +106,11 @@ fn declare_lost(host: &Host, shard: ShardId, names: &[String]) -> Result<(), Str
     if lost.len() > budget {
         return Err(format!("at most {budget} acceptors can be declared lost"));
     }
+    let faulty = status.faulty.iter().filter_map(|&it| status.membership.acceptor(it));
+    let others = Vec::from_iter(faulty.filter(|it| !lost.contains(&it.id)).map(|it| &*it.name));
+    if lost.len() + others.len() > budget {
+        return Err(format!("the budget of {budget} is already spent on {}", others.join(", ")));
+    }
     keeper.deliver(Input::DeclareLost(lost));
     Ok(())
 }

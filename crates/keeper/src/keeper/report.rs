@@ -55,6 +55,7 @@ impl Keeper {
             impairment: self.health.vitals().impairment,
             unheard: self.unheard(now),
             liars: self.liars.list(),
+            faulty: self.faulty_acceptors().iter().collect(),
             declare_lost: self.lost_acceptors.awaited_for(self.settings.timing().silence, now),
             acceptors: self.term.as_ref().map(Term::acceptors).unwrap_or_default(),
         }
@@ -63,6 +64,16 @@ impl Keeper {
     pub(super) fn is_low_on_space(&self) -> bool {
         self.log.reader().usage().low_on_space
             || self.term.as_ref().is_some_and(|term| term.leader().is_low_on_space())
+    }
+
+    /// See [`Status::faulty`].
+    pub(super) fn faulty_acceptors(&self) -> paxos::AcceptorSet {
+        let (wiped, views) = (self.lost_acceptors.wiped(), self.term.as_ref().map(Term::acceptors));
+        let is_damaged = |id| views.iter().flatten().any(|it| it.id == id && it.damaged_slots > 0);
+        let voters = self.settings.quorums.acceptor_ids();
+        voters
+            .filter(|&id| self.liars.contains(id) || wiped.contains(id) || is_damaged(id))
+            .collect()
     }
 
     /// What clients are told decides whether there is trouble. The vitals only name it.

@@ -48,6 +48,11 @@ impl Leader {
         among.into_iter().filter(is_wiped).count()
     }
 
+    /// The acceptors in reach that came back empty although they once held something.
+    pub fn wiped_acceptors(&self) -> crate::AcceptorSet {
+        self.links().filter(|&link| self.wiped([link]) > 0).map(|link| link.id).collect()
+    }
+
     /// Whether the ballot is known to have been the highest in force when `since`, or any later
     /// round, began.
     ///

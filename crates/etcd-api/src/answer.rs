@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use paxos::ShardId;
 use records::{Budget, Failure, Rejection};
+use store::Progress;
 use tonic::Status;
 
 use crate::errors;
@@ -10,9 +11,10 @@ use crate::quota::Lane;
 
 /// A read is tried with each of these three in turn, in lanes of their own, so that the larger hold up
 /// only each other. Sizes are known before values are read, so little is lost. The first takes
-/// under 0.3 ms if it is all in memory, and so runs on its connection's thread.
-pub const SMALL_READ: Budget = Budget { keys: 128, response_bytes: 256 << 10 };
-pub const SHORT_READ: Budget = Budget { keys: 10_000, response_bytes: 4 << 20 };
+/// about 0.3 ms if it is all in memory, and so runs on its connection's thread. It has room for
+/// 128 records, and the second for 10,000, with the lookups of their values.
+pub const SMALL_READ: Budget = Budget { keys: 1024, response_bytes: 256 << 10 };
+pub const SHORT_READ: Budget = Budget { keys: 64 << 10, response_bytes: 4 << 20 };
 pub const LONG_READ: Budget = Budget { keys: usize::MAX, response_bytes: 256 << 20 };
 /// A read that another keeper answers would hold its lane for a whole round trip, which allows a
 /// connection only some 700 a second. These need none: every call has room for the first.
@@ -34,6 +36,25 @@ pub struct Answer {
 impl Answer {
     pub fn of(response: &impl prost::Message) -> Self {
         Self { shard: ShardId(0), response: response.encode_to_vec().into(), lanes: Vec::new() }
+    }
+}
+
+/// Stops a read on another thread when it is dropped, as it is once the caller has gone.
+pub struct ReadGuard(Progress);
+
+impl ReadGuard {
+    pub fn new() -> Self {
+        Self(Progress::in_steps_of(SMALL_READ.keys))
+    }
+
+    pub fn progress(&self) -> Progress {
+        self.0.clone()
+    }
+}
+
+impl Drop for ReadGuard {
+    fn drop(&mut self) {
+        self.0.cancel();
     }
 }
 

@@ -40,7 +40,7 @@ pub fn rejected(rejection: Rejection) -> Status {
         | TooManyOperations | DuplicateKey | RequestTooLarge | KeyTooLong | SpansShards
         | CompactsShards => Code::InvalidArgument,
         Compacted | FutureRevision => Code::OutOfRange,
-        NoSpace | ResponseTooLarge | TooManyKeys => Code::ResourceExhausted,
+        NoSpace | ResponseTooLarge | TooManyKeys | Unfinished => Code::ResourceExhausted,
         LeaseNotFound => Code::NotFound,
         Malformed => Code::Internal,
     };

@@ -8,15 +8,18 @@ use etcd_proto::RangeRequest;
 use keeper_server::{Command, Outdated};
 use paxos::ShardId;
 use records::{Budget, Failure, Rejection, Request, ResponseLimit};
-use store::Snapshot;
+use store::{Progress, Snapshot};
 use tonic::Status;
 
-use crate::answer::{Answer, LONG_READ, Outcome, SHORT_READ, SMALL_READ};
+use crate::answer::{Answer, LONG_READ, Outcome, ReadGuard, SHORT_READ, SMALL_READ};
 use crate::answer::{is_cold, is_over_budget, sorted_out};
 use crate::quota::{ConnectionQuota, Lane};
 use crate::readers::off_thread;
 use crate::rights::{Need, Permit};
 use crate::{Api, errors};
+
+/// How often a write is sent again to get further over deleted rows. That passes 64 million.
+const SURVEYS_MAX: usize = 256;
 
 impl Api {
     pub async fn kv(
@@ -99,6 +102,7 @@ impl Api {
         let roomy = (response_bytes_max > 0).then(|| quota.roomy_calls.try_enter()).flatten();
         let mut limit = if roomy.is_some() { ResponseLimit::Short } else { ResponseLimit::Tiny };
         let mut lanes = Vec::from_iter(roomy);
+        let mut surveys = 0;
         loop {
             let command = Command::new(permit.version, |body| request.encode_within(limit, body));
             // It is seldom needed again, and so is not kept in memory twice.
@@ -117,6 +121,7 @@ impl Api {
                     lanes.push(quota.response_bytes.enter_many(response_bytes_max).await?);
                     lanes.push(self.quota.response_bytes.enter_many(response_bytes_max).await?);
                 }
+                Some(Err(Rejection::Unfinished)) if surveys < SURVEYS_MAX => surveys += 1,
                 Some(Err(rejection)) => return Ok(Err(rejection)),
                 Some(Ok(response)) => {
                     if limit == ResponseLimit::Full {
@@ -157,7 +162,8 @@ impl Api {
             return sorted_out(found.map(|response| Answer { shard, response, lanes: vec![lane] }));
         }
         drop(lane);
-        let read = Arc::new(Read { shard, snapshot, request });
+        let guard = ReadGuard::new();
+        let read = Arc::new(Read { shard, snapshot, request, progress: guard.progress() });
         Box::pin(self.read_off_thread(read, is_small, quota)).await
     }
 
@@ -189,14 +195,20 @@ struct Read {
     shard: ShardId,
     snapshot: Snapshot,
     request: Request,
+    progress: Progress,
 }
 
 impl Read {
-    /// Takes the lanes along, because a read runs on even if its client gives up.
+    /// Takes the lanes along, because a read runs on for a moment even if its client gives up.
     fn run(&self, budget: Budget, lanes: Vec<Lane>) -> Result<Answer, Failure> {
         Ok(Answer {
             shard: self.shard,
-            response: records::read(&self.snapshot, &self.request, budget)?,
+            response: records::read_until_cancelled(
+                &self.snapshot,
+                &self.request,
+                budget,
+                Some(self.progress.clone()),
+            )?,
             lanes,
         })
     }

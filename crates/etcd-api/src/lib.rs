@@ -33,7 +33,7 @@ use std::time::Duration;
 use anyhow::Context;
 use config::Cluster;
 use keeper_server::shard_key::ShardMap;
-use reactors::Reactors;
+use reactors::{Place, Reactors};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
@@ -59,6 +59,8 @@ struct Api {
     gate: Gate,
     quota: KeeperQuota,
     readers: Readers,
+    /// A thread for requests that take long even to decode and check.
+    large_calls: Place,
     tails: watch::Tails,
     /// Turns true when clients should go to another keeper.
     closing: tokio::sync::watch::Sender<bool>,
@@ -87,15 +89,16 @@ pub async fn serve(
         branches: Branches::default(),
         gate,
         readers: Readers::default(),
+        large_calls: Reactors::start("large-calls", 1, || ())?.next_place(),
         closing: tokio::sync::watch::Sender::new(false),
     });
-    api.clone().answer_other_keepers();
 
     let watched = api.clone();
     let gather = move || _ = watched.quota.is_busy().then(turns::wait_for_next);
     // Apart from the threads of links, so that no flood of requests can delay a heartbeat.
     let threads = tokio::runtime::Handle::current().metrics().num_workers();
     let reactors = Reactors::start("clients", threads, gather)?;
+    api.clone().answer_other_keepers(reactors.clone());
     let mut connections = JoinSet::new();
     let mut stop = std::pin::pin!(stop);
     loop {

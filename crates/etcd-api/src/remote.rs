@@ -4,15 +4,19 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use paxos::ShardId;
+use reactors::Reactors;
 use records::{Budget, Rejection, Request};
 use serde::{Deserialize, Serialize};
 use tonic::Status;
 
-use crate::answer::{Answer, Outcome, SMALL_READ, is_cold, is_over_budget, sorted_out};
+use crate::answer::{Answer, Outcome, ReadGuard, SMALL_READ, is_cold, is_over_budget, sorted_out};
 use crate::answer::{LONG_REMOTE_READ, SHORT_READ, SMALL_REMOTE_READ, TINY_REMOTE_READ};
 use crate::quota::ConnectionQuota;
 use crate::watch::{Ask, Source};
 use crate::{Api, errors};
+
+/// Decoding a question of this size can take a few milliseconds.
+const SHORT_QUESTION_BYTES_MAX: usize = 64 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub enum Question {
@@ -71,10 +75,13 @@ impl Api {
         outcome
     }
 
-    pub fn answer_other_keepers(self: Arc<Self>) {
+    /// On the threads of `clients`, since those of links carry heartbeats.
+    pub fn answer_other_keepers(self: Arc<Self>, clients: Reactors) {
         self.host.clone().answer_with(Box::new(move |keeper, question| {
             let api = self.clone();
-            Box::pin(async move {
+            let is_long = question.len() > SHORT_QUESTION_BYTES_MAX;
+            let place = if is_long { self.large_calls.clone() } else { clients.next_place() };
+            Box::pin(place.run(async move {
                 encode(match api.answer_remotely(keeper, question).await {
                     Ok(Ok(response)) => Reply::Answered(response),
                     Ok(Err(rejection)) => Reply::Rejected(rejection),
@@ -83,7 +90,7 @@ impl Api {
                         message: status.message().into(),
                     },
                 })
-            })
+            }))
         }));
     }
 
@@ -123,9 +130,11 @@ impl Api {
             return sorted_out(found);
         }
         let thread = lanes.enter().await?;
+        let guard = ReadGuard::new();
+        let progress = Some(guard.progress());
         let read = self.readers.run(move || {
             let _thread = thread;
-            records::read(&snapshot, &request, budget)
+            records::read_until_cancelled(&snapshot, &request, budget, progress)
         });
         sorted_out(read.await)
     }

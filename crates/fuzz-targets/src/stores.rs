@@ -174,6 +174,7 @@ impl Store {
         let work = Work {
             commands,
             warmed: usize::MAX,
+            costly: 0..usize::MAX,
             ids: Vec::new(),
             bytes_max: usize::MAX,
             chunk,

@@ -76,8 +76,8 @@ pub async fn start<M: StateMachine>(
     }));
     let (asked, called, told) = (host.clone(), host.clone(), host.clone());
     let listener = net::listen(&identity, move || asked.status()).await?;
-    let calls =
-        listener.serve(Topic::Calls, move |_, call, back| calls::answer(&called, call, back));
+    let calls = listener
+        .serve(Topic::Calls, move |from, call, back| calls::answer(&called, from, call, back));
     listener.serve_requests(move |caller, it| admin::handler::answer(told.clone(), caller, it));
     let machine = Box::new(move || Arc::new(Configured(machine())) as Arc<dyn StateMachine>);
     let cache = store::Cache::new(identity.view().latest().tuning.cache_bytes);

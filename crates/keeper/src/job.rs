@@ -9,13 +9,15 @@ use std::time::Duration;
 use dealing::{Entry, Rebuilt, Value, ValueRef};
 use paxos::{AcceptorId, Address, Ballot, Chain, Fragment, KeeperId, MemberId, Share, Slot};
 use store::gc::Scanned;
-use store::{Applier, Executed, Executor, Flusher, Maintainer, Prefetched, Snapshot};
+use store::{Applier, Executed, Executor, Flusher, Maintainer, Prefetched, Progress, Snapshot};
 
 /// Work that is too slow for the keeper's own thread. Jobs may run at once and end in any order:
 /// one that needs something exclusively owns it, and hands it back in its result.
 pub struct Job {
     pub lane: Lane,
     pub(crate) begun_at: Duration,
+    /// If it has this, it may take long without having hung.
+    pub(crate) progress: Option<Progress>,
     work: Box<dyn FnOnce() -> Result<Finished, store::Error> + Send>,
 }
 
@@ -33,6 +35,7 @@ pub enum Lane {
 pub struct Done {
     pub(crate) lane: Lane,
     pub(crate) begun_at: Duration,
+    pub(crate) progress: Option<Progress>,
     pub(crate) result: Result<Finished, store::Error>,
 }
 
@@ -77,6 +80,7 @@ pub(crate) enum TermResult {
     Prefetched(Prefetched),
     Warmed {
         job: u64,
+        is_costly: Vec<bool>,
     },
     Scanned(Scanned),
     Replicator(ReplicatorResult),
@@ -153,10 +157,11 @@ impl Job {
         lane: Lane,
         work: impl FnOnce() -> Result<Finished, store::Error> + Send + 'static,
     ) -> Self {
-        Self { lane, begun_at: Duration::ZERO, work: Box::new(work) }
+        Self { lane, begun_at: Duration::ZERO, progress: None, work: Box::new(work) }
     }
 
     pub fn run(self) -> Done {
-        Done { lane: self.lane, begun_at: self.begun_at, result: (self.work)() }
+        let Self { lane, begun_at, progress, work } = self;
+        Done { lane, begun_at, progress, result: work() }
     }
 }

@@ -153,6 +153,7 @@ pub struct Request {
     method: &'static str,
     route: Option<(u16, Kind)>,
     outcome: Outcome,
+    is_taken: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -177,7 +178,18 @@ pub enum Outcome {
 
 impl Request {
     pub fn begin(method: &'static str) -> Self {
-        Self { began: Instant::now(), method, route: None, outcome: Outcome::Abandoned }
+        Self {
+            began: Instant::now(),
+            method,
+            route: None,
+            outcome: Outcome::Abandoned,
+            is_taken: false,
+        }
+    }
+
+    /// For another task. What is left behind counts nothing.
+    pub fn take(&mut self) -> Self {
+        Self { is_taken: std::mem::replace(&mut self.is_taken, true), ..*self }
     }
 
     /// A request that ends before this, or is not for one shard, has an empty `shard` label.
@@ -196,6 +208,9 @@ impl Request {
 
 impl Drop for Request {
     fn drop(&mut self) {
+        if self.is_taken {
+            return;
+        }
         let shard = self.route.map(|(shard, _)| shard.to_string()).unwrap_or_default();
         REQUESTS.with_label_values(&[&shard, self.method, self.outcome.label()]).inc();
         if let (Some((_, kind)), Outcome::Ok) = (self.route, self.outcome) {

@@ -33,6 +33,10 @@ impl<M: Message> Sender<M> {
         self.outbox.push(Frame::new(wire::encode(message)));
     }
 
+    pub fn is_connected(&self) -> bool {
+        matches!(*self.outbox.state.lock(), State::Open(_))
+    }
+
     /// What TCP has sent for this link since the last call. It is counted four times a second.
     pub fn take_segments(&self) -> Segments {
         std::mem::take(&mut self.outbox.segments.lock())

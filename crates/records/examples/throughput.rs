@@ -89,6 +89,7 @@ impl Leader<'_> {
                 committed,
                 commands,
                 warmed: usize::MAX,
+                costly: 0..usize::MAX,
                 ids: Vec::new(),
                 bytes_max: usize::MAX,
                 chunk,

@@ -23,7 +23,7 @@ mod write;
 use bytes::Bytes;
 use dealing::ShardKey;
 use prost::Message;
-use store::{StateMachine, Transaction, View};
+use store::{KEY_WORK, Meter, Metered, Progress, StateMachine, Transaction, View};
 
 pub use branch::{check_range, find_below, is_found_below, mark_branch};
 pub use lost::{LostVersion, lost_versions};
@@ -41,6 +41,10 @@ use write::Writing;
 
 /// Two for each command of the longest run. A key takes 7 bytes to name and some 500 to prefetch.
 const PREFETCHED_KEYS_MAX: usize = 16_384;
+
+/// A transaction that only reads gets the work of visiting this many keys: some five seconds'. A
+/// lone range needs no such limit, since it visits each key once.
+const READ_TXN_KEYS_MAX: usize = 16 << 20;
 
 /// The record store's state machine. All that bears on its answers is in the store's rows.
 pub struct Records {
@@ -75,6 +79,7 @@ impl Records {
         }
         let response_bytes = ResponseLimit::of(&command)?.bytes();
         let request = Request::decode(command)?;
+        tx.meter().charge(request.operations() as u64 * KEY_WORK)?;
         if self.has_branches {
             request.check_branches(tx)?;
         }
@@ -136,7 +141,23 @@ impl StateMachine for Records {
 }
 
 /// Answers a request that [is read-only](Request::is_read_only) with etcd's encoded response.
-pub fn read(view: &impl View, request: &Request, mut budget: Budget) -> Result<Bytes, Failure> {
+pub fn read(view: &impl View, request: &Request, budget: Budget) -> Result<Bytes, Failure> {
+    read_until_cancelled(view, request, budget, None)
+}
+
+/// Like [`read`], but it gives up if `progress` is cancelled.
+pub fn read_until_cancelled(
+    view: &impl View,
+    request: &Request,
+    mut budget: Budget,
+    progress: Option<Progress>,
+) -> Result<Bytes, Failure> {
+    if let Request::Txn(_) = request {
+        budget.keys = budget.keys.min(READ_TXN_KEYS_MAX);
+    }
+    let meter = &Meter::new(budget.keys, progress);
+    meter.charge(request.operations() as u64 * KEY_WORK)?;
+    let view = &Metered { view, meter };
     request.check_branches(view)?;
     let mut reading = Reading { view, counters: Counters::load(view)?, budget: &mut budget };
     let response = match request {

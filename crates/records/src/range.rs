@@ -18,12 +18,12 @@ const RECORD_BYTES: usize = size_of::<Chosen>() + size_of::<KeyValue>();
 /// What one request may still spend.
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
-    /// Keys visited and, for each KiB of value that is read but not returned, one more.
+    /// All its work, as a [`store::Meter`] counts it, is at most that of visiting so many keys.
     pub keys: usize,
     pub response_bytes: usize,
 }
 
-/// One request's access to the records.
+/// One request's access to the records. Its view charges for the work.
 pub struct Reading<'a, V> {
     pub view: &'a V,
     pub counters: Counters,
@@ -31,11 +31,6 @@ pub struct Reading<'a, V> {
 }
 
 impl Budget {
-    pub(crate) fn visit(&mut self, keys: usize) -> Result<(), Rejection> {
-        self.keys = self.keys.checked_sub(keys).ok_or(Rejection::TooManyKeys)?;
-        Ok(())
-    }
-
     pub(crate) fn respond(&mut self, bytes: usize) -> Result<(), Rejection> {
         let left = self.response_bytes.checked_sub(bytes);
         self.response_bytes = left.ok_or(Rejection::ResponseTooLarge)?;
@@ -51,11 +46,10 @@ impl<V: View> Reading<'_, V> {
         let mut count = 0;
         for found in Latest::scan(self.view, &request.key, &request.range_end) {
             let (key, latest) = found?;
-            self.budget.visit(1)?;
             let Some(record) = latest.record_at(self.view, revision)? else { continue };
             count += 1;
             if choice.considers(&record) {
-                let value = needs_values(request).then(|| self.inspect(&record)).transpose()?;
+                let value = needs_values(request).then(|| record.value(self.view)).transpose()?;
                 let shown = key_value(key, &record, value.unwrap_or_default());
                 choice.add(Chosen { shown, record }, self.budget.response_bytes)?;
             }
@@ -82,12 +76,6 @@ impl<V: View> Reading<'_, V> {
         } else {
             Ok(())
         }
-    }
-
-    /// Reads a value that need not end up in the response.
-    pub fn inspect(&mut self, record: &Record) -> Result<Bytes, Failure> {
-        self.budget.visit(record.facts.value_bytes as usize >> 10)?;
-        Ok(record.value(self.view)?)
     }
 
     /// Reads whole records for the response.

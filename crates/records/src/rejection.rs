@@ -36,7 +36,7 @@ pub enum Rejection {
     KeyTooLong,
     #[error("blindlog: the response would be too large; use a limit or a narrower range")]
     ResponseTooLarge,
-    #[error("blindlog: too many keys for one write; split it into narrower ranges")]
+    #[error("blindlog: too many keys for one request; split it into narrower ranges")]
     TooManyKeys,
     #[error("blindlog: malformed request")]
     Malformed,
@@ -47,6 +47,11 @@ pub enum Rejection {
     SpansShards,
     #[error("blindlog: each shard has revisions of its own, and compacts its history by itself")]
     CompactsShards,
+    /// The leader has got further over a range of deleted keys, and wants the command again.
+    #[error(
+        "blindlog: too many keys were deleted in that range of late; split it into narrower ranges"
+    )]
+    Unfinished,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -55,7 +60,17 @@ pub enum Failure {
     Rejected(#[from] Rejection),
     /// This keeper's store is at fault, and the request is not.
     #[error(transparent)]
-    Fault(#[from] store::Error),
+    Fault(store::Error),
+}
+
+impl From<store::Error> for Failure {
+    fn from(error: store::Error) -> Self {
+        match error {
+            store::Error::TooMuchWork => Rejection::TooManyKeys.into(),
+            store::Error::Unfinished => Rejection::Unfinished.into(),
+            fault => Self::Fault(fault),
+        }
+    }
 }
 
 /// A reply opens with one of these. After `Ok` comes etcd's response.

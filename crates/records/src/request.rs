@@ -2,6 +2,7 @@
 //! followed by etcd's own encoding. One more byte in front gives its [`ResponseLimit`].
 
 use bytes::{Buf, Bytes};
+use etcd_proto::RequestOp;
 use etcd_proto::request_op::Request as Operation;
 use etcd_proto::{CompactionRequest, DeleteRangeRequest, PutRequest, RangeRequest, TxnRequest};
 use prost::Message;
@@ -54,6 +55,11 @@ impl Request {
             Self::Txn(txn) => visit_spans_of(txn, visit),
             Self::Compact(_) => {}
         }
+    }
+
+    /// The comparisons and operations of a transaction, in both branches and at any depth.
+    pub(crate) fn operations(&self) -> usize {
+        if let Self::Txn(txn) = self { operations_of(txn) } else { 0 }
     }
 
     /// Whether it leaves the records alone, whichever way its comparisons go.
@@ -132,6 +138,14 @@ impl<'a> Span<'a> {
     fn put(put: &'a PutRequest) -> Self {
         Self { key: &put.key, end: &[], is_put: true }
     }
+}
+
+fn operations_of(txn: &TxnRequest) -> usize {
+    let nested = |operation: &RequestOp| match &operation.request {
+        Some(Operation::RequestTxn(inner)) => 1 + operations_of(inner),
+        _ => 1,
+    };
+    txn.compare.len() + txn.success.iter().chain(&txn.failure).map(nested).sum::<usize>()
 }
 
 fn visit_spans_of<'a>(txn: &'a TxnRequest, visit: &mut impl FnMut(Span<'a>)) {

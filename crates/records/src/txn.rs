@@ -103,7 +103,6 @@ impl<V: View> Reading<'_, V> {
     fn holds(&mut self, compare: &Compare) -> Result<bool, Failure> {
         let mut is_empty = true;
         for found in Latest::scan(self.view, &compare.key, &compare.range_end) {
-            self.budget.visit(1)?;
             if let Some(record) = found?.1.record() {
                 is_empty = false;
                 if !self.holds_for(compare, &record)? {
@@ -133,7 +132,7 @@ impl<V: View> Reading<'_, V> {
             Ok(Target::Create) => record.facts.create_revision.cmp(&number),
             Ok(Target::Mod) => record.stamp.revision.cmp(&number),
             Ok(Target::Lease) => 0.cmp(&number),
-            Ok(Target::Value) => self.inspect(record)?[..].cmp(value),
+            Ok(Target::Value) => record.value(self.view)?[..].cmp(value),
             Err(_) => Ordering::Equal,
         };
         Ok(match operator {

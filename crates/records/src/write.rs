@@ -4,7 +4,7 @@ use bytes::Bytes;
 use etcd_proto::response_op::Response;
 use etcd_proto::{CompactionRequest, CompactionResponse, DeleteRangeRequest, DeleteRangeResponse};
 use etcd_proto::{PutRequest, PutResponse, RangeRequest, RangeResponse, TxnRequest, TxnResponse};
-use store::{Footprint, Transaction};
+use store::{Footprint, KEY_WORK, Transaction};
 
 use crate::range::{Budget, Reading, header};
 use crate::rows::{Counters, Facts, KEY_BYTES_MAX, Latest, Stamp, VERSION_BYTES, Version};
@@ -12,8 +12,7 @@ use crate::sweep::seconds;
 use crate::txn::Action;
 use crate::{Failure, Rejection};
 
-/// Every other write waits while one runs, and its changes must fit in one slot.
-const KEYS_MAX: usize = 1_000_000;
+/// A write's changes must fit in one slot. The transaction bounds its work.
 const WRITTEN_BYTES_MAX: usize = 32 << 20;
 
 pub struct Writing<'a> {
@@ -29,7 +28,7 @@ impl<'a> Writing<'a> {
     pub fn begin(tx: &'a mut Transaction, response_bytes: usize) -> Result<Self, Failure> {
         let counters = Counters::load(tx)?;
         let stamp = Stamp { revision: counters.revision + 1, change: 0 };
-        let budget = Budget { keys: KEYS_MAX, response_bytes };
+        let budget = Budget { keys: usize::MAX, response_bytes };
         Ok(Self { tx, before: counters, counters, stamp, budget })
     }
 
@@ -56,7 +55,7 @@ impl<'a> Writing<'a> {
         let previous = latest.record();
         let value = match previous {
             None if needs_record(put) => return Err(Rejection::KeyNotFound.into()),
-            Some(record) if put.ignore_value => self.reading().inspect(&record)?,
+            Some(record) if put.ignore_value => record.value(self.tx)?,
             _ => put.value.clone(),
         };
         let prev_kv = match previous.filter(|_| put.prev_kv) {
@@ -78,7 +77,6 @@ impl<'a> Writing<'a> {
         let mut key_bytes = 0;
         for found in Latest::scan(self.tx, &delete.key, &delete.range_end) {
             let (key, latest) = found?;
-            self.budget.visit(1)?;
             let Some(record) = latest.record() else { continue };
             // Each key is written twice. Giving up now spares the work of finding that out.
             key_bytes += key.len();
@@ -155,6 +153,7 @@ impl<'a> Writing<'a> {
         facts: Option<Facts>,
         value: Bytes,
     ) -> Result<(), Failure> {
+        self.tx.meter().charge(2 * (KEY_WORK + key.len() as u64))?;
         let replaced = latest.facts.map_or(Footprint::default(), |_| latest.newest);
         let earlier = latest.advance(self.stamp, facts);
         let written_at_seconds = seconds(self.tx.now());

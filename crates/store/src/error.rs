@@ -32,6 +32,13 @@ pub enum Error {
     /// Not a fault: the read was [not to wait](crate::Wait), and should be tried where it may.
     #[error("the read would have to wait for the disk")]
     WouldBlock,
+    /// Not a fault: the request has used up its [`Meter`](crate::Meter), or was called off.
+    #[error("the request takes too much work")]
+    TooMuchWork,
+    /// Not a fault: the command has passed over many deleted rows. It will skip them if it is
+    /// given to the same executor again.
+    #[error("the command has more deleted rows to pass over")]
+    Unfinished,
     /// This handle outlived its store, which was opened again or started over.
     #[error("the store has been replaced")]
     Replaced,

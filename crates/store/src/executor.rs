@@ -1,5 +1,6 @@
 //! The [`Executor`] runs the state machine ahead of commit, and cuts what it writes into batches.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -7,9 +8,11 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 
 use crate::gc::{Chunk, Rewriter, Run};
+use crate::meter::work_of;
 use crate::receipts::{CommandId, Receipts};
+use crate::transaction::Allowance;
 use crate::{
-    Error, Options, Prefetched, Proposal, Reader, Result, StateMachine, Transaction, Wait,
+    Error, Options, Prefetched, Progress, Proposal, Reader, Result, StateMachine, Transaction, Wait,
 };
 
 /// The most that one command may write, and the most that its reply may hold. With what shares its
@@ -19,6 +22,11 @@ pub const COMMAND_BYTES_MAX: usize = 40 << 20;
 
 /// A run takes no further command once it has read this much: some tens of milliseconds' worth.
 const RUN_READ_BYTES_MAX: usize = 64 << 20;
+/// Nor once it has done the work of visiting this many keys.
+const RUN_KEYS_MAX: usize = 128 << 10;
+
+/// Some 5 ms of work. Only a failing disk makes that last as long as a job that has hung.
+const STEP_KEYS: usize = 16 << 10;
 
 /// Lives for one term of leadership. Its batches must take consecutive slots, starting with the
 /// first one that was not applied when it was made; if one of them is lost, so is the executor.
@@ -31,6 +39,7 @@ pub struct Executor {
     tx: Transaction,
     pub(crate) rewriter: Rewriter,
     passed_over: Vec<usize>,
+    progress: Progress,
 }
 
 pub struct Work {
@@ -40,6 +49,8 @@ pub struct Work {
     pub commands: Vec<Bytes>,
     /// So many of the first may wait for the disk. Any other that would is [passed over](Executor::passed_over).
     pub warmed: usize,
+    /// The positions of those that may keep the executor busy. Any other that would is passed over too.
+    pub costly: Range<usize>,
     /// One for each command, to go in its batch's receipts. None at all if nobody will ask.
     pub ids: Vec<CommandId>,
     /// The run takes no further command once its batches and replies hold this much.
@@ -62,7 +73,7 @@ pub struct Executed {
 
 pub type Reply = Result<Bytes, TooLarge>;
 
-/// The command went past [`COMMAND_BYTES_MAX`], and was undone.
+/// The command went past [`COMMAND_BYTES_MAX`] or its limit of work, and was undone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TooLarge;
 
@@ -74,9 +85,15 @@ impl Executor {
         options: Options,
         rng: StdRng,
     ) -> Self {
-        let tx = Transaction::new(reader.snapshot(), Some(rng));
+        let progress = Progress::in_steps_of(STEP_KEYS);
+        let tx = Transaction::new(reader.snapshot(), Some(rng)).reporting_to(&progress);
         let rewriter = Rewriter::new(options.clone(), tx.totals());
-        Self { reader, machine, options, tx, rewriter, passed_over: Vec::new() }
+        Self { reader, machine, options, tx, rewriter, passed_over: Vec::new(), progress }
+    }
+
+    /// Tells a long run from one that has hung.
+    pub fn progress(&self) -> Progress {
+        self.progress.clone()
     }
 
     /// Runs the first command, and as many after it as fit: a small command may write, return or
@@ -91,7 +108,7 @@ impl Executor {
     }
 
     /// The positions of the commands that the last run undid because they would have waited for the
-    /// disk. The replies are those of the others. A [`Warmer`](crate::Warmer) should see to them.
+    /// disk, or are costly. The replies are those of the others. A [`Warmer`](crate::Warmer) should see to them.
     pub fn passed_over(&self) -> &[usize] {
         &self.passed_over
     }
@@ -107,7 +124,8 @@ impl Executor {
         self.tx.refresh(work.committed, work.now, work.low_on_space);
         self.passed_over.clear();
         let before = self.tx.totals();
-        let mut executed = self.execute(work.commands, &work.ids, work.warmed, work.bytes_max)?;
+        let mut executed =
+            self.execute(work.commands, &work.ids, work.warmed, work.costly, work.bytes_max)?;
         let run = Run {
             now: work.now,
             before,
@@ -128,12 +146,14 @@ impl Executor {
         commands: Vec<Bytes>,
         ids: &[CommandId],
         warmed: usize,
+        costly: Range<usize>,
         bytes_max: usize,
     ) -> Result<Vec<Executed>> {
         let mut executed = Vec::new();
         let (mut replies, mut receipts) = (Vec::new(), Receipts::default());
         // The sealed batches, and all replies.
         let mut held_bytes = 0;
+        let spent_max = self.tx.meter().spent() + work_of(RUN_KEYS_MAX);
         for (position, command) in commands.into_iter().enumerate() {
             if replies.len() >= self.options.batch_commands_max
                 || self.tx.open_bytes() >= self.options.batch_bytes_max
@@ -143,11 +163,14 @@ impl Executor {
                 executed.push(self.seal(std::mem::take(&mut replies), &mut receipts)?);
             }
             let wait = if position < warmed { Wait::ForDisk } else { Wait::Never };
-            let reply = self.execute_one(command, wait)?;
+            let allowance =
+                if costly.contains(&position) { Allowance::FULL } else { Allowance::LIGHT };
+            let reply = self.execute_one(command, wait, allowance)?;
             held_bytes += reply.iter().flatten().map(Bytes::len).sum::<usize>();
             let is_full = matches!(reply, Some(Err(TooLarge)))
                 || held_bytes + self.tx.open_bytes() >= bytes_max
-                || self.tx.read_bytes() >= RUN_READ_BYTES_MAX;
+                || self.tx.read_bytes() >= RUN_READ_BYTES_MAX
+                || self.tx.meter().spent() >= spent_max;
             if let (Some(Ok(reply)), Some(&id)) = (&reply, ids.get(position)) {
                 receipts.add(id, reply);
             }
@@ -166,15 +189,26 @@ impl Executor {
         Ok(executed)
     }
 
-    /// None if it would have waited for the disk.
-    fn execute_one(&mut self, command: Bytes, wait: Wait) -> Result<Option<Reply>> {
+    /// None if it is passed over.
+    fn execute_one(
+        &mut self,
+        command: Bytes,
+        wait: Wait,
+        allowance: Allowance,
+    ) -> Result<Option<Reply>> {
         self.tx.wait = wait;
+        self.tx.allow(allowance);
         let reply = self.machine.execute(command, &mut self.tx);
         self.tx.wait = Wait::ForDisk;
+        self.tx.allow(Allowance::UNLIMITED);
         if let Err(Error::WouldBlock) = reply {
             self.tx.discard();
             meters::COLD_WRITES.inc();
             return Ok(None);
+        }
+        if let Err(Error::TooMuchWork | Error::Unfinished) = reply {
+            self.tx.discard();
+            return Ok(Some(Err(TooLarge)));
         }
         let reply = reply?;
         Ok(Some(self.end_command(reply.len()).map(|()| reply)))

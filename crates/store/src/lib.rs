@@ -36,6 +36,7 @@ pub mod index;
 mod maintainer;
 mod memtable;
 mod merge;
+mod meter;
 mod options;
 mod prefetcher;
 mod reader;
@@ -45,6 +46,7 @@ mod replay;
 mod row;
 mod scrubber;
 mod snapshot;
+mod sparse;
 mod totals;
 mod transaction;
 mod value_files;
@@ -65,6 +67,7 @@ pub use flusher::Flusher;
 pub use folder::{Folder, Store};
 pub use index::Index;
 pub use maintainer::Maintainer;
+pub use meter::{KEY_WORK, Meter, Metered, Progress};
 pub use options::Options;
 pub use prefetcher::{PrefetchJob, Prefetched, Prefetcher};
 pub use reader::{Reader, Usage};
@@ -84,6 +87,9 @@ pub trait StateMachine: Send + Sync + 'static {
     ///
     /// It must pass on [`Error::WouldBlock`] like any other error. The command is then undone, and
     /// run again, once by the [`Warmer`] and once in earnest. So it must change nothing but `tx`.
+    ///
+    /// It may turn [`Error::TooMuchWork`] and [`Error::Unfinished`] into replies. If it passes them
+    /// on, the command is undone as [`TooLarge`].
     fn execute(&self, command: Bytes, tx: &mut Transaction) -> Result<Bytes>;
 
     /// May be shown commands while they queue, to [prefetch](Transaction::prefetch) what they
@@ -110,6 +116,11 @@ pub trait View {
 
     /// The rows from `from` up to but not including `to`, in the order of their keys.
     fn scan(&self, from: &[u8], to: Option<&[u8]>) -> Scan<'_>;
+
+    /// For [`Metered`]. It charges for what the caller cannot see, such as deleted rows.
+    fn scan_metered<'a>(&'a self, from: &[u8], to: Option<&[u8]>, _: &'a Meter) -> Scan<'a> {
+        self.scan(from, to)
+    }
 
     /// The bodies of rows that this view returned. Those on the disk are read side by side.
     fn bodies(&self, rows: &[Row]) -> Result<Vec<Bytes>>;

@@ -5,10 +5,7 @@ use std::ops::Bound;
 use bytes::Bytes;
 
 use crate::row::Short;
-use crate::{Error, Result, Row, Scan, Wait};
-
-/// A scan that may not wait gives up after so many deleted rows, which its caller cannot count.
-const SKIPPED_ROWS_MAX: usize = 4096;
+use crate::{Result, Row, Scan};
 
 /// A key and its row, or None where the layer records that the row was deleted.
 pub type Change = (Short, Option<Row>);
@@ -24,18 +21,20 @@ pub(crate) fn bounds((from, to): KeyRange<'_>) -> (Bound<&[u8]>, Bound<&[u8]>) {
     (Bound::Included(from), to.map_or(Bound::Unbounded, |to| Bound::Excluded(to.max(from))))
 }
 
-/// The rows that are not deleted. `layers` come newest first.
-pub(crate) fn merge(layers: Vec<Layer<'_>>, wait: Wait) -> Scan<'_> {
-    Box::new(Merge {
-        cursors: layers.into_iter().map(|rest| Cursor { next: None, rest }).collect(),
-        skips_left: if wait == Wait::Never { SKIPPED_ROWS_MAX } else { usize::MAX },
-    })
+/// `layers` come newest first.
+pub(crate) fn merge(layers: Vec<Layer<'_>>) -> impl Iterator<Item = Result<Change>> {
+    Merge { cursors: layers.into_iter().map(|rest| Cursor { next: None, rest }).collect() }
+}
+
+/// The rows of `layers` that are not deleted.
+pub(crate) fn merge_rows(layers: Vec<Layer<'_>>) -> Scan<'_> {
+    let row = |(key, row): Change| row.map(|row| (Bytes::copy_from_slice(&key), row));
+    Box::new(merge(layers).filter_map(move |change| change.map(row).transpose()))
 }
 
 /// A layer leaves when it runs out. There are about ten, too few for a heap to pay.
 struct Merge<'a> {
     cursors: Vec<Cursor<'a>>,
-    skips_left: usize,
 }
 
 struct Cursor<'a> {
@@ -55,9 +54,6 @@ impl Merge<'_> {
         for cursor in &mut self.cursors {
             cursor.next.take_if(|hidden| hidden.0 == change.0);
         }
-        if change.1.is_none() {
-            self.skips_left = self.skips_left.checked_sub(1).ok_or(Error::WouldBlock)?;
-        }
         Ok(Some(change))
     }
 }
@@ -69,19 +65,10 @@ impl Cursor<'_> {
 }
 
 impl Iterator for Merge<'_> {
-    type Item = Result<(Bytes, Row)>;
+    type Item = Result<Change>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        loop {
-            match self.next_change().transpose()? {
-                Ok((key, Some(row))) => return Some(Ok((Bytes::copy_from_slice(&key), row))),
-                Ok((_, None)) => {}
-                Err(error) => {
-                    // Without the layer that failed, the others would show rows that it hides.
-                    self.cursors.clear();
-                    return Some(Err(error));
-                }
-            }
-        }
+        // Without the layer that failed, the others would show rows that it hides.
+        self.next_change().inspect_err(|_| self.cursors.clear()).transpose()
     }
 }

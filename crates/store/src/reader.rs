@@ -239,7 +239,8 @@ impl Shared {
     }
 
     pub fn fail(&self, error: &Error) {
-        if !matches!(error, Error::Trimmed | Error::Missing | Error::WouldBlock) {
+        use Error::{Missing, TooMuchWork, Trimmed, Unfinished, WouldBlock};
+        if !matches!(error, Trimmed | Missing | WouldBlock | TooMuchWork | Unfinished) {
             self.fault.get_or_init(|| error.clone());
         }
     }

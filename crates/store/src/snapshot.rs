@@ -13,10 +13,10 @@ use crate::entries::weight;
 use crate::gc::Live;
 use crate::index::{Checkpoint, Mark};
 use crate::memtable::Memtable;
-use crate::merge::{KeyRange, Layer, merge};
+use crate::merge::{KeyRange, Layer, merge_rows};
 use crate::reader::Shared;
 use crate::row::{Body, Place};
-use crate::{Error, Footprint, Result, Row, Scan, View, Wait};
+use crate::{Error, Footprint, Meter, Result, Row, Scan, View, Wait};
 
 /// Values' keys are in the headers, in no useful order. So each [search](Snapshot::find_values) of
 /// those should find this many, which takes about 200 MB.
@@ -231,17 +231,15 @@ impl Snapshot {
         Ok(self.get(key)?.is_some_and(|row| row.is_from(slot)))
     }
 
-    /// Scans with `layers`, newest first, on top of the snapshot's own.
-    pub(crate) fn scan_under<'a>(
-        &'a self,
-        mut layers: Vec<Layer<'a>>,
-        range: KeyRange,
-        wait: Wait,
-    ) -> Scan<'a> {
-        layers.push(self.state.recent.layer(range));
-        layers.push(self.state.saving.layer(range));
+    /// Newest first.
+    pub(crate) fn layers(&self, range: KeyRange, wait: Wait) -> Vec<Layer<'_>> {
+        let mut layers = vec![self.state.recent.layer(range), self.state.saving.layer(range)];
         layers.extend(self.state.checkpoint.layers(range, wait));
-        Box::new(merge(layers, wait).map(|row| self.shared.watch(row)))
+        layers
+    }
+
+    pub(crate) fn rows_of<'a>(&'a self, layers: Vec<Layer<'a>>) -> Scan<'a> {
+        Box::new(merge_rows(layers).map(|row| self.shared.watch(row)))
     }
 
     pub(crate) fn row(&self, key: &[u8], wait: Wait) -> Result<Option<Row>> {
@@ -267,7 +265,11 @@ impl View for Snapshot {
     }
 
     fn scan(&self, from: &[u8], to: Option<&[u8]>) -> Scan<'_> {
-        self.scan_under(Vec::new(), (from, to), Wait::ForDisk)
+        self.rows_of(self.layers((from, to), Wait::ForDisk))
+    }
+
+    fn scan_metered<'a>(&'a self, from: &[u8], to: Option<&[u8]>, meter: &'a Meter) -> Scan<'a> {
+        self.rows_of(meter.charge_layers((from, to), self.layers((from, to), Wait::ForDisk)))
     }
 
     fn bodies(&self, rows: &[Row]) -> Result<Vec<Bytes>> {
@@ -281,7 +283,11 @@ impl View for InMemory<'_> {
     }
 
     fn scan(&self, from: &[u8], to: Option<&[u8]>) -> Scan<'_> {
-        self.0.scan_under(Vec::new(), (from, to), Wait::Never)
+        self.0.rows_of(self.0.layers((from, to), Wait::Never))
+    }
+
+    fn scan_metered<'a>(&'a self, from: &[u8], to: Option<&[u8]>, meter: &'a Meter) -> Scan<'a> {
+        self.0.rows_of(meter.charge_layers((from, to), self.0.layers((from, to), Wait::Never)))
     }
 
     fn bodies(&self, rows: &[Row]) -> Result<Vec<Bytes>> {

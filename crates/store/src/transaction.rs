@@ -15,16 +15,15 @@ use rand::rngs::StdRng;
 use crate::batch::{self, CONFIGURATION_KEY, KEY_BYTES_MAX, Preamble, entry_bytes, write_bytes};
 use crate::gc::OldRow;
 use crate::memtable::Memtable;
-use crate::merge::bounds;
+use crate::merge::{KeyRange, Layer, bounds, merge};
+use crate::meter::{LOOKUP_WORK, Meter, Progress, work_of};
 use crate::row::{Body, Footprint, Place, Short};
+use crate::sparse::{SparseRanges, Surveyed};
 use crate::totals::Totals;
 use crate::{Error, Pass, Prefetched, Result, Row, Scan, Snapshot, View, Wait};
 
 /// Batches in flight are soon forgotten, so merging their runs pays only if there are more.
 const UNMERGED_BATCHES_MAX: usize = 32;
-
-/// Scanning a row takes about as long as reading and checking this many bytes.
-const ROW_SCAN_COST: usize = 256;
 
 /// Room to undo this many writes is kept from one command to the next.
 const UNDO_KEPT_MAX: usize = 4096;
@@ -44,10 +43,12 @@ pub struct Transaction {
     /// What `open` held for each key before the running command wrote to it, oldest first.
     undo: Vec<(Short, Option<Pending>)>,
     command_bytes: usize,
-    /// What this run has read, in bytes of bodies or their worth in scanned rows.
+    /// The bodies that this run has read.
     read_bytes: Cell<usize>,
     /// Reading more fails with [`Error::WouldBlock`].
     pub(crate) read_bytes_max: usize,
+    meter: Meter,
+    sparse: SparseRanges,
     /// The batches in flight, which end at `slot`, and what they write.
     in_flight: VecDeque<Proposal>,
     ahead: Memtable,
@@ -60,6 +61,14 @@ pub struct Transaction {
     now: SystemTime,
     low_on_space: bool,
     pub(crate) wait: Wait,
+}
+
+/// How much work the running command may do, in keys visited.
+pub(crate) struct Allowance {
+    keys: usize,
+    excess: Error,
+    /// The part that may go to deleted rows which its next try will skip.
+    survey_keys: Option<usize>,
 }
 
 /// What a slot holds.
@@ -75,6 +84,20 @@ struct Pending {
     row: Option<Row>,
     /// Of the row that the key had before this batch. If nobody stated it, it is looked up.
     replaced: Option<Footprint>,
+}
+
+impl Allowance {
+    /// Some 5 ms. A command that needs more steps aside, like one that needs the disk.
+    pub const LIGHT: Self = Self { keys: 16 << 10, excess: Error::WouldBlock, survey_keys: None };
+    /// Every other write waits for it, for about a third of a second. One survey is of 250,000 rows.
+    pub const FULL: Self =
+        Self { keys: 1 << 20, excess: Error::TooMuchWork, survey_keys: Some(128 << 10) };
+    /// It does not know what the executor has surveyed, and would only go over that again.
+    pub const REHEARSAL: Self =
+        Self { keys: 1 << 20, excess: Error::TooMuchWork, survey_keys: Some(16 << 10) };
+    /// For work that bounds itself.
+    pub const UNLIMITED: Self =
+        Self { keys: usize::MAX, excess: Error::TooMuchWork, survey_keys: None };
 }
 
 impl Transaction {
@@ -129,6 +152,11 @@ impl Transaction {
         (self.command_bytes, self.next_index) = (0, self.undo_index);
     }
 
+    /// Reads are charged already. This is for the command's other work.
+    pub fn meter(&self) -> &Meter {
+        &self.meter
+    }
+
     /// How much this command has written.
     pub fn written_bytes(&self) -> usize {
         self.command_bytes
@@ -178,6 +206,8 @@ impl Transaction {
             command_bytes: 0,
             read_bytes: Cell::new(0),
             read_bytes_max: usize::MAX,
+            meter: Meter::new(usize::MAX, None),
+            sparse: SparseRanges::default(),
             in_flight: VecDeque::new(),
             ahead: Memtable::default(),
             prefetched: HashMap::new(),
@@ -190,6 +220,15 @@ impl Transaction {
         }
     }
 
+    pub(crate) fn reporting_to(self, progress: &Progress) -> Self {
+        Self { meter: Meter::new(usize::MAX, Some(progress.clone())), ..self }
+    }
+
+    pub(crate) fn allow(&mut self, allowance: Allowance) {
+        self.meter.allow(allowance.keys, allowance.excess);
+        self.sparse.allow_survey(allowance.survey_keys.map(work_of));
+    }
+
     /// Moves onto a newer snapshot, and forgets the batches that it shows.
     pub(crate) fn refresh(&mut self, prefetched: Prefetched, now: SystemTime, low_on_space: bool) {
         let Prefetched { snapshot: committed, rows, .. } = prefetched;
@@ -197,6 +236,7 @@ impl Transaction {
         self.in_flight.drain(..self.in_flight.len() - unapplied);
         self.ahead.forget_below(committed.applied());
         self.read_bytes.set(0);
+        self.sparse.expire(now);
         self.prefetched.clear();
         self.prefetched.extend(rows);
         (self.committed, self.now, self.low_on_space) = (committed, now, low_on_space);
@@ -281,6 +321,7 @@ impl Transaction {
             };
             died.extend(self.totals.replace(old, footprint(row)));
             writes_bytes += write_bytes(key, row.as_ref());
+            self.sparse.note(key, row.is_some());
         }
         died.sort_unstable();
         died.dedup();
@@ -374,24 +415,40 @@ impl Transaction {
 
 impl View for Transaction {
     fn get(&self, key: &[u8]) -> Result<Option<Row>> {
-        self.open.get(key).map_or_else(|| self.under_open(key), |pending| Ok(pending.row.clone()))
+        let open = self.open.get(key).map(|pending| Ok(pending.row.clone()));
+        self.meter.charge_lookup(key, open.unwrap_or_else(|| self.under_open(key))?)
     }
 
     fn scan(&self, from: &[u8], to: Option<&[u8]>) -> Scan<'_> {
         let range = (from, to);
         let open = self.open.range::<[u8], _>(bounds(range));
         let open = open.map(|(key, pending)| Ok((key.clone(), pending.row.clone())));
-        let layers = vec![Box::new(open), self.ahead.layer(range)];
-        let rows = self.committed.scan_under(layers, range, self.wait);
-        Box::new(rows.map(|row| self.count_read(ROW_SCAN_COST).and(row)))
+        if let Err(error) = self.meter.charge(LOOKUP_WORK + from.len() as u64) {
+            return Box::new(std::iter::once(Err(error)));
+        }
+        let layers = vec![self.meter.charge_layer(Box::new(open)), self.sparse.scan(self, range)];
+        self.meter.charge_returned(self.committed.rows_of(layers))
     }
 
     fn bodies(&self, rows: &[Row]) -> Result<Vec<Bytes>> {
         self.count_read(rows.iter().map(Row::body_len).sum())?;
+        self.meter.charge_bodies(rows)?;
         let bodies = Vec::from_iter(rows.iter().map(|row| self.uncommitted_body(row)));
         let places = Vec::from_iter(bodies.iter().filter_map(|body| body.as_ref().err().copied()));
         let mut committed = self.committed.bodies_at(&places, self.wait)?.into_iter();
         Ok(bodies.into_iter().filter_map(|body| body.ok().or_else(|| committed.next())).collect())
+    }
+}
+
+impl Surveyed for Transaction {
+    fn row(&self, key: &[u8]) -> Result<Option<Row>> {
+        self.meter.charge_lookup(key, self.under_open(key)?)
+    }
+
+    fn changes(&self, range: KeyRange) -> Layer<'_> {
+        let mut layers = self.committed.layers(range, self.wait);
+        layers.insert(0, self.ahead.layer(range));
+        Box::new(merge(self.meter.charge_layers(range, layers)))
     }
 }
 

@@ -6,37 +6,48 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 
-use crate::{Error, Executor, Reader, Result, StateMachine, Transaction};
+use crate::transaction::Allowance;
+use crate::{Error, Executor, Progress, Reader, Result, StateMachine, Transaction};
 
-/// A command holds what it reads in memory. Those that read more than this go one at a time.
+/// A command holds what it reads in memory. One that reads more than this is costly.
 const LIGHT_READ_BYTES_MAX: usize = 4 << 20;
 
-/// Any number of threads may use it at once.
+/// Any number of threads may use it at once. Any fault is left for the executor to meet.
 pub struct Warmer {
     reader: Reader,
     machine: Arc<dyn StateMachine>,
-    heavy_turn: Mutex<()>,
 }
 
 impl Warmer {
     pub fn new(executor: &Executor) -> Self {
-        let (reader, machine) = (executor.reader.clone(), executor.machine.clone());
-        Self { reader, machine, heavy_turn: Mutex::new(()) }
+        Self { reader: executor.reader.clone(), machine: executor.machine.clone() }
     }
 
-    /// Any fault is left for the executor to meet.
-    pub fn warm(&self, command: &Bytes) {
-        if let Err(Error::WouldBlock) = self.rehearse(command, LIGHT_READ_BYTES_MAX) {
-            let _turn = self.heavy_turn.lock();
-            _ = self.rehearse(command, usize::MAX);
+    /// Gives up, and returns false, if the command is costly.
+    pub fn warm(&self, command: &Bytes, progress: &Progress) -> bool {
+        let rehearsed = self.rehearse(command, Allowance::LIGHT, LIGHT_READ_BYTES_MAX, progress);
+        !matches!(rehearsed, Err(Error::WouldBlock))
+    }
+
+    /// Call it for one command at a time.
+    pub fn warm_costly(&self, command: &Bytes, progress: &Progress) {
+        _ = self.rehearse(command, Allowance::REHEARSAL, usize::MAX, progress);
+    }
+
+    fn rehearse(
+        &self,
+        command: &Bytes,
+        allowance: Allowance,
+        read_bytes_max: usize,
+        progress: &Progress,
+    ) -> Result<Bytes> {
+        if progress.is_cancelled() {
+            return Err(Error::TooMuchWork);
         }
-    }
-
-    fn rehearse(&self, command: &Bytes, read_bytes_max: usize) -> Result<Bytes> {
-        let mut tx = Transaction::new(self.reader.snapshot(), None);
+        let mut tx = Transaction::new(self.reader.snapshot(), None).reporting_to(progress);
         tx.read_bytes_max = read_bytes_max;
+        tx.allow(allowance);
         self.machine.execute(command.clone(), &mut tx)
     }
 }

@@ -67,11 +67,32 @@ impl Line {
             state.last_id
         };
         self.sender.send(Call::Request { id, kind, shard, body });
+        let _asking = matches!(kind, Kind::Question).then(|| Asking { line: self, id });
         heard.await.ok()
     }
 }
 
+/// Cancels a question that is dropped unanswered.
+struct Asking<'a> {
+    line: &'a Line,
+    id: u64,
+}
+
+impl Drop for Asking<'_> {
+    fn drop(&mut self) {
+        if self.line.state.lock().take_waiter(self.id).is_some() {
+            self.line.sender.send(Call::Cancel(self.id));
+        }
+    }
+}
+
 impl LineState {
+    fn take_waiter(&mut self, id: u64) -> Option<Waiter> {
+        let waiter = self.waiting.remove(&id)?;
+        self.waiting_bytes.entry(waiter.shard).and_modify(|all| *all -= waiter.bytes);
+        Some(waiter)
+    }
+
     fn hear(&mut self, event: Event<Return>, identity: &Identity) {
         match event {
             Event::Connected => self.connected_at = Some(Instant::now()),
@@ -80,8 +101,7 @@ impl LineState {
             Event::Message(Return::Standings(standings)) => self.standings = standings,
             Event::Message(Return::Directory(heard)) => identity.learn(&heard),
             Event::Message(Return::Outcome(id, outcome)) => {
-                if let Some(waiter) = self.waiting.remove(&id) {
-                    self.waiting_bytes.entry(waiter.shard).and_modify(|all| *all -= waiter.bytes);
+                if let Some(waiter) = self.take_waiter(id) {
                     _ = waiter.outcome.send(outcome);
                 }
             }

@@ -20,6 +20,8 @@ pub enum Call {
         #[serde(skip)]
         body: Bytes,
     },
+    /// Nobody waits for the answer to this question any more.
+    Cancel(u64),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -6,6 +6,7 @@
 
 mod line;
 mod messages;
+mod questions;
 
 use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
@@ -25,6 +26,7 @@ use keeper::{Refusal, State};
 use line::Line;
 use messages::{Call, Kind, Outcome, Return};
 pub(crate) use messages::{Standing, Standings};
+use questions::Questions;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Enough to learn who has taken over a shard. A call that waits holds up its client's connection.
@@ -43,6 +45,7 @@ pub(crate) struct Forwarder {
     remotes: RwLock<HashMap<String, Arc<Remote>>>,
     out_of_reach_since: RwLock<HashMap<ShardId, Instant>>,
     pub answerer: OnceLock<Answerer>,
+    questions: Questions,
 }
 
 /// Two links, so that no flood of answers can break the one that has writes under way.
@@ -54,8 +57,8 @@ struct Remote {
 
 impl Forwarder {
     pub fn new(identity: &Identity) -> Self {
-        let (remotes, out_of_reach_since, answerer) = Default::default();
-        Self { identity: identity.clone(), remotes, out_of_reach_since, answerer }
+        let (remotes, out_of_reach_since, answerer, questions) = Default::default();
+        Self { identity: identity.clone(), remotes, out_of_reach_since, answerer, questions }
     }
 
     pub async fn write(&self, shard: ShardId, command: Bytes) -> WriteResult {
@@ -185,9 +188,10 @@ impl Forwarder {
 }
 
 /// The other end of a [`Line`].
-pub(crate) fn answer(host: &Host, call: Call, back: &net::Sender<Return>) {
+pub(crate) fn answer(host: &Host, from: &Arc<str>, call: Call, back: &net::Sender<Return>) {
     let (id, kind, shard, body) = match call {
         Call::Request { id, kind, shard, body } => (id, kind, shard, body),
+        Call::Cancel(id) => return host.forwarder().questions.cancel(&(from.clone(), id)),
         Call::Poll(version) => {
             let view = host.identity().view();
             if view.directory().version() > version {
@@ -196,13 +200,18 @@ pub(crate) fn answer(host: &Host, call: Call, back: &net::Sender<Return>) {
             return back.send(Return::Standings(standings_of(host)));
         }
     };
+    let open = || host.forwarder().questions.open((from.clone(), id));
+    let question = matches!(kind, Kind::Question).then(open);
     let (host, back) = (host.clone(), back.clone());
     tokio::spawn(async move {
-        let answerer = host.forwarder().answerer.get();
+        let answerer = host.forwarder().answerer.get().zip(question);
         let result = match (host.keeper_for_others(shard), kind, answerer) {
             (Some(keeper), Kind::Write, _) => keeper.submit(body).await,
             (Some(keeper), Kind::Confirm, _) => keeper.read().await.map(|_| Bytes::new()),
-            (Some(keeper), Kind::Question, Some(answer)) => Ok(answer(keeper, body).await),
+            (Some(keeper), Kind::Question, Some((answer, question))) => tokio::select! {
+                reply = answer(keeper, body) => Ok(reply),
+                () = question.until_unwanted(&back) => return,
+            },
             _ => return back.send(Return::Outcome(id, Outcome::NotHere)),
         };
         let configuration = host.identity().view().directory().version();

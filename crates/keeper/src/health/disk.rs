@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use paxos::Slot;
+use store::Progress;
 
 use super::gauges::{Backlog, Rate, Smoothed};
 use super::limits::Limits;
@@ -15,8 +16,8 @@ const BUSY_BYTES_PER_SECOND: u64 = 32 << 20;
 
 #[derive(Default)]
 pub(super) struct DiskMonitor {
-    /// The jobs that are out, and when each began. Oldest first.
-    running: Vec<(Lane, Duration)>,
+    /// The jobs that are out. Oldest first.
+    running: Vec<Running>,
     /// For common work and for any work: a long job that has just ended, and until when it counts.
     /// The age of running jobs alone would start from zero with each.
     ended: [(Duration, Duration); 2],
@@ -31,13 +32,45 @@ pub(super) struct DiskMonitor {
     longest_wait: Duration,
 }
 
+struct Running {
+    lane: Lane,
+    begun_at: Duration,
+    /// With the steps that it had taken when it last moved.
+    progress: Option<(Progress, u64)>,
+    moved_at: Duration,
+}
+
+impl Running {
+    fn still_for(&mut self, now: Duration) -> Duration {
+        if let Some((progress, steps)) = &mut self.progress
+            && *steps < progress.steps()
+        {
+            (*steps, self.moved_at) = (progress.steps(), now);
+        }
+        now - self.moved_at
+    }
+}
+
 impl DiskMonitor {
-    pub fn begin(&mut self, lane: Lane, now: Duration) {
-        self.running.push((lane, now));
+    pub fn begin(&mut self, lane: Lane, progress: Option<Progress>, now: Duration) {
+        let progress = progress.map(|progress| (progress.clone(), progress.steps()));
+        self.running.push(Running { lane, begun_at: now, progress, moved_at: now });
     }
 
-    pub fn end(&mut self, lane: Lane, begun_at: Duration, limits: &Limits, now: Duration) {
-        if let Some(at) = self.running.iter().position(|&job| job == (lane, begun_at)) {
+    pub fn end(
+        &mut self,
+        lane: Lane,
+        begun_at: Duration,
+        progress: Option<&Progress>,
+        limits: &Limits,
+        now: Duration,
+    ) {
+        // Jobs that began together are alike, unless they report progress.
+        let is_it = |job: &Running| {
+            (job.lane, job.begun_at) == (lane, begun_at)
+                && job.progress.as_ref().map(|it| &it.0) == progress
+        };
+        if let Some(at) = self.running.iter().position(is_it) {
             self.running.remove(at);
         }
         let (took, (longest, until)) =
@@ -53,9 +86,11 @@ impl DiskMonitor {
     }
 
     pub fn sample(&mut self, log: &Log, jammed_for: Duration, limits: &Limits, now: Duration) {
+        let others = self.running.iter_mut().filter(|job| job.lane != Lane::Flusher);
+        let still_for = others.map(|job| job.still_for(now)).max().unwrap_or_default();
         let age = |counts: fn(Lane) -> bool| {
-            let oldest = self.running.iter().find(|&&(lane, _)| counts(lane));
-            oldest.map_or(Duration::ZERO, |&(_, at)| now - at)
+            let oldest = self.running.iter().find(|job| counts(job.lane));
+            oldest.map_or(Duration::ZERO, |job| now - job.begun_at)
         };
         let [common, other] = self.ended.map(|(took, until)| took * u32::from(now < until));
         let unsynced_for = self.unsynced.age(log.synced(), log.end(), now);
@@ -65,7 +100,7 @@ impl DiskMonitor {
         }
         // The flusher may take a long backlog in one job, and is not hung while it gets on with it.
         let flushing = age(|lane| lane == Lane::Flusher).min(now - self.synced.1);
-        self.longest_wait = age(|lane| lane != Lane::Flusher).max(flushing).max(jammed_for);
+        self.longest_wait = still_for.max(flushing).max(jammed_for);
         self.common_delay.add(common);
         self.any_delay.add(common.max(other).max(self.longest_wait));
 
@@ -85,7 +120,7 @@ impl DiskMonitor {
     }
 
     pub fn has_job_from_before(&self, time: Duration) -> bool {
-        self.running.iter().any(|&(lane, at)| lane == Lane::Any && at < time)
+        self.running.iter().any(|job| job.lane == Lane::Any && job.begun_at < time)
     }
 
     /// How long some job has gone without progress.
@@ -120,11 +155,22 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_job_that_gets_on_has_not_hung() {
+        let (mut disk, ms) = (DiskMonitor::default(), Duration::from_millis);
+        let progress = Progress::in_steps_of(1);
+        disk.begin(Lane::Executor, Some(progress.clone()), ms(0));
+        assert_eq!(disk.running[0].still_for(ms(1000)), ms(1000));
+        store::Meter::new(1, Some(progress)).charge(store::KEY_WORK).unwrap();
+        assert_eq!(disk.running[0].still_for(ms(1100)), ms(0));
+        assert_eq!(disk.running[0].still_for(ms(3000)), ms(1900));
+    }
+
+    #[test]
     fn a_slow_sync_counts_although_the_one_before_was_slower() {
         let (mut disk, ms) = (DiskMonitor::default(), Duration::from_millis);
         let limits = Limits::of(ms(700), ms(50));
-        disk.end(Lane::Flusher, ms(0), &limits, ms(320));
-        disk.end(Lane::Flusher, ms(320), &limits, ms(620));
+        disk.end(Lane::Flusher, ms(0), None, &limits, ms(320));
+        disk.end(Lane::Flusher, ms(320), None, &limits, ms(620));
         assert_eq!(disk.ended[0], (ms(300), ms(920)));
     }
 }

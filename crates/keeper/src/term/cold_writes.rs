@@ -1,17 +1,21 @@
-//! [`ColdWrites`] are those that the executor has passed over because they would wait for the disk.
+//! [`ColdWrites`] are those that the executor has passed over because they would wait for the disk,
+//! or keep it busy.
 //!
 //! Jobs fetch what they read, and then they go back to the front of the queue. Others overtake them
 //! meanwhile, which no client can tell from a slow network. None of them has been executed.
+//!
+//! Those that turn out to be costly go one at a time: the next is rehearsed only once the last has
+//! been executed. So however many wait, other writes get a run between any two.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use paxos::Ballot;
-use store::{Executor, Warmer};
+use store::{Executor, Progress, Warmer};
 
 use super::context::Context;
-use super::write_queue::{Queued, WriteQueue};
+use super::write_queue::{Queued, Stage, WriteQueue};
 use crate::job::{Lane, TermResult};
 
 /// About as many reads as a solid-state disk serves at once.
@@ -20,61 +24,116 @@ const JOBS_MAX: usize = 32;
 /// The first of a job's writes waits for the last.
 const JOB_WRITES_MAX: usize = 16;
 
+/// Some 64 lookups, each of which may wait for the disk.
+const STEP_KEYS: usize = 256;
+
 pub(super) struct ColdWrites {
     warmer: Arc<Warmer>,
     waiting: WriteQueue,
+    costly: WriteQueue,
     /// By the number of the job. A job stays here until it ends, even if its writes are taken away.
-    warming: BTreeMap<u64, WriteQueue>,
+    warming: BTreeMap<u64, Warming>,
     next_job: u64,
+}
+
+struct Warming {
+    writes: WriteQueue,
+    /// How many it began with.
+    count: usize,
+    stage: Stage,
+    progress: Progress,
 }
 
 impl ColdWrites {
     pub fn new(executor: &Executor) -> Self {
-        let warmer = Arc::new(Warmer::new(executor));
-        Self { warmer, waiting: WriteQueue::default(), warming: BTreeMap::new(), next_job: 0 }
+        let (waiting, costly, warming) = Default::default();
+        Self { warmer: Arc::new(Warmer::new(executor)), waiting, costly, warming, next_job: 0 }
     }
 
     pub fn bytes(&self) -> usize {
-        self.waiting.bytes() + self.warming.values().map(WriteQueue::bytes).sum::<usize>()
+        let warming = self.warming.values().map(|job| job.writes.bytes()).sum::<usize>();
+        self.waiting.bytes() + self.costly.bytes() + warming
     }
 
     /// Takes over the writes at the ascending `positions` of a run.
     pub fn take_from(&mut self, run: &mut Vec<Queued>, positions: &[usize]) {
         let mut all = 0..;
         let is_cold = |_: &mut _| all.next().is_some_and(|it| positions.binary_search(&it).is_ok());
-        run.extract_if(.., is_cold).for_each(|queued| self.waiting.push(queued));
-    }
-
-    pub fn start_jobs(&mut self, ballot: Ballot, cx: &mut Context) {
-        while !self.waiting.is_empty() && self.warming.len() < JOBS_MAX {
-            let count = self.waiting.len().div_ceil(JOBS_MAX).min(JOB_WRITES_MAX);
-            let (job, warmer) = (self.next_job, self.warmer.clone());
-            let (writes, mut commands) = (self.warming.entry(job).or_default(), Vec::new());
-            for queued in self.waiting.take(count, usize::MAX) {
-                commands.push(queued.write.command.clone());
-                writes.push(Queued { is_warmed: true, ..queued });
+        for queued in run.extract_if(.., is_cold) {
+            match queued.stage {
+                Stage::Untried => self.waiting.push(queued),
+                Stage::Warmed | Stage::Costly => self.costly.push(queued),
             }
-            self.next_job += 1;
-            cx.run(Lane::Any, ballot, move || {
-                commands.iter().for_each(|command| warmer.warm(command));
-                Ok(TermResult::Warmed { job })
-            });
         }
     }
 
-    pub fn finish(&mut self, job: u64) -> Vec<Queued> {
-        self.warming.remove(&job).expect("a job ends once").take_all()
+    /// `has_costly` says whether a costly write is back in the queue, or being executed.
+    pub fn start_jobs(&mut self, ballot: Ballot, has_costly: impl Fn() -> bool, cx: &mut Context) {
+        if !self.costly.is_empty()
+            && self.warming.values().all(|job| job.stage != Stage::Costly)
+            && !has_costly()
+        {
+            let mut writes = self.costly.take(1, usize::MAX);
+            // It waits no longer for its turn than others do, but the rehearsal itself takes time.
+            writes[0].deadline = cx.now + cx.settings.tuning.request_timeout / 4;
+            self.start_job(writes, Stage::Costly, ballot, cx);
+        }
+        while !self.waiting.is_empty() && self.warming.len() < JOBS_MAX {
+            let count = self.waiting.len().div_ceil(JOBS_MAX).min(JOB_WRITES_MAX);
+            let writes = self.waiting.take(count, usize::MAX);
+            self.start_job(writes, Stage::Warmed, ballot, cx);
+        }
+    }
+
+    /// Returns the writes that may now be executed. `is_costly` is as the job found, for each write.
+    pub fn finish(&mut self, job: u64, is_costly: &[bool]) -> Vec<Queued> {
+        let mut job = self.warming.remove(&job).expect("a job ends once");
+        // Writes are taken away from the front.
+        let mut is_costly = is_costly[job.count - job.writes.len()..].iter();
+        let mut writes = job.writes.take_all();
+        let costly = writes.extract_if(.., |_| is_costly.next() == Some(&true));
+        costly.for_each(|queued| self.costly.push(queued));
+        writes
     }
 
     pub fn take_expired(&mut self, now: Duration) -> Vec<Queued> {
-        self.queues().flat_map(|queue| queue.take_expired(now)).collect()
+        self.take(|queue| queue.take_expired(now))
     }
 
     pub fn take_all(&mut self) -> Vec<Queued> {
-        self.queues().flat_map(WriteQueue::take_all).collect()
+        self.take(WriteQueue::take_all)
     }
 
-    fn queues(&mut self) -> impl Iterator<Item = &mut WriteQueue> {
-        self.warming.values_mut().chain([&mut self.waiting])
+    fn start_job(&mut self, queued: Vec<Queued>, stage: Stage, ballot: Ballot, cx: &mut Context) {
+        let (job, warmer) = (self.next_job, self.warmer.clone());
+        let commands = Vec::from_iter(queued.iter().map(|it| it.write.command.clone()));
+        let (mut writes, progress) = (WriteQueue::default(), Progress::in_steps_of(STEP_KEYS));
+        queued.into_iter().for_each(|queued| writes.push(Queued { stage, ..queued }));
+        let count = writes.len();
+        self.warming.insert(job, Warming { writes, count, stage, progress: progress.clone() });
+        self.next_job += 1;
+        cx.run_long(Lane::Any, ballot, progress.clone(), move || {
+            let is_costly = commands.iter().map(|command| {
+                if stage == Stage::Costly {
+                    warmer.warm_costly(command, &progress);
+                    return false;
+                }
+                !warmer.warm(command, &progress)
+            });
+            Ok(TermResult::Warmed { job, is_costly: is_costly.collect() })
+        });
+    }
+
+    /// A job that is left with no write stops.
+    fn take(&mut self, take: impl Fn(&mut WriteQueue) -> Vec<Queued>) -> Vec<Queued> {
+        let mut taken = Vec::new();
+        for job in self.warming.values_mut() {
+            taken.extend(take(&mut job.writes));
+            if job.writes.is_empty() {
+                job.progress.cancel();
+            }
+        }
+        taken.extend([&mut self.waiting, &mut self.costly].into_iter().flat_map(take));
+        taken
     }
 }

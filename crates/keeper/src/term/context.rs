@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use paxos::Ballot;
 use rand::rngs::StdRng;
+use store::Progress;
 
 use crate::copies::Copies;
-use crate::job::{Finished, Lane, TermResult};
+use crate::job::{Finished, Job, Lane, TermResult};
 use crate::liars::Liars;
 use crate::log::Log;
-use crate::outbox::Outbox;
+use crate::outbox::{Outbox, Output};
 use crate::pace::CatchUpRate;
 use crate::peers::Peers;
 use crate::settings::Settings;
@@ -35,5 +36,18 @@ impl Context<'_> {
         job: impl FnOnce() -> Result<TermResult, store::Error> + Send + 'static,
     ) {
         self.out.run(lane, move || Ok(Finished::Term(ballot, job()?)));
+    }
+
+    /// For a job that is judged by its `progress`, and not by its age.
+    pub(super) fn run_long(
+        &mut self,
+        lane: Lane,
+        ballot: Ballot,
+        progress: Progress,
+        job: impl FnOnce() -> Result<TermResult, store::Error> + Send + 'static,
+    ) {
+        let mut job = Job::new(lane, move || Ok(Finished::Term(ballot, job()?)));
+        job.progress = Some(progress);
+        self.out.push(Output::Run(job));
     }
 }

@@ -24,8 +24,16 @@ pub(super) struct Queued {
     pub from: KeeperId,
     pub write: Write,
     pub deadline: Duration,
-    /// What it reads has been fetched from the disk once, so it is not passed over again.
-    pub is_warmed: bool,
+    pub stage: Stage,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Stage {
+    Untried,
+    /// What it reads has been fetched from the disk once, so it may wait for the rest.
+    Warmed,
+    /// The same, and it may keep the executor busy.
+    Costly,
 }
 
 impl Queued {
@@ -56,7 +64,19 @@ impl WriteQueue {
         self.writes.push_back(queued);
     }
 
-    /// Those that a run did not reach go back to the front, in order.
+    /// The writes at the front that have been warmed.
+    pub fn warmed(&self) -> impl Iterator<Item = &Queued> {
+        self.writes.iter().take_while(|queued| queued.stage != Stage::Untried)
+    }
+
+    /// Those that a run did not reach go back to the front, in order, but behind any that have been
+    /// warmed since: only those at the front of a run may wait for the disk.
+    pub fn requeue(&mut self, unreached: impl DoubleEndedIterator<Item = Queued>) {
+        let warmed = self.take_first(self.warmed().count());
+        self.put_back(unreached);
+        self.put_back(warmed.into_iter());
+    }
+
     pub fn put_back(&mut self, unreached: impl DoubleEndedIterator<Item = Queued>) {
         for queued in unreached.rev() {
             self.bytes += queued.write.weight();

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use etcd_proto::event::EventType;
 use etcd_proto::watch_create_request::FilterType;
 use etcd_proto::{Event, KeyValue, WatchCreateRequest, WatchResponse};
-use store::{Error, View};
+use store::{Error, Meter, Metered, View};
 
 use crate::range::{header, key_value};
 use crate::rows::{Counters, Facts, Latest, Record, Stamp, Version};
@@ -24,6 +24,8 @@ pub const PAGE_BYTES: usize = 1 << 20;
 const PAGE_CHANGES: usize = 4096;
 /// In a range of no more keys, asking each when it next changed beats passing over all changes.
 const FEW_KEYS: usize = 256;
+/// Unless it takes as much work as visiting this many, because of long histories or deleted rows.
+const ASKING_KEYS_MAX: usize = 64 << 10;
 
 /// A put or a delete of one key.
 #[derive(Clone)]
@@ -121,7 +123,11 @@ pub fn page(
     if watch.start_revision < first {
         return Ok(compacted(&counters, first));
     }
-    let revision = first_concern(view, watch)?.unwrap_or(counters.revision + 1);
+    let meter = &Meter::new(ASKING_KEYS_MAX, None);
+    let revision = match first_concern(&Metered { view, meter }, watch) {
+        Err(Error::TooMuchWork) => watch.start_revision,
+        first => first?.unwrap_or(counters.revision + 1),
+    };
     let changes = Version::scan(view, Stamp { revision, change: 0 })
         .map(|found| found.map(|(stamp, _, version)| Change::new(stamp, version, None)));
     page.fill(changes, counters.revision)

@@ -7,3 +7,4 @@ mod limits;
 mod model;
 mod rig;
 mod watch;
+mod work;

@@ -74,6 +74,7 @@ impl Rig {
             committed,
             commands,
             warmed: usize::MAX,
+            costly: 0..usize::MAX,
             ids: Vec::new(),
             bytes_max: usize::MAX,
             chunk,

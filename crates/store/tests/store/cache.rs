@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use segments::{Disk, MemoryDisk};
-use store::{Cache, EXPIRY_INTERVAL, Error, Folder, Options, Row, View, Warmer, Work};
+use store::{Cache, EXPIRY_INTERVAL, Error, Folder, Options, Progress, Row, View, Warmer, Work};
 
 use crate::rig::{Rig, files, in_memory, options};
 use crate::script::{Step, contents, encode, follow, put};
@@ -137,7 +137,7 @@ fn a_command_that_needs_the_disk_is_undone_and_overtaken_until_it_has_been_warme
     let mut model = rig.committed.clone();
     assert!(run(&mut rig, &[&cold, &after]) == (vec![follow(&mut model, &after)], vec![0]));
 
-    Warmer::new(&rig.executor).warm(&encode(&cold));
+    assert!(Warmer::new(&rig.executor).warm(&encode(&cold), &Progress::in_steps_of(1)));
     let replies = vec![follow(&mut model, &cold), follow(&mut model, &after)];
     assert!(run(&mut rig, &[&cold, &after]) == (replies, vec![]));
 }

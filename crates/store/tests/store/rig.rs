@@ -159,6 +159,7 @@ impl Rig {
             committed: self.reader.snapshot().into(),
             commands,
             warmed: usize::MAX,
+            costly: 0..usize::MAX,
             ids: Vec::new(),
             bytes_max: self.run_bytes_max,
             chunk: None,

@@ -101,6 +101,7 @@ impl<'a> NewStore<'a> {
                 committed: self.reader().snapshot().into(),
                 commands: queue.clone(),
                 warmed: usize::MAX,
+                costly: 0..usize::MAX,
                 ids: Vec::new(),
                 bytes_max: STEP_BYTES,
                 chunk: None,

@@ -1,0 +1,161 @@
+//! A [`Meter`] counts all the work of one request, and ends the request once that is too much.
+//!
+//! Work is counted in bytes that are looked at. Each step is worth about as many as take as long,
+//! and visiting one short key, [`KEY_WORK`], takes a third of a microsecond.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use bytes::Bytes;
+
+use crate::merge::{Change, KeyRange, Layer};
+use crate::{Error, Result, Row, Scan, View};
+
+pub const KEY_WORK: u64 = 1024;
+/// For each row that a layer yields, even if it is deleted or a newer layer hides it.
+const PASS_WORK: u64 = KEY_WORK / 2;
+/// For each row that a scan returns. With the above and 128 bytes of key and head, it is one key.
+const RETURN_WORK: u64 = KEY_WORK * 3 / 8;
+pub(crate) const LOOKUP_WORK: u64 = 4 * KEY_WORK;
+/// Starting a scan searches every layer.
+const SEEK_WORK: u64 = 32 * KEY_WORK;
+
+pub struct Meter {
+    spent: Cell<u64>,
+    /// What `spent` may reach, and the error beyond that.
+    limit: u64,
+    excess: Error,
+    progress: Option<Progress>,
+    reported: Cell<u64>,
+}
+
+/// Lets another thread see that some work is getting on, and call it off.
+#[derive(Clone)]
+pub struct Progress(Arc<Signals>);
+
+struct Signals {
+    step_work: u64,
+    steps: AtomicU64,
+    is_cancelled: AtomicBool,
+}
+
+/// A view whose reads are all charged to a meter.
+pub struct Metered<'a, V> {
+    pub view: &'a V,
+    pub meter: &'a Meter,
+}
+
+impl Meter {
+    /// Work beyond that of visiting so many keys, or after `progress` is cancelled, fails with
+    /// [`Error::TooMuchWork`].
+    pub fn new(keys: usize, progress: Option<Progress>) -> Self {
+        let (limit, (spent, reported)) = (work_of(keys), Default::default());
+        Self { spent, limit, excess: Error::TooMuchWork, progress, reported }
+    }
+
+    pub fn charge(&self, work: u64) -> Result<()> {
+        self.spent.update(|spent| spent.saturating_add(work));
+        if let Some(Progress(signals)) = &self.progress
+            && self.spent() - self.reported.get() >= signals.step_work
+        {
+            if signals.is_cancelled.load(Relaxed) {
+                return Err(Error::TooMuchWork);
+            }
+            self.reported.set(self.spent());
+            signals.steps.fetch_add(1, Relaxed);
+        }
+        if self.spent() > self.limit { Err(self.excess.clone()) } else { Ok(()) }
+    }
+
+    pub(crate) fn spent(&self) -> u64 {
+        self.spent.get()
+    }
+
+    /// From now on, work beyond that of visiting so many keys fails with `excess`.
+    pub(crate) fn allow(&mut self, keys: usize, excess: Error) {
+        (self.limit, self.excess) = (self.spent().saturating_add(work_of(keys)), excess);
+    }
+
+    pub(crate) fn charge_lookup(&self, key: &[u8], row: Option<Row>) -> Result<Option<Row>> {
+        self.charge(LOOKUP_WORK + bytes_of(key, &row)).map(|()| row)
+    }
+
+    pub(crate) fn charge_bodies(&self, rows: &[Row]) -> Result<()> {
+        self.charge(rows.iter().map(|row| row.body_len() as u64).sum())
+    }
+
+    /// `layers` have just been searched for `range`.
+    pub(crate) fn charge_layers<'a>(
+        &'a self,
+        (from, to): KeyRange,
+        layers: Vec<Layer<'a>>,
+    ) -> Vec<Layer<'a>> {
+        match self.charge(SEEK_WORK + (from.len() + to.map_or(0, <[u8]>::len)) as u64) {
+            Ok(()) => layers.into_iter().map(|layer| self.charge_layer(layer)).collect(),
+            Err(error) => vec![Box::new(std::iter::once(Err(error)))],
+        }
+    }
+
+    pub(crate) fn charge_layer<'a>(&'a self, layer: Layer<'a>) -> Layer<'a> {
+        Box::new(layer.map(|change| change.and_then(|it| self.charge(pass_work(&it)).map(|()| it))))
+    }
+
+    pub(crate) fn charge_returned<'a>(&'a self, rows: Scan<'a>) -> Scan<'a> {
+        Box::new(rows.map(|row| row.and_then(|it| self.charge(RETURN_WORK).map(|()| it))))
+    }
+}
+
+impl Progress {
+    /// A step is the work of visiting so many keys.
+    pub fn in_steps_of(keys: usize) -> Self {
+        let (steps, is_cancelled) = Default::default();
+        Self(Arc::new(Signals { step_work: work_of(keys), steps, is_cancelled }))
+    }
+
+    pub fn steps(&self) -> u64 {
+        self.0.steps.load(Relaxed)
+    }
+
+    /// The work ends within a step.
+    pub fn cancel(&self) {
+        self.0.is_cancelled.store(true, Relaxed);
+    }
+
+    pub(crate) fn is_cancelled(&self) -> bool {
+        self.0.is_cancelled.load(Relaxed)
+    }
+}
+
+impl PartialEq for Progress {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+impl<V: View> View for Metered<'_, V> {
+    fn get(&self, key: &[u8]) -> Result<Option<Row>> {
+        self.meter.charge_lookup(key, self.view.get(key)?)
+    }
+
+    fn scan(&self, from: &[u8], to: Option<&[u8]>) -> Scan<'_> {
+        self.meter.charge_returned(self.view.scan_metered(from, to, self.meter))
+    }
+
+    fn bodies(&self, rows: &[Row]) -> Result<Vec<Bytes>> {
+        self.meter.charge_bodies(rows)?;
+        self.view.bodies(rows)
+    }
+}
+
+pub(crate) fn work_of(keys: usize) -> u64 {
+    (keys as u64).saturating_mul(KEY_WORK)
+}
+
+pub(crate) fn pass_work((key, row): &Change) -> u64 {
+    PASS_WORK + bytes_of(key, row)
+}
+
+fn bytes_of(key: &[u8], row: &Option<Row>) -> u64 {
+    (key.len() + row.as_ref().map_or(0, |row| row.head().len())) as u64
+}

@@ -22,8 +22,8 @@ pub const COMMAND_BYTES_MAX: usize = 40 << 20;
 
 /// A run takes no further command once it has read this much: some tens of milliseconds' worth.
 const RUN_READ_BYTES_MAX: usize = 64 << 20;
-/// Nor once it has done the work of visiting this many keys.
-const RUN_KEYS_MAX: usize = 128 << 10;
+/// Nor once it has done the work of visiting this many keys, which is that of 50,000 puts.
+const RUN_KEYS_MAX: usize = 512 << 10;
 
 /// Some 5 ms of work. Only a failing disk makes that last as long as a job that has hung.
 const STEP_KEYS: usize = 16 << 10;

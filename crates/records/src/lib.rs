@@ -8,6 +8,7 @@
 //! This is trusted code: it sees keys and values. It trusts the store, and no request.
 
 mod branch;
+mod clock;
 mod lost;
 mod range;
 mod rejection;
@@ -131,8 +132,9 @@ impl StateMachine for Records {
     }
 
     fn housekeep(&self, tx: &mut Transaction) -> Result<(), store::Error> {
+        let setbacks = clock::Setbacks::update(tx, self.retention.age)?;
         let piece = self.pace.next_piece(self.history_bytes(tx)?, self.retention);
-        piece.map_or(Ok(()), |piece| sweep::sweep(tx, self.retention, piece))
+        piece.map_or(Ok(()), |piece| sweep::sweep(tx, self.retention, &setbacks, piece))
     }
 
     fn history_bytes(&self, tx: &Transaction) -> Result<u64, store::Error> {

@@ -4,6 +4,7 @@
 //! |-------------|--------------|-----------|
 //! | `b` + partition |          |           |
 //! | `c`         | [`Counters`] |           |
+//! | `j`         | [`Setbacks`](crate::clock::Setbacks) | |
 //! | `k` + key   | [`Latest`]   |           |
 //! | `s`         | the shard key |          |
 //! | `v` + stamp | [`Version`]  | the value |
@@ -25,6 +26,7 @@ pub const KEY_BYTES_MAX: usize = 32 << 10;
 pub const VERSION_BYTES: usize = 48;
 
 const COUNTERS: &[u8] = b"c";
+pub const SETBACKS: &[u8] = b"j";
 const LATEST: u8 = b'k';
 const VERSION: u8 = b'v';
 
@@ -32,7 +34,7 @@ const VERSION: u8 = b'v';
 const LEVEL_BITS: u32 = 3;
 
 /// Holds most keys and heads without allocating.
-type Buffer = SmallVec<[u8; 96]>;
+pub type Buffer = SmallVec<[u8; 96]>;
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Counters {
@@ -241,7 +243,7 @@ impl Latest {
 }
 
 impl Version {
-    fn load(view: &impl View, stamp: Stamp) -> Result<Option<Self>, Error> {
+    pub fn load(view: &impl View, stamp: Stamp) -> Result<Option<Self>, Error> {
         view.get(&stamp.row_key())?.map(|row| decode(&row)).transpose()
     }
 
@@ -313,13 +315,13 @@ fn latest_key(key: &[u8]) -> Buffer {
     row_key
 }
 
-fn encode(head: &impl Serialize) -> Buffer {
+pub fn encode(head: &impl Serialize) -> Buffer {
     let mut buffer = Buffer::new();
     postcard::to_io(head, &mut buffer).expect("a buffer grows");
     buffer
 }
 
-fn decode<T: DeserializeOwned>(row: &Row) -> Result<T, Error> {
+pub fn decode<T: DeserializeOwned>(row: &Row) -> Result<T, Error> {
     postcard::from_bytes(row.head()).map_err(|_| inconsistent())
 }
 

@@ -8,6 +8,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use config::Tuning;
 use store::{Error, Footprint, Transaction};
 
+use crate::clock::Setbacks;
 use crate::rows::{Counters, Latest, Stamp, Version};
 
 /// A piece passes twice the versions written since the last one, so the sweep gains on any load,
@@ -68,10 +69,16 @@ impl Pace {
 }
 
 /// Passes at most `piece` versions, and writes nothing if nothing is due.
-pub fn sweep(tx: &mut Transaction, retention: Retention, piece: usize) -> Result<(), Error> {
+pub fn sweep(
+    tx: &mut Transaction,
+    retention: Retention,
+    setbacks: &Setbacks,
+    piece: usize,
+) -> Result<(), Error> {
     let mut counters = Counters::load(tx)?;
     let bytes_max = if tx.low_on_space() { 0 } else { retention.bytes };
     let expiry = tx.now().checked_sub(retention.age).map_or(0, seconds);
+    let expired_to = setbacks.expired_to(seconds(tx.now()), retention.age);
     // Watchers read the log, so every version must get there before it is deleted.
     let logged = Counters::before_batch(tx)?.revision;
 
@@ -79,7 +86,7 @@ pub fn sweep(tx: &mut Transaction, retention: Retention, piece: usize) -> Result
     let mut key_bytes = 0;
     for found in Version::scan(tx, counters.swept).take(piece) {
         let (stamp, footprint, version) = found?;
-        let is_due = stamp.revision <= counters.compacted
+        let is_due = stamp.revision <= counters.compacted.max(expired_to)
             || counters.history_bytes > bytes_max
             || version.written_at_seconds < expiry;
         if !is_due || stamp.revision > logged || key_bytes > PIECE_KEY_BYTES_MAX {

@@ -34,6 +34,48 @@ fn history_expires_by_age_and_an_idle_store_writes_nothing() {
     assert_eq!((rig.logged_bytes, rig.rows()), (logged_bytes, 3));
 }
 
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn wait_minutes(rig: &mut Rig, minutes: usize) {
+    for _ in 0..minutes {
+        rig.now += MINUTE;
+        rig.settle();
+    }
+}
+
+#[test]
+fn history_expires_on_time_after_the_clock_was_ahead() {
+    for ahead in [10 * MINUTE, 500_000 * MINUTE] {
+        let mut rig = Rig::new(Retention { age: 60 * MINUTE, ..FOREVER });
+        rig.now += ahead;
+        rig.write_all([put("other", "dated ahead")]);
+        rig.now -= ahead;
+        rig.write_all([put("k", "secret"), delete("k", "")]);
+
+        wait_minutes(&mut rig, 60);
+        assert_eq!(rig.value_at("k", 3), Ok(Some("secret".into())));
+        wait_minutes(&mut rig, 1);
+        assert_eq!(rig.value_at("k", 3), Err(Rejection::Compacted));
+
+        let logged_bytes = rig.logged_bytes;
+        wait_minutes(&mut rig, 100);
+        assert_eq!((rig.logged_bytes, rig.rows()), (logged_bytes, 3));
+    }
+}
+
+#[test]
+fn a_clock_that_falls_back_and_is_put_right_costs_no_history() {
+    let mut rig = Rig::new(Retention { age: 60 * MINUTE, ..FOREVER });
+    rig.write_all([put("k", "first"), put("k", "second")]);
+    rig.now -= 500_000 * MINUTE;
+    wait_minutes(&mut rig, 5);
+    rig.now += 500_000 * MINUTE;
+    wait_minutes(&mut rig, 55);
+    assert_eq!(rig.value_at("k", 2), Ok(Some("first".into())));
+    wait_minutes(&mut rig, 1);
+    assert_eq!(rig.value_at("k", 2), Err(Rejection::Compacted));
+}
+
 #[test]
 fn history_stays_at_its_size_under_full_batches() {
     // More than one batch, since the newest is never swept.

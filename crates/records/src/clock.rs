@@ -1,0 +1,86 @@
+//! [`Setbacks`] keep a wrong clock from holding history past its age.
+//!
+//! The sweep stops at the first version that is not due, so one that is dated in the future would
+//! hold back all later ones. When the clock is behind the newest version, nothing says which of the
+//! two is wrong. But all versions so far have been written by then, so they are due once the age
+//! has gone by from there. That time is counted in short steps: a clock that had fallen back and is
+//! put right must not take all history with it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use store::{Error, Transaction, View};
+
+use crate::rows::{Counters, SETBACKS, Stamp, Version, decode, encode};
+use crate::sweep::seconds;
+
+/// The count is saved this many times in one age, which also bounds the number of setbacks.
+const STEPS_PER_AGE: u64 = 64;
+
+/// A clock that moves by more steps than this at once has jumped, and that does not count.
+const STEPS_AT_ONCE_MAX: u64 = 4;
+
+/// Its row exists only while the sweep has yet to pass a setback.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Setbacks {
+    counted_at_seconds: u64,
+    /// Oldest first.
+    each: Vec<Setback>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Setback {
+    /// The newest when the clock was found behind it.
+    revision: i64,
+    seconds_since: u64,
+}
+
+impl Setbacks {
+    /// Must be called for every batch, or a setback between two of them could be missed.
+    pub fn update(tx: &mut Transaction, age: Duration) -> Result<Self, Error> {
+        let before: Self = tx.get(SETBACKS)?.map_or(Ok(Self::default()), |row| decode(&row))?;
+        let (counters, now) = (Counters::before_batch(tx)?, seconds(tx.now()));
+        let is_unswept = |revision| Stamp { revision, change: 0 } >= counters.swept;
+        let mut next = before.clone();
+        next.each.retain(|setback| is_unswept(setback.revision));
+        if now.abs_diff(next.counted_at_seconds) >= step_seconds(age) {
+            let passed = next.uncounted_seconds(now, age);
+            next.each.iter_mut().for_each(|setback| setback.seconds_since += passed);
+            next.counted_at_seconds = now;
+        }
+        let revision = counters.revision;
+        if is_unswept(revision)
+            && next.each.last().is_none_or(|last| last.revision < revision)
+            && let Some(newest) = Version::load(tx, Stamp { revision, change: 0 })?
+            && newest.written_at_seconds > now
+        {
+            if next.each.is_empty() {
+                next.counted_at_seconds = now;
+            }
+            next.each.pop_if(|last| last.seconds_since == 0);
+            next.each.push(Setback { revision, seconds_since: 0 });
+        }
+        match (before.each.is_empty(), next.each.is_empty()) {
+            (false, true) => tx.delete(SETBACKS),
+            (_, false) if next != before => tx.put(SETBACKS, &encode(&next), Default::default()),
+            _ => {}
+        }
+        Ok(next)
+    }
+
+    /// The versions up to this revision are older than `age`, whatever their dates say.
+    pub fn expired_to(&self, now: u64, age: Duration) -> i64 {
+        let uncounted = self.uncounted_seconds(now, age);
+        let mut each = self.each.iter();
+        each.rfind(|it| it.seconds_since + uncounted > age.as_secs()).map_or(0, |it| it.revision)
+    }
+
+    fn uncounted_seconds(&self, now: u64, age: Duration) -> u64 {
+        let passed = now.saturating_sub(self.counted_at_seconds);
+        if passed <= STEPS_AT_ONCE_MAX * step_seconds(age) { passed } else { 0 }
+    }
+}
+
+fn step_seconds(age: Duration) -> u64 {
+    (age.as_secs() / STEPS_PER_AGE).max(1)
+}

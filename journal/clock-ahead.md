@@ -1,0 +1,24 @@
+# OP11: one write under a clock that was ahead stopped history from expiring
+
+## How it showed
+
+The leader's clock was a year ahead for one put. A record that was deleted afterwards could still be read at 15 times `history_age`.
+
+## The cause
+
+The sweep stops at the first version that is not due, so one date in the future held back all later versions.
+
+## The fix
+
+With each batch the leader compares its clock with the date of the newest version. If the clock is behind, it notes that revision in a row of the
+map (`records/clock.rs`), and all up to there is due once `history_age` has gone by. That time is counted in steps of 1/64 of the age, and a leap of more than four steps
+counts for nothing. Otherwise a clock that fell back by years, and was then put right, would take all history with it.
+
+## The tests
+
+`TestHistoryExpiresAfterTheClockWasAhead`, and in `records`, `history_expires_on_time_after_the_clock_was_ahead` and `a_clock_that_falls_back_and_is_put_right_costs_no_history`.
+
+## The cost
+
+Three more lookups for each batch. After a clock has gone back, up to 64 small writes over one `history_age`. If the cluster is without a leader for over a
+sixteenth of the age meanwhile, that time does not count.

@@ -46,3 +46,11 @@ Should they ever be wrong, a keeper that has just made its index from the log lo
 
 - The index's label has a new format.
 - After a restart, a leader cleans nothing until its census has ended. The census now also runs in a store that has no large values.
+
+Measured on 5 million rows in 217 MB of tables, as CPU time on a busy machine, and scaled to 250 million records (500 million rows, 18 GB), which was not run:
+
+| | measured | scaled |
+|---|---|---|
+| the digests, on the disk and read at each start | 0.55 MB | 46 MB, and about as much memory |
+| a start after a restore, or reading back what a merge wrote | under 0.07 s | one read of 18 GB: under 6 s of CPU, and 18 s at 1 GB/s |
+| the census, beside other work | 1.5 s | 150 s |

@@ -102,7 +102,7 @@ impl ShareReader {
 
     /// Checks about `bytes_max` of fragments. Returns where to go on from, or None after the last.
     pub fn scrub_fragments(&self, from: Address, bytes_max: usize) -> Result<Option<Address>> {
-        Ok(Some(self.fragments.scrub(from, bytes_max)?).filter(|&next| next < Address::END))
+        Ok(Some(self.fragments.scrub(from, bytes_max)?.end).filter(|&next| next < Address::END))
     }
 
     /// The usable shares of a prefix of `slots`, which is empty only if `slots` is.

@@ -80,7 +80,7 @@ fn use_values(disk: Arc<dyn Disk>) -> values::Result<usize> {
     let values = Values::open(disk.clone(), OPTIONS)?;
     let mut from = Address::default();
     while from < Address::END {
-        from = values.scrub(from, 64)?;
+        from = values.scrub(from, 64)?.end;
     }
     assert_eq!(values.read_listed(&found, usize::MAX)?.values.len(), found.len());
 

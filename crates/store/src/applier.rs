@@ -41,10 +41,10 @@ pub(crate) fn apply(state: &mut State, entry: &Entry) -> Result<()> {
         let (slot, end) = (tag.slot, mark.chain.end());
         return Err(Error::damaged(format!("slot {slot} does not follow the log ending at {end}")));
     }
-    if !entry.has_own_values() {
+    let batch = batch::decode(tag.slot, entry.batch.expose())?;
+    if !entry.has_own_values() || batch.stranger_among(tag.slot, &entry.values).is_some() {
         return Err(Error::damaged(format!("slot {} comes with another's values", tag.slot)));
     }
-    let batch = batch::decode(tag.slot, entry.batch.expose())?;
     mark.chain.push(tag);
     if let Some(totals) = batch.totals {
         mark.totals = totals;

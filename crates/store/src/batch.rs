@@ -12,7 +12,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dealing::{Entry, Plaintext, Rekeying, ValueKey, ValueRef};
+use dealing::{Entry, Plaintext, Rekeying, Value, ValueKey, ValueRef};
 use paxos::{Address, Addresses, Slot};
 use serde::{Deserialize, Serialize};
 
@@ -68,6 +68,24 @@ pub(crate) struct Put<'a> {
 
 /// Of the key, and of the head and the body if there are any. A value's address follows them.
 type Lengths = (usize, Option<(usize, usize, Option<Address>)>);
+
+impl Batch<'_> {
+    /// The values that it creates as the header of `slot`, ascending, each with its key's fingerprint.
+    pub fn created(&self, slot: Slot) -> Vec<(Address, u32)> {
+        let places = self.writes.iter().filter_map(|write| Some(write.put.as_ref()?.place));
+        let values = places.filter_map(|place| Some((place.value?, place.check)));
+        let mut created = Vec::from_iter(values.filter(|(address, _)| address.slot == slot));
+        created.sort_unstable();
+        created
+    }
+
+    /// The first of `values` that it does not create as the header of `slot`.
+    pub fn stranger_among(&self, slot: Slot, values: &[Value]) -> Option<Address> {
+        let created = if values.is_empty() { Vec::new() } else { self.created(slot) };
+        let mut values = values.iter().map(|it| (it.address, fingerprint(it.key.expose())));
+        values.find(|value| created.binary_search(value).is_err()).map(|(address, _)| address)
+    }
+}
 
 impl Put<'_> {
     /// `batch` is the one that it was decoded from.

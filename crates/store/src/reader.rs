@@ -90,7 +90,7 @@ impl Reader {
         self.shared.requests.lock().missing.len()
     }
 
-    /// Gives the maintainer values that were missing, from a source that is trusted.
+    /// Gives the maintainer values that were missing. It drops any whose key is not its header's.
     pub fn supply(&self, values: Vec<Value>) {
         self.shared.requests.lock().supply(values);
     }
@@ -100,15 +100,16 @@ impl Reader {
         self.shared.requests.lock().supplied_bytes
     }
 
-    /// Those of the ascending `addresses` that are on the disk, up to about `bytes_max`, and where
-    /// it stopped looking.
+    /// Those of the ascending `addresses` that are on the disk and known to match their headers, up to
+    /// about `bytes_max`, and where it stopped looking.
     pub fn values(&self, addresses: &[Address], bytes_max: usize) -> Result<(Vec<Value>, Address)> {
+        let snapshot = self.snapshot();
         // Later ones may be of a dealing that lost.
-        let end = self.applied().min(self.shared.entries.synced());
+        let end = snapshot.applied().min(self.shared.entries.synced());
         let (mut values, next) =
             self.shared.watch(self.shared.entries.values.read_listed(addresses, bytes_max))?;
         values.retain(|value| value.address.slot < end);
-        Ok((values, next))
+        Ok((self.shared.watch(snapshot.checked(values))?, next))
     }
 
     /// Has the values that died below `slot` released soon, without waiting for more to die.

@@ -89,6 +89,15 @@ impl Row {
         }
     }
 
+    /// The address of its value, if it has one, and the [`fingerprint`] of that value's key.
+    pub(crate) fn fingerprinted(&self) -> Option<(Address, u32)> {
+        match &self.body {
+            Body::InMemory(_) => None,
+            Body::Separate(value, _) => Some((value.address, fingerprint(value.key.expose()))),
+            Body::Logged(place) => Some((place.value?, place.check)),
+        }
+    }
+
     /// Its body, if the row carries that, or else where it lies.
     pub(crate) fn body_or_place(&self) -> Result<&Bytes, Place> {
         match &self.body {

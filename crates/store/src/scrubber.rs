@@ -52,7 +52,8 @@ impl Scrubber {
             }
         }
         if slots.is_empty() {
-            *values_from = shared.entries.values.files.scrub(*values_from, STEP_BYTES)?;
+            let live = shared.state().pin.live.clone().unwrap_or_default();
+            *values_from = shared.entries.values.scrub(*values_from, STEP_BYTES, &live)?;
         }
         Ok(self
             .pass

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use dealing::{Entry, Value, ValueRef};
 use paxos::{Address, Slot};
 
-use crate::batch::{created_values, has_all_values, referred_values};
+use crate::batch::{self, created_values, has_all_values, referred_values};
 use crate::entries::weight;
 use crate::gc::Live;
 use crate::index::{Checkpoint, Mark};
@@ -151,6 +151,7 @@ impl Snapshot {
         };
         let files = &self.shared.entries.values;
         let (values, end) = self.shared.watch(files.read(range.clone(), is_live, bytes_max))?;
+        self.shared.watch(files.check_keys(&values, live))?;
         let expected = live.iter_from(range.start).take_while(|&address| address < end);
         files.check_found(expected, &values)?;
         Ok((values, end.slot))
@@ -193,6 +194,27 @@ impl Snapshot {
         }
         let applied = self.shared.state().mark.chain.end();
         self.shared.watch(self.shared.entries.headers(from..applied, bytes_max))
+    }
+
+    /// Those of the ascending `found` that it can check against their headers, or what it remembers
+    /// of those. Any other has died, or waits for the census. They must be of synced slots that it shows.
+    pub(crate) fn checked(&self, found: Vec<Value>) -> Result<Vec<Value>> {
+        let files = &self.shared.entries.values;
+        self.live().map_or(Ok(()), |live| files.check_keys(&found, live))?;
+        let is_listed = |it: &Value| self.live().and_then(|l| l.fingerprint(it.address)).is_some();
+        let mut checked = Vec::with_capacity(found.len());
+        for own in found.chunk_by(|a, b| a.address.slot == b.address.slot) {
+            let slot = own[0].address.slot;
+            if slot < self.trim() || own.iter().all(is_listed) {
+                checked.extend(own.iter().filter(|it| is_listed(it)).cloned());
+            } else if let Some(entry) = self.headers(slot, 0)?.first() {
+                match batch::decode(slot, entry.batch.expose())?.stranger_among(slot, own) {
+                    Some(stranger) => return Err(files.disown(stranger)),
+                    None => checked.extend_from_slice(own),
+                }
+            }
+        }
+        Ok(checked)
     }
 
     /// The values of its own that `entry` does not come with, and that may still live.

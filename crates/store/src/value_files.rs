@@ -13,6 +13,7 @@ use paxos::{Address, Slot};
 use segments::Disk;
 use values::{Appender, Page, Values};
 
+use crate::gc::Live;
 use crate::row::fingerprint;
 use crate::{Error, Options, Result, created_values};
 
@@ -162,6 +163,20 @@ impl ValueFiles {
         Ok(decode_page(self.files.read_listed(addresses, bytes_max)?))
     }
 
+    /// See [`Values::scrub`]. It also checks the keys, and returns where to go on from.
+    pub fn scrub(&self, from: Address, bytes_max: usize, live: &Live) -> Result<Address> {
+        let (found, end) = decode_page(self.files.scrub(from, bytes_max)?);
+        self.check_keys(&found, live).map(|()| end)
+    }
+
+    /// Fails if `live` lists one of the `found` values with another key.
+    pub fn check_keys(&self, found: &[Value], live: &Live) -> Result<()> {
+        let is_stranger = |value: &&Value| {
+            live.fingerprint(value.address).is_some_and(|it| it != fingerprint(value.key.expose()))
+        };
+        found.iter().find(is_stranger).map_or(Ok(()), |it| Err(self.disown(it.address)))
+    }
+
     /// Fails, and has the others fetched, unless all of the ascending `expected` were `found`.
     pub fn check_found(
         &self,
@@ -194,7 +209,7 @@ impl ValueFiles {
     }
 
     /// The files hold another log's value, so starting over must not keep it.
-    fn disown(&self, address: Address) -> Error {
+    pub fn disown(&self, address: Address) -> Error {
         let lowered =
             self.set_mark(Mark { end: self.mark().end.min(address.slot), is_complete: false });
         lowered.err().unwrap_or_else(|| Error::damaged(format!("value {address} is another log's")))

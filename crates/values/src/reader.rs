@@ -114,20 +114,21 @@ impl Values {
         Ok(addresses.iter().filter(is_absent).copied().collect())
     }
 
-    /// Reads about `bytes_max` back from the device, to find rot. Returns where to go on from.
-    pub fn scrub(&self, from: Address, bytes_max: usize) -> Result<Address> {
-        let (mut next, mut bytes_left) = (from, bytes_max as u64);
+    /// Reads about `bytes_max` back from the device, to find rot. The page ends where to go on from.
+    pub fn scrub(&self, from: Address, bytes_max: usize) -> Result<Page> {
+        let (mut values, mut next, mut bytes_left) = (Vec::new(), from, bytes_max as u64);
         // Files may be small, and a step for each would fall behind the pace.
         while next < Address::END && bytes_left > 0 {
-            let bytes;
-            (next, bytes) = self.scrub_to_next_file(next, bytes_left)?;
+            let (page, bytes) = self.scrub_to_next_file(next, bytes_left)?;
+            values.extend(page.values);
+            next = page.end;
             bytes_left = bytes_left.saturating_sub(bytes.max(SCRUBBED_FILE_BYTES_MIN));
         }
-        Ok(next)
+        Ok(Page { values, end: next })
     }
 
     /// Also returns how much it has read.
-    fn scrub_to_next_file(&self, from: Address, bytes_max: u64) -> Result<(Address, u64)> {
+    fn scrub_to_next_file(&self, from: Address, bytes_max: u64) -> Result<(Page, u64)> {
         let end = Address::first_of(self.0.next_start(from.slot));
         // A file that someone has deleted would go on reading back for as long as it was open.
         for file in self.0.overlapping(from..end) {
@@ -136,9 +137,9 @@ impl Values {
         let copies = self.locate(from..end)?;
         let (now, later) = copies.split_at(count_within(&copies, bytes_max));
         uncache(now);
-        self.read_once(now);
+        let values = self.read_once(now);
         let next = later.first().map_or(end, |copy| copy.cell.address.max(from.next()));
-        Ok((next, now.iter().map(|copy| copy.cell.stored_bytes()).sum()))
+        Ok((Page { values, end: next }, now.iter().map(|copy| copy.cell.stored_bytes()).sum()))
     }
 
     /// Every copy in `range`: ascending, and for each address the newest first.

@@ -160,7 +160,7 @@ fn rot_and_lost_files_are_found_and_mended() {
 
         let mut from = EVERYTHING.start;
         while from < Address::END {
-            from = rig.values.scrub(from, 700).unwrap();
+            from = rig.values.scrub(from, 700).unwrap().end;
         }
         let (damaged, absent) = (rig.values.take_damaged(), rig.release(u32::MAX).unwrap());
         assert!(!absent.is_empty() && damaged.iter().all(|it| absent.contains(it)));

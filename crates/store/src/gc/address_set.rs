@@ -1,8 +1,9 @@
 //! An [`AddressSet`] holds hundreds of millions of addresses in about as many bytes, and costs
-//! nothing to copy.
+//! nothing to copy. It can keep a note of type `T` with each.
 
 use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
+use std::sync::Arc;
 
 use imbl::OrdMap;
 use itertools::Itertools;
@@ -20,13 +21,26 @@ const BLOCK_ADDRESSES_MIN: usize = 64;
 const COUNTED_MAX: usize = 16 * BLOCK_ADDRESSES_MAX;
 
 #[derive(Clone, Default)]
-pub(crate) struct AddressSet {
+pub(crate) struct AddressSet<T = ()> {
     /// By their first address.
-    blocks: OrdMap<Address, Addresses>,
+    blocks: OrdMap<Address, Block<T>>,
     len: usize,
 }
 
+#[derive(Clone, Default)]
+struct Block<T> {
+    addresses: Addresses,
+    notes: Arc<[T]>,
+}
+
 impl AddressSet {
+    /// `addresses` are ascending.
+    pub fn insert(&mut self, addresses: &[Address]) {
+        self.insert_noted(&Vec::from_iter(addresses.iter().map(|&address| (address, ()))));
+    }
+}
+
+impl<T: Copy + Default> AddressSet<T> {
     pub fn is_empty(&self) -> bool {
         self.blocks.is_empty()
     }
@@ -52,6 +66,11 @@ impl AddressSet {
         self.iter_from(address).next() == Some(address)
     }
 
+    pub fn note(&self, address: Address) -> Option<T> {
+        let (found, note) = self.blocks.get_prev(&address)?.1.iter().find(|it| it.0 >= address)?;
+        (found == address).then_some(note)
+    }
+
     pub fn iter_from(&self, from: Address) -> impl Iterator<Item = Address> {
         let addresses = self.blocks_from(from).flat_map(|(_, block)| block.iter());
         addresses.skip_while(move |&address| address < from)
@@ -59,62 +78,82 @@ impl AddressSet {
 
     /// Goes over all blocks. No address is much less likely than another.
     pub fn choose(&self, rng: &mut impl Rng) -> Option<Address> {
-        self.blocks.values().choose(rng)?.iter().choose(rng)
+        self.blocks.values().choose(rng)?.addresses.iter().choose(rng)
     }
 
     pub fn last(&self) -> Option<Address> {
-        self.blocks.get_max()?.1.iter().last()
+        self.blocks.get_max()?.1.addresses.iter().last()
     }
 
     /// Each with its first address. The first block may begin before `from`.
     pub fn blocks_from(&self, from: Address) -> impl Iterator<Item = (&Address, &Addresses)> {
-        self.blocks.range(self.blocks.get_prev(&from).map_or(from, |(&first, _)| first)..)
+        let first = self.blocks.get_prev(&from).map_or(from, |(&first, _)| first);
+        self.blocks.range(first..).map(|(first, block)| (first, &block.addresses))
     }
 
     /// `addresses` are ascending.
-    pub fn insert(&mut self, addresses: &[Address]) {
-        self.edit(addresses, |block, added| {
-            block.iter().merge(added.iter().copied()).dedup().collect()
-        });
+    pub fn insert_noted(&mut self, addresses: &[(Address, T)]) {
+        self.edit(
+            addresses,
+            |it| it.0,
+            |block, added| {
+                let merged = block.iter().merge_by(added.iter().copied(), |a, b| a.0 <= b.0);
+                merged.dedup_by(|a, b| a.0 == b.0).collect()
+            },
+        );
     }
 
     /// `addresses` are ascending. Returns whether any was there.
     pub fn remove(&mut self, addresses: &[Address]) -> bool {
         let mut has_changed = false;
-        self.edit(addresses, |block, removed| {
-            let mut removed = removed.iter().copied().peekable();
-            let is_kept = |address: &Address| {
-                while removed.next_if(|it| it < address).is_some() {}
-                has_changed |= removed.peek() == Some(address);
-                removed.peek() != Some(address)
-            };
-            block.iter().filter(is_kept).collect()
-        });
+        self.edit(
+            addresses,
+            |&it| it,
+            |block, removed| {
+                let mut removed = removed.iter().copied().peekable();
+                let is_kept = |(address, _): &(Address, T)| {
+                    while removed.next_if(|it| it < address).is_some() {}
+                    has_changed |= removed.peek() == Some(address);
+                    removed.peek() != Some(address)
+                };
+                block.iter().filter(is_kept).collect()
+            },
+        );
         has_changed
     }
 
     /// Gives `change` each block that `addresses` fall into, with those that do.
-    fn edit(
+    fn edit<A>(
         &mut self,
-        mut addresses: &[Address],
-        mut change: impl FnMut(&Addresses, &[Address]) -> Vec<Address>,
+        mut addresses: &[A],
+        address_of: impl Fn(&A) -> Address,
+        mut change: impl FnMut(&Block<T>, &[A]) -> Vec<(Address, T)>,
     ) {
-        while let Some(&address) = addresses.first() {
+        while let Some(address) = addresses.first().map(&address_of) {
             let first = self.blocks.get_prev(&address).map_or(address, |(&first, _)| first);
             let block = self.blocks.remove(&first).unwrap_or_default();
             let next =
                 self.blocks.range((Excluded(first), Unbounded)).next().map(|(&next, _)| next);
-            let count = addresses.partition_point(|&it| next.is_none_or(|next| it < next));
+            let count =
+                addresses.partition_point(|it| next.is_none_or(|next| address_of(it) < next));
             let mut changed = change(&block, addresses.split_off(..count).expect("they are there"));
-            self.len = self.len + changed.len() - block.iter().count();
+            self.len = self.len + changed.len() - block.notes.len();
             if let Some(next) = next.filter(|_| (1..BLOCK_ADDRESSES_MIN).contains(&changed.len())) {
                 changed.extend(self.blocks.remove(&next).expect("it was just found").iter());
             }
             let blocks = changed.len().div_ceil(BLOCK_ADDRESSES_MAX).max(1);
             for block in changed.chunks(changed.len().div_ceil(blocks).max(1)) {
-                self.blocks.insert(block[0], block.iter().copied().collect());
+                let addresses = block.iter().map(|it| it.0).collect();
+                let notes = block.iter().map(|it| it.1).collect();
+                self.blocks.insert(block[0].0, Block { addresses, notes });
             }
         }
+    }
+}
+
+impl<T: Copy> Block<T> {
+    fn iter(&self) -> impl Iterator<Item = (Address, T)> {
+        self.addresses.iter().zip(self.notes.iter().copied())
     }
 }
 
@@ -139,7 +178,7 @@ mod tests {
             let (probe, some) =
                 (random(), Vec::from_iter((0..count).map(|_| random()).sorted().dedup()));
             if round % 100 < 30 {
-                set.insert(&some);
+                set.insert_noted(&Vec::from_iter(some.iter().map(|&it| (it, it))));
                 model.extend(some);
             } else {
                 let removed = some.iter().filter(|it| model.remove(*it)).count();
@@ -151,6 +190,7 @@ mod tests {
                 (set.estimate(probe..Address::END), model.range(probe..).count());
             assert!(estimate.abs_diff(count) <= count / 5, "{estimate} for {count}");
             assert_eq!(set.contains(probe), model.contains(&probe));
+            assert_eq!(set.note(probe), model.get(&probe).copied());
             assert!(set.block_count() <= 8 + 2 * model.len() / BLOCK_ADDRESSES_MIN);
         }
     }

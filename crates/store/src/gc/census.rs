@@ -16,7 +16,7 @@ const STEP_ROWS: usize = 1 << 16;
 
 pub(super) struct Census {
     pub snapshot: Snapshot,
-    pub values: AddressSet,
+    pub values: AddressSet<u32>,
     next_key: Bytes,
     /// Of the rows so far.
     sum: Totals,
@@ -39,10 +39,10 @@ impl Census {
                 return Err(Error::damaged("the index has a row that the log does not"));
             }
             self.sum.replace(Footprint::default(), row.footprint(&key));
-            addresses.extend(row.address());
+            addresses.extend(row.fingerprinted());
         }
         addresses.sort_unstable();
-        self.values.insert(&addresses);
+        self.values.insert_noted(&addresses);
         let Some((key, _)) = rows.next().transpose()? else { return Ok(true) };
         self.next_key = key;
         Ok(false)

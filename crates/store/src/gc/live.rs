@@ -19,8 +19,9 @@ const STATEMENT_BLOCKS_MAX: usize = 256;
 
 #[derive(Clone, Default)]
 pub struct Live {
-    /// The values created below `end`, less those that died below `as_of`.
-    pub(super) set: AddressSet,
+    /// The values created below `end`, less those that died below `as_of`. Each has the fingerprint
+    /// of the key that its header gave it, since that header may have been trimmed.
+    pub(super) set: AddressSet<u32>,
     pub(super) end: Slot,
     pub(super) as_of: Slot,
     /// These three are the totals at `as_of`.
@@ -79,6 +80,11 @@ impl Live {
 
     pub fn contains(&self, address: Address) -> bool {
         address.slot >= self.end || self.set.contains(address)
+    }
+
+    /// None unless it lists the value.
+    pub(crate) fn fingerprint(&self, address: Address) -> Option<u32> {
+        self.set.note(address)
     }
 
     /// The statement that begins at `from`, and whether it is the last.

@@ -16,7 +16,7 @@ use crate::script::{Step, contents, delete, put};
 const BODY: usize = 8000;
 
 /// Files of 256 KiB, and as much smaller ones for headers as by default.
-fn scaled() -> Options {
+pub fn scaled() -> Options {
     Options {
         separate_value_bytes: 1024,
         segment_bytes: 32 << 10,
@@ -25,14 +25,14 @@ fn scaled() -> Options {
     }
 }
 
-fn loaded(rows: usize) -> (Rig, Arc<MemoryDisk>) {
+pub fn loaded(rows: usize) -> (Rig, Arc<MemoryDisk>) {
     let (folder, disk, _) = in_memory(&scaled());
     let mut rig = Rig::new(folder, scaled());
     overwrite(&mut rig, 0..rows);
     (rig, disk)
 }
 
-fn overwrite(rig: &mut Rig, rows: impl IntoIterator<Item = usize>) {
+pub fn overwrite(rig: &mut Rig, rows: impl IntoIterator<Item = usize>) {
     for rows in Vec::from_iter(rows).chunks(8) {
         rig.pass(Duration::from_millis(10));
         rig.write(rows.iter().map(|row| put(row, BODY)).collect());
@@ -49,7 +49,7 @@ fn value_files(disk: &dyn Disk) -> Vec<String> {
 }
 
 /// Applies what `leader` has beyond `store`, as a feed from its disk would bring it.
-fn follow(store: &mut Store, leader: &Rig) {
+pub fn follow(store: &mut Store, leader: &Rig) {
     while store.reader.applied() < leader.reader.applied() {
         store
             .applier
@@ -60,7 +60,7 @@ fn follow(store: &mut Store, leader: &Rig) {
 }
 
 /// Gives `store` what it is missing, and returns how many values those were.
-fn mend(store: &mut Store, leader: &Rig) -> usize {
+pub fn mend(store: &mut Store, leader: &Rig) -> usize {
     let missing = store.reader.missing(Address::default(), usize::MAX);
     assert_eq!(store.reader.is_whole(), missing.is_empty());
     store.reader.supply(leader.reader.values(&missing, usize::MAX).unwrap().0);

@@ -9,7 +9,9 @@ use std::time::Duration;
 use dealing::{Entry, Rebuilt, Value, ValueRef};
 use paxos::{AcceptorId, Address, Ballot, Chain, Fragment, KeeperId, MemberId, Share, Slot};
 use store::gc::Scanned;
-use store::{Applier, Executed, Executor, Flusher, Maintainer, Prefetched, Progress, Snapshot};
+use store::{
+    Applier, Executed, Executor, Flusher, Maintainer, Prefetched, Progress, Snapshot, ValueSearch,
+};
 
 /// Work that is too slow for the keeper's own thread. Jobs may run at once and end in any order:
 /// one that needs something exclusively owns it, and hands it back in its result.
@@ -98,6 +100,8 @@ pub(crate) enum Pick {
 }
 
 pub(crate) enum ValueResult {
+    /// It has taken a step, and has more to take.
+    Searching(ValueSearch),
     /// What the headers say about values that are missing.
     Found(Vec<ValueRef>),
     Rebuilt {

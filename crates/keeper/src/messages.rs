@@ -79,11 +79,17 @@ pub struct Heartbeat {
     pub committed_bytes: u64,
     /// Its store is not whole.
     pub lacks_values: bool,
+    /// How many it lacks, once it has counted them.
+    pub missing_values: Option<u64>,
+    /// It could commit a write now, if it led and had room. See `keeper/fitness.rs`.
+    pub fit: bool,
+    /// The acceptors that take its writes or, unless it leads, that it expects to.
+    pub usable: AcceptorSet,
     /// It reaches enough acceptors to lead, and its disk keeps up.
     pub eligible: bool,
     /// It is keeping up with a leader, and so can relay the feed.
     pub current: bool,
-    /// It leads, but too few acceptors vote for a write to commit. Only operators are told this.
+    /// It leads, but too few acceptors vote for a write to commit.
     pub lacks_votes: bool,
     /// It leads, and rejects writes because it or too many acceptors are low on space.
     pub lacks_space: bool,
@@ -112,6 +118,8 @@ pub struct Vitals {
     /// What is slow here, whether or not it is any better elsewhere. Only operators are told this.
     pub bottleneck: Option<Trouble>,
     pub disk_delay: Duration,
+    /// A job has made no progress for so long that any other keeper would be a better leader.
+    pub is_hung: bool,
     /// The round trip to a quorum of acceptors.
     pub link_delay: Duration,
     /// The acceptors that are slow to answer it, or silent.

@@ -29,6 +29,10 @@ impl AcceptorSet {
         (1..=u8::MAX).map(AcceptorId).filter(move |&id| self.contains(id)).take(self.len())
     }
 
+    pub fn without(self, other: Self) -> Self {
+        Self(std::array::from_fn(|word| self.0[word] & !other.0[word]))
+    }
+
     pub fn insert(&mut self, AcceptorId(number): AcceptorId) {
         self.0[usize::from(number / 64)] |= 1 << (number % 64);
     }

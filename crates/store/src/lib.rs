@@ -50,6 +50,7 @@ mod sparse;
 mod totals;
 mod transaction;
 mod value_files;
+mod value_search;
 mod warmer;
 
 use bytes::Bytes;
@@ -73,9 +74,10 @@ pub use prefetcher::{PrefetchJob, Prefetched, Prefetcher};
 pub use reader::{Reader, Usage};
 pub use receipts::{CommandId, Receipt};
 pub use row::{Footprint, Row};
-pub use snapshot::{InMemory, SEARCHED_VALUES_MAX, Snapshot};
+pub use snapshot::{InMemory, Snapshot};
 pub use totals::{Pass, PassProgress};
 pub use transaction::{Proposal, Transaction};
+pub use value_search::{SEARCHED_VALUES_MAX, ValueSearch};
 pub use warmer::Warmer;
 
 /// Code that reads and writes the map. It runs only on the leader, and only what it writes is

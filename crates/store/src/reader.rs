@@ -90,6 +90,12 @@ impl Reader {
         self.shared.requests.lock().missing.len()
     }
 
+    /// The same, but None while it is still finding out.
+    pub fn known_missing_count(&self) -> Option<u64> {
+        let requests = self.shared.requests.lock();
+        requests.is_counted.then(|| requests.missing.len() as u64)
+    }
+
     /// Gives the maintainer values that were missing. It drops any whose key is not its header's.
     pub fn supply(&self, values: Vec<Value>) {
         self.shared.requests.lock().supply(values);

@@ -1,6 +1,5 @@
 //! A [`Snapshot`] is the committed map at one slot.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,7 +7,7 @@ use bytes::Bytes;
 use dealing::{Entry, Value, ValueRef};
 use paxos::{Address, Slot};
 
-use crate::batch::{self, created_values, has_all_values, referred_values};
+use crate::batch::{self, created_values, has_all_values};
 use crate::entries::weight;
 use crate::gc::Live;
 use crate::index::{Checkpoint, Mark};
@@ -17,10 +16,6 @@ use crate::merge::{KeyRange, Layer, merge_rows};
 use crate::reader::Shared;
 use crate::row::{Body, Place};
 use crate::{Error, Footprint, Meter, Result, Row, Scan, View, Wait};
-
-/// Values' keys are in the headers, in no useful order. So each [search](Snapshot::find_values) of
-/// those should find this many, which takes about 200 MB.
-pub const SEARCHED_VALUES_MAX: usize = 1 << 22;
 
 /// Cheap to take and to clone. While it lives, the segments and values that it may read stay on disk.
 #[derive(Clone)]
@@ -155,21 +150,6 @@ impl Snapshot {
         let expected = live.iter_from(range.start).take_while(|&address| address < end);
         files.check_found(expected, &values)?;
         Ok((values, end.slot))
-    }
-
-    /// What the headers say about each of the ascending `addresses` that still lives.
-    pub fn find_values(&self, addresses: &[Address]) -> Result<Vec<ValueRef>> {
-        let mut found = BTreeMap::new();
-        let mut slot = self.trim().max(addresses.first().map_or(Slot::LIMIT, |first| first.slot));
-        while slot < self.applied() && found.len() < addresses.len() {
-            for entry in self.headers(slot, 4 << 20)? {
-                slot = slot + 1;
-                let values = self.shared.watch(referred_values(&entry))?.into_iter();
-                let wanted = values.filter(|it| addresses.binary_search(&it.address).is_ok());
-                found.extend(wanted.map(|value| (value.address, value)));
-            }
-        }
-        Ok(found.into_values().collect())
     }
 
     /// Whether the row with this footprint has a value that is [missing](crate::Reader::missing).

@@ -7,6 +7,7 @@ use std::time::Duration;
 use dealing::{Dealer, RebuiltValue, ValueRef};
 use paxos::messages::Fragments;
 use paxos::{AcceptorId, Address, Fragment, Leader, MemberId};
+use store::ValueSearch;
 
 use super::context::Context;
 use crate::job::{Lane, TermResult, ValueResult};
@@ -20,6 +21,8 @@ const PATIENCE: u32 = 4;
 pub(super) struct ValueRebuilder {
     /// The first missing value, and since when it has been that.
     first: Option<(Address, Duration)>,
+    /// Between its steps.
+    search: Option<ValueSearch>,
     queue: VecDeque<ValueRef>,
     /// Those that are being fetched.
     wanted: Vec<ValueRef>,
@@ -86,6 +89,7 @@ impl ValueRebuilder {
     pub fn finish(&mut self, result: ValueResult, leader: &Leader, cx: &mut Context) {
         self.is_job_out = false;
         match result {
+            ValueResult::Searching(search) => self.search = Some(search),
             ValueResult::Found(values) => self.queue = values.into(),
             ValueResult::Rebuilt { values, forgers } => {
                 let forgers =
@@ -111,22 +115,32 @@ impl ValueRebuilder {
         }
     }
 
+    /// Takes one step, since a job that took them all would pass for a hung disk.
     fn search(&mut self, leader: &Leader, cx: &mut Context) {
-        let reader = cx.log.reader().clone();
+        if self.search.is_none() && !self.is_search_due(cx) {
+            return;
+        }
+        (self.first, self.is_job_out) = (None, true);
+        let (reader, search) = (cx.log.reader().clone(), self.search.take());
+        cx.run(Lane::Any, leader.ballot(), move || {
+            let mut search = search.unwrap_or_else(|| {
+                ValueSearch::new(reader.missing(Address::default(), store::SEARCHED_VALUES_MAX))
+            });
+            let found = search.step(&reader.snapshot())?;
+            Ok(TermResult::Values(found.map_or(ValueResult::Searching(search), ValueResult::Found)))
+        });
+    }
+
+    fn is_search_due(&mut self, cx: &Context) -> bool {
+        let reader = cx.log.reader();
         let first = reader.missing(Address::default(), 1).pop();
         self.first.take_if(|(address, _)| Some(*address) != first);
         let Some((_, since)) = first.map(|first| *self.first.get_or_insert((first, cx.now))) else {
-            return;
+            return false;
         };
         let is_alone = cx.peers.others(cx.now).next().is_none();
         let patience = cx.settings.timing().heartbeat * if is_alone { 1 } else { PATIENCE };
-        if cx.now - since >= patience && reader.supplied_bytes() == 0 {
-            (self.first, self.is_job_out) = (None, true);
-            cx.run(Lane::Any, leader.ballot(), move || {
-                let missing = reader.missing(Address::default(), store::SEARCHED_VALUES_MAX);
-                Ok(TermResult::Values(ValueResult::Found(reader.snapshot().find_values(&missing)?)))
-            });
-        }
+        cx.now - since >= patience && reader.supplied_bytes() == 0
     }
 
     fn rebuild(&mut self, leader: &Leader, cx: &mut Context) {

@@ -15,6 +15,7 @@ pub struct Accusations {
     liars: AcceptorSet,
     forgers: AcceptorSet,
     damaged: AcceptorSet,
+    hung: AcceptorSet,
     rollbacks: BTreeMap<AcceptorId, u32>,
 }
 
@@ -41,6 +42,11 @@ impl Accusations {
         self.damaged.insert(machine);
     }
 
+    /// Its disk hangs for good. From outside, that is the same as ignoring challenges.
+    pub fn hangs(&mut self, machine: AcceptorId) {
+        self.hung.insert(machine);
+    }
+
     /// It came back with an old or empty disk.
     pub fn rolled_back(&mut self, machine: AcceptorId) {
         let rollbacks = self.rollbacks.entry(machine).or_default();
@@ -57,7 +63,8 @@ impl Accusations {
                 || match offence {
                     Offence::ForgedShare => forges,
                     Offence::MissingShares => forges || self.damaged.contains(acceptor),
-                    Offence::ForgedSignature | Offence::IgnoredChallenges => false,
+                    Offence::IgnoredChallenges => self.hung.contains(acceptor),
+                    Offence::ForgedSignature => false,
                 };
             assert!(is_fair, "P7: a keeper says that honest acceptor {acceptor} {offence}");
         }

@@ -5,6 +5,8 @@ mod backups;
 mod conversation;
 mod crashes;
 #[cfg(test)]
+mod fitness_scripts;
+#[cfg(test)]
 mod leader_transfers;
 #[cfg(test)]
 mod liars;
@@ -19,6 +21,7 @@ mod resending;
 mod scripts;
 #[cfg(test)]
 mod slow_machines;
+mod unfit_leaders;
 #[cfg(test)]
 mod value_scripts;
 mod values;
@@ -102,6 +105,9 @@ fn end(mut story: Story) -> u64 {
         story.deal_all_afresh();
     }
     story.require_compaction();
+    if story.world.cx.dice.random_bool(0.2) {
+        story.make_a_leader_unfit();
+    }
     if !story.world.liars().is_empty() && story.world.cx.dice.random_bool(0.2) {
         story.unmask_the_liars();
     }

@@ -309,7 +309,7 @@ fn with_values(adjust: impl FnOnce(&mut Scenario)) -> Story {
     story
 }
 
-fn value_files(disk: &dyn Disk) -> Vec<String> {
+pub(super) fn value_files(disk: &dyn Disk) -> Vec<String> {
     let names = disk.list().unwrap().into_iter().map(|(name, _)| name);
     names.filter(|name| values::is_value_file(name)).collect()
 }
@@ -323,7 +323,7 @@ fn rot_the_last_frame(machine: &Machine) {
 }
 
 impl Story {
-    fn put(&mut self, key: u8) {
+    pub(super) fn put(&mut self, key: u8) {
         let index = usize::from(self.leader().0);
         self.world.keepers[index]
             .call(Some(Operation::Put { key, bytes: 300 }), &mut self.world.cx);
@@ -331,7 +331,7 @@ impl Story {
     }
 
     /// Has the trim point pass all that is committed.
-    fn trim(&mut self) {
+    pub(super) fn trim(&mut self) {
         let (end, index) = (self.world.cx.oracle.votes.end(), usize::from(self.leader().0));
         self.world.ask_for_a_pass(Pass::Headers);
         self.require("a trim", |world| world.keepers[index].status(&world.cx).unwrap().trim >= end);

@@ -8,7 +8,7 @@ use paxos::{Address, Slot};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use segments::{Disk, MemoryDisk};
-use store::{Error, Options, Pass, Store};
+use store::{Error, Options, Pass, Store, ValueSearch};
 
 use crate::rig::{Rig, in_memory, options};
 use crate::script::{Step, contents, delete, put};
@@ -119,6 +119,29 @@ fn a_store_that_starts_over_keeps_its_values_and_lacks_only_what_it_missed() {
     assert!(!standby.reader.is_whole());
     follow(&mut standby, &leader);
     assert_eq!(mend(&mut standby, &leader), 30);
+}
+
+#[test]
+fn a_search_for_values_goes_in_steps_and_outlasts_a_trim() {
+    let options = Options { gc_job_bytes: 4096, ..scaled() };
+    let mut rig = Rig::new(in_memory(&options).0, options);
+    overwrite(&mut rig, 0..1000);
+    let snapshot = rig.reader.snapshot();
+    let entries = snapshot.entries(Slot(0), usize::MAX).unwrap();
+    let mut addresses =
+        Vec::from_iter(entries.iter().flat_map(|it| it.values.iter()).map(|it| it.address));
+    addresses.sort();
+    let mut search = ValueSearch::new(addresses.clone());
+    assert!(search.step(&snapshot).unwrap().is_none());
+
+    let end = snapshot.applied();
+    drop(snapshot);
+    while rig.reader.chain().start() < end {
+        overwrite(&mut rig, 1000..1008);
+    }
+    let found = search.run(&rig.reader.snapshot()).unwrap();
+    assert_eq!(found.len(), 1000);
+    assert!(found.iter().map(|it| it.address).eq(addresses));
 }
 
 #[test]

@@ -63,7 +63,7 @@ impl<'a> NewStore<'a> {
             let missing = reader.missing(from, store::SEARCHED_VALUES_MAX);
             let Some(last) = missing.last() else { break };
             from = last.next();
-            let mut found = reader.snapshot().find_values(&missing)?.into_iter();
+            let mut found = store::ValueSearch::new(missing).run(&reader.snapshot())?.into_iter();
             while found.len() > 0 {
                 let mut bytes = 0;
                 let step = std::iter::from_fn(|| {

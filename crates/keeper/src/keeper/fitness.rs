@@ -1,0 +1,155 @@
+//! Whether a keeper could commit a write now, and whether another could do so much sooner.
+//!
+//! A keeper is *fit* if it has the site key and every value, its disk has not hung, and it can use
+//! a quorum of acceptors. Who campaigns, who is an heir, who holds on and who is a spare all go by
+//! that. Room is judged apart, since a keeper without it still serves reads and deletes.
+//!
+//! An unfit leader gives way to a better keeper that it hears, and else stays. For the keepers that
+//! it cannot hear it leaves *gaps*, in which the acceptors report no leader. A fit keeper campaigns
+//! in the first gap. An unfit one that has had its turn waits longer than a gap, so the lead does
+//! not go round. Nothing here bears on safety.
+
+use std::time::Duration;
+
+use paxos::{AcceptorSet, KeeperId};
+
+use super::parts::{Fitness, Keeper};
+use crate::messages::Heartbeat;
+use crate::term::Term;
+
+// Times are in election timeouts.
+
+/// What is cured sooner than this is not worth an election.
+const GRACE: u32 = 2;
+/// Longer than a fit keeper waits before it campaigns. Gaps are one timeout apart.
+const GAP: u32 = 3;
+/// Longer than a gap, even by a clock that runs twice as fast.
+const DEFERENCE: u32 = 7;
+/// Only a leader can see that an acceptor takes writes again, so a finding must expire.
+const MEMORY: u32 = 30;
+
+/// Each handover for want of values divides their number by this, so there are few.
+const MISSING_RATIO: u64 = 4;
+
+impl Keeper {
+    pub(super) fn assess_fitness(&mut self, now: Duration) {
+        let (quorums, timeout) = (self.settings.quorums, self.settings.tuning.election_timeout);
+        let (answering, usable) = (self.answering_acceptors(), self.usable_acceptors(now));
+        let failing = answering.without(usable);
+        // With fewer answers its own shares may be in the way, which only a link test can tell.
+        let is_short = self.term.is_some()
+            && usable.len() < quorums.accept()
+            && answering.len() >= quorums.accept()
+            && failing.len() <= quorums.acceptors() - quorums.accept();
+        let is_whole = self.log.reader().is_whole();
+        let is_behind = self.term.as_ref().is_some_and(|term| term.is_recovering() || !is_whole);
+        let leader = self.peers.leaders_heartbeat(now).filter(|it| !it.lacks_votes);
+
+        let own = &mut self.fitness;
+        own.behind_since = is_behind.then(|| own.behind_since.unwrap_or(now));
+        own.short_since = is_short.then(|| own.short_since.unwrap_or(now));
+        if own.short_since.is_some_and(|since| now - since > timeout * GRACE) {
+            own.failing = (failing, now);
+        } else if now - own.failing.1 > timeout * MEMORY {
+            own.failing.0 = AcceptorSet::default();
+        } else if let Some(leader) = leader {
+            own.failing.0 = own.failing.0.without(leader.usable);
+        }
+        self.fitness.has_had_its_turn =
+            !self.is_fit() && (self.fitness.has_had_its_turn || self.leaves_a_gap(now));
+    }
+
+    pub(super) fn is_fit(&self) -> bool {
+        self.may_lead()
+            && self.log.reader().is_whole()
+            && !self.health.vitals().is_hung
+            && self.trusted_acceptors().len() >= self.settings.quorums.accept()
+    }
+
+    /// See [`Heartbeat::usable`].
+    pub(super) fn usable_acceptors(&self, now: Duration) -> AcceptorSet {
+        let Some(leader) = self.term.as_ref().map(Term::leader) else {
+            return self.trusted_acceptors();
+        };
+        self.answering_acceptors().iter().filter(|&id| leader.takes_writes(id, now)).collect()
+    }
+
+    /// The keeper that this one's term should give way to, and why.
+    pub(super) fn fitter_heir(&self, now: Duration) -> Option<(KeeperId, &'static str)> {
+        let grace = self.settings.tuning.election_timeout * GRACE;
+        let has_lasted = |since: Option<Duration>| since.is_some_and(|since| now - since > grace);
+        let for_votes = has_lasted(self.fitness.short_since).then(|| self.heir_with_votes(now));
+        let for_data = has_lasted(self.fitness.behind_since).then(|| self.heir_with_data(now));
+        (for_votes.flatten().map(|id| (id, "too few acceptors take its writes")))
+            .or(for_data.flatten().map(|id| (id, "it has much to fetch")))
+    }
+
+    /// How much longer than usual the lead must be vacant before this keeper campaigns. It is not
+    /// for ever, since liars may keep the better keeper from seeing the vacancy.
+    pub(super) fn deference(&self, now: Duration) -> Duration {
+        let defers = self.heir_with_votes(now).or(self.heir_with_data(now)).is_some()
+            || self.fitness.has_had_its_turn && !self.hears_all_keepers(now);
+        self.settings.tuning.election_timeout * DEFERENCE * u32::from(defers)
+    }
+
+    /// Whether the acceptors should for now report no leader, to the keepers that it cannot hear.
+    pub(super) fn leaves_a_gap(&self, now: Duration) -> bool {
+        let Fitness { behind_since, short_since, .. } = self.fitness;
+        let lacking_since = behind_since.filter(|_| !self.log.reader().is_whole());
+        let Some(since) = lacking_since.or(short_since) else { return false };
+        let Some(overdue) = (now - since).checked_sub(self.settings.timing().stall) else {
+            return false;
+        };
+        let timeouts = overdue.as_nanos() / self.settings.tuning.election_timeout.as_nanos();
+        timeouts % u128::from(GAP + 1) < u128::from(GAP) && !self.hears_all_keepers(now)
+    }
+
+    /// Its disk has hung and it hears nobody to give way to, though there may be somebody.
+    pub(super) fn is_hung_alone(&self, now: Duration) -> bool {
+        self.health.vitals().is_hung
+            && !self.hears_all_keepers(now)
+            && self.peers.others(now).all(|(_, it)| !it.eligible)
+    }
+
+    pub(super) fn hears_all_keepers(&self, now: Duration) -> bool {
+        self.peers.alive(now).count() == self.members.membership().places().count()
+    }
+
+    /// One that has a quorum without the acceptors that failed this keeper, if this one has none.
+    fn heir_with_votes(&self, now: Duration) -> Option<KeeperId> {
+        let (needed, failing) = (self.settings.quorums.accept(), self.fitness.failing.0);
+        if failing.is_empty() || self.trusted_acceptors().len() >= needed {
+            return None;
+        }
+        let mut heirs = self.heirs(now);
+        heirs.find(|(_, it)| it.fit && it.usable.without(failing).len() >= needed).map(|it| it.0)
+    }
+
+    /// One that has far less to fetch, of values or of slots. Either may take this keeper hours.
+    fn heir_with_data(&self, now: Duration) -> Option<KeeperId> {
+        let reader = self.log.reader();
+        let far_ahead = self.log.committed().end() + self.settings.tuning.window_slots as u64;
+        let fit = |it: &Heartbeat| it.fit && (!reader.is_whole() || it.committed > far_ahead);
+        let nearly_fit = |it: &Heartbeat| {
+            let counts = it.missing_values.zip(reader.known_missing_count());
+            counts.is_some_and(|(its, own)| its < own / MISSING_RATIO)
+                && !it.vitals.is_hung
+                && it.usable.len() >= self.settings.quorums.accept()
+        };
+        let heir = self.heirs(now).find(|(_, it)| fit(it));
+        heir.or_else(|| self.heirs(now).find(|(_, it)| nearly_fit(it))).map(|(id, _)| id)
+    }
+
+    fn heirs(&self, now: Duration) -> impl Iterator<Item = (KeeperId, Heartbeat)> {
+        self.peers.heirs(self.log.committed(), self.settings.tuning.window_slots, now).into_iter()
+    }
+
+    /// Those that answer, and are not known to take no writes.
+    fn trusted_acceptors(&self) -> AcceptorSet {
+        self.answering_acceptors().without(self.fitness.failing.0)
+    }
+
+    fn answering_acceptors(&self) -> AcceptorSet {
+        self.settings.quorums.acceptor_ids().filter(|&id| self.health.is_answering(id)).collect()
+    }
+}

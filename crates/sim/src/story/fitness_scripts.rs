@@ -1,0 +1,173 @@
+//! Scripts about who leads when a keeper cannot commit. See `keeper/fitness.rs`.
+
+use std::time::Duration;
+
+use config::Tuning;
+use keeper::Lane;
+use paxos::KeeperId;
+
+use super::Story;
+use super::scripts::{MS, acceptor, calm};
+use super::value_scripts::value_files;
+use crate::context::Node;
+
+const SECOND: Duration = Duration::from_secs(1);
+const NEVER: Duration = Duration::from_hours(1);
+
+#[test]
+fn a_keeper_in_mid_refill_does_not_keep_the_lead() {
+    for is_apart in [false, true] {
+        let (mut story, [_, refilled, _]) = with_an_archive();
+        story.elect_in_mid_refill(refilled, is_apart);
+        assert_ne!(story.leader(), refilled);
+    }
+}
+
+/// The whole keepers are low on space, so the one that is refilled alone is not impaired.
+#[test]
+fn a_keeper_in_mid_refill_is_no_heir_and_does_not_campaign() {
+    let (mut story, [leader, refilled, whole]) = with_an_archive();
+    story.refill_for_ever(refilled);
+    story.wait(3 * SECOND);
+    let ballot = story.last_ballot();
+    [leader, whole].into_iter().for_each(|id| story.leave_little_room(Node::Keeper(id)));
+    story.wait(10 * SECOND);
+    assert_eq!(story.last_ballot(), ballot);
+    story.world.kill(Node::Keeper(leader));
+    story.wait(10 * SECOND);
+    assert_eq!((story.leader(), story.last_ballot()), (whole, ballot + 1));
+}
+
+#[test]
+fn a_keeper_that_lacks_a_few_values_goes_before_one_that_lacks_most() {
+    let (mut story, [leader, refilled, damaged]) = with_an_archive();
+    story.refill_for_ever(refilled);
+    story.wait(3 * SECOND);
+    story.crash_for_good(&[leader, damaged].map(Node::Keeper));
+    let host = &mut story.world.keepers[usize::from(damaged.0)];
+    host.lose_value_file(&value_files(&*host.machine.disk)[0]);
+    story.wait(10 * SECOND);
+    story.world.condemned.pop();
+    story.world.start(Node::Keeper(damaged));
+    story.require_service_beside(refilled, &[]);
+}
+
+/// Each job passes for a hung disk, and the keepers may not hear each other.
+#[test]
+fn if_no_keeper_is_whole_one_leads_until_it_has_finished() {
+    for is_apart in [false, true] {
+        let (mut story, keepers) = with_an_archive();
+        for id in keepers {
+            story.refill_for_ever(id);
+            story.world.machine(Node::Keeper(id)).0.slow_disk.lane = Some((Lane::Any, 2 * SECOND));
+            let others = if is_apart { story.keepers_but(id) } else { Vec::new() };
+            story.part_until(Node::Keeper(id), &others, NEVER);
+        }
+        story.wait(40 * SECOND);
+        let ballot = story.last_ballot();
+        story.wait(30 * SECOND);
+        assert_eq!(story.last_ballot(), ballot, "{is_apart}");
+    }
+}
+
+#[test]
+fn a_hung_leader_gives_way_even_to_a_keeper_in_mid_refill() {
+    let (mut story, [leader, refilled, other]) = with_an_archive();
+    story.refill_for_ever(refilled);
+    story.crash_for_good(&[Node::Keeper(other)]);
+    story.wait(3 * SECOND);
+    let ballot = story.last_ballot();
+    story.hang(leader);
+    story.wait(20 * SECOND);
+    assert_eq!((story.leader(), story.last_ballot()), (refilled, ballot + 1));
+}
+
+#[test]
+fn a_hung_leader_that_hears_no_keeper_is_replaced() {
+    let (mut story, [leader, ..]) = with_an_archive();
+    story.hang(leader);
+    story.require_service_beside(leader, &story.keepers_but(leader));
+}
+
+#[test]
+fn a_leader_that_is_short_of_votes_is_replaced() {
+    for is_apart in [false, true] {
+        let (mut story, [leader, ..]) = with_an_archive();
+        story.leave_short_of_votes(leader, is_apart);
+    }
+}
+
+#[test]
+fn a_leader_whose_fifth_acceptor_is_full_is_replaced() {
+    let (mut story, [leader, ..]) = with_an_archive();
+    story.world.cx.oracle.history.may_lack_space = true;
+    story.world.machine(acceptor(5)).0.fill_disk(7000);
+    story.put(0);
+    let lost = [acceptor(6), acceptor(7)];
+    story.part_until(Node::Keeper(leader), &lost, NEVER);
+    story.wait(4 * SECOND);
+    assert_ne!(story.leader(), leader);
+    story.require_service_beside(leader, &lost);
+}
+
+#[test]
+fn a_candidate_whose_fifth_promise_hangs_is_replaced() {
+    let (mut story, [leader, first, _]) = with_an_archive();
+    story.world.machine(acceptor(5)).0.disk_stalled_until = NEVER;
+    story.crash_for_good(&[Node::Keeper(leader)]);
+    story.require_service_beside(first, &[acceptor(6), acceptor(7)]);
+}
+
+/// Each keeper reaches four acceptors that work, and one that hangs.
+#[test]
+fn the_lead_does_not_go_round_when_no_keeper_has_the_votes() {
+    for (reached, elections) in [([5, 5, 5], 0), ([5, 6, 6], 1)] {
+        let (mut story, keepers) = with_an_archive();
+        let ballot = story.last_ballot();
+        for host in &mut story.world.acceptors[4..6] {
+            host.machine.disk_stalled_until = NEVER;
+            story.world.cx.oracle.accusations.hangs(host.id);
+        }
+        for (id, reached) in keepers.into_iter().zip(reached) {
+            let lost = Vec::from_iter((5..=7).filter(|&it| it != reached).map(acceptor));
+            story.part_until(Node::Keeper(id), &lost, NEVER);
+        }
+        story.put(0);
+        story.wait(20 * SECOND);
+        assert_eq!(story.last_ballot(), ballot + elections, "{reached:?}");
+    }
+}
+
+/// 120 values whose slots have been trimmed. Returns the leader, and then the standbys in their order.
+fn with_an_archive() -> (Story, [KeeperId; 3]) {
+    let tuning = Tuning { separate_value_bytes: 1, segment_bytes: 2000, ..Tuning::default() };
+    let mut story = calm(tuning, |scenario| scenario.is_only_shard = true);
+    for node in story.world.nodes() {
+        story.world.machine(node).0.clock.rate = 1000;
+    }
+    story.require_service("the first start");
+    (2..122).for_each(|key| story.put(key));
+    story.trim();
+    story.wait(3 * SECOND);
+    let mut keepers = [0, 1, 2].map(KeeperId);
+    keepers.sort_by_key(|&id| id != story.leader());
+    (story, keepers)
+}
+
+impl Story {
+    fn last_ballot(&self) -> u64 {
+        let statuses = self.world.keepers.iter().filter_map(|host| host.status(&self.world.cx));
+        statuses.map(|it| it.ballot).max().unwrap_or(0)
+    }
+
+    fn leave_little_room(&mut self, node: Node) {
+        self.world.cx.oracle.history.may_lack_space = true;
+        self.world.machine(node).0.disk.set_capacity(1000 << 20);
+    }
+
+    fn hang(&mut self, keeper: KeeperId) {
+        self.world.machine(Node::Keeper(keeper)).0.slow_disk.lane = Some((Lane::Executor, NEVER));
+        self.world.call(usize::from(keeper.0), true);
+        self.wait(10 * MS);
+    }
+}

@@ -223,9 +223,8 @@ impl Scene {
                 Output::Run(job) => self.keeper.handle(Input::Done(job.run()), self.now),
                 Output::Wrote(_, result) => self.wrote |= result.is_ok(),
                 Output::StartOver(slot) => {
-                    let (store, rng) = (self.folder.start_over(slot), StdRng::seed_from_u64(1));
-                    let Ok(store) = store else { return };
-                    self.keeper = Keeper::new(self.settings.clone(), store, rng, self.now);
+                    let Ok(store) = self.folder.start_over(slot) else { return };
+                    self.keeper.start_over(store, self.now);
                     return;
                 }
                 Output::Membership(_)

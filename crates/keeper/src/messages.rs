@@ -105,8 +105,6 @@ pub struct Heartbeat {
     pub holds_on: bool,
     /// The site key that the configuration wants, if this keeper has it.
     pub site_key: Option<KeyCheck>,
-    /// It cannot lead, for want of a key that the log needs.
-    pub lacks_site_key: bool,
     pub vitals: Vitals,
 }
 

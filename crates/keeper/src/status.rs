@@ -57,6 +57,12 @@ pub struct Status {
     pub impairment: Option<Trouble>,
     /// The acceptors that do not answer this keeper.
     pub unheard: Vec<AcceptorId>,
+    /// Those of them that have not for a second or more, unless it leads.
+    #[serde(default)]
+    pub out_of_reach: Vec<AcceptorId>,
+    /// If it had to lead now, it could commit no write for some time. So it is no spare.
+    #[serde(default)]
+    pub unfit: bool,
     /// The acceptors that this keeper has caught lying. None of them is a spare.
     pub liars: Vec<Liar>,
     /// The voters that it knows to have lied or lost data. Each takes a place in the budget.

@@ -145,7 +145,7 @@ impl<'a> Survey<'a> {
         }
     }
 
-    /// How many acceptors may fail, and how many keepers. A learner is no spare.
+    /// How many acceptors may fail, and how many keepers. Only a node that could stand in is a spare.
     pub fn spares(&self) -> Option<(usize, usize)> {
         let votes = |counts: &dyn Fn(&Seen) -> bool| {
             let acceptors = self.membership.positions().zip(self.of_role(Role::Acceptor));
@@ -153,10 +153,25 @@ impl<'a> Survey<'a> {
             self.membership.votes(voters.map(|((position, _), _)| position))
         };
         votes(&|_| true).checked_sub(self.votes_needed())?;
-        let acceptors =
-            votes(&|seen| !self.is_unreliable(seen)).saturating_sub(self.votes_needed());
-        let keepers = self.keepers().filter(|(_, said)| said.missing_site_key.is_none());
-        Some((acceptors, keepers.count().checked_sub(1)?))
+        let is_spare = |seen: &Seen| {
+            !self.is_unreliable(seen) && !seen.acceptor.as_ref().is_some_and(|it| it.low_on_space)
+        };
+        let acceptors = votes(&is_spare).saturating_sub(self.votes_needed());
+
+        let fit = self.keepers().map(|(_, said)| said);
+        let fit = fit.filter(|it| !it.unfit && !it.low_on_space && it.missing_site_key.is_none());
+        let spare_from = |said: &keeper::Status| {
+            let is_lost =
+                |it: &Node| position_at(said, it).is_some_and(|it| said.out_of_reach.contains(&it));
+            let sound = votes(&|seen| is_spare(seen) && !is_lost(seen.node));
+            sound.checked_sub(self.votes_needed()).or((sound == votes(&is_spare)).then_some(0))
+        };
+        // A keeper that is needed only once n others have failed may have n fewer acceptors to spare.
+        let mut margins = Vec::from_iter(fit.filter_map(spare_from));
+        margins.sort_unstable_by(|a, b| b.cmp(a));
+        let keepers = margins.iter().enumerate().take_while(|&(n, margin)| margin + n >= acceptors);
+        self.keepers().next()?;
+        Some((acceptors, keepers.count().saturating_sub(1)))
     }
 
     fn votes_needed(&self) -> usize {

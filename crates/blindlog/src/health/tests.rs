@@ -129,6 +129,23 @@ fn the_verdict_counts_the_scarcer_role() {
 }
 
 #[test]
+fn only_a_node_that_could_stand_in_is_a_spare() {
+    let spares = |nodes: &[usize], field: &str, value: Value| {
+        let change =
+            |answers: &mut [Value]| nodes.iter().for_each(|&at| answers[at][field] = value.clone());
+        let report = report(1, change);
+        assert!(report.serving);
+        report.failures_to_spare.unwrap()
+    };
+    assert_eq!(spares(&[2], "unfit", json!(true)), 1);
+    assert_eq!(spares(&[1, 2], "low_on_space", json!(true)), 0);
+    assert_eq!(spares(&[5, 6], "low_on_space", json!(true)), 0);
+    assert_eq!(spares(&[2], "out_of_reach", json!([3, 4])), 2);
+    assert_eq!(spares(&[2], "out_of_reach", json!([3, 4, 5])), 1);
+    assert_eq!(spares(&[1, 2], "out_of_reach", json!([3, 4])), 0);
+}
+
+#[test]
 fn a_liar_that_any_keeper_has_caught_is_named_and_is_no_spare() {
     let caught = |acceptor: u8, offence| json!([{ "acceptor": acceptor, "offence": offence }]);
     let one = report(1, |answers| {

@@ -6,6 +6,7 @@ use membership::{Health, Observed, Step, next_site_key_step};
 use paxos::{AcceptorId, KeeperId, Leader, Membership, Opening, Signed, Unverified};
 
 use super::parts::{Keeper, context};
+use crate::messages::Heartbeat;
 use crate::outbox::Output;
 use crate::settings::Bootstrap;
 use crate::status::{AcceptorState, Offence};
@@ -179,12 +180,22 @@ impl Keeper {
         }
     }
 
+    /// A keeper is current only if it could stand in for one that leaves.
     fn keepers_health(&self, now: Duration) -> Vec<Health> {
+        let is_leaving = |place| {
+            let keeper = self.members.membership().keeper(place).zip(self.members.desired.as_ref());
+            keeper
+                .is_some_and(|(it, (desired, _))| desired.keepers.iter().all(|k| k.name != it.name))
+        };
+        // A move may be the very cure for a lack of room.
+        let needs_room = !self.peers.alive(now).any(|(id, it)| it.low_on_space && is_leaving(id));
+        let could_stand_in =
+            |it: &Heartbeat| (it.fit || it.lead.is_some()) && !(needs_room && it.low_on_space);
         let health = |place: KeeperId| match self.peers.alive(now).find(|&(id, _)| id == place) {
             None if place == self.settings.id => Health::CatchingUp,
             None => Health::Silent,
             Some((_, it)) if it.retired && it.lead.is_none() => Health::Retired,
-            Some((_, it)) if it.current && !it.lacks_site_key => Health::Current,
+            Some((_, it)) if it.current && could_stand_in(&it) => Health::Current,
             Some(_) => Health::CatchingUp,
         };
         self.settings.keeper_ids().map(health).collect()

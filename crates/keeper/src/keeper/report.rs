@@ -24,6 +24,8 @@ impl Keeper {
             }
             _ => State::CatchingUp,
         };
+        let is_far_behind = !self.progress.is_keeping_up()
+            && self.progress.lag().slots > self.settings.tuning.window_slots as u64;
         Status {
             state,
             membership: self.members.membership().clone(),
@@ -54,6 +56,10 @@ impl Keeper {
             link_is_congested: self.health.link_is_congested(),
             impairment: self.health.vitals().impairment,
             unheard: self.unheard(now),
+            out_of_reach: (self.settings.quorums.acceptor_ids())
+                .filter(|&id| self.term.is_none() && !self.health.is_answering(id))
+                .collect(),
+            unfit: state != State::Leader && (!self.is_fit() || is_far_behind),
             liars: self.liars.list(),
             faulty: self.faulty_acceptors().iter().collect(),
             declare_lost: self.lost_acceptors.awaited_for(self.settings.timing().silence, now),

@@ -1,0 +1,14 @@
+# `status` counted spares that were none (OP3)
+
+**How it showed.** `status` offered two failures beside a standby that reached no provider, or nodes that were low on space, and one or two
+crashes then stopped all puts. `rebalance` gave up working keepers for newcomers that could not lead.
+
+**Cause.** `status` counted every keeper that answered and had the site key, and every acceptor that voted. A move waited only for the newcomer's log.
+
+**Fix.** Both go by [whether a keeper is fit](../docs/architecture.md#only-a-fit-keeper-leads), and has room. An acceptor that is low on space is no spare.
+A keeper that misses some acceptors counts only as far as it would still have five. Room is not asked of the others when the keeper that leaves has none itself.
+
+**Tests.** `AKeeperThatReachesNoProviderIsNoSpare`, `NodesThatAreLowOnSpaceAreNoSpares` and `NoKeeperMakesWayForOneThatReachesNoProvider` on real processes,
+and `only_a_node_that_could_stand_in_is_a_spare` in `blindlog`.
+
+**Cost.** A keeper's move waits while another keeper of its shard is unfit or low on space. An acceptor can lower the count by claiming to be low.

@@ -18,6 +18,7 @@ The in-memory disk draws salts from a seed. It is also stricter: a crash can bri
 under its old name, or undo a shortening. A quarter of the simulator's values now look like frames.
 
 **Tests.** `TestAClientsBytesAreNeverReplayedAsAnEntry` aims with all but the salt, and fails if it cannot.
+It also fails if the standby is saved only by the check of its index.
 `crates/segments/tests/planted.rs` forges with the real code, into a recycled file, behind a torn header
 and as a table. Each case first succeeds with the salt. The mutant is `no-salt-in-segments`.
 

@@ -18,3 +18,4 @@ A keeper that finds a false value in its files drops them from that slot on, and
 
 **Cost.** A keeper needs 4 bytes more memory for each live value: 1 GB for 2 TB of 8 KB records. Until its census
 ends after a start, it sends no value whose header is trimmed; the asker turns to another keeper or to the acceptors.
+Building the list in the census takes longer: 17.7 s of CPU instead of 10.4 s for 8 million values in random order, in one run on a busy machine.

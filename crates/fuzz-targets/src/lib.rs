@@ -16,7 +16,10 @@ mod shares;
 mod stores;
 mod values;
 
+use std::time::Duration;
+
 use bytes::Bytes;
+use rustix::time::{ClockId, clock_gettime};
 
 /// Parts an input into messages or files. Unlike lengths, it survives insertions and deletions.
 pub const SEPARATOR: &[u8; 4] = b"\xfe||\xfe";
@@ -27,6 +30,9 @@ const BASE_BYTES: u64 = 3 << 20;
 const CLUSTER_BYTES: u64 = 32 << 20;
 /// Two bytes of protobuf make an empty operation, of about 100 bytes in a list that doubles.
 const BYTES_PER_INPUT_BYTE: u64 = 256;
+
+/// Most inputs take under a millisecond. This leaves room for a simulated cluster, with coverage on.
+const TIME_MAX: Duration = Duration::from_secs(10);
 
 pub struct Target {
     pub name: &'static str,
@@ -71,15 +77,23 @@ impl Target {
         self.name == conversations::CONVERSATION.name
     }
 
-    /// Feeds `input`, and panics if that took too much memory.
+    /// Feeds `input`, and panics if that took too much memory or time.
     pub fn check(&self, input: &[u8]) -> bool {
         let mut well_formed = false;
+        let began = thread_time();
         let peak_bytes = allocation_counter::measure(|| well_formed = (self.feed)(input)).bytes_max;
         let base_bytes = if self.runs_a_cluster() { CLUSTER_BYTES } else { BASE_BYTES };
         let bound = base_bytes + BYTES_PER_INPUT_BYTE * input.len() as u64;
         assert!(peak_bytes <= bound, "{} bytes of input took {peak_bytes} bytes", input.len());
+        let taken = thread_time() - began;
+        assert!(taken <= TIME_MAX, "{} bytes of input took {taken:?}", input.len());
         well_formed
     }
+}
+
+/// Unlike the wall clock, it does not run while the thread waits for a core.
+fn thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
 }
 
 fn join(pieces: impl IntoIterator<Item = Vec<u8>>) -> Vec<u8> {

@@ -56,6 +56,8 @@ struct Api {
     shard_map: ShardMap,
     host: keeper_server::Host,
     branches: Branches,
+    /// A thread that any stranger can keep busy, and that no open connection needs.
+    handshakes: reactors::Place,
     gate: Gate,
     quota: KeeperQuota,
     readers: Readers,
@@ -87,6 +89,7 @@ pub async fn serve(
         shard_map,
         host,
         branches: Branches::default(),
+        handshakes: Reactors::start("handshakes", 1, || ())?.next_place(),
         gate,
         readers: Readers::default(),
         large_calls: Reactors::start("large-calls", 1, || ())?.next_place(),

@@ -83,7 +83,11 @@ impl Links {
     }
 
     pub fn send_to_acceptor(&self, id: MemberId, request: Request) {
-        self.acceptors[&id].1.send(request);
+        let (_, sender) = &self.acceptors[&id];
+        match request {
+            Request::Fetch(..) | Request::FetchFragments(..) => sender.send_fetch(request),
+            _ => sender.send(request),
+        }
     }
 
     pub fn send_to_keeper(&self, place: KeeperId, message: Message) {

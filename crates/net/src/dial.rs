@@ -13,11 +13,12 @@ use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
 use serde_json::Value;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 use tokio_rustls::TlsConnector;
 use tracing::Instrument;
 use wire::Message;
 
+use crate::allowance::{Allowance, HANDSHAKE_TIME};
 use crate::cert_identity::CertIdentity;
 use crate::hello::{self, Part, Purpose, Topic};
 use crate::link::{self, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Stream};
@@ -28,6 +29,10 @@ use crate::{Error, Identity, Peer, Result, Sender, hedge, pki};
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 /// The directory also goes to former members, most of which are gone for good.
 const DIRECTORY_REDIAL_PAUSE: Duration = Duration::from_millis(400);
+/// An acceptor that ends each link as soon as it opens would cost a handshake and a new session
+/// twenty times a second. After so many brief links in a row, it is called once a second.
+const BRIEF_LINKS_MAX: u32 = 4;
+const BRIEF_LINK: Duration = Duration::from_secs(1);
 /// Three round trips, with room to spare. A slower attempt goes on, but another begins beside it.
 const HANDSHAKE_PATIENCE: Duration = Duration::from_millis(750);
 /// Different reasons logged for one outage. Behind a proxy, two may alternate with every attempt.
@@ -49,7 +54,8 @@ pub fn dial<Out: Message, In: Message + 'static>(
     topic: Topic,
     on_event: impl FnMut(Event<In>) + Send + 'static,
 ) -> Sender<Out> {
-    let outbox = Arc::new(Outbox::default());
+    let allowance = identity.allowance_of(peer.role, peer.locate(&identity.view()).id);
+    let outbox = Arc::new(Outbox::new(allowance));
     let mut dialer = JoinSet::new();
     let place = identity.next_place();
     let redial =
@@ -62,7 +68,7 @@ pub fn dial<Out: Message, In: Message + 'static>(
 /// [`Identity::add_to_status`].
 pub async fn ask_status(cluster: &Cluster, node: &Node) -> Result<Value> {
     let tls = Credentials::load(cluster, pki::CLIENT)?.for_dialing()?;
-    ask(tls, cluster, node, Purpose::Status).await
+    metered(Some(Arc::default()), ask(tls, cluster, node, Purpose::Status)).await
 }
 
 /// Hands `request` to the [handler](crate::Listener::serve_requests) at a keeper, with the
@@ -75,7 +81,8 @@ pub async fn request(cluster: &Cluster, keeper: &Node, request: Value) -> Result
 impl Identity {
     /// [`ask_status`], with a keeper's own certificate. Other keepers answer that too.
     pub async fn ask_status(&self, cluster: &Cluster, node: &Node) -> Result<Value> {
-        ask(self.keyring.now().dialing.clone(), cluster, node, Purpose::Status).await
+        let asking = ask(self.keyring.now().dialing.clone(), cluster, node, Purpose::Status);
+        metered(self.allowance_of(node.role, node.member().id), asking).await
     }
 }
 
@@ -89,7 +96,7 @@ async fn redial<In: Message>(
 ) {
     // Any node that matters has other links too, and those tell of its outages.
     let is_quiet = topic == Topic::Directory;
-    let mut complaints = HashSet::new();
+    let (mut complaints, mut brief_links) = (HashSet::new(), 0u32);
     loop {
         let view = identity.view();
         let member = peer.locate(&view);
@@ -104,6 +111,7 @@ async fn redial<In: Message>(
                     tracing::info!("connected to {name}");
                 }
                 complaints.clear();
+                let opened = Instant::now();
                 let link = Link::open(&identity, name, &outbox);
                 on_event(Event::Connected);
                 let deliver = |frame| {
@@ -121,6 +129,11 @@ async fn redial<In: Message>(
                 if !is_quiet {
                     tracing::warn!("lost the connection to {name}: {error}");
                 }
+                let was_brief = peer.role == Role::Acceptor && opened.elapsed() < BRIEF_LINK;
+                brief_links = if was_brief { brief_links.saturating_add(1) } else { 0 };
+                if brief_links > BRIEF_LINKS_MAX {
+                    tokio::time::sleep_until(opened + BRIEF_LINK).await;
+                }
             }
             Err(_) if is_quiet => {}
             Err(error) => {
@@ -135,7 +148,7 @@ async fn redial<In: Message>(
 
 async fn connect(
     identity: &Identity,
-    view: &View,
+    view: &Arc<View>,
     role: Role,
     peer: &Member,
     topic: Topic,
@@ -154,11 +167,24 @@ async fn connect(
     let link = rand::random();
     let calls = (0..count).map(async |index| {
         let purpose = Purpose::Link(Part { link, index, count, topic });
+        let (tls, view, peer) =
+            (identity.keyring.now().dialing.clone(), view.clone(), peer.clone());
+        let allowance = identity.allowance_of(role, peer.id);
+        let calling = async move { call(tls, &view, role, &peer, purpose).await };
+        let calling = identity.calling_place().run(metered(allowance, calling));
+        // A call that is held back for a debt cannot see to its own deadline.
         let (stream, _) =
-            call(identity.keyring.now().dialing.clone(), view, role, peer, purpose).await?;
+            timeout(HANDSHAKE_TIMEOUT, calling).await.unwrap_or(Err(Error::Silent))?;
         Ok(stream)
     });
     try_join_all(calls).await
+}
+
+async fn metered<T>(allowance: Option<Arc<Allowance>>, call: impl Future<Output = T>) -> T {
+    match allowance {
+        Some(allowance) => allowance.meter(HANDSHAKE_TIME, call).await,
+        None => call.await,
+    }
 }
 
 async fn ask(

@@ -58,11 +58,21 @@ pub async fn read(
     bytes_max: usize,
     on_progress: impl Fn(),
 ) -> Result<Bytes> {
-    let length = stream.read_u32_le().await? as usize;
+    let length = read_length(stream, bytes_max).await?;
     on_progress();
-    if length > bytes_max {
-        return Err(Error::TooLarge(length));
-    }
+    read_body(stream, length, on_progress).await
+}
+
+pub async fn read_length(stream: &mut (impl AsyncRead + Unpin), bytes_max: usize) -> Result<usize> {
+    let length = stream.read_u32_le().await? as usize;
+    if length > bytes_max { Err(Error::TooLarge(length)) } else { Ok(length) }
+}
+
+pub async fn read_body(
+    stream: &mut (impl AsyncRead + Unpin),
+    length: usize,
+    on_progress: impl Fn(),
+) -> Result<Bytes> {
     let mut body = Vec::new();
     while body.len() < length {
         let missing = length - body.len();

@@ -1,14 +1,18 @@
 //! Who this process is, and whom it believes.
 
+use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
-use config::{Cluster, Node};
+use config::{Cluster, Node, Role};
 use membership::{Directory, View};
+use parking_lot::Mutex;
+use paxos::MemberId;
 use reactors::{Place, Reactors};
 use rustls::ServerConfig;
 use serde_json::Value;
 use tokio::sync::watch;
 
+use crate::allowance::Allowance;
 use crate::keyring::{Keyring, Proof};
 use crate::view::SharedView;
 use crate::{Error, Result, pki};
@@ -19,8 +23,16 @@ pub struct Identity {
     pub(crate) node: Node,
     pub(crate) view: SharedView,
     pub(crate) keyring: Keyring,
-    /// Started for the first link.
-    reactors: Arc<OnceLock<Reactors>>,
+    shared: Arc<Shared>,
+}
+
+/// Threads are started when they are first needed.
+#[derive(Default)]
+struct Shared {
+    links: OnceLock<Reactors>,
+    calling: OnceLock<Reactors>,
+    answering: OnceLock<Reactors>,
+    allowances: Mutex<HashMap<MemberId, Arc<Allowance>>>,
 }
 
 impl Identity {
@@ -28,20 +40,34 @@ impl Identity {
     pub fn load(file: &Cluster, name: &str) -> Result<Self> {
         let node = file.node(name).ok_or_else(|| Error::UnknownNode(name.to_owned()))?;
         let view = SharedView::follow(file, name);
-        let reactors = Arc::default();
-        Ok(Self { keyring: Keyring::follow(&view, node)?, node: node.clone(), view, reactors })
+        let shared = Arc::default();
+        Ok(Self { keyring: Keyring::follow(&view, node)?, node: node.clone(), view, shared })
     }
 
     /// Where a new link runs. Links may use as many threads as the first caller's runtime has.
     pub(crate) fn next_place(&self) -> Place {
         let start = || match tokio::runtime::Handle::current().metrics().num_workers() {
             1 => Reactors::none(),
-            threads => Reactors::start("links", threads, || ()).unwrap_or_else(|error| {
-                tracing::warn!("links get no threads of their own: {error}");
-                Reactors::none()
-            }),
+            threads => start_threads("links", threads),
         };
-        self.reactors.get_or_init(start).next_place()
+        self.shared.links.get_or_init(start).next_place()
+    }
+
+    /// Where this node's calls shake hands. An acceptor can make it call again and again, and that
+    /// must not delay the links that are open.
+    pub(crate) fn calling_place(&self) -> Place {
+        self.shared.calling.get_or_init(|| start_threads("calling", 1)).next_place()
+    }
+
+    /// Where callers of the peer port shake hands. Any stranger can keep that thread busy.
+    pub(crate) fn answering_place(&self) -> Place {
+        self.shared.answering.get_or_init(|| start_threads("answering", 1)).next_place()
+    }
+
+    /// An acceptor has one for all its links. A keeper is trusted, and has none.
+    pub(crate) fn allowance_of(&self, role: Role, member: MemberId) -> Option<Arc<Allowance>> {
+        let find = || self.shared.allowances.lock().entry(member).or_default().clone();
+        (role == Role::Acceptor).then(find)
     }
 
     /// As its own file described it at the start.
@@ -100,4 +126,11 @@ impl Identity {
         let Node { name, generation, .. } = &self.node;
         self.view.until_broken(|view| Ok(view.check_keeper(name, *generation)?)).await
     }
+}
+
+fn start_threads(name: &str, count: usize) -> Reactors {
+    Reactors::start(name, count, || ()).unwrap_or_else(|error| {
+        tracing::warn!("cannot start threads for {name}, which will share the others: {error}");
+        Reactors::none()
+    })
 }

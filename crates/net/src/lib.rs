@@ -12,6 +12,7 @@
 //!
 //! A link loses messages when its connection breaks, and never duplicates or reorders them.
 
+mod allowance;
 mod backlog;
 mod backoff;
 mod cert_identity;

@@ -10,6 +10,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use wire::Message;
 
+use crate::allowance::{Allowance, PAGE_TIME, REPLY_TIME};
 use crate::frame::Frame;
 use crate::{Error, Result, Segments};
 
@@ -35,6 +36,12 @@ impl<M: Message> Sender<M> {
 
     pub fn is_connected(&self) -> bool {
         matches!(*self.outbox.state.lock(), State::Open(_))
+    }
+
+    /// For a request that an acceptor answers with a page of bulk, which takes longer to read.
+    pub fn send_fetch(&self, message: M) {
+        self.outbox.allowance().inspect(|it| it.credit(PAGE_TIME));
+        self.send(message);
     }
 
     /// What TCP has sent for this link since the last call. It is counted four times a second.
@@ -64,6 +71,8 @@ pub struct Outbox {
     news: Notify,
     failed: Notify,
     segments: Mutex<Segments>,
+    /// That of an acceptor at the other end. Each frame pays for its reply.
+    allowance: Option<Arc<Allowance>>,
 }
 
 #[derive(Default)]
@@ -86,6 +95,14 @@ struct Queue {
 pub struct Opened<'a>(&'a Outbox);
 
 impl Outbox {
+    pub fn new(allowance: Option<Arc<Allowance>>) -> Self {
+        Self { allowance, ..Self::default() }
+    }
+
+    pub fn allowance(&self) -> Option<&Allowance> {
+        self.allowance.as_deref()
+    }
+
     /// From now on frames are kept, and each falls due `delay` after it was sent.
     pub fn open(&self, delay: Duration) -> Opened<'_> {
         *self.state.lock() = State::Open(Queue { delay, ..Queue::default() });
@@ -95,6 +112,7 @@ impl Outbox {
     fn push(&self, frame: Result<Frame>) {
         let mut state = self.state.lock();
         let State::Open(queue) = &mut *state else { return };
+        self.allowance().inspect(|it| it.credit(REPLY_TIME));
         match frame.and_then(|frame| queue.push(frame)) {
             Ok(()) if queue.frames.len() == 1 => self.news.notify_one(),
             Ok(()) => {}

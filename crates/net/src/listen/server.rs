@@ -19,7 +19,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::cert_identity::CertIdentity;
 use crate::hello::{self, Part, Purpose, Topic};
-use crate::link::{self, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Stream};
+use crate::link::{self, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Socket, Stream};
 use crate::outbox::Outbox;
 use crate::{Error, Identity, Result};
 
@@ -101,7 +101,9 @@ impl Server {
     }
 
     async fn serve(self: Arc<Self>, tcp: TcpStream) -> Result<()> {
-        let handshake = timeout(HANDSHAKE_TIMEOUT, self.handshake(tcp));
+        let handshake =
+            self.identity.answering_place().run(self.clone().handshake(link::socket(tcp)?));
+        let handshake = timeout(HANDSHAKE_TIMEOUT, handshake);
         let (mut stream, cert, purpose) = handshake.await.unwrap_or(Err(Error::Silent))?;
         let view = self.identity.view();
         let (answer, caller) = match purpose {
@@ -156,9 +158,12 @@ impl Server {
             .then(|| std::mem::take(streams).into_values().collect())
     }
 
-    async fn handshake(&self, tcp: TcpStream) -> Result<(Stream, CertIdentity, Result<Purpose>)> {
+    async fn handshake(
+        self: Arc<Self>,
+        socket: Socket,
+    ) -> Result<(Stream, CertIdentity, Result<Purpose>)> {
         let acceptor = TlsAcceptor::from(self.identity.keyring.now().peer_port.clone());
-        let mut stream = acceptor.accept(link::socket(tcp)?).await?;
+        let mut stream = acceptor.accept(socket).await?;
         let (_, session) = stream.get_mut();
         session.set_buffer_limit(Some(SOCKET_CALL_BYTES));
         let cert = CertIdentity::of_peer(session)?;

@@ -1,0 +1,23 @@
+# PV4: two acceptors stopped the log with well-formed frames
+
+**How it showed.** Two acceptors sent large heads or renewals as fast as they were taken. The cluster saved 1 to 48 writes in 40 s, where it saves about 4,000.
+
+**Cause.** Links share their threads. A link yielded after 128 operations however long they took, and the quota on replies applied only after decoding.
+Limits on one message cannot cure that: pings alone kept a thread busy.
+
+**Fix.** Each acceptor has one allowance of processor time at each keeper (`net/src/allowance.rs`). All reading from it is charged by the thread's clock, so
+TLS records, renewals and decoding are covered without a list of them. Requests pay for their replies in advance, and anything else gets 2% of a thread. A link yields
+after 0.25 ms, also beneath TLS. Only two large frames may be on their way in from one acceptor, and one that ends its links at once is called once a second.
+
+Handshakes cannot be charged to anyone, so they have threads of their own: one for a node's calls, and one for each port.
+
+A thread for each acceptor would have cost more wake-ups for each batch, and left a flood a whole core for each liar on each keeper.
+
+**Tests.** `TestHostileFloodOfLargeHeadsStopsNothing`, `TestHostileFloodOfRenewalsStopsNothing`, and those of `verify/scenarios/hostile_floods_test.go`.
+On four busy cores, the cluster saved 68 to 96% of its writes under each of five floods, where it had saved 4 to 59%. Beside 2,400 handshakes under way at
+the client ports it saved about half, where it had saved under a tenth.
+
+**Cost.** Two readings of the thread's clock whenever a link to an acceptor is read. Up to three more threads in a node. A rebuild is slowed only if a page takes more
+than 20 ms to read.
+
+**What is left.** One frame is decoded in one go, for up to 15 ms. A stranger with thousands of handshakes under way can keep *new* connections out of that port.

@@ -5,7 +5,8 @@
 **Cause.** The announcer decoded whatever came back, only to drop it. And a vacant place in a membership takes one byte on the wire and 88 in memory.
 
 **Fix.** That link now expects `wire::Nothing`, so any message ends it undecoded. The lists of a membership and the openings of a directory are
-limited as they are decoded. No other list in a reply grows more than 24 times.
+limited as they are decoded. No other list in a reply grows more than 24 times. An acceptor's answer to a hello is JSON, which grows more, so it has 8 KiB
+where it had 1 MiB.
 
 **Tests.** `TestHostileDirectoryFillsNoKeepersMemory`. `crates/fuzz-targets/tests/growth.rs` takes each byte of each message and file that a provider
 can write for the length of a long list, and measures the memory. The fuzz targets had a bound on memory already, but 256 times, and inputs too short to reach it.

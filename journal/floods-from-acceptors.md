@@ -18,6 +18,6 @@ On four busy cores, the cluster saved 68 to 96% of its writes under each of five
 the client ports it saved about half, where it had saved under a tenth.
 
 **Cost.** Two readings of the thread's clock whenever a link to an acceptor is read. Up to three more threads in a node. A rebuild is slowed only if a page takes more
-than 20 ms to read.
+than 20 ms to read. Idle, at 4,000 requests a second and in a rebuild, honest acceptors used at most a quarter of what requests paid, and none was paused.
 
 **What is left.** One frame is decoded in one go, for up to 15 ms. A stranger with thousands of handshakes under way can keep *new* connections out of that port.

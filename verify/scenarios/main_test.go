@@ -5,12 +5,14 @@ package scenarios
 
 import (
 	"flag"
+	"fmt"
 	"os"
 	"runtime"
 	"strconv"
 	"strings"
 	"testing"
 
+	"blindlog/verify/isolated/list"
 	"blindlog/verify/load"
 	"blindlog/verify/trial"
 )
@@ -18,6 +20,11 @@ import (
 // A scenario mostly waits, so even two cores run four. Twelve leave ports for other packages.
 func TestMain(m *testing.M) {
 	_ = flag.Set("test.parallel", strconv.Itoa(max(min(8, 2*runtime.NumCPU()), min(12, runtime.NumCPU()/2)))) // only a default
+	flag.Parse()
+	if flag.Lookup("test.run").Value.String() == "" && flag.Lookup("test.skip").Value.String() == "" {
+		fmt.Printf("%d scenarios are left to `go run ./isolated`. Name one with -run to run it here.\n", len(list.Tests()))
+		_ = flag.Set("test.skip", list.Pattern())
+	}
 	os.Exit(m.Run())
 }
 

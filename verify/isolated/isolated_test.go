@@ -1,0 +1,70 @@
+package main
+
+import (
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"blindlog/verify/isolated/list"
+)
+
+func TestOnlyAMarkedTestsOwnFailureIsExcused(t *testing.T) {
+	plain, marked := list.Test{Name: "TestA"}, list.Test{Name: "TestA", OpenBug: "X1"}
+	const pass, fail = "--- PASS: TestA (1s)\nPASS\n", "--- FAIL: TestA (1s)\nFAIL\n"
+	for _, c := range []struct {
+		test      list.Test
+		output    string
+		succeeded bool
+		want      verdict
+	}{
+		{plain, pass, true, passed},
+		{plain, fail, false, failed},
+		{plain, "testing: warning: no tests to run\nPASS\n", true, failed},
+		{plain, "--- PASS: TestA (1s)\n    --- SKIP: TestA/b (0s)\nPASS\n", true, skipped},
+		{marked, fail, false, failedAsExpected},
+		{marked, pass, true, passedThoughMarked},
+		{marked, "--- FAIL: TestA (1s)\npanic: index out of range\n", false, failed},
+		{marked, "panic: test timed out after 15m\n", false, failed},
+	} {
+		if got := judge(c.test, c.output, c.succeeded); got != c.want {
+			t.Errorf("%+v, after %q: %q", c.test, c.output, got)
+		}
+	}
+}
+
+func TestEveryTestRunsAndNoCoreIsShared(t *testing.T) {
+	var tests []list.Test
+	for i := range 30 {
+		tests = append(tests, list.Test{Cores: 1 + i%7, Seconds: i % 4})
+	}
+	var users [5]atomic.Int32
+	ended := 0
+	schedule(tests, []int{0, 1, 2, 3, 4}, func(test list.Test, cores []int) outcome {
+		for _, core := range cores {
+			if users[core].Add(1) > 1 {
+				t.Errorf("core %d is shared", core)
+			}
+			defer users[core].Add(-1)
+		}
+		time.Sleep(time.Millisecond)
+		return outcome{}
+	}, func(outcome) { ended++ })
+	if ended != len(tests) {
+		t.Errorf("%d of %d ran", ended, len(tests))
+	}
+}
+
+func TestTheReadmeNamesEveryOpenBug(t *testing.T) {
+	readme, err := os.ReadFile("../../README.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, knownIssues, _ := strings.Cut(string(readme), "\n## Known issues\n")
+	for _, test := range list.Tests() {
+		if test.OpenBug != "" && !strings.Contains(knownIssues, "| "+test.OpenBug+" |") {
+			t.Errorf("the known issues lack %s, which %s shows", test.OpenBug, test.Name)
+		}
+	}
+}

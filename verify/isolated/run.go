@@ -1,0 +1,85 @@
+// Runs one test in a process of its own, and judges how it ended.
+
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"blindlog/verify/isolated/list"
+)
+
+type verdict string
+
+const (
+	passed             verdict = "ok"
+	failed             verdict = "FAILED"
+	skipped            verdict = "COULD NOT RUN"
+	failedAsExpected   verdict = "failed as expected, for"
+	passedThoughMarked verdict = "PASSED, so check its mark:"
+	passedThisTime     verdict = "passed this time; it only at times shows"
+)
+
+type outcome struct {
+	test    list.Test
+	verdict verdict
+	output  string
+	took    time.Duration
+}
+
+func run(program string, test list.Test, cores []int) outcome {
+	// A child inherits its thread's cores, and is killed when that thread ends. This one ends with the goroutine.
+	runtime.LockOSThread()
+	var set unix.CPUSet
+	for _, core := range cores {
+		set.Set(core)
+	}
+	if err := unix.SchedSetaffinity(0, &set); err != nil {
+		return outcome{test: test, verdict: failed, output: err.Error()}
+	}
+	scratch, err := os.MkdirTemp("", "blindlog-")
+	if err != nil {
+		return outcome{test: test, verdict: failed, output: err.Error()}
+	}
+	command := exec.Command(program, "-test.run", "^"+test.Name+"$", "-test.v", "-test.timeout", "15m")
+	command.Dir, command.Env = "scenarios", append(os.Environ(), "TMPDIR="+scratch)
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	command.WaitDelay = 10 * time.Second
+	began := time.Now()
+	output, err := command.CombinedOutput()
+	o := outcome{test, judge(test, string(output), err == nil), string(output), time.Since(began)}
+	if o.verdict == failed {
+		o.output += fmt.Sprintf("It ended with %v. Its files are kept in %s.\n", err, scratch)
+	} else {
+		_ = os.RemoveAll(scratch)
+	}
+	return o
+}
+
+// judge excuses only a failure that the test itself reports: not a panic, a timeout or a name that matches nothing.
+func judge(test list.Test, output string, succeeded bool) verdict {
+	says := func(word string) bool { return strings.Contains(output, "--- "+word+": "+test.Name+" (") }
+	switch {
+	case says("FAIL") && test.OpenBug != "" && strings.Contains(output, "\nFAIL\n"):
+		return failedAsExpected
+	case !succeeded:
+		return failed
+	case strings.Contains(output, "--- SKIP: "):
+		return skipped
+	case !says("PASS"):
+		return failed
+	case test.Intermittent:
+		return passedThisTime
+	case test.OpenBug != "":
+		return passedThoughMarked
+	default:
+		return passed
+	}
+}

@@ -4,18 +4,27 @@
 //! Each is filed under its *stem*, the prefix that all keys of its range share. A changed key is
 //! looked up once for each length that some stem has, and those are few: watches are mostly on
 //! keys of the same shape.
+//!
+//! A client can make that slow, with many lengths or with many ranges of one stem. Then each sleeper
+//! is looked up among the changed keys instead.
 
 use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
 use etcd_proto::WatchCreateRequest;
-use records::watch::Change;
+use records::watch::{Change, ChangedKeys};
 use tokio::sync::oneshot;
+
+/// Going by stems may take this many steps for each change and each sleeper, as sorting would.
+const STEPS_EACH: usize = 16;
+/// Hashing or comparing so many bytes of a key is one more step.
+const STEP_BYTES: usize = 64;
 
 #[derive(Default)]
 pub struct Sleepers {
     by_stem_length: BTreeMap<usize, HashMap<Bytes, HashMap<u64, Sleeper>>>,
     last_number: u64,
+    count: usize,
 }
 
 struct Sleeper {
@@ -37,6 +46,7 @@ impl Sleepers {
 
     pub fn add(&mut self, watch: WatchCreateRequest) -> (Bed, oneshot::Receiver<i64>) {
         self.last_number += 1;
+        self.count += 1;
         let bed = Bed { stem: stem(&watch), number: self.last_number };
         let (alarm, woken) = oneshot::channel();
         let stems = self.by_stem_length.entry(bed.stem.len()).or_default();
@@ -49,6 +59,7 @@ impl Sleepers {
         let Some(stems) = self.by_stem_length.get_mut(&bed.stem.len()) else { return };
         let Some(sleepers) = stems.get_mut(&bed.stem) else { return };
         if let Some(sleeper) = sleepers.remove(&bed.number) {
+            self.count -= 1;
             _ = sleeper.alarm.send(quiet_until);
         }
         if sleepers.is_empty() {
@@ -59,16 +70,39 @@ impl Sleepers {
         }
     }
 
-    pub fn wake_concerned(&mut self, change: &Change, quiet_until: i64) {
-        let mut beds = Vec::new();
-        for (&length, stems) in self.by_stem_length.range(..=change.key.len()) {
-            let Some((stem, sleepers)) = stems.get_key_value(&change.key[..length]) else {
-                continue;
+    pub fn wake_concerned(&mut self, changes: &[Change], quiet_until: i64) {
+        let mut steps_left = STEPS_EACH * (changes.len() + self.count);
+        for change in changes {
+            let Some(beds) = self.concerned_by(change, &mut steps_left) else {
+                return self.wake_concerned_by_any(&ChangedKeys::of(changes), quiet_until);
             };
-            let concerned = sleepers.iter().filter(|(_, sleeper)| change.concerns(&sleeper.watch));
+            beds.iter().for_each(|bed| self.wake(bed, quiet_until));
+        }
+    }
+
+    fn wake_concerned_by_any(&mut self, keys: &ChangedKeys, quiet_until: i64) {
+        let mut beds = Vec::new();
+        for (stem, sleepers) in self.by_stem_length.values().flatten() {
+            let concerned = sleepers.iter().filter(|(_, sleeper)| keys.may_concern(&sleeper.watch));
             beds.extend(concerned.map(|(&number, _)| Bed { stem: stem.clone(), number }));
         }
         beds.iter().for_each(|bed| self.wake(bed, quiet_until));
+    }
+
+    /// `None` if it runs out of steps.
+    fn concerned_by(&self, change: &Change, steps_left: &mut usize) -> Option<Vec<Bed>> {
+        let mut beds = Vec::new();
+        for (&length, stems) in self.by_stem_length.range(..=change.key.len()) {
+            *steps_left = steps_left.checked_sub(1 + length / STEP_BYTES)?;
+            let Some((stem, sleepers)) = stems.get_key_value(&change.key[..length]) else {
+                continue;
+            };
+            *steps_left =
+                steps_left.checked_sub(sleepers.len() * (1 + change.key.len() / STEP_BYTES))?;
+            let concerned = sleepers.iter().filter(|(_, sleeper)| change.concerns(&sleeper.watch));
+            beds.extend(concerned.map(|(&number, _)| Bed { stem: stem.clone(), number }));
+        }
+        Some(beds)
     }
 
     pub fn wake_all(self, quiet_until: i64) {

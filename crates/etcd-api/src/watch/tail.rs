@@ -174,7 +174,7 @@ impl Tail {
 impl State {
     fn add(&mut self, run: Run) {
         let before = self.recent.revision();
-        run.changes().iter().for_each(|change| self.sleepers.wake_concerned(change, before));
+        self.sleepers.wake_concerned(run.changes(), before);
         self.recent.push(run);
     }
 }

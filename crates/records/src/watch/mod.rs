@@ -12,6 +12,7 @@ use bytes::Bytes;
 use etcd_proto::event::EventType;
 use etcd_proto::watch_create_request::FilterType;
 use etcd_proto::{Event, KeyValue, WatchCreateRequest, WatchResponse};
+use itertools::Itertools;
 use store::{Error, Meter, Metered, View};
 
 use crate::range::{header, key_value};
@@ -52,13 +53,8 @@ impl Change {
 
     /// Whether `watch` is yet to be told of it.
     pub fn concerns(&self, watch: &WatchCreateRequest) -> bool {
-        let is_in_range = match &watch.range_end[..] {
-            [] => self.key == watch.key,
-            [0] => self.key >= watch.key,
-            end => self.key >= watch.key && self.key < end,
-        };
         let filter = if self.facts.is_some() { FilterType::Noput } else { FilterType::Nodelete };
-        is_in_range
+        is_in_range(&self.key, watch)
             && self.stamp.revision >= watch.start_revision
             && !watch.filters.contains(&filter.into())
     }
@@ -88,6 +84,44 @@ impl Change {
             prev_kv = Some(key_value(key.clone(), &record, record.value(view)?));
         }
         Ok(Event { r#type: kind.into(), kv: Some(kv), prev_kv })
+    }
+}
+
+/// The keys of some changes, sorted so that a watch can be looked up among them.
+pub struct ChangedKeys<'a> {
+    /// With the filter that hides them.
+    by_kind: [(FilterType, Vec<&'a [u8]>); 2],
+    last_revision: i64,
+}
+
+impl<'a> ChangedKeys<'a> {
+    pub fn of(changes: &'a [Change]) -> Self {
+        let keys = |is_put| {
+            let changes = changes.iter().filter(|change| change.facts.is_some() == is_put);
+            changes.map(|change| &change.key[..]).sorted_unstable().collect()
+        };
+        Self {
+            by_kind: [(FilterType::Noput, keys(true)), (FilterType::Nodelete, keys(false))],
+            last_revision: changes.last().map_or(0, |change| change.stamp.revision),
+        }
+    }
+
+    /// True if any of the changes [concerns](Change::concerns) `watch`, and seldom otherwise.
+    pub fn may_concern(&self, watch: &WatchCreateRequest) -> bool {
+        watch.start_revision <= self.last_revision
+            && self.by_kind.iter().any(|(filter, keys)| {
+                let first = keys.get(keys.partition_point(|key| *key < &watch.key[..]));
+                first.is_some_and(|key| is_in_range(key, watch))
+                    && !watch.filters.contains(&(*filter).into())
+            })
+    }
+}
+
+fn is_in_range(key: &[u8], watch: &WatchCreateRequest) -> bool {
+    match &watch.range_end[..] {
+        [] => key == watch.key,
+        [0] => key >= &watch.key[..],
+        end => key >= &watch.key[..] && key < end,
     }
 }
 

@@ -187,7 +187,11 @@ impl Api {
             }
         }
         let lanes = vec![quota.long_reads.enter().await?, self.quota.long_reads.enter().await?];
-        sorted_out(off_thread(move || read.run(LONG_READ, lanes)).await)
+        let mut answer = off_thread(move || read.run(LONG_READ, lanes)).await;
+        if let Ok(Answer { lanes, response, .. }) = &mut answer {
+            quota.trade_for_room(&self.quota, lanes, response.len());
+        }
+        sorted_out(answer)
     }
 }
 

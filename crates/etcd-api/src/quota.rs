@@ -60,6 +60,9 @@ const KEEPER_COLD_READS: usize = 128;
 const KEEPER_SHORT_READS: usize = 64;
 const CONNECTION_SHORT_READS: usize = 16;
 const KEEPER_LONG_READS: usize = 4;
+/// For the responses of long reads that have given their lanes back.
+const KEEPER_LONG_RESPONSE_BYTES: usize = 512 << 20;
+const CONNECTION_LONG_RESPONSE_BYTES: usize = 64 << 20;
 
 /// Room for some 30,000 watches, and about what one takes besides its request.
 const CONNECTION_WATCH_BYTES: usize = 128 << 20;
@@ -89,6 +92,7 @@ pub struct KeeperQuota {
     pub cold_reads: Lanes,
     pub short_reads: Lanes,
     pub long_reads: Lanes,
+    long_response_bytes: Lanes,
     /// Reads of all shards, each of which is made of short or long ones.
     pub scatters: Lanes,
 }
@@ -106,6 +110,7 @@ pub struct ConnectionQuota {
     pub cold_reads: Lanes,
     pub short_reads: Lanes,
     pub long_reads: Lanes,
+    long_response_bytes: Lanes,
     watch_bytes: Arc<Semaphore>,
     pub page_bytes: Lanes,
     pub scatters: Lanes,
@@ -130,6 +135,7 @@ impl KeeperQuota {
             cold_reads: Lanes::new(KEEPER_COLD_READS),
             short_reads: Lanes::new(KEEPER_SHORT_READS),
             long_reads: Lanes::new(KEEPER_LONG_READS),
+            long_response_bytes: Lanes::new(KEEPER_LONG_RESPONSE_BYTES),
             scatters: Lanes::new(KEEPER_LONG_READS),
         }
     }
@@ -161,6 +167,7 @@ impl ConnectionQuota {
             cold_reads: Lanes::new(CONNECTION_COLD_READS),
             short_reads: Lanes::new(CONNECTION_SHORT_READS),
             long_reads: Lanes::new(1),
+            long_response_bytes: Lanes::new(CONNECTION_LONG_RESPONSE_BYTES),
             watch_bytes: Arc::new(Semaphore::new(CONNECTION_WATCH_BYTES)),
             page_bytes: Lanes::new(CONNECTION_PAGE_BYTES),
             scatters: Lanes::new(1),
@@ -172,6 +179,15 @@ impl ConnectionQuota {
     pub fn remote_reads(&self, shard: ShardId) -> Lanes {
         let new = || Lanes::new(CONNECTION_SHORT_READS);
         self.remote_reads.lock().entry(shard).or_insert_with(new).clone()
+    }
+
+    /// Trades the `lanes` of a long read for room for its response, if there is any. A slow client
+    /// then keeps no other long read waiting.
+    pub fn trade_for_room(&self, keeper: &KeeperQuota, lanes: &mut Vec<Lane>, bytes: usize) {
+        let pools = [&self.long_response_bytes, &keeper.long_response_bytes];
+        if let Some(room) = pools.into_iter().map(|pool| pool.try_enter_many(bytes)).collect() {
+            *lanes = room;
+        }
     }
 
     /// Room for one more watch, until the result is dropped.
@@ -216,6 +232,10 @@ impl Lanes {
 
     pub fn try_enter(&self) -> Option<Lane> {
         self.0.clone().try_acquire_owned().ok()
+    }
+
+    fn try_enter_many(&self, count: usize) -> Option<Lane> {
+        self.0.clone().try_acquire_many_owned(count.try_into().ok()?).ok()
     }
 
     pub async fn enter(&self) -> Result<Lane, Status> {

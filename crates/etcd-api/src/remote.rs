@@ -71,6 +71,9 @@ impl Api {
         }
         if matches!(outcome, Ok(Err(Rejection::TooManyKeys | Rejection::ResponseTooLarge))) {
             outcome = read(Size::Long, vec![quota.long_reads.enter().await?]).await;
+            if let Ok(Ok(Answer { lanes, response, .. })) = &mut outcome {
+                quota.trade_for_room(&self.quota, lanes, response.len());
+            }
         }
         outcome
     }

@@ -120,6 +120,9 @@ impl<'a> Source<'a> {
         if is_long {
             lanes.extend([quota.long_reads.wait().await, self.api.quota.long_reads.wait().await]);
             page = read(true, LONG_READ).await?;
+            // It is held both as events and encoded.
+            let bytes = 2 * page.as_ref().map_or(0, records::watch::bytes_of);
+            quota.trade_for_room(&self.api.quota, &mut lanes, bytes);
         }
         Ok(Page { response: page.unwrap_or_else(refusal), lanes, is_long })
     }

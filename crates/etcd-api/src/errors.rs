@@ -37,8 +37,8 @@ pub fn rejected(rejection: Rejection) -> Status {
     use Rejection::*;
     let code = match rejection {
         EmptyKey | KeyNotFound | ValueProvided | LeaseProvided | InvalidSort
-        | TooManyOperations | DuplicateKey | RequestTooLarge | KeyTooLong | SpansShards
-        | CompactsShards => Code::InvalidArgument,
+        | TooManyOperations | DuplicateKey | RequestTooLarge | KeyTooLong | KeyTooDeep
+        | SpansShards | CompactsShards => Code::InvalidArgument,
         Compacted | FutureRevision => Code::OutOfRange,
         NoSpace | ResponseTooLarge | TooManyKeys | Unfinished => Code::ResourceExhausted,
         LeaseNotFound => Code::NotFound,

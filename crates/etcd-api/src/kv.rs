@@ -95,20 +95,26 @@ impl Api {
         mut permit: Permit<'_>,
         quota: &ConnectionQuota,
     ) -> Outcome<Answer> {
-        if self.cluster.partitioning.has_branches() {
-            Box::pin(self.mark_branches(shard, &request, &mut permit)).await?;
-        }
+        let mut is_unmarked = match self.unmarked_puts(&request) {
+            Ok(is_unmarked) => is_unmarked,
+            Err(rejection) => return Ok(Err(rejection)),
+        };
         let response_bytes_max = request.response_bytes_max();
         let roomy = (response_bytes_max > 0).then(|| quota.roomy_calls.try_enter()).flatten();
         let mut limit = if roomy.is_some() { ResponseLimit::Short } else { ResponseLimit::Tiny };
         let mut lanes = Vec::from_iter(roomy);
         let mut surveys = 0;
         loop {
-            let command = Command::new(permit.version, |body| request.encode_within(limit, body));
+            let command = Command::new(permit.version, |body| {
+                records::guard(&is_unmarked, body);
+                request.encode_within(limit, body);
+            });
             // It is seldom needed again, and so is not kept in memory twice.
             drop(request);
             let written = self.host.execute(shard, &command).await.map_err(errors::refused)?;
+            let to_mark = written.as_ref().ok().and_then(|reply| records::puts_to_mark(reply));
             let outcome = match written {
+                Ok(_) if to_mark.is_some() => None,
                 Ok(reply) => {
                     Some(records::decode_reply(reply).ok_or_else(errors::unknown_outcome)?)
                 }
@@ -134,6 +140,10 @@ impl Api {
             }
             request = Request::decode(command.body()).map_err(errors::rejected)?;
             permit = self.gate.check_again(permit.caller, Need::Request(&request))?;
+            if let Some(to_mark) = to_mark {
+                Box::pin(self.mark_branches(shard, &request, &to_mark, &mut permit)).await?;
+                is_unmarked.iter_mut().zip(to_mark).for_each(|(it, is_marked)| *it &= !is_marked);
+            }
         }
     }
 

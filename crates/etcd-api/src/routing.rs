@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
+use bytes::Bytes;
 use keeper_server::Outdated;
 use parking_lot::RwLock;
 use paxos::ShardId;
@@ -38,18 +39,33 @@ impl Api {
         first.filter(|_| shards.all(|shard| shard == first)).ok_or(Rejection::SpansShards)
     }
 
-    /// Must succeed before `request` is written to `shard`, in a cluster that has branches.
+    /// For each put of `request`, whether a branch above it may still lack its mark.
+    pub fn unmarked_puts(&self, request: &Request) -> Result<Vec<bool>, Rejection> {
+        let partitioning = self.cluster.partitioning;
+        if !partitioning.has_branches() {
+            return Ok(Vec::new());
+        }
+        let is_unmarked = |key: &Bytes| {
+            let branches = partitioning.branches_above(key);
+            if branches.len() > records::SEPARATORS_MAX {
+                return Err(Rejection::KeyTooDeep);
+            }
+            Ok(branches.last().is_some_and(|branch| !self.branches.contains(branch)))
+        };
+        request.put_keys().into_iter().map(is_unmarked).collect()
+    }
+
+    /// Must succeed before the `chosen` puts of `request` are written to `shard`.
     /// [`records::mark_branch`] says why.
     pub async fn mark_branches(
         &self,
         shard: ShardId,
         request: &Request,
+        chosen: &[bool],
         permit: &mut Permit<'_>,
     ) -> Result<(), Status> {
-        let partitioning = self.cluster.partitioning;
-        let puts = request.spans().into_iter().filter(|span| span.is_put);
-        for put in puts.filter(|put| put.key.len() <= records::KEY_BYTES_MAX) {
-            let branches = partitioning.branches_above(put.key);
+        for (key, _) in request.put_keys().into_iter().zip(chosen).filter(|(_, chosen)| **chosen) {
+            let branches = self.cluster.partitioning.branches_above(key);
             let known = branches.iter().rposition(|branch| self.branches.contains(branch));
             for branch in &branches[known.map_or(0, |at| at + 1)..] {
                 while let Err(Outdated(_)) = self.mark(branch, shard, permit.version).await? {

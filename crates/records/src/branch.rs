@@ -4,6 +4,11 @@
 //! `a/b/`, which is elsewhere. So before any key below it is written, `a/` is marked as a
 //! **branch** in its own shard, for good, and from then on a range there is rejected. The mark and
 //! the range are in one log, so no race can come between them.
+//!
+//! Only a put that would be done deserves marks. So a command with puts that lack some goes under a
+//! [`guard`]. If any of those puts runs, the command is undone, and the reply names them.
+
+use std::collections::HashSet;
 
 use bytes::Bytes;
 use store::{Transaction, View};
@@ -14,6 +19,12 @@ use crate::{Failure, Rejection, Request, rejection};
 /// Opens the command, and the row's key.
 pub(crate) const BRANCH: u8 = b'b';
 pub(crate) const FIND_BELOW: u8 = b'f';
+const GUARD: u8 = b'g';
+/// Opens the reply, as no verdict does.
+const UNMARKED: u8 = b'u';
+
+/// A key has a mark for each, so their bytes would otherwise grow with the square of its length.
+pub const SEPARATORS_MAX: usize = 64;
 
 /// The command that marks `partition`. It changes no record and takes no revision.
 pub fn mark_branch(partition: &[u8]) -> Bytes {
@@ -29,6 +40,38 @@ pub fn find_below(branch: &[u8]) -> Bytes {
 /// What the reply to [`find_below`] says.
 pub fn is_found_below(reply: &[u8]) -> bool {
     reply == rejection::accept(&true)
+}
+
+/// Goes in front of a command. `is_unmarked` has one flag for each of its [puts](Request::put_keys).
+pub fn guard(is_unmarked: &[bool], to: &mut Vec<u8>) {
+    if is_unmarked.contains(&true) {
+        postcard::to_io(&(GUARD, is_unmarked), to).expect("a Vec has room");
+    }
+}
+
+/// If the command was undone by its guard: for each put, whether it ran and lacks marks.
+pub fn puts_to_mark(reply: &[u8]) -> Option<Vec<bool>> {
+    postcard::from_bytes(reply.strip_prefix(&[UNMARKED])?).ok()
+}
+
+/// Leaves the command that was guarded, and returns the flags if there were any.
+pub(crate) fn take_guard(command: &mut Bytes) -> Result<Option<Vec<bool>>, Rejection> {
+    let Some(guarded) = command.strip_prefix(&[GUARD]) else { return Ok(None) };
+    let (flags, rest) = postcard::take_from_bytes(guarded).map_err(|_| Rejection::Malformed)?;
+    *command = command.slice_ref(rest);
+    Ok(Some(flags))
+}
+
+/// The reply for [`puts_to_mark`], if any of the keys that were put lacks marks.
+pub(crate) fn check_guard(
+    request: &Request,
+    is_unmarked: &[bool],
+    put: &HashSet<Bytes>,
+) -> Option<Bytes> {
+    let puts = request.put_keys().into_iter().zip(is_unmarked);
+    let to_mark = Vec::from_iter(puts.map(|(key, &is_unmarked)| is_unmarked && put.contains(key)));
+    let reply = || postcard::to_stdvec(&(UNMARKED, &to_mark)).expect("a Vec has room").into();
+    to_mark.contains(&true).then(reply)
 }
 
 pub(crate) fn find(branch: Bytes, view: &impl View) -> Result<Bytes, store::Error> {

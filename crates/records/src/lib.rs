@@ -26,7 +26,9 @@ use dealing::ShardKey;
 use prost::Message;
 use store::{KEY_WORK, Meter, Metered, Progress, StateMachine, Transaction, View};
 
-pub use branch::{check_range, find_below, is_found_below, mark_branch};
+pub use branch::{
+    SEPARATORS_MAX, check_range, find_below, guard, is_found_below, mark_branch, puts_to_mark,
+};
 pub use lost::{LostVersion, lost_versions};
 pub use range::{Budget, merge_range, names_a_revision};
 pub use rejection::{Failure, Rejection, decode_reply};
@@ -70,7 +72,7 @@ impl Records {
         Self { shard_key, ..self }
     }
 
-    fn try_execute(&self, command: Bytes, tx: &mut Transaction) -> Result<Bytes, Failure> {
+    fn try_execute(&self, mut command: Bytes, tx: &mut Transaction) -> Result<Bytes, Failure> {
         if command.first() == Some(&branch::BRANCH) {
             branch::mark(&command, tx)?;
             return Ok(rejection::accept(&()));
@@ -78,6 +80,7 @@ impl Records {
         if command.first() == Some(&branch::FIND_BELOW) {
             return Ok(branch::find(command.slice(1..), tx)?);
         }
+        let is_unmarked = branch::take_guard(&mut command)?;
         let response_bytes = ResponseLimit::of(&command)?.bytes();
         let request = Request::decode(command)?;
         tx.meter().charge(request.operations() as u64 * KEY_WORK)?;
@@ -85,6 +88,7 @@ impl Records {
             request.check_branches(tx)?;
         }
         let mut writing = Writing::begin(tx, response_bytes)?;
+        writing.put_keys = is_unmarked.as_ref().map(|_| Default::default());
         let reply = match &request {
             Request::Range(range) => rejection::accept(&writing.range(range)?),
             Request::Put(put) => rejection::accept(&writing.put(put)?),
@@ -92,6 +96,12 @@ impl Records {
             Request::Txn(txn) => rejection::accept(&writing.txn(txn)?),
             Request::Compact(compact) => rejection::accept(&writing.compact(compact)?),
         };
+        if let Some((is_unmarked, put)) = is_unmarked.zip(writing.put_keys.take())
+            && let Some(reply) = branch::check_guard(&request, &is_unmarked, &put)
+        {
+            tx.discard();
+            return Ok(reply);
+        }
         let is_first = writing.makes_first_revision();
         self.pace.count(writing.finish());
         if let Some(key) = self.shard_key.as_ref().filter(|_| is_first) {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::KEY_BYTES_MAX;
+use crate::{KEY_BYTES_MAX, SEPARATORS_MAX};
 
 /// The request changed nothing. Clients match the texts that start with `etcdserver` exactly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -52,6 +52,10 @@ pub enum Rejection {
         "blindlog: too many keys were deleted in that range of late; split it into narrower ranges"
     )]
     Unfinished,
+    #[error(
+        "blindlog: with shards and no partition_depth, a key may have at most {SEPARATORS_MAX} slashes"
+    )]
+    KeyTooDeep,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -57,6 +57,13 @@ impl Request {
         }
     }
 
+    /// Of both branches, at any depth.
+    pub fn put_keys(&self) -> Vec<&Bytes> {
+        let mut keys = Vec::new();
+        self.visit_spans(&mut |span| keys.extend(span.is_put.then_some(span.key)));
+        keys
+    }
+
     /// The comparisons and operations of a transaction, in both branches and at any depth.
     pub(crate) fn operations(&self) -> usize {
         if let Self::Txn(txn) = self { operations_of(txn) } else { 0 }
@@ -116,6 +123,7 @@ impl Request {
 
     /// Keys and values are slices of `command`.
     pub fn decode(mut command: Bytes) -> Result<Self, Rejection> {
+        crate::branch::take_guard(&mut command)?;
         ResponseLimit::of(&command)?;
         command.advance(1);
         let request = match command.try_get_u8() {

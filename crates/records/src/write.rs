@@ -1,5 +1,7 @@
 //! Changes records. A [`Writing`] is one command, and all that it changes gets one revision.
 
+use std::collections::HashSet;
+
 use bytes::Bytes;
 use etcd_proto::response_op::Response;
 use etcd_proto::{CompactionRequest, CompactionResponse, DeleteRangeRequest, DeleteRangeResponse};
@@ -22,6 +24,8 @@ pub struct Writing<'a> {
     /// For the next change.
     stamp: Stamp,
     budget: Budget,
+    /// The keys that were put, if anyone wants to know.
+    pub put_keys: Option<HashSet<Bytes>>,
 }
 
 impl<'a> Writing<'a> {
@@ -29,7 +33,7 @@ impl<'a> Writing<'a> {
         let counters = Counters::load(tx)?;
         let stamp = Stamp { revision: counters.revision + 1, change: 0 };
         let budget = Budget { keys: usize::MAX, response_bytes };
-        Ok(Self { tx, before: counters, counters, stamp, budget })
+        Ok(Self { tx, before: counters, counters, stamp, budget, put_keys: None })
     }
 
     /// Whether it has made the first change that this store ever had. An empty one is at 1.
@@ -66,6 +70,9 @@ impl<'a> Writing<'a> {
         let old = latest.facts.unwrap_or(unborn);
         let facts = Facts { version: old.version + 1, value_bytes: value.len() as u32, ..old };
         self.add_version(put.key.clone(), latest, Some(facts), value)?;
+        if let Some(keys) = &mut self.put_keys {
+            keys.insert(put.key.clone());
+        }
         Ok(PutResponse { header: header(self.counters.revision), prev_kv })
     }
 

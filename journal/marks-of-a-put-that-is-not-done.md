@@ -1,0 +1,14 @@
+# A put that was not done marked branches for good (CL10)
+
+**How it showed.** With shards and no `partition_depth`, a put of `a/b/c` that was rejected, or lay in a branch that did not run, had ranges on `a/`
+refused for ever. One rejected put of 12,288 slashes left 97 MiB of marks.
+
+**Cause.** Marks must come before the put, and were written before anything was known about it.
+
+**Fix.** A command with puts that may lack marks goes under a guard (`records/branch.rs`). If none of those puts runs, its answer stands. Otherwise it
+is undone, the branches of the puts that ran are marked, and it is sent again. In such a cluster a key may have at most 64 slashes.
+
+**Tests.** `TestAPutThatIsNotDoneMarksNoBranch` and `TestOnePutLeavesFewMarks`.
+
+**Cost.** One more commit for the first put under a branch at each keeper, and the new limit. Marks still stay if a put would have been done, and
+then fails at its second try, or its client leaves.

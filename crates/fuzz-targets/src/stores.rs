@@ -1,6 +1,6 @@
 //! A keeper's store and the records in it: batches, files, rows, and clients' commands.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -55,9 +55,11 @@ pub const KEEPER_FOLDER: Target = Target {
         vec![join([mark].into_iter().chain(log_on(disk)))]
     },
     feed: |input| {
-        let (pieces, index) = (split(input), Arc::new(MemoryIndex::new()));
+        // An index without the rows that its mark counts would be refused as damaged.
+        static USED: LazyLock<Arc<MemoryIndex>> = LazyLock::new(|| Store::used().index);
+        let (pieces, index) = (split(input), Arc::new(USED.fork()));
         let Ok(mark) = postcard::from_bytes(&pieces[0]) else { return false };
-        index.create(mark).unwrap();
+        index.save(Default::default(), mark);
         Store::open(disk_with_log(&pieces[1..]), index, store_options())
             .and_then(Store::exercise)
             .is_ok()

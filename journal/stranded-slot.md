@@ -8,7 +8,7 @@ bad route, with no crash at all (CS1, PC1, PC2, K1, K2, K5).
 two acceptors, the next leader counted two holders, one silent acceptor and two doubted denials: five possible votes. Waiting longer
 for standbys cannot cure that, since a slow one looks like a dead one.
 
-**The fix.** The signed watermarks have `secured`. The slots below it are held by a standby in another zone, or five acceptors have their
+**The fix.** The signed watermarks have `secured`. The slots below it are on the disks of the leader and of a standby in another zone, or five acceptors have their
 shares. A vote is a share *and* stored watermarks that cover it. So if a slot committed, every prepare quorum has an honest witness that shows it
 secured, and recovery drops all that lies beyond, whoever is silent. A neighbour's copy now simply secures nothing, so the rule about when it
 may stand in for the backup is gone.
@@ -52,3 +52,15 @@ Nothing was broken in these searches, `cargo run --release -p model -- <flags>`.
 | `--liars 1 --restarts 1 --aided` | 2,597,639 |
 | `--restores 1 --terms 1 --repairs 1 --restarts 1 --lone-terms 1` | 969,359 |
 | `--spares 1 --steps 3 --terms 1 --lone-terms 1` | 171,524 |
+
+## What still stalls
+
+Nothing is lost in any of these. Each needs a slot that is secured, on at most two acceptors in reach, with no copy in reach, **and** an
+acceptor that is down or withholds its answer. Any of the missing machines ends the wait, and so does `declare-lost`.
+
+- Both keepers that have the slot on disk are down, or have lost that disk. With the acceptor, that is three machines at once.
+  A backup's [restart](a-copy-in-memory.md) is no longer enough.
+- Five shares secured the slot, and its leader is gone. A second leader does not hear of that, drops the slot, and is lost too, just as two
+  acceptors crash between their truncation and their write of its opening. A third leader does hear. Those crashes need not overlap, so at no
+  moment need more than two machines be down. It has been seen only in the model, and in the script `secured_slot_is_lost_to_torn_truncations`.
+  Storing the opening before the truncation may end it, and has not been tried.

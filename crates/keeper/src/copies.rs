@@ -8,6 +8,7 @@
 //! the only copies, so unlike Raft's AppendEntries, ours displaces nothing until it has committed.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use dealing::Entry;
 use paxos::{Ballot, DealingId, Inflights, KeeperId, Slot};
@@ -24,6 +25,8 @@ pub(crate) struct Copies {
     waiting: BTreeMap<(Slot, DealingId), Entry>,
     waiting_bytes: usize,
     latest: Stream,
+    /// A leader that waits to hear of these slots reaching the disk.
+    unsynced: Option<(KeeperId, Range<Slot>)>,
     /// Whether a job is reading entries for another keeper.
     loading: bool,
 }
@@ -42,6 +45,7 @@ impl Copies {
     /// A keeper that has a term of its own passes false for `may_join`, since the term owns the log.
     pub fn handle_append(
         &mut self,
+        from: KeeperId,
         append: Append,
         may_join: bool,
         log: &mut Log,
@@ -68,11 +72,22 @@ impl Copies {
             while has_room && let Some(entry) = self.successor(log.position()).cloned() {
                 self.remove((entry.tag.slot, entry.tag.dealing));
                 log.append(entry);
+                log.sync_soon(log.end());
+                self.unsynced = Some((from, log.synced()..log.end()));
             }
         }
         self.evict(committed, window_bytes, log);
         let (held, position, synced) = (self.latest.held, log.position(), log.synced());
         Some(Appended { ballot, sent_at: sent_at?, held, has_gap, position, synced })
+    }
+
+    /// Only a copy on disk secures a slot, so the leader is told of each sync at once.
+    pub fn report_sync(&mut self, log: &Log, out: &mut Outbox) {
+        let end = log.synced();
+        if let Some((leader, slots)) = self.unsynced.take_if(|(_, slots)| end > slots.start) {
+            out.send(leader, Message::Synced(Position { end, last: log.dealing(Slot(end.0 - 1)) }));
+            self.unsynced = (end < slots.end).then_some((leader, end..slots.end));
+        }
     }
 
     /// Answers a recovering leader with a parcel of entries from `slot` on, if we have that one.

@@ -40,6 +40,8 @@ pub enum Message {
     TakeOver(Ballot),
     Append(Append),
     Appended(Appended),
+    /// The standby's log is on its disk up to here. It follows an [`Appended`] that could not say so.
+    Synced(Position),
     /// A recovering leader asks for this entry and those after it, committed or not.
     Fetch(Slot, DealingId),
     Fetched(Vec<Entry>),
@@ -248,6 +250,10 @@ impl Position {
         Self { end: chain.end(), last: chain.previous(chain.end()) }
     }
 
+    pub(crate) fn lies_on(self, chain: &Chain) -> bool {
+        self.last.is_some() && chain.previous(self.end) == self.last
+    }
+
     pub(crate) fn after(tag: &Tag) -> Self {
         Self { end: tag.slot + 1, last: Some(tag.dealing) }
     }
@@ -316,6 +322,7 @@ impl wire::Message for Message {
             | Self::TakeOver(_)
             | Self::Reconnected
             | Self::Appended(_)
+            | Self::Synced(_)
             | Self::Fetch(..) => {}
         }
     }

@@ -56,6 +56,26 @@ fn no_share_leaves_before_a_standby_has_its_entry() {
     story.require_service("the leader's last messages to the standbys were lost");
 }
 
+/// Five shares secure a slot, but do not outlast two lost disks and a crash. A copy does.
+#[test]
+fn no_slot_is_left_to_its_shares_while_a_copy_is_on_its_way() {
+    for are_disks_slow in [false, true] {
+        let mut story = serving();
+        let (leader, until) = (story.leader(), story.world.cx.now + 100 * MS);
+        if are_disks_slow {
+            story.world.keepers.iter_mut().for_each(|it| it.machine.syncs_stalled_until = until);
+        } else {
+            story.cut_the_leader_from(&story.standbys(), 100 * MS);
+        }
+        story.cut_the_leader_from(&[6, 7].map(acceptor), 100 * MS);
+        story.world.call(usize::from(leader.0), true);
+        story.wait(45 * MS);
+        story.cut_all_power(vec![Node::Keeper(leader), acceptor(3)]);
+        story.world.acceptors[..2].iter_mut().for_each(|host| host.wipe());
+        story.require_service("a power cut that took two disks");
+    }
+}
+
 #[test]
 fn the_keeper_that_is_elected_fetches_the_copy_from_the_one_that_has_it() {
     let mut story = serving();
@@ -192,6 +212,26 @@ fn the_leaders_site_is_lost_while_its_neighbour_is_the_backup() {
     story.wait(25 * MS);
     story.crash_for_good(&[Node::Keeper(site[0]), Node::Keeper(site[1]), acceptor(1)]);
     story.require_service("losing the leader's site");
+}
+
+/// No more than two machines are ever down at once.
+#[test]
+fn a_keeper_loses_an_unsynced_copy_and_then_the_other_crashes_with_an_acceptor() {
+    for is_leader_first in [false, true] {
+        let mut story = serving();
+        let (leader, [backup, _]) = (Node::Keeper(story.leader()), story.standbys());
+        let [first, second] = if is_leader_first { [leader, backup] } else { [backup, leader] };
+        let until = story.world.cx.now + 100 * MS;
+        story.world.machine(first).0.syncs_stalled_until = until;
+        story.cut_the_leader_from(&[1, 2, 5, 6, 7].map(acceptor), 100 * MS);
+        story.world.call(usize::from(story.leader().0), true);
+        story.wait(25 * MS);
+        story.world.cut_power(first, story.world.cx.now + 10 * MS);
+        story.crash_for_good(&[second]);
+        story.wait(100 * MS);
+        story.crash_for_good(&[acceptor(1)]);
+        story.require_service("the crashes");
+    }
 }
 
 #[test]

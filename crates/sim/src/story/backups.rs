@@ -91,9 +91,8 @@ fn the_keeper_that_is_elected_fetches_the_copy_from_the_one_that_has_it() {
 #[test]
 fn a_leader_that_is_deposed_keeps_the_only_copy() {
     let mut story = serving();
-    story.crash_for_good(&story.standbys());
-    story.wait(1000 * MS);
     story.leave_a_slot_on_two_acceptors();
+    story.crash_for_good(&story.standbys());
     (1..=7).for_each(|id| story.world.kill(acceptor(id)));
     story.require("the leader to step down", |world| world.leader().is_none());
     (1..=5).for_each(|id| story.world.start(acceptor(id)));
@@ -103,12 +102,11 @@ fn a_leader_that_is_deposed_keeps_the_only_copy() {
 #[test]
 fn a_leader_keeps_the_only_copy_until_its_own_chain_is_accepted() {
     let mut story = serving();
-    let (holder, [Node::Keeper(other), _]) = (story.leader(), story.standbys()) else {
+    let (holder, [_, Node::Keeper(other)]) = (story.leader(), story.standbys()) else {
         unreachable!()
     };
-    story.crash_for_good(&story.standbys());
-    story.wait(1000 * MS);
     story.leave_a_slot_on_two_acceptors();
+    story.crash_for_good(&story.standbys());
     [Node::Keeper(holder), acceptor(1), acceptor(2)]
         .into_iter()
         .for_each(|it| story.world.kill(it));
@@ -141,7 +139,16 @@ fn a_standby_that_is_catching_up_keeps_its_copy_while_it_starts_over() {
     story.world.cx.network.feed_lag = Duration::from_hours(1);
     story.world.start(standby);
     story.wait(1000 * MS);
-    story.crash_the_leader_over_an_undecided_slot();
+    // Its copy secures nothing, so five shares must. Two are then lost, and one is out of reach.
+    story.cut_the_leader_from(&[6, 7].map(acceptor), 100 * MS);
+    story.world.call(usize::from(story.leader().0), true);
+    story.wait(50 * MS);
+    story.crash_for_good(&[Node::Keeper(story.leader()), acceptor(3)]);
+    for id in [1, 2] {
+        story.world.kill(acceptor(id));
+        story.world.acceptors[usize::from(id) - 1].wipe();
+        story.world.start(acceptor(id));
+    }
     story.require_service("the crashes");
 }
 

@@ -46,19 +46,31 @@ struct State {
     /// The slots, trimmed or not, of which a fragment is damaged or missing.
     incomplete: RangeSet<Slot>,
     space: Space,
+    is_learner: bool,
 }
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Space {
     pub is_low: bool,
+    /// What the leader is told.
+    pub room: paxos::Room,
     /// How much more may be written before the disk counts as full.
     pub room_bytes: u64,
+    /// The same for a shard that is only joining. It must not make the disk low for the others.
+    pub learner_room_bytes: u64,
+}
+
+impl State {
+    fn room_bytes(&self) -> u64 {
+        if self.is_learner { self.space.learner_room_bytes } else { self.space.room_bytes }
+    }
 }
 
 impl ShareReader {
     pub(crate) fn new(seat: Seat, chain: Chain, log: Reader, fragments: Values) -> Self {
         let (damaged, incomplete) = Default::default();
-        let state = State { chain, damaged, incomplete, space: Space::default() };
+        let state =
+            State { chain, damaged, incomplete, space: Space::default(), is_learner: false };
         Self { seat, log, fragments, state: Arc::new(Mutex::new(state)) }
     }
 
@@ -125,8 +137,9 @@ impl ShareReader {
     pub fn health(&self) -> DiskHealth {
         let state = self.state_with_news();
         let damaged = state.damaged.union(&state.incomplete).take(REPORTED_RANGES_MAX).collect();
-        let Space { is_low, room_bytes } = state.space;
-        DiskHealth { damaged, low_on_space: is_low, full: is_low && room_bytes < FULL_ROOM_BYTES }
+        let Space { is_low, room, .. } = state.space;
+        let full = (is_low || state.is_learner) && state.room_bytes() < FULL_ROOM_BYTES;
+        DiskHealth { damaged, low_on_space: is_low, room, full }
     }
 
     pub fn damaged_slots(&self) -> u64 {
@@ -142,7 +155,7 @@ impl ShareReader {
     /// called before the acceptor sees it: a write that failed later would stop the node, whereas
     /// this way it goes on taking promises, and the trim points that free its disk.
     pub fn shed_shares_if_full(&self, request: &mut Request, queued_bytes: u64) {
-        let room_bytes = self.state.lock().space.room_bytes.saturating_sub(queued_bytes);
+        let room_bytes = self.state.lock().room_bytes().saturating_sub(queued_bytes);
         match request {
             Request::Accept(_, Accept { shares, .. }) | Request::Repair(_, shares)
                 if stored_bytes(shares) > room_bytes =>
@@ -154,6 +167,11 @@ impl ShareReader {
             }
             _ => {}
         }
+    }
+
+    /// Says whether this acceptor has no vote yet, beside one that holds the same shares.
+    pub fn set_learner(&self, is_learner: bool) {
+        self.state.lock().is_learner = is_learner;
     }
 
     pub(crate) fn set_space(&self, space: Space) -> Space {

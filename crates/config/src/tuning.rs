@@ -77,7 +77,7 @@ pub struct Tuning {
     /// With less than this free on a disk, writes are refused; deletes and cleaning go on.
     #[serde(deserialize_with = "units::size")]
     pub reserve_bytes: u64,
-    /// The same happens once a node's log takes more than this. A `[[node]]` may set its own.
+    /// The same happens once a node's logs together take more than this. A `[[node]]` may set its own.
     #[serde(deserialize_with = "units::some_size")]
     pub quota_bytes: Option<u64>,
 }
@@ -118,7 +118,7 @@ impl Tuning {
     }
 
     /// The budgets above are a machine's. Each shard gets a fixed part, so that one that is stuck
-    /// cannot fill the others' room.
+    /// cannot fill the others' room. The quota is shared, like the disk that it stands for.
     pub(crate) fn divided_among(self, shards: usize) -> Self {
         let part = |bytes: u64| bytes.div_ceil(shards as u64);
         // Less than a few batches would stall the pipeline.
@@ -127,7 +127,6 @@ impl Tuning {
             window_bytes: buffer(self.window_bytes),
             queue_bytes: buffer(self.queue_bytes),
             scrub_bytes_per_second: part(self.scrub_bytes_per_second),
-            quota_bytes: self.quota_bytes.map(part),
             ..self
         }
     }

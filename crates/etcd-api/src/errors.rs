@@ -11,6 +11,7 @@ pub fn refused(refusal: Refusal) -> Status {
         Refusal::NoLeader => Status::unavailable("etcdserver: no leader"),
         Refusal::Busy => busy(),
         Refusal::TimedOut => unknown_outcome(),
+        Refusal::NoSpace => rejected(Rejection::NoSpace),
         Refusal::TooLarge => rejected(Rejection::RequestTooLarge),
     }
 }

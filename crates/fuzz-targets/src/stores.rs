@@ -184,6 +184,7 @@ impl Store {
             committed,
             low_on_space: false,
             standby_low_on_space: false,
+            room: Default::default(),
         };
         let mut replies = Vec::new();
         for executed in executor.run(work)? {

@@ -38,7 +38,12 @@ fn replies() {
     let (opening, watermarks, end) = Default::default();
     let promise =
         Promise { session, attempt: 0, proven: true, opening, watermarks, end, damaged: vec![] };
-    let confirmed = Confirmed { round: Round::default(), damaged: vec![], low_on_space: false };
+    let confirmed = Confirmed {
+        round: Round::default(),
+        damaged: vec![],
+        low_on_space: false,
+        room: Default::default(),
+    };
     check(Reply::Opening(Box::default()));
     check(Reply::Promise(promise.into()));
     check(Reply::Confirmed(session, confirmed));

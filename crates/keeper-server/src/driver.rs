@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use membership::Desired;
 use net::Identity;
-use paxos::{Opening, Signed, Slot};
+use paxos::{Opening, Signed};
 use store::{Folder, Reader, Store};
 use tokio::sync::{oneshot, watch};
 
@@ -14,7 +14,7 @@ use crate::mailbox::{Inbox, Mail, turn_away_during};
 use crate::published::Published;
 use crate::requests::Request;
 use crate::workers::Workers;
-use crate::{Applied, ReadResult, WriteResult, machine};
+use crate::{Applied, ReadResult, WriteResult, machine, shard};
 use keeper::{Input, Keeper, Output, RequestId, Settings};
 
 /// Mail to take in between two polls, so that a flood of it cannot delay heartbeats.
@@ -210,15 +210,29 @@ impl Driver {
                     let reader = result.map(|()| self.reader.clone());
                     _ = self.readers.remove(&request_id).expect("one answer each").send(reader);
                 }
-                Output::StartOver(slot) => return self.start_over(slot, inbox),
+                Output::StartOver(slot) => {
+                    tracing::warn!(%slot, "starting over with an empty store");
+                    return self.replace_store(|folder| folder.start_over(slot), inbox);
+                }
+                // Someone took the room between a look at the disk and a write.
+                Output::Stop(error) if error.is_disk_full() => {
+                    let reopen = |folder: &Folder| {
+                        shard::pause_for_space();
+                        shard::open(folder)
+                    };
+                    return self.replace_store(reopen, inbox);
+                }
                 Output::Stop(error) => return Err(error),
             }
         }
         Ok(())
     }
 
-    fn start_over(&mut self, slot: Slot, inbox: &mut Inbox) -> store::Result<()> {
-        tracing::warn!(%slot, "starting over with an empty store");
+    fn replace_store(
+        &mut self,
+        open: impl Fn(&Folder) -> store::Result<Store> + Sync,
+        inbox: &mut Inbox,
+    ) -> store::Result<()> {
         self.status.send_replace(Published::default());
         self.applied.send_modify(|applied| applied.store += 1);
         self.readers.clear();
@@ -227,7 +241,8 @@ impl Driver {
         let (jobs, folder) = (std::mem::take(&mut self.jobs_running), &self.folder);
         // It usually takes milliseconds, and no client need notice.
         let patience = self.settings.tuning.election_timeout;
-        let (store, kept) = turn_away_during(inbox, jobs, patience, || folder.start_over(slot));
+        let (store, kept) =
+            turn_away_during(inbox, jobs, patience, || shard::await_space(|| open(folder)));
         let store = store?;
         self.reader = store.reader.clone();
         let now = self.started.elapsed();

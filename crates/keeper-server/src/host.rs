@@ -81,7 +81,9 @@ pub async fn start<M: StateMachine>(
     listener.serve_requests(move |caller, it| admin::handler::answer(told.clone(), caller, it));
     let machine = Box::new(move || Arc::new(Configured(machine())) as Arc<dyn StateMachine>);
     let cache = store::Cache::new(identity.view().latest().tuning.cache_bytes);
-    let factory = ShardFactory { host: host.clone(), listener, signing_key, cache, machine };
+    let account = store::Account::default();
+    let factory =
+        ShardFactory { host: host.clone(), listener, signing_key, cache, account, machine };
     let factory = Arc::new(factory);
     let mut managers = JoinSet::new();
     for shard in cluster.shards() {

@@ -21,6 +21,7 @@ pub(crate) struct ShardFactory {
     pub listener: net::Listener,
     pub signing_key: Arc<SigningKey>,
     pub cache: store::Cache,
+    pub account: store::Account,
     pub machine: Box<dyn Fn() -> Arc<dyn StateMachine> + Send + Sync>,
 }
 
@@ -134,8 +135,11 @@ impl ShardManager {
             dealer: self.factory.host.site_keys().borrow().dealer.clone(),
             signing_key: self.factory.signing_key.clone(),
             machine: (self.factory.machine)(),
-            store: store::Options::new(cluster.id, shard, &tuning)
-                .among(cluster.tenants_of(node), self.factory.cache.clone()),
+            store: store::Options::new(cluster.id, shard, &tuning).among(
+                cluster.tenants_of(node),
+                self.factory.cache.clone(),
+                self.factory.account.clone(),
+            ),
             tuning,
         }
     }

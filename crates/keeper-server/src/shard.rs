@@ -26,6 +26,8 @@ const COPY_INTERVAL: Duration = Duration::from_millis(50);
 /// Longer than a status is old, so that a pass is seen to have begun before it is asked for again.
 const PASS_INTERVAL: Duration = Duration::from_millis(250);
 
+const SPACE_INTERVAL: Duration = Duration::from_secs(1);
+
 pub(crate) struct Running {
     pub handle: Handle,
     shard: ShardId,
@@ -43,9 +45,12 @@ impl Running {
         let failure = format!("stopping, because {} failed", path.display());
         let options = settings.store.clone();
         let (folder, store) = tokio::task::spawn_blocking(move || {
-            let open =
-                || Folder::lock(&path, options).and_then(|folder| Ok((open(&folder)?, folder)));
-            let (store, folder) = open().with_context(|| format!("opening {}", path.display()))?;
+            let open = || {
+                let folder = Folder::lock(&path, options.clone())?;
+                Ok((open(&folder)?, folder))
+            };
+            let (store, folder) =
+                await_space(open).with_context(|| format!("opening {}", path.display()))?;
             anyhow::Ok((folder, store))
         })
         .await??;
@@ -80,7 +85,22 @@ impl Running {
     }
 }
 
-fn open(folder: &Folder) -> store::Result<Store> {
+/// Tries `open` again for as long as it fails for lack of space.
+pub(crate) fn await_space<T>(open: impl Fn() -> store::Result<T>) -> store::Result<T> {
+    loop {
+        match open() {
+            Err(error) if error.is_disk_full() => pause_for_space(),
+            opened => return opened,
+        }
+    }
+}
+
+pub(crate) fn pause_for_space() {
+    tracing::warn!("the disk is full; the store will be opened again");
+    std::thread::sleep(SPACE_INTERVAL);
+}
+
+pub(crate) fn open(folder: &Folder) -> store::Result<Store> {
     folder.open().or_else(|fault| folder.start_over(restart_point(fault)?))
 }
 

@@ -69,7 +69,10 @@ impl Copies {
             // A slow disk here must not slow the leader, nor fill our memory: we fall behind.
             let has_room = log.has_room(window_bytes);
             self.commit(committed, has_room, log);
-            while has_room && let Some(entry) = self.successor(log.position()).cloned() {
+            while has_room
+                && !log.reader().is_full()
+                && let Some(entry) = self.successor(log.position()).cloned()
+            {
                 self.remove((entry.tag.slot, entry.tag.dealing));
                 log.append(entry);
                 log.sync_soon(log.end());

@@ -247,7 +247,11 @@ impl Subscription {
         let received = log.committed().end();
         let leader = peers.leader(now).map(|(id, _)| id).filter(|&id| id != settings.id);
         // With a full backlog we stop asking, and the upstream soon stops sending.
-        let leader = leader.filter(|_| log.has_room(settings.tuning.window_bytes));
+        // A full disk is emptied by starting over, which we are told to do only if we ask.
+        let is_outrun = peers.leaders_heartbeat(now).is_some_and(|it| it.trim > received);
+        let leader = leader.filter(|_| {
+            log.has_room(settings.tuning.window_bytes) || log.reader().is_full() && is_outrun
+        });
         if leader.is_none() || received >= peers.committed() {
             self.satisfied_at = now;
         } else if now - self.satisfied_at > timing.silence {
@@ -277,6 +281,9 @@ impl Subscription {
             return out.push(Output::StartOver(feed.trim));
         }
         for entry in feed.entries {
+            if !log.has_space_for(entry.weight()) {
+                return;
+            }
             let slot = entry.tag.slot;
             self.fed = self.fed.max(Slot(slot.0.saturating_add(1)));
             // An entry that has committed proves that all before it have.

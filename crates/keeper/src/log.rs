@@ -49,6 +49,7 @@ pub(crate) struct Log {
     backlog_bytes: usize,
     /// All that was committed since this keeper started, which measures the live load.
     committed_bytes: u64,
+    is_learner: bool,
 }
 
 /// Some consecutive entries, which may have to be read from disk.
@@ -78,6 +79,7 @@ impl Log {
             tail,
             backlog_bytes: 0,
             committed_bytes: 0,
+            is_learner: false,
         }
     }
 
@@ -115,7 +117,19 @@ impl Log {
 
     /// Whether a standby should take in more entries.
     pub fn has_room(&self, window_bytes: usize) -> bool {
-        self.backlog_bytes < window_bytes && !self.reader.must_wait_for_compaction()
+        self.backlog_bytes < window_bytes
+            && !self.reader.must_wait_for_compaction()
+            && self.has_space_for(MESSAGE_BYTES)
+    }
+
+    /// Whether the disk should be given so many more bytes of entries or values.
+    pub fn has_space_for(&self, bytes: usize) -> bool {
+        !self.reader.is_full() && (!self.is_learner || self.reader.ample_bytes() > bytes as u64)
+    }
+
+    /// A learner leaves the disk's reserve, and a margin, to the machine's other shards.
+    pub fn set_learner(&mut self, is_learner: bool) {
+        self.is_learner = is_learner;
     }
 
     /// Whether replaying up to `end` yields every row. See [`Reader::has_all_rows`].

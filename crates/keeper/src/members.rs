@@ -18,6 +18,8 @@ pub(crate) struct Members {
     pub reassigned: Vec<KeeperId>,
     /// When to look for the next step.
     pub step_at: Duration,
+    /// When the shard could last have done without this keeper.
+    pub surplus_at: Duration,
     /// When the incoming acceptor last had a session, or was first called.
     pub incoming_heard_at: Duration,
     /// When the incoming acceptor's turn began.
@@ -39,6 +41,7 @@ impl Members {
             reassigned,
             step_at,
             incoming_heard_at,
+            surplus_at: Duration::ZERO,
             turn_began_at: Duration::ZERO,
             turns_missed: 0,
             moving: None,

@@ -68,6 +68,8 @@ pub enum Refusal {
     TimedOut,
     #[error("the command would write or return too much for one slot; it had no effect")]
     TooLarge,
+    #[error("the disks are nearly full; the request had no effect")]
+    NoSpace,
 }
 
 /// Sent to every keeper at each heartbeat.
@@ -76,6 +78,7 @@ pub struct Heartbeat {
     pub lead: Option<Lead>,
     /// The standby to which it sends its entries first, if it leads.
     pub backup: Option<KeeperId>,
+    pub trim: Slot,
     pub committed: Slot,
     /// All that it has committed or fetched since it started.
     pub committed_bytes: u64,
@@ -280,12 +283,12 @@ impl Outcome {
 }
 
 impl Refusal {
-    /// None if the request itself was at fault.
+    /// None if the request itself was at fault, or the disks, which are reported apart.
     pub fn trouble(self) -> Option<Trouble> {
         match self {
             Self::Busy => Some(Trouble::Overload),
             Self::NoLeader | Self::TimedOut => Some(Trouble::NoAnswer),
-            Self::TooLarge => None,
+            Self::TooLarge | Self::NoSpace => None,
         }
     }
 }

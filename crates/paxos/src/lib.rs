@@ -22,6 +22,7 @@ pub mod leader;
 mod membership;
 pub mod messages;
 mod quorums;
+mod room;
 mod runs;
 mod share;
 mod signed;
@@ -41,6 +42,7 @@ pub use leader::Leader;
 pub use membership::{Incoming, Member, Membership};
 pub use messages::{Reply, Request, Session};
 pub use quorums::{QuorumError, Quorums};
+pub use room::Room;
 pub use share::{Fragment, Share, Sharing, Tag};
 #[cfg(feature = "test-key")]
 pub use signed::TestKey;

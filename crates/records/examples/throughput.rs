@@ -96,6 +96,7 @@ impl Leader<'_> {
                 now: SystemTime::now(),
                 low_on_space: false,
                 standby_low_on_space: false,
+                room: Default::default(),
             };
             let first = self.reader.applied() + self.in_flight.iter().flatten().count() as u64;
             let executed = timed(&mut executing, || self.executor.run(work))?;

@@ -24,7 +24,7 @@ mod write;
 use bytes::Bytes;
 use dealing::ShardKey;
 use prost::Message;
-use store::{KEY_WORK, Meter, Metered, Progress, StateMachine, Transaction, View};
+use store::{KEY_WORK, Lack, Meter, Metered, Progress, StateMachine, Transaction, View};
 
 pub use branch::{
     SEPARATORS_MAX, check_range, find_below, guard, is_found_below, mark_branch, puts_to_mark,
@@ -73,6 +73,10 @@ impl Records {
     }
 
     fn try_execute(&self, mut command: Bytes, tx: &mut Transaction) -> Result<Bytes, Failure> {
+        // These two are only ever sent for a put.
+        if tx.is_held() && matches!(command.first(), Some(&(branch::BRANCH | branch::FIND_BELOW))) {
+            return Err(Rejection::NoSpace.into());
+        }
         if command.first() == Some(&branch::BRANCH) {
             branch::mark(&command, tx)?;
             return Ok(rejection::accept(&()));
@@ -83,6 +87,10 @@ impl Records {
         let is_unmarked = branch::take_guard(&mut command)?;
         let response_bytes = ResponseLimit::of(&command)?.bytes();
         let request = Request::decode(command)?;
+        if tx.is_held() {
+            let lack = if request.put_keys().is_empty() { Lack::Cleaning } else { Lack::Space };
+            return Err(store::Error::Refused(lack).into());
+        }
         tx.meter().charge(request.operations() as u64 * KEY_WORK)?;
         if self.has_branches {
             request.check_branches(tx)?;
@@ -116,6 +124,7 @@ impl StateMachine for Records {
     fn execute(&self, command: Bytes, tx: &mut Transaction) -> Result<Bytes, store::Error> {
         match self.try_execute(command, tx) {
             Ok(reply) => Ok(reply),
+            Err(Failure::Rejected(Rejection::NoSpace)) => Err(store::Error::Refused(Lack::Space)),
             Err(Failure::Rejected(rejection)) => {
                 tx.discard();
                 Ok(rejection::reject(rejection))

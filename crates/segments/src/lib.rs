@@ -40,6 +40,7 @@
 //!
 //! [`Log::repair`] replaces whatever is damaged.
 
+mod account;
 mod carve;
 mod catalog;
 mod disk;
@@ -57,6 +58,7 @@ mod writer;
 use std::io;
 use std::ops::Range;
 
+pub use account::{Account, Claim};
 pub use carve::{Piece, PieceKind, carve};
 #[cfg(feature = "sim")]
 pub use disk::MemoryDisk;

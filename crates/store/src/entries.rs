@@ -142,6 +142,13 @@ impl Entries {
         self.log.bytes_on_disk() + self.values.files.bytes_on_disk()
     }
 
+    /// The size of what [`Self::begin_write`] would return.
+    pub fn next_write_bytes(&self, bytes_max: usize) -> u64 {
+        let tail = self.tail.read();
+        let count = tail.run(tail.synced..tail.end(), bytes_max).len();
+        tail.bytes_of(tail.synced..tail.synced + count as u64)
+    }
+
     /// The next entries for the segments, of about `bytes_max` in all.
     pub fn begin_write(&self, bytes_max: usize) -> Unwritten {
         let mut tail = self.tail.write();

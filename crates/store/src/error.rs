@@ -39,12 +39,21 @@ pub enum Error {
     /// given to the same executor again.
     #[error("the command has more deleted rows to pass over")]
     Unfinished,
+    /// Not a fault: the state machine turns a command down because of what the disks lack.
+    #[error("there is no room for the command")]
+    Refused(crate::Lack),
     /// This handle outlived its store, which was opened again or started over.
     #[error("the store has been replaced")]
     Replaced,
 }
 
 impl Error {
+    /// Nothing is harmed then, and the store can be opened again.
+    pub fn is_disk_full(&self) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        matches!(self, Self::Io(error) if matches!(error.kind(), StorageFull | QuotaExceeded))
+    }
+
     pub fn damaged(what: impl ToString) -> Self {
         Self::Damaged(what.to_string())
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use bytes::Bytes;
+use paxos::Room;
 use rand::rngs::StdRng;
 
 use crate::gc::{Chunk, Rewriter, Run};
@@ -19,6 +20,9 @@ use crate::{
 /// batch and its message, that is well within the 128 MiB of a link's frame and an acceptor's queue.
 /// A batch that could not be sent would stop the log for good.
 pub const COMMAND_BYTES_MAX: usize = 40 << 20;
+
+/// However little room there is, a command is not too large for writing this much.
+const ORDINARY_COMMAND_BYTES: usize = 2 << 20;
 
 /// A run takes no further command once it has read this much: some tens of milliseconds' worth.
 const RUN_READ_BYTES_MAX: usize = 64 << 20;
@@ -40,6 +44,8 @@ pub struct Executor {
     pub(crate) rewriter: Rewriter,
     passed_over: Vec<usize>,
     progress: Progress,
+    refused: Vec<(usize, Lack)>,
+    written_bytes_max: usize,
 }
 
 pub struct Work {
@@ -63,6 +69,17 @@ pub struct Work {
     /// The log can do without a standby, so one that is nearly full gets cleaning, but stops no
     /// write and costs no history.
     pub standby_low_on_space: bool,
+    /// On the disks that the log depends on. If there is none, `chunk` must be None.
+    pub room: Room,
+}
+
+/// Why a command was turned down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lack {
+    /// It would make the map larger.
+    Space,
+    /// It may be sent again, and will find room once cleaning has made some.
+    Cleaning,
 }
 
 /// One slot's batch, and the replies that may leave once it is committed.
@@ -73,7 +90,7 @@ pub struct Executed {
 
 pub type Reply = Result<Bytes, TooLarge>;
 
-/// The command went past [`COMMAND_BYTES_MAX`] or its limit of work, and was undone.
+/// The command went past [`COMMAND_BYTES_MAX`], its limit of work or the disks' room, and was undone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TooLarge;
 
@@ -88,7 +105,17 @@ impl Executor {
         let progress = Progress::in_steps_of(STEP_KEYS);
         let tx = Transaction::new(reader.snapshot(), Some(rng)).reporting_to(&progress);
         let rewriter = Rewriter::new(options.clone(), tx.totals());
-        Self { reader, machine, options, tx, rewriter, passed_over: Vec::new(), progress }
+        Self {
+            reader,
+            machine,
+            options,
+            tx,
+            rewriter,
+            passed_over: Vec::new(),
+            progress,
+            refused: Vec::new(),
+            written_bytes_max: usize::MAX,
+        }
     }
 
     /// Tells a long run from one that has hung.
@@ -113,6 +140,12 @@ impl Executor {
         &self.passed_over
     }
 
+    /// The commands that the last run [refused](Error::Refused), by their positions among those that
+    /// it did not pass over. They have no replies, and took no slot.
+    pub fn refused(&self) -> &[(usize, Lack)] {
+        &self.refused
+    }
+
     /// Whether the log is at its limit, so that commands must wait for garbage collection.
     pub fn clients_must_wait(&self) -> bool {
         self.rewriter.pacer.clients_must_wait(self.tx.totals())
@@ -123,6 +156,8 @@ impl Executor {
         assert!(work.ids.is_empty() || work.ids.len() == work.commands.len());
         self.tx.refresh(work.committed, work.now, work.low_on_space);
         self.passed_over.clear();
+        self.refused.clear();
+        self.share_out(work.room);
         let before = self.tx.totals();
         let mut executed =
             self.execute(work.commands, &work.ids, work.warmed, work.costly, work.bytes_max)?;
@@ -132,13 +167,27 @@ impl Executor {
             after: self.tx.totals(),
             history_bytes: self.machine.history_bytes(&self.tx)?,
             is_tight: work.low_on_space || work.standby_low_on_space,
+            is_room_wanted: !self.refused.is_empty() && !work.room.is_critical,
         };
         // In slots after the commands', so that no reply waits for a chunk's bytes.
-        let rewritten = self.rewriter.rewrite(run, work.chunk, &mut self.tx)?;
+        let rewritten =
+            self.rewriter.rewrite(run, work.chunk, work.room.bytes > 0, &mut self.tx)?;
         executed.extend(
             rewritten.into_iter().map(|proposal| Executed { proposal, replies: Vec::new() }),
         );
         Ok(executed)
+    }
+
+    /// A delete takes room until a pass has been over it. So on a critical disk clients wait for the
+    /// pass. If there is none, there is too little garbage for one, and only they can make more.
+    /// Even then they leave it the last of the room.
+    fn share_out(&mut self, room: Room) {
+        let is_last = room.bytes <= self.options.reserve_bytes / 8;
+        let awaits_pass = room.is_critical && self.rewriter.pacer.is_squeezing();
+        self.tx.is_held = room.is_critical && is_last || room.bytes == 0 || awaits_pass;
+        // A batch that the acceptors had to turn away would stop the log.
+        let fitting = (room.bytes / 2).max(self.options.reserve_bytes / 8);
+        self.written_bytes_max = (fitting as usize).max(ORDINARY_COMMAND_BYTES);
     }
 
     fn execute(
@@ -165,7 +214,19 @@ impl Executor {
             let wait = if position < warmed { Wait::ForDisk } else { Wait::Never };
             let allowance =
                 if costly.contains(&position) { Allowance::FULL } else { Allowance::LIGHT };
-            let reply = self.execute_one(command, wait, allowance)?;
+            let reply = match self.execute_one(command, wait, allowance) {
+                Err(Error::Refused(lack)) => {
+                    self.tx.discard();
+                    self.refused.push((position - self.passed_over.len(), lack));
+                    if self.tx.read_bytes() >= RUN_READ_BYTES_MAX
+                        || self.tx.meter().spent() >= spent_max
+                    {
+                        break;
+                    }
+                    continue;
+                }
+                reply => reply?,
+            };
             held_bytes += reply.iter().flatten().map(Bytes::len).sum::<usize>();
             let is_full = matches!(reply, Some(Err(TooLarge)))
                 || held_bytes + self.tx.open_bytes() >= bytes_max
@@ -211,11 +272,17 @@ impl Executor {
             return Ok(Some(Err(TooLarge)));
         }
         let reply = reply?;
+        if self.tx.written_bytes() > self.written_bytes_max {
+            self.tx.discard();
+            return Ok(Some(Err(TooLarge)));
+        }
         Ok(Some(self.end_command(reply.len()).map(|()| reply)))
     }
 
     fn housekeep(&mut self) -> Result<()> {
-        self.machine.housekeep(&mut self.tx)?;
+        if !self.tx.is_held {
+            self.machine.housekeep(&mut self.tx)?;
+        }
         _ = self.end_command(0);
         Ok(())
     }

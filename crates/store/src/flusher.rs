@@ -2,12 +2,14 @@
 //! A commit may be waiting for it, so all slower work is the [`Maintainer`](crate::Maintainer)'s.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
-use segments::Log;
+use segments::{Disk, Log};
 
 use crate::entries::Unwritten;
 use crate::reader::Shared;
+use crate::space::Space;
 use crate::{Error, Result, record, value_files};
 
 /// A sync takes a block in any case.
@@ -19,24 +21,36 @@ pub(crate) type Lease = Arc<Mutex<Option<Log>>>;
 pub struct Flusher {
     pub(crate) shared: Arc<Shared>,
     pub(crate) lease: Lease,
+    pub(crate) disk: Arc<dyn Disk>,
     /// Used only while the lease is held.
     pub(crate) values: values::Appender,
 }
 
 impl Flusher {
     pub fn has_work(&self) -> bool {
-        self.shared.check().is_ok() && self.shared.entries.differ_from_disk()
+        self.shared.check().is_ok()
+            && self.shared.entries.differ_from_disk()
+            && !self.shared.awaits_space.load(Ordering::Relaxed)
     }
 
     /// Writes and syncs what has been appended so far. While there is log to trim, it stops after
     /// a quarter of a file: a backlog written all at once would take the folder past its bound.
+    /// It also stops before a step that the disk has no room for.
     pub fn work(&mut self) -> Result<()> {
         let mut log = self.lease.lock();
         self.shared.check()?;
         let result = log.as_mut().ok_or(Error::Replaced).and_then(|log| {
             let goal = self.shared.entries.end();
             loop {
+                if !step_fits(&self.shared, &*self.disk)? {
+                    self.shared.awaits_space.store(true, Ordering::Relaxed);
+                    return Ok(());
+                }
                 write_step(&self.shared, log, &mut self.values)?;
+                // The maintainer looks too seldom to steer by.
+                let (options, free_bytes) = (&self.shared.options, self.disk.free_bytes()?);
+                *self.shared.space.lock() =
+                    Space::new(options, free_bytes, options.account.total());
                 if self.shared.entries.synced() >= goal.min(self.shared.entries.end())
                     || self.shared.state().mark.chain.start().0 > log.span().start
                 {
@@ -48,10 +62,21 @@ impl Flusher {
     }
 }
 
+fn step_bytes(shared: &Shared) -> usize {
+    (shared.options.value_file_bytes as usize / 4).max(STEP_BYTES_MIN)
+}
+
+/// With a margin for padding, and for whoever else is writing.
+fn step_fits(shared: &Shared, disk: &dyn Disk) -> Result<bool> {
+    let (entries, free_bytes) = (&shared.entries, disk.free_bytes()?);
+    let fits =
+        |bytes| bytes == 0 || free_bytes >= bytes + bytes / 4 + 8 * disk.block_bytes() as u64;
+    Ok(fits(entries.unwritten_bytes()) || fits(entries.next_write_bytes(step_bytes(shared))))
+}
+
 fn write_step(shared: &Shared, log: &mut Log, values: &mut values::Appender) -> Result<()> {
     let Shared { options, entries, .. } = shared;
-    let step_bytes = (options.value_file_bytes as usize / 4).max(STEP_BYTES_MIN);
-    let Unwritten { first, entries: step, committed } = entries.begin_write(step_bytes);
+    let Unwritten { first, entries: step, committed } = entries.begin_write(step_bytes(shared));
     // Durable before anything is appended, so no crash leaves old entries behind new ones.
     log.truncate(first.0)?;
     entries.values.truncate(first, values)?;

@@ -50,7 +50,7 @@ impl Folder {
             io::ErrorKind::ResourceBusy => Error::Locked,
             _ => error.into(),
         })?;
-        let index = LsmIndex::new(path.join("index"), options.cache.clone())?;
+        let index = LsmIndex::new(path.join("index"), &options)?;
         Ok(Self::new(Arc::new(disk), Arc::new(index), options))
     }
 
@@ -157,13 +157,27 @@ impl Folder {
         let lease = Arc::new(Mutex::new(Some(log)));
         *opened = Some(Opened { shared: shared.clone(), lease: lease.clone() });
         let (disk, index) = (self.disk.clone(), self.index.clone());
-        Ok(Store {
+        let store = Store {
             appender: Appender { shared: shared.clone() },
             applier: Applier { shared: shared.clone() },
-            flusher: Flusher { shared: shared.clone(), lease: lease.clone(), values: appender },
+            flusher: Flusher {
+                shared: shared.clone(),
+                lease: lease.clone(),
+                disk: disk.clone(),
+                values: appender,
+            },
             maintainer: Maintainer::new(shared.clone(), lease, disk, index, commit_file),
             reader: Reader { shared },
-        })
+        };
+        store.maintainer.measure_space()?;
+        Ok(store)
+    }
+}
+
+/// A shard that has gone claims nothing.
+impl Drop for Opened {
+    fn drop(&mut self) {
+        self.shared.options.account.post(self.shared.options.shard.0, Default::default());
     }
 }
 
@@ -182,7 +196,7 @@ impl Store {
 
 /// Waits for the flusher and the maintainer, if they are at work.
 fn close(opened: &mut Option<Opened>) {
-    if let Some(Opened { shared, lease }) = opened.take() {
+    if let Some(Opened { shared, lease }) = &opened.take() {
         shared.fail(&Error::Replaced);
         let _idle = shared.maintenance.lock();
         lease.lock().take();

@@ -46,6 +46,7 @@ mod replay;
 mod row;
 mod scrubber;
 mod snapshot;
+mod space;
 mod sparse;
 mod totals;
 mod transaction;
@@ -63,7 +64,7 @@ pub use batch::{
 };
 pub use cache::{Cache, EXPIRY_INTERVAL};
 pub use error::{Error, Result};
-pub use executor::{COMMAND_BYTES_MAX, Executed, Executor, Reply, TooLarge, Work};
+pub use executor::{COMMAND_BYTES_MAX, Executed, Executor, Lack, Reply, TooLarge, Work};
 pub use flusher::Flusher;
 pub use folder::{Folder, Store};
 pub use index::Index;
@@ -74,7 +75,9 @@ pub use prefetcher::{PrefetchJob, Prefetched, Prefetcher};
 pub use reader::{Reader, Usage};
 pub use receipts::{CommandId, Receipt};
 pub use row::{Footprint, Row};
+pub use segments::Account;
 pub use snapshot::{InMemory, Snapshot};
+pub use space::IndexSize;
 pub use totals::{Pass, PassProgress};
 pub use transaction::{Proposal, Transaction};
 pub use value_search::{SEARCHED_VALUES_MAX, ValueSearch};
@@ -89,6 +92,7 @@ pub trait StateMachine: Send + Sync + 'static {
     ///
     /// It must pass on [`Error::WouldBlock`] like any other error. The command is then undone, and
     /// run again, once by the [`Warmer`] and once in earnest. So it must change nothing but `tx`.
+    /// After [`Error::Refused`] it is undone too, and takes no slot.
     ///
     /// It may turn [`Error::TooMuchWork`] and [`Error::Unfinished`] into replies. If it passes them
     /// on, the command is undone as [`TooLarge`].

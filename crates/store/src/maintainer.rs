@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use paxos::Slot;
-use segments::{Disk, Log, Reclaimer};
+use segments::{Claim, Disk, Log, Reclaimer};
 
 use crate::commit_file::CommitFile;
 use crate::flusher::Lease;
@@ -21,6 +21,7 @@ use crate::index::{Index, Mark, Memtable};
 use crate::reader::Shared;
 use crate::scrubber::Scrubber;
 use crate::snapshot::State;
+use crate::space::Space;
 use crate::{EXPIRY_INTERVAL, Error, Result, trim_point, value_files};
 
 /// Opening the store reads again the values that were written since their mark was last moved.
@@ -268,18 +269,20 @@ impl Maintainer {
     }
 
     fn watch_space(&mut self) -> Result<()> {
-        self.ticked = false;
-        let options = &self.shared.options;
-        // Merging the index takes room for a second copy of it.
-        let reserve = options.reserve_bytes + self.shared.state().checkpoint.bytes_on_disk();
-        let (free, used) = (self.disk.free_bytes()?, self.shared.entries.bytes_on_disk());
-        let quota = options.quota_bytes.unwrap_or(u64::MAX);
-        self.shared.low_on_space.store(free < reserve || used > quota, Ordering::Relaxed);
-        // Equal disks differ by what each has yet to trim, which is a few files.
-        let margin = |of: u64| (options.value_file_bytes * 4).clamp(of / 4, of / 2);
-        let has_room = free.saturating_sub(margin(reserve)) > reserve
-            && used < quota.saturating_sub(margin(quota));
-        self.shared.has_room.store(has_room, Ordering::Relaxed);
+        if std::mem::take(&mut self.ticked) {
+            self.shared.awaits_space.store(false, Ordering::Relaxed);
+        }
+        self.measure_space()
+    }
+
+    pub(crate) fn measure_space(&self) -> Result<()> {
+        let (shared, state) = (&*self.shared, self.shared.state());
+        let unsaved_bytes = state.recent.bytes() + state.saving.bytes();
+        let owed_bytes =
+            state.checkpoint.size().owed_bytes(state.mark.totals.live_bytes, unsaved_bytes);
+        let claim = Claim { used_bytes: shared.entries.bytes_on_disk(), owed_bytes };
+        let total = shared.options.account.post(shared.options.shard.0, claim);
+        *shared.space.lock() = Space::new(&shared.options, self.disk.free_bytes()?, total);
         Ok(())
     }
 }

@@ -89,6 +89,11 @@ impl Memtable {
         Box::new(merged(&self.runs, range).map(|(key, row)| Ok((key.into(), unpack(row)))))
     }
 
+    /// Of the keys and rows.
+    pub(crate) fn bytes(&self) -> u64 {
+        self.runs.iter().map(|run| run.bytes.len() as u64).sum()
+    }
+
     /// In the order of their keys.
     pub(crate) fn packed(&self) -> impl Iterator<Item = Packed<'_>> {
         merged(&self.runs, (&[], None))

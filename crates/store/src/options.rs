@@ -3,7 +3,7 @@
 use config::Tuning;
 use paxos::{ClusterId, ShardId};
 
-use crate::Cache;
+use crate::{Account, Cache};
 
 const MIB: u64 = 1 << 20;
 
@@ -40,6 +40,8 @@ pub struct Options {
     pub scrub_bytes_per_second: u64,
     pub reserve_bytes: u64,
     pub quota_bytes: Option<u64>,
+    /// The same for all stores on one disk.
+    pub account: Account,
 }
 
 impl Options {
@@ -71,6 +73,7 @@ impl Options {
             scrub_bytes_per_second: tuning.scrub_bytes_per_second,
             reserve_bytes: tuning.reserve_bytes,
             quota_bytes: tuning.quota_bytes,
+            account: Account::default(),
         }
     }
 
@@ -79,13 +82,14 @@ impl Options {
         values::Options { file_bytes: self.value_file_bytes, owner }
     }
 
-    /// For one of `shards` stores that share a machine's memory, and its `cache`.
-    pub fn among(self, shards: usize, cache: Cache) -> Self {
+    /// For one of `shards` stores that share a machine's memory and disk.
+    pub fn among(self, shards: usize, cache: Cache, account: Account) -> Self {
         let part = |bytes: u64| bytes.div_ceil(shards as u64);
         Self {
             checkpoint_bytes: part(self.checkpoint_bytes),
             recent_bytes: part(self.recent_bytes),
             cache,
+            account,
             ..self
         }
     }

@@ -6,13 +6,14 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use dealing::{Entry, Value};
 use parking_lot::Mutex;
-use paxos::{Address, Chain, Slot};
+use paxos::{Address, Chain, Room, Slot};
 
 use crate::bodies::Bodies;
 use crate::cache::BodyCache;
 use crate::entries::Entries;
 use crate::gc::Requests;
 use crate::snapshot::{Pin, State};
+use crate::space::Space;
 use crate::{Error, Options, PassProgress, Result, Snapshot};
 
 #[derive(Clone)]
@@ -31,6 +32,7 @@ pub struct Usage {
     pub low_on_space: bool,
     /// It would take a good deal more to be low on space.
     pub has_room: bool,
+    pub room: Room,
     /// Nothing that lives was dealt before this slot.
     pub dealt_from: Slot,
     /// The pass that was [asked for](crate::Transaction::begin_pass), until it is done.
@@ -44,8 +46,9 @@ pub(crate) struct Shared {
     /// Whether the index was empty at this opening, and so owes nothing to what the disk held.
     pub is_index_new: bool,
     cache: BodyCache,
-    pub low_on_space: AtomicBool,
-    pub has_room: AtomicBool,
+    pub space: Mutex<Space>,
+    /// The flusher has found that its next step does not fit. It looks again after each tick.
+    pub awaits_space: AtomicBool,
     pub requests: Mutex<Requests>,
     /// Held while the maintainer works, so that closing the store can wait for it.
     pub maintenance: Mutex<()>,
@@ -148,20 +151,36 @@ impl Reader {
         let overdue = state.replay_cost.saturating_sub(2 * self.shared.options.checkpoint_bytes);
         let (totals, value_bytes) =
             (&state.mark.totals, self.shared.entries.values.files.bytes_on_disk());
+        let (space, unflushed) = (*self.shared.space.lock(), self.shared.entries.unwritten_bytes());
         Usage {
             log_bytes: totals.log_bytes + totals.value_bytes.max(value_bytes),
             live_bytes: totals.live_bytes + totals.value_bytes,
             dealt_from: totals.dealt_from,
             pass: totals.pass(),
-            unwritten_bytes: self.shared.entries.unwritten_bytes() + overdue,
-            low_on_space: self.shared.is_low_on_space(),
-            has_room: self.shared.has_room.load(Ordering::Relaxed),
+            unwritten_bytes: unflushed + overdue,
+            low_on_space: space.is_low,
+            has_room: space.ample_bytes > 0,
+            room: Room { bytes: space.room.bytes.saturating_sub(unflushed), ..space.room },
         }
     }
 
     /// Whether the value files would outgrow their bound if more were written now.
     pub fn must_wait_for_compaction(&self) -> bool {
         self.shared.entries.values.files.must_wait_for_compaction()
+    }
+
+    /// How much more it can be given, and still [have room](Usage::has_room).
+    pub fn ample_bytes(&self) -> u64 {
+        let waiting = self.shared.entries.unwritten_bytes() + self.supplied_bytes() as u64;
+        self.shared.space.lock().ample_bytes.saturating_sub(waiting)
+    }
+
+    /// Whether it should be given no more entries or values, for lack of space. What it has been
+    /// given counts: until that is written, no checkpoint covers it, and no trim gets past it.
+    pub fn is_full(&self) -> bool {
+        let unflushed = self.shared.entries.unwritten_bytes();
+        self.shared.space.lock().room.bytes <= unflushed
+            || self.shared.awaits_space.load(Ordering::Relaxed)
     }
 
     /// The log's files. [`Usage::log_bytes`] is what they would hold if the store were whole.
@@ -182,8 +201,8 @@ impl Shared {
             options,
             entries,
             is_index_new,
-            low_on_space: AtomicBool::new(false),
-            has_room: AtomicBool::new(false),
+            space: Mutex::default(),
+            awaits_space: AtomicBool::new(false),
             pins: Mutex::new([Arc::downgrade(&state.pin)].into()),
             state: Mutex::new(Arc::new(state)),
             requests: Mutex::default(),
@@ -233,7 +252,7 @@ impl Shared {
     }
 
     pub fn is_low_on_space(&self) -> bool {
-        self.low_on_space.load(Ordering::Relaxed)
+        self.space.lock().is_low
     }
 
     pub fn check(&self) -> Result<()> {

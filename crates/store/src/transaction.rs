@@ -60,6 +60,7 @@ pub struct Transaction {
     totals: Totals,
     now: SystemTime,
     low_on_space: bool,
+    pub(crate) is_held: bool,
     pub(crate) wait: Wait,
 }
 
@@ -172,6 +173,11 @@ impl Transaction {
         self.low_on_space
     }
 
+    /// Whether to refuse every command of a client, because the room that is left is the cleaning's.
+    pub fn is_held(&self) -> bool {
+        self.is_held
+    }
+
     /// Costs no lookup.
     pub fn configuration_version(&self) -> Option<u64> {
         self.totals.configuration_version(self.committed.shared.options.cluster)
@@ -216,6 +222,7 @@ impl Transaction {
             committed,
             now: SystemTime::UNIX_EPOCH,
             low_on_space: false,
+            is_held: false,
             wait: Wait::ForDisk,
         }
     }

@@ -31,6 +31,9 @@ const COMPACTION_COST_DIVISOR: u64 = 16;
 /// No compaction copies more than so many bytes for each that it frees.
 const COPIED_PER_FREED_MAX: u64 = 8;
 
+/// Unless no garbage is allowed, as on a disk that is low. Deleting 2% of the values then makes room.
+const COPIED_PER_FREED_MAX_WHEN_LOW: u64 = 64;
+
 /// A commit waits at the disk behind whatever was asked of it before. So a compaction reads and
 /// writes this much at a time, and more only as it falls behind. See `journal/write-path.md`.
 const PIECE_BYTES_MIN: usize = 256 << 10;
@@ -59,6 +62,7 @@ struct Compaction {
 struct Size {
     bytes: u64,
     live_bytes: u64,
+    dead_bytes: u64,
 }
 
 impl Values {
@@ -133,7 +137,8 @@ impl Compactor {
         let files = self.values.0.closed();
         let size = |file: &Arc<ValueFile>| {
             let state = file.state.read();
-            Size { bytes: state.bytes, live_bytes: state.live_bytes.min(state.bytes) }
+            let live_bytes = state.live_bytes.min(state.bytes);
+            Size { bytes: state.bytes, live_bytes, dead_bytes: state.dead_bytes }
         };
         let sizes = Vec::from_iter(files.iter().map(size));
         let garbage_bytes = sizes.iter().map(|size| size.bytes - size.live_bytes).sum();
@@ -197,10 +202,10 @@ impl Compactor {
         let (copied_max, block_bytes) = (disk.free_bytes()? / 2, disk.block_bytes() as u64);
         let mut best = None;
         for first in 0..sizes.len() {
-            let (mut bytes, mut copied) = (0, 0);
+            let (mut bytes, mut copied, mut dead) = (0, 0, 0);
             for (last, size) in (first..).zip(&sizes[first..]).take(SOURCES_MAX) {
                 bytes += size.bytes + if last > first { file_bytes / FILE_COST_DIVISOR } else { 0 };
-                copied += size.live_bytes;
+                (copied, dead) = (copied + size.live_bytes, dead + size.dead_bytes);
                 let is_too_much =
                     copied > file_bytes || bytes > (2 * SOURCE_FILES_MAX + 1) * file_bytes / 2;
                 if copied > copied_max || last > first && is_too_much {
@@ -208,12 +213,19 @@ impl Compactor {
                 }
                 // The new file has some padding of its own.
                 let freed = bytes.saturating_sub(copied + copied / 16 + 3 * block_bytes);
-                let score = freed as f64 / (copied + file_bytes / COMPACTION_COST_DIVISOR) as f64;
+                // A new file has no dead values, so this cannot go on for ever.
+                let surely_freed = if self.garbage_bytes_max == 0 {
+                    dead.saturating_sub(3 * block_bytes)
+                } else {
+                    0
+                };
+                let is_worthwhile = freed * COPIED_PER_FREED_MAX > copied
+                    || surely_freed * COPIED_PER_FREED_MAX_WHEN_LOW > copied;
+                let score = freed.max(surely_freed) as f64
+                    / (copied + file_bytes / COMPACTION_COST_DIVISOR) as f64;
                 // A young file is still emptying fast, so it gains more by being left.
                 let score = score * ((sizes.len() - last) as f64).sqrt();
-                if freed * COPIED_PER_FREED_MAX > copied
-                    && best.as_ref().is_none_or(|(top, _)| score > *top)
-                {
+                if is_worthwhile && best.as_ref().is_none_or(|(top, _)| score > *top) {
                     best = Some((score, first..last + 1));
                 }
             }

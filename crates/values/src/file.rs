@@ -32,6 +32,8 @@ pub(crate) struct State {
     pub bytes: u64,
     /// What compaction would keep. Until the table has been read, that is all.
     pub live_bytes: u64,
+    /// The values that have died in it. The rest of what does not live is padding.
+    pub dead_bytes: u64,
     table: Table,
     /// A bit for each cell that is released, damaged, or has a newer copy.
     dead: Vec<u64>,
@@ -63,8 +65,15 @@ impl ValueFile {
     pub fn new(name: Name, owner: u64, bytes: u64) -> Arc<Self> {
         let end = if let End::At(end) = name.end { end } else { name.first };
         let table = if bytes == 0 { Table::InMemory(Vec::new()) } else { Table::Unread };
-        let state =
-            State { name: Some(name), end, bytes, live_bytes: bytes, table, dead: Vec::new() };
+        let state = State {
+            name: Some(name),
+            end,
+            bytes,
+            live_bytes: bytes,
+            dead_bytes: 0,
+            table,
+            dead: Vec::new(),
+        };
         Arc::new(Self { first: name.first, id: name.id(owner), state: RwLock::new(state) })
     }
 
@@ -120,6 +129,7 @@ impl ValueFile {
         let end = state.end;
         let kept = cells.iter().filter(|cell| cell.address.slot < end);
         (state.live_bytes, state.dead) = (kept.map(Cell::stored_bytes).sum(), Vec::new());
+        state.dead_bytes = 0;
         state.table = Table::InMemory(cells);
         state.use_table(trailer);
         Ok(())
@@ -205,6 +215,7 @@ impl State {
             self.dead.resize(self.dead.len().max(position / 64 + 1), 0);
             self.dead[position / 64] |= 1 << (position % 64);
             self.live_bytes = self.live_bytes.saturating_sub(cell.stored_bytes());
+            self.dead_bytes += cell.stored_bytes();
         }
     }
 }

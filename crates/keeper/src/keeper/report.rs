@@ -84,7 +84,6 @@ impl Keeper {
 
     /// What clients are told decides whether there is trouble. The vitals only name it.
     fn refusing(&self, now: Duration) -> Option<Trouble> {
-        // The state machine rejects these writes itself, in replies that a keeper cannot read.
         if self.peers.leaders_heartbeat(now).is_some_and(|it| it.lacks_space) {
             return Some(Trouble::LowOnSpace);
         }

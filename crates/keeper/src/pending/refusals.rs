@@ -25,7 +25,7 @@ impl Refusals {
         match result {
             Ok(_) => self.recovered_at = self.recovered_at.or(Some(now)),
             Err(Refusal::Busy) => self.busy_at = Some(now),
-            Err(Refusal::TooLarge) => {}
+            Err(Refusal::TooLarge | Refusal::NoSpace) => {}
             Err(Refusal::NoLeader | Refusal::TimedOut) => {
                 (self.unanswered_at, self.recovered_at) = (Some(now), None)
             }

@@ -122,6 +122,16 @@ fn a_full_disk_refuses_puts_and_is_freed_by_deletes() {
     assert_eq!(rig.rows(), 3);
 }
 
+#[test]
+fn a_critical_disk_with_nothing_to_clean_takes_deletes() {
+    let mut rig = Rig::new(FOREVER);
+    rig.write_all([put("a", "kept")]);
+    (rig.low_on_space, rig.room.is_critical) = (true, true);
+    rig.settle();
+    rig.write_all([delete("a", "")]);
+    assert_eq!(rig.value_at("a", 0), Ok(None));
+}
+
 /// Counts lookups and scanned rows.
 pub struct Counting(pub Snapshot, pub Cell<usize>);
 

@@ -7,6 +7,8 @@ mod crashes;
 #[cfg(test)]
 mod fitness_scripts;
 #[cfg(test)]
+mod full_disks;
+#[cfg(test)]
 mod leader_transfers;
 #[cfg(test)]
 mod liars;

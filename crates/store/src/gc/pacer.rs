@@ -61,6 +61,9 @@ pub(crate) struct Pacer {
     last_run: Option<SystemTime>,
     /// While space is low: the slot at which the present pass over the log ends.
     squeeze_to: Slot,
+    /// That pass rests while no disk is low. Were it to end, it would not begin again for the
+    /// garbage that it had yet to reach.
+    is_tight: bool,
     /// The same for a pass that was asked for.
     pass_to: Slot,
     /// Where that pass next moves the trim point, by which its progress is told.
@@ -80,6 +83,8 @@ pub(crate) struct Run {
     pub history_bytes: u64,
     /// Whether any node is low on space.
     pub is_tight: bool,
+    /// Whether puts were refused, and no client would have to wait for a pass.
+    pub is_room_wanted: bool,
 }
 
 impl Pacer {
@@ -95,6 +100,7 @@ impl Pacer {
             history_bytes: 0,
             last_run: None,
             squeeze_to: Slot(0),
+            is_tight: false,
             pass_to: Slot(0),
             pass_step_to: Slot(0),
             fresh_garbage_bytes: garbage_bytes,
@@ -140,12 +146,17 @@ impl Pacer {
     }
 
     /// Begins, goes on with or ends a pass that ignores the aim. `end` is the log's end.
-    pub fn squeeze(&mut self, low_on_space: bool, totals: Totals, end: Slot) {
+    pub fn squeeze(&mut self, run: Run, totals: Totals, end: Slot) {
         // Less than this would not free a file.
         let worthwhile = self.options.segment_bytes;
-        if !low_on_space || self.garbage_bytes(totals) < worthwhile / 4 {
+        let fresh_bytes_min = if run.is_room_wanted { worthwhile / 4 } else { worthwhile };
+        self.is_tight = run.is_tight;
+        if self.garbage_bytes(totals) < worthwhile / 4 {
             self.squeeze_to = Slot(0);
-        } else if !self.is_squeezing() && self.fresh_garbage_bytes >= worthwhile {
+        } else if run.is_tight
+            && !self.is_squeezing()
+            && self.fresh_garbage_bytes >= fresh_bytes_min
+        {
             (self.squeeze_to, self.fresh_garbage_bytes) = (end, 0);
         }
     }
@@ -218,8 +229,8 @@ impl Pacer {
         self.ceiling.saturating_sub(totals.live_bytes) / MARGIN_DIVISOR
     }
 
-    fn is_squeezing(&self) -> bool {
-        self.cursor < self.squeeze_to
+    pub fn is_squeezing(&self) -> bool {
+        self.is_tight && self.cursor < self.squeeze_to
     }
 
     fn owed_max(&self) -> i64 {
@@ -252,7 +263,14 @@ mod tests {
         let options = Options::new(Default::default(), Default::default(), &tuning);
         let mut gc_pacer = Pacer::new(options, before);
         let now = SystemTime::UNIX_EPOCH;
-        gc_pacer.count(Run { now, before, after, history_bytes: 0, is_tight: false });
+        gc_pacer.count(Run {
+            now,
+            before,
+            after,
+            history_bytes: 0,
+            is_tight: false,
+            is_room_wanted: false,
+        });
         assert!(gc_pacer.clients_must_wait(after));
         assert!(gc_pacer.owed_bytes() <= after.log_bytes);
     }

@@ -40,6 +40,7 @@ impl Rewriter {
         &mut self,
         run: Run,
         chunk: Option<Chunk>,
+        has_room: bool,
         tx: &mut Transaction,
     ) -> Result<Vec<Proposal>> {
         assert!(chunk.is_none() || !self.is_busy());
@@ -47,12 +48,12 @@ impl Rewriter {
         self.earn_credit(run.now);
         tx.allow_garbage(self.pacer.budget(run.after).garbage_bytes_max);
         let mut batches = Vec::new();
-        if let Some(chunk) = chunk.or(self.unfinished.take()) {
+        if let Some(chunk) = chunk.or(self.unfinished.take_if(|_| has_room)) {
             self.rewrite_chunk(chunk, tx, &mut batches)?;
             meters::cleaned_bytes(self.options.shard.0)
                 .inc_by(batches.iter().map(|it| it.weight() as u64).sum());
         }
-        self.pacer.squeeze(run.is_tight, tx.totals(), tx.slot());
+        self.pacer.squeeze(run, tx.totals(), tx.slot());
         Ok(batches)
     }
 

@@ -17,13 +17,21 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
+use super::headroom::Headroom;
 use super::tables::{Label, Run, Tables, read_label};
 use super::tree::{self, Tree};
 use super::{Checkpoint, Index, Mark, Memtable};
-use crate::{Cache, Error, Result};
+use crate::{Cache, Error, Options, Result};
 
 /// Every lookup visits every run, so past this many, checkpoints wait for merges.
 const UNMERGED_RUNS_MAX: usize = 24;
+
+/// While merges have no room they wait only past this many, since it takes checkpoints to finish
+/// the pass that frees the old tree. The library counts a level's runs in one byte.
+const UNMERGED_RUNS_LIMIT: usize = 240;
+
+/// Room for a checkpoint without rows, and for a new tree.
+const TABLE_BYTES_MIN: u64 = 64 << 10;
 
 pub struct LsmIndex {
     saver: Mutex<Option<Worker<(Memtable, Mark)>>>,
@@ -34,6 +42,7 @@ pub struct LsmIndex {
 struct Common {
     path: PathBuf,
     cache: Cache,
+    headroom: Headroom,
     /// No number is used twice: a table that outlives its tree may still delete its own path.
     next_number: AtomicU64,
     /// Young first.
@@ -73,11 +82,12 @@ struct Worker<J> {
 }
 
 impl LsmIndex {
-    pub fn new(path: PathBuf, cache: Cache) -> Result<Self> {
+    pub fn new(path: PathBuf, options: &Options) -> Result<Self> {
         fs::create_dir_all(&path)?;
         let common = Common {
+            headroom: Headroom::new(&path, options),
             path,
-            cache,
+            cache: options.cache.clone(),
             next_number: AtomicU64::new(0),
             trees: Mutex::default(),
             latest: Mutex::new(Err(Error::Replaced)),
@@ -104,8 +114,8 @@ impl LsmIndex {
             common: common.clone(),
         };
         *common.freer.lock() = Some(Worker::spawn("index-free", common.clone(), |_, _| Ok(()))?);
-        let worker = Worker::spawn("index-save", common, move |(memtable, mark), _| {
-            saver.save(memtable, mark)
+        let worker = Worker::spawn("index-save", common, move |(memtable, mark), stop| {
+            saver.save(memtable, mark, stop)
         })?;
         *self.saver.lock() = Some(worker);
         Ok(tables)
@@ -171,10 +181,14 @@ impl Index for LsmIndex {
 }
 
 impl Saver {
-    fn save(&mut self, memtable: Memtable, mark: Mark) -> Result<()> {
-        while self.young.tree.unmerged_runs() >= UNMERGED_RUNS_MAX {
+    fn save(&mut self, memtable: Memtable, mark: Mark, stop: &AtomicBool) -> Result<()> {
+        while self.must_wait_for_merges() && !stop.load(Ordering::Relaxed) {
             self.common.latest.lock().clone()?;
             thread::sleep(Duration::from_millis(10));
+        }
+        // A table lists its blocks by their keys, so it holds a long key twice.
+        if !self.common.headroom.wait_for(|| 2 * memtable.bytes() + TABLE_BYTES_MIN, stop) {
+            return Ok(());
         }
         self.label.mark = mark;
         let beneath = self.old.as_ref().map(|old| old.tree.runs());
@@ -185,6 +199,13 @@ impl Saver {
         }
         self.young.merger.send(Merge::WhatIsDue);
         self.common.publish()
+    }
+
+    fn must_wait_for_merges(&self) -> bool {
+        let (tree, headroom) = (&self.young.tree, &self.common.headroom);
+        let can_merge = || headroom.free_bytes() >= headroom.to_merge_some(tree.bytes_on_disk());
+        let runs = tree.unmerged_runs();
+        runs >= UNMERGED_RUNS_LIMIT || runs >= UNMERGED_RUNS_MAX && can_merge()
     }
 
     fn grow_old(&mut self) -> Result<()> {
@@ -208,15 +229,22 @@ impl Saver {
 impl Tended {
     fn new(common: &Arc<Common>, tree: Tree, first: Merge) -> Result<Self> {
         let (publisher, merged) = (common.clone(), tree.clone());
+        let headroom = common.headroom.clone();
         let merger =
             Worker::spawn("index-merge", common.clone(), move |merge, stop| match merge {
                 Merge::WhatIsDue => {
-                    while !stop.load(Ordering::Relaxed) && merged.merge_some()? {
+                    let needed_bytes = || headroom.to_merge_some(merged.bytes_on_disk());
+                    while headroom.merge(needed_bytes, stop, || merged.merge_some())? == Some(true)
+                    {
                         publisher.publish()?;
                     }
                     Ok(())
                 }
-                Merge::All => merged.merge_all().and_then(|()| publisher.publish()),
+                Merge::All => {
+                    let needed_bytes = || headroom.to_merge_all(merged.bytes_on_disk());
+                    let done = headroom.merge(needed_bytes, stop, || merged.merge_all())?;
+                    done.map_or(Ok(()), |()| publisher.publish())
+                }
             })?;
         merger.send(first);
         Ok(Self { tree, merger })
@@ -235,7 +263,7 @@ impl Common {
     }
 
     fn open(&self, number: u64) -> Result<Tree> {
-        Tree::open(&self.path, number, self.cache.clone())
+        Tree::open(&self.path, number, self.cache.clone(), self.headroom.clone())
     }
 
     /// Makes a tree that holds nothing but its label.
@@ -267,7 +295,7 @@ impl Common {
                 freer.send(runs);
             }
         };
-        Tables::new(trees.iter().flat_map(Tree::runs).collect(), free).map(Arc::new)
+        Tables::new(&Vec::from_iter(trees.iter().map(Tree::runs)), free).map(Arc::new)
     }
 
     fn publish(self: &Arc<Self>) -> Result<()> {

@@ -73,8 +73,8 @@ impl Checkpoint for Saved {
         self.mark.chain.end()
     }
 
-    fn bytes_on_disk(&self) -> u64 {
-        0
+    fn size(&self) -> crate::IndexSize {
+        Default::default()
     }
 
     fn get(&self, key: &[u8], _: Wait) -> Result<Option<Row>> {

@@ -4,6 +4,7 @@
 //! index needs no journal, no transactions and no versions of a key: only whole checkpoints.
 
 mod digests;
+mod headroom;
 mod inputs;
 mod lanes;
 mod lsm;
@@ -25,7 +26,7 @@ pub use memory::MemoryIndex;
 pub use crate::memtable::Memtable;
 use crate::merge::{KeyRange, Layer};
 use crate::totals::Totals;
-use crate::{Result, Row, Wait};
+use crate::{IndexSize, Result, Row, Wait};
 
 pub trait Index: Send + Sync {
     /// The last checkpoint that reached the disk, if any did.
@@ -52,7 +53,7 @@ pub trait Checkpoint: Send + Sync {
     /// whose trim point lies higher moves it up to that checkpoint's end.
     fn forgotten_below(&self) -> Slot;
 
-    fn bytes_on_disk(&self) -> u64;
+    fn size(&self) -> IndexSize;
 
     fn get(&self, key: &[u8], wait: Wait) -> Result<Option<Row>>;
 

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::table::TableReader;
 use super::{Checkpoint, Mark, lanes};
 use crate::merge::{KeyRange, Layer};
-use crate::{Error, Result, Row, Wait};
+use crate::{Error, IndexSize, Result, Row, Wait};
 
 /// Rows' keys are stored after this byte, which also allows for the empty key.
 const ROW: u8 = 0;
@@ -50,14 +50,25 @@ pub struct Tables {
     /// Newest first.
     runs: Vec<Run>,
     pub label: Label,
+    size: IndexSize,
     free: Box<dyn Fn(Vec<Run>) + Send + Sync>,
 }
 
 impl Tables {
-    /// `free` gets the runs back when nobody reads them any more.
-    pub fn new(runs: Vec<Run>, free: impl Fn(Vec<Run>) + Send + Sync + 'static) -> Result<Self> {
+    /// `trees` are young first. `free` gets their runs back when nobody reads them any more.
+    pub fn new(
+        trees: &[Vec<Run>],
+        free: impl Fn(Vec<Run>) + Send + Sync + 'static,
+    ) -> Result<Self> {
+        let (runs, old) = (trees.concat(), trees.get(1).map_or(&[][..], Vec::as_slice));
+        let bytes = |runs: &[Run]| runs.iter().flatten().map(|table| table.bytes_on_disk()).sum();
+        let size = IndexSize {
+            young_bytes: bytes(&trees[0]),
+            old_bytes: bytes(old),
+            old_live_bytes: read_label(old)?.map_or(0, |label| label.mark.totals.live_bytes),
+        };
         let label = read_label(&runs)?.ok_or(Error::damaged("the index has lost its label"))?;
-        Ok(Self { runs, label, free: Box::new(free) })
+        Ok(Self { runs, label, size, free: Box::new(free) })
     }
 }
 
@@ -76,8 +87,8 @@ impl Checkpoint for Tables {
         self.label.young_since
     }
 
-    fn bytes_on_disk(&self) -> u64 {
-        self.runs.iter().flatten().map(|table| table.bytes_on_disk()).sum()
+    fn size(&self) -> IndexSize {
+        self.size
     }
 
     fn get(&self, key: &[u8], wait: Wait) -> Result<Option<Row>> {

@@ -9,9 +9,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use lsm_tree::compaction::filter::Context;
 use lsm_tree::compaction::{CompactionFilter, Factory, ItemAccessor, Leveled, Verdict};
 use lsm_tree::config::{HashRatioPolicy, PinningPolicy, RestartIntervalPolicy};
-use lsm_tree::{AbstractTree, AnyTree, Config, SeqNo, SequenceNumberCounter, Table};
+use lsm_tree::{AbstractTree, AnyTree, Config, SeqNo, SequenceNumberCounter, Table, TableId};
 use parking_lot::Mutex;
 
+use super::headroom::Headroom;
 use super::inputs::{Inputs, Readers};
 use super::table::TableReader;
 use super::tables::{
@@ -31,6 +32,8 @@ pub struct Tree {
     pub number: u64,
     tree: AnyTree,
     forgetter: Forgetter,
+    /// Held while a run is added, whose tables are not yet listed.
+    adding: Arc<Mutex<()>>,
     cache: Cache,
     inputs: Arc<Inputs>,
     /// As of the last change whose tables have been verified.
@@ -41,6 +44,10 @@ pub struct Tree {
 struct Filter {
     forgetter: Forgetter,
     inputs: AssertUnwindSafe<Arc<Inputs>>,
+    /// The filter sees every row, so it can end a merge that has run out of room.
+    headroom: AssertUnwindSafe<Headroom>,
+    /// Since it last looked at the disk.
+    passed_bytes: u64,
 }
 
 /// Once switched on, turns the marks of deleted rows into tombstones, for a merge to drop.
@@ -49,7 +56,7 @@ struct Forgetter(Arc<AtomicBool>);
 
 impl Tree {
     /// Creates the tree if it is not there.
-    pub fn open(parent: &Path, number: u64, cache: Cache) -> Result<Self> {
+    pub fn open(parent: &Path, number: u64, cache: Cache, headroom: Headroom) -> Result<Self> {
         let path = path(parent, number);
         let is_new = !path.join("current").try_exists().map_err(read_error)?;
         if !is_new {
@@ -60,7 +67,9 @@ impl Tree {
         let seqno = SequenceNumberCounter::default();
         let forgetter = Forgetter::default();
         let tree = Config::new(&path, seqno.clone(), SequenceNumberCounter::default())
-            .with_compaction_filter_factory(Some(Arc::new(Filter::new(&forgetter, &inputs))))
+            .with_compaction_filter_factory(Some(Arc::new(Filter::new(
+                &forgetter, &inputs, &headroom,
+            ))))
             // With its file kept open, a table outlives the removal of its tree.
             .use_descriptor_table(None)
             // A `TableReader` does the reading. It holds filters and block indexes, each in one piece.
@@ -76,7 +85,8 @@ impl Tree {
             .map_err(|error| if is_new { error.into() } else { read_error(error) })?;
         seqno.set(tree.get_highest_seqno().map_or(0, |highest| highest + 1));
         _ = fs::create_dir(path.join(digests::FOLDER));
-        let tree = Self { number, tree, forgetter, cache, inputs, runs: Arc::default() };
+        let (adding, runs) = Default::default();
+        let tree = Self { number, tree, forgetter, adding, cache, inputs, runs };
         tree.refresh(&mut tree.inputs.readers.lock())?;
         Ok(tree)
     }
@@ -104,12 +114,17 @@ impl Tree {
         Ok(())
     }
 
+    pub fn bytes_on_disk(&self) -> u64 {
+        self.tree.current_version().iter_tables().map(|table| table.metadata.file_size).sum()
+    }
+
     pub fn unmerged_runs(&self) -> usize {
         self.tree.l0_run_count()
     }
 
     /// Adds one run, durably, and all or nothing. `beneath` is the old tree, if any.
     pub fn add(&self, memtable: &Memtable, label: &Label, beneath: &[Run]) -> Result<()> {
+        let _adding = self.adding.lock();
         let mut run = self.tree.ingestion()?;
         for (key, row) in memtable.packed() {
             let key = encode_key(key);
@@ -130,7 +145,7 @@ impl Tree {
     pub fn merge_some(&self) -> Result<bool> {
         let before = self.tree.current_version().id();
         let strategy = Leveled::default().with_table_target_size(TABLE_BYTES / 2);
-        self.end_merge(self.tree.compact(Arc::new(strategy), KEEP_NO_VERSIONS))?;
+        self.merge(|| self.tree.compact(Arc::new(strategy), KEEP_NO_VERSIONS))?;
         Ok(self.tree.current_version().id() != before)
     }
 
@@ -138,7 +153,7 @@ impl Tree {
     pub fn merge_all(&self) -> Result<()> {
         if self.remembers_deletes()? {
             self.forgetter.0.store(true, Ordering::Relaxed);
-            self.end_merge(self.tree.major_compact(TABLE_BYTES, KEEP_NO_VERSIONS))?;
+            self.merge(|| self.tree.major_compact(TABLE_BYTES, KEEP_NO_VERSIONS))?;
         }
         Ok(())
     }
@@ -148,18 +163,42 @@ impl Tree {
         Ok(find(&self.runs(), CANARY_KEY, Wait::ForDisk)?.is_some())
     }
 
-    fn end_merge(&self, merged: lsm_tree::Result<()>) -> Result<()> {
+    fn merge(&self, merge: impl FnOnce() -> lsm_tree::Result<()>) -> Result<()> {
+        let newest = self.tree.current_version().iter_tables().map(Table::id).max();
+        let merged = merge();
         if matches!(&merged, Err(lsm_tree::Error::Io(error)) if is_device_fault(error)) {
             self.inputs.verify_all()?;
+        }
+        let merged = merged.map_err(Error::from);
+        if merged.as_ref().is_err_and(Error::is_disk_full) {
+            self.remove_unlisted_after(newest)?;
         }
         merged?;
         self.refresh(&mut self.inputs.readers.lock())
     }
+
+    /// The library leaves the tables of a failed merge where they are, until it is opened again.
+    fn remove_unlisted_after(&self, newest: Option<TableId>) -> Result<()> {
+        let (_adding, version) = (self.adding.lock(), self.tree.current_version());
+        let is_left = |id| Some(id) > newest && version.iter_tables().all(|it| it.id() != id);
+        for entry in fs::read_dir(self.tree.tree_config().path.join("tables"))? {
+            let entry = entry?;
+            if entry.file_name().to_str().and_then(|name| name.parse().ok()).is_some_and(is_left) {
+                _ = fs::remove_file(entry.path());
+            }
+        }
+        Ok(())
+    }
 }
 
 impl Filter {
-    fn new(forgetter: &Forgetter, inputs: &Arc<Inputs>) -> Self {
-        Self { forgetter: forgetter.clone(), inputs: AssertUnwindSafe(inputs.clone()) }
+    fn new(forgetter: &Forgetter, inputs: &Arc<Inputs>, headroom: &Headroom) -> Self {
+        Self {
+            forgetter: forgetter.clone(),
+            inputs: AssertUnwindSafe(inputs.clone()),
+            headroom: AssertUnwindSafe(headroom.clone()),
+            passed_bytes: 0,
+        }
     }
 }
 
@@ -169,13 +208,19 @@ impl Factory for Filter {
     }
 
     fn make_filter(&self, _: &Context) -> Box<dyn CompactionFilter> {
-        Box::new(Self::new(&self.forgetter, &self.inputs))
+        Box::new(Self::new(&self.forgetter, &self.inputs, &self.headroom))
     }
 }
 
 impl CompactionFilter for Filter {
     fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> lsm_tree::Result<Verdict> {
-        let forget = self.forgetter.0.load(Ordering::Relaxed) && item.value()? == DELETED;
+        let value = item.value()?;
+        self.passed_bytes += (item.key().len() + value.len()) as u64;
+        if self.passed_bytes >= self.headroom.step_bytes() {
+            self.passed_bytes = 0;
+            self.headroom.check_merge()?;
+        }
+        let forget = self.forgetter.0.load(Ordering::Relaxed) && value == DELETED;
         Ok(if forget { Verdict::Remove } else { Verdict::Keep })
     }
 

@@ -166,6 +166,7 @@ impl Rig {
             now: self.now,
             low_on_space: self.low_on_space,
             standby_low_on_space: false,
+            room: Default::default(),
         }
     }
 

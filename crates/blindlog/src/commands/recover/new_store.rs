@@ -108,6 +108,7 @@ impl<'a> NewStore<'a> {
                 now: SystemTime::now(),
                 low_on_space: false,
                 standby_low_on_space: false,
+                room: Default::default(),
             })?;
             if executed.is_empty() {
                 drop(executor);

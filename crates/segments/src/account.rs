@@ -1,0 +1,33 @@
+//! An [`Account`] adds up what the logs on one disk take of it, so that they share one quota.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+/// Clones share it.
+#[derive(Clone, Debug, Default)]
+pub struct Account(Arc<Mutex<BTreeMap<u64, Claim>>>);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Claim {
+    /// What a quota counts.
+    pub used_bytes: u64,
+    /// Free space that must be left alone, because cleaning will need it.
+    pub owed_bytes: u64,
+}
+
+impl Account {
+    /// Replaces the claim of one log, and returns the total.
+    pub fn post(&self, log: impl Into<u64>, claim: Claim) -> Claim {
+        self.0.lock().insert(log.into(), claim);
+        self.total()
+    }
+
+    pub fn total(&self) -> Claim {
+        self.0.lock().values().fold(Claim::default(), |sum, claim| Claim {
+            used_bytes: sum.used_bytes + claim.used_bytes,
+            owed_bytes: sum.owed_bytes + claim.owed_bytes,
+        })
+    }
+}

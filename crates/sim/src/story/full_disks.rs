@@ -1,0 +1,146 @@
+//! Disks that fill up and stay full, while clients go on. A write that finds no room fails the run.
+
+use config::Tuning;
+use paxos::Sharing;
+
+use super::Story;
+use super::scripts::{MS, calm};
+use crate::context::Node;
+use crate::oracle::Operation;
+
+const RESERVE_BYTES: u64 = 48_000;
+const RECORD_BYTES: usize = 900;
+
+/// Nothing is ever put here, so deleting it only takes a slot.
+const ABSENT_KEY: u8 = 150;
+
+#[derive(Clone, Copy, Debug)]
+enum Small {
+    Keepers,
+    Acceptors,
+}
+
+#[test]
+fn full_acceptors_refuse_puts_and_serve_all_else() {
+    every_kind(Small::Acceptors);
+}
+
+#[test]
+fn full_keepers_refuse_puts_and_serve_all_else() {
+    every_kind(Small::Keepers);
+}
+
+fn every_kind(small: Small) {
+    for sharing in [Sharing::Ssms, Sharing::Shamir] {
+        for separate_value_bytes in [1024, 100] {
+            eprintln!("{small:?}, {sharing:?}, values from {separate_value_bytes} bytes");
+            let mut story = with_small_disks(small, sharing, separate_value_bytes);
+            let saved = story.fill();
+            story.require_refused_puts_to_take_no_slot(saved);
+            for _ in 0..2 {
+                story.flood(saved);
+                story.require_reads_after_a_failover();
+            }
+            story.delete(saved / 2..saved);
+            story.require("puts to resume", |world| {
+                let put = Operation::Put { key: saved - 1, bytes: RECORD_BYTES };
+                world.keepers[0].call(Some(put), &mut world.cx);
+                world.cx.oracle.history.latest().revision_of(saved - 1) > 0
+            });
+        }
+    }
+}
+
+fn with_small_disks(small: Small, sharing: Sharing, separate_value_bytes: usize) -> Story {
+    let tuning = Tuning {
+        segment_bytes: 2000,
+        batch_bytes_max: 2000,
+        reserve_bytes: RESERVE_BYTES,
+        separate_value_bytes,
+        ..Tuning::default()
+    };
+    let mut story = calm(tuning, |scenario| {
+        scenario.sharing = sharing;
+        scenario.store.gc_job_bytes = 1000;
+    });
+    story.require_service("the first start");
+    let world = &mut story.world;
+    world.cx.oracle.history.may_lack_space = true;
+    let (machines, room_bytes) = match (small, sharing) {
+        (Small::Keepers, _) => {
+            (Vec::from_iter(world.keepers.iter().map(|it| &it.machine)), 100_000)
+        }
+        (Small::Acceptors, _) => (
+            Vec::from_iter(world.acceptors.iter().map(|it| &it.machine)),
+            if sharing == Sharing::Ssms { 45_000 } else { 100_000 },
+        ),
+    };
+    machines.iter().for_each(|it| it.disk.set_capacity(RESERVE_BYTES + room_bytes));
+    story
+}
+
+impl Story {
+    fn send(&mut self, operation: Operation) {
+        let leader = usize::from(self.leader().0);
+        self.world.keepers[leader].call(Some(operation), &mut self.world.cx);
+    }
+
+    fn has_record(&self, key: u8) -> bool {
+        self.world.cx.oracle.history.latest().revision_of(key) > 0
+    }
+
+    /// Returns the first key that is refused for good.
+    fn fill(&mut self) -> u8 {
+        let is_refused = |&key: &u8| {
+            !(0..40).any(|_| {
+                self.send(Operation::Put { key, bytes: RECORD_BYTES });
+                self.wait(50 * MS);
+                self.has_record(key)
+            })
+        };
+        let saved = (0..ABSENT_KEY).find(is_refused).expect("the disks fill up");
+        assert!(saved > 30, "only {saved} records fitted");
+        saved
+    }
+
+    fn require_refused_puts_to_take_no_slot(&mut self, key: u8) {
+        let end = self.world.cx.oracle.votes.end();
+        for _ in 0..50 {
+            self.send(Operation::Put { key, bytes: RECORD_BYTES });
+            self.wait(10 * MS);
+        }
+        assert_eq!(self.world.cx.oracle.votes.end(), end);
+    }
+
+    /// Sends several reserves' worth of commands that free nothing, faster than they can be cleaned.
+    fn flood(&mut self, new_key: u8) {
+        for _ in 0..600 {
+            for _ in 0..10 {
+                self.send(Operation::Delete { keys: ABSENT_KEY..ABSENT_KEY + 1 });
+            }
+            self.send(Operation::Put { key: new_key, bytes: RECORD_BYTES });
+            self.wait(2 * MS);
+        }
+    }
+
+    fn require_reads_after_a_failover(&mut self) {
+        let (old, since) = (self.leader(), self.world.cx.now);
+        self.world.kill(Node::Keeper(old));
+        let other = usize::from(old.0 + 1) % 3;
+        self.require("a read after a failover", |world| {
+            world.call(other, false);
+            world.keepers[other].served[1] > since
+        });
+        self.world.start(Node::Keeper(old));
+    }
+
+    fn delete(&mut self, keys: std::ops::Range<u8>) {
+        for key in keys.rev() {
+            self.require("a delete to get through", |world| {
+                let delete = Operation::Delete { keys: key..key + 1 };
+                world.keepers[0].call(Some(delete), &mut world.cx);
+                world.cx.oracle.history.latest().revision_of(key) == 0
+            });
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! The account of a keeper's disk. Its free space is spoken for in this order, from the last byte up:
+//!
+//! | part | size | with less free |
+//! |---|---|---|
+//! | for entries in flight | an eighth of the reserve | no more is proposed or fetched |
+//! | for checkpoints | another eighth | merges are given up |
+//! | for cleaning | another quarter, and what the indexes are owed | clients wait for the cleaning |
+//! | for deletes | half of the reserve | puts are refused |
+//! | a margin | a quarter to a half of all the above | a keeper that is only joining takes no more |
+//!
+//! A pass over the headers builds a second index before it drops the first, so an index is *owed*
+//! the room for that. Shards share the disk, so each leaves alone what any of them is owed.
+
+use paxos::Room;
+use segments::Claim;
+
+use crate::Options;
+
+/// The largest merge of the young tree: a table of 64 MiB, and the ten or so that lie beneath it.
+pub(crate) const MERGE_BYTES_MAX: u64 = 1 << 30;
+
+/// The size of an index on the disk.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct IndexSize {
+    pub young_bytes: u64,
+    pub old_bytes: u64,
+    /// The live bytes of the headers when the old tree was last added to.
+    pub old_live_bytes: u64,
+}
+
+/// How one shard's store stands.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Space {
+    /// How much more it can take, and still be a good way from low.
+    pub ample_bytes: u64,
+    pub is_low: bool,
+    pub room: Room,
+}
+
+impl IndexSize {
+    /// How much more room cleaning may need, on this pass or a later one. `live_bytes` are the
+    /// headers' now, and `unsaved_bytes` of rows have yet to reach the young tree.
+    pub(crate) fn owed_bytes(self, live_bytes: u64, unsaved_bytes: u64) -> u64 {
+        if self.young_bytes == 0 {
+            return 0;
+        }
+        let (young, old) = (self.young_bytes + unsaved_bytes, self.old_bytes);
+        // The young tree holds copies of old rows, and new ones. A row takes at most twice what it
+        // does in its header, if its key is so long that it has a block to itself.
+        let inserted = young.min(2 * live_bytes.saturating_sub(self.old_live_bytes));
+        let whole = young.max(old + inserted);
+        2 * whole + whole.min(MERGE_BYTES_MAX) - (self.young_bytes + old)
+    }
+}
+
+impl Space {
+    /// `total` is that of all shards on the disk.
+    pub fn new(options: &Options, free_bytes: u64, total: Claim) -> Self {
+        let (reserve, Claim { used_bytes: used, owed_bytes: owed }) =
+            (options.reserve_bytes, total);
+        let quota = options.quota_bytes.unwrap_or(u64::MAX);
+        // Equal disks differ by what each has yet to trim, which is a few files.
+        let margin = |of: u64| (options.value_file_bytes * 4).clamp(of / 4, of / 2);
+        let on_disk = free_bytes.saturating_sub(reserve + owed + margin(reserve + owed));
+        Self {
+            ample_bytes: on_disk.min((quota - margin(quota)).saturating_sub(used)),
+            is_low: free_bytes < reserve + owed || used > quota,
+            room: Room {
+                is_critical: free_bytes < reserve / 2 + owed
+                    || used > quota.saturating_add(reserve / 2),
+                bytes: free_bytes.saturating_sub(reserve / 8),
+            },
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GIB: u64 = 1 << 30;
+
+    #[test]
+    fn a_pass_spends_what_the_index_is_owed_and_no_more() {
+        for copied in [1, 9, 18] {
+            let size =
+                IndexSize { young_bytes: copied * GIB, old_bytes: 18 * GIB, old_live_bytes: 40 };
+            assert_eq!(size.owed_bytes(40, 0), (19 - copied) * GIB);
+        }
+        let only_young = IndexSize { young_bytes: 18 * GIB, ..IndexSize::default() };
+        assert_eq!(only_young.owed_bytes(40 * GIB, 0), 19 * GIB);
+    }
+
+    #[test]
+    fn a_shard_leaves_alone_what_its_neighbours_are_owed() {
+        let options = Options::new(Default::default(), Default::default(), &Default::default());
+        let claim = Claim { used_bytes: 0, owed_bytes: GIB };
+        let space = |shard: u8| Space::new(&options, 2 * GIB, options.account.post(shard, claim));
+        assert!(!space(0).is_low);
+        assert!(space(1).is_low && space(0).room.is_critical);
+    }
+}

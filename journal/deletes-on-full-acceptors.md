@@ -1,0 +1,38 @@
+# Deletes on full acceptors stopped the log (ST1)
+
+**How it showed.** Seven acceptors were low on space, and an operator deleted small records, as the runbook says to. After half a million
+deletes nothing committed again. After a failover nothing could be read either.
+
+**Cause.** A delete adds header bytes, and they come back only when a pass over the log reaches them. Low space stopped only puts, so
+deletes spent the reserve. Then the acceptors turned away every slot alike, also those that would have freed them. Each refused put took a slot too.
+
+**Fix.** Every acceptor tells the leader its `Room`, and the leader goes by the fifth best, so two liars change nothing.
+
+- Under half of the reserve, clients' commands are refused while a pass is under way. If there is too little garbage for a pass they go on,
+  since only they can make more: one header segment's worth starts the next pass. The last of the room is the pass's alone.
+- The leader proposes at most a quarter of the room in each heartbeat, cleaning included, and counts the last quarter of the reserve as no room.
+  Acceptors take shares down to the last eighth. So what is in flight fits, and so does the slot that a new leader must commit.
+- A refused command is answered at once, without a slot.
+- A pass that low space began rests when there is room again, and does not forget where it was to end. Refused puts used to make the garbage
+  that began the next one. Now a quarter of a segment of other garbage is enough while puts are refused.
+- If a write finds the disk full all the same, the acceptor closes that shard and opens it again a second later.
+
+**The reserve at 2 TB and 250 million records.** The headers are 40 GB, or 13 GB on each acceptor (40 with `shamir`). Clients are held with 512 MiB
+left, beyond a sixteenth of the headers. The leader stops at 256 MiB. From the one to the other a pass needs:
+
+| what | at most, with `shamir` |
+|---|---|
+| Rewritten and not yet trimmed: a header segment, and the one that is partly trimmed | 16 MiB |
+| A window in flight, for all shards together | 64 MiB |
+| The last command that was let in | 40 MiB |
+| A file of values being compacted | 64 MiB |
+| Together, of 256 | 184 MiB |
+| New padding: on average 2 KiB for each 2,048 of the 500 million rows | 0.5 GB, of 2.5 set aside (0.8 with `ssms`) |
+
+None of the first four grows with the data. Each further shard adds 16 + 40 + 64 MiB if all peak at once, and a third of that with `ssms`;
+the leaders then slow down until the compactions end. Refused puts, which could take 0.8 GB during a pass, now take nothing.
+
+**Tests.** `TestDeletesDoNotSpendTheAcceptorsReserve`, `TestNodesWithoutAByteFreeKeepRunningAndStartAgain`, and in the simulator `story::full_disks`.
+
+**Cost.** An acceptor is low 0.8 GB sooner at that size (2.5 with `shamir`). After about half a reserve of deletes, further ones are told to retry
+for up to one pass: ten minutes for 40 GB at 64 MiB/s. `Confirmed` and the keepers' messages changed, within version 8 of the peer protocol.

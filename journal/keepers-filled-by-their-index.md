@@ -1,0 +1,29 @@
+# Keepers filled their disks with their own index (ST2)
+
+**How it showed.** Three keepers were low on space, and clients retried their puts. Within minutes all three ended with `the disk is full`,
+and so did every later start.
+
+**Cause.** The reserve allowed for one more index. But low space starts a pass, which builds a second index, while the old tree is merged into
+a third. Nothing slowed the pass or put off a merge, a full disk in a merge was fatal, and each start began the same merge.
+
+**Fix.** One account for each disk, across its shards (`store/src/space.rs`). It holds what each index is owed: room for two copies and one merge,
+less what it already takes. A pass spends just that, so it brings the disk no nearer to any limit.
+
+- The leader's own room holds clients and rations the pass, [as the acceptors' does](deletes-on-full-acceptors.md).
+- A merge waits until it fits, watches the disk as it goes, and is given up and cleared away at the last quarter of the reserve. Merging the whole
+  old tree may use only what puts could. While merges wait, checkpoints go on, since it takes them to finish the pass.
+- The flusher and the checkpoints wait when their next write does not fit. A standby with an eighth of its reserve left takes no more, and starts over
+  once the leader has trimmed past it. Entries that it has yet to write count: the simulator showed a standby that could not write as far as its
+  checkpoint, and so could not trim.
+- If a write finds the disk full all the same, the keeper opens its store again a second later.
+
+**The reserve at 2 TB and 250 million records.** The index is 18 GB, so 37 are set aside for it: 18 for the old tree, 18 for the young one, and 1 GiB for
+the largest merge of a level (eleven tables of 64 MiB). Rows that wait for a checkpoint count as if they were saved. Clients are held with 512 MiB left beyond that, and the
+leader stops at 128 MiB. In between, the log needs the same 184 MiB as on an acceptor, of 384. After a start the census keeps the log from being trimmed
+for some minutes. A pass then pauses when it has used the room, and goes on after the census.
+
+**Tests.** `TestRetriedPutsDoNotSpendTheKeepersReserve`, `TestDeletesDoNotSpendTheKeepersReserve`, `TestDeletingLongKeysMakesRoomInTwoShards`,
+`TestNodesWithoutAByteFreeKeepRunningAndStartAgain`, and in the simulator `story::full_disks`.
+
+**Cost.** Up to 1 GiB more is set aside for each shard. In the tests' 1 GiB that is a sixth of the records: 1.2 million fit, not 1.45. On a nearly full disk the old tree is not merged, so
+deleted keys stay in it until the next pass ends. The flusher asks for the free space before each write.

@@ -24,6 +24,7 @@ pub type Outcome = Result<Bytes, Rejection>;
 pub struct Rig {
     pub now: SystemTime,
     pub low_on_space: bool,
+    pub room: paxos::Room,
     pub reader: Reader,
     /// The bytes of all batches so far.
     pub logged_bytes: usize,
@@ -55,6 +56,7 @@ impl Rig {
         Self {
             now: SystemTime::UNIX_EPOCH + Duration::from_secs(1_800_000_000),
             low_on_space: false,
+            room: Default::default(),
             gc_scanner: Scanner::new(&executor),
             executor,
             reader,
@@ -81,6 +83,7 @@ impl Rig {
             now: self.now,
             low_on_space: self.low_on_space,
             standby_low_on_space: false,
+            room: self.room,
         };
         let mut replies = Vec::new();
         for executed in self.executor.run(work).unwrap() {
@@ -100,7 +103,13 @@ impl Rig {
             });
             replies.extend(executed.replies.into_iter().map(Result::unwrap));
         }
-        replies.into_iter().map(|reply| records::decode_reply(reply).unwrap()).collect()
+        let mut outcomes =
+            Vec::from_iter(replies.into_iter().map(|reply| records::decode_reply(reply).unwrap()));
+        for &(position, lack) in self.executor.refused() {
+            assert_eq!(lack, store::Lack::Space);
+            outcomes.insert(position, Err(records::Rejection::NoSpace));
+        }
+        outcomes
     }
 
     pub fn commit(&mut self) {

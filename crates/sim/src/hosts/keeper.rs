@@ -21,7 +21,7 @@ use crate::context::{Context, Event, KeeperTask, Node, acceptor_machine, keeper_
 use crate::nemesis::Moment;
 use crate::network::Packet;
 use crate::oracle::Keyring;
-use crate::oracle::{Call, Operation, was_refused_for_space};
+use crate::oracle::{Call, Operation};
 use crate::scenario::CLUSTER;
 
 const SLOW_STEP_BYTES: u64 = 16 << 10;
@@ -432,7 +432,7 @@ impl KeeperHost {
                 }
                 Output::Wrote(request_id, result) => {
                     let waiting = process.waiting.remove(&request_id).expect("one answer each");
-                    let is_served = result.as_ref().is_ok_and(|it| !was_refused_for_space(it));
+                    let is_served = result.is_ok();
                     if is_served {
                         self.served[0] = self.served[0].max(waiting.called_at);
                     }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use keeper::Refusal;
 use parking_lot::Mutex;
-use records::{Records, Rejection, Retention};
+use records::{Records, Retention};
 use store::{Pass, Snapshot, StateMachine, Transaction, View};
 
 use super::model::{CONFIGURE, Model, Operation, REDEAL};
@@ -100,7 +100,10 @@ impl History {
                 assert!(is_its_own, "P4: write {number} got another's answer");
             }
             Err(Refusal::TimedOut) => {}
-            Err(Refusal::NoLeader | Refusal::Busy | Refusal::TooLarge) => {
+            Err(Refusal::NoSpace) if !self.may_lack_space => {
+                panic!("write {number} was refused for space, and no disk lacks any")
+            }
+            Err(Refusal::NoLeader | Refusal::Busy | Refusal::TooLarge | Refusal::NoSpace) => {
                 let write = &mut self.writes[number];
                 assert!(!write.is_applied, "P4: write {number} was refused, yet took effect");
                 write.is_refused = true;
@@ -144,9 +147,7 @@ impl History {
             assert!(!write.is_refused, "P4: write {number} was refused, yet took effect");
             assert!(!write.is_applied, "P4: write {number} took effect twice");
             write.is_applied = true;
-            if !(self.may_lack_space && is_no_space(reply)) {
-                model.check_reply(&write.operation, number, reply.clone());
-            }
+            model.check_reply(&write.operation, number, reply.clone());
             self.path.push((execution, model));
         }
         executions[execution].depth
@@ -184,15 +185,6 @@ impl StateMachine for Signing {
     fn housekeep(&self, tx: &mut Transaction) -> store::Result<()> {
         self.records.housekeep(tx)
     }
-}
-
-/// Whether a write's answer, as the keeper gave it, is no service.
-pub fn was_refused_for_space(answer: &Bytes) -> bool {
-    is_no_space(&answer.slice(size_of::<u64>()..))
-}
-
-fn is_no_space(reply: &Bytes) -> bool {
-    records::decode_reply(reply.clone()) == Some(Err(Rejection::NoSpace))
 }
 
 fn signature(view: &impl View) -> store::Result<usize> {

@@ -50,6 +50,7 @@ Nothing was broken in these searches, `cargo run --release -p model -- <flags>`.
 |---|--:|
 | *seven* `--liars 2` | 979,154 |
 | *seven* `--aided --lone-terms 1` | 2,832,469 |
+| `--liars 1 --terms 3` | 1,589,024 |
 | `--liars 1 --lone-terms 2` | 75,460 |
 | `--liars 1 --restarts 1 --aided` | 2,597,639 |
 | `--restores 1 --terms 1 --repairs 1 --restarts 1 --lone-terms 1` | 969,359 |

@@ -12,3 +12,12 @@ is undone, the branches of the puts that ran are marked, and it is sent again. I
 
 **Cost.** One more commit for the first put under a branch at each keeper, and the new limit. Marks still stay if a put would have been done, and
 then fails at its second try, or its client leaves.
+
+## An independent attempt to break it
+
+**Broke: a transaction that puts `a/b/c` and has a range on `a/`.** Where both are in one shard, its first try asked for marks, and those had its second try rejected.
+So nothing was put, and `a/` was refused for good: 11 of 20 prefixes, with two shards. The guard now rejects such a transaction before any mark, and none of 20 is left.
+`a_put_that_would_make_a_branch_of_its_own_range_asks_for_no_marks` shows it.
+
+**Held: no incomplete range.** Three keepers raced nested transactions under fresh prefixes of four shards, and each keeper was killed in turn. As soon as a key could be
+read, the ranges above it were tried at another keeper. None was answered, and 6,700 were refused as spanning shards.

@@ -8,7 +8,8 @@
 //! Only a put that would be done deserves marks. So a command with puts that lack some goes under a
 //! [`guard`]. If any of those puts runs, the command is undone, and the reply names them.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
+use std::ops::Bound::{Excluded, Unbounded};
 
 use bytes::Bytes;
 use store::{Transaction, View};
@@ -67,11 +68,26 @@ pub(crate) fn check_guard(
     request: &Request,
     is_unmarked: &[bool],
     put: &HashSet<Bytes>,
-) -> Option<Bytes> {
+) -> Result<Option<Bytes>, Rejection> {
     let puts = request.put_keys().into_iter().zip(is_unmarked);
     let to_mark = Vec::from_iter(puts.map(|(key, &is_unmarked)| is_unmarked && put.contains(key)));
-    let reply = || postcard::to_stdvec(&(UNMARKED, &to_mark)).expect("a Vec has room").into();
-    to_mark.contains(&true).then(reply)
+    if !to_mark.contains(&true) {
+        return Ok(None);
+    }
+    // The marks would have such a range rejected at the next try, and would stay all the same.
+    let partitions = BTreeSet::from_iter(put.iter().map(|key| partition_of(key)));
+    let is_branch = |partition: &[u8]| {
+        let next = partitions.range::<[u8], _>((Excluded(partition), Unbounded)).next();
+        next.is_some_and(|next| next.starts_with(partition))
+    };
+    if request.spans().iter().any(|it| !it.end.is_empty() && is_branch(partition_of(it.key))) {
+        return Err(Rejection::SpansShards);
+    }
+    Ok(Some(postcard::to_stdvec(&(UNMARKED, &to_mark)).expect("a Vec has room").into()))
+}
+
+fn partition_of(key: &[u8]) -> &[u8] {
+    &key[..key.iter().rposition(|&byte| byte == b'/').map_or(0, |at| at + 1)]
 }
 
 pub(crate) fn find(branch: Bytes, view: &impl View) -> Result<Bytes, store::Error> {
@@ -91,9 +107,9 @@ pub fn check_range(view: &impl View, key: &[u8], end: &[u8]) -> Result<(), Failu
     if end.is_empty() {
         return Ok(());
     }
-    let length = key.iter().rposition(|&byte| byte == b'/').map_or(0, |at| at + 1);
+    let partition = partition_of(key);
     // No key below a longer partition than this can have been written.
-    if length < crate::KEY_BYTES_MAX && view.get(&mark_branch(&key[..length]))?.is_some() {
+    if partition.len() < crate::KEY_BYTES_MAX && view.get(&mark_branch(partition))?.is_some() {
         return Err(Rejection::SpansShards.into());
     }
     Ok(())

@@ -105,7 +105,7 @@ impl Records {
             Request::Compact(compact) => rejection::accept(&writing.compact(compact)?),
         };
         if let Some((is_unmarked, put)) = is_unmarked.zip(writing.put_keys.take())
-            && let Some(reply) = branch::check_guard(&request, &is_unmarked, &put)
+            && let Some(reply) = branch::check_guard(&request, &is_unmarked, &put)?
         {
             tx.discard();
             return Ok(reply);

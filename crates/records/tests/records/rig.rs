@@ -25,6 +25,8 @@ pub struct Rig {
     pub now: SystemTime,
     pub low_on_space: bool,
     pub room: paxos::Room,
+    /// Whether commands get only the work of a first try. One that needs more has no outcome.
+    pub is_first_try: bool,
     pub reader: Reader,
     /// The bytes of all batches so far.
     pub logged_bytes: usize,
@@ -57,6 +59,7 @@ impl Rig {
             now: SystemTime::UNIX_EPOCH + Duration::from_secs(1_800_000_000),
             low_on_space: false,
             room: Default::default(),
+            is_first_try: false,
             gc_scanner: Scanner::new(&executor),
             executor,
             reader,
@@ -70,13 +73,24 @@ impl Rig {
 
     /// Executes, along with any housekeeping and cleaning that is due, but commits nothing.
     pub fn execute(&mut self, commands: Vec<Bytes>) -> Vec<Outcome> {
+        let replies = self.replies(commands).into_iter();
+        let mut outcomes =
+            Vec::from_iter(replies.map(|reply| records::decode_reply(reply).unwrap()));
+        for &(position, lack) in self.executor.refused() {
+            assert_eq!(lack, store::Lack::Space);
+            outcomes.insert(position, Err(records::Rejection::NoSpace));
+        }
+        outcomes
+    }
+
+    pub fn replies(&mut self, commands: Vec<Bytes>) -> Vec<Bytes> {
         let chunk = self.gc_scanner.scan(&self.executor).unwrap();
         let committed = self.reader.snapshot().into();
         let work = Work {
             committed,
             commands,
             warmed: usize::MAX,
-            costly: 0..usize::MAX,
+            costly: if self.is_first_try { 0..0 } else { 0..usize::MAX },
             ids: Vec::new(),
             bytes_max: usize::MAX,
             chunk,
@@ -103,17 +117,21 @@ impl Rig {
             });
             replies.extend(executed.replies.into_iter().map(Result::unwrap));
         }
-        let mut outcomes =
-            Vec::from_iter(replies.into_iter().map(|reply| records::decode_reply(reply).unwrap()));
-        for &(position, lack) in self.executor.refused() {
-            assert_eq!(lack, store::Lack::Space);
-            outcomes.insert(position, Err(records::Rejection::NoSpace));
-        }
-        outcomes
+        replies
     }
 
     pub fn commit(&mut self) {
         self.store.applier.apply(self.in_flight.drain(..).collect()).unwrap();
+    }
+
+    /// Loses what is not committed, and goes on as a new leader would.
+    pub fn begin_term(&mut self, retention: Retention) {
+        let options = Options::new(ClusterId(1), ShardId(0), &Tuning::default());
+        let machine = Arc::new(Records::new(retention));
+        self.executor = Executor::new(self.reader.clone(), machine, options, rand::make_rng());
+        self.gc_scanner = Scanner::new(&self.executor);
+        self.next_slot = self.reader.snapshot().applied();
+        self.in_flight.clear();
     }
 
     pub fn save(&mut self) {

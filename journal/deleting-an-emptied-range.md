@@ -16,3 +16,13 @@ So other writes run between the steps, nothing goes on once the client has gone,
 
 **Cost.** A commit for each step, and up to 64 MiB at the leader until a minute after the last use. A new leader starts again. Where over one row
 in nine is alive, the marks count against the write's budget, at half a key each.
+
+## An independent attempt to break it
+
+**Broke: a delete of what is left in a thinned range.** 190,000 records among 1.3 million rows, or 180,000 among 2.2 million, were refused for good with `too many keys`,
+though a delete may take some 200,000. Finding each cost up to nine keys of the budget. This showed on the store alone; on a cluster, 188,000 among 1.5 million still fitted.
+A delete is now excused up to 8 keys for each record that it finds (`records/write.rs`), so such a write may keep the executor for 2.5 million keys' worth.
+`a_delete_takes_what_is_left_of_a_thinned_range` shows it.
+
+**Held: no wrong answer.** `skipped_ranges_stay_true_through_saves_undone_tries_and_new_terms` compares counts with a model, through puts, deletes, sweeps, saves,
+uncommitted batches, first tries that are undone, and new terms that lose a suffix. It passed 30 seeds of 400 steps, and fails if sealing does not note new rows.

@@ -17,6 +17,10 @@ use crate::{Failure, Rejection};
 /// A write's changes must fit in one slot. The transaction bounds its work.
 const WRITTEN_BYTES_MAX: usize = 32 << 20;
 
+/// Finding a record takes up to this much where deleted rows lie around it. A delete is excused
+/// that, or it could not take as many records from such a range as from any other.
+const FINDING_WORK_MAX: u64 = 8 * KEY_WORK;
+
 pub struct Writing<'a> {
     tx: &'a mut Transaction,
     before: Counters,
@@ -82,6 +86,8 @@ impl<'a> Writing<'a> {
     ) -> Result<DeleteRangeResponse, Failure> {
         let mut doomed = Vec::new();
         let mut key_bytes = 0;
+        let meter = self.tx.meter();
+        let (spent_before, mut excused) = (meter.spent(), 0);
         for found in Latest::scan(self.tx, &delete.key, &delete.range_end) {
             let (key, latest) = found?;
             let Some(record) = latest.record() else { continue };
@@ -91,6 +97,9 @@ impl<'a> Writing<'a> {
                 return Err(Rejection::TooManyKeys.into());
             }
             doomed.push((key, latest, record));
+            let finding =
+                (meter.spent() - spent_before).min(doomed.len() as u64 * FINDING_WORK_MAX);
+            meter.excuse(finding - std::mem::replace(&mut excused, finding));
         }
         let deleted = doomed.len() as i64;
         let returned = doomed.iter().filter(|_| delete.prev_kv);

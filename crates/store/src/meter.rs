@@ -24,8 +24,10 @@ const SEEK_WORK: u64 = 32 * KEY_WORK;
 pub struct Meter {
     spent: Cell<u64>,
     /// What `spent` may reach, and the error beyond that.
-    limit: u64,
+    limit: Cell<u64>,
     excess: Error,
+    /// How much more may be [excused](Self::excuse).
+    excusable: Cell<u64>,
     progress: Option<Progress>,
     reported: Cell<u64>,
 }
@@ -50,8 +52,8 @@ impl Meter {
     /// Work beyond that of visiting so many keys, or after `progress` is cancelled, fails with
     /// [`Error::TooMuchWork`].
     pub fn new(keys: usize, progress: Option<Progress>) -> Self {
-        let (limit, (spent, reported)) = (work_of(keys), Default::default());
-        Self { spent, limit, excess: Error::TooMuchWork, progress, reported }
+        let (limit, (spent, excusable, reported)) = (work_of(keys).into(), Default::default());
+        Self { spent, limit, excess: Error::TooMuchWork, excusable, progress, reported }
     }
 
     pub fn charge(&self, work: u64) -> Result<()> {
@@ -65,16 +67,25 @@ impl Meter {
             self.reported.set(self.spent());
             signals.steps.fetch_add(1, Relaxed);
         }
-        if self.spent() > self.limit { Err(self.excess.clone()) } else { Ok(()) }
+        if self.spent() > self.limit.get() { Err(self.excess.clone()) } else { Ok(()) }
     }
 
-    pub(crate) fn spent(&self) -> u64 {
+    /// Takes `work` off what counts against the limit, as far as the request is allowed that.
+    pub fn excuse(&self, work: u64) {
+        let work = work.min(self.excusable.get());
+        self.excusable.update(|left| left - work);
+        self.limit.update(|limit| limit.saturating_add(work));
+    }
+
+    pub fn spent(&self) -> u64 {
         self.spent.get()
     }
 
     /// From now on, work beyond that of visiting so many keys fails with `excess`.
-    pub(crate) fn allow(&mut self, keys: usize, excess: Error) {
-        (self.limit, self.excess) = (self.spent().saturating_add(work_of(keys)), excess);
+    pub(crate) fn allow(&mut self, keys: usize, excusable_keys: usize, excess: Error) {
+        self.limit.set(self.spent().saturating_add(work_of(keys)));
+        self.excusable.set(work_of(excusable_keys));
+        self.excess = excess;
     }
 
     pub(crate) fn charge_lookup(&self, key: &[u8], row: Option<Row>) -> Result<Option<Row>> {

@@ -67,6 +67,8 @@ pub struct Transaction {
 /// How much work the running command may do, in keys visited.
 pub(crate) struct Allowance {
     keys: usize,
+    /// What may be [excused](Meter::excuse) besides.
+    excusable_keys: usize,
     excess: Error,
     /// The part that may go to deleted rows which its next try will skip.
     survey_keys: Option<usize>,
@@ -89,16 +91,21 @@ struct Pending {
 
 impl Allowance {
     /// Some 5 ms. A command that needs more steps aside, like one that needs the disk.
-    pub const LIGHT: Self = Self { keys: 16 << 10, excess: Error::WouldBlock, survey_keys: None };
+    pub const LIGHT: Self =
+        Self { keys: 16 << 10, excusable_keys: 0, excess: Error::WouldBlock, survey_keys: None };
     /// Every other write waits for it, for about a third of a second. One survey is of 250,000 rows.
-    pub const FULL: Self =
-        Self { keys: 1 << 20, excess: Error::TooMuchWork, survey_keys: Some(128 << 10) };
+    pub const FULL: Self = Self {
+        keys: 1 << 20,
+        excusable_keys: 3 << 19,
+        excess: Error::TooMuchWork,
+        survey_keys: Some(128 << 10),
+    };
     /// It does not know what the executor has surveyed, and would only go over that again.
     pub const REHEARSAL: Self =
-        Self { keys: 1 << 20, excess: Error::TooMuchWork, survey_keys: Some(16 << 10) };
+        Self { excusable_keys: 0, survey_keys: Some(16 << 10), ..Self::FULL };
     /// For work that bounds itself.
     pub const UNLIMITED: Self =
-        Self { keys: usize::MAX, excess: Error::TooMuchWork, survey_keys: None };
+        Self { keys: usize::MAX, excusable_keys: 0, excess: Error::TooMuchWork, survey_keys: None };
 }
 
 impl Transaction {
@@ -232,7 +239,7 @@ impl Transaction {
     }
 
     pub(crate) fn allow(&mut self, allowance: Allowance) {
-        self.meter.allow(allowance.keys, allowance.excess);
+        self.meter.allow(allowance.keys, allowance.excusable_keys, allowance.excess);
         self.sparse.allow_survey(allowance.survey_keys.map(work_of));
     }
 

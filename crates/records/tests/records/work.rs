@@ -143,3 +143,62 @@ fn ranges_that_are_skipped_show_every_write() {
         }
     }
 }
+
+/// Keys are long, so that thirty deleted ones are a range to skip.
+#[test]
+fn skipped_ranges_stay_true_through_saves_undone_tries_and_new_terms() {
+    const KEYS: usize = 400;
+    let long = |number| key(number) + &"-".repeat(32_000);
+    let mut rng = StdRng::seed_from_u64(0);
+    let mut rig = Rig::new(FOREVER);
+    let (mut live, mut committed) = (BTreeSet::new(), BTreeSet::new());
+    for step in 0..400 {
+        let from = rng.random_range(0..KEYS);
+        let to = from + rng.random_range(1..150);
+        let mut after = live.clone();
+        let change = match rng.random_range(0..8) {
+            0 => {
+                after.extend(from..to);
+                txn((from..to).map(|number| put(long(number), "")))
+            }
+            1..4 => {
+                after.retain(|number| !(from..to).contains(number));
+                delete(key(from), &key(to))
+            }
+            4..6 => compact(rig.revision()),
+            _ => {
+                after.insert(from);
+                put(long(from), "")
+            }
+        };
+        rig.is_first_try = rng.random_bool(0.3);
+        if matches!(rig.execute(vec![change.encode()])[..], [Ok(_)]) {
+            live = after;
+        }
+        let (from, to) = (rng.random_range(0..KEYS / 2), rng.random_range(KEYS / 2..2 * KEYS));
+        if let [outcome] = &rig.execute(vec![count(long(from), long(to), 0).encode()])[..] {
+            let found = RangeResponse::decode(outcome.clone().unwrap()).unwrap().count;
+            assert_eq!(found as usize, live.range(from..to).count(), "at step {step}");
+        }
+        match rng.random_range(0..100) {
+            0 => {
+                rig.begin_term(FOREVER);
+                live = committed.clone();
+            }
+            1..3 => rig.save(),
+            3..40 => {
+                rig.commit();
+                committed = live.clone();
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Too many are alive for the range to be skipped, and no more than one write may delete.
+#[test]
+fn a_delete_takes_what_is_left_of_a_thinned_range() {
+    let mut rig = thinned(&Vec::from_iter((0..7 * 190_000).map(key)), 7);
+    let response = rig.write(delete("k", "l")).unwrap();
+    assert_eq!(DeleteRangeResponse::decode(response).unwrap().deleted, 190_000);
+}

@@ -17,3 +17,11 @@ unsent, and a connection whose backlog is draining is not reset (`net/backlog.rs
 and `scripts/slow-client-link` with a kernel rate limit.
 
 **Cost.** A client that never closes keeps one descriptor for two minutes more. A keeper that is stopped still waits only 3 s.
+
+## An independent attempt to break it
+
+**Broke: requests that share a slow link.** Of 100 puts of 30 KB, sent at once over 500 kbit/s, one got `the request's message was cut short`, and so did one of 400 of 8 KB.
+It had waited 20 s behind the others. A request may now wait while its connection receives at 100 kbit/s, as a response may, and all 500 were done.
+`TestARequestThatWaitsForItsTurnOnTheLinkIsDone` shows it. A client that wants to hold a call open gains nothing, since a byte every 10 s already did that.
+
+**Held:** 2 puts of 1.4 MiB, and 14 of 200 KiB, at once over 500 kbit/s. **Not tried:** stopping a keeper under a slow client, and clients other than Go's.

@@ -24,28 +24,43 @@ const PROGRESS_INTERVAL_MAX: Duration = Duration::from_secs(10);
 pub struct Cork<S> {
     stream: BufWriter<S>,
     expects_more: bool,
+    sent: Tally,
+    received: Tally,
+}
+
+struct Tally {
     progress: Progress,
     bytes_since_progress: usize,
 }
 
-/// When a connection last got another [`PROGRESS_BYTES`] out.
+/// When a connection last got another [`PROGRESS_BYTES`] through, in one direction.
 #[derive(Clone, Default)]
 pub struct Progress(Arc<Mutex<Option<Instant>>>);
 
 impl Progress {
-    /// If so, a response that does not move may only be waiting for its turn on a slow link.
+    /// If so, a message that does not move may only be waiting for its turn on a slow link.
     pub fn is_recent(&self) -> bool {
         self.0.lock().is_some_and(|at| at.elapsed() < PROGRESS_INTERVAL_MAX)
     }
 }
 
+impl Tally {
+    fn add(&mut self, bytes: usize) {
+        self.bytes_since_progress += bytes;
+        if self.bytes_since_progress >= PROGRESS_BYTES {
+            self.bytes_since_progress = 0;
+            *self.progress.0.lock() = Some(Instant::now());
+        }
+    }
+}
+
 impl<S: AsyncWrite> Cork<S> {
-    pub fn new(stream: S, progress: Progress) -> Self {
+    pub fn new(stream: S, sending: Progress, receiving: Progress) -> Self {
         Self {
             stream: BufWriter::with_capacity(BUFFER_BYTES, stream),
             expects_more: false,
-            progress,
-            bytes_since_progress: 0,
+            sent: Tally { progress: sending, bytes_since_progress: 0 },
+            received: Tally { progress: receiving, bytes_since_progress: 0 },
         }
     }
 }
@@ -58,7 +73,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for Cork<S> {
     ) -> Poll<io::Result<()>> {
         // The stream has a buffer, so without this one turn could take in many megabytes.
         let turn = ready!(tokio::task::coop::poll_proceed(cx));
+        let before = buf.filled().len();
         let read = ready!(Pin::new(&mut self.stream).poll_read(cx, buf));
+        self.received.add(buf.filled().len() - before);
         turn.made_progress();
         Poll::Ready(read)
     }
@@ -76,11 +93,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Cork<S> {
     ) -> Poll<io::Result<usize>> {
         let written = ready!(Pin::new(&mut self.stream).poll_write_vectored(cx, pieces))?;
         self.expects_more = written >= LARGE_BYTES;
-        self.bytes_since_progress += written;
-        if self.bytes_since_progress >= PROGRESS_BYTES {
-            self.bytes_since_progress = 0;
-            *self.progress.0.lock() = Some(Instant::now());
-        }
+        self.sent.add(written);
         Poll::Ready(Ok(written))
     }
 

@@ -48,10 +48,10 @@ pub struct Incoming {
 }
 
 impl Incoming {
-    pub async fn begin(mut stream: RecvStream) -> Result<Self, Status> {
-        let mut arrived = next_frame(&mut stream).await?;
+    pub async fn begin(mut stream: RecvStream, receiving: &Progress) -> Result<Self, Status> {
+        let mut arrived = next_frame(&mut stream, receiving).await?;
         while arrived.len() < PREFIX_BYTES {
-            arrived = [arrived, next_frame(&mut stream).await?].concat().into();
+            arrived = [arrived, next_frame(&mut stream, receiving).await?].concat().into();
         }
         let length = take_prefix(&mut arrived, MESSAGE_BYTES_MAX)?;
         Ok(Self { stream, length, arrived })
@@ -66,13 +66,13 @@ impl Incoming {
         if self.stream.is_end_stream() { self.arrived.len() } else { CALL_WINDOW_BYTES }
     }
 
-    pub async fn finish(mut self) -> Result<Bytes, Status> {
+    pub async fn finish(mut self, receiving: &Progress) -> Result<Bytes, Status> {
         if self.arrived.len() < self.length {
             let _transfer = (self.length > CALL_WINDOW_BYTES).then(Transfer::begin);
             let mut whole = Vec::with_capacity(self.length);
             whole.put(self.arrived);
             while whole.len() < self.length {
-                whole.put(next_frame(&mut self.stream).await?);
+                whole.put(next_frame(&mut self.stream, receiving).await?);
             }
             self.arrived = whole.into();
         }
@@ -252,9 +252,13 @@ fn cut_short() -> Status {
     Status::internal("grpc: the request's message was cut short")
 }
 
-async fn next_frame(stream: &mut RecvStream) -> Result<Bytes, Status> {
-    let Ok(Some(Ok(frame))) = timeout(STALL_TIMEOUT, stream.data()).await else {
-        return Err(cut_short());
+async fn next_frame(stream: &mut RecvStream, receiving: &Progress) -> Result<Bytes, Status> {
+    let frame = loop {
+        match timeout(STALL_TIMEOUT, stream.data()).await {
+            Ok(Some(Ok(frame))) => break frame,
+            Err(_) if receiving.is_recent() => {}
+            _ => return Err(cut_short()),
+        }
     };
     stream.flow_control().release_capacity(frame.len()).map_err(|_| cut_short())?;
     Ok(frame)

@@ -11,3 +11,7 @@ sorted, and each sleeper is looked up among them (`etcd-api/watch/sleepers.rs`).
 **Tests.** `TestCostlyWatchesDoNotStopAKeeper`, and `TestManyRangesOfOneStemAreEachWoken` for the second way.
 
 **Cost.** None is expected for ordinary watches.
+
+## An independent attempt to break it
+
+The second way of waking was read against `Change::concerns`, for each kind of range, filter and start revision, and misses no watch. Both tests passed. No new recipe was run.

@@ -13,3 +13,7 @@ size, of which a keeper has 512 MiB and a connection 64 MiB (`etcd-api/quota.rs`
 
 **Still open.** The room is shared by connection and not by name. So four slow readers of over 64 MiB each, or one client with many connections, can
 still keep the lanes. A watch that is cancelled frees its lane while its page is still being built.
+
+## An independent attempt to break it
+
+The change was read, and both tests passed. Nothing was found beyond what is said to be open above, and no new recipe was run.

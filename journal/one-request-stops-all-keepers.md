@@ -19,3 +19,12 @@ thread that carries heartbeats, and a busy executor passed for a hung disk. Eith
 
 **Cost.** A write of over some 5,000 keys is run twice, and waits for others of its kind. A transaction that only reads now has a limit. A forwarded
 read changes threads twice more. The effect on throughput was not measured. One client can still take about half of the executor's time.
+
+## An independent attempt to break it
+
+**Still open: a flood of writes that each just fit the first 5 ms.** With 2,000 at once that each count 15,000 keys, another client had 7 of 15 puts refused with
+`too many requests`, and went 5.7 s without one, on a crowded machine. Before the fix it was 6 of 16. Admission counts calls and bytes, and not their work, so
+the leader's queue overflows for all alike. `TestAFloodOfLightWritesGetsNoOtherClientRefused` shows it.
+
+**Held:** 32 transactions of 74,000 operations at once, over and over, delayed another client's transactions of 1,000 puts by at most 2.1 s, and none was refused.
+30 deletes at once of 3,600 records each, which they returned, were all done. **Not tried:** long keys on a cold disk.

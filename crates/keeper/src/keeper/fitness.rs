@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use paxos::{AcceptorSet, KeeperId};
+use paxos::{AcceptorId, AcceptorSet, KeeperId};
 
 use super::parts::{Fitness, Keeper};
 use crate::messages::Heartbeat;
@@ -36,8 +36,16 @@ impl Keeper {
         let (quorums, timeout) = (self.settings.quorums, self.settings.tuning.election_timeout);
         let (answering, usable) = (self.answering_acceptors(), self.usable_acceptors(now));
         let failing = answering.without(usable);
+        // An honest acceptor is always a little behind while others, liars too, vote sooner.
+        let committed = self.log.committed().end();
+        let commits = std::mem::replace(&mut self.fitness.committed, committed) != committed
+            && self
+                .term
+                .as_ref()
+                .is_some_and(|it| it.lead().serving && !it.leader().is_low_on_space());
         // With fewer answers its own shares may be in the way, which only a link test can tell.
         let is_short = self.term.is_some()
+            && !commits
             && usable.len() < quorums.accept()
             && answering.len() >= quorums.accept()
             && failing.len() <= quorums.acceptors() - quorums.accept();
@@ -71,7 +79,14 @@ impl Keeper {
         let Some(leader) = self.term.as_ref().map(Term::leader) else {
             return self.trusted_acceptors();
         };
-        self.answering_acceptors().iter().filter(|&id| leader.takes_writes(id, now)).collect()
+        let membership = leader.membership();
+        // In the joint step, the acceptor that leaves has no vote without the one that comes.
+        let is_halved = |id| {
+            membership.incoming.as_ref().is_some_and(|it| it.is_joint && it.number == id)
+                && !leader.takes_writes(membership.incoming_position(), now)
+        };
+        let is_usable = |&id: &AcceptorId| leader.takes_writes(id, now) && !is_halved(id);
+        self.answering_acceptors().iter().filter(is_usable).collect()
     }
 
     /// The keeper that this one's term should give way to, and why.

@@ -82,6 +82,30 @@ fn a_hung_leader_gives_way_even_to_a_keeper_in_mid_refill() {
     assert_eq!((story.leader(), story.last_ballot()), (refilled, ballot + 1));
 }
 
+/// They cannot catch up, since it is the leader that would have to read the log for them.
+#[test]
+fn a_hung_leader_gives_way_to_a_keeper_that_is_far_behind() {
+    let tuning = Tuning { window_slots: 16, ..Tuning::default() };
+    let mut story = calm(tuning, |scenario| scenario.is_only_shard = true);
+    story.require_service("the first start");
+    let leader = story.leader();
+    let (node, standbys) = (Node::Keeper(leader), story.keepers_but(leader));
+    story.crash_for_good(&standbys);
+    (2..60).for_each(|key| story.put(key));
+    // Now it has none of them in memory.
+    story.world.kill(node);
+    story.world.start(node);
+    story.require_service("a restart");
+    story.world.machine(node).0.slow_disk.lane = Some((Lane::Any, NEVER));
+    story.world.condemned.clear();
+    standbys.into_iter().for_each(|node| story.world.start(node));
+    story.wait(10 * SECOND);
+    story.require_service_beside(leader, &[]);
+    let ballot = story.last_ballot();
+    story.wait(20 * SECOND);
+    assert_eq!(story.last_ballot(), ballot);
+}
+
 #[test]
 fn a_hung_leader_that_hears_no_keeper_is_replaced() {
     let (mut story, [leader, ..]) = with_an_archive();

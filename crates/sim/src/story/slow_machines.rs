@@ -406,6 +406,20 @@ fn two_acceptors_that_favour_the_standbys_unseat_nobody() {
     assert_eq!(story.highest_ballot(), ballot);
 }
 
+/// One hides from the leader, and one votes while it claims to be full. So the farthest honest acceptor
+/// is always behind the commit point, and only four seem to take writes.
+#[test]
+fn two_liars_do_not_make_a_leader_that_commits_seem_short_of_votes() {
+    let mut story = busy();
+    let leader = Node::Keeper(story.leader());
+    story.afflict(acceptors(7..=7), Delay(80 * MS));
+    story.part_until(leader, &Vec::from_iter(acceptors(3..=3)), NEVER);
+    let host = &mut story.world.acceptors[3];
+    host.corrupt(&Loot::default(), &mut story.world.cx);
+    host.follow(Plot::always(&[Lie::LowOnSpace]));
+    story.require_no_election(10 * SECOND, Cured);
+}
+
 #[test]
 fn two_liars_neither_unseat_a_healthy_leader_nor_keep_a_slow_or_dead_one() {
     use Lie::{Delay, LowOnSpace, Occupied, Overclaim, Silence, Vacant};

@@ -149,7 +149,9 @@ async fn until_ready(cluster: &Cluster) -> String {
             && keepers_take_requests(&overview).await
         {
             let mut places = overview.shards.iter().flat_map(|shard| &shard.nodes);
-            let is_whole = places.all(|seen| seen.state.is_sound());
+            let mut keepers = overview.shards.iter().flat_map(|shard| shard.keepers());
+            let is_whole = places.all(|seen| seen.state.is_sound())
+                && keepers.all(|(_, it)| !it.unfit && it.out_of_reach.is_empty());
             if is_whole
                 || writable_since.get_or_insert_with(Instant::now).elapsed() > STRAGGLER_GRACE
             {

@@ -15,3 +15,9 @@ In the simulator, `story/fitness_scripts.rs`, and about one seed in eight has a 
 
 **Cost.** Heartbeats have four more fields (peer protocol 8). A keeper that has lacked values since it started, and does not hear all the others,
 campaigns 4.9 s later than before. A hung leader with only unfit heirs gives way after 3.5 s and not 1.4 s. A slow or full one does not give way to them.
+
+## An independent attempt to break it
+
+A leader on a slow link might starve its standbys of values, and so leave itself no heir. That was tried in the simulator, with values of up to 200 KB,
+a trimmed log, links capped at 1 to 17 MB/s, and with or without a cut of 2 s just before. The standbys were never both unfit, and the lead moved
+within 1.8 s. The three scenarios also passed beside the secured watermark, the census and the account of disk space.

@@ -13,3 +13,16 @@ that they may try. See [the architecture](../docs/architecture.md#only-a-fit-kee
 on real processes. In the simulator, `story/fitness_scripts.rs`, and some seeds have a lasting cut beside a hung acceptor.
 
 **Cost.** If every keeper is short of votes, each for a different acceptor, the lead may move once in 21 s, to find out whether that is still so.
+
+## An independent attempt to break it
+
+Three attacks worked in the simulator. Each now has a fix, a script that fails without it, and a mutant.
+
+- **Two liars moved the lead.** One hid from the leader, and one voted while it claimed to be full. The farthest honest acceptor was then always
+  just behind the commit point, so only four seemed to take writes. Now a leader that commits, and is not refusing puts for space, is not short of votes
+  (`two_liars_do_not_make_a_leader_that_commits_seem_short_of_votes`).
+- **The joint step of a move.** The incoming acceptor crashed, and the leader lost its route to two others. It counted the outgoing one, which has no vote
+  alone, and held on for good. Now that one counts only with the incoming one (`a_leader_that_is_short_of_votes_in_the_joint_step_is_replaced`).
+- **A hung leader whose standbys were more than a window behind** had no heir, and they could not catch up, since its reads hung. After 3.5 s
+  it now gives way however far behind they are, if they are not behind the trim point (`a_hung_leader_gives_way_to_a_keeper_that_is_far_behind`).
+  The cost is that the heir must first recover those slots from the acceptors.

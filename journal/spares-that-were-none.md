@@ -12,3 +12,8 @@ A keeper that misses some acceptors counts only as far as it would still have fi
 and `only_a_node_that_could_stand_in_is_a_spare` in `blindlog`.
 
 **Cost.** A keeper's move waits while another keeper of its shard is unfit or low on space. An acceptor can lower the count by claiming to be low.
+
+## An independent attempt to break it
+
+The three scenarios passed beside the account of disk space, and reading the count found no case in which it offers too much. But `dev` could say `ready`
+before a standby had reached every acceptor, when `status` would now offer fewer than two failures. It now waits for that too, for up to 3 s.

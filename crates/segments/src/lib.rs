@@ -41,6 +41,7 @@
 //! [`Log::repair`] replaces whatever is damaged.
 
 mod account;
+mod bookmark;
 mod carve;
 mod catalog;
 mod disk;
@@ -59,6 +60,7 @@ use std::io;
 use std::ops::Range;
 
 pub use account::{Account, Claim};
+pub use bookmark::{Bookmark, Unscrubbed};
 pub use carve::{Piece, PieceKind, carve};
 #[cfg(feature = "sim")]
 pub use disk::MemoryDisk;

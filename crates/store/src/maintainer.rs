@@ -78,7 +78,7 @@ impl Maintainer {
             end_at_tick: saved.end(),
             trimmed: Slot(0),
             rested: Duration::ZERO,
-            scrubber: Scrubber::default(),
+            scrubber: Scrubber::new(disk.clone(), shared.state().mark.chain.end()),
             ticked: true,
             shared,
             lease,

@@ -43,13 +43,14 @@ pub(crate) fn read(
     bytes_max: usize,
 ) -> Result<impl Iterator<Item = Result<Record>>> {
     let run = log.read_run(first.0..end.0, bytes_max)?;
-    Ok((first.0..).map(Slot).zip(run).map(|(slot, bytes)| {
-        decode(slot, bytes)
-            .ok_or_else(|| Error::damaged(format!("slot {slot} holds something else")))
-    }))
+    Ok((first.0..).map(Slot).zip(run).map(|(slot, bytes)| decode(slot, bytes)))
 }
 
-fn decode(slot: Slot, bytes: Bytes) -> Option<Record> {
+pub(crate) fn decode(slot: Slot, bytes: Bytes) -> Result<Record> {
+    parse(slot, bytes).ok_or_else(|| Error::damaged(format!("slot {slot} holds something else")))
+}
+
+fn parse(slot: Slot, bytes: Bytes) -> Option<Record> {
     let (head, lag) = bytes.get(..PREFIX_BYTES)?.split_last_chunk()?;
     let (tag, seed) =
         postcard::from_bytes(head).ok().filter(|(tag, _): &(Tag, _)| tag.slot == slot)?;

@@ -2,23 +2,24 @@
 //! does. A pass ends where the log did when it began, or it would follow fast writes for ever.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use paxos::{Address, Slot};
-use segments::Found;
+use segments::{Bookmark, Disk, Found, Unscrubbed};
 
-use crate::Result;
 use crate::reader::Shared;
+use crate::{Result, record};
 
 const STEP_BYTES: usize = 1 << 20;
 
 /// It makes up for this much after a delay, so that trimming never waits long for it.
 const CREDIT_BYTES_MAX: u64 = 8 << 20;
 
-#[derive(Default)]
 pub(crate) struct Scrubber {
     credit_bytes: u64,
     pass: Option<Remaining>,
+    bookmark: Bookmark,
 }
 
 /// What a pass has yet to read.
@@ -29,7 +30,18 @@ struct Remaining {
 }
 
 impl Scrubber {
+    /// `end` is the log's durable end.
+    pub fn new(disk: Arc<dyn Disk>, end: Slot) -> Self {
+        let (bookmark, rest) = Bookmark::find(disk, end.0);
+        let pass = rest.map(|Unscrubbed { entries, values_from }| Remaining {
+            slots: Slot(entries.start)..Slot(entries.end),
+            values_from: Address::first_of(Slot(values_from)),
+        });
+        Self { credit_bytes: 0, pass, bookmark }
+    }
+
     pub fn earn(&mut self, elapsed: Duration, bytes_per_second: u64) {
+        self.bookmark.tick(elapsed);
         let earned = bytes_per_second as f64 * elapsed.as_secs_f64();
         self.credit_bytes = self.credit_bytes.saturating_add(earned as u64).min(CREDIT_BYTES_MAX);
     }
@@ -44,10 +56,14 @@ impl Scrubber {
         let Remaining { slots, values_from } = self
             .pass
             .get_or_insert(Remaining { slots: Slot(0)..end, values_from: Address::default() });
-        slots.start = slots.start.max(shared.state().mark.chain.start());
+        let mark = shared.state().mark.clone();
+        slots.start = slots.start.max(mark.chain.start());
         for found in shared.entries.log.scrub(slots.start.0..slots.end.0, STEP_BYTES)? {
             match found {
-                Found::Intact(number, _) => slots.start = Slot(number + 1),
+                Found::Intact(number, bytes) => {
+                    mark.check_applied(&record::decode(Slot(number), bytes)?.entry.tag)?;
+                    slots.start = Slot(number + 1);
+                }
                 Found::Damaged(entries) => return Err(segments::Error::Damaged { entries }.into()),
             }
         }
@@ -55,9 +71,13 @@ impl Scrubber {
             let live = shared.state().pin.live.clone().unwrap_or_default();
             *values_from = shared.entries.values.scrub(*values_from, STEP_BYTES, &live)?;
         }
-        Ok(self
-            .pass
-            .take_if(|it| it.slots.is_empty() && it.values_from.slot >= it.slots.end)
-            .is_some())
+        if slots.is_empty() && values_from.slot >= slots.end {
+            self.bookmark.end_pass();
+            self.pass = None;
+            return Ok(true);
+        }
+        let (entries, values_from) = (slots.start.0..slots.end.0, values_from.slot.0);
+        self.bookmark.advance(Unscrubbed { entries, values_from });
+        Ok(false)
     }
 }

@@ -172,8 +172,14 @@ impl Snapshot {
         if from < self.trim() {
             return Err(Error::Trimmed);
         }
-        let applied = self.shared.state().mark.chain.end();
-        self.shared.watch(self.shared.entries.headers(from..applied, bytes_max))
+        let now = self.shared.state();
+        let headers = self.shared.entries.headers(from..now.mark.chain.end(), bytes_max);
+        let headers = self.shared.watch(headers)?;
+        for Entry { tag, .. } in &headers {
+            let state = if tag.slot < self.applied() { &self.state } else { &now };
+            self.shared.watch(state.mark.check_applied(tag))?;
+        }
+        Ok(headers)
     }
 
     /// Those of the ascending `found` that it can check against their headers, or what it remembers

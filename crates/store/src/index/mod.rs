@@ -26,7 +26,7 @@ pub use memory::MemoryIndex;
 pub use crate::memtable::Memtable;
 use crate::merge::{KeyRange, Layer};
 use crate::totals::Totals;
-use crate::{IndexSize, Result, Row, Wait};
+use crate::{Error, IndexSize, Result, Row, Wait};
 
 pub trait Index: Send + Sync {
     /// The last checkpoint that reached the disk, if any did.
@@ -78,5 +78,14 @@ pub struct Mark {
 impl Mark {
     pub(crate) fn is_own(&self, tag: &Tag) -> bool {
         (tag.cluster, tag.shard) == (self.cluster, self.shard)
+    }
+
+    /// Fails if an entry that was applied has come back from the disk as another. A sound segment
+    /// of another shard or history does that, and cleaning would trim the true one's rows.
+    pub(crate) fn check_applied(&self, tag: &Tag) -> Result<()> {
+        if self.is_own(tag) && self.chain.dealing(tag.slot).is_none_or(|it| it == tag.dealing) {
+            return Ok(());
+        }
+        Err(Error::damaged(format!("slot {} is another log's", tag.slot)))
     }
 }

@@ -6,16 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dealing::Plaintext;
-use paxos::{ClusterId, Slot};
+use paxos::{ClusterId, ShardId, Slot};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use segments::{Disk, MemoryDisk};
 use store::index::MemoryIndex;
-use store::{Error, Folder, Options, Result, Store};
+use store::{Error, Folder, Options, Pass, Result, Store};
 use tempfile::TempDir;
 
 use crate::rig::{Rig, files, in_memory, options};
-use crate::script::{Map, contents, delete, put};
+use crate::script::{Map, Step, contents, delete, put};
 
 fn small() -> Options {
     Options { recent_bytes: 0, checkpoint_bytes: 64 << 10, ..options(32 << 10, 12) }
@@ -228,5 +228,99 @@ fn files_of_an_earlier_format_are_neither_taken_for_damage_nor_erased() {
             assert!(matches!(opened, Err(Error::Io(it)) if it.to_string().contains("format")));
         }
         assert_eq!(disk.list().unwrap(), [(name.into(), 0)]);
+    }
+}
+
+/// A store whose second segment has been replaced, name and all, by that of a log with other keys.
+fn with_a_segment_of(other: Options, other_changes_leader_first: bool) -> Rig {
+    let [(mut rig, disk), (_, others)] =
+        [('a', small(), false), ('b', other, other_changes_leader_first)].map(|it| {
+            let (letter, options, changes_leader) = it;
+            let (folder, disk, _) = in_memory(&options);
+            let mut rig = Rig::new(folder, options);
+            if changes_leader {
+                rig.change_leader()
+            } else {
+                _ = rig.write(vec![delete(0)])
+            }
+            (0..20).for_each(|row| _ = rig.write(vec![put(format!("{letter}{row:02}"), 10_000)]));
+            (rig, disk)
+        });
+    let [own, other] = [&disk, &others].map(|disk| {
+        let mut names = disk.list().unwrap().into_iter().map(|(name, _)| name);
+        names.find(|name| name.ends_with(".segment") && name.contains(".1.")).unwrap()
+    });
+    let content = others.open(&other).unwrap().read_at(0, usize::MAX).unwrap();
+    disk.rename(&own, &other).unwrap();
+    disk.edit(&other, |bytes| *bytes = content);
+    rig.resume(rig.folder.open().unwrap());
+    rig
+}
+
+fn with_foreign_segments() -> [Rig; 3] {
+    [
+        with_a_segment_of(Options { shard: ShardId(1), ..small() }, false),
+        with_a_segment_of(Options { cluster: ClusterId(8), ..small() }, false),
+        with_a_segment_of(small(), true),
+    ]
+}
+
+#[test]
+fn cleaning_does_not_trim_on_the_word_of_another_logs_segment() {
+    for mut rig in with_foreign_segments() {
+        rig.write(vec![Step::BeginPass(Pass::Headers)]);
+        rig.pass(Duration::from_secs(1));
+        rig.execute(Vec::new(), None);
+        while let Ok(Some(chunk)) = rig.gc_scanner.scan(&rig.executor) {
+            rig.execute(Vec::new(), Some(chunk));
+            rig.commit(usize::MAX);
+        }
+        let fault = rig.reader.fault();
+
+        // This is what every other keeper is left with.
+        rig.resume(rig.folder.start_over(rig.reader.chain().start()).unwrap());
+        assert_eq!(contents(&rig.reader.snapshot()).unwrap().len(), rig.committed.len());
+        assert!(matches!(fault, Some(Error::Damaged(_))));
+    }
+}
+
+#[test]
+fn the_scrub_finds_another_logs_segment() {
+    for mut rig in with_foreign_segments() {
+        rig.pass(Duration::from_secs(1));
+        assert!(matches!(rig.store.settle(), Err(Error::Damaged(_))));
+    }
+}
+
+/// Each run lasts for less than half a pass.
+#[test]
+fn the_scrub_comes_round_however_often_the_store_is_opened() {
+    for (extension, separate_value_bytes) in [(".values", 1000), (".segment", usize::MAX)] {
+        let options = Options {
+            separate_value_bytes,
+            checkpoint_bytes: 1,
+            scrub_bytes_per_second: (1 << 20) / 60 + 1,
+            ..options(1 << 20, 100_000)
+        };
+        let (folder, disk, _) = in_memory(&options);
+        let mut rig = Rig::new(folder, options);
+        (0..100).for_each(|row| _ = rig.write(vec![put(row, 200_000)]));
+        rig.pass(Duration::from_secs(1));
+        rig.settle();
+        let names = disk.list().unwrap().into_iter().map(|(name, _)| name);
+        let closed = names.filter(|name| name.ends_with(extension) && !name.contains("open"));
+        let mut closed = Vec::from_iter(closed);
+        closed.sort();
+        disk.edit(&closed[closed.len() - 2], |bytes| bytes[20_000] ^= 1);
+        let noticed_in = (0..5).position(|_| {
+            rig.resume(rig.folder.open().unwrap());
+            let is_damaged = (0..8).any(|_| {
+                rig.pass(Duration::from_secs(60));
+                rig.store.settle().is_err()
+            });
+            rig.pass(Duration::ZERO);
+            is_damaged || rig.store.settle().is_err() || rig.reader.missing_count() > 0
+        });
+        assert!(matches!(noticed_in, Some(1..)), "{extension}: {noticed_in:?}");
     }
 }

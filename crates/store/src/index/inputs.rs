@@ -3,17 +3,21 @@
 //! The library opens a merge's tables by name and believes them, and what it writes gets a good
 //! checksum. It tells a filter when it has read them all, before its manifest changes. If a table
 //! proves wrong then, the tree is marked on the disk, so that a crash cannot hide it either.
+//!
+//! A table that is right by then may have been wrong while it was read. So if any has been touched,
+//! what the merge wrote is also compared with the files that were verified, which are still open.
 
 use std::collections::HashMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
-use lsm_tree::TableId;
+use itertools::Itertools;
+use lsm_tree::{InternalValue, TableId};
 use parking_lot::Mutex;
 
 use super::table::TableReader;
-use super::tables::read_error;
+use super::tables::{DELETED, Run, all_items, read_error};
 use crate::{Error, Result};
 
 /// An empty file in the tree's folder.
@@ -26,27 +30,54 @@ pub struct Inputs {
     tree: PathBuf,
     /// Held from adding a table until it is verified, so that no merge ends in between.
     pub readers: Mutex<Readers>,
+    /// Of a merge that has yet to be compared with its inputs.
+    doubted: Mutex<Option<Omissions>>,
     fault: OnceLock<Error>,
+}
+
+/// What a merge may leave out, besides the older versions of a key.
+#[derive(Clone, Copy)]
+pub struct Omissions {
+    pub tombstones: bool,
+    pub deleted_rows: bool,
 }
 
 impl Inputs {
     /// Fails if the tree in this folder has been marked.
     pub fn new(tree: &Path) -> Result<Self> {
         if tree.join(DAMAGED).try_exists().map_err(read_error)? {
-            return Err(Error::damaged("a merge of the index has read a wrong table"));
+            return Err(wrong_table());
         }
-        Ok(Self { tree: tree.into(), readers: Mutex::default(), fault: OnceLock::new() })
+        let (readers, doubted, fault) = Default::default();
+        Ok(Self { tree: tree.into(), readers, doubted, fault })
     }
 
     /// For a merge that has read its tables, and cannot be stopped any more.
-    pub fn verify_touched(&self) {
+    pub fn verify_touched(&self, omissions: Omissions) {
         let readers = self.readers.lock();
+        // The merge before may have been given up.
+        *self.doubted.lock() = None;
         let mut touched = readers.values().filter(|reader| !reader.is_file_untouched());
-        if let Err(error) = touched.try_for_each(|reader| reader.verify_file()) {
-            self.fault.get_or_init(|| error);
-            _ = File::create(self.tree.join(DAMAGED))
-                .and_then(|_| File::open(&self.tree)?.sync_all());
-        }
+        let verified = touched.try_for_each(|reader| {
+            *self.doubted.lock() = Some(omissions);
+            reader.verify_file()
+        });
+        _ = verified.inspect_err(|error| self.mark(error));
+    }
+
+    /// Fails if the merge that has replaced `inputs` with `output` is in doubt, and they differ.
+    pub fn verify_output(&self, inputs: &[Run], output: &[Run]) -> Result<()> {
+        let Some(omissions) = self.doubted.lock().take_if(|_| !inputs.is_empty()) else {
+            return Ok(());
+        };
+        let kept = |runs| all_items(runs).filter_ok(move |item| !omissions.allow(item));
+        let compared = kept(inputs).zip_longest(kept(output)).try_for_each(|pair| {
+            let (read, written) = pair.left_and_right();
+            let (read, written) = (read.transpose()?, written.transpose()?);
+            let content = |it: InternalValue| (it.key.value_type, it.key.user_key, it.value);
+            if read.map(content) == written.map(content) { Ok(()) } else { Err(wrong_table()) }
+        });
+        compared.inspect_err(|error| self.mark(error))
     }
 
     /// For a merge that the disk has failed. The library does not say whether that was a read,
@@ -60,4 +91,23 @@ impl Inputs {
     pub fn check(&self) -> Result<()> {
         self.fault.get().cloned().map_or(Ok(()), Err)
     }
+
+    fn mark(&self, error: &Error) {
+        self.fault.get_or_init(|| error.clone());
+        _ = File::create(self.tree.join(DAMAGED)).and_then(|_| File::open(&self.tree)?.sync_all());
+    }
+}
+
+impl Omissions {
+    fn allow(self, item: &InternalValue) -> bool {
+        if item.is_tombstone() {
+            self.tombstones
+        } else {
+            self.deleted_rows && item.value == DELETED
+        }
+    }
+}
+
+fn wrong_table() -> Error {
+    Error::damaged("a merge of the index has read a wrong table")
 }

@@ -11,7 +11,7 @@ use itertools::Itertools;
 use lsm_tree::table::block::decoder::ParsedItem;
 use lsm_tree::table::filter::block::FilterBlock;
 use lsm_tree::table::{Block, BlockHandle, DataBlock, IndexBlock};
-use lsm_tree::{CompressionType, InternalValue, SeqNo, Slice, Table};
+use lsm_tree::{CompressionType, InternalValue, SeqNo, Slice, Table, TableId};
 use rustix::fs::Advice;
 use rustix::io::ReadWriteFlags;
 
@@ -68,6 +68,10 @@ impl TableReader {
     /// Fails unless the file that has the table's name now is right from end to end.
     pub fn verify_file(&self) -> Result<()> {
         self.digests.verify_file(&self.table)
+    }
+
+    pub fn id(&self) -> TableId {
+        self.table.id()
     }
 
     pub fn first_key(&self) -> &[u8] {

@@ -7,6 +7,7 @@ use std::io::{self, ErrorKind};
 use std::mem;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use lsm_tree::table::filter::standard_bloom::Builder as Bloom;
 use lsm_tree::{InternalValue, Slice};
 use paxos::Slot;
@@ -134,6 +135,18 @@ pub fn find(runs: &[Run], key: &[u8], wait: Wait) -> Result<Option<InternalValue
         }
     }
     Ok(None)
+}
+
+/// The newest item of each key, ascending, with labels and tombstones.
+pub fn all_items(runs: &[Run]) -> impl Iterator<Item = Result<InternalValue>> {
+    let runs = runs.iter().enumerate().map(|(age, run)| {
+        let all = |table| TableReader::range(table, [ROW].into(), [u8::MAX].into(), Wait::ForDisk);
+        run.iter().flat_map(move |table| all(table)).map(move |item| (item, age))
+    });
+    // Errors come first, and none is dropped.
+    let key = |item: &Result<InternalValue>| item.as_ref().ok().map(|it| it.key.user_key.clone());
+    let items = runs.kmerge_by(move |a, b| (key(&a.0), a.1) < (key(&b.0), b.1));
+    items.map(|(item, _)| item).dedup_by(move |a, b| a.is_ok() && key(a) == key(b))
 }
 
 fn tables_from<'a>(run: &'a Run, key: &[u8]) -> &'a [Arc<TableReader>] {

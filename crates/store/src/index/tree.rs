@@ -13,7 +13,7 @@ use lsm_tree::{AbstractTree, AnyTree, Config, SeqNo, SequenceNumberCounter, Tabl
 use parking_lot::Mutex;
 
 use super::headroom::Headroom;
-use super::inputs::{Inputs, Readers};
+use super::inputs::{Inputs, Omissions, Readers};
 use super::table::TableReader;
 use super::tables::{
     CANARY_KEY, DELETED, LABEL_KEY, Label, Run, encode_key, find, is_device_fault, read_error,
@@ -48,6 +48,7 @@ struct Filter {
     headroom: AssertUnwindSafe<Headroom>,
     /// Since it last looked at the disk.
     passed_bytes: u64,
+    is_last_level: bool,
 }
 
 /// Once switched on, turns the marks of deleted rows into tombstones, for a merge to drop.
@@ -107,7 +108,12 @@ impl Tree {
             Ok(reader)
         };
         let runs = version.iter_levels().flat_map(|level| level.iter());
-        let runs = runs.map(|run| run.iter().map(&mut reader).collect()).collect::<Result<_>>()?;
+        let runs: Vec<Run> =
+            runs.map(|run| run.iter().map(&mut reader).collect()).collect::<Result<_>>()?;
+        // The first level takes what is added, and the others what is merged.
+        let added = version.iter_levels().next().map_or(0, |level| level.iter().count());
+        let (gone, merged) = (without(&self.runs(), &present), without(&runs[added..], readers));
+        self.inputs.verify_output(&gone, &merged)?;
         digests::remove_all_but(&self.tree.tree_config().path, |id| present.contains_key(&id));
         *readers = present;
         let _replaced = std::mem::replace(&mut *self.runs.lock(), runs);
@@ -198,6 +204,7 @@ impl Filter {
             inputs: AssertUnwindSafe(inputs.clone()),
             headroom: AssertUnwindSafe(headroom.clone()),
             passed_bytes: 0,
+            is_last_level: false,
         }
     }
 }
@@ -207,8 +214,9 @@ impl Factory for Filter {
         "forgetter"
     }
 
-    fn make_filter(&self, _: &Context) -> Box<dyn CompactionFilter> {
-        Box::new(Self::new(&self.forgetter, &self.inputs, &self.headroom))
+    fn make_filter(&self, context: &Context) -> Box<dyn CompactionFilter> {
+        let is_last_level = context.is_last_level;
+        Box::new(Self { is_last_level, ..Self::new(&self.forgetter, &self.inputs, &self.headroom) })
     }
 }
 
@@ -225,12 +233,21 @@ impl CompactionFilter for Filter {
     }
 
     fn finish(self: Box<Self>) {
-        self.inputs.verify_touched();
+        let deleted_rows = self.forgetter.0.load(Ordering::Relaxed);
+        let omissions = Omissions { tombstones: self.is_last_level, deleted_rows };
+        self.inputs.verify_touched(omissions);
     }
 }
 
 pub fn path(parent: &Path, number: u64) -> PathBuf {
     parent.join(number.to_string())
+}
+
+/// It leaves no run empty.
+fn without(runs: &[Run], tables: &Readers) -> Vec<Run> {
+    let rest =
+        |run: &Run| run.iter().filter(|it| !tables.contains_key(&it.id())).cloned().collect();
+    runs.iter().map(rest).filter(|run: &Run| !run.is_empty()).collect()
 }
 
 /// The library writes a checksum of its list of tables, but never checks it, and a flipped bit

@@ -1,6 +1,7 @@
 //! Indexes whose blocks all pass their checksums, and that still do not match their logs.
 
 use std::fs;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -118,6 +119,47 @@ fn a_table_that_was_replaced_by_its_own_copy_raises_no_alarm() {
     (0..30).try_for_each(|_| save(&mut rig, vec![put("a250", 1)])).unwrap();
     rig.resume(rig.folder.open().unwrap());
     rig.settle();
+    rig.check();
+}
+
+/// A pipe has the table's name until the merge opens it, and brings it the other table.
+#[test]
+fn a_merge_does_not_adopt_a_table_that_is_put_right_before_it_ends() {
+    let [(own, mut rig), (other, _other_rig)] = ['a', 'b'].map(|letter| filled(letter, 1));
+    let (table, aside) = (own.path().join(TABLE), own.path().join("aside"));
+    let wrong = fs::read(other.path().join(TABLE)).unwrap();
+    fs::rename(&table, &aside).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &table, rustix::fs::Mode::RWXU).unwrap();
+    std::thread::spawn(move || {
+        let mut pipe = fs::File::options().write(true).open(&table).unwrap();
+        fs::rename(aside, table).unwrap();
+        _ = pipe.write_all(&wrong);
+    });
+    assert!(is_damage((0..100).try_for_each(|_| save(&mut rig, vec![put("a250", 1)]))));
+    drop(rig);
+    assert!(is_damage(Folder::lock(own.path(), eager()).unwrap().open()));
+}
+
+/// As by `chmod -R`, through merges of both trees that meet deleted rows.
+#[test]
+fn tables_that_are_touched_all_the_time_raise_no_alarm() {
+    let (own, mut rig) = filled('a', 1);
+    for round in 0..120 {
+        for tree in fs::read_dir(own.path().join("index")).unwrap() {
+            let tables = fs::read_dir(tree.unwrap().path().join("tables")).into_iter().flatten();
+            for path in tables.flatten().map(|table| table.path()) {
+                _ = fs::metadata(&path).and_then(|it| fs::set_permissions(path, it.permissions()));
+            }
+        }
+        let steps = [format!("a{round:03}/0"), format!("new{}", round % 7)].map(delete);
+        let steps = steps.into_iter().chain([put(format!("new{}", (round + 3) % 7), 1)]);
+        save(&mut rig, steps.collect()).unwrap();
+        if round % 30 == 15 {
+            rig.write(vec![Step::BeginPass(Pass::Headers)]);
+            rig.idle();
+        }
+    }
+    rig.resume(rig.folder.open().unwrap());
     rig.check();
 }
 

@@ -24,3 +24,6 @@ and as a table. Each case first succeeds with the salt. The mutant is `no-salt-i
 
 **Cost.** A new format: `v2` in file names, and `v5` in the stamp. Older folders are refused and left
 as they are, even without their stamp (`crates/blindlog/tests/cli/formats.rs`). A frame is 4 bytes longer.
+
+**An independent attempt to break it.** No way was found, by reading, for a client to learn a salt or to pass without it. But a salt travels with its file's name, so it does not
+keep out a whole segment of another log. That [lost records, and is fixed](misplaced-index-table.md#an-independent-attempt-to-break-it).

@@ -14,3 +14,5 @@ left open is now cut after its last frame, so it no longer keeps the deleted rec
 and `keep-a-former-life`.
 
 **Cost.** One truncation and one sync at a start, for each value file that was open.
+
+**An independent attempt to break it.** By reading only: equal serial numbers, a file of another owner, and a crash during the cut. Nothing broke.

@@ -22,3 +22,8 @@ counts for nothing. Otherwise a clock that fell back by years, and was then put 
 
 Three more lookups for each batch. After a clock has gone back, up to 64 small writes over one `history_age`. If the cluster is without a leader for over a
 sixteenth of the age meanwhile, that time does not count.
+
+## An independent attempt to break it
+
+By reading only: two leaders with different clocks that take turns, a second setback during the first, and the new lookups under a request's budget. Nothing broke, though a second setback can be due
+up to 1/64 of the age early. Time without a leader after a setback still does not count, as said above.

@@ -11,3 +11,5 @@ files as well, whoever opens it.
 **Tests.** `crates/values/tests/large_files.rs`, `crates/config/tests/layouts.rs` and `TestLargeSegmentsAreRefusedOrWork`.
 
 **Cost.** None.
+
+**An independent attempt to break it.** The cap in `Values` and the refusal were read, and their tests run. Nothing broke.

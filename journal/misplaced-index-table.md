@@ -54,3 +54,17 @@ Measured on 5 million rows in 217 MB of tables, as CPU time on a busy machine, a
 | the digests, on the disk and read at each start | 0.55 MB | 46 MB, and about as much memory |
 | a start after a restore, or reading back what a merge wrote | under 0.07 s | one read of 18 GB: under 6 s of CPU, and 18 s at 1 GB/s |
 | the census, beside other work | 1.5 s | 150 s |
+
+## An independent attempt to break it
+
+It broke twice.
+
+- **A stray segment did what the table had done.** A sealed segment of another cluster was copied into one keeper's folder. It brings its own salt, and before the last
+  checkpoint a start reads nothing. Cleaning took its rows for those of the true slots and trimmed them: 300 of 6,000 records were gone from all ten nodes.
+  Now cleaning, watches, the collector and the scrub compare each entry that they read back with the cluster, shard and dealing that were applied, and the keeper starts over
+  (`Mark::check_applied`). Tests: `TestStraySegmentLosesNoRecord` and `cleaning_does_not_trim_on_the_word_of_another_logs_segment`. It costs a lookup in memory for each entry.
+- **A table that was wrong while a merge read it, and right again at its end, was adopted.** Now, if any table has been touched, the merge's output is compared with its
+  inputs, through the files that were verified. Test: `a_merge_does_not_adopt_a_table_that_is_put_right_before_it_ends`. That costs one more read of both, in the first merge after a `chmod` or the
+  like, which raises no alarm (`tables_that_are_touched_all_the_time_raise_no_alarm`). After a crash between such a merge and its comparison, only the census is left to notice.
+
+No false alarm was found by reading the paths of `redeal`, `recover`, a crash at each step of a tree's birth and removal, a copied folder and a full disk. A real bad sector in mid-table was not tried.

@@ -23,3 +23,9 @@ that has passed, and make up for a delay of about a second.
 ## The cost
 
 None, beyond reading as fast as was promised.
+
+## An independent attempt to break it
+
+A node that was restarted more often than a pass takes, which is 66 hours for 2 TB, never read its newest data. Now a pass that lasts over a minute notes its place each minute
+in the name of an empty file, without a sync, and goes on from there (`segments/bookmark.rs`). The test is `the_scrub_comes_round_however_often_the_store_is_opened`.
+A real acceptor that was killed 66 s into a pass of two minutes found rot near its end within 30 s of its next start.

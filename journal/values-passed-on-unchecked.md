@@ -19,3 +19,6 @@ A keeper that finds a false value in its files drops them from that slot on, and
 **Cost.** A keeper needs 4 bytes more memory for each live value: 1 GB for 2 TB of 8 KB records. Until its census
 ends after a start, it sends no value whose header is trimmed; the asker turns to another keeper or to the acceptors.
 Building the list in the census takes longer: 17.7 s of CPU instead of 10.4 s for 8 million values in random order, in one run on a busy machine.
+
+**An independent attempt to break it.** By reading only: each path that serves, takes or backfills a value, also before the census. All check the key. The header that they
+check it against could itself be [another log's](misplaced-index-table.md#an-independent-attempt-to-break-it), which is now noticed.

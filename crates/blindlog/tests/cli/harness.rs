@@ -168,6 +168,17 @@ impl Site {
     }
 }
 
+/// The folder goes with the test, and so would the last words of a node that `dev` started.
+impl Drop for Site {
+    fn drop(&mut self) {
+        let files = fs::read_dir(self.path("run")).into_iter().flatten().flatten();
+        let logs = files.map(|it| it.path()).filter(|it| it.extension() == Some("log".as_ref()));
+        for log in logs.filter(|_| std::thread::panicking()) {
+            eprintln!("== {}\n{}", log.display(), fs::read_to_string(&log).unwrap_or_default());
+        }
+    }
+}
+
 impl Running {
     pub fn is_alive(&mut self) -> bool {
         self.0.try_wait().unwrap().is_none()

@@ -13,3 +13,12 @@ command looked at the liars that earlier audits had named.
 
 **Cost.** With three acceptors lost or faulty, the way out is now `recover`, even where the faulty one would have told the truth about this slot.
 A liar that no running keeper has caught is still believed: that is what the operator vouches for.
+
+## An independent attempt to break it
+
+- **Broke, by reading:** a declaration stayed in force when a liar was named after it, and the command went on repeating it. A keeper now drops a declaration
+  that leaves no room for its named liars (`a_liar_that_is_named_later_voids_a_declaration_beyond_the_budget`, a unit test), and the command checks the budget before each repeat.
+  A keeper that has not caught the liar itself keeps what it was told before the command stopped.
+- `nothing_is_declared_beside_a_named_liar` fails against the build from before the fix.
+- That test once found an acceptor's process gone during its setup, and the node's log went with the test's folder. **The cause is not known.** No acceptor ended in 163 starts of
+  `dev` on overloaded cores, each with stops and continues, nor in 4,200 stops and continues of three acceptors. A CLI test that fails now prints the logs of the nodes that `dev` started.

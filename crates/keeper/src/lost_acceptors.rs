@@ -45,6 +45,19 @@ impl LostAcceptors {
         }
     }
 
+    /// The operator vouched for the other acceptors. A liar that is named among them later voids
+    /// that, unless the budget has room for it too.
+    pub fn reconsider(&mut self, liars: impl Iterator<Item = AcceptorId>, quorums: Quorums) {
+        if self.declared.is_empty() {
+            return;
+        }
+        let spent = AcceptorSet::from_iter(self.declared.keys().copied().chain(liars));
+        if spent.len() > quorums.losses_tolerated() {
+            tracing::warn!("the declaration of lost acceptors is void, since another is a liar");
+            self.declared.clear();
+        }
+    }
+
     /// What was declared of a machine does not hold for its replacement.
     pub fn forget(&mut self, acceptor: AcceptorId) {
         self.declared.remove(&acceptor);
@@ -76,5 +89,25 @@ impl LostAcceptors {
     pub fn awaited_for(&self, patience: Duration, now: Duration) -> Vec<AcceptorId> {
         let stall = self.stall.iter().filter(|stall| now - stall.since > patience);
         stall.flat_map(|stall| stall.awaited.iter()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_liar_that_is_named_later_voids_a_declaration_beyond_the_budget() {
+        let still_declared = |lost: &[u8], liar: u8| {
+            let (mut acceptors, quorums) =
+                (LostAcceptors::default(), Quorums::new(7, 3, 5, 5).unwrap());
+            let lost = lost.iter().copied().map(AcceptorId).collect();
+            acceptors.declare(lost, AcceptorSet::default(), Ballot::default(), quorums);
+            acceptors.reconsider([AcceptorId(liar)].into_iter(), quorums);
+            acceptors.declared.len()
+        };
+        assert_eq!(still_declared(&[1, 2], 5), 0);
+        assert_eq!(still_declared(&[1, 2], 2), 2);
+        assert_eq!(still_declared(&[1], 5), 1);
     }
 }

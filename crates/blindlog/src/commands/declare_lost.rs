@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use config::{Cluster, Role};
 use futures_util::future::join_all;
 use keeper_server::admin;
@@ -69,7 +69,7 @@ pub async fn run(args: Args) -> Result<()> {
         return Ok(());
     }
     check_absence(&census, &names)?;
-    check_budget(&census, &waiting)?;
+    check_budget(&census, &waiting).context("nothing was declared")?;
     say(format!("Declaring {} lost.\n{RISK}\n", names.join(" and ")));
 
     let (mut reached, mut progressed_at) = (BTreeMap::new(), Instant::now());
@@ -96,6 +96,8 @@ pub async fn run(args: Args) -> Result<()> {
         for done in waiting.extract_if(.., |it| is_serving(&census, it.shard)) {
             say(format!("Shard {} is serving.", done.shard));
         }
+        // A keeper that was silent at first may know of a liar.
+        check_budget(&census, &waiting).context("the declaration is no longer repeated")?;
     }
     say(format!("Now use `blindlog replace` on {}.", names.join(" and ")));
     Ok(())
@@ -149,7 +151,7 @@ fn check_budget(census: &Census, declarations: &[Declaration]) -> Result<()> {
     for Declaration { shard, acceptors } in declarations {
         let survey = Survey::of(census, census.cluster.shard(*shard));
         if let Some(objection) = survey.objection_to_declaring(acceptors) {
-            bail!("nothing was declared: in shard {shard}, {objection}");
+            bail!("in shard {shard}, {objection}");
         }
     }
     Ok(())

@@ -10,7 +10,7 @@ use rustix::process::Signal;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::harness::{Site, assert_refused};
+use crate::harness::{Site, assert_refused, eventually};
 
 /// Another folder with the same file and certificates.
 fn colleague(site: &Site) -> Site {
@@ -160,6 +160,21 @@ fn any_folder_revokes_what_another_has_issued_and_issues_what_counts() {
     assert_refused(stale.run("fetch"), "has been revoked");
     stale.run("cert issue client").unwrap();
     stale.run("fetch").unwrap();
+}
+
+/// A revocation from another folder would miss its certificates.
+#[test]
+fn nothing_is_issued_in_a_series_that_is_not_committed() {
+    let site = Site::new();
+    site.configure(|text| text + "\n[[client]]\nname = \"auditor\"\n");
+    let _dev = site.dev("");
+    write(&site, site.config() + "\n[revocations]\nauditor = { below_series = 1 }\n");
+    // Keepers that are slow to answer are not waited for.
+    eventually("a refusal", || {
+        site.run("cert issue auditor").is_err_and(|it| it.contains("is not committed"))
+    });
+    site.run("apply").unwrap();
+    site.run("cert issue auditor").unwrap();
 }
 
 #[test]

@@ -17,6 +17,7 @@ use net::pki::{self, Authority};
 use crate::admin::bundle;
 use crate::admin::editor::Timeout;
 use crate::admin::issuer::{Issuer, hand_out};
+use crate::health::census::Census;
 use crate::output::say;
 
 #[derive(clap::Subcommand)]
@@ -107,7 +108,7 @@ pub async fn run(command: Command) -> Result<()> {
                 ensure!(!names.is_empty(), "all have certificates; to renew, give names or --all");
             }
             let issuer = Issuer::of(&cluster)?;
-            issuer.issue(&with_latest_series(&cluster, &names).await, &names, lifetime.get())
+            issuer.issue(&with_latest_series(&cluster, &names).await?, &names, lifetime.get())
         }
         Command::Accept { folder, files } => {
             let cluster = folder.load()?;
@@ -134,7 +135,7 @@ pub async fn run(command: Command) -> Result<()> {
 }
 
 /// Another folder may have revoked the series that this file names.
-async fn with_latest_series(file: &Cluster, holders: &[&str]) -> Cluster {
+async fn with_latest_series(file: &Cluster, holders: &[&str]) -> Result<Cluster> {
     let subjects = Vec::from_iter(holders.iter().map(|holder| file.subject_of(holder)));
     let (told, mut cluster) = (admin::series(file, &subjects).await, file.clone());
     if told.len() < holders.len() {
@@ -143,12 +144,30 @@ async fn with_latest_series(file: &Cluster, holders: &[&str]) -> Cluster {
              of these names since this file was fetched, issue again once a keeper answers.",
         );
     }
+    if told.iter().any(|(subject, &series)| series < file.series_of(subject)) {
+        check_series_are_committed(file, &subjects).await?;
+    }
     for (subject, below_series) in told {
         if below_series > file.series_of(&subject) {
             cluster.revocations.insert(subject, Revocation { below_series, except_key: None });
         }
     }
-    cluster
+    Ok(cluster)
+}
+
+/// Another folder revokes the committed series, and so would miss a certificate of a later one.
+async fn check_series_are_committed(file: &Cluster, subjects: &[String]) -> Result<()> {
+    let committed = Census::of_keepers(file).await.last_committed().await;
+    // Else it is the keepers that are behind.
+    let Some(committed) = committed.filter(|it| it.version >= file.version) else { return Ok(()) };
+    for subject in subjects {
+        ensure!(
+            file.series_of(subject) <= committed.series_of(subject),
+            "nothing was issued, because [revocations] has an edit for {subject} that is not \
+             committed. Run `blindlog apply`, or `blindlog fetch` to undo it"
+        );
+    }
+    Ok(())
 }
 
 impl Folder {

@@ -22,6 +22,9 @@ pub struct Status {
     pub ballot: u64,
     /// The other keepers that are fit to take over, the best first.
     pub successors: Vec<KeeperId>,
+    /// The other keepers whose heartbeats arrive, fit or not.
+    #[serde(default)]
+    pub heard_keepers: Vec<KeeperId>,
     pub trim: Slot,
     pub committed: Slot,
     pub applied: Slot,

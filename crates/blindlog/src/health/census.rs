@@ -1,6 +1,7 @@
 //! A [`Census`] is what every node says about itself.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
 use std::time::Duration;
 
 use config::{Cluster, Node, Role};
@@ -149,6 +150,11 @@ impl<'a> Census<'a> {
         })
     }
 
+    /// Whether any shard [may use](Survey::may_use) it.
+    pub fn may_use(&self, node: &Node) -> bool {
+        self.cluster.shards().iter().any(|shard| Survey::of(self, shard).may_use(node))
+    }
+
     /// The latest configuration that any keeper has heard of. An acceptor could claim any.
     pub async fn last_committed(&self) -> Option<Cluster> {
         let versions = self.of_role(Role::Keeper).filter_map(|keeper| {
@@ -178,6 +184,15 @@ impl<'a> Census<'a> {
 }
 
 impl Answer {
+    /// A node that refuses us, or our certificate, is at least running.
+    pub fn is_silent(&self) -> bool {
+        match &self.said {
+            Err(net::Error::Silent) => true,
+            Err(net::Error::Io(error)) => error.kind() != ErrorKind::InvalidData,
+            _ => false,
+        }
+    }
+
     pub fn about(&self, shard: ShardId) -> Option<&Value> {
         self.said.as_ref().ok()?["shards"].get(shard.to_string())
     }

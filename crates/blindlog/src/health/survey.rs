@@ -97,6 +97,20 @@ impl<'a> Survey<'a> {
         leader.acceptors.iter().find(|view| view.id == position)
     }
 
+    /// Whether the shard may depend on `node`, be it in our reach or not. Only a leader that is
+    /// serving without a member can say that it does not.
+    pub fn may_use(&self, node: &Node) -> bool {
+        let is_heard_by = |said: &keeper::Status| match node.role {
+            Role::Keeper => (said.membership.places())
+                .any(|(place, it)| it.name == node.name && said.heard_keepers.contains(&place)),
+            Role::Acceptor => position_at(said, node).is_some_and(|position| {
+                said.acceptors.iter().any(|it| it.id == position && it.state != AcceptorState::Down)
+            }),
+        };
+        self.nodes.iter().any(|seen| seen.node == node)
+            && (self.serving_leader().is_none() || self.keepers().any(|(_, it)| is_heard_by(it)))
+    }
+
     /// What any keeper has caught `acceptor` doing. Each knows only what it saw itself.
     pub fn offences(&self, acceptor: &Node) -> impl Iterator<Item = keeper::Offence> {
         self.keepers().flat_map(move |(_, status)| {

@@ -82,6 +82,31 @@ fn no_declaration_is_suggested_once_the_budget_is_spent_elsewhere() {
     assert_eq!(suggestion(&[1], 2, "liars", liar(5)), (1, false));
 }
 
+#[test]
+fn only_a_serving_leader_can_say_that_a_silent_node_is_not_in_use() {
+    let cluster = cluster(1);
+    let may_use = |silent: usize, change: &dyn Fn(&mut Value)| {
+        let census = census(&cluster, |answers| {
+            change(&mut answers[0]);
+            answers[silent] = Value::Null;
+        });
+        census.may_use(&cluster.nodes()[silent])
+    };
+    let miss_the_last = |leader: &mut Value| leader["acceptors"][6]["state"] = json!("down");
+    assert!(may_use(9, &|_| {}));
+    assert!(may_use(9, &|leader| leader["acceptors"][6]["state"] = json!("catching-up")));
+    assert!(!may_use(9, &miss_the_last));
+    assert!(may_use(9, &|leader| {
+        miss_the_last(leader);
+        leader["waiting_for"] = json!("5 voting acceptors");
+    }));
+    assert!(may_use(0, &|_| {}));
+    let keepers = &cluster.shard(ShardId(0)).keepers;
+    let place = |node: usize| keepers.iter().position(|it| *it == cluster.nodes()[node].name);
+    assert!(may_use(2, &|leader| leader["heard_keepers"] = json!([place(2)])));
+    assert!(!may_use(2, &|leader| leader["heard_keepers"] = json!([place(1)])));
+}
+
 /// A panic here would end the keeper whose page or metrics were asked for.
 #[test]
 fn nothing_that_an_acceptor_says_upsets_a_report_or_gets_into_it() {

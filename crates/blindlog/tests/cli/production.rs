@@ -8,6 +8,7 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use config::Cluster;
+use rustix::process::Signal;
 
 use crate::harness::{Running, Site, assert_refused, eventually};
 
@@ -217,6 +218,27 @@ fn two_acceptors_cannot_keep_an_earlier_authority_or_others_keys_in_force() {
     assert_eq!(shell(&site, "grep -c BEGIN admin/bundles/keeper-1/pki/ca.pem").trim(), "1");
     hand_out_to("keeper-1 keeper-2 keeper-3 acceptor-5 acceptor-6", 0);
     await_health(&site);
+}
+
+#[test]
+fn acceptors_that_are_silent_count_as_those_that_lag() {
+    let site = Site::new();
+    describe(&site);
+    site.run("init hospital.toml --dir admin").unwrap();
+    let mut nodes = start_from_bundles(&site);
+    admin(&site, "cert new-authority").unwrap();
+    hand_out(&site);
+    admin(&site, "cert issue --all").unwrap();
+    hand_out(&site);
+    let mut stop = |name: &str| {
+        nodes[node_names(&site).iter().position(|it| it == name).unwrap()].stop(Signal::KILL);
+    };
+
+    // It is down by the leader's word, and so depends on nothing.
+    stop("acceptor-7");
+    admin(&site, "cert revoke --earlier acceptor-7").unwrap();
+    ["acceptor-5", "acceptor-6"].into_iter().for_each(stop);
+    assert_refused(admin(&site, "cert retire-authorities"), "acceptor-5, acceptor-6, acceptor-7");
 }
 
 const OPENSSL_CA: &str = "

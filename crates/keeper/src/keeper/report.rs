@@ -35,6 +35,7 @@ impl Keeper {
             leader: leader.map(|(id, _)| id),
             ballot: leader.map_or(0, |(_, lead)| lead.ballot.number),
             successors: self.peers.successors(now),
+            heard_keepers: self.peers.others(now).map(|(id, _)| id).collect(),
             trim: self.log.committed().start(),
             committed: self.log.committed().end(),
             applied: self.log.applied(),

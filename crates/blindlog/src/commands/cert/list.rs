@@ -1,11 +1,10 @@
 //! Compares the certificates in the administrator's folder with those that the nodes show.
 
-use std::io::ErrorKind;
-
 use anyhow::Result;
 use config::{Cluster, Node};
 use net::pki::{self, Summary};
 use serde::Deserialize;
+use serde_json::Value;
 
 use crate::health::census::Census;
 use crate::output::{say, table};
@@ -42,17 +41,10 @@ pub async fn show(cluster: &Cluster) -> Result<()> {
     Ok(())
 }
 
-/// For each node or member that is running. `None` if it will not say, as it will not to an
-/// administrator whose authority it does not trust yet.
+/// For each node or member that may be running. `None` if it is out of our reach, or will not say,
+/// as it will not to an administrator whose authority it does not trust yet.
 pub fn in_use<'a>(census: &'a Census) -> Vec<(&'a Node, Option<Summary>)> {
-    let running = census.answers.iter().filter_map(|answer| {
-        let summary = match &answer.said {
-            Ok(said) => Summary::deserialize(&said["certificate"]).ok(),
-            Err(net::Error::Silent) => return None,
-            Err(net::Error::Io(error)) if error.kind() != ErrorKind::InvalidData => return None,
-            Err(_) => None,
-        };
-        Some((&answer.node, summary))
-    });
-    running.collect()
+    let running = census.answers.iter().filter(|it| !it.is_silent() || census.may_use(&it.node));
+    let shown = |said: &Value| Summary::deserialize(&said["certificate"]).ok();
+    running.map(|it| (&it.node, it.said.as_ref().ok().and_then(shown))).collect()
 }

@@ -4,7 +4,7 @@
 //! revocation of its own keys, and as many as the cluster can do without hold up no authority's end.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use config::{Cluster, Node, Role, Shard};
@@ -16,7 +16,11 @@ use crate::admin::editor::Editor;
 use crate::health::census::Census;
 use crate::output::say;
 
-const STOP_OR_UPDATE: &str = "copy the pki/ of its bundle to it, or stop it, and try again";
+const STOP_OR_UPDATE: &str = "copy the pki/ of its bundle to it and see that `blindlog cert list` \
+                              reaches it, or stop it, and try again";
+/// For a node that is slow to answer, or that the keepers have not missed yet.
+const SILENCE_PATIENCE: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(300);
 
 /// Revokes by series, and so also what other folders have issued.
 pub async fn certificates(
@@ -28,7 +32,8 @@ pub async fn certificates(
     ensure!(!holders.is_empty(), "name the clients or nodes whose certificates to revoke");
     let mut editor = Editor::begin(cluster.path(), patience).await?;
     let cluster = &editor.cluster().clone();
-    let census = Census::take(cluster).await;
+    let census = await_answers(cluster, |name| spare_latest && holders.contains(&name)).await;
+    let in_use = list::in_use(&census);
     let committed = editor.committed().cluster(cluster.path());
     let (mut file, mut doomed, mut spared) = (editor.draft()?, Vec::new(), BTreeSet::new());
     for &holder in holders {
@@ -46,7 +51,7 @@ pub async fn certificates(
                 "this folder has no certificate of {holder} that still counts, and so none to spare; \
                  issue anew, and hand out"
             );
-            if may_use_another(&census, holder, latest) {
+            if may_use_another(&census, &in_use, holder, latest) {
                 let complaint = format!("{holder} may still use an earlier certificate");
                 ensure!(is_acceptor(cluster, holder), "{complaint}; {STOP_OR_UPDATE}");
                 spared.insert(holder);
@@ -77,7 +82,7 @@ pub async fn certificates(
 }
 
 pub async fn authorities(cluster: &Cluster) -> Result<()> {
-    let census = Census::take(cluster).await;
+    let census = await_answers(cluster, |_| true).await;
     let (in_use, authority) = (list::in_use(&census), pki::issuing_authority(cluster)?);
     let is_earlier = |certificate: &Summary| certificate.authority != authority;
     for holder in pki::holders(cluster) {
@@ -87,27 +92,28 @@ pub async fn authorities(cluster: &Cluster) -> Result<()> {
             "{holder} has no certificate from the new authority; run `blindlog cert issue` first"
         );
     }
-    let laggards = in_use.iter().filter(|(_, it)| it.as_ref().is_none_or(is_earlier));
-    let laggards = Vec::from_iter(laggards.map(|(node, _)| *node));
-    let names = Vec::from_iter(laggards.iter().map(|node| node.name.as_str())).join(", ");
+    let (staying, lagging): (Vec<_>, Vec<_>) =
+        in_use.iter().partition(|(_, shown)| shown.as_ref().is_some_and(|it| !is_earlier(it)));
+    let staying = Vec::from_iter(staying.iter().map(|(node, _)| *node));
+    // Those that are down count too, since they may come back with what they had.
+    let doubtful = census.answers.iter().map(|it| &it.node).filter(|it| !staying.contains(it));
+    let names = Vec::from_iter(doubtful.map(|node| node.name.as_str())).join(", ");
     let complaint = format!("{names} may still use a certificate from an earlier authority");
     let can_do_without = |shard: &Shard| {
         let membership = census.membership(shard.id);
-        let position = |node: &Node| membership.position_of(node.member().id);
-        let staying = in_use.iter().filter(|(node, _)| !laggards.contains(node));
-        let votes = membership.votes(staying.filter_map(|(node, _)| position(node)));
-        laggards.iter().all(|node| position(node).is_none())
-            || votes + cluster.quorums().crashes_tolerated() >= cluster.quorums().acceptors()
+        let positions = staying.iter().filter_map(|it| membership.position_of(it.member().id));
+        membership.votes(positions) + cluster.quorums().crashes_tolerated()
+            >= cluster.quorums().acceptors()
     };
     ensure!(
-        laggards.iter().all(|node| node.role == Role::Acceptor)
+        lagging.iter().all(|(node, _)| node.role == Role::Acceptor)
             && cluster.shards().iter().all(can_do_without),
         "{complaint}; {STOP_OR_UPDATE}"
     );
     pki::retire_earlier_authorities(cluster)?;
     bundle::refresh(cluster)?;
     say("pki/ca.pem now trusts one authority. Copy it to every node and client.");
-    if !laggards.is_empty() {
+    if !names.is_empty() {
         say(format!(
             "But {complaint}, and will be shut out once keepers have that file. The cluster can \
              do without, with less to spare. First copy each its bundle's pki/, or replace it."
@@ -116,12 +122,31 @@ pub async fn authorities(cluster: &Cluster) -> Result<()> {
     Ok(())
 }
 
+/// A census in which each node that `matters` has answered or is down, if one can be had soon.
+async fn await_answers(cluster: &Cluster, matters: impl Fn(&str) -> bool) -> Census<'_> {
+    let began = Instant::now();
+    loop {
+        let census = Census::take(cluster).await;
+        let mut silent = census.answers.iter().filter(|it| it.is_silent());
+        let is_settled = !silent.any(|it| matters(&it.node.name) && census.may_use(&it.node));
+        if is_settled || began.elapsed() > SILENCE_PATIENCE {
+            return census;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
 /// Whether a node of this name runs, and may depend on another certificate than `latest`.
-fn may_use_another(census: &Census, name: &str, latest: &Summary) -> bool {
+fn may_use_another(
+    census: &Census,
+    in_use: &[(&Node, Option<Summary>)],
+    name: &str,
+    latest: &Summary,
+) -> bool {
     // One that is being replaced cannot be given another certificate, and may be needed.
     let is_leaving = census.answers.iter().any(|it| it.node.name == name && !it.is_listed);
-    let mut running = list::in_use(census).into_iter().filter(|(node, _)| node.name == name);
-    is_leaving || running.any(|(_, shown)| shown.is_none_or(|it| it.key != latest.key))
+    let mut running = in_use.iter().filter(|(node, _)| node.name == name);
+    is_leaving || running.any(|(_, shown)| shown.as_ref().is_none_or(|it| it.key != latest.key))
 }
 
 fn is_acceptor(cluster: &Cluster, name: &str) -> bool {

@@ -13,3 +13,8 @@ answer far longer, which also leaves room for the status of 1,024 shards. An acc
 **Tests.** `TestAGrowingConfigurationLocksNobodyOut`; `a_full_configuration_can_only_revoke_replace_and_shrink` in `membership`.
 
 **Cost.** The reserve is finite: once it is spent, some rights or comments must go before the next revocation of a new name.
+
+## An independent attempt to break it
+
+By reading: only an administrator can spend the reserve, revoking a name again replaces its line, and a change that shrinks the file is always
+allowed. So a spent reserve delays a revocation until something is removed, and locks nobody out. It was not spent on real processes.

@@ -11,3 +11,7 @@ directory's checksum covers the role too, for the case that only that file is co
 **Tests.** `TestAKeeperOnAnAcceptorsFolderDeniesNobody`; `formats::a_folder_of_the_other_role_is_refused_and_left_as_it_is`.
 
 **Cost.** The stamp's name and a keeper's directory file change, within this round's one change of format.
+
+## An independent attempt to break it
+
+Reading found no way past both the stamp and the names of the files. Against the build from before the fix, the Rust test does not pass: it waits for a refusal that never comes.

@@ -11,3 +11,7 @@ A connection that stayed open also outlived its certificate.
 
 **Cost.** Every connection takes a full handshake. A client that has renewed its certificate but kept its connection is cut off once, when
 the old one expires; the outcome of its writes at that moment is unknown.
+
+## An independent attempt to break it
+
+By reading: expiry is checked with every call as well as by the connection's timer, and an intermediate's counts too. `TestAnExpiredCertificateOpensNoConnection` passed again. No new recipe was run.

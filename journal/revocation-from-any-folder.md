@@ -17,3 +17,11 @@ keeper tells any caller its own series, so a folder whose own certificate was re
 **Cost.** `cluster.toml` has a new table, and a certificate's URI may end in `?series=N`. `cert issue` waits up to 2 s for a silent keeper.
 With no keeper at hand, a file from before a revocation issues a certificate that is refused; the command warns of that.
 `--earlier` from an old folder spares that folder's latest certificate, and so ends a later one from elsewhere.
+
+## An independent attempt to break it
+
+- **Broke:** `--earlier` from an old folder could end the newer certificate of a node that was merely out of reach. See [OP4](trust-withdrawn-from-silent-nodes.md).
+- **Broke:** a series that was raised by hand and never applied gave certificates that another folder's revocation would miss. `cert issue` now refuses that
+  (`nothing_is_issued_in_a_series_that_is_not_committed`, which fails without it). With no keeper at hand it cannot know, so whoever has the authority's key can still do it.
+- **Held, by reading:** issuing from an old file with no keeper gives a certificate that is refused, never one that outlives a revocation. No name can hold `/` or `?`, so none passes for another subject.
+- Its Rust test fails against the build from before the fix.

@@ -12,3 +12,8 @@ left out, with a message. `recover` and `init` make their folder 0700, also if i
 **Tests.** `production::a_bundle_keeps_nothing_of_an_earlier_role`, and a check of the folder's mode in `recover.rs`.
 
 **Cost.** None.
+
+## An independent attempt to break it
+
+By reading: every keeper's secret, a former site key included, ends in `.key` and is removed. An `admin` client's bundle is left alone, so one that takes over a keeper's name
+may keep that keeper's keys. `a_bundle_keeps_nothing_of_an_earlier_role` fails against the build from before the fix.

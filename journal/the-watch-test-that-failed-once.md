@@ -11,3 +11,7 @@ so for the configuration before it, and is then checked.
 Since [CL3](watches-end-with-their-rights.md), the watch also ends before the new value is written.
 
 **Cost.** None.
+
+## An independent attempt to break it
+
+By reading: the changed test still fails on the line `new`, which any leaked event has, and still needs each watch to have sent the old value first.

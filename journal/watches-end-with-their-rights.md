@@ -13,3 +13,7 @@ when its client is revoked or removed. One that was never admitted has 10 s, so 
 
 **Cost.** Every watch and connection wakes once for each change of the configuration or of a membership. A call that is under way
 when its client is revoked gets a broken connection, and no answer.
+
+## An independent attempt to break it
+
+Reading found no order of a cancel, a denial and a task's end that loses a watch or panics. `TestARevokedClientLearnsOfNoWrite` passed again. No new recipe was run.

@@ -17,3 +17,9 @@ numbers, `recover` stops and names them, and the operator, who knows where each 
 **Tests.** `crates/blindlog/tests/cli/lying_pool.rs`.
 
 **Cost.** A renamed copy needs `NAME=`. A folder that claims another number is no longer read, so its forged shares are not counted.
+
+## An independent attempt to break it
+
+By reading: a renamed folder, an old opening, a false `cluster.toml` and two folders under one name each count as no further number. What is left rests on the
+operator, as the runbook says: a former holder's folder that is given in place of its successor's cannot be told from it, and its provider may have two other
+numbers by then. The test of naming fails against the build from before the fix. The test of forging cannot read that build's folders, so it shows nothing there.

@@ -22,3 +22,4 @@ A liar that no running keeper has caught is still believed: that is what the ope
 - `nothing_is_declared_beside_a_named_liar` fails against the build from before the fix.
 - That test once found an acceptor's process gone during its setup, and the node's log went with the test's folder. **The cause is not known.** No acceptor ended in 163 starts of
   `dev` on overloaded cores, each with stops and continues, nor in 4,200 stops and continues of three acceptors. A CLI test that fails now prints the logs of the nodes that `dev` started.
+  The test then passed 24 times of 24, with twelve clusters at a time on four cores.

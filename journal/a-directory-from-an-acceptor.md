@@ -12,3 +12,8 @@ where it had 1 MiB.
 can write for the length of a long list, and measures the memory. The fuzz targets had a bound on memory already, but 256 times, and inputs too short to reach it.
 
 **Cost.** None. The encoding is the same.
+
+## An independent attempt to break it
+
+It held; the keepers peaked at 59 MiB. By reading, the bounds refuse nothing honest: share numbers and keepers' places are single bytes, a cluster has at most 1,024 shards, and
+the status of one shard takes under 256 bytes. `status` was run on 64 shards.

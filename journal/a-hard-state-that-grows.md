@@ -10,3 +10,8 @@
 **Tests.** `TestHostileHardStateDoesNotExhaustRecover`, and `crates/fuzz-targets/tests/growth.rs`.
 
 **Cost.** None.
+
+## An independent attempt to break it
+
+It held. By reading: an entry's head has no list, and an honest hard state grows only with the opening's runs, which the older limit of 2 MiB on a promise would stop first.
+The scenario's file of 16 MiB now fails at the limit on the file, so only `growth.rs` reaches the limit on the list.

@@ -21,3 +21,16 @@ the client ports it saved about half, where it had saved under a tenth.
 than 20 ms to read. Idle, at 4,000 requests a second and in a rebuild, honest acceptors used at most a quarter of what requests paid, and none was paused.
 
 **What is left.** One frame is decoded in one go, for up to 15 ms. A stranger with thousands of handshakes under way can keep *new* connections out of that port.
+
+## An independent attempt to break it
+
+**What broke.** The first 10 ms of each handshake were free, and a call that failed was made again after 50 ms. So an acceptor that answered the hello with
+a TLS record for each byte, and then with nonsense, was charged nothing. With eight shards one liar drew 785 calls in 4 s, and the keepers took 5.6 s of processor time.
+Now calls have an account of their own, and while that is in debt each link calls once a second: 105 calls, and 3.3 s. Open links are not paused by it.
+`TestHostileCallsThatFailAreMadeSeldom` shows it. The cost: an acceptor that has long refused several shards' calls is reached up to a second later once it relents.
+A liar can still take 1% of the calling thread for each shard and stream.
+
+**What held.** The one thread for calls did not wedge a start: on four busy cores, 64 shards, 8 shards of 8 streams, and 12 of 16 began to serve no later than before.
+The namesakes of `TestHostileFloodOfRenewalsStopsNothing` are now refused before any signature is checked, so a flood of renewals with a true chain was added. It is held back.
+
+**Not tried.** A refill under the allowance, and a liar that provokes fetches to earn their 20 ms.

@@ -12,3 +12,8 @@ A limit on the length alone would not do: four namesakes take 65 signature check
 **Tests.** `TestHostileChain…` in `verify/scenarios/hostile_links_test.go`, and `crates/net/tests/links/chains.rs`.
 
 **Cost.** Each intermediate is parsed once more. A longer chain is refused with its reason.
+
+## An independent attempt to break it
+
+It held. The four tests pass with peer protocol 8. A stranger's intermediates now reach `x509-parser`, where a panic would end the node: 2.8 million mutations of a
+certificate with some twenty kinds of extension caused none. By reading: a file that lists two of its authorities twice is refused, with the reason, though it is honest.

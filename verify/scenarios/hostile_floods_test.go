@@ -33,6 +33,8 @@ func TestHostileFloodsTakeLittleOfAKeepersTime(t *testing.T) {
 	all := func(stream []byte) func(net.Conn) error {
 		return func(conn net.Conn) error { _, err := conn.Write(stream); return err }
 	}
+	c := cluster.ForTest(t, cluster.Options{})
+	trueChain := hostileCertificate(t, c, c.Zones("provider-a")[0]).Certificate
 	floods := []struct {
 		name string
 		send func(net.Conn) error
@@ -46,8 +48,9 @@ func TestHostileFloodsTakeLittleOfAKeepersTime(t *testing.T) {
 		{"long chains", all(frame([]byte{1}, make([]byte, 6+1+4), binary.AppendUvarint(nil, runs), make([]byte, 2*runs+2+64+1)))},
 		// `Fragments`: a session, a range, one address, and its fragment.
 		{"bulk", all(frame([]byte{9}, make([]byte, 3+4), []byte{1, 0, 0, 1}, binary.AppendUvarint(nil, bulk), make([]byte, bulk)))},
+		// Namesakes are refused unseen, but a true chain is verified before the signature is missed.
+		{"renewals", all(bytes.Repeat(frame(hostileRenewal(trueChain)), 100))},
 	}
-	c := cluster.ForTest(t, cluster.Options{})
 	write := floodWriters(t, c)
 	var current atomic.Int64
 	var links sync.Map
@@ -87,6 +90,40 @@ func TestHostileFloodsTakeLittleOfAKeepersTime(t *testing.T) {
 		}
 	}
 	hostileExpectWellFormed(t, c)
+}
+
+// An acceptor makes each of the keepers' calls costly, and then lets it fail, so that no link opens.
+// Its answer to the hello is no JSON, and has a TLS record for each byte. Such a call takes
+// several milliseconds, and without a limit each shard of each keeper makes up to twenty a second.
+func TestHostileCallsThatFailAreMadeSeldom(t *testing.T) {
+	const shards, answerBytes = 8, 8000
+	c := cluster.ForTest(t, cluster.Options{Shards: shards})
+	answer := append(binary.LittleEndian.AppendUint32(nil, answerBytes), make([]byte, answerBytes)...)
+	var calls atomic.Int64
+	liar := c.Zones("provider-c")[0]
+	hostileListen(t, liar, hostileCertificate(t, c, liar), func(conn net.Conn) {
+		if _, err := conn.Read(make([]byte, 1)); err != nil {
+			return
+		}
+		calls.Add(1)
+		wire := conn.(*tls.Conn).NetConn().(*hostileConn)
+		wire.held = new(bytes.Buffer)
+		for b := range slices.Chunk(answer, 1) {
+			_, _ = conn.Write(b)
+		}
+		_, _ = wire.held.WriteTo(wire.Conn)
+		_, _ = io.Copy(io.Discard, conn)
+	})
+	// By then the liar's savings are spent.
+	time.Sleep(floodSpan)
+	began, callsBefore, timeBefore := time.Now(), calls.Load(), floodKeepersTime(t, c)
+	time.Sleep(floodSpan)
+	made, taken, seconds := calls.Load()-callsBefore, floodKeepersTime(t, c)-timeBefore, time.Since(began).Seconds()
+	t.Logf("the keepers made %d calls in %.1f s, and took %v", made, seconds, taken)
+	// A keeper has a link for each shard, and one for the directory.
+	if links := float64(len(c.Keepers()) * (shards + 1)); made == 0 || float64(made) > 4*links*seconds {
+		t.Error("the calls were not held back")
+	}
 }
 
 // A stranger has hundreds of handshakes under way at three acceptors, and then at the keepers' client ports.

@@ -21,7 +21,9 @@ pub const REPLY_TIME: Duration = Duration::from_micros(100);
 /// For a page of 4 MiB of shares or fragments, which takes about a quarter of it.
 pub const PAGE_TIME: Duration = Duration::from_millis(20);
 /// An honest handshake takes about one millisecond, and a few with a company's authorities.
-pub const HANDSHAKE_TIME: Duration = Duration::from_millis(10);
+const HANDSHAKE_TIME: Duration = Duration::from_millis(10);
+/// A call that nobody answers takes less, so a machine that is down is called as often as ever.
+const UNANSWERED_TIME: Duration = Duration::from_micros(500);
 /// Charged for each message, for what its receiver then does with it on another thread.
 pub const DELIVERY_TIME: Duration = Duration::from_micros(10);
 
@@ -46,6 +48,8 @@ thread_local! {
 
 pub struct Allowance {
     account: Mutex<Account>,
+    /// For handshakes. It is apart, so that one shard's refusals do not pause another's link.
+    calls: Mutex<Account>,
     large_frames: Semaphore,
 }
 
@@ -61,8 +65,9 @@ pub struct TakingTurns<S>(pub S);
 
 impl Default for Allowance {
     fn default() -> Self {
-        let account = Account { seconds: SAVINGS_MAX.as_secs_f64(), as_of: Instant::now() };
-        Self { account: Mutex::new(account), large_frames: Semaphore::new(LARGE_FRAMES_MAX) }
+        let full =
+            || Mutex::new(Account { seconds: SAVINGS_MAX.as_secs_f64(), as_of: Instant::now() });
+        Self { account: full(), calls: full(), large_frames: Semaphore::new(LARGE_FRAMES_MAX) }
     }
 }
 
@@ -99,6 +104,29 @@ impl Allowance {
                 Err(pause) => tokio::time::sleep(pause).await,
             }
         }
+    }
+
+    /// Like [`Self::meter`], for a handshake. The part that is free there counts towards
+    /// [`Self::are_calls_costly`], since an acceptor can make us call again and again.
+    pub async fn meter_call<T>(&self, call: impl Future<Output = T>) -> T {
+        let (mut call, mut free) = (pin!(self.meter(HANDSHAKE_TIME, call)), UNANSWERED_TIME);
+        poll_fn(|cx| {
+            let began = thread_time();
+            let polled = call.as_mut().poll(cx);
+            let taken = thread_time().saturating_sub(began);
+            let mut calls = self.calls.lock();
+            let left = calls.seconds - taken.saturating_sub(free).as_secs_f64();
+            // Calls go on during a debt, so it must not grow without end.
+            calls.seconds = left.max(-SAVINGS_MAX.as_secs_f64());
+            free = free.saturating_sub(taken);
+            polled
+        })
+        .await
+    }
+
+    /// Whether calls to this acceptor have lately taken more than their share of a thread.
+    pub fn are_calls_costly(&self) -> bool {
+        self.calls.lock().pause(Instant::now()).is_some()
     }
 
     /// To be held while a frame of that length is read.
@@ -210,6 +238,22 @@ mod tests {
         let before = reads.get();
         assert!(tokio::time::timeout(5 * PAUSE_MIN, endless).await.is_err());
         assert_eq!(reads.get(), before);
+    }
+
+    #[tokio::test]
+    async fn a_call_counts_although_it_is_free_and_pauses_no_link() {
+        let allowance = Allowance::default();
+        // Without savings, and earning nothing while the test runs.
+        let as_of = Instant::now() + Duration::from_secs(3600);
+        *allowance.calls.lock() = Account { seconds: 0.0, as_of };
+        assert!(!allowance.are_calls_costly());
+        let call = async {
+            let began = thread_time();
+            while thread_time() - began < HANDSHAKE_TIME / 2 {}
+        };
+        allowance.meter_call(call).await;
+        assert!(allowance.are_calls_costly());
+        assert!(allowance.account.lock().pause(Instant::now()).is_none());
     }
 
     #[tokio::test]

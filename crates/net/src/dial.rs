@@ -18,7 +18,7 @@ use tokio_rustls::TlsConnector;
 use tracing::Instrument;
 use wire::Message;
 
-use crate::allowance::{Allowance, HANDSHAKE_TIME};
+use crate::allowance::Allowance;
 use crate::cert_identity::CertIdentity;
 use crate::hello::{self, Part, Purpose, Topic};
 use crate::link::{self, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Stream};
@@ -33,6 +33,8 @@ const DIRECTORY_REDIAL_PAUSE: Duration = Duration::from_millis(400);
 /// twenty times a second. After so many brief links in a row, it is called once a second.
 const BRIEF_LINKS_MAX: u32 = 4;
 const BRIEF_LINK: Duration = Duration::from_secs(1);
+/// From one call to the next, while an acceptor makes them costly.
+const COSTLY_CALL_INTERVAL: Duration = Duration::from_secs(1);
 /// Three round trips, with room to spare. A slower attempt goes on, but another begins beside it.
 const HANDSHAKE_PATIENCE: Duration = Duration::from_millis(750);
 /// Different reasons logged for one outage. Behind a proxy, two may alternate with every attempt.
@@ -98,7 +100,7 @@ async fn redial<In: Message>(
     let is_quiet = topic == Topic::Directory;
     let (mut complaints, mut brief_links) = (HashSet::new(), 0u32);
     loop {
-        let view = identity.view();
+        let (view, called) = (identity.view(), Instant::now());
         let member = peer.locate(&view);
         let Member { name, address, .. } = &member;
         match hedge::first_of(HANDSHAKE_PATIENCE, || {
@@ -142,6 +144,9 @@ async fn redial<In: Message>(
                 }
             }
         }
+        if outbox.allowance().is_some_and(Allowance::are_calls_costly) {
+            tokio::time::sleep_until(called + COSTLY_CALL_INTERVAL).await;
+        }
         tokio::time::sleep(if is_quiet { DIRECTORY_REDIAL_PAUSE } else { REDIAL_PAUSE }).await;
     }
 }
@@ -182,7 +187,7 @@ async fn connect(
 
 async fn metered<T>(allowance: Option<Arc<Allowance>>, call: impl Future<Output = T>) -> T {
     match allowance {
-        Some(allowance) => allowance.meter(HANDSHAKE_TIME, call).await,
+        Some(allowance) => allowance.meter_call(call).await,
         None => call.await,
     }
 }

@@ -33,4 +33,6 @@ A liar can still take 1% of the calling thread for each shard and stream.
 **What held.** The one thread for calls did not wedge a start: on four busy cores, 64 shards, 8 shards of 8 streams, and 12 of 16 began to serve no later than before.
 The namesakes of `TestHostileFloodOfRenewalsStopsNothing` are now refused before any signature is checked, so a flood of renewals with a true chain was added. It is held back.
 
-**Not tried.** A refill under the allowance, and a liar that provokes fetches to earn their 20 ms.
+Three wiped keepers rebuilt four shards in 3 to 7 s and lost no link: with 400 MB of 8 KiB records, 600 MB of 1 MiB, and a million of 64 bytes.
+
+**Not tried.** A liar that provokes fetches to earn their 20 ms.

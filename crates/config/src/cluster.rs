@@ -195,7 +195,9 @@ impl Cluster {
     /// `[tuning]` for one of `node`'s shards, with what the node sets for itself.
     pub fn tuning_of(&self, node: &Node) -> Tuning {
         let quota_bytes = node.quota_bytes.or(self.tuning.quota_bytes);
-        Tuning { quota_bytes, ..self.tuning.clone() }.divided_among(self.tenants_of(node))
+        let reserve_bytes = self.tuning.reserve_bytes.max(self.tuning.reserve_bytes_min());
+        let tuning = Tuning { quota_bytes, reserve_bytes, ..self.tuning.clone() };
+        tuning.divided_among(self.tenants_of(node))
     }
 
     /// The slots that `blindlog recover` brought over from a lost cluster.

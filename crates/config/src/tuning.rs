@@ -117,6 +117,12 @@ impl Tuning {
         (self.segment_bytes / 8).max(self.segment_bytes.min(MIB as u64))
     }
 
+    /// A node keeps an eighth of its reserve for what is in flight. If one batch or one step of
+    /// cleaning were larger, it could fill the disk for good.
+    pub(crate) fn reserve_bytes_min(&self) -> u64 {
+        self.header_segment_bytes().max(self.batch_bytes_max as u64).saturating_mul(8)
+    }
+
     /// The budgets above are a machine's. Each shard gets a fixed part, so that one that is stuck
     /// cannot fill the others' room. The quota is shared, like the disk that it stands for.
     pub(crate) fn divided_among(self, shards: usize) -> Self {

@@ -44,6 +44,13 @@ fn plan(edits: &[(&str, &str)]) -> String {
 }
 
 #[test]
+fn a_reserve_too_small_for_a_batch_is_raised() {
+    let knobs = "[tuning]\nreserve_bytes = '1KiB'\nsegment_bytes = '1MiB'";
+    let cluster = parse(&edited(&[("[tuning]", knobs)]));
+    assert_eq!(cluster.tuning_of(&cluster.nodes()[0]).reserve_bytes, 8 << 20);
+}
+
+#[test]
 fn the_dev_cluster_is_larkspur() {
     let cluster = parse(&DEV.to_toml());
     assert_eq!((cluster.id, cluster.sharing), (DEV.id, Sharing::Ssms));

@@ -9,6 +9,8 @@ use crate::context::Node;
 use crate::oracle::Operation;
 
 const RESERVE_BYTES: u64 = 48_000;
+/// The least that a configuration gives with these batches and segments. Half of it wedges the log.
+const RESERVE_BYTES_MIN: u64 = 16_000;
 const RECORD_BYTES: usize = 900;
 
 /// Nothing is ever put here, so deleting it only takes a slot.
@@ -22,19 +24,25 @@ enum Small {
 
 #[test]
 fn full_acceptors_refuse_puts_and_serve_all_else() {
-    every_kind(Small::Acceptors);
+    every_kind(Small::Acceptors, RESERVE_BYTES);
 }
 
 #[test]
 fn full_keepers_refuse_puts_and_serve_all_else() {
-    every_kind(Small::Keepers);
+    every_kind(Small::Keepers, RESERVE_BYTES);
 }
 
-fn every_kind(small: Small) {
+#[test]
+fn the_least_reserve_is_enough() {
+    every_kind(Small::Acceptors, RESERVE_BYTES_MIN);
+    every_kind(Small::Keepers, RESERVE_BYTES_MIN);
+}
+
+fn every_kind(small: Small, reserve_bytes: u64) {
     for sharing in [Sharing::Ssms, Sharing::Shamir] {
         for separate_value_bytes in [1024, 100] {
             eprintln!("{small:?}, {sharing:?}, values from {separate_value_bytes} bytes");
-            let mut story = with_small_disks(small, sharing, separate_value_bytes);
+            let mut story = with_small_disks(small, sharing, separate_value_bytes, reserve_bytes);
             let saved = story.fill();
             story.require_refused_puts_to_take_no_slot(saved);
             for _ in 0..2 {
@@ -51,11 +59,16 @@ fn every_kind(small: Small) {
     }
 }
 
-fn with_small_disks(small: Small, sharing: Sharing, separate_value_bytes: usize) -> Story {
+fn with_small_disks(
+    small: Small,
+    sharing: Sharing,
+    separate_value_bytes: usize,
+    reserve_bytes: u64,
+) -> Story {
     let tuning = Tuning {
         segment_bytes: 2000,
         batch_bytes_max: 2000,
-        reserve_bytes: RESERVE_BYTES,
+        reserve_bytes,
         separate_value_bytes,
         ..Tuning::default()
     };
@@ -75,7 +88,7 @@ fn with_small_disks(small: Small, sharing: Sharing, separate_value_bytes: usize)
             if sharing == Sharing::Ssms { 45_000 } else { 100_000 },
         ),
     };
-    machines.iter().for_each(|it| it.disk.set_capacity(RESERVE_BYTES + room_bytes));
+    machines.iter().for_each(|it| it.disk.set_capacity(reserve_bytes + room_bytes));
     story
 }
 

@@ -8,7 +8,7 @@ deletes spent the reserve. Then the acceptors turned away every slot alike, also
 
 **Fix.** Every acceptor tells the leader its `Room`, and the leader goes by the fifth best, so two liars change nothing.
 
-- Under half of the reserve, clients' commands are refused while a pass is under way. If there is too little garbage for a pass they go on,
+- Under half of the reserve, clients and the sweep of history have a small budget in each pass, and beyond it commands are refused. If there is too little garbage for a pass they go on,
   since only they can make more: one header segment's worth starts the next pass. The last of the room is the pass's alone.
 - The leader proposes at most a quarter of the room in each heartbeat, cleaning included, and counts the last quarter of the reserve as no room.
   Acceptors take shares down to the last eighth. So what is in flight fits, and so does the slot that a new leader must commit.
@@ -34,5 +34,16 @@ the leaders then slow down until the compactions end. Refused puts, which could 
 
 **Tests.** `TestDeletesDoNotSpendTheAcceptorsReserve`, `TestNodesWithoutAByteFreeKeepRunningAndStartAgain`, and in the simulator `story::full_disks`.
 
-**Cost.** An acceptor is low 0.8 GB sooner at that size (2.5 with `shamir`). After about half a reserve of deletes, further ones are told to retry
+**Cost.** An acceptor is low 0.8 GB sooner at that size (2.5 with `shamir`). After about half a reserve of deletes, further ones are let in a few megabytes at a time, and told to retry
 for up to one pass: ten minutes for 40 GB at 64 MiB/s. `Confirmed` and the keepers' messages changed, within version 8 of the peer protocol.
+
+## An independent attempt to break it
+
+**A small reserve wedged the log**, and the configuration accepted it. In the simulator a reserve of two or four batches left no room for a new leader's slot, or filled an acceptor's disk.
+Eight and twelve were enough. A node now takes its reserve to be at least eight batches and eight header segments.
+The tests are `story::full_disks::the_least_reserve_is_enough` and `a_reserve_too_small_for_a_batch_is_raised`.
+
+**Deletes could starve** while one pass followed another. [The keepers' entry](keepers-filled-by-their-index.md#an-independent-attempt-to-break-it) has the cause and the fix, which holds for acceptors too.
+
+`TestQuotaRefusesWritesUntilDeletesMakeRoom` with `ssms` takes about as long as before: 84 s against 85 for acceptors, and 49 against 34 for keepers, on a busy machine.
+By reading only: the hard state is rewritten within 64 KiB that its files already have, so a full acceptor can still store it.

@@ -27,3 +27,19 @@ for some minutes. A pass then pauses when it has used the room, and goes on afte
 
 **Cost.** Up to 1 GiB more is set aside for each shard. In the tests' 1 GiB that is a sixth of the records: 1.2 million fit, not 1.45. On a nearly full disk the old tree is not merged, so
 deleted keys stay in it until the next pass ends. The flusher asks for the free space before each write.
+
+## An independent attempt to break it
+
+**Deletes starved on a critical disk.** `TestDeletesDoNotSpendTheKeepersReserve` failed again, after 520,000 deletes, with passes of half a minute or so one after another.
+Deletes had run far ahead of the sweep of history. Clients and the sweep were both held during a pass, and the sweep made the garbage for the next
+in the first milliseconds after it. So a client that retried every 100 ms hardly ever met the gap, and each pass freed only one segment.
+
+Now each has a budget of its own in every pass (`store/src/pass_budget.rs`): a 128th of the reserve for clients, in commands of up to 2 MiB, and a 32nd for the sweep.
+With two passes' worth unfreed that is about 90 MiB more by default, of the 200 that a keeper had to spare. An acceptor had 72, beside the unused part of its sixteenth.
+Both are still held when only an eighth of the reserve is left for the pass. The test then passed in each of its runs, and
+`history::on_a_critical_disk_deletes_are_slowed_but_get_through_in_every_pass` shows it without processes. A delete can still wait for one whole pass.
+
+**What an index is owed** is only just enough. In the failed run a standby's merge once reached the last quarter of the reserve. It was given up, as it should be, and the standby kept up.
+The estimate also counts a merge in progress twice, so puts are refused for a moment while there is room.
+
+By reading only: a shard that leaves takes its claim off the account. After a start the census delays the pass, and so the next budget, until it ends.

@@ -10,6 +10,7 @@ use rand::rngs::StdRng;
 
 use crate::gc::{Chunk, Rewriter, Run};
 use crate::meter::work_of;
+use crate::pass_budget::{PassBudget, Writer};
 use crate::receipts::{CommandId, Receipts};
 use crate::transaction::Allowance;
 use crate::{
@@ -46,6 +47,7 @@ pub struct Executor {
     progress: Progress,
     refused: Vec<(usize, Lack)>,
     written_bytes_max: usize,
+    budget: PassBudget,
 }
 
 pub struct Work {
@@ -108,6 +110,7 @@ impl Executor {
         Self {
             reader,
             machine,
+            budget: PassBudget::new(options.reserve_bytes),
             options,
             tx,
             rewriter,
@@ -178,13 +181,8 @@ impl Executor {
         Ok(executed)
     }
 
-    /// A delete takes room until a pass has been over it. So on a critical disk clients wait for the
-    /// pass. If there is none, there is too little garbage for one, and only they can make more.
-    /// Even then they leave it the last of the room.
     fn share_out(&mut self, room: Room) {
-        let is_last = room.bytes <= self.options.reserve_bytes / 8;
-        let awaits_pass = room.is_critical && self.rewriter.pacer.is_squeezing();
-        self.tx.is_held = room.is_critical && is_last || room.bytes == 0 || awaits_pass;
+        self.budget.begin_run(room, self.rewriter.pacer.squeeze_end());
         // A batch that the acceptors had to turn away would stop the log.
         let fitting = (room.bytes / 2).max(self.options.reserve_bytes / 8);
         self.written_bytes_max = (fitting as usize).max(ORDINARY_COMMAND_BYTES);
@@ -258,6 +256,7 @@ impl Executor {
         allowance: Allowance,
     ) -> Result<Option<Reply>> {
         self.tx.wait = wait;
+        self.tx.is_held = self.budget.holds(Writer::Clients);
         self.tx.allow(allowance);
         let reply = self.machine.execute(command, &mut self.tx);
         self.tx.wait = Wait::ForDisk;
@@ -276,12 +275,19 @@ impl Executor {
             self.tx.discard();
             return Ok(Some(Err(TooLarge)));
         }
+        if self.budget.is_binding() && self.tx.written_bytes() > ORDINARY_COMMAND_BYTES {
+            return Err(Error::Refused(Lack::Cleaning));
+        }
+        self.budget.spend(Writer::Clients, self.tx.written_bytes());
         Ok(Some(self.end_command(reply.len()).map(|()| reply)))
     }
 
     fn housekeep(&mut self) -> Result<()> {
-        if !self.tx.is_held {
+        if !self.budget.holds(Writer::Housekeeping) {
             self.machine.housekeep(&mut self.tx)?;
+            if self.tx.written_bytes() > 0 {
+                self.budget.spend(Writer::Housekeeping, self.tx.written_bytes());
+            }
         }
         _ = self.end_command(0);
         Ok(())

@@ -38,6 +38,7 @@ mod memtable;
 mod merge;
 mod meter;
 mod options;
+mod pass_budget;
 mod prefetcher;
 mod reader;
 mod receipts;

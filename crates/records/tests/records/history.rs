@@ -132,6 +132,39 @@ fn a_critical_disk_with_nothing_to_clean_takes_deletes() {
     assert_eq!(rig.value_at("a", 0), Ok(None));
 }
 
+/// The sweep has so much to do that one pass follows another. The client tries only now and then.
+#[test]
+fn on_a_critical_disk_deletes_are_slowed_but_get_through_in_every_pass() {
+    let tuning = config::Tuning { segment_bytes: 64 << 10, ..Default::default() };
+    let mut rig = Rig::tuned(FOREVER, tuning);
+    let key = |number: usize| format!("{number:05}");
+    for first in (0..40_000).step_by(100) {
+        rig.write_all((first..first + 100).map(|n| put(key(n), "value")));
+        if first < 20_000 {
+            rig.write_all([delete(key(first), &key(first + 100))]);
+        }
+    }
+    rig.save();
+    let log_bytes = rig.logged_bytes;
+    (rig.low_on_space, rig.room.is_critical) = (true, true);
+
+    let (mut next, mut refusals, mut let_in_at) = (20_000, 0, log_bytes);
+    while next < 20_006 {
+        for _ in 0..10 {
+            rig.now += Duration::from_millis(10);
+            rig.write_all([]);
+        }
+        if rig.offer(delete(key(next), "")) {
+            (next, let_in_at) = (next + 1, rig.logged_bytes);
+        } else {
+            refusals += 1;
+        }
+        assert!(rig.logged_bytes - let_in_at < log_bytes * 5 / 4, "{next} waits for a second pass");
+        assert!(refusals < 1000, "cleaning has stopped");
+    }
+    assert!(refusals > 0, "nothing was left to the pass");
+}
+
 /// Counts lookups and scanned rows.
 pub struct Counting(pub Snapshot, pub Cell<usize>);
 

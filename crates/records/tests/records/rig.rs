@@ -83,6 +83,14 @@ impl Rig {
         outcomes
     }
 
+    /// Returns false if the request is told to come back after some cleaning.
+    pub fn offer(&mut self, request: Request) -> bool {
+        let reply = self.replies(vec![request.encode()]).pop();
+        self.commit();
+        assert!(self.executor.refused().iter().all(|it| it.1 == store::Lack::Cleaning));
+        reply.map(|reply| records::decode_reply(reply).unwrap().unwrap()).is_some()
+    }
+
     pub fn replies(&mut self, commands: Vec<Bytes>) -> Vec<Bytes> {
         let chunk = self.gc_scanner.scan(&self.executor).unwrap();
         let committed = self.reader.snapshot().into();

@@ -229,7 +229,12 @@ impl Pacer {
         self.ceiling.saturating_sub(totals.live_bytes) / MARGIN_DIVISOR
     }
 
-    pub fn is_squeezing(&self) -> bool {
+    /// Where the pass that low space began is to end, if one is under way.
+    pub fn squeeze_end(&self) -> Option<Slot> {
+        self.is_squeezing().then_some(self.squeeze_to)
+    }
+
+    fn is_squeezing(&self) -> bool {
         self.is_tight && self.cursor < self.squeeze_to
     }
 

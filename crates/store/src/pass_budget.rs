@@ -1,0 +1,72 @@
+//! The [`PassBudget`] says who may write, beside cleaning, while a disk is critical.
+//!
+//! A delete takes room until its history has been swept and a pass has been over both. So clients
+//! and the sweep must leave the room to the pass, and yet the next pass frees only what they do
+//! meanwhile. Each therefore has a small budget for each pass, which the other cannot spend. The
+//! sweep's is the larger, so that it gains on the clients.
+//!
+//! If there is no pass, there is too little garbage for one, and only they can make more. Even then
+//! they leave it the last of the room.
+
+use paxos::{Room, Slot};
+
+/// The parts of the reserve that may be written during one pass.
+const CLIENTS_DIVISOR: u64 = 128;
+const HOUSEKEEPING_DIVISOR: u64 = 32;
+
+/// About what a slot with an empty batch takes on a disk. No command is counted as less.
+const SLOT_BYTES: usize = 256;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Writer {
+    Clients,
+    Housekeeping,
+}
+
+pub(crate) struct PassBudget {
+    reserve_bytes: u64,
+    room: Room,
+    is_squeezing: bool,
+    /// Where the latest pass ends, which tells it from the next.
+    pass_end: Slot,
+    /// By each [`Writer`], since that pass began.
+    spent_bytes: [u64; 2],
+}
+
+impl PassBudget {
+    pub fn new(reserve_bytes: u64) -> Self {
+        Self {
+            reserve_bytes,
+            room: Room::default(),
+            is_squeezing: false,
+            pass_end: Slot(0),
+            spent_bytes: [0; 2],
+        }
+    }
+
+    /// `pass_end` is None unless low space has a pass under way.
+    pub fn begin_run(&mut self, room: Room, pass_end: Option<Slot>) {
+        (self.room, self.is_squeezing) = (room, pass_end.is_some());
+        if let Some(end) = pass_end.filter(|&end| end != self.pass_end) {
+            (self.pass_end, self.spent_bytes) = (end, [0; 2]);
+        }
+    }
+
+    pub fn is_binding(&self) -> bool {
+        self.room.is_critical && self.is_squeezing
+    }
+
+    pub fn holds(&self, writer: Writer) -> bool {
+        let divisor = match writer {
+            Writer::Clients => CLIENTS_DIVISOR,
+            Writer::Housekeeping => HOUSEKEEPING_DIVISOR,
+        };
+        let is_spent = self.spent_bytes[writer as usize] > self.reserve_bytes / divisor;
+        let is_last = self.room.is_critical && self.room.bytes <= self.reserve_bytes / 8;
+        self.room.bytes == 0 || is_last || self.is_binding() && is_spent
+    }
+
+    pub fn spend(&mut self, writer: Writer, bytes: usize) {
+        self.spent_bytes[writer as usize] += bytes.max(SLOT_BYTES) as u64;
+    }
+}

@@ -166,6 +166,21 @@ fn a_backup_that_has_restarted_is_sent_its_copies_again() {
     story.require_service("the crashes");
 }
 
+/// The backup goes on answering, so the leader would wait for it until the term ended.
+#[test]
+fn a_backup_that_has_missed_an_entry_is_sent_it_again() {
+    let mut story = serving();
+    let (leader, [backup, other]) = (usize::from(story.leader().0), story.standbys());
+    story.crash_for_good(&[other]);
+    story.wait(1000 * MS);
+    story.cut_the_leader_from(&[backup], 20 * MS);
+    story.world.call(leader, true);
+    story.wait(10 * MS);
+    assert!(story.world.keepers[leader].clients_waiting() > 0);
+    story.wait(200 * MS);
+    assert_eq!(story.world.keepers[leader].clients_waiting(), 0);
+}
+
 #[test]
 fn the_leaders_site_is_lost_with_its_neighbour_and_an_acceptor() {
     for are_disks_slow in [false, true] {

@@ -34,8 +34,8 @@ that no crash, repair or truncation has taken one back.
   0acf3d4, on a very busy machine: `scripts/measure --wan --rates 200 --down keeper-b1 -- --duration 10s`. The cost at high rates was not measured.
 - The folder's stamp is v5, the hard state's version 3, and the peer protocol 8. Older folders and peers are refused.
 - Beyond the budget, a keeper's uncommitted copy no longer saves a slot whose watermarks are all lost.
-- The model has up to 85 times the states. So the tests only walk two sizes that they used to exhaust: seven acceptors with two liars over
-  two terms, and one liar over three.
+- The model has up to 85 times the states. So the tests only walk one size that they used to exhaust: seven acceptors with two liars over
+  two terms.
 
 ## The model
 
@@ -66,4 +66,38 @@ acceptor that is down or withholds its answer. Any of the missing machines ends 
 - Five shares secured the slot, and its leader is gone. A second leader does not hear of that, drops the slot, and is lost too, just as two
   acceptors crash between their truncation and their write of its opening. A third leader does hear. Those crashes need not overlap, so at no
   moment need more than two machines be down. It has been seen only in the model, and in the script `secured_slot_is_lost_to_torn_truncations`.
-  Storing the opening before the truncation may end it, and has not been tried.
+  This is an open bug. [Below](#a-fix-for-the-torn-truncations) is a fix that has not been tried.
+
+## An independent attempt to break it
+
+**One thing broke.** An acceptor misses the Accept with a trim point, and hears of that from a heartbeat. Its last share rots and is repaired,
+with those watermarks beside it. A start leaves them there, because their trim point is not the hard state's. If the share rots again, `secured` falls
+(from 9 to 8, in `it_outlives_rot_in_a_share_that_was_repaired_just_after_a_trim`). It takes three such acceptors to lose a write, which is beyond
+the budget, but there recovery should wait. Now an acceptor ignores a heartbeat's watermarks until it has stored their trim point. The mutant is `trim-by-heartbeat`.
+
+**What held.**
+
+- The storage's test of random power cuts never raised `secured`. A new one does, over 1,000 seeds of 30 steps, among new terms, trims, heartbeats
+  and a disk with no room. No restart showed less than was acknowledged.
+- By reading: a full disk sheds shares before the acceptor's rules see them, so the watermarks go into the hard state, and a write that fails yields no reply.
+  A retirement drops them only under a later opening. A restored disk stores them again with the Accept that admission needs.
+- The six certain scenarios of this bug passed on real processes, in both modes.
+
+**The changed tests.** Each of the three rewritten scripts about copies fails under its `drop-copies-*` mutant. `never-resend-to-the-backup` passed all the scripts
+about backups, and now fails `a_backup_that_has_missed_an_entry_is_sent_it_again`. The model's walks are the same on every run, but they tried no successor, and so
+did not check that recovery finds every slot. One liar over three terms is exhausted again. Seven acceptors with two liars now also get 40 walks with successors.
+That is still less than the search in the table above, which should be run after each change to `paxos`.
+
+**`crowd-backups/1` fails on a starved machine**, and did so again here. The slow way to the backup makes the leader call for a test of the links. A standby then takes over
+only if three acceptors answer the leader late or hear it with gaps. The script slows none of those links, and heartbeats have a connection of their own, so by reading the delay is
+the machine's. In the same run the lead also moved three times for a slow disk. The script goes on asking for writes through the old leader, which must now forward
+them at 256 KiB/s, and so it runs out of time before it crashes anything. That has yet to be confirmed by a run on a quiet machine.
+
+### A fix for the torn truncations
+
+In `handle_accept`, write the hard state first, and truncate after it. An acceptor that has dropped a share then always shows the opening that dropped it. A later leader
+either hears that opening, and finds the slot free, or hears only acceptors that still have what they had, and so three of the five shares. The rule for commit stays as it is.
+
+A crash between the two writes leaves shares that the hard state has disowned. `HardState::fit_to_log` already counts none of them, and a start cuts them off.
+But the storage is written on the rule that this never happens. So its handling of fragments, gaps and a trim that skips ahead must be checked anew, and the model's `Tear` and the
+tests of power cuts must follow. The exception `History::is_disputed` should then go, or shrink to the cases with liars.

@@ -34,8 +34,8 @@ that no crash, repair or truncation has taken one back.
   0acf3d4, on a very busy machine: `scripts/measure --wan --rates 200 --down keeper-b1 -- --duration 10s`. The cost at high rates was not measured.
 - The folder's stamp is v5, the hard state's version 3, and the peer protocol 8. Older folders and peers are refused.
 - Beyond the budget, a keeper's uncommitted copy no longer saves a slot whose watermarks are all lost.
-- The model has up to 85 times the states. So the tests only walk one size that they used to exhaust: seven acceptors with two liars over
-  two terms.
+- The model has up to 85 times the states. Two searches in the tests now take six or seven minutes of CPU each: seven acceptors with two
+  liars, and one liar over three terms.
 
 ## The model
 
@@ -85,8 +85,7 @@ the budget, but there recovery should wait. Now an acceptor ignores a heartbeat'
 
 **The changed tests.** Each of the three rewritten scripts about copies fails under its `drop-copies-*` mutant. `never-resend-to-the-backup` passed all the scripts
 about backups, and now fails `a_backup_that_has_missed_an_entry_is_sent_it_again`. The model's walks are the same on every run, but they tried no successor, and so
-did not check that recovery finds every slot. One liar over three terms is exhausted again. Seven acceptors with two liars now also get 40 walks with successors.
-That is still less than the search in the table above, which should be run after each change to `paxos`.
+did not check that recovery finds every slot. Both searches that they replaced are in the tests again.
 
 **`crowd-backups/1` fails on a starved machine**, and did so again here. The slow way to the backup makes the leader call for a test of the links. A standby then takes over
 only if three acceptors answer the leader late or hear it with gaps. The script slows none of those links, and heartbeats have a connection of their own, so by reading the delay is

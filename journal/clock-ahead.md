@@ -27,3 +27,8 @@ sixteenth of the age meanwhile, that time does not count.
 
 By reading only: two leaders with different clocks that take turns, a second setback during the first, and the new lookups under a request's budget. Nothing broke, though a second setback can be due
 up to 1/64 of the age early. Time without a leader after a setback still does not count, as said above.
+
+## Tests of what is still open
+
+`TestTimeWithoutALeaderCountsAfterTheClockWasSetBack` is expected to fail: with a `history_age` of 16 s and the keepers down for 18 s, a deleted record can still be read after 27 s.
+With a steady clock it passes.

@@ -23,3 +23,8 @@ A liar that no running keeper has caught is still believed: that is what the ope
 - That test once found an acceptor's process gone during its setup, and the node's log went with the test's folder. **The cause is not known.** No acceptor ended in 163 starts of
   `dev` on overloaded cores, each with stops and continues, nor in 4,200 stops and continues of three acceptors. A CLI test that fails now prints the logs of the nodes that `dev` started.
   The test then passed 24 times of 24, with twelve clusters at a time on four cores.
+
+## Tests of what is still open
+
+`TestADeclarationEndsAtEveryKeeperOnceALiarIsKnown` is expected to fail: after the command has objected, the keeper that knows of the liar stops, and another finishes recovery
+under the declaration. Without the declaration it waits.

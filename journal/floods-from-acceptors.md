@@ -36,3 +36,8 @@ The namesakes of `TestHostileFloodOfRenewalsStopsNothing` are now refused before
 Three wiped keepers rebuilt four shards in 3 to 7 s and lost no link: with 400 MB of 8 KiB records, 600 MB of 1 MiB, and a million of 64 bytes.
 
 **Not tried.** A liar that provokes fetches to earn their 20 ms.
+
+## Tests of what is still open
+
+`TestAFloodOfHandshakesKeepsNoNewConnectionOut` is expected to fail. Beside 4,000 connections to a client port, each with a hello of 9 KB in records of one byte,
+7 to 16 of 20 new connections failed on two cores. Beside 8,000 with a plain hello, none did.

@@ -17,3 +17,8 @@ still keep the lanes. A watch that is cancelled frees its lane while its page is
 ## An independent attempt to break it
 
 The change was read, and both tests passed. Nothing was found beyond what is said to be open above, and no new recipe was run.
+
+## Tests of what is still open
+
+`TestSlowReadersOfHugeResponsesDoNotShutOutLongReads` (four responses of 66 MiB) and `TestASlowReaderOnManyConnectionsDoesNotShutOutLongReads` (twelve of 63 MiB)
+are expected to fail. With four of 63 MiB, or eleven, they pass.

@@ -12,3 +12,7 @@ as the newcomer, so a keeper counts as a learner while it is behind, the spare p
 
 **Cost.** Such a move waits until there is room or it is cancelled. `rebalance` does not yet refuse it beforehand, and `status` says only that the newcomer is catching up.
 A keeper that replaces one which is down is no learner by this rule, and stops only at the last eighth of the reserve.
+
+## Tests of what is still open
+
+`TestARebalanceThatCannotFitIsRefused` is expected to fail: `rebalance` begins to move shards of 60 MB onto disks with 32 MiB free, and says when it expects to be done.

@@ -25,3 +25,8 @@ With no keeper at hand, a file from before a revocation issues a certificate tha
   (`nothing_is_issued_in_a_series_that_is_not_committed`, which fails without it). With no keeper at hand it cannot know, so whoever has the authority's key can still do it.
 - **Held, by reading:** issuing from an old file with no keeper gives a certificate that is refused, never one that outlives a revocation. No name can hold `/` or `?`, so none passes for another subject.
 - Its Rust test fails against the build from before the fix.
+
+## Tests of what is still open
+
+Two tests are expected to fail. `TestARevocationEndsACertificateOfAnUncommittedSeries` shows the certificate that was issued with no keeper at hand.
+`TestRevokingEarlierCertificatesFromABackupSparesTheNewest` shows that `--earlier` from an old folder ends a client's newest certificate, and that the earlier one still reads.

@@ -1,0 +1,25 @@
+# What the fixes cost
+
+0acf3d4 against f5501b7, which has the salts, the index check, the `secured` watermark, the accounts of space, the budget of work and the bounds on peers.
+They ran in turn, three times each, on one otherwise idle 32-core VM with one disk. No answer was wrong. Each cell has all three runs.
+
+    scripts/measure --wan --load 100000 --workload clinic --rates 1000,10000,20000 -- --duration 8s
+    scripts/measure --wan --down keeper-b1 --rates 2000,10000 -- --duration 8s
+
+| | | 0acf3d4 | f5501b7 |
+|---|---|--:|--:|
+| All up, 1,000 writes/s | a write's median, ms | 29.0; 27.8; 27.3 | 29.0; 28.9; 28.6 |
+| | p99, ms | 56; 80; 62 | 74; 41; 58 |
+| All up, 10,000 writes/s | median, ms | 51.6; 36.4; 33.7 | 38.2; 37.0; 36.3 |
+| | p99, ms | 176; 51; 44 | 49; 45; 45 |
+| | CPU for a request, µs | 251; 249; 228 | 242; 233; 230 |
+| All up, 20,000 writes/s offered | saved each second | 17,439; 18,496; 7,655 | 11,194; 7,307; 7,652 |
+| keeper-b1 down, 1,300 writes/s | median, ms | 26.8; 26.4; 26.1 | 51.4; 50.5; 50.3 |
+| keeper-b1 down, 6,700 writes/s | median, ms | 28.7; 27.6; 28.1 | 55.4; 54.3; 54.2 |
+| | CPU for a request, µs | 428; 381; 396 | 458; 448; 447 |
+
+- **With the other site's keeper down, a write takes twice as long**, and about an eighth more CPU. That is [the second round](stranded-slot.md).
+- With all up, and up to 10,000 writes/s, the differences are within the spread of the old build's runs.
+- **Neither build carried 20,000 writes/s here, and the new one saved fewer in two runs of three.** The old build fell as low in its third, so three runs do not settle whether the fixes are the cause.
+
+Restart time was not measured. Each bug's own entry has its costs in memory, space and availability.

@@ -20,7 +20,7 @@ func TestAFloodOfHandshakesKeepsNoNewConnectionOut(t *testing.T) {
 	c := cluster.ForTest(t, cluster.Options{})
 	keeper := c.Keepers()[0]
 	identity, err := c.TLS("client")
-	rogueMust(t, err)
+	must(t, err)
 	identity.NextProtos = []string{"h2"}
 	open := func() error {
 		conn, err := tls.DialWithDialer(&net.Dialer{Timeout: 5 * time.Second}, "tcp", keeper.Client, identity)
@@ -35,7 +35,7 @@ func TestAFloodOfHandshakesKeepsNoNewConnectionOut(t *testing.T) {
 		}
 		return err
 	}
-	rogueMust(t, open())
+	must(t, open())
 
 	hello := splinteredHello(t)
 	var callers sync.WaitGroup
@@ -77,7 +77,7 @@ func splinteredHello(t *testing.T) (records []byte) {
 	go func() { _ = tls.Client(near, &tls.Config{InsecureSkipVerify: true, NextProtos: protocols}).Handshake() }()
 	record := make([]byte, 16<<10)
 	length, err := far.Read(record)
-	rogueMust(t, err)
+	must(t, err)
 	for _, b := range record[5:length] {
 		records = append(records, record[0], record[1], record[2], 0, 1, b)
 	}

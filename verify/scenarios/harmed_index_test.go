@@ -17,7 +17,7 @@ func harmedIndexFill(t *testing.T) (c *cluster.Cluster, leader *cluster.Node, sa
 	c = cluster.ForTest(t, cluster.Options{Tuning: map[string]any{
 		"segment_bytes": "256KiB", "log_bytes_floor": "64MiB", "history_bytes": "256KiB"}})
 	leader, err := c.Leader()
-	indexMust(t, err)
+	must(t, err)
 	client := connect(t, c, leader)
 	for ; len(indexTables(leader)) < 2; saved += 100 {
 		indexSave(t, client, "record/", saved, 100, 1100)
@@ -27,7 +27,7 @@ func harmedIndexFill(t *testing.T) (c *cluster.Cluster, leader *cluster.Node, sa
 }
 
 func harmedIndexCheck(t *testing.T, c *cluster.Cluster, saved int) {
-	indexMust(t, c.AwaitHealthy())
+	must(t, c.AwaitHealthy())
 	for _, keeper := range c.Keepers() {
 		if found := indexCount(t, c, keeper); found != saved {
 			t.Errorf("%s answers with %d of %d records", keeper, found, saved)
@@ -41,12 +41,12 @@ func TestIndexHarmedUnderARunningLeader(t *testing.T) {
 	c, leader, saved := harmedIndexFill(t)
 	tables := indexTables(leader)
 	content, err := os.ReadFile(tables[1])
-	indexMust(t, err)
+	must(t, err)
 	wrong := filepath.Join(filepath.Dir(tables[0]), "..", "wrong")
-	indexMust(t, errors.Join(os.WriteFile(wrong, content, 0o600), os.Rename(wrong, tables[0])))
+	must(t, errors.Join(os.WriteFile(wrong, content, 0o600), os.Rename(wrong, tables[0])))
 
 	client, err := c.Client()
-	indexMust(t, err)
+	must(t, err)
 	defer client.Close()
 	for range 80 {
 		indexSave(t, client, "other/", 0, 100, 900)
@@ -61,6 +61,6 @@ func TestUnreadableIndexIsRefilled(t *testing.T) {
 	current := filepath.Join(filepath.Dir(indexTables(leader)[0]), "..", "current")
 	victim := cluster.Nodes{leader}
 	victim.Kill()
-	indexMust(t, errors.Join(os.Remove(current), os.Symlink("/proc/self/mem", current), victim.Start()))
+	must(t, errors.Join(os.Remove(current), os.Symlink("/proc/self/mem", current), victim.Start()))
 	harmedIndexCheck(t, c, saved)
 }

@@ -35,17 +35,17 @@ func expectLongReadsBesideSlowReaders(t *testing.T, connections, mebibytes int) 
 	for prefix, records := range map[string]int{roguePrefix: mebibytes, "other": 6} {
 		for i := range records {
 			_, err := admin.Put(patiently(t), fmt.Sprint(prefix, i), strings.Repeat("v", 1<<20))
-			rogueMust(t, err)
+			must(t, err)
 		}
 	}
 	_, err := admin.Get(patiently(t), "other", clientv3.WithPrefix())
-	rogueMust(t, err)
+	must(t, err)
 
 	all, err := (&pb.RangeRequest{Key: []byte(roguePrefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(roguePrefix))}).Marshal()
-	rogueMust(t, err)
+	must(t, err)
 	for range connections {
 		response, err := rogueCall(t, rogueWire(t, identity, 16<<10), keeper, "KV/Range", bytes.NewReader(rogueFrame(all)))
-		rogueMust(t, err)
+		must(t, err)
 		go func() {
 			for err := error(nil); err == nil; time.Sleep(time.Second) {
 				_, err = io.ReadFull(response.Body, make([]byte, 8<<10))
@@ -60,6 +60,6 @@ func expectLongReadsBesideSlowReaders(t *testing.T, connections, mebibytes int) 
 		}
 	}
 	_, err = admin.Get(patiently(t), "other0", clientv3.WithKeysOnly())
-	rogueMust(t, err)
+	must(t, err)
 	t.Error("another client could not read 6 MiB for 30 s, though short reads are answered")
 }

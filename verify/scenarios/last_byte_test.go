@@ -56,16 +56,16 @@ func TestDeletingLongKeysMakesRoomInTwoShards(t *testing.T) {
 	c.Keepers().Kill()
 	for _, keeper := range c.Keepers() {
 		aside := keeper.Data() + ".aside"
-		reserveMust(t, errors.Join(os.Rename(keeper.Data(), aside), os.Mkdir(keeper.Data(), 0o700)))
+		must(t, errors.Join(os.Rename(keeper.Data(), aside), os.Mkdir(keeper.Data(), 0o700)))
 		if err := syscall.Mount("small", keeper.Data(), "tmpfs", 0, "size=200m,mode=700"); err != nil {
 			t.Skipf("this test needs to mount a small tmpfs: %v", err)
 		}
 		t.Cleanup(func() { _ = syscall.Unmount(keeper.Data(), syscall.MNT_DETACH) })
-		reserveMust(t, os.CopyFS(keeper.Data(), os.DirFS(aside)))
+		must(t, os.CopyFS(keeper.Data(), os.DirFS(aside)))
 	}
-	reserveMust(t, errors.Join(c.Keepers().Start(), c.AwaitHealthy()))
+	must(t, errors.Join(c.Keepers().Start(), c.AwaitHealthy()))
 	client, err := c.Client()
-	reserveMust(t, err)
+	must(t, err)
 	defer client.Close()
 	partitions := crowdedPartitions(t, client, 2)
 

@@ -23,7 +23,7 @@ func TestADeclarationEndsAtEveryKeeperOnceALiarIsKnown(t *testing.T) {
 	witness, others := c.Keepers()[2:], c.Keepers()[:2]
 	lost, late := c.Acceptors()[:2], c.Acceptors()[6:]
 	client, err := c.Client()
-	rogueMust(t, err)
+	must(t, err)
 	defer client.Close()
 	put := func(patience time.Duration) error {
 		ctx, cancel := context.WithTimeout(t.Context(), patience)
@@ -43,12 +43,12 @@ func TestADeclarationEndsAtEveryKeeperOnceALiarIsKnown(t *testing.T) {
 	}
 
 	// Of the acceptors that survive, only two hold the last write.
-	rogueMust(t, put(cluster.Patience))
+	must(t, put(cluster.Patience))
 	c.Acceptors()[4:].Freeze()
 	_ = put(time.Second)
 	c.Nodes.Kill()
 	c.HealAndReset()
-	rogueMust(t, errors.Join(c.Keepers().And(lost...).Wipe(), c.Acceptors().Except(lost...).And(others...).Start()))
+	must(t, errors.Join(c.Keepers().And(lost...).Wipe(), c.Acceptors().Except(lost...).And(others...).Start()))
 	awaitStatus("blindlog declare-lost")
 
 	// Without a quorum, the declaration has no effect yet.
@@ -59,15 +59,15 @@ func TestADeclarationEndsAtEveryKeeperOnceALiarIsKnown(t *testing.T) {
 		objection <- output
 	}()
 	time.Sleep(3 * time.Second)
-	rogueMust(t, os.MkdirAll(witness[0].Data(), 0o700))
-	rogueMust(t, errors.Join(os.WriteFile(filepath.Join(witness[0].Data(), "liars.json"), []byte(acceptor5Lied), 0o600), witness.Start()))
+	must(t, os.MkdirAll(witness[0].Data(), 0o700))
+	must(t, errors.Join(os.WriteFile(filepath.Join(witness[0].Data(), "liars.json"), []byte(acceptor5Lied), 0o600), witness.Start()))
 	if output := <-objection; !strings.Contains(output, "Declaring") || !strings.Contains(output, "at acceptor-5 already count") {
 		t.Fatalf("the command did not first declare and then object:\n%s", output)
 	}
 
 	// So that one of the others campaigns.
 	witness.Kill()
-	rogueMust(t, late.Start())
+	must(t, late.Start())
 	for end := time.Now().Add(15 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
 		if put(time.Second) == nil {
 			t.Fatal("the cluster serves again under a declaration that the command has objected to")

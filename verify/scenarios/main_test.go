@@ -42,6 +42,13 @@ func inBothModes(t *testing.T, tuning map[string]any, script func(*trial.Trial))
 	}
 }
 
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
 // The control: when every disk is wiped the records really are lost, and a trial must say so.
 func TestLossOfEveryDiskIsCaught(t *testing.T) {
 	t.Setenv("TMPDIR", t.TempDir())

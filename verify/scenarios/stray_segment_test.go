@@ -20,34 +20,34 @@ func TestStraySegmentLosesNoRecord(t *testing.T) {
 	c := cluster.ForTest(t, cluster.Options{Tuning: map[string]any{
 		"segment_bytes": "512KiB", "log_bytes_floor": "64MiB", "history_bytes": "256KiB"}})
 	client, err := c.Client()
-	indexMust(t, err)
+	must(t, err)
 	defer client.Close()
 	victim, others := c.Keepers()[:1], c.Keepers()[1:]
 	saved := 0
 	for ; saved < 6000; saved += 100 {
 		indexSave(t, client, "record/", saved, 100, 1100)
 	}
-	indexMust(t, c.AwaitHealthy())
+	must(t, c.AwaitHealthy())
 	victim.Kill()
 
 	// A serial number that is in use would give it away.
 	own, serial := strayNewestSegment(victim[0])
 	name, content := straySegmentAfter(t, serial)
-	indexMust(t, os.WriteFile(filepath.Join(filepath.Dir(own), name), content, 0o600))
+	must(t, os.WriteFile(filepath.Join(filepath.Dir(own), name), content, 0o600))
 
 	others.Kill()
-	indexMust(t, errors.Join(victim.Start(), c.AwaitInService(c.Nodes.Except(others...)), others.Start(), c.AwaitHealthy()))
+	must(t, errors.Join(victim.Start(), c.AwaitInService(c.Nodes.Except(others...)), others.Start(), c.AwaitHealthy()))
 	details, err := c.Details()
-	indexMust(t, err)
+	must(t, err)
 	for goal := details[victim[0].Name].Committed; details[victim[0].Name].Trim <= goal; {
 		for range 20 {
 			indexSave(t, client, "other/", 0, 100, 900)
 		}
 		details, err = c.Details()
-		indexMust(t, err)
+		must(t, err)
 	}
 
-	indexMust(t, errors.Join(c.Keepers().Wipe(), c.Keepers().Start(), c.AwaitHealthy()))
+	must(t, errors.Join(c.Keepers().Wipe(), c.Keepers().Start(), c.AwaitHealthy()))
 	if found := indexCount(t, c, victim[0]); found != saved {
 		t.Errorf("rebuilt from the acceptors, %s has %d of %d records", victim[0], found, saved)
 	}
@@ -58,14 +58,14 @@ func straySegmentAfter(t *testing.T, serial int) (name string, content []byte) {
 	c := cluster.ForTest(t, cluster.Options{Tuning: map[string]any{"segment_bytes": "256KiB"}})
 	defer c.Nodes.Kill()
 	leader, err := c.Leader()
-	indexMust(t, err)
+	must(t, err)
 	client := connect(t, c, leader)
 	for first := 0; ; first += 100 {
 		indexSave(t, client, "stray/", first, 100, 900)
 		time.Sleep(20 * time.Millisecond)
 		if path, newest := strayNewestSegment(leader); newest > serial+2 {
 			content, err := os.ReadFile(path)
-			indexMust(t, err)
+			must(t, err)
 			return filepath.Base(path), content
 		}
 	}

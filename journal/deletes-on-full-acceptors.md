@@ -46,4 +46,5 @@ The tests are `story::full_disks::the_least_reserve_is_enough` and `a_reserve_to
 **Deletes could starve** while one pass followed another. [The keepers' entry](keepers-filled-by-their-index.md#an-independent-attempt-to-break-it) has the cause and the fix, which holds for acceptors too.
 
 `TestQuotaRefusesWritesUntilDeletesMakeRoom` with `ssms` takes about as long as before: 84 s against 85 for acceptors, and 49 against 34 for keepers, on a busy machine.
+With eight such clusters on four starved cores each takes three minutes or more, with or without the fix.
 By reading only: the hard state is rewritten within 64 KiB that its files already have, so a full acceptor can still store it.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"blindlog/verify/isolated/list"
+	"blindlog/verify/trial"
 )
 
 func TestOnlyAMarkedTestsOwnFailureIsExcused(t *testing.T) {
@@ -24,6 +25,7 @@ func TestOnlyAMarkedTestsOwnFailureIsExcused(t *testing.T) {
 		{plain, "testing: warning: no tests to run\nPASS\n", true, failed},
 		{plain, "--- PASS: TestA (1s)\n    --- SKIP: TestA/b (0s)\nPASS\n", true, skipped},
 		{marked, fail, false, failedAsExpected},
+		{marked, "    main_test.go:1: " + trial.FinalChecksFailed + ": not linearizable\n" + fail, false, failed},
 		{marked, pass, true, passedThoughMarked},
 		{marked, "--- FAIL: TestA (1s)\npanic: index out of range\n", false, failed},
 		{marked, "panic: test timed out after 15m\n", false, failed},

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"blindlog/verify/isolated/list"
+	"blindlog/verify/trial"
 )
 
 type verdict string
@@ -64,9 +65,12 @@ func run(program string, test list.Test, cores []int) outcome {
 }
 
 // judge excuses only a failure that the test itself reports: not a panic, a timeout or a name that matches nothing.
+// Nor does it excuse what a trial's final checks find.
 func judge(test list.Test, output string, succeeded bool) verdict {
 	says := func(word string) bool { return strings.Contains(output, "--- "+word+": "+test.Name+" (") }
 	switch {
+	case !succeeded && strings.Contains(output, trial.FinalChecksFailed):
+		return failed
 	case says("FAIL") && test.OpenBug != "" && strings.Contains(output, "\nFAIL\n"):
 		return failedAsExpected
 	case !succeeded:

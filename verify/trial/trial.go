@@ -78,6 +78,9 @@ func (r *Report) Add(other Report) {
 	r.Meetings = append(r.Meetings, other.Meetings...)
 }
 
+// FinalChecksFailed opens the part of a verdict that tells of a wrong history, a panic or a leak.
+const FinalChecksFailed = "the final checks failed"
+
 // Run plays the script, restores every node, reads everything back from every keeper and checks
 // the record. After a failure the cluster's folder is kept, and the error names it.
 func Run(options Options, script func(*Trial)) (Report, error) {
@@ -120,8 +123,11 @@ func Run(options Options, script func(*Trial)) (Report, error) {
 		failure = errors.Join(failure, exits)
 	}
 	c.Stop()
-	failure = errors.Join(failure, history.Check(t.Load.History(), c.Dir), t.panics(), t.leaks())
-	failure = errors.Join(failure, history.CheckWatches(t.Load.History(), t.Watchers.History()))
+	found := errors.Join(history.Check(t.Load.History(), c.Dir), t.panics(), t.leaks(),
+		history.CheckWatches(t.Load.History(), t.Watchers.History()))
+	if found != nil {
+		failure = errors.Join(failure, fmt.Errorf("%s: %w", FinalChecksFailed, found))
+	}
 	t.count()
 	if failure == nil {
 		return t.report, os.RemoveAll(c.Dir)

@@ -107,3 +107,53 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [checking-values](checking-values.md): an independent check; six faults, in space, repair and catching up, and no wrong answer.
 - [checking-the-request-path](checking-the-request-path.md): an independent check under thousands of calls; events sent twice, a stale table that hid a fragment, and what slow standbys cost.
 - [checking-membership](checking-membership.md): an independent check; faults in combination, and one shard that can hold up another.
+
+## The bugs found at 0acf3d4
+
+The README's [known issues](../README.md#known-issues) say what is left of those that are partly open.
+
+- RC1, [a-clients-bytes-replayed-as-an-entry](a-clients-bytes-replayed-as-an-entry.md): a client's bytes were replayed as a committed entry. Fixed.
+- RC2, [values-passed-on-unchecked](values-passed-on-unchecked.md): a client's bytes passed for other records' values. Fixed.
+- RC6, [a-former-table-hid-synced-values](a-former-table-hid-synced-values.md): a recycled file's former table hid synced values. Fixed.
+- ST3, [misplaced-index-table](misplaced-index-table.md): one misplaced file on one keeper destroyed records everywhere. Fixed.
+- PV1, [whose-folder-it-is](whose-folder-it-is.md): one provider's folders made `recover` salvage a forged record. Fixed.
+- OP2, [revocation-from-any-folder](revocation-from-any-folder.md): `cert revoke` succeeded, and the client went on reading. Partly open.
+- CL3, [watches-end-with-their-rights](watches-end-with-their-rights.md): a revoked client learned which keys were written. Fixed.
+- OP1, [a-configuration-too-large-to-fetch](a-configuration-too-large-to-fetch.md): a large configuration locked out every administrator. Fixed.
+- CS3, [scrub-under-load](scrub-under-load.md): the scrub never came round under load. Fixed.
+- CL9, [expired-certificates](expired-certificates.md): an expired certificate still wrote. Fixed.
+- OP7, [a-folder-of-the-wrong-role](a-folder-of-the-wrong-role.md): a keeper on an acceptor's folder denied every client. Fixed.
+- OP11, [clock-ahead](clock-ahead.md): a clock that was ahead stopped history from expiring. Partly open.
+- OP12, [secrets-left-in-bundles-and-open-folders](secrets-left-in-bundles-and-open-folders.md): bundles kept the keepers' keys, and `recover` left its folder open. Partly open.
+- K21, [declaring-lost-beside-a-known-liar](declaring-lost-beside-a-known-liar.md): `declare-lost` was taken beside a known liar. Partly open.
+- K32, [the-watch-test-that-failed-once](the-watch-test-that-failed-once.md): a test of rights failed once. Two faults of the test are fixed, and no leak was found.
+- SL2, [stranded-slot](stranded-slot.md): a slot was stranded on two acceptors, also by [a copy in memory](a-copy-in-memory.md). Partly open.
+- SL1, [a-leader-in-mid-refill](a-leader-in-mid-refill.md): a keeper in mid-refill took the lead. Fixed.
+- LG1, [a-long-search-for-values](a-long-search-for-values.md): new keepers passed the lead round for ever. Fixed.
+- SL4, [a-leader-short-of-votes](a-leader-short-of-votes.md): a leader that could commit nothing held on. Fixed.
+- OP3, [spares-that-were-none](spares-that-were-none.md): `status` counted spares that were none. Fixed.
+- ST1, [deletes-on-full-acceptors](deletes-on-full-acceptors.md): deletes on full acceptors stopped the log. Fixed.
+- ST2, [keepers-filled-by-their-index](keepers-filled-by-their-index.md): keepers filled their disks with their own index. Fixed.
+- RC3, RC4, [moves-onto-full-disks](moves-onto-full-disks.md): a move took the room of the shards that were there. Partly open.
+- RC5, [one-quota-for-a-machine](one-quota-for-a-machine.md): one acceptor's second shard halved the others' quota. Fixed.
+- ST6, [scattered-deletes](scattered-deletes.md): scattered deletes freed nothing. Fixed.
+- ST7, [files-too-large-for-their-offsets](files-too-large-for-their-offsets.md): a `segment_bytes` of 4 GiB stopped the keepers. Fixed.
+- PV2, [long-certificate-chains](long-certificate-chains.md): a chain of certificates froze a node's links. Fixed.
+- PV3, [a-directory-from-an-acceptor](a-directory-from-an-acceptor.md): one frame took every keeper to gigabytes. Fixed.
+- PV4, [floods-from-acceptors](floods-from-acceptors.md): well-formed frames stopped the log. Partly open.
+- PV5, [a-hard-state-that-grows](a-hard-state-that-grows.md): one folder took `recover` to gigabytes. Fixed.
+- CL2, [one-request-stops-all-keepers](one-request-stops-all-keepers.md): one request stopped all three keepers. Partly open.
+- LG2, [deleting-an-emptied-range](deleting-an-emptied-range.md): a delete over an emptied range unseated the leader. Fixed.
+- CL5, [lanes-for-long-reads](lanes-for-long-reads.md): four clients kept all the lanes for long reads. Partly open.
+- CL8, [costly-watches](costly-watches.md): a few hundred watches froze a keeper. Fixed.
+- CL10, [marks-of-a-put-that-is-not-done](marks-of-a-put-that-is-not-done.md): a put that was not done marked branches for good. Fixed.
+- CL1, [slow-client-links](slow-client-links.md): a client on a slow link never got its response. Fixed.
+- OP4, [trust-withdrawn-from-silent-nodes](trust-withdrawn-from-silent-nodes.md): trust was withdrawn from nodes that were only out of reach. Fixed.
+- Open, and with no entry yet: ST4, ST5, CL4, CL6, CL7, CL11, SL3, SL5, SL6, OP5, OP6, OP8, OP9, PC5 and K4.
+
+How the fixes were checked:
+
+- [promise-check-1](promise-check-1.md): an independent check of every promise.
+- [second-look-at-the-follow-ups](second-look-at-the-follow-ups.md): an independent reading of the fixes that the first attempts to break them led to.
+- [seeds-after-the-fixes](seeds-after-the-fixes.md): the simulator on all the fixes together.
+- [cost-of-the-fixes](cost-of-the-fixes.md): latency and CPU against 0acf3d4.

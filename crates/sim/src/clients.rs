@@ -25,6 +25,7 @@ impl World {
     }
 
     pub fn call(&mut self, keeper: usize, is_write: bool) {
+        self.calls += 1;
         let operation = is_write.then(|| self.draw_operation());
         self.keepers[keeper].call(operation, &mut self.cx);
     }

@@ -26,6 +26,8 @@ pub struct World {
     /// While it is, no stall is excused.
     pub is_operator_away: bool,
     pub are_clients_away: bool,
+    /// How many reads and writes clients have begun.
+    pub calls: u32,
     /// What another shard has yet to feel, while there is one.
     pub spills: Option<Vec<Spill>>,
 }
@@ -43,6 +45,7 @@ impl World {
             condemned: Vec::new(),
             is_operator_away: false,
             are_clients_away: false,
+            calls: 0,
             spills: None,
             cx,
         };

@@ -50,6 +50,10 @@ const PATIENCE: u32 = 60;
 /// A run that needs more events than this is spinning.
 const EVENTS_MAX: u32 = 3_000_000;
 
+/// Work that is slowed on purpose may last for minutes, and clients call all that while. So many
+/// events for each of those calls are not spinning. The busiest runs take about 170 for each.
+const EVENTS_PER_PACED_CALL: u32 = 100;
+
 struct Story {
     world: World,
     events: u32,
@@ -327,7 +331,8 @@ impl Story {
         mut is_met: impl FnMut(&mut World) -> bool,
     ) {
         let timeout = self.world.cx.scenario.timeout();
-        let deadline = self.world.cx.now + pacing + timeout * PATIENCE;
+        let paced_until = self.world.cx.now + pacing;
+        let deadline = paced_until + timeout * PATIENCE;
         while !is_met(&mut self.world) {
             let world = &self.world;
             if world.cx.now > deadline {
@@ -342,7 +347,12 @@ impl Story {
             }
             self.world.declare_lost_if_asked();
             let pause = self.world.cx.dice.up_to(timeout / 4);
+            let (events, calls) = (self.events, self.world.calls);
             self.wait(pause);
+            if self.world.cx.now < paced_until {
+                let excused = (self.world.calls - calls) * EVENTS_PER_PACED_CALL;
+                self.events -= excused.min(self.events - events);
+            }
         }
     }
 

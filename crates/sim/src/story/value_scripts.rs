@@ -9,8 +9,8 @@ use paxos::{AcceptorId, Slot};
 use segments::Disk;
 use store::Pass;
 
-use super::Story;
 use super::scripts::{MS, acceptor, calm};
+use super::{EVENTS_MAX, Story};
 use crate::context::Node;
 use crate::hosts::Machine;
 use crate::network::{Cut, Uplink};
@@ -221,6 +221,39 @@ fn a_leader_whose_store_is_behind_sends_a_newcomer_no_old_value() {
     story.world.machine(standby).0.slow_disk.lane = Some((Lane::Applier, 1000 * MS));
     [standby, acceptor(11)].into_iter().for_each(|node| story.world.start(node));
     story.require("the newcomer to catch up", |world| world.acceptors[10].votes_to().is_some());
+}
+
+#[test]
+fn clients_that_call_during_a_slow_pass_are_not_taken_for_spinning() {
+    wait_for_a_slow_pass_with_few_events_left(60_000 * MS);
+}
+
+#[test]
+#[should_panic = "the cluster is spinning"]
+fn the_same_events_count_in_a_wait_that_is_not_paced() {
+    wait_for_a_slow_pass_with_few_events_left(Duration::ZERO);
+}
+
+#[test]
+#[should_panic = "the cluster is spinning"]
+fn a_paced_wait_excuses_no_event_while_no_client_calls() {
+    let mut story = with_values(|_| {});
+    story.events = EVENTS_MAX - 10_000;
+    story.require_paced("nothing", 600_000 * MS, |_| false);
+}
+
+fn wait_for_a_slow_pass_with_few_events_left(pacing: Duration) {
+    let mut story = with_values(|scenario| {
+        (scenario.store.redeal_bytes_per_second, scenario.store.gc_job_bytes) = (5000, 200);
+        (scenario.store.log_bytes_floor, scenario.workload.pause_max) = (1 << 30, 14 * MS);
+    });
+    story.wait(500 * MS);
+    let end = story.world.cx.oracle.votes.end();
+    story.world.ask_for_a_pass(Pass::Values);
+    story.events = EVENTS_MAX - 40_000;
+    story.require_paced("the pass", pacing, |world| {
+        world.keepers.iter().filter_map(|host| host.usage()).any(|it| it.dealt_from >= end)
+    });
 }
 
 /// The oracle looks for every value of a store that opens as whole.

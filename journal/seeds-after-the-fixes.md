@@ -1,0 +1,28 @@
+# Simulator seeds after the fixes
+
+With this round's fixes merged, the simulator ran fresh seeds in all four modes. These failed.
+A seed changes its course with every change to the code, so each fix has a script of its own.
+
+## Seed 20002865: a slow pass was taken for spinning
+
+    cargo run --release -p sim -- --seed 20002865 --seating fixed --trace
+
+**How it showed.** "bounds: the cluster is spinning", after 118 s. Writes kept committing and the trim point crept on,
+while the story waited for a pass over the values.
+
+**Cause.** The simulator's, not the system's: two of its bounds disagreed. The seed limits a pass to 5,000 bytes a second,
+and its clients add about 45,000 to a log that nothing else cleans. The story first waited 11 s for a pass that the storm had begun.
+By then the log had 1,900 slots, and the second pass needed 106 s for them. The story allowed it twice that time, but the
+clients' own traffic used up the run's 3,000,000 events first, with the trim point at slot 1,868. The pass kept its
+configured pace throughout. With only the bound on events lifted, it ends a second later, and the seed passes every other check.
+
+An earlier draft of the `secured` watermark showed the same signs at seed 7000356. That draft is gone, so the seed was not replayed.
+
+**Fix.** While the story waits for work that is slowed on purpose, and only within the time that its pace allows, up to 100
+events for each call of a client do not count. The bound on events, the deadline, the bound on memory and the workload
+are as they were, and every seed takes the same course. A pass that does not end still fails at its deadline.
+
+**Tests.** `clients_that_call_during_a_slow_pass_are_not_taken_for_spinning` fails without the fix.
+`the_same_events_count_in_a_wait_that_is_not_paced` and `a_paced_wait_excuses_no_event_while_no_client_calls` show that the bound still trips.
+
+**Cost.** None to the system. The seed takes 169 MiB of the 256 that a run may have, so a pass about half as long again would meet that bound.

@@ -24,7 +24,13 @@ A liar that no running keeper has caught is still believed: that is what the ope
   `dev` on overloaded cores, each with stops and continues, nor in 4,200 stops and continues of three acceptors. A CLI test that fails now prints the logs of the nodes that `dev` started.
   The test then passed 24 times of 24, with twelve clusters at a time on four cores.
 
+## The command withdraws what it objects to
+
+After the command had objected, the keeper that knew of the liar could stop, and another finished recovery under the declaration. Whenever the command
+objects, it now withdraws any declaration at every keeper of the shard, and names those that it could not tell. That can only make recovery wait.
+`TestADeclarationEndsAtEveryKeeperOnceALiarIsKnown` shows it. Nobody has yet tried independently to break this.
+
 ## Tests of what is still open
 
-`TestADeclarationEndsAtEveryKeeperOnceALiarIsKnown` is expected to fail: after the command has objected, the keeper that knows of the liar stops, and another finishes recovery
-under the declaration. Without the declaration it waits.
+`TestADeclarationEndsOnceALiarIsKnownAfterTheCommandHasEnded` is expected to fail: if the command has timed out or was killed before the liar is known,
+nobody withdraws the declaration until it is run again.

@@ -26,7 +26,22 @@ With no keeper at hand, a file from before a revocation issues a certificate tha
 - **Held, by reading:** issuing from an old file with no keeper gives a certificate that is refused, never one that outlives a revocation. No name can hold `/` or `?`, so none passes for another subject.
 - Its Rust test fails against the build from before the fix.
 
+## Two holes that were closed afterwards
+
+**A series that was raised by hand, with no keeper at hand,** still gave a certificate that a revocation missed. A revocation now starts the next series above
+the configuration's version, and `cert issue` refuses a series above its file's version unless a keeper confirms it. So any later revocation ends what was issued.
+`recover` sets the series back to 0 with the version. Whoever has the authority's key and forges the version too can still make one that survives.
+Tests: `TestARevocationEndsACertificateOfAnUncommittedSeries`, `with_no_keeper_nothing_is_issued_in_a_series_beyond_the_version`.
+
+**`--earlier` from an old folder** ended a client's newest certificate and spared an earlier one. The fix above caused that. Each keeper now remembers the latest
+certificate that each client has shown it, and the command refuses if one is later than the folder's. It also leaves alone a name whose certificate in this folder
+was spared before, since all others that count are later. The clock only orders certificates for that refusal, so a wrong one lets none survive a revocation.
+Tests: `TestRevokingEarlierCertificatesFromABackupSparesTheNewest`, `revoking_earlier_certificates_ends_no_later_one_from_another_folder`.
+
+**Cost.** Series numbers have gaps. A keeper holds a few bytes for each client, and `--earlier` waits up to 2 s more for a silent keeper.
+Nobody has yet tried independently to break these two.
+
 ## Tests of what is still open
 
-Two tests are expected to fail. `TestARevocationEndsACertificateOfAnUncommittedSeries` shows the certificate that was issued with no keeper at hand.
-`TestRevokingEarlierCertificatesFromABackupSparesTheNewest` shows that `--earlier` from an old folder ends a client's newest certificate, and that the earlier one still reads.
+`TestRevokingEarlierCertificatesFromABackupSparesOneNotYetShown` is expected to fail: if no keeper that answers has seen the newest certificate since it started,
+`--earlier` from an old folder still ends it. To close that, issuing would have to commit something.

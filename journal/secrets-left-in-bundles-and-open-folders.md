@@ -18,6 +18,5 @@ left out, with a message. `recover` and `init` make their folder 0700, also if i
 By reading: every keeper's secret, a former site key included, ends in `.key` and is removed. An `admin` client's bundle is left alone, so one that takes over a keeper's name
 may keep that keeper's keys. `a_bundle_keeps_nothing_of_an_earlier_role` fails against the build from before the fix.
 
-## Tests of what is still open
-
-`TestAnAdministratorsBundleKeepsNoKeepersKeys` is expected to fail: the `admin` client's bundle keeps `signing.key` and `site.key`.
+That hole is closed: every bundle but a keeper's now loses each `*.key` and `*.pem` that is not one of its own three files, and so a former keeper's
+TLS key too. `TestAnAdministratorsBundleKeepsNoKeepersKeys` shows it.

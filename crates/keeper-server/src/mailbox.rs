@@ -130,7 +130,11 @@ fn must_wait(mail: &Mail) -> bool {
         Mail::Retire(_) | Mail::FromKeeper(_, Message::Outcomes(..)) => true,
         Mail::Input(input) => matches!(
             input,
-            Input::Learn(_) | Input::Dealer(_) | Input::KeeperLink { .. } | Input::DeclareLost(_)
+            Input::Learn(_)
+                | Input::Dealer(_)
+                | Input::KeeperLink { .. }
+                | Input::DeclareLost(_)
+                | Input::WithdrawDeclaration
         ),
         Mail::Wake | Mail::Reply { .. } | Mail::FromKeeper(..) => false,
     }

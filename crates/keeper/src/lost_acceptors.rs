@@ -58,6 +58,13 @@ impl LostAcceptors {
         }
     }
 
+    /// For when only another keeper knows of the liar.
+    pub fn withdraw(&mut self) {
+        if !std::mem::take(&mut self.declared).is_empty() {
+            tracing::warn!("the declaration of lost acceptors is withdrawn");
+        }
+    }
+
     /// What was declared of a machine does not hold for its replacement.
     pub fn forget(&mut self, acceptor: AcceptorId) {
         self.declared.remove(&acceptor);

@@ -26,6 +26,9 @@ pub struct CertIdentity {
     pub bearer: Bearer,
     pub key: KeyId,
     pub series: u32,
+    /// The second from which it is valid, and the start of its serial number, in which blindlog's
+    /// own authority has the fraction of that second.
+    pub(crate) issued: (i64, u64),
     cluster: ClusterId,
 }
 
@@ -52,7 +55,9 @@ impl CertIdentity {
             _ => None,
         });
         let (cluster, bearer, series) = found.ok_or(Error::NoIdentity)?;
-        Ok(Self { bearer, key: key_id(parsed.public_key().raw), series, cluster })
+        let serial = parsed.raw_serial().first_chunk().copied().map_or(0, u64::from_be_bytes);
+        let issued = (parsed.validity().not_before.timestamp(), serial);
+        Ok(Self { bearer, key: key_id(parsed.public_key().raw), series, issued, cluster })
     }
 
     pub fn is_revoked(&self, cluster: &Cluster) -> bool {

@@ -13,7 +13,9 @@ use serde_json::Value;
 use tokio::sync::watch;
 
 use crate::allowance::Allowance;
+use crate::cert_identity::CertIdentity;
 use crate::keyring::{Keyring, Proof};
+use crate::sightings::{Sighting, Sightings};
 use crate::view::SharedView;
 use crate::{Error, Result, pki};
 
@@ -33,6 +35,7 @@ struct Shared {
     calling: OnceLock<Reactors>,
     answering: OnceLock<Reactors>,
     allowances: Mutex<HashMap<MemberId, Arc<Allowance>>>,
+    sightings: Sightings,
 }
 
 impl Identity {
@@ -109,6 +112,18 @@ impl Identity {
     /// The certificate that it shows now.
     pub fn certificate(&self) -> pki::Summary {
         self.keyring.now().credentials.summary.clone()
+    }
+
+    /// Remembers a caller's certificate, which TLS must have checked.
+    pub fn note_sighting(&self, cert: &CertIdentity) {
+        if cert.check_standing_in(&self.view()).is_ok() {
+            self.shared.sightings.note(cert);
+        }
+    }
+
+    /// The latest certificate that `client` has shown.
+    pub fn sighting_of(&self, client: &str) -> Option<Sighting> {
+        self.shared.sightings.of(client)
     }
 
     /// For one connection of gRPC over HTTP/2. Admits clients' certificates, and no node's.

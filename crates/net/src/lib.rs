@@ -32,6 +32,7 @@ mod peer;
 pub mod pki;
 mod renewal;
 mod short_chains;
+mod sightings;
 mod stripes;
 mod tls;
 mod view;
@@ -48,6 +49,7 @@ pub use listen::{Listener, Service, listen};
 pub use loss::Segments;
 pub use outbox::Sender;
 pub use peer::Peer;
+pub use sightings::Sighting;
 pub use view::{DIRECTORY_FILE, decode_directory, load_view};
 
 /// All that reads a peer's bytes before they are a message.

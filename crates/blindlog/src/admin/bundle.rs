@@ -49,10 +49,16 @@ fn write(cluster: &Cluster, holder: &str) -> Result<()> {
     let node = cluster.node(holder);
     let role = node.map(|node| node.role);
     let administers = cluster.client(holder).is_some_and(|client| client.admin);
+    // Every client finds its files under the same names.
+    let names = pki::files_of(cluster, if node.is_some() { holder } else { pki::CLIENT });
     // It may have had another role, or more rights, when its bundle was last written.
-    if role != Some(Role::Keeper) && !administers {
-        remove_where(&folder.join("pki"), |path| path.extension().is_some_and(|it| it == "key"))?;
-        remove_where(&folder, |path| role.is_none() && path.ends_with("cluster.toml"))?;
+    if role != Some(Role::Keeper) {
+        let is_wanted = |path: &Path| names.iter().any(|it| it.file_name() == path.file_name());
+        let is_pki = |path: &Path| path.extension().is_some_and(|it| it == "key" || it == "pem");
+        remove_where(&folder.join("pki"), |path| is_pki(path) && !is_wanted(path))?;
+    }
+    if role.is_none() && !administers {
+        remove_where(&folder, |path| path.ends_with("cluster.toml"))?;
     }
     if pki::identity_of(cluster, holder)?.bearer.role() != role {
         say(format!(
@@ -60,8 +66,6 @@ fn write(cluster: &Cluster, holder: &str) -> Result<()> {
         ));
         return remove_where(&folder.join("pki"), |_| true);
     }
-    // Every client finds its files under the same names.
-    let names = pki::files_of(cluster, if node.is_some() { holder } else { pki::CLIENT });
     for (from, name) in pki::files_of(cluster, holder).iter().zip(names) {
         copy(from, &folder.join("pki").join(name.file_name().expect("it is a file")))?;
     }

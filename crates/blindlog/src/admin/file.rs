@@ -91,7 +91,8 @@ impl ClusterFile {
         self.document[field] = value.into();
     }
 
-    /// Ends every series of `subject` that is `committed` or in this file, but for one key.
+    /// Ends every series of `subject` that any folder can have issued in, but for one key. One that
+    /// no keeper confirms is no higher than its file's version, so the next starts above that too.
     pub fn revoke_subject(
         &mut self,
         committed: &Cluster,
@@ -102,10 +103,19 @@ impl ClusterFile {
         let table = table.as_table_like_mut().context("revocations is not a table")?;
         let own = table.get(subject).and_then(|line| line.get("below_series")?.as_integer());
         let latest = own.unwrap_or(0).max(committed.series_of(subject).into());
+        let latest = latest.max(committed.version.try_into()?);
         let mut line = InlineTable::from_iter([("below_series", latest + 1)]);
         line.extend(except_key.map(|key| ("except_key", key.to_string())));
         table.insert(subject, toml_edit::value(line));
         Ok(())
+    }
+
+    /// For a new cluster, whose versions start at 0 again, and in which no old certificate counts.
+    pub fn restart_series(&mut self) {
+        let table = self.document.get_mut("revocations").and_then(|it| it.as_table_like_mut());
+        for (_, line) in table.into_iter().flat_map(|it| it.iter_mut()) {
+            *line = toml_edit::value(InlineTable::from_iter([("below_series", 0)]));
+        }
     }
 
     pub fn revoke(&mut self, keys: &[KeyId]) -> Result<()> {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use config::{Cluster, Role};
 use futures_util::future::join_all;
 use keeper_server::admin;
@@ -69,7 +69,11 @@ pub async fn run(args: Args) -> Result<()> {
         return Ok(());
     }
     check_absence(&census, &names)?;
-    check_budget(&census, &waiting).context("nothing was declared")?;
+    if let Err(objection) = check_budget(&census, &waiting) {
+        // An earlier run may have ended before this was known.
+        withdraw(&census, &waiting).await;
+        return Err(objection.context("nothing was declared"));
+    }
     say(format!("Declaring {} lost.\n{RISK}\n", names.join(" and ")));
 
     let (mut reached, mut progressed_at) = (BTreeMap::new(), Instant::now());
@@ -97,7 +101,10 @@ pub async fn run(args: Args) -> Result<()> {
             say(format!("Shard {} is serving.", done.shard));
         }
         // A keeper that was silent at first may know of a liar.
-        check_budget(&census, &waiting).context("the declaration is no longer repeated")?;
+        if let Err(objection) = check_budget(&census, &waiting) {
+            withdraw(&census, &waiting).await;
+            return Err(objection.context("the declaration is withdrawn"));
+        }
     }
     say(format!("Now use `blindlog replace` on {}.", names.join(" and ")));
     Ok(())
@@ -155,6 +162,22 @@ fn check_budget(census: &Census, declarations: &[Declaration]) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// A keeper that has not caught the liar itself would go on believing it.
+async fn withdraw(census: &Census<'_>, declarations: &[Declaration]) {
+    let cluster = census.cluster;
+    let withdrawals = declarations.iter().map(async |&Declaration { shard, .. }| {
+        let survey = Survey::of(census, cluster.shard(shard));
+        let told = survey.of_role(Role::Keeper).map(async |seen| {
+            if let Err(error) = admin::withdraw_declaration(cluster, seen.node, shard).await {
+                let name = &seen.node.name;
+                say(format!("If {name} runs, restart it to end any declaration there: {error}"));
+            }
+        });
+        join_all(told).await
+    });
+    join_all(withdrawals).await;
 }
 
 fn is_serving(census: &Census, shard: ShardId) -> bool {

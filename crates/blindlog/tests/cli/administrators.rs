@@ -162,6 +162,31 @@ fn any_folder_revokes_what_another_has_issued_and_issues_what_counts() {
     stale.run("fetch").unwrap();
 }
 
+#[test]
+fn revoking_earlier_certificates_ends_no_later_one_from_another_folder() {
+    let site = Site::new();
+    site.configure(|text| text + "\n[[client]]\nname = \"auditor\"\nadmin = true\n");
+    let _dev = site.dev("");
+    let other = backup(&site);
+    let is_served = || {
+        let files = ["pki/auditor.pem", "pki/auditor-key.pem"].map(|it| other.path(it));
+        let [cert, key] = files.each_ref().map(|it| it.display());
+        site.etcdctl(&format!("--cert={cert} --key={key} endpoint status")).is_ok()
+    };
+    site.run("cert issue auditor").unwrap();
+    site.run("cert revoke --earlier auditor").unwrap();
+
+    // No keeper has seen the later one yet.
+    other.run("fetch").unwrap();
+    other.run("cert issue auditor").unwrap();
+    assert!(site.run("cert revoke --earlier auditor").unwrap().contains("are left alone"));
+    assert!(is_served());
+
+    site.run("cert issue auditor").unwrap();
+    site.run("cert revoke --earlier auditor").unwrap();
+    assert!(!is_served());
+}
+
 /// A revocation from another folder would miss its certificates.
 #[test]
 fn nothing_is_issued_in_a_series_that_is_not_committed() {

@@ -132,6 +132,15 @@ fn a_bundle_keeps_nothing_of_an_earlier_role() {
 }
 
 #[test]
+fn with_no_keeper_nothing_is_issued_in_a_series_beyond_the_version() {
+    let site = Site::new();
+    describe(&site);
+    site.run("init hospital.toml --dir admin").unwrap();
+    shell(&site, "printf '[revocations]\\npharmacy = { below_series = 1 }' >> admin/cluster.toml");
+    assert_refused(admin(&site, "cert issue pharmacy"), "is not committed");
+}
+
+#[test]
 fn every_certificate_and_the_authority_are_changed_under_load() {
     let site = Site::new();
     describe(&site);

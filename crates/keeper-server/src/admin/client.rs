@@ -9,6 +9,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use membership::{Configuration, Proposal, Refusal};
+use net::Sighting;
 use paxos::ShardId;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -17,8 +18,8 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{Error, Request, Voucher};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-/// Certificates can be issued without the cluster, so a keeper that is silent is not waited for.
-const SERIES_PATIENCE: Duration = Duration::from_secs(2);
+/// Certificates are issued and revoked while keepers are down, so a silent one is not waited for.
+const SILENCE_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The committed configuration, no older than any change that was committed before the call. It
 /// keeps trying for `patience`.
@@ -43,14 +44,16 @@ pub async fn last_heard(file: &Cluster, keeper: &Node) -> Result<Configuration, 
 
 /// The latest series of each subject that any keeper has heard of, and will tell.
 pub async fn series(file: &Cluster, subjects: &[String]) -> BTreeMap<String, u32> {
-    let asked = file.keepers().map(async |keeper| {
-        let asking = ask::<BTreeMap<_, _>>(file, keeper, Request::Series(subjects.to_vec()));
-        timeout(SERIES_PATIENCE, asking).await.ok()?.ok()
-    });
-    let mut told = Vec::from_iter(join_all(asked).await.into_iter().flatten().flatten());
+    let answers = ask_all::<BTreeMap<_, _>>(file, || Request::Series(subjects.to_vec())).await;
+    let mut told = Vec::from_iter(answers.into_iter().flatten());
     // Of a subject's entries, a map keeps the last.
     told.sort();
     told.into_iter().collect()
+}
+
+/// The latest certificate that each of `clients` has shown to each keeper that answers.
+pub async fn sightings(file: &Cluster, clients: &[String]) -> Vec<(String, Sighting)> {
+    ask_all::<Vec<_>>(file, || Request::Sightings(clients.to_vec())).await.concat()
 }
 
 /// Commits `text` as the version after the one that it names, and returns that. If `text` is what
@@ -103,6 +106,14 @@ pub async fn declare_lost(
     ask(file, keeper, Request::DeclareLost { shard, acceptors, voucher: Voucher::make(file) }).await
 }
 
+pub async fn withdraw_declaration(
+    file: &Cluster,
+    keeper: &Node,
+    shard: ShardId,
+) -> Result<(), Error> {
+    ask(file, keeper, Request::WithdrawDeclaration(shard, Voucher::make(file))).await
+}
+
 /// The path counts too, since two administrators may start from the same text.
 fn origin(file: &Cluster) -> u64 {
     let path = file.path().canonicalize().unwrap_or_else(|_| file.path().to_owned());
@@ -134,6 +145,14 @@ async fn find_keeper(file: &Cluster, deadline: Instant) -> Result<(&Node, Config
         }
     }
     Err(rejection.get().cloned().map_or(Error::Unavailable(causes.join("; ")), Error::Rejected))
+}
+
+/// The answers of those keepers that give one soon.
+async fn ask_all<T: DeserializeOwned>(file: &Cluster, request: impl Fn() -> Request) -> Vec<T> {
+    let asked = file.keepers().map(async |keeper| {
+        timeout(SILENCE_PATIENCE, ask(file, keeper, request())).await.ok()?.ok()
+    });
+    join_all(asked).await.into_iter().flatten().collect()
 }
 
 async fn ask<T: DeserializeOwned>(

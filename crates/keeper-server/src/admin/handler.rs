@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keeper::Input;
 use membership::{Configuration, Proposal};
-use net::CertIdentity;
+use net::{CertIdentity, Sighting};
 use paxos::ShardId;
 use serde_json::{Value, json};
 use tokio::time::timeout;
@@ -19,11 +19,13 @@ use crate::machine::{self, Change};
 const CONFIRM_PATIENCE: Duration = Duration::from_millis(600);
 
 pub(crate) async fn answer(host: Host, caller: CertIdentity, request: Value) -> Value {
+    host.identity().note_sighting(&caller);
     let admit = async |voucher| admit(&host, &caller, voucher).await;
     match serde_json::from_value(request) {
         Ok(Request::Fetch) => json!(fetch(&host, &caller).await),
         Ok(Request::Propose(proposal)) => json!(propose(&host, &caller, proposal).await),
         Ok(Request::Series(subjects)) => json!(Ok::<_, Error>(series(&host, &caller, subjects))),
+        Ok(Request::Sightings(clients)) => json!(sightings(&host, &caller, clients)),
         Ok(Request::Status(voucher)) => json!(match admit(voucher).await {
             Ok(()) => Ok(host.identity().add_to_status(host.status())),
             Err(Error::Unconfirmed) => Ok(json!({ "shards": {}, "unconfirmed": true })),
@@ -34,6 +36,11 @@ pub(crate) async fn answer(host: Host, caller: CertIdentity, request: Value) -> 
             let declare = |()| declare_lost(&host, shard, &acceptors).map_err(Error::Rejected);
             json!(admit(voucher).await.and_then(declare))
         }
+        Ok(Request::WithdrawDeclaration(shard, voucher)) => json!(admit(voucher).await.map(|()| {
+            if let Some(keeper) = host.shards().remove(&shard) {
+                keeper.deliver(Input::WithdrawDeclaration);
+            }
+        })),
         Err(_) => json!(Err::<(), _>(Error::Rejected("the request is malformed".into()))),
     }
 }
@@ -67,6 +74,16 @@ fn series(host: &Host, caller: &CertIdentity, subjects: Vec<String>) -> BTreeMap
     let (view, administers) = (host.identity().view(), check_rights(host, caller).is_ok());
     let known = subjects.into_iter().filter(|it| administers || *it == caller.bearer.subject());
     known.filter_map(|it| Some((it.clone(), view.committed()?.series_of(&it)))).collect()
+}
+
+fn sightings(
+    host: &Host,
+    caller: &CertIdentity,
+    clients: Vec<String>,
+) -> Result<Vec<(String, Sighting)>, Error> {
+    check_rights(host, caller)?;
+    let seen = |client: String| host.identity().sighting_of(&client).map(|it| (client, it));
+    Ok(clients.into_iter().filter_map(seen).collect())
 }
 
 fn latest(host: &Host) -> Result<Arc<Configuration>, Error> {

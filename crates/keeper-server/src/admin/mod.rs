@@ -10,6 +10,7 @@ use paxos::ShardId;
 use serde::{Deserialize, Serialize};
 
 pub use client::{declare_lost, fetch, is_own_change, last_heard, propose, series, status};
+pub use client::{sightings, withdraw_declaration};
 use voucher::Voucher;
 
 #[derive(Debug, Serialize, Deserialize, thiserror::Error)]
@@ -39,10 +40,13 @@ enum Request {
     Propose(Proposal),
     /// Of these subjects' next certificates.
     Series(Vec<String>),
+    /// Of these clients.
+    Sightings(Vec<String>),
     /// By name, since the keeper may know a later membership than the operator.
     DeclareLost {
         shard: ShardId,
         acceptors: Vec<String>,
         voucher: Option<Voucher>,
     },
+    WithdrawDeclaration(ShardId, Option<Voucher>),
 }

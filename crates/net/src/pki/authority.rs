@@ -76,6 +76,10 @@ impl Authority {
         params.use_authority_key_identifier_extension = true;
         make_valid(&mut params, lifetime.min(AUTHORITY_LIFETIME));
         let key = profile::new_key()?;
+        // It orders the certificates of one second. The first byte keeps it positive and whole.
+        let fraction = params.not_before.nanosecond().to_be_bytes();
+        let id = key_id(&key.subject_public_key_info()).0.to_be_bytes();
+        params.serial_number = Some([&[1][..], &fraction, &id].concat().into());
         let certificate = params.signed_by(&key, &self.issuer)?;
         save(cluster, &[certificate.into()], &key.serialize_pem())
     }

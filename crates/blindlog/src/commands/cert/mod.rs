@@ -147,6 +147,15 @@ async fn with_latest_series(file: &Cluster, holders: &[&str]) -> Result<Cluster>
     if told.iter().any(|(subject, &series)| series < file.series_of(subject)) {
         check_series_are_committed(file, &subjects).await?;
     }
+    for subject in &subjects {
+        // A revocation ends every series up to the version, committed or not.
+        let revocable = file.version.max(told.get(subject).copied().unwrap_or(0).into());
+        ensure!(
+            u64::from(file.series_of(subject)) <= revocable,
+            "nothing was issued, because [revocations] has an edit for {subject} that is not \
+             committed, as far as any keeper says. Undo it, or try again once a keeper answers"
+        );
+    }
     for (subject, below_series) in told {
         if below_series > file.series_of(&subject) {
             cluster.revocations.insert(subject, Revocation { below_series, except_key: None });

@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use config::{Cluster, Node, Role, Shard};
+use keeper_server::admin;
+use net::Sighting;
 use net::pki::{self, Summary};
 
 use super::list;
@@ -57,6 +59,14 @@ pub async fn certificates(
                 spared.insert(holder);
                 continue;
             }
+            // It was spared before, so any other that still counts is later.
+            if latest.series < committed.series_of(&subject) {
+                say(format!(
+                    "The certificates of {holder} before this folder's latest were revoked \
+                     already. Any that another folder has issued since are left alone."
+                ));
+                continue;
+            }
         }
         let except_key = latest.map(|it| it.key);
         file.revoke_subject(&committed, &subject, except_key)?;
@@ -64,6 +74,9 @@ pub async fn certificates(
         doomed.push(format!("every certificate of {holder}{}", exception.unwrap_or_default()));
     }
 
+    if spare_latest {
+        check_none_is_later(cluster, &committed, holders).await?;
+    }
     let own = pki::identity_of(cluster, pki::CLIENT)?;
     ensure!(
         !own.is_revoked(&file.parse()?),
@@ -78,6 +91,26 @@ pub async fn certificates(
          will not change, use `blindlog replace`",
         Vec::from_iter(spared).join(", ")
     );
+    Ok(())
+}
+
+/// An old folder would end a client's newest certificate, and spare the one that was to be ended.
+async fn check_none_is_later(
+    cluster: &Cluster,
+    committed: &Cluster,
+    holders: &[&str],
+) -> Result<()> {
+    let names = Vec::from_iter(holders.iter().map(|&it| it.to_owned()));
+    for (client, seen) in admin::sightings(cluster, &names).await {
+        ensure!(
+            seen <= Sighting::of(&pki::identity_of(cluster, &client)?)
+                || committed.is_revoked(&client, seen.series, seen.key)
+                || pki::issued_keys(cluster, &client)?.contains(&seen.key),
+            "nothing was revoked, because {client} has shown a later certificate than this folder \
+             has, of the key {}. Use the folder that issued it, or issue anew here and hand out",
+            seen.key
+        );
+    }
     Ok(())
 }
 

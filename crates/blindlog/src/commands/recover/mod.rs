@@ -93,6 +93,7 @@ fn recover(args: Args, complaints: &mut Complaints) -> Result<()> {
     // The configuration is written last: a salvage that was cut short must not pass for a cluster.
     let mut file = ClusterFile::read(&args.config)?.moved_to(args.into.join("cluster.toml"));
     file::set(&mut file.document, "id", ClusterId(rand::random()).to_string());
+    file.restart_series();
     // The openings are signed, and the file may be old or false.
     let mut checks = shards.iter().filter_map(Remains::site_key).chain(lost.site_key_check);
     let inherited = checks.find_map(|check| keys.key(check)).cloned();

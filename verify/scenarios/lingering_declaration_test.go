@@ -18,6 +18,14 @@ const acceptor5Lied = `{"4149116300820491196": {"name": "acceptor-5", "offence":
 // Two acceptors are declared lost while the one keeper that knows of a liar is down. That keeper
 // returns, and the command objects. Nobody may then settle the doubtful write on the liar's word.
 func TestADeclarationEndsAtEveryKeeperOnceALiarIsKnown(t *testing.T) {
+	declareBeforeALiarIsKnown(t, true)
+}
+
+func TestADeclarationEndsOnceALiarIsKnownAfterTheCommandHasEnded(t *testing.T) {
+	declareBeforeALiarIsKnown(t, false)
+}
+
+func declareBeforeALiarIsKnown(t *testing.T, commandWaits bool) {
 	t.Parallel()
 	c := cluster.ForTest(t, cluster.Options{})
 	witness, others := c.Keepers()[2:], c.Keepers()[:2]
@@ -53,15 +61,24 @@ func TestADeclarationEndsAtEveryKeeperOnceALiarIsKnown(t *testing.T) {
 
 	// Without a quorum, the declaration has no effect yet.
 	late.Kill()
-	objection := make(chan string, 1)
+	objection, timeout := make(chan string, 1), "15s"
+	if !commandWaits {
+		timeout = "1s"
+	}
 	go func() {
-		output, _ := c.Command("declare-lost", lost[0].Name, lost[1].Name, "--timeout", "15s")
+		output, _ := c.Command("declare-lost", lost[0].Name, lost[1].Name, "--timeout", timeout)
 		objection <- output
 	}()
-	time.Sleep(3 * time.Second)
+	if commandWaits {
+		time.Sleep(3 * time.Second)
+	} else if output := <-objection; !strings.Contains(output, "Declaring") {
+		t.Fatalf("the command did not declare:\n%s", output)
+	}
 	must(t, os.MkdirAll(witness[0].Data(), 0o700))
 	must(t, errors.Join(os.WriteFile(filepath.Join(witness[0].Data(), "liars.json"), []byte(acceptor5Lied), 0o600), witness.Start()))
-	if output := <-objection; !strings.Contains(output, "Declaring") || !strings.Contains(output, "at acceptor-5 already count") {
+	if !commandWaits {
+		awaitStatus("acceptor-5 cannot be relied on")
+	} else if output := <-objection; !strings.Contains(output, "Declaring") || !strings.Contains(output, "at acceptor-5 already count") {
 		t.Fatalf("the command did not first declare and then object:\n%s", output)
 	}
 
@@ -70,7 +87,7 @@ func TestADeclarationEndsAtEveryKeeperOnceALiarIsKnown(t *testing.T) {
 	must(t, late.Start())
 	for end := time.Now().Add(15 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
 		if put(time.Second) == nil {
-			t.Fatal("the cluster serves again under a declaration that the command has objected to")
+			t.Fatal("the cluster serves again under a declaration that a known liar has made unsafe")
 		}
 	}
 }

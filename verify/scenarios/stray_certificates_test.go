@@ -35,13 +35,25 @@ func TestARevocationEndsACertificateOfAnUncommittedSeries(t *testing.T) {
 
 // The client has been renewed since the backup was made, and its first key is the one to end.
 func TestRevokingEarlierCertificatesFromABackupSparesTheNewest(t *testing.T) {
+	revokeEarlierFromABackup(t, true)
+}
+
+func TestRevokingEarlierCertificatesFromABackupSparesOneNotYetShown(t *testing.T) {
+	revokeEarlierFromABackup(t, false)
+}
+
+func revokeEarlierFromABackup(t *testing.T, newestIsInUse bool) {
 	t.Parallel()
 	d := deploy(t, deploymentOptions{})
 	backup := filepath.Join(d.root, "backup")
 	d.copy(d.admin, backup)
 	d.must("cert", "issue", "pharmacy")
 	newest, earlier := filepath.Join(d.admin, "bundles", "pharmacy"), filepath.Join(backup, "bundles", "pharmacy")
-	d.check(d.put(d.client(newest), "patient/7/allergy", "penicillin"))
+	inUse := earlier
+	if newestIsInUse {
+		inUse = newest
+	}
+	d.check(d.put(d.client(inUse), "patient/7/allergy", "penicillin"))
 
 	d.admin = backup
 	if output, err := d.try("cert", "revoke", "--earlier", "pharmacy"); err != nil {

@@ -26,3 +26,11 @@ are as they were, and every seed takes the same course. A pass that does not end
 `the_same_events_count_in_a_wait_that_is_not_paced` and `a_paced_wait_excuses_no_event_while_no_client_calls` show that the bound still trips.
 
 **Cost.** None to the system. The seed takes 169 MiB of the 256 that a run may have, so a pass about half as long again would meet that bound.
+
+## Seeds 33010024 and 32019772: the same cause
+
+    cargo run --release -p sim -- --seed 33010024 --seating moving --liars --trace
+    cargo run --release -p sim -- --seed 32019772 --seating moving --trace
+
+Both ran on a build without that fix, and failed in the same way, after 148 s and 174 s. Both limit a pass to 5,000 bytes a second.
+Their first passes took 41 s and 24 s, their second 212 s and 150 s, and the trim point moved evenly throughout. With the fix both pass.

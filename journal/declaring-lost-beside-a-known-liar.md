@@ -28,7 +28,8 @@ A liar that no running keeper has caught is still believed: that is what the ope
 
 After the command had objected, the keeper that knew of the liar could stop, and another finished recovery under the declaration. Whenever the command
 objects, it now withdraws any declaration at every keeper of the shard, and names those that it could not tell. That can only make recovery wait.
-`TestADeclarationEndsAtEveryKeeperOnceALiarIsKnown` shows it. Nobody has yet tried independently to break this.
+`TestADeclarationEndsAtEveryKeeperOnceALiarIsKnown` shows it. An independent reading found that a withdrawal also reaches a recovery
+that is under way, and nothing wrong. The runbook's scenarios and the command's own tests still pass.
 
 ## Tests of what is still open
 

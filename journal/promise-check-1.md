@@ -25,6 +25,13 @@ At 8e7dc05 nothing was left `not judged`. In the logs of the whole runs, a store
 **Not checked:** S8, S9, S10, T4, H3, O5 and O9. And `held` means only that these scenarios did not break a promise. The other
 [known issues](../README.md#known-issues) need recipes that the harness lacks, so the promises that they break are still broken.
 
+## Repeated after the last fixes to revocation, bundles and `declare-lost`
+
+    ./promise-check -seed 21 -parallel 2 -only 'rights|old-folder|recover.*|upkeep|sites-lost.*|replace'
+
+With the product's code as of 6c0b540, on four crowded cores: nine runs, 64,885 requests, 178 s. **24 promises held and none was broken.**
+Nothing was left `not judged`. These scenarios do not check the other 50, which include A11 and A12.
+
 ## What was added
 
 Eleven scenarios, in twelve runs. No existing one was changed. Each has the usual recorded history, and all passed at 8e7dc05 in both sharing modes.

@@ -39,7 +39,10 @@ was spared before, since all others that count are later. The clock only orders 
 Tests: `TestRevokingEarlierCertificatesFromABackupSparesTheNewest`, `revoking_earlier_certificates_ends_no_later_one_from_another_folder`.
 
 **Cost.** Series numbers have gaps. A keeper holds a few bytes for each client, and `--earlier` waits up to 2 s more for a silent keeper.
-Nobody has yet tried independently to break these two.
+
+An independent attempt to break these two found nothing. On real processes, a cluster with revocations of clients, a keeper and an acceptor was salvaged with `recover`.
+Neither a revoked nor a spared certificate counted in the new cluster, which has another id and authority. New ones did, and both kinds of `revoke` worked there.
+`recover` and `cert issue --all` also took an acceptor's copy of that file. No test in `./check` covers `recover` with revocations.
 
 ## Tests of what is still open
 

@@ -20,3 +20,7 @@ may keep that keeper's keys. `a_bundle_keeps_nothing_of_an_earlier_role` fails a
 
 That hole is closed: every bundle but a keeper's now loses each `*.key` and `*.pem` that is not one of its own three files, and so a former keeper's
 TLS key too. `TestAnAdministratorsBundleKeepsNoKeepersKeys` shows it.
+
+An independent attempt found what that costs: a key that someone put into an `admin` client's bundle is deleted too, without a word. `site-key add` was run
+in place in `bundles/NAME/`, and the next `cert issue` in the main folder deleted the only copy of the new key. No record is at risk, since a site key is not used
+until every keeper has it, and `site-key cancel` ended the change. The operations guide now says to work in a copy.

@@ -34,3 +34,16 @@ are as they were, and every seed takes the same course. A pass that does not end
 
 Both ran on a build without that fix, and failed in the same way, after 148 s and 174 s. Both limit a pass to 5,000 bytes a second.
 Their first passes took 41 s and 24 s, their second 212 s and 150 s, and the trim point moved evenly throughout. With the fix both pass.
+
+## An independent check of the changed bound
+
+**The old check was wrong, and the change stays.** With counters added, seed 20002865 takes a flat 25,300 events a second from start to end, or 176 for each call.
+Nothing speeds up or repeats: 119 s of that load simply exceed the bound, and the story itself allows longer. The seed fails without the change and passes with it.
+Seed 33010024 is as flat, at 140 for each call, over the 165 s that were replayed.
+
+**It is looser only by what calls earn in a paced wait.** Events are taken off after a pause has ended, so a loop that stops the clock trips the bound as before.
+No credit is saved up, none is given without a call, and none after the paced time. Of 300 seeds from 21000000, 17 had any event excused, and at most 17,424: 0.6% of the bound.
+None of them came within a twentieth of the bound, which has only ever caught gross spinning.
+
+What could newly pass is waste of under 100 events a call, during a pass of minutes. Those 300 honest runs took from 27 to 475 for each call, and 113 at the median,
+so a count cannot tell such waste from work. No mutant's entry names this bound.

@@ -1,6 +1,14 @@
 # Simulator seeds after the fixes
 
-With this round's fixes merged, the simulator ran fresh seeds in all four modes. These failed.
+With this round's fixes merged, the simulator ran fresh seeds in all four modes, while the last fixes were still being made.
+
+| build | seeds | failed |
+|---|--:|---|
+| 53e758c | 17,500 | 20002865 |
+| 383da30 | 137,500 | 33010024, 32019772 |
+| 0dfc536, with every fix | 67,500, and part of one more batch | 41012370 |
+
+None lost data or gave a wrong answer. A batch of 2,500 stops at its first failure; the first three were finished after their fix.
 A seed changes its course with every change to the code, so each fix has a script of its own.
 
 ## Seed 20002865: a slow pass was taken for spinning
@@ -47,3 +55,10 @@ None of them came within a twentieth of the bound, which has only ever caught gr
 
 What could newly pass is waste of under 100 events a call, during a pass of minutes. Those 300 honest runs took from 27 to 475 for each call, and 113 at the median,
 so a count cannot tell such waste from work. No mutant's entry names this bound.
+
+## Seed 41012370: not mended
+
+    cargo run --release -p sim -- --seed 41012370 --seating fixed --liars --trace
+
+"bounds: the run took 267 MiB", of 256, after 170 s. Writes commit and the trim point moves about once a second, as in the seeds above.
+So it is probably another slow pass, which now lasts long enough to meet the bound on memory. That is not confirmed, and the bound is unchanged.

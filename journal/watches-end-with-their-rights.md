@@ -17,3 +17,8 @@ when its client is revoked gets a broken connection, and no answer.
 ## An independent attempt to break it
 
 Reading found no order of a cancel, a denial and a task's end that loses a watch or panics. `TestARevokedClientLearnsOfNoWrite` passed again. No new recipe was run.
+
+## What it did for CL4
+
+A revoked client's connections now end, so its slow requests no longer hold room, and `TestSlowRequestsDoNotShutOutOtherClients` passes.
+Until it is revoked they still do. `TestSlowRequestsShutOutNobodyBeforeARevocation` is the same test without the revocation, and is expected to fail.

@@ -174,7 +174,7 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - W5, [stalled-calls-on-one-connection](stalled-calls-on-one-connection.md): six watchers that read nothing silenced the others on their connection. Fixed, but some dozens still delay them.
 - A5, [a-watch-that-outlived-goaway](a-watch-that-outlived-goaway.md): it kept its old connection for ever, and clients were locked out. Fixed.
 - A15, [puts-that-waited-at-a-stop](puts-that-waited-at-a-stop.md): stopping a standby failed a quarter of an import. Fixed, but some puts can still be refused as overload.
-- W4, [watches-at-a-lone-keeper](watches-at-a-lone-keeper.md): a keeper that led one shard kept silent watches on the others. Partly open.
+- W4, [watches-at-a-lone-keeper](watches-at-a-lone-keeper.md): a keeper that led one shard kept silent watches on the others. So did one that reached only its own zone.
 - [stale-hand-made-openings](stale-hand-made-openings.md): a change of format left the tests' forged openings behind. Fixed.
 - H3, [a-watch-on-a-stuck-shard](a-watch-on-a-stuck-shard.md): it kept a stock client from watching any other shard. Fixed.
 - W2, [watchers-that-all-come-to-one-keeper](watchers-that-all-come-to-one-keeper.md): beyond 2,974 of one name, their watches ended for good. Fixed.

@@ -13,9 +13,20 @@ though their shards saved writes. A new watch on either was cancelled with `no l
 **Tests.** `TestAKeeperThatIsCutFromTheOthersEndsItsWatches`. `TestAWatchOnAStuckShardHoldsUpNoOtherWatch` shows that a shard without a quorum still ends no call.
 
 **Cost.** One more kind of question between keepers. The call's watches on the shard that did answer move too, and are then at a keeper that cannot reach that one. While the sites are apart,
-a client needs a call for each shard to stay in one place. A keeper that reaches other keepers, but no member of the shard, cannot tell a cut from the loss of all those members, and keeps the call.
+a client needs a call for each shard to stay in one place.
 
-## What is still open
+## A keeper that reached only its own zone
 
-A tester of this fix cut a keeper from all but its own zone. It reached one acceptor, so none could tell, and one keeper, so it did not take itself to be cut off. Two of its three watches stayed silent.
-`TestAKeeperThatIsCutFromAllButItsZoneEndsItsWatches` shows it, and is expected to fail. A cure that has not been tried: ask the keepers in reach whether the shard answers there.
+**How it showed.** A keeper was cut from all but its own zone. Two of its three watches stayed silent until the cut healed.
+
+**Who found it.** A tester of the fix above.
+
+**Cause.** It reached one acceptor, so none could tell, and one keeper, so it did not take itself to be cut off. That keeper knew the answer, and was not asked.
+
+**Fix.** If the acceptors give no reason to end the call, every keeper in reach is asked to confirm a read of the shard (`Kind::Probe`). It need not be a member, since it can forward that.
+If one succeeds and the shard then still does not answer here, the call ends. That second look keeps a shard that has just got its quorum back from ending calls.
+
+**Test.** `TestAKeeperThatIsCutFromAllButItsZoneEndsItsWatches`. No test has a keeper in reach that is no member.
+
+**Cost.** One more kind of call between keepers, which the watches of a silent shard share. Creating a watch on a shard without a quorum takes up to a second longer.
+A keeper still keeps the call if it reaches another, a shard answers it, and neither the acceptors nor any keeper in its reach can tell that the silent shard lives.

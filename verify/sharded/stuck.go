@@ -165,8 +165,10 @@ func WatchesAtAKeeperWithoutAGateway(t *trial.Trial) {
 		t.Must(err)
 	}
 	t.Sever(cut, t.Acceptors().And(t.Keepers()...).Where(func(n *cluster.Node) bool { return n.Zone != cut[0].Zone }))
+	began := time.Now()
 	time.AfterFunc(20*time.Second, stop)
 	_, err = call.Recv()
+	t.Note("the call ended after %v", time.Since(began))
 	t.Restore()
 	t.Require(status.Code(err) == codes.Unavailable, "the call stayed open: %v", err)
 }

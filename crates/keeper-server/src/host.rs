@@ -41,6 +41,7 @@ struct Shared {
     shards: RwLock<BTreeMap<ShardId, Handle>>,
     forwarder: Forwarder,
     confirmations: Confirmations,
+    probes: Confirmations,
     /// The last in each shard that no keeper here has seen, and when.
     refusals: Mutex<BTreeMap<ShardId, (Trouble, Instant)>>,
     site_keys: watch::Sender<site_key::Held>,
@@ -70,6 +71,7 @@ pub async fn start<M: StateMachine>(
         shards: RwLock::default(),
         forwarder: Forwarder::new(&identity),
         confirmations: Confirmations::default(),
+        probes: Confirmations::default(),
         refusals: Mutex::default(),
         site_keys: watch::Sender::new(site_key::Held::load(&cluster)),
         is_retired: AtomicBool::new(false),
@@ -231,6 +233,15 @@ impl Host {
     /// Whether this machine's link is congested or cut, going by its pings to the acceptors.
     pub fn link_is_congested(&self) -> bool {
         self.0.shards.read().values().any(|keeper| keeper.status().link_is_congested)
+    }
+
+    /// Asks every keeper in reach, member of `shard` or not.
+    pub async fn answers_at_another_keeper(&self, shard: ShardId) -> bool {
+        let probe = || {
+            let host = self.clone();
+            async move { host.0.forwarder.probe(shard).await }
+        };
+        self.0.probes.join(shard, probe).await.is_ok()
     }
 
     pub fn reaches_another_keeper(&self) -> bool {

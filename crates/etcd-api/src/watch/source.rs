@@ -142,8 +142,9 @@ impl<'a> Source<'a> {
     }
 
     /// For a shard that does not answer here: whether it may at another keeper. Its acceptors can
-    /// tell. Without their word, a keeper that reaches no other takes itself to be cut off.
-    pub async fn may_answer_elsewhere(self) -> bool {
+    /// tell, and so can a keeper at which it does. Without the acceptors' word, a keeper that reaches
+    /// no other takes itself to be cut off.
+    pub async fn may_answer_elsewhere(self, watch: &WatchCreateRequest) -> bool {
         let has_other_leader = match self.api.host.keeper(self.shard) {
             Some(keeper) => keeper.status().has_other_leader,
             None => match self.ask(Ask::HasOtherLeader, &WatchCreateRequest::default()).await {
@@ -151,7 +152,12 @@ impl<'a> Source<'a> {
                 _ => None,
             },
         };
-        has_other_leader.unwrap_or_else(|| !self.api.host.reaches_another_keeper())
+        if has_other_leader.unwrap_or_else(|| !self.api.host.reaches_another_keeper()) {
+            return true;
+        }
+        // The other keeper may have waited for a quorum, which is then back here too.
+        timeout(POLL, self.api.host.answers_at_another_keeper(self.shard)).await == Ok(true)
+            && !matches!(timeout(POLL, self.begin(watch)).await, Ok(Ok(_)))
     }
 
     pub async fn another_shard_answers(self) -> bool {

@@ -99,7 +99,7 @@ impl Watcher {
         loop {
             let is_alone = Arc::strong_count(&self.call.served) == 1;
             if asked_at.elapsed() > OUTAGE && (self.call.requires_leader || is_alone)
-                || failed_at.elapsed() > OUTAGE && source.may_answer_elsewhere().await
+                || failed_at.elapsed() > OUTAGE && source.may_answer_elsewhere(&self.watch).await
             {
                 return Err(self.call.unavailable());
             }

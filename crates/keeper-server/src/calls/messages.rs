@@ -30,6 +30,8 @@ pub enum Kind {
     Question,
     /// A read of nothing, for the version that comes with its outcome.
     Confirm,
+    /// Whether the shard answers at the keeper that is called, which need not be a member of it.
+    Probe,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -10,12 +10,14 @@ mod questions;
 
 use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
+use std::future::ready;
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use config::Role;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use membership::View;
 use net::{Identity, Peer};
 use parking_lot::RwLock;
@@ -72,6 +74,18 @@ impl Forwarder {
 
     pub async fn confirm(&self, shard: ShardId) -> Result<(), Refusal> {
         self.call(shard, Kind::Confirm, ClientId::default(), Bytes::new()).await.map(drop)
+    }
+
+    /// Succeeds as soon as `shard` answers at any other keeper.
+    pub async fn probe(&self, shard: ShardId) -> Result<(), Refusal> {
+        let bytes_max = self.identity.view().latest().tuning.queue_bytes;
+        let probe = async |remote: Arc<Remote>| {
+            let (client, body) = (ClientId::default(), Bytes::new());
+            let outcome = remote.questions.call(Kind::Probe, shard, client, body, bytes_max).await;
+            matches!(outcome, Some(Outcome::Done { .. }))
+        };
+        let probes = FuturesUnordered::from_iter(self.remotes.read().values().cloned().map(probe));
+        probes.any(ready).await.then_some(()).ok_or(Refusal::NoLeader)
     }
 
     /// Whether another keeper of `shard` leads it, or is current and staying.
@@ -209,6 +223,7 @@ pub(crate) fn answer(host: &Host, from: &Arc<str>, call: Call, back: &net::Sende
         let result = match (host.keeper_for_others(shard), kind, answerer) {
             (Some(keeper), Kind::Write, _) => keeper.submit(body).await,
             (Some(keeper), Kind::Confirm, _) => keeper.read().await.map(|_| Bytes::new()),
+            (_, Kind::Probe, _) => host.confirm_configuration(shard).await.map(|()| Bytes::new()),
             (Some(keeper), Kind::Question, Some((answer, question))) => tokio::select! {
                 reply = answer(keeper, body) => Ok(reply),
                 () = question.until_unwanted(&back) => return,

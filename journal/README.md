@@ -205,6 +205,8 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - [back-to-a-destroyed-key](back-to-a-destroyed-key.md): one `apply` dealt the log under a key that was only in memory. Fixed.
 - OP5, [a-move-that-could-not-be-cancelled](a-move-that-could-not-be-cancelled.md): a newcomer that never caught up never left. Fixed.
 - OP6, [draining-two-dead-keepers](draining-two-dead-keepers.md): a move waited for keepers that had no part in it. Fixed.
+- A8, [a-new-leader-and-slow-standbys](a-new-leader-and-slow-standbys.md): a leader on a lossy or late link was replaced only after 3.3 s. Fixed.
+- [one-slow-sync-at-the-heir](one-slow-sync-at-the-heir.md): it delayed the replacement of a leader with a slow disk. Fixed.
 - PC5, [the-backlog-of-a-cut](the-backlog-of-a-cut.md): the usual latency took 3 to 8 s to return after a partition or a cap. Partly open.
 
 How the fixes were checked:

@@ -1,5 +1,7 @@
 //! Whether a standby's link is much better than the leader's. Both go by this one rule.
 
+use std::time::Duration;
+
 use paxos::{AcceptorSet, Quorums};
 
 use super::limits::Limits;
@@ -21,6 +23,11 @@ pub(super) fn has_much_better_link(
         && result.passed
         && (is_quicker || is_cleaner)
         && standby.impairment.is_none_or(|it| it == Trouble::SlowLink)
+}
+
+/// Compares two keepers' round trips to a quorum of acceptors.
+pub(crate) fn is_far_slower(delay: Duration, other: Duration, limits: &Limits) -> bool {
+    delay > limits.slow_network && other * 3 < delay
 }
 
 pub(super) fn loses_far_more(one: &Vitals, other: &Vitals, quorums: Quorums) -> bool {

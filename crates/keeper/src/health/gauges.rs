@@ -9,6 +9,12 @@ use paxos::Slot;
 #[derive(Clone, Copy, Default)]
 pub(super) struct Smoothed(pub Duration);
 
+/// A delay, averaged over a window of time.
+#[derive(Default)]
+pub(super) struct Mean {
+    samples: VecDeque<(Duration, Duration)>,
+}
+
 /// A leaky bucket: it fills while a condition holds, and drains as fast while it does not.
 #[derive(Default)]
 pub(super) struct Persistence {
@@ -25,6 +31,14 @@ pub(super) struct Rate {
 impl Smoothed {
     pub fn add(&mut self, sample: Duration) {
         self.0 = (self.0 * 3 + sample) / 4;
+    }
+}
+
+impl Mean {
+    pub fn add(&mut self, sample: Duration, window: Duration, now: Duration) -> Duration {
+        while self.samples.pop_front_if(|(at, _)| now - *at > window).is_some() {}
+        self.samples.push_back((now, sample));
+        self.samples.iter().map(|it| it.1).sum::<Duration>() / self.samples.len() as u32
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::settings::Settings;
 
 #[derive(Clone, Copy)]
-pub(super) struct Limits {
+pub(crate) struct Limits {
     /// 50 ms, between two samples.
     pub tick: Duration,
     /// 100 ms, for a commit or a round trip: three times Larkspur's longest.
@@ -17,7 +17,7 @@ pub(super) struct Limits {
     pub slow_disk: Duration,
     /// 350 ms. A standby whose disk takes longer than this is no improvement on any other.
     pub tolerable_disk: Duration,
-    /// 1.05 s: how long a disk, or the space on it, must be worse than another's.
+    /// 1.05 s: how long a disk must be slow, or the space on it worse than another's.
     pub lasting: Duration,
     /// 1.4 s. With a transfer and an election, that leaves a second of the three promised.
     pub hung: Duration,

@@ -22,4 +22,6 @@ mod monitor;
 mod throughput;
 mod witnesses;
 
+pub(crate) use comparison::is_far_slower;
+pub(crate) use limits::Limits;
 pub(crate) use monitor::{Monitor, Scene};

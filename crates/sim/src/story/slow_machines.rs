@@ -71,6 +71,63 @@ fn a_leader_whose_link_is_much_worse_is_replaced() {
     [CappedLink, Delay(120 * MS), Delay(400 * MS), Loss].into_iter().for_each(is_replaced);
 }
 
+/// The heir's disk has one slow sync, as any disk has at times, and is remembered for it.
+#[test]
+fn one_slow_sync_at_the_heir_does_not_start_the_wait_again() {
+    for after in (200..=1000).step_by(200) {
+        let mut story = busy();
+        let ([leader, slow, healthy], began) = (story.keepers(), story.world.cx.now);
+        story.afflict([leader, slow].map(Node::Keeper), Sync(600 * MS));
+        story.wait(after * MS);
+        story.afflict([Node::Keeper(healthy)], Sync(100 * MS));
+        story.wait(100 * MS);
+        story.afflict([Node::Keeper(healthy)], Cured);
+        story.require_heir(&[healthy], Sync(600 * MS));
+        let took = story.world.cx.now - began;
+        assert!(took < 2 * SECOND, "{took:?} with a slow sync after {after} ms");
+    }
+}
+
+#[test]
+fn a_leader_does_not_wait_for_standbys_on_slow_links() {
+    for fault in [Delay(200 * MS), Delay(300 * MS)] {
+        let mut story = busy();
+        let [leader, standbys @ ..] = story.keepers();
+        story.afflict(standbys.map(Node::Keeper), fault);
+        story.wait(SECOND);
+        for _ in 0..10 {
+            let (index, began) = (usize::from(leader.0), story.world.cx.now);
+            story.world.call(index, true);
+            story.wait(150 * MS);
+            assert!(story.world.keepers[index].served[0] >= began, "slow with {fault:?}");
+        }
+    }
+}
+
+/// See `no_opening_leaves_before_a_keeper_has_synced_what_it_lists` for why.
+#[test]
+fn an_opening_waits_for_a_standby_on_a_slow_link() {
+    let mut story = busy();
+    let [leader, standbys @ ..] = story.keepers().map(Node::Keeper);
+    story.afflict(standbys, Delay(300 * MS));
+    story.wait(3 * SECOND);
+    // The acceptors get a slot that no keeper knows to be committed.
+    let cut = Cut { until: story.world.cx.now + 100 * MS, holds: false };
+    acceptors(1..=7).for_each(|from| story.world.cx.cut(from, leader, cut));
+    let (index, ballot) = (usize::from(story.leader().0), story.highest_ballot());
+    story.world.call(index, true);
+    story.wait(100 * MS);
+    story.world.kill(leader);
+    story.world.start(leader);
+    while story.world.keepers[index].ballot().is_none_or(|it| it.number <= ballot) {
+        assert!(story.world.cx.now < cut.until + 5 * SECOND, "it does not campaign");
+        story.wait(MS);
+    }
+    story.wait(300 * MS);
+    assert!(story.statuses().all(|it| it.state != State::Leader));
+    story.require_service("a restart");
+}
+
 /// A link that is capped both ways loses the standbys' heartbeats too, and with them their results.
 #[test]
 fn a_gap_in_the_standbys_heartbeats_does_not_end_their_test() {

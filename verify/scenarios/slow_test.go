@@ -60,30 +60,16 @@ var slowness = map[string]fault{
 func TestSlowLeaderIsReplacedByTheHealthyStandby(t *testing.T) {
 	t.Parallel()
 	for name, inflict := range slowness {
-		// The next test holds these two to their time.
 		t.Run(name, func(t *testing.T) {
-			replaceASlowLeader(t, inflict, *timed && name != "lossy link" && name != "delayed link")
+			underBulkLoad(t, trial.Options{}, func(trial *trial.Trial) {
+				leader := trial.Leader()
+				standbys := trial.Keepers().Except(leader)
+				defer inflict(trial, cluster.Nodes{leader, standbys[0]})()
+				awaitReplacement(t, trial, leader, standbys[1:])
+				requireNoElections(trial, watchTime/2)
+			})
 		})
 	}
-}
-
-func TestALeaderOnALossyOrLateLinkIsReplacedWithinThreeSeconds(t *testing.T) {
-	if !*timed {
-		t.Skip("this needs cores of its own, and so runs only with -timed")
-	}
-	for _, name := range []string{"lossy link", "delayed link"} {
-		t.Run(name, func(t *testing.T) { replaceASlowLeader(t, slowness[name], true) })
-	}
-}
-
-func replaceASlowLeader(t *testing.T, inflict fault, isTimed bool) {
-	underBulkLoad(t, trial.Options{}, func(trial *trial.Trial) {
-		leader := trial.Leader()
-		standbys := trial.Keepers().Except(leader)
-		defer inflict(trial, cluster.Nodes{leader, standbys[0]})()
-		awaitReplacementIn(t, trial, leader, standbys[1:], isTimed)
-		requireNoElections(trial, watchTime/2)
-	})
 }
 
 // S4.
@@ -284,17 +270,13 @@ func underBulkLoad(t *testing.T, options trial.Options, script func(*trial.Trial
 
 // awaitReplacement returns once one of `heirs` leads, and has saved a write.
 func awaitReplacement(t *testing.T, trial *trial.Trial, leader *cluster.Node, heirs cluster.Nodes) {
-	awaitReplacementIn(t, trial, leader, heirs, *timed)
-}
-
-func awaitReplacementIn(t *testing.T, trial *trial.Trial, leader *cluster.Node, heirs cluster.Nodes, isTimed bool) {
 	began := time.Now()
 	heir, err := trial.LeaderAmong(heirs)
 	trial.Must(err)
 	trial.Put(heir, load.KeyMark+"canary", "")
 	took := time.Since(began)
 	t.Logf("%s replaced %s after %v", heir, leader, took)
-	trial.Require(took <= replacementMax || !isTimed && took <= replacementMax*3, "%s was replaced only after %v", leader, took)
+	trial.Require(took <= replacementMax || !*timed && took <= replacementMax*3, "%s was replaced only after %v", leader, took)
 }
 
 func requireNoElections(t *trial.Trial, span time.Duration) {

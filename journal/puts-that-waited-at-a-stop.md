@@ -13,8 +13,7 @@
 
 **Cost.** A call that would have been done in the last 1.5 s is now sent again. Other clients than Go's see an error, after which it is safe to try again. A write that has begun, and needs more than those 1.5 s, still has an unknown outcome.
 
-## What is still open
+## What was left
 
-In about four runs of ten, up to 63 of the puts get `too many requests`, about a second after the signal. That also happened before this fix. They have had no effect.
-Turning the stopping keeper's own refusals into the error above changed nothing, and was undone. So they probably come from the other standby, whose writes have then waited too long for the leader.
-`TestStoppingAStandbyFailsNoPutOfAnImport` shows it at times, and is expected to fail.
+In about four runs of ten, up to 63 of the puts got `too many requests`, about a second after the signal. That also happened before this fix.
+Turning the stopping keeper's own refusals into the error above changed nothing, and was undone. The stop was [not the cause](an-import-that-began-too-fast.md).

@@ -84,6 +84,7 @@ impl Api {
                 let index = usize::from(shard.0);
                 let write = pin!(self.quota.writes[index].pass(&quota.load, bytes, write));
                 let write = pin!(self.quota.bulk[index].pass(&quota.free_place, bytes, write));
+                let write = pin!(quota.slow_starts[index].pass(bytes, write));
                 self.closing.unless_late(write, || has_begun.load(Relaxed)).await.inspect_err(
                     |error| {
                         if errors::is_busy(error) {

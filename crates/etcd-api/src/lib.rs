@@ -28,6 +28,7 @@ mod remote;
 mod rights;
 mod routing;
 mod scatter;
+mod slow_start;
 mod tables;
 mod thread_share;
 mod turns;

@@ -22,6 +22,7 @@ use crate::answer::LONG_READ;
 use crate::bulk::{BulkWindow, FreePlace};
 use crate::errors;
 use crate::pool::{Grant, Pool, Room};
+use crate::slow_start::SlowStart;
 
 const MIB: usize = 1 << 20;
 
@@ -120,6 +121,8 @@ pub struct ConnectionQuota {
     operations: Room,
     pub load: ConnectionLoad,
     pub free_place: FreePlace,
+    /// By shard, so that one that is stuck holds up no other's writes.
+    pub slow_starts: Vec<SlowStart>,
     watches: Room,
     first_watch_call: Room,
     pub pages: Room,
@@ -193,6 +196,7 @@ impl ConnectionQuota {
             operations: keeper.operations.room(client),
             load: ConnectionLoad::of(client),
             free_place: FreePlace::of(client),
+            slow_starts: keeper.bulk.iter().map(|_| SlowStart::default()).collect(),
             watches: keeper.watches.room_up_to(client, CONNECTION_WATCH_BYTES),
             first_watch_call: Pool::new(1).room(client),
             pages: responses(&keeper.pages),

@@ -1,0 +1,118 @@
+//! [`SlowStart`] lets in a connection's large writes no faster than they are being answered.
+//!
+//! Further on, a write that waits for a quarter of `request_timeout` is refused. An import would put
+//! more than that there at once, before any delay could show. So it gets room for what was lately
+//! answered and a little more, which doubles with each round trip. The rest waits here.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use crate::quota::SMALL_BYTES_MAX;
+
+const BYTES_AT_FIRST: usize = 2 << 20;
+/// For about this long an answer makes room, and so this long a queue can grow.
+const MEMORY: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+pub struct SlowStart {
+    /// Held by the first of those that wait.
+    turn: tokio::sync::Mutex<()>,
+    one_has_left: Notify,
+    load: Mutex<Load>,
+}
+
+#[derive(Default)]
+struct Load {
+    bytes: usize,
+    /// It fades with time.
+    answered_bytes: f64,
+    faded_at: Option<Instant>,
+}
+
+struct Inside<'a>(&'a SlowStart, usize);
+
+impl SlowStart {
+    /// Runs `write`, whose request is `bytes` long, once there is room.
+    pub async fn pass<T, E>(
+        &self,
+        bytes: usize,
+        write: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        if bytes <= SMALL_BYTES_MAX {
+            return write.await;
+        }
+        let _inside = Box::pin(self.enter(bytes)).await;
+        write.await.inspect(|_| *self.load.lock().fade() += bytes as f64)
+    }
+
+    async fn enter(&self, bytes: usize) -> Inside<'_> {
+        let _turn = self.turn.lock().await;
+        while !self.load.lock().admit(bytes) {
+            self.one_has_left.notified().await;
+        }
+        Inside(self, bytes)
+    }
+}
+
+impl Load {
+    fn admit(&mut self, bytes: usize) -> bool {
+        let room = BYTES_AT_FIRST + *self.fade() as usize;
+        let has_room = self.bytes < room;
+        self.bytes += if has_room { bytes } else { 0 };
+        has_room
+    }
+
+    fn fade(&mut self) -> &mut f64 {
+        let now = Instant::now();
+        let elapsed = now - self.faded_at.replace(now).unwrap_or(now);
+        self.answered_bytes *= (-elapsed.div_duration_f64(MEMORY)).exp();
+        &mut self.answered_bytes
+    }
+}
+
+impl Drop for Inside<'_> {
+    fn drop(&mut self) {
+        self.0.load.lock().bytes -= self.1;
+        self.0.one_has_left.notify_one();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use futures_util::future::join_all;
+    use tokio::time::sleep_until;
+
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    /// Begins 100 writes of 1 MiB at once, on a link that takes `each` for one and is 25 ms long.
+    /// Returns the longest that one was inside, and the time for all.
+    async fn import(slow_start: &SlowStart, each: Duration) -> (Duration, Duration) {
+        let began = Instant::now();
+        let busy_until = Cell::new(began);
+        let write = async || {
+            let entered = Instant::now();
+            busy_until.set(busy_until.get().max(entered) + each);
+            sleep_until(busy_until.get() + 25 * MS).await;
+            Ok::<_, ()>(entered.elapsed())
+        };
+        let times = join_all((0..100).map(|_| slow_start.pass(1 << 20, write()))).await;
+        (times.into_iter().flatten().max().unwrap(), began.elapsed())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_import_soon_fills_a_fast_link_and_builds_no_long_queue_on_a_slow_one() {
+        let slow_start = SlowStart::default();
+        let (_, took) = import(&slow_start, 2 * MS).await;
+        assert!(took < 350 * MS, "{took:?}");
+        tokio::time::sleep(2000 * MS).await;
+        let (longest, took) = import(&slow_start, 150 * MS).await;
+        assert!(longest < 800 * MS && took < 15_100 * MS, "{longest:?}, {took:?}");
+    }
+}

@@ -147,9 +147,11 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - [a-leader-with-no-room-for-its-values](a-leader-with-no-room-for-its-values.md): it kept the lead for ever, beside keepers with room. Fixed.
 - [pages-of-values](pages-of-values.md): a keeper asked the wrong keeper for each page, and for more than its disk took. Fixed.
 - LG1, [a-long-search-for-values](a-long-search-for-values.md): new keepers passed the lead round for ever. Fixed.
-- SL3, [overload-on-slow-links](overload-on-slow-links.md): an overload of slow links or disks saved almost nothing. Partly open.
+- SL3, [overload-on-slow-links](overload-on-slow-links.md): an overload of slow links or disks saved almost nothing. Fixed.
 - [a-scrub-that-starved-writes](a-scrub-that-starved-writes.md): on a slow disk the scrub took three quarters of the rate. Fixed.
 - [slow-disks-in-turns](slow-disks-in-turns.md): equally slow disks worked in turns, and saved 60%. Fixed.
+- SL3, [a-window-that-swung](a-window-that-swung.md): on slow disks the window swung sixfold, and left them idle. Fixed.
+- SL3, [large-writes-on-slow-links](large-writes-on-slow-links.md): writes of 1 MiB were sent twice, and refused late. Fixed.
 - SL4, [a-leader-short-of-votes](a-leader-short-of-votes.md): a leader that could commit nothing held on. Fixed.
 - OP3, [spares-that-were-none](spares-that-were-none.md): `status` counted spares that were none. Fixed.
 - ST1, [deletes-on-full-acceptors](deletes-on-full-acceptors.md): deletes on full acceptors stopped the log. Fixed.

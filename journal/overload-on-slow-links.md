@@ -53,12 +53,7 @@ Four cores cannot reach the peak of 40,000 writes a second, so that was not meas
 | 5,000 writes/s for 0.3 s, from idle: p99 | 51 and 63 ms | 51 and 74 ms |
 | 15,000 writes/s, none refused: median | 125 and 118 ms | 106 and 182 ms |
 
-## What is left
+## What was left
 
-Two more causes are fixed: [the scrub](a-scrub-that-starved-writes.md), and [disks that worked in turns](slow-disks-in-turns.md).
-
-**Writes of 1 MiB** on links of 50 Mbit/s save 56 to 71%, and at twice the load most refusals come after a second. Three of them are already more than the queue takes in time.
-`TestAnOverloadOfLargeWritesSavesMostOfWhatItCould` shows that, and is expected to fail.
-
-In one run the leader's link was full, but it sent 18 MiB to one standby and 22 to the other, for 17 that were saved. The second copy is a fifth of all that it sent.
-One such write takes longer on that link than the 50 ms after which a backup counts as late (`keeper/term/backup.rs`). We have not tried to change that rule.
+Four more faults are fixed: [the scrub](a-scrub-that-starved-writes.md), [disks that worked in turns](slow-disks-in-turns.md),
+[a window that swung on them](a-window-that-swung.md), and [writes of 1 MiB](large-writes-on-slow-links.md).

@@ -36,6 +36,12 @@ impl TimedWindow {
         self.bytes = bytes.clamp(bytes_min as f64, BYTES_MAX);
     }
 
+    /// Takes back most of a change from `before`. A fall to far below it still goes most of the way.
+    pub fn damp(&mut self, before: usize) {
+        let before = before as f64;
+        self.bytes = self.bytes.clamp((before * 0.9).min(self.bytes * 1.5), before * 1.1);
+    }
+
     /// Moves towards the first size as time passes, unless it is smaller and is being used.
     pub fn fade(&mut self, bytes_under_way: usize, aim: Duration, now: Duration) {
         let elapsed = now - std::mem::replace(&mut self.faded_at, now);

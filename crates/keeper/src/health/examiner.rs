@@ -31,6 +31,9 @@ use crate::settings::Settings;
 /// To each acceptor. A leader that sends more has a working link, and a test would cost too much.
 pub(super) const BYTES_PER_SECOND_MAX: u64 = 8 << 20;
 
+/// On a link of 50 Mbit/s, the window holds only one such at a time.
+const LARGE_ENTRY_BYTES: u64 = 256 << 10;
+
 /// An overloaded link that drops packets may get through a third of what it could carry, so an
 /// equal standby would pass at the usual rate. The bounds make tests of about 120 Mbit/s and 1 Gbit/s.
 pub(super) fn rate_under_loss(bytes_per_second: u64) -> u64 {
@@ -59,6 +62,7 @@ struct Ended {
     at: Duration,
     pause: Duration,
     had_loss: bool,
+    had_large_entries: bool,
 }
 
 impl Examiner {
@@ -108,10 +112,10 @@ impl Examiner {
         self.is_window_full = is_window_full;
         if self.is_calm() {
             (self.throughput, self.open) = Default::default();
-            // A full link is calm only because the window keeps it so.
+            // A full link is calm only because the window keeps it so, or between two large entries.
             self.last.take_if(|last| {
-                let kept_calm =
-                    if last.had_loss && is_window_full { last.pause } else { Duration::ZERO };
+                let is_full = is_window_full && (last.had_loss || last.had_large_entries);
+                let kept_calm = if is_full { last.pause } else { Duration::ZERO };
                 now - last.at > kept_calm + limits.probation
             });
         }
@@ -123,8 +127,10 @@ impl Examiner {
 
         let is_due = !self.link_is_full(now)
             && self.last.as_ref().is_none_or(|last| {
-                let is_worse = bytes_per_second < last.test.bytes_per_second / 2
-                    || link.delay() > last.delay * 2 + limits.slow_network;
+                // Both figures swing with each large entry.
+                let factor = if last.had_large_entries && is_window_full { 4 } else { 2 };
+                let is_worse = bytes_per_second < last.test.bytes_per_second / u64::from(factor)
+                    || link.delay() > last.delay * factor + limits.slow_network;
                 now - last.at > if is_worse { limits.test } else { last.pause }
             });
         // Loss need not lower its rate. Up to this one, the longest test is still more than it sends.
@@ -144,11 +150,20 @@ impl Examiner {
         if let Some(test) = self.open.take() {
             tracing::debug!(test.bytes_per_second, "no standby has a much better link");
             let had_loss = !loss.has_clean_quorum();
-            let was_full = self.is_window_full && (had_loss || link.is_congested(now));
+            let had_large_entries = self.largest_entry_bytes() > LARGE_ENTRY_BYTES;
+            let was_full =
+                self.is_window_full && (had_loss || had_large_entries || link.is_congested(now));
             let growth = if was_full { 4 } else { 2 };
             let pause =
                 self.last.as_ref().map_or(limits.hung, |it| it.pause * growth).min(limits.long);
-            self.last = Some(Ended { test, delay: link.delay(), at: now, pause, had_loss });
+            self.last = Some(Ended {
+                test,
+                delay: link.delay(),
+                at: now,
+                pause,
+                had_loss,
+                had_large_entries,
+            });
         }
     }
 }

@@ -30,7 +30,10 @@ impl Submissions {
 
     /// A write has been refused because the leader is offered more than it takes.
     pub fn note_overload(&mut self, tuning: &Tuning, now: Duration) {
-        self.overloaded_until = now + tuning.request_timeout / 4;
+        // Writes that overfill the window are taken far apart, and so are also refused far apart.
+        let is_overfull = self.under_way.total() >= 2 * self.window_bytes();
+        let lasting = tuning.request_timeout / if is_overfull { 2 } else { 4 };
+        self.overloaded_until = self.overloaded_until.max(now + lasting);
     }
 
     pub fn is_overloaded(&self) -> bool {
@@ -44,6 +47,11 @@ impl Submissions {
 
     pub fn has_room_for(&self, client: ClientId) -> bool {
         !self.under_way.has_no_part_for(client, self.window_bytes())
+    }
+
+    /// One large write can be more than the window, and than all that may wait beside it.
+    pub fn is_overfull_for(&self, client: ClientId) -> bool {
+        self.under_way.has_no_part_for(client, 2 * self.window_bytes())
     }
 
     pub fn add(&mut self, client: ClientId, bytes: usize) {

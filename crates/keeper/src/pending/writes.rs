@@ -101,7 +101,8 @@ impl Writes {
         let submissions = &mut self.latest.submissions;
         if submissions.is_overloaded()
             && now > self.latest.absent_at + settings.tuning.request_timeout / 4
-            && self.unsent.is_full_for(client, submissions.window_bytes())
+            && (self.unsent.is_full_for(client, submissions.window_bytes())
+                || submissions.is_overfull_for(client))
         {
             submissions.note_overload(&settings.tuning, now);
             return out.push(Output::Wrote(request_id, Err(Refusal::Busy)));

@@ -44,6 +44,9 @@ pub(super) struct Window {
     slow_runs: Vec<Duration>,
     is_link_full: bool,
     full_until: Duration,
+    /// Large writes have been slower together than a long way explains. Until then they get no more
+    /// time than others, since one behind another would make the standbys seem gone.
+    narrow_until: Duration,
     uncommitted: TimedWindow,
     /// Oldest first.
     runs: VecDeque<Run>,
@@ -74,6 +77,7 @@ impl Window {
             slow_runs: Vec::new(),
             is_link_full: false,
             full_until: Duration::ZERO,
+            narrow_until: Duration::ZERO,
             uncommitted: TimedWindow::default(),
             runs: VecDeque::new(),
             synced: Slot::default(),
@@ -151,12 +155,28 @@ impl Window {
             let took = now - run.proposed_at;
             self.follow_distance(took, run.bytes_ahead);
             let mut aim = self.aim();
-            if run.has_large_writes && !self.keeps_queue_short() {
+            if run.has_large_writes && now >= self.narrow_until {
                 let for_a_few = took.mul_f64(LARGE_WRITES_BYTES as f64 / run.bytes_ahead as f64);
-                aim = aim.max(for_a_few.min(self.request_timeout / 5));
+                let longer = aim.max(for_a_few.min(self.request_timeout / 5));
+                if took > longer && run.bytes_ahead > run.bytes {
+                    self.narrow_until = now + self.request_timeout * 6;
+                } else if !self.keeps_queue_short() {
+                    aim = longer;
+                }
             }
+            let before = self.uncommitted.bytes();
             self.uncommitted.observe(run.bytes_ahead, took, aim, self.bytes_min());
+            // Whether a run just caught a sync or just missed it can double its time. A window that
+            // followed each would cut runs of unequal sizes, and the disks would wait for each other.
+            if self.is_disk_slow {
+                self.uncommitted.damp(before);
+            }
         }
+    }
+
+    /// About how many bytes commit in `time`.
+    pub fn bytes_in(&self, time: Duration) -> usize {
+        (self.uncommitted.bytes() as f64 * time.div_duration_f64(self.aim())) as usize
     }
 
     /// Whether it has lately held writes back while others committed. One long write is no overload.
@@ -297,6 +317,30 @@ mod tests {
             (2..6).take_while(|&end| take(end)).count()
         };
         assert_eq!([5 * MS, 100 * MS].map(runs_taken), [4, 2]);
+    }
+
+    #[test]
+    fn on_a_slow_disk_one_run_changes_it_little_unless_it_is_far_too_large() {
+        let kibibytes_after = |took| {
+            let mut window = Window::new(&Tuning::default());
+            window.count_run(Slot(1), (900 << 10, 124 << 10), 8 << 10, Duration::ZERO);
+            window.observe_sync(Slot(1), 100 * MS);
+            window.observe(Slot(1), false, took);
+            window.uncommitted.bytes() >> 10
+        };
+        assert_eq!([200 * MS, 600 * MS].map(kibibytes_after), [1126, 921]);
+        assert!(kibibytes_after(4000 * MS) < 200);
+    }
+
+    #[test]
+    fn large_writes_that_were_slower_together_go_one_by_one() {
+        let mut path = Path::new(&Tuning::default(), 1 << 20);
+        path.run(1, 25 * MS, 5000.0);
+        path.end = path.end + 1;
+        path.window.count_run(path.end, (1 << 20, 1 << 20), 1 << 20, path.now);
+        path.now += 1200 * MS;
+        path.window.observe(path.end, false, path.now);
+        assert!((0..20).all(|_| path.run(1, 25 * MS, 1.7) < 700 * MS));
     }
 
     #[test]

@@ -176,6 +176,7 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - W5, [stalled-calls-on-one-connection](stalled-calls-on-one-connection.md): six watchers that read nothing silenced the others on their connection. Fixed, but some dozens still delay them.
 - A5, [a-watch-that-outlived-goaway](a-watch-that-outlived-goaway.md): it kept its old connection for ever, and clients were locked out. Fixed.
 - A15, [puts-that-waited-at-a-stop](puts-that-waited-at-a-stop.md): stopping a standby failed a quarter of an import. Fixed.
+- [a-distant-client](a-distant-client.md): a client with over 750 ms of round trip was asked to reconnect every few seconds. Fixed.
 - A15, [an-import-that-began-too-fast](an-import-that-began-too-fast.md): the first puts of an import waited too long, and were refused. Fixed.
 - W4, [watches-at-a-lone-keeper](watches-at-a-lone-keeper.md): a keeper that led one shard kept silent watches on the others. So did one that reached only its own zone.
 - [stale-hand-made-openings](stale-hand-made-openings.md): a change of format left the tests' forged openings behind. Fixed.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -121,6 +122,48 @@ func TestAWatcherOnASlowLinkIsNotMovedAgainAndAgain(t *testing.T) {
 		}
 	}
 	if t.Logf("it took %d connections", dials.Load()); dials.Load() > 3 {
+		t.Error("too many")
+	}
+}
+
+// A distantConn delays all that it sends, without slowing it.
+type distantConn struct {
+	net.Conn
+	delay time.Duration
+	sent  chan struct{} // closed once the last write has left
+}
+
+func (c *distantConn) Write(bytes []byte) (int, error) {
+	before, done, held := c.sent, make(chan struct{}), slices.Clone(bytes)
+	c.sent = done
+	time.AfterFunc(c.delay, func() {
+		if before != nil {
+			<-before
+		}
+		_, _ = c.Conn.Write(held)
+		close(done)
+	})
+	return len(bytes), nil
+}
+
+func TestADistantClientKeepsItsConnection(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	var dials atomic.Int64
+	client := connectThrough(t, c, c.Keepers()[0], func(conn net.Conn) net.Conn {
+		dials.Add(1)
+		return &distantConn{Conn: conn, delay: 850 * time.Millisecond}
+	})
+	_, err := client.Put(patiently(t), "k", "v")
+	must(t, err)
+	began, before := time.Now(), dials.Load()
+	for range 8 {
+		_, err := client.Put(patiently(t), "k", "v")
+		must(t, err)
+	}
+	// One is allowed for, since this machine may pause.
+	more := dials.Load() - before
+	if t.Logf("8 puts took %v, and %d more connections", time.Since(began), more); more > 1 {
 		t.Error("too many")
 	}
 }

@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use descriptors::Use;
@@ -47,6 +47,8 @@ pub struct Arrival {
     tls: TlsStream<net::Socket>,
     caller: Caller,
     occupant: Occupant<Option<String>>,
+    /// One round trip, and little else.
+    handshake_time: Duration,
 }
 
 impl Arrivals {
@@ -87,7 +89,7 @@ impl Arrivals {
 impl Arrival {
     pub async fn serve(self, api: Arc<Api>, place: Place) -> anyhow::Result<()> {
         tokio::select! {
-            ended = connection::serve(api, place, self.tls, self.caller) => ended,
+            ended = connection::serve(api, place, self.tls, self.caller, self.handshake_time) => ended,
             () = self.occupant.evicted() => anyhow::bail!("others need its room"),
         }
     }
@@ -101,7 +103,9 @@ async fn admit(
 ) -> anyhow::Result<Arrival> {
     tcp.set_nodelay(true)?;
     let (identity, address) = (api.host.identity(), visit.from);
+    let began = Instant::now();
     let tls = net::accept_tls(identity.client_port_tls(), tcp, visit, READ_BUFFER_BYTES).await;
+    let handshake_time = began.elapsed();
     let tls = tls.inspect_err(|error| {
         // Other kinds are a broken connection, such as a load balancer's probe.
         if error.kind() == ErrorKind::InvalidData {
@@ -119,7 +123,7 @@ async fn admit(
         api.gate.log_refusal(Some(cert.bearer.name()), address, &reason);
         anyhow::bail!(reason);
     };
-    Ok(Arrival { tls, caller, occupant })
+    Ok(Arrival { tls, caller, occupant, handshake_time })
 }
 
 fn connections_max() -> usize {

@@ -27,7 +27,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 const INTERVAL: Duration = Duration::from_millis(500);
 /// A connection has stalled if a ping takes this long. That leaves TCP time to send a packet again
-/// twice, and a client time to reconnect within 2 s.
+/// twice, and a client time to reconnect within 2 s. A client that is far away gets longer.
 const STALL: Duration = Duration::from_millis(750);
 /// How often a stalled connection looks at our own link.
 const TICK: Duration = Duration::from_millis(50);
@@ -73,10 +73,12 @@ impl Keepalive {
         _ = self.is_making_way.subscribe().wait_for(|&is| is).await;
     }
 
-    /// Returns an error once the client has vanished, or is [`Stalled`].
+    /// Returns an error once the client has vanished, or is [`Stalled`]. `round_trip` is a first
+    /// measure of how far away it is, which may be too long.
     pub async fn watch(
         &self,
         mut pings: h2::PingPong,
+        mut round_trip: Duration,
         link_is_congested: impl Fn() -> bool,
         is_draining: impl Fn() -> bool,
         is_in_the_way: impl Fn() -> bool,
@@ -90,23 +92,27 @@ impl Keepalive {
             let should_make_way = is_in_the_way() && !*self.is_making_way.borrow();
             if should_make_way || called_at.elapsed() < IDLE || pinged_at.elapsed() > VANISHED {
                 pinged_at = Instant::now();
-                self.check(&mut pings, &link_is_congested, &is_draining).await?;
-                if should_make_way && pinged_at.elapsed() < STALL {
+                let usual = round_trip * 3 / 2;
+                self.check(&mut pings, usual, &link_is_congested, &is_draining).await?;
+                round_trip = round_trip.min(pinged_at.elapsed());
+                if should_make_way && pinged_at.elapsed() < STALL.max(usual) {
                     self.is_making_way.send_replace(true);
                 }
             }
         }
     }
 
+    /// A ping that takes no more than `usual` would be no quicker on a new connection.
     async fn check(
         &self,
         pings: &mut impl Pings,
+        usual: Duration,
         link_is_congested: impl Fn() -> bool,
         is_draining: impl Fn() -> bool,
     ) -> anyhow::Result<()> {
         {
             let mut pong = pin!(timeout(VANISHED, pings.round_trip()).fuse());
-            if let Ok(answer) = timeout(STALL, &mut pong).await {
+            if let Ok(answer) = timeout(STALL.max(usual), &mut pong).await {
                 return answer?;
             }
             let (mut slow_ticks, mut well_ticks) = (0, 0);
@@ -134,7 +140,7 @@ impl Keepalive {
             }
         }
         // That answer may be many seconds old, and the connection stalled again since.
-        timeout(STALL / 2, pings.round_trip()).await.context(Stalled)?
+        timeout((STALL / 2).max(usual), pings.round_trip()).await.context(Stalled)?
     }
 }
 
@@ -175,7 +181,12 @@ mod tests {
     ) -> (u64, Option<u64>) {
         let (keepalive, began, mut pings) = (Keepalive::default(), Instant::now(), pings.iter());
         let now = || began.elapsed().as_millis() as u64;
-        let end = keepalive.check(&mut pings, || now() < link_recovers_at, || is_draining);
+        let end = keepalive.check(
+            &mut pings,
+            Duration::ZERO,
+            || now() < link_recovers_at,
+            || is_draining,
+        );
         let reset = end.map(|end| end.err().filter(|error| error.is::<Stalled>()).map(|_| now()));
         tokio::join!(keepalive.until_stalled().map(|()| now()), reset)
     }

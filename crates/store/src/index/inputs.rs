@@ -6,7 +6,8 @@
 //!
 //! A table that is right by then may have been wrong while it was read. So if any has been touched,
 //! what the merge wrote is also compared with the files that were verified, which are still open.
-//! A crash closes them, so the tree is marked until the comparison has passed.
+//! A crash or a stop closes them, so the tree is marked until the comparison has passed. That costs
+//! a refill, so tables that were touched earlier are verified before the merge, and raise no doubt.
 
 use std::collections::HashMap;
 use std::fs::{self, File};
@@ -56,6 +57,13 @@ impl Inputs {
         }
         let (readers, doubted, fault) = Default::default();
         Ok(Self { tree: tree.into(), readers, doubted, fault })
+    }
+
+    /// For a merge that has yet to begin.
+    pub fn verify_before_merge(&self) -> Result<()> {
+        let readers = Vec::from_iter(self.readers.lock().values().cloned());
+        let mut touched = readers.iter().filter(|it| !it.is_file_untouched());
+        touched.try_for_each(|reader| reader.verify_file()).inspect_err(|error| self.mark(error))
     }
 
     /// For a merge that has read its tables, and cannot be stopped any more.

@@ -170,6 +170,7 @@ impl Tree {
     }
 
     fn merge(&self, merge: impl FnOnce() -> lsm_tree::Result<()>) -> Result<()> {
+        self.inputs.verify_before_merge()?;
         let newest = self.tree.current_version().iter_tables().map(Table::id).max();
         let merged = merge();
         if matches!(&merged, Err(lsm_tree::Error::Io(error)) if is_device_fault(error)) {
@@ -285,33 +286,86 @@ mod tests {
     use super::*;
     use crate::Options;
 
-    /// Merges a table whose file has been touched, and opens the tree again.
-    fn reopen_after_a_doubted_merge(is_compared: bool) -> Result<Tree> {
-        let folder = tempfile::tempdir().unwrap();
-        let options = Options::new(ClusterId::default(), ShardId(0), &Tuning::default());
-        let headroom = Headroom::new(folder.path(), &options);
-        let open = || Tree::open(folder.path(), 0, options.cache.clone(), headroom.clone());
-        let tree = open()?;
-        let mut run = tree.tree.ingestion()?;
-        run.write(encode_key(b"key"), "row")?;
-        run.finish()?;
-        tree.refresh(&mut tree.inputs.readers.lock())?;
+    struct Rig {
+        folder: tempfile::TempDir,
+        tree: Tree,
+    }
 
-        let (table, copy) = (folder.path().join("0/tables/0"), folder.path().join("copy"));
-        fs::copy(&table, &copy).and_then(|_| fs::rename(copy, table))?;
-        let merge = || tree.tree.major_compact(TABLE_BYTES, KEEP_NO_VERSIONS);
-        if is_compared {
-            tree.merge(merge)?
-        } else {
-            merge()?
+    fn open(folder: &Path) -> Result<Tree> {
+        let options = Options::new(ClusterId::default(), ShardId(0), &Tuning::default());
+        Tree::open(folder, 0, options.cache.clone(), Headroom::new(folder, &options))
+    }
+
+    impl Rig {
+        fn with_one_table(row: &str) -> Self {
+            let folder = tempfile::tempdir().unwrap();
+            let tree = open(folder.path()).unwrap();
+            let mut run = tree.tree.ingestion().unwrap();
+            run.write(encode_key(b"key"), row).and_then(|()| run.finish()).unwrap();
+            tree.refresh(&mut tree.inputs.readers.lock()).unwrap();
+            Self { folder, tree }
         }
-        drop(tree);
-        open()
+
+        fn table(&self) -> PathBuf {
+            self.folder.path().join("0/tables/0")
+        }
+
+        fn touch(&self) {
+            let copy = self.folder.path().join("copy");
+            fs::copy(self.table(), &copy).and_then(|_| fs::rename(copy, self.table())).unwrap();
+        }
+
+        fn compact(&self) -> lsm_tree::Result<()> {
+            self.tree.tree.major_compact(TABLE_BYTES, KEEP_NO_VERSIONS)
+        }
+
+        fn reopen(self) -> Result<Tree> {
+            drop(self.tree);
+            open(self.folder.path())
+        }
     }
 
     #[test]
     fn a_crash_before_a_doubted_merge_is_compared_is_damage() {
-        assert!(matches!(reopen_after_a_doubted_merge(false), Err(Error::Damaged(_))));
-        assert!(reopen_after_a_doubted_merge(true).is_ok());
+        let [crashed, compared] = ["row"; 2].map(Rig::with_one_table);
+        crashed.touch();
+        crashed.compact().unwrap();
+        assert!(matches!(crashed.reopen(), Err(Error::Damaged(_))));
+
+        let touch_and_compact = || {
+            compared.touch();
+            compared.compact()
+        };
+        compared.tree.merge(touch_and_compact).unwrap();
+        assert!(compared.reopen().is_ok());
+    }
+
+    #[test]
+    fn a_table_that_was_touched_before_a_merge_makes_no_damage_of_a_stop() {
+        let rig = Rig::with_one_table("row");
+        rig.touch();
+        let compact_and_stop = || rig.compact().and(Err(std::io::Error::other("stopped").into()));
+        assert!(rig.tree.merge(compact_and_stop).is_err());
+        assert!(rig.reopen().is_ok());
+    }
+
+    /// A pipe has the table's name until the merge opens it, and brings it the other table.
+    #[test]
+    fn a_table_that_is_wrong_only_within_a_merge_is_damage() {
+        let [rig, other] = ["row", "bad"].map(Rig::with_one_table);
+        let (table, aside) = (rig.table(), rig.folder.path().join("aside"));
+        let wrong = fs::read(other.table()).unwrap();
+        let merged = rig.tree.merge(|| {
+            fs::rename(&table, &aside)?;
+            rustix::fs::mkfifoat(rustix::fs::CWD, &table, rustix::fs::Mode::RWXU).unwrap();
+            std::thread::spawn(move || {
+                let mut pipe = fs::File::options().write(true).open(&table).unwrap();
+                fs::rename(aside, table).unwrap();
+                _ = std::io::Write::write_all(&mut pipe, &wrong);
+            });
+            rig.compact()
+        });
+        assert!(matches!(merged, Err(Error::Damaged(_))));
+        assert!(matches!(rig.reopen(), Err(Error::Damaged(_))));
     }
 }

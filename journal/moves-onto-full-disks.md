@@ -12,7 +12,7 @@ while the membership marks it as the newcomer, and it is behind. A member that w
 
 **Tests.** `TestAMoveDoesNotFillTheKeepersDisks` and `TestAMoveDoesNotFillTheAcceptorsDisks`.
 
-**Cost.** Such a move waits until there is room or it is cancelled.
+**Cost.** Such a move waits until there is room or it is cancelled. `TestACancelledMoveGivesItsSpaceBack` was added later, for both roles, and needed no fix.
 
 At first no keeper was marked, and one counted as a learner only while all the others kept up. So those that replaced a dead keeper wrote on to the last eighth of the reserve,
 and every shard on their machines refused puts. `TestMovesOffADeadKeeperWaitForRoom` showed that, and passes now. The price is that such a shard stays a keeper short until there is room.

@@ -18,9 +18,9 @@ to be written does not fit. A cramped keeper is unfit, so that the lead cannot c
 **Tests.** `ALeaderWithNoRoomForItsValuesGivesWay` on real processes. In the simulator, `a_leader_with_no_room_for_its_values_gives_way` and
 `the_lead_does_not_go_round_when_no_keeper_has_room_for_its_values`, with the mutants `lead-while-cramped` and `cramped-heir`.
 For the log, `a_leader_with_no_room_for_its_log_gives_way_for_good`, with `lead-with-an-unwritten-log`, and the tester's script by hand.
-No test fails if a cramped keeper may be fit: in that script it is unfit for another reason too.
+No test failed then if a cramped keeper could be fit: in that script it is unfit for another reason too.
 
 **Cost.** No message changed its form. A cramped keeper that restarts forgets, and may lead once more until it has found out again.
 
 **What it leaves.** By reading: a cramped leader that hears no other keeper leaves its gaps only to fit ones. If no keeper is whole, and it is
-also cut off from the others, they wait until the cut heals or it is stopped.
+also cut off from the others, they wait until the cut heals or it is stopped. That was [fixed later](a-cramped-leader-that-is-cut-off.md).

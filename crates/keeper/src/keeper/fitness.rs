@@ -9,7 +9,8 @@
 //! An unfit leader gives way to a better keeper that it hears, and else stays. For the keepers that
 //! it cannot hear it leaves *gaps*, in which the acceptors report no leader. A fit keeper campaigns
 //! in the first gap. An unfit one that has had its turn waits longer than a gap, so the lead does
-//! not go round. Nothing here bears on safety.
+//! not go round. A cramped leader's gaps are long enough for those too, and only a cramped keeper
+//! waits longer still. Nothing here bears on safety.
 
 use std::time::Duration;
 
@@ -27,6 +28,9 @@ const GRACE: u32 = 2;
 const GAP: u32 = 3;
 /// Longer than a gap, even by a clock that runs twice as fast.
 const DEFERENCE: u32 = 7;
+/// The same two for a cramped keeper. Each outlasts the one before, by such a clock too.
+const CRAMPED_GAP: u32 = 19;
+const CRAMPED_DEFERENCE: u32 = 39;
 /// Only a leader can see that an acceptor takes writes again, so a finding must expire.
 const MEMORY: u32 = 30;
 
@@ -124,10 +128,13 @@ impl Keeper {
     /// How much longer than usual the lead must be vacant before this keeper campaigns. It is not
     /// for ever, since liars may keep the better keeper from seeing the vacancy.
     pub(super) fn deference(&self, now: Duration) -> Duration {
+        let sits_out_gaps = self.fitness.has_had_its_turn && !self.hears_all_keepers(now);
         let defers = self.heir_with_votes(now).or(self.heir_with_data(now)).is_some()
-            || self.fitness.has_had_its_turn && !self.hears_all_keepers(now)
+            || sits_out_gaps
             || self.is_lone_newcomer(now);
-        self.settings.tuning.election_timeout * DEFERENCE * u32::from(defers)
+        let is_last = sits_out_gaps && self.fitness.is_cramped;
+        let timeouts = if is_last { CRAMPED_DEFERENCE } else { DEFERENCE };
+        self.settings.tuning.election_timeout * timeouts * u32::from(defers)
     }
 
     /// Whether the acceptors should for now report no leader, to the keepers that it cannot hear.
@@ -139,7 +146,8 @@ impl Keeper {
             return false;
         };
         let timeouts = overdue.as_nanos() / self.settings.tuning.election_timeout.as_nanos();
-        timeouts % u128::from(GAP + 1) < u128::from(GAP) && !self.hears_all_keepers(now)
+        let gap = u128::from(if is_cramped { CRAMPED_GAP } else { GAP });
+        timeouts % (gap + 1) < gap && !self.hears_all_keepers(now)
     }
 
     /// Its disk has hung and it hears nobody to give way to, though there may be somebody.

@@ -113,6 +113,59 @@ fn a_leader_with_no_room_for_its_log_gives_way_for_good() {
     assert_eq!((story.last_ballot(), story.is_served()), (ballot, true));
 }
 
+/// The others restart with larger disks. They lack values, and so take it that they have had their turn.
+#[test]
+fn a_leader_with_no_room_that_hears_no_keeper_is_replaced() {
+    let mut story = with_new_keepers([CRAMPED_BYTES; 3], 100);
+    story.wait(20_000 * MS);
+    let cramped = story.leader();
+    story.part_keepers_from(cramped);
+    for node in story.keepers_but(cramped) {
+        story.world.kill(node);
+        story.world.machine(node).0.disk.set_capacity(1 << 20);
+        story.world.start(node);
+    }
+    story.wait(30_000 * MS);
+    assert_ne!(story.leader(), cramped);
+    assert!(story.is_served());
+}
+
+#[test]
+fn the_lead_does_not_go_round_when_keepers_with_no_room_cannot_hear_each_other() {
+    let mut story = with_new_keepers([CRAMPED_BYTES; 3], 100);
+    (0..2).for_each(|id| story.part_keepers_from(KeeperId(id)));
+    story.wait(60_000 * MS);
+    let ballot = story.last_ballot();
+    story.wait(90_000 * MS);
+    assert_eq!((story.last_ballot(), story.is_served()), (ballot, false));
+    story.world.keepers.iter().for_each(|it| it.machine.disk.set_capacity(1 << 20));
+    story.wait(15_000 * MS);
+    assert!(story.is_served());
+}
+
+/// Someone else fills its disk just as an entry arrives. It lacks no value, and is not behind.
+#[test]
+fn a_standby_that_cannot_write_what_it_has_taken_is_unfit() {
+    let mut story = with_small_disks(Small::Keepers, Sharing::Ssms, 100, RESERVE_BYTES, QUICK_PASS);
+    let standby = usize::from(story.leader().0 + 1) % 3;
+    let is_unfit =
+        |story: &Story| story.world.keepers[standby].status(&story.world.cx).unwrap().unfit;
+    story.wait(3000 * MS);
+    assert!(!is_unfit(&story));
+    story.send(Operation::Put { key: 1, bytes: RECORD_BYTES });
+    let has_arrived = (0..10_000).any(|_| {
+        story.wait(MS / 100);
+        story.world.keepers[standby].usage().is_some_and(|it| it.unwritten_bytes > 0)
+    });
+    assert!(has_arrived);
+    story.world.keepers[standby].machine.disk.set_capacity(0);
+    story.wait(5000 * MS);
+    assert!(is_unfit(&story));
+    story.world.keepers[standby].machine.disk.set_capacity(1 << 20);
+    story.wait(3000 * MS);
+    assert!(!is_unfit(&story));
+}
+
 /// Of a hundred records, so many are `trimmed`. Then every keeper gets an empty disk of the given
 /// size, and the first one leads.
 fn with_new_keepers(capacities: [u64; 3], trimmed: u8) -> Story {
@@ -198,6 +251,11 @@ impl Story {
     fn send(&mut self, operation: Operation) {
         let leader = usize::from(self.leader().0);
         self.world.keepers[leader].call(Some(operation), &mut self.world.cx);
+    }
+
+    fn part_keepers_from(&mut self, id: KeeperId) {
+        let until = self.world.cx.now + 1_000_000 * MS;
+        self.part_until(Node::Keeper(id), &self.keepers_but(id), until);
     }
 
     /// Whether the leader answers a read.

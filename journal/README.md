@@ -159,7 +159,11 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - RC3, RC4, [moves-onto-full-disks](moves-onto-full-disks.md): a move took the room of the shards that were there. Fixed.
 - SL6, K28, [slow-reads-and-the-disk-bound](slow-reads-and-the-disk-bound.md): a keeper with slow reads, or an empty one to feed, passed its disk bound. Fixed, but for the next entry.
 - [one-reserve-for-many-shards](one-reserve-for-many-shards.md): each shard could spend a machine's whole reserve, and a leader rebuilt values onto a full disk. Fixed.
-- [what-the-ceiling-missed](what-the-ceiling-missed.md): a keeper still passed its disk bound by a few percent. Partly open.
+- [what-the-ceiling-missed](what-the-ceiling-missed.md): a keeper still passed its disk bound by a few percent. Fixed, with the next entry.
+- K28, [a-feed-that-fits](a-feed-that-fits.md): a standby was sent more than its disk bound had room for. Fixed.
+- [a-refill-that-filled-the-disk](a-refill-that-filled-the-disk.md): a standby with slow reads fetched values until a write failed. Fixed.
+- [a-cramped-leader-that-is-cut-off](a-cramped-leader-that-is-cut-off.md): a leader with no room kept the lead from keepers that it could not hear. Fixed.
+- [a-stop-in-a-doubted-merge](a-stop-in-a-doubted-merge.md): after a `chmod`, an orderly stop during a merge cost a refill. Fixed, unless the two meet in one merge.
 - [acceptors-and-the-disk-bound](acceptors-and-the-disk-bound.md): an acceptor with slow reads passed its disk bound. Fixed.
 - [reads-that-wait](reads-that-wait.md): reads that waited for room stopped the writes at the disk bound. Fixed.
 - [deletes-and-a-small-reserve](deletes-and-a-small-reserve.md): with a small reserve, a delete could be told to retry for ever. Fixed.

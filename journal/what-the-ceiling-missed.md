@@ -15,12 +15,12 @@ In `segments`, `the_oldest_go_when_there_is_no_room_for_them`.
 
 **Cost.** Writers begin to wait 64 MiB sooner by default, and sooner still by what is in flight. Speed at the peak was not measured again.
 
-## What is still open
+## What was still open
 
-The feeder's test fails in about half of its runs, with 102 to 121 MB. It is marked as expected to fail (K28). In the run that was looked at, both feeders were standbys that had fallen behind.
+This was [fixed later](a-feed-that-fits.md). The feeder's test failed in about half of its runs, with 102 to 121 MB. It was marked as expected to fail (K28). In the run that was looked at, both feeders were standbys that had fallen behind.
 A standby at its ceiling stops asking for entries, but takes all that is already on its way, which is up to 32 MiB. The default bound leaves room for that, and a small one does not.
-The slow reads' test can meet it too, and so still allows 1.5 times the bound.
+The slow reads' test can meet it too, and so still allowed 1.5 times the bound.
 
 **An attempt that was undone.** A standby at its ceiling dropped what arrived, and asked for it again later. The feeders then held at most 94 MB in eight runs of eight.
 But two scripts of the simulator failed, one of them `a_keeper_that_starts_over_is_not_outrun_by_the_trim_point`. A standby that does not catch up is the worse bug.
-What is left to try is that a standby tells its feeder how much room it has, which changes the protocol.
+What was left to try was that a standby tells its feeder how much room it has, which changes the protocol.

@@ -73,7 +73,12 @@ pub const KEEPER_MESSAGES: Target = Target {
             }),
             Message::ReadIndex(ReadIndex { ask: 1, committed, previous: Some(DealingId(1)) }),
             Message::Outcomes(ballot, vec![(request_id, Outcome::Done("done".into()))]),
-            Message::Follow(Follow { subscription: 1, received: Slot(0), applied: Slot(0) }),
+            Message::Follow(Follow {
+                subscription: 1,
+                received: Slot(0),
+                applied: Slot(0),
+                room_bytes: u32::MAX,
+            }),
             Message::AskReadIndex { ask: 1 },
             Message::TakeOver(Ballot::default()),
         ];

@@ -70,8 +70,12 @@ impl Copies {
         if may_join {
             // A slow disk here must not slow the leader, nor fill our memory: we fall behind.
             let has_room = log.has_room(window_bytes);
-            self.commit(committed, has_room, log);
-            while has_room
+            // A whole window may have waited here, which can be more than the disk's bound allows.
+            let room_bytes = if has_room { log.reader().bytes_to_bound().max(1) } else { 0 };
+            let tail_bytes_max = room_bytes.saturating_add(log.tail_bytes() as u64);
+            let fits = |log: &Log| has_room && (log.tail_bytes() as u64) < tail_bytes_max;
+            self.commit(committed, fits, log);
+            while fits(log)
                 && !log.reader().is_full()
                 && let Some(entry) = self.successor(log.position()).cloned()
                 // A copy that was fetched may lack values, which only a committed entry may.
@@ -163,9 +167,9 @@ impl Copies {
         }
     }
 
-    /// Commits the leader's log up to `to`, if we have all of it. A dealing names its predecessor,
-    /// so the walk back from there ends where the two logs agree.
-    fn commit(&mut self, to: Position, has_room: bool, log: &mut Log) {
+    /// Commits the leader's log up to `to`, if we have all of it, or as much of that as `fits`. A dealing
+    /// names its predecessor, so the walk back from there ends where the two logs agree.
+    fn commit(&mut self, to: Position, fits: impl Fn(&Log) -> bool, log: &mut Log) {
         let floor = log.committed().end();
         // Spares a keeper that is far behind the walk.
         if log.end() == floor && self.successor(log.position()).is_none() {
@@ -174,7 +178,7 @@ impl Copies {
         let (mut at, mut lacking) = (to, Vec::new());
         while at.end > floor && log.dealing(Slot(at.end.0 - 1)) != at.last {
             let key = at.last.map(|dealing| (Slot(at.end.0 - 1), dealing));
-            let Some(entry) = key.and_then(|key| self.waiting.get(&key)).filter(|_| has_room)
+            let Some(entry) = key.and_then(|key| self.waiting.get(&key)).filter(|_| fits(log))
             else {
                 return;
             };
@@ -182,7 +186,12 @@ impl Copies {
             lacking.push(entry);
         }
         if to.last.is_some() && lacking.last().is_none_or(|entry| log.precedes(&entry.tag)) {
-            lacking.into_iter().rev().for_each(|entry| log.overwrite(entry.clone()));
+            for entry in lacking.into_iter().rev() {
+                if !fits(log) {
+                    return log.commit(entry.tag.slot);
+                }
+                log.overwrite(entry.clone());
+            }
             log.commit(to.end);
         }
     }

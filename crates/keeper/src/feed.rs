@@ -9,6 +9,8 @@
 //! Entries are sent again only for a new subscription, and only a gap makes one. A follower whose
 //! feed is merely late would get the copies behind the originals, look stalled, and be sent more.
 //!
+//! A follower takes all that it is sent, so it says how much its disk bound has room for.
+//!
 //! A follower that the trim point has passed stays with its feeder until it has caught up. Only that
 //! keeper has retained the log for it, or has it on its way, so any other would have it start over.
 
@@ -29,7 +31,7 @@ use crate::retained_log::RetainedLog;
 use crate::settings::Settings;
 
 /// An acknowledgement only makes room in the upstream's window, of which this is a sixteenth. So
-/// until this much has been applied, the one at each heartbeat is enough.
+/// until this much has been applied, the one at each heartbeat is enough. See [`stride_bytes`].
 const ACKNOWLEDGE_AFTER_BYTES: u64 = 2 << 20;
 
 /// Values for this part of the log may be queued on a link, so it may be that much slower than the load.
@@ -48,6 +50,7 @@ struct Follower {
     subscription: u64,
     inflights: Inflights,
     applied: Slot,
+    room_bytes: u32,
     heard_at: Duration,
     loading: bool,
     pace: Pace,
@@ -63,6 +66,8 @@ pub(crate) struct Subscription {
     acknowledged: Slot,
     acknowledged_bytes: u64,
     acknowledged_at: Duration,
+    /// What the upstream was then told.
+    room_bytes: u32,
     /// When an entry last came, or none was missing.
     satisfied_at: Duration,
     /// A relay that we can hear, but that feeds us nothing, is bypassed for a while.
@@ -86,12 +91,14 @@ impl Followers {
                 // A heartbeat from before it started over may have come late.
                 follower.inflights.resume_if_idle(follow.received);
                 (follower.applied, follower.heard_at) = (follow.applied, now);
+                follower.room_bytes = follow.room_bytes;
             }
             _ => {
                 let follower = Follower {
                     subscription: follow.subscription,
                     inflights: Inflights::new(follow.received),
                     applied: follow.applied,
+                    room_bytes: follow.room_bytes,
                     heard_at: now,
                     loading: false,
                     pace: Pace::default(),
@@ -145,11 +152,11 @@ impl Followers {
                 retained_log.renew(id, settings, now);
             }
             while !follower.loading
-                && follower.inflights.has_room()
                 && follower.inflights.next() < committed
+                && let Some(room_bytes) = follower.unused_room_bytes()
             {
                 let is_outrun = follower.is_outrun(trim, committed);
-                match log.excerpt(follower.inflights.next(), committed) {
+                match log.excerpt(follower.inflights.next(), committed).at_most(room_bytes) {
                     Excerpt::InMemory(entries) if is_outrun => {
                         follower.send(id, without_values(entries), trim, now, out);
                     }
@@ -159,6 +166,7 @@ impl Followers {
                         follower.loading = true;
                         let older =
                             self.retained_log.as_ref().map_or(stored, |it| it.excerpt(first));
+                        let older = older.at_most(room_bytes);
                         out.run(Lane::Any, move || {
                             let entries =
                                 if is_outrun { older.load_headers()? } else { older.load()? };
@@ -217,13 +225,19 @@ impl Followers {
 }
 
 impl Follower {
+    /// None if its window is full. An empty window takes one entry, however large.
+    fn unused_room_bytes(&self) -> Option<usize> {
+        let unused = (self.room_bytes as usize).checked_sub(self.inflights.bytes());
+        unused.filter(|_| self.inflights.has_room())
+    }
+
     fn is_far_behind(&self, trim: Slot, committed: Slot) -> bool {
         trim > Slot(0) && committed - self.applied > (committed - trim) / LAG_DIVISOR
     }
 
     fn is_outrun(&self, trim: Slot, committed: Slot) -> bool {
         self.is_far_behind(trim, committed)
-            && self.inflights.bytes() as u64 > ACKNOWLEDGE_AFTER_BYTES
+            && self.inflights.bytes() as u64 > stride_bytes(self.room_bytes)
     }
 
     fn send(
@@ -253,6 +267,7 @@ impl Subscription {
             acknowledged: Slot::default(),
             acknowledged_bytes: 0,
             acknowledged_at: now,
+            room_bytes: u32::MAX,
             satisfied_at: now,
             bypass_until: Duration::ZERO,
             bypassed: None,
@@ -301,13 +316,15 @@ impl Subscription {
         let moved = std::mem::replace(&mut self.upstream, upstream) != upstream;
         let applied_bytes = log.committed_bytes() - log.backlog_bytes() as u64;
         let makes_room = log.applied().min(self.fed) > self.acknowledged
-            && applied_bytes >= self.acknowledged_bytes + ACKNOWLEDGE_AFTER_BYTES;
+            && applied_bytes >= self.acknowledged_bytes + stride_bytes(self.room_bytes);
         if let Some(upstream) = upstream
             && (moved || makes_room || now - self.acknowledged_at >= timing.heartbeat)
         {
             (self.acknowledged, self.acknowledged_at) = (log.applied(), now);
             self.acknowledged_bytes = applied_bytes;
-            let follow = Follow { subscription: self.id, received, applied: log.applied() };
+            self.room_bytes = log.reader().bytes_to_bound().try_into().unwrap_or(u32::MAX);
+            let (applied, room_bytes) = (log.applied(), self.room_bytes);
+            let follow = Follow { subscription: self.id, received, applied, room_bytes };
             out.send(upstream, Message::Follow(follow));
         }
     }
@@ -415,6 +432,11 @@ impl Subscription {
     }
 }
 
+/// How much a follower with so much room applies before it says so.
+fn stride_bytes(room_bytes: u32) -> u64 {
+    ACKNOWLEDGE_AFTER_BYTES.min(u64::from(room_bytes) / 2)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -422,7 +444,8 @@ mod tests {
     #[test]
     fn a_heartbeat_skips_what_a_follower_has_until_it_says_otherwise() {
         let (mut followers, id) = (Followers::default(), KeeperId(1));
-        let follow = || Follow { subscription: 7, received: Slot(10), applied: Slot(10) };
+        let follow =
+            || Follow { subscription: 7, received: Slot(10), applied: Slot(10), room_bytes: 0 };
         followers.handle_follow(id, follow(), Duration::ZERO);
         followers.hear_of_commit(id, Slot(50));
         assert_eq!(followers.each[&id].inflights.next(), Slot(50));

@@ -346,6 +346,15 @@ impl Excerpt {
         Self::InMemory(entries.take(count).cloned().collect())
     }
 
+    /// Cuts it to about `bytes`, but to no less than one entry.
+    pub fn at_most(mut self, bytes: usize) -> Self {
+        match &mut self {
+            Self::InMemory(entries) => entries.truncate(fill(entries.iter().map(weight), bytes)),
+            Self::Stored { bytes_max, .. } => *bytes_max = bytes.min(*bytes_max),
+        }
+        self
+    }
+
     /// Like [`Excerpt::load`], but only up to the first entry that lacks a live value. Whoever is
     /// sent an entry's share takes its fragments for all that there are.
     pub fn load_complete(self) -> Result<Vec<Entry>, store::Error> {

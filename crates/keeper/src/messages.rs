@@ -219,6 +219,8 @@ pub struct Follow {
     pub subscription: u64,
     pub received: Slot,
     pub applied: Slot,
+    /// How much of the log from `applied` on the sender can take, and stay within its disk bound.
+    pub room_bytes: u32,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -9,7 +9,6 @@ use segments::{Disk, Log};
 
 use crate::entries::Unwritten;
 use crate::reader::Shared;
-use crate::space::Space;
 use crate::{Error, Result, record, value_files};
 
 /// A sync takes a block in any case.
@@ -47,10 +46,7 @@ impl Flusher {
                     return Ok(());
                 }
                 write_step(&self.shared, log, &mut self.values)?;
-                // The maintainer looks too seldom to steer by.
-                let (options, free_bytes) = (&self.shared.options, self.disk.free_bytes()?);
-                *self.shared.space.lock() =
-                    Space::new(options, free_bytes, options.account.total());
+                self.shared.note_free_space()?;
                 if self.shared.entries.synced() >= goal.min(self.shared.entries.end())
                     || self.shared.state().mark.chain.start().0 > log.span().start
                 {

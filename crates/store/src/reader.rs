@@ -173,6 +173,15 @@ impl Reader {
         self.shared.must_wait_for_compaction(coming_bytes as u64)
     }
 
+    /// How much more the folder can take before writers may have to wait. While cleaning is not
+    /// behind, that is at least two files.
+    pub fn bytes_to_bound(&self) -> u64 {
+        // This also brings the ceiling up to date.
+        self.shared.must_wait_for_compaction(0);
+        let held_bytes = self.shared.held_bytes();
+        self.shared.ceiling.lock().bytes.saturating_sub(held_bytes)
+    }
+
     /// How much more it can be given, and still [have room](Usage::has_room).
     pub fn ample_bytes(&self) -> u64 {
         let waiting = self.shared.entries.unwritten_bytes() + self.supplied_bytes() as u64;
@@ -188,8 +197,8 @@ impl Reader {
     /// Whether it should be given no more entries or values, for lack of space. What it has been
     /// given counts: until that is written, no checkpoint covers it, and no trim gets past it.
     pub fn is_full(&self) -> bool {
-        let unflushed = self.shared.entries.unwritten_bytes();
-        self.shared.space.lock().room.bytes <= unflushed
+        let waiting = self.shared.entries.unwritten_bytes() + self.supplied_bytes() as u64;
+        self.shared.space.lock().room.bytes <= waiting
             || self.shared.awaits_space.load(Ordering::Relaxed)
     }
 
@@ -269,8 +278,14 @@ impl Shared {
         }
     }
 
+    /// The entries and values that are on the disk, or on their way there.
+    fn held_bytes(&self) -> u64 {
+        let supplied_bytes = self.requests.lock().supplied_bytes as u64;
+        self.entries.bytes_on_disk() + self.entries.unwritten_bytes() + supplied_bytes
+    }
+
     pub fn must_wait_for_compaction(&self, coming_bytes: u64) -> bool {
-        let held_bytes = self.entries.bytes_on_disk() + self.entries.unwritten_bytes();
+        let held_bytes = self.held_bytes();
         let totals = self.state().mark.totals;
         let mut ceiling = self.ceiling.lock();
         // Files that wait to be recycled are in the folder too, and are freed if they are in the way.
@@ -278,6 +293,13 @@ impl Shared {
         let retired_bytes = self.disk.limit_retired(room_bytes);
         ceiling.is_passed(held_bytes, retired_bytes, coming_bytes, totals, &self.options)
             || self.entries.values.files.must_wait_for_compaction()
+    }
+
+    /// Follows each write of entries or values. The maintainer's own look comes too seldom to steer by.
+    pub fn note_free_space(&self) -> Result<()> {
+        let (options, free_bytes) = (&self.options, self.disk.free_bytes()?);
+        *self.space.lock() = Space::new(options, free_bytes, options.account.total());
+        Ok(())
     }
 
     pub fn is_low_on_space(&self) -> bool {

@@ -23,7 +23,8 @@ pub fn try_every_door(stage: &Stage) {
     let replay = |wanted: fn(&Request) -> bool| {
         Some(wire::encode(heard.requests().find(wanted).unwrap()).concat())
     };
-    let follow = Follow { subscription: 1, received: Slot(0), applied: Slot(0) };
+    let follow =
+        Follow { subscription: 1, received: Slot(0), applied: Slot(0), room_bytes: u32::MAX };
     let follow = Some(wire::encode(Message::Follow(follow)).concat());
     let (prepare, fetch) = (
         replay(|it| matches!(it, Request::Prepare(_))),

@@ -12,6 +12,7 @@ even if its room had gone since it was asked for.
 **Fix.** The free space is looked at after each write of values, as it is for entries. Values that wait count when a keeper asks whether it is full.
 A page that no longer fits is dropped, and its values are asked for again later.
 
-**Test.** `TestARefillingStandbyWithSlowReadsDoesNotFillItsDisk` failed before, with no byte free.
+**Test.** `TestARefillingStandbyWithSlowReadsDoesNotFillItsDisk` failed before, with no byte free, and now keeps 1.9 MB.
+The mutant `fetch-beyond-the-room` now removes both the limit on what is asked for and the one on what is kept, since either is enough for its script.
 
 **Cost.** One more `statvfs` for each write of fetched values. On a disk that is all but full, a page can be sent twice.

@@ -36,8 +36,16 @@ fn share() -> Share {
 fn replies() {
     let session = Session { ballot: Ballot::default(), incarnation: Incarnation(0) };
     let (opening, watermarks, end) = Default::default();
-    let promise =
-        Promise { session, attempt: 0, proven: true, opening, watermarks, end, damaged: vec![] };
+    let promise = Promise {
+        session,
+        attempt: 0,
+        proven: true,
+        opening,
+        watermarks,
+        end,
+        displaced: None,
+        damaged: vec![],
+    };
     let confirmed = Confirmed {
         round: Round::default(),
         damaged: vec![],

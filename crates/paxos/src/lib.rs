@@ -36,7 +36,7 @@ pub use acceptor_set::AcceptorSet;
 pub use address::{Address, Addresses};
 pub use chain::Chain;
 pub use election::Election;
-pub use hard_state::HardState;
+pub use hard_state::{Displaced, HardState};
 pub use ids::{AcceptorId, Ballot, ClusterId, DealingId, Incarnation, KeeperId, Round};
 pub use ids::{KeyCheck, Life, MemberId, ShardId, Slot};
 pub use inflights::Inflights;

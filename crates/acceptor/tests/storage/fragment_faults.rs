@@ -154,6 +154,8 @@ fn a_file_that_was_truncated_goes_once_the_rest_of_it_is_dead() {
     let mut history = filled();
     history.leader.succeed(COMMITTED.0 as usize + 1);
     history.leader.committed = COMMITTED + 1;
+    // The term's first slot has no values, and brings the truncation.
+    history.leader.deal(1);
     history.send(history.leader.shares.len()).unwrap();
     history.kill(|_| true);
     history.release().unwrap();

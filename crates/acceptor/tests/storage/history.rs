@@ -110,8 +110,8 @@ impl History {
     /// another dealing. For each one that is gone, `committed` must cover the death.
     pub fn check(&self, committed: Slot) {
         let hard_state = self.node.rules.hard_state();
-        let (chain, mut held) = (hard_state.chain(), self.held().into_iter().peekable());
-        for slot in (0..hard_state.end.0).map(Slot) {
+        let (chain, mut held) = (hard_state.stored_chain(), self.held().into_iter().peekable());
+        for slot in (0..chain.end().0).map(Slot) {
             let trimmed = || self.leader.shares[slot.0 as usize].tag.dealing;
             let dealing = chain.dealing(slot).unwrap_or_else(trimmed);
             for due in fragments(Tag { slot, dealing, ..Tag::default() }) {

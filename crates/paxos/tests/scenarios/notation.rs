@@ -89,11 +89,18 @@ pub fn machine(machine: &Machine) -> String {
     let under = has_changed.then(|| format!(" under {}", membership(&opening.membership)));
     let under = under.unwrap_or_default();
     format!(
-        "promised {}, {log}{under}{}{}",
+        "promised {}, {log}{under}{}{}{}",
         term(hard_state.promised()),
+        displaced(hard_state.end, hard_state.displaced),
         gap(&hard_state.gap),
         doubt(machine.acceptor().is_proven())
     )
+}
+
+fn displaced(start: Slot, displaced: Option<paxos::Displaced>) -> String {
+    displaced.map_or_else(String::new, |it| {
+        format!(", keeps {} of {}", slots(&(start..it.end)), letter(it.dealing))
+    })
 }
 
 /// Its fragments, and the commit point that it has on disk to account for those that it lacks.

@@ -16,7 +16,7 @@ impl Values {
     /// The first fragment that an acceptor with these contents vouches for and cannot produce.
     pub fn lacked_by(&self, contents: &Contents) -> Option<Fragment> {
         let Contents { seat, hard_state, share_reader, .. } = contents;
-        let chain = hard_state.chain();
+        let chain = hard_state.stored_chain();
         let mut owed = self.owed_of(Slot(0)..chain.start(), seat.number);
         owed.retain(|fragment| !hard_state.gap.contains(&fragment.address.slot));
         for slot in (chain.start().0..chain.end().0).map(Slot) {
@@ -40,7 +40,7 @@ impl Values {
     pub fn stranger_on(&self, disk: Arc<dyn Disk>, contents: &Contents) -> Option<Fragment> {
         let Contents { seat, hard_state, .. } = contents;
         let (chain, files) =
-            (hard_state.chain(), acceptor::read_fragments(disk, *seat).expect("reads work"));
+            (hard_state.stored_chain(), acceptor::read_fragments(disk, *seat).expect("reads work"));
         let is_vouched_for = |address: Address| !hard_state.gap.contains(&address.slot);
         let page = files.read(Address::all_of(Slot(0)..chain.end()), is_vouched_for, usize::MAX);
         let mut found = page

@@ -49,13 +49,25 @@ impl Leader {
         let is_last_resort = self.is_unopposed
             && holders().count() == self.quorums.acceptors()
             && self.wiped(holders()) >= self.quorums.prepare();
-        link.standing == Standing::Unconfirmed
-            && link.came_empty()
-            && self.has_ever_committed()
-            && !is_last_resort
+        let is_doubted =
+            link.standing == Standing::Unconfirmed && self.has_ever_committed() && !is_last_resort;
+        link.came_empty() && (is_doubted || self.is_needed_as_proof(link))
     }
 
-    /// Whether every other keeper is heard, and none has committed more than this one.
+    /// Beyond the budget, a recovered slot may have been acknowledged though too few hold it to make
+    /// a later leader wait. Only the empty disks do that, until others have been given the slot.
+    /// One that is known to be committed needs no such care: each Accept says so.
+    fn is_needed_as_proof(&self, link: &Link) -> bool {
+        let holders = self.links().filter(|link| !self.is_incoming(link));
+        let has_all = |link: &&Link| link.matched >= self.recovered_end;
+        self.committed < self.recovered_end
+            && self.wiped(self.links()) > self.quorums.losses_tolerated()
+            && self.wiped([link]) > 0
+            && holders.filter(has_all).count() < self.quorums.threshold()
+    }
+
+    /// Whether every other keeper is heard, would remember a later term, and has committed no more
+    /// than this one.
     pub fn set_unopposed(&mut self, is_unopposed: bool) {
         self.is_unopposed = is_unopposed;
     }

@@ -167,3 +167,25 @@ func TestALeaderThatStaysUpRefillsFiveWipedAcceptors(t *testing.T) {
 		t.ExpectService(t.Keepers())
 	})
 }
+
+// A later leader has saved writes, and all who knew of it have lost their disks. Every machine is
+// in the old leader's reach, and none tells it of that term.
+func TestADeposedLeaderRefillsNobodyBesideKeepersThatHaveRestarted(t *testing.T) {
+	inBothModes(t, nil, func(t *trial.Trial) {
+		t.ExpectService(t.Keepers())
+		old, wiped := cluster.Nodes{t.Leader()}, t.Pick(5, t.Acceptors())
+		others := t.Keepers().Except(old...)
+		t.Inflict(trial.Freeze, old)
+		t.Inflict(trial.Isolate, old.And(t.Acceptors().Except(wiped...)...))
+		t.ExpectService(others)
+		t.Inflict(trial.Wipe, wiped.And(others...))
+		t.HealAndReset()
+		t.Revive(wiped.And(others...))
+		old.Thaw()
+		t.ExpectNoSaves(trial.SeveralElections)
+		t.Inflict(trial.Kill, wiped)
+		t.Revive(wiped)
+		t.ExpectNoSaves(trial.SeveralElections)
+		t.Abandon()
+	})
+}

@@ -128,6 +128,8 @@ pub struct Heartbeat {
     pub liars: AcceptorSet,
     /// It, or a keeper that it has heard, was given [`Input::LogHasBegun`](crate::Input::LogHasBegun).
     pub log_has_begun: bool,
+    /// Drawn at each start, since a start may forget what was committed.
+    pub incarnation: u64,
     pub vitals: Vitals,
 }
 

@@ -30,6 +30,24 @@ fn an_acceptor_that_never_held_a_share_is_not_taken_for_wiped() {
     story.require_service("a cold start with two disks wiped");
 }
 
+/// A keeper that has started since may have led a later term, and forgotten it.
+#[test]
+fn five_wiped_acceptors_are_refilled_only_if_every_keeper_has_stayed_up() {
+    for restarts in [false, true] {
+        let mut story = calm(Tuning::default(), |_| {});
+        story.require_service("the first start");
+        story.wait(1000 * MS);
+        let standby = Node::Keeper(KeeperId((story.leader().0 + 1) % 3));
+        let lost = Vec::from_iter((1..=5).map(acceptor).chain(restarts.then_some(standby)));
+        lost.iter().for_each(|&node| story.world.kill(node));
+        story.world.acceptors[..5].iter_mut().for_each(|host| host.wipe());
+        lost.iter().for_each(|&node| story.world.start(node));
+        story.wait(3000 * MS);
+        let is_refilled = story.world.acceptors[0].rank() > paxos::Rank::default();
+        assert_eq!(is_refilled, !restarts);
+    }
+}
+
 #[test]
 fn a_keeper_that_starts_over_is_not_outrun_by_the_trim_point() {
     let tuning =

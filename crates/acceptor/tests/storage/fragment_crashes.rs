@@ -54,6 +54,34 @@ fn no_crash_in_a_skip_keeps_fragments_that_lost() {
     }
 }
 
+/// One term drops slots and releases values, and the next recovers some of those slots by tag alone.
+#[test]
+fn no_crash_parts_a_displaced_share_from_its_fragments() {
+    for changes in 0.. {
+        let mut history = History::new(OPTIONS);
+        history.deal(8);
+        history.leader.committed = Slot(2);
+        history.send(8).unwrap();
+        history.kill(|it| it.index == 0);
+        let dealt = history.leader.shares.clone();
+        history.leader.succeed(2);
+        history.disk.cut_power_after(changes);
+        let result =
+            history.send(0).and_then(|_| history.release()).and_then(|_| history.collect());
+        history.leader.shares = dealt;
+        history.leader.succeed(6);
+        if result.and_then(|()| history.send(0)).is_ok() {
+            return assert!(changes > 0);
+        }
+        history.node = restart(&history.disk, &mut SmallRng::seed_from_u64(changes.into()));
+        history.disk.cut_power_after(u32::MAX);
+        history.send(0).unwrap();
+        assert_eq!(history.node.rules.hard_state().end, Slot(6), "after {changes} changes");
+        assert_eq!(history.node.damaged(), [0; 0]);
+        history.check(Slot(2));
+    }
+}
+
 /// Returns the step in which the power failed, unless the history ended first.
 fn run(seed: u64, changes: u32) -> Option<Step> {
     let (rng, mut history) = (&mut SmallRng::seed_from_u64(seed), History::new(OPTIONS));

@@ -103,6 +103,50 @@ fn a_leader_that_is_deposed_keeps_the_only_copy() {
 /// The third recovers it from the other three, and loses power. At most two machines are down at once.
 #[test]
 fn no_opening_leaves_before_a_keeper_has_synced_what_it_lists() {
+    let (mut story, [_, second_node, third_node]) = drop_a_secured_slot();
+    let (forever, standbys) = (Duration::from_hours(1), [second_node, third_node]);
+    story.world.machine(third_node).0.syncs_stalled_until = forever;
+    let (now, latest) = (story.world.cx.now, story.world.cx.oracle.votes.latest_term());
+    story.part_until(third_node, &[1, 4, 5, 6, 7].map(acceptor), now);
+    while story.world.cx.oracle.votes.latest_term() == latest {
+        story.wait(Duration::from_nanos(1));
+    }
+    story.wait(200 * MS);
+    assert!(Some(story.world.acceptors[0].rank().0) < latest, "the opening has left");
+    story.world.machine(third_node).0.syncs_stalled_until = Duration::ZERO;
+    story.world.cut_power(third_node, story.world.cx.now);
+    story.wait(MS);
+
+    story.crash_for_good(&[acceptor(4)]);
+    let (now, all) = (story.world.cx.now, story.world.nodes());
+    standbys.into_iter().for_each(|node| story.part_until(node, &all, now));
+    story.require_service("the third leader lost power");
+}
+
+/// The first keeper leads again, alone, and recovers the slot without hearing of the second's term.
+#[test]
+fn a_slot_that_one_term_dropped_and_the_next_recovered_outlives_that_leader_and_an_acceptor() {
+    let (mut story, [first, second, third]) = drop_a_secured_slot();
+    let (now, latest) = (story.world.cx.now, story.world.cx.oracle.votes.latest_term());
+    story.isolate(first, Duration::from_hours(1));
+    story.part_until(first, &[1, 4, 5, 6, 7].map(acceptor), now);
+    story.world.condemned.clear();
+    story.world.start(first);
+    while story.world.cx.oracle.votes.latest_term() == latest {
+        story.wait(Duration::from_nanos(1));
+    }
+    story.part_until(first, &[6, 7].map(acceptor), Duration::from_hours(1));
+    story.wait(50 * MS);
+
+    story.crash_for_good(&[first, acceptor(4)]);
+    let (now, all) = (story.world.cx.now, story.world.nodes());
+    [second, third].into_iter().for_each(|node| story.part_until(node, &all, now));
+    story.require_service("the first keeper was lost again");
+}
+
+/// Five shares secure a slot that no standby has, and only acceptor 1 hears so. The leader crashes.
+/// The next drops the slot, and its opening reaches acceptors 2 and 3. Both standbys are left isolated.
+fn drop_a_secured_slot() -> (Story, [Node; 3]) {
     let mut story = serving();
     story.world.is_operator_away = true;
     let (first, [Node::Keeper(second), Node::Keeper(third)]) = (story.leader(), story.standbys())
@@ -131,22 +175,7 @@ fn no_opening_leaves_before_a_keeper_has_synced_what_it_lists() {
     story.cut_the_leader_from(&[4, 5, 6].map(acceptor), forever);
     story.wait(50 * MS);
     story.isolate(second_node, forever);
-
-    story.world.machine(third_node).0.syncs_stalled_until = forever;
-    let (now, latest) = (story.world.cx.now, story.world.cx.oracle.votes.latest_term());
-    story.part_until(third_node, &[1, 4, 5, 6, 7].map(acceptor), now);
-    while story.world.cx.oracle.votes.latest_term() == latest {
-        story.wait(Duration::from_nanos(1));
-    }
-    story.wait(200 * MS);
-    story.world.machine(third_node).0.syncs_stalled_until = Duration::ZERO;
-    story.world.cut_power(third_node, story.world.cx.now);
-    story.wait(MS);
-
-    story.crash_for_good(&[acceptor(4)]);
-    let (now, all) = (story.world.cx.now, story.world.nodes());
-    standbys.into_iter().for_each(|node| story.part_until(node, &all, now));
-    story.require_service("the third leader lost power");
+    (story, [first_node, second_node, third_node])
 }
 
 #[test]

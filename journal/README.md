@@ -135,12 +135,13 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - PV6, [a-second-life](a-second-life.md): a cluster that was wiped and started again believed statements of its first life. Fixed.
   - [three-machines-two-numbers](three-machines-two-numbers.md): after that fix, one provider's three machines could still vouch for an earlier life. Fixed.
 - K32, [the-watch-test-that-failed-once](the-watch-test-that-failed-once.md): a test of rights failed once. Two faults of the test are fixed, and no leak was found.
-- SL2, [stranded-slot](stranded-slot.md): a slot was stranded on two acceptors, also by [a copy in memory](a-copy-in-memory.md). Partly open.
+- SL2, [stranded-slot](stranded-slot.md): a slot was stranded on two acceptors, also by [a copy in memory](a-copy-in-memory.md), and by [a term that was overruled](displaced-shares.md). Fixed.
 - CS4, K15, [a-keeper-that-keeps-restarting](a-keeper-that-keeps-restarting.md): a keeper that had just started took the others' turn, and a repair held up catching up. Fixed. A gap still waits for the leader's census.
 - K27, [challenges-and-who-is-named](challenges-and-who-is-named.md): a discarder was not named, and a slow honest acceptor was. Fixed.
 - [an-honest-folder-called-a-liar](an-honest-folder-called-a-liar.md): `recover` named a folder that had only crashed. Fixed.
 - CS5, [five-empty-acceptors](five-empty-acceptors.md): beside them a keeper guessed, and dropped writes. Fixed.
 - CS6, [wiped-disks-that-were-half-refilled](wiped-disks-that-were-half-refilled.md): a deposed leader forked the log. Fixed.
+  - [a-refill-on-a-guess](a-refill-on-a-guess.md): it still could beside keepers that had restarted, and a refill that was cut short lost a write. Fixed.
 - [a-liar-from-another-shard](a-liar-from-another-shard.md): `declare-lost` overlooked it, and dropped a write. Fixed.
 - [too-many-terms](too-many-terms.md): an opening grew with every term, and a copy without its values could join a log. Fixed.
 - SL1, [a-leader-in-mid-refill](a-leader-in-mid-refill.md): a keeper in mid-refill took the lead. Fixed.

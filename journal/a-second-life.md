@@ -44,3 +44,4 @@ Each then served within 2 s, with two acceptors down.
 **Cost.** Up to ten bytes in each opening and watermark, also on disk. An empty keeper with fewer than three of its file's acceptors left takes some 4 s for each table that it is sent on from.
 A folder of an earlier life counts as a liar. Beside one of them the log waits if two more acceptors are down, and beside two, if one is: no quorum would be left anyway.
 One that is shown before the first commit can keep the log from beginning, since that looks like a log whose other disks were lost. Wipe it, or run `init`.
+No fix is possible there: new keepers get the very same answers from a cluster that has lost all its other folders, and must then stop (L11).

@@ -14,3 +14,8 @@ Going back to 63a790c did the same, and with the keepers' disks lost too, the cl
 **Tests.** `a_folder_of_an_earlier_format_is_refused_even_if_it_has_lost_its_stamp`, and `an_intact_hard_state_that_does_not_decode_is_refused_and_not_taken_for_damaged`.
 
 **Cost.** Folders that 63a790c wrote are refused, and nothing converts them.
+
+## A hard state that decodes, and makes no sense
+
+A reader of that fix saw that one case was left: a hard state whose checksum holds and which decodes, but which fails `is_well_formed`. It still counted as damage, so the acceptor would have erased its shares.
+Another build's bytes can decode by chance. It is now refused in the same way, at no cost. The test is `an_intact_hard_state_that_makes_no_sense_is_refused_and_not_taken_for_damaged`, and the mutant `nonsense-is-damage`.

@@ -99,7 +99,7 @@ Nothing was broken, with the flags as [above](#the-model). The model has the new
 | `--terms 3 --restarts 2 --lone-terms 3 --walks 20000` | the same |
 | *seven* `--terms 3 --restarts 3 --walks 1500` | the same |
 
-`--cold --liars 1` was stopped unfinished after 200 s on two cores.
+`--cold --liars 1` was stopped unfinished after 200 s on two cores. [Later searches](displaced-shares.md#the-model) went further.
 
 ## What still stalls
 
@@ -112,12 +112,9 @@ acceptor that is down or withholds its answer. Any of the missing machines ends 
 | All crash, and the leader and an acceptor stay away | two, afterwards | No stall, in both modes. The processes were killed, so they kept what they had not synced |
 | The backup restarts, and then the leader and an acceptor crash | two | [Fixed](a-copy-in-memory.md) |
 | A new leader takes a slot from a copy and restarts as it opens, with the old leader and then an acceptor away | two | No stall: `TestANewLeaderRestartsAsItOpensWhileTheOldOneIsAway` |
-| One term drops a slot, and a later one recovers it with no standby in reach and is lost | two, if that keeper also led the first term | No |
+| One term drops a slot, and a later one recovers it with no standby in reach and is lost | two, if that keeper also led the first term | No. [Fixed](displaced-shares.md), and staged in the simulator |
 
-**The last is an open bug.** It takes three terms in a row that end within a round trip of one slot's messages, with the standbys out of reach in the first and the third.
-The script `secured_slot_is_dropped_and_then_recovered` shows it, and the model excuses it by name (`History::is_disputed`). The last leader cannot tell that state from one in which two
-liars helped to commit the slot. A cure that has not been tried: an acceptor keeps displaced shares, and offers them in its promises, until the term that displaced them is established.
-That changes the hard state and the promise.
+The last takes three terms in a row that end within a round trip of one slot's messages, with the standbys out of reach in the first and the third.
 
 **K3 is beyond the promise.** `soak/4` stalled with two keepers and two acceptors cut off. A slot that commits in one round trip is on two keepers, so without both it can be
 stranded. Only a second round for every write, or a wait for all three keepers' disks, would cover that. The campaign's soak still draws such faults and requires service, so it can fail by chance.

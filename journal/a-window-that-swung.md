@@ -9,7 +9,7 @@ Runs are a sixth of it. Those cut for a large window blocked a small one until t
 
 **Fix.** While the leader's own disk is slow, one run changes the window by a tenth at most (`TimedWindow::damp`). One that is far too large still falls at once, to one and a half times what fits.
 
-With a tenth each way, it saved 82 to 88% in four runs, against 69 to 79% in four beside them. Bounding only its growth saved 76 and 82%. A longer aim as well saved 83 to 91%,
+With a tenth each way, it saved 82 to 88% in four runs, against 69 to 79% in four beside them, and 79 to 87% in four later ones. Bounding only its growth saved 76 and 82%. A longer aim as well saved 83 to 91%,
 which did not seem worth the longer queue. A core that is shared evenly with compilers still fails the test.
 
 **Test.** That one, and `on_a_slow_disk_one_run_changes_it_little_unless_it_is_far_too_large`.

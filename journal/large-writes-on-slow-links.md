@@ -33,6 +33,7 @@ Both refusals come before the write is queued, so it has had no effect.
 | Refusals at the leader | 86 to 89% | 3 to 9% |
 
 The last row had its cores ahead of compilers. When it had to share them evenly, it saved 63 to 75%.
+Four later runs saved 82 to 86%. `./promise-check -only overload-links`, with real TCP and small writes, still holds.
 
 ## The cost
 

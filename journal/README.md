@@ -128,7 +128,8 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - CL9, [expired-certificates](expired-certificates.md): an expired certificate still wrote. Fixed.
 - OP7, [a-folder-of-the-wrong-role](a-folder-of-the-wrong-role.md): a keeper on an acceptor's folder denied every client. Fixed.
 - OP11, [clock-ahead](clock-ahead.md): a clock that was ahead stopped history from expiring. Partly open.
-- [clock-behind](clock-behind.md): after the fix of OP11, a clock that was behind erased fresh history. Partly open.
+- [clock-behind](clock-behind.md): after the fix of OP11, a clock that was behind erased fresh history. Fixed.
+- L7, [dated-by-a-wrong-clock](dated-by-a-wrong-clock.md): what was written while the clock was behind expired early. Fixed.
 - OP12, [secrets-left-in-bundles-and-open-folders](secrets-left-in-bundles-and-open-folders.md): bundles kept the keepers' keys, and `recover` left its folder open. Fixed.
 - K21, [declaring-lost-beside-a-known-liar](declaring-lost-beside-a-known-liar.md): `declare-lost` was taken beside a known liar. Fixed.
 - [a-compressed-folder](a-compressed-folder.md): `recover` refused an honest folder on a file system that compresses. Fixed.

@@ -12,6 +12,8 @@ The sweep stops at the first version that is not due, so one date in the future 
 
 ## The fix
 
+This mechanism has since been [replaced](dated-by-a-wrong-clock.md).
+
 With each batch the leader compares its clock with the date of the newest version. If the clock is behind, it notes that revision in a row of the
 map (`records/clock.rs`), and all up to there is due once `history_age` has gone by. That time is counted in steps of 1/64 of the age, and a leap of more than four steps
 counts for nothing. Otherwise a clock that fell back by years, and was then put right, would take all history with it.

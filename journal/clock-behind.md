@@ -36,7 +36,6 @@ They still do where the keeper lived through the outage. After a restart, a test
 A tester of this fix paused both standbys, and killed the leader. They woke to its last heartbeats, took it to have just been at work, and so did not count the outage. A deleted record stayed readable for another age.
 Now a leader must have been heard steadily for 350 ms. `TestAnOutageCountsThoughTheStandbysSleptThroughIt` fails without that.
 
-## What is still open
+## What is written while the clock is behind
 
-The same tester showed on real processes that what is written while the clock is behind expires early, once the clock is put right and all older history has gone.
-`TestWhatIsWrittenWhileTheClockIsBehindKeepsItsHistory` shows it, and is expected to fail. No fix has been tried. One would date such versions by the newest date that the log has seen.
+The same tester showed that it expired early, once the clock was put right. [The fix](dated-by-a-wrong-clock.md) keeps the table above, and replaces the rest of this mechanism.

@@ -1,116 +1,127 @@
-//! [`Setbacks`] keep a wrong clock from holding history past its age.
+//! The [`Clock`] that history is dated and aged by: the leader's, less the times that it was set.
 //!
-//! The sweep stops at the first version that is not due, so one that is dated in the future would
-//! hold back all later ones. When the clock is behind the newest version, nothing says which of the
-//! two is wrong. But all versions so far have been written by then, so they are due once the age
-//! has gone by from there. That time is counted in short steps.
+//! A clock that is set forward would age history early, and erasing cannot be undone. One that is
+//! set back would leave versions dated in the future, and the sweep stops at the first that is not
+//! due. So a row keeps a recent reading of the leader's clock, and each later one is judged by it.
 //!
-//! A longer leap of the clock is an outage, or a wrong clock that is put right, or the lead passing
-//! to a keeper whose clock differs. Only the first may count, and erasing cannot be undone. The
-//! monotonic clock tells them apart, unless the leader has just started or was cut off. Then a leap
-//! counts only if it is far too short to undo a fall of the clock.
+//! A fall is never time. A leap is an outage, or a clock that is set, or the lead passing to a
+//! keeper whose clock differs, and only the first may count. The monotonic clock tells them apart,
+//! unless the leader has just started or was cut off. Then a leap counts, except for the part that
+//! may undo an earlier fall.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
-use store::{Error, Transaction, View};
+use store::{Error, Transaction};
 
-use crate::rows::{Counters, SETBACKS, Stamp, Version, encode, inconsistent};
-use crate::sweep::seconds;
+use crate::rows::{CLOCK, Counters, Stamp, Version, encode, inconsistent};
 
-/// The count is saved this many times in one age, which also bounds the number of setbacks.
+/// A reading is saved this many times in one age.
 const STEPS_PER_AGE: u64 = 64;
 
-/// A clock that moves by more steps than this at once has leapt.
+/// A clock that moves by more steps than this at once has leapt or fallen. The same number for both,
+/// so that leaders who take turns cannot have their falls undone and their leaps counted.
 const STEPS_AT_ONCE_MAX: u64 = 2;
 
 /// A leap that makes up for more than this part of a fall may be the clock being put right.
 const FALL_DIVISOR: u64 = 16;
 
-/// Its row exists only while the sweep has yet to pass a setback.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Setbacks {
-    counted_at_seconds: u64,
-    /// Oldest first.
-    each: Vec<Setback>,
-    /// Stays ahead of `counted_at_seconds` by the least that the clock has fallen, less what it may
-    /// have made up for.
-    fell_from_seconds: u64,
+/// Its row exists only while the sweep has versions to pass. All fields are in seconds.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Clock {
+    /// What the leader's clock last read.
+    reading: u64,
+    /// Added to a reading to give a date.
+    offset: i64,
+    /// How far the leader's clock has fallen, less what it may have made up for.
+    fall: u64,
+    /// How soon the next reading is due, by the `history_age` of the leader that took this one.
+    step: u64,
 }
 
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Setback {
-    /// The newest when the clock was found behind it.
-    revision: i64,
-    seconds_since: u64,
-}
+impl Clock {
+    /// The date for a version that is written now.
+    pub fn date_for_writing(tx: &mut Transaction, age: Duration) -> Result<u64, Error> {
+        let now = seconds(tx.now());
+        let Some(clock) = Self::load(tx)? else {
+            Self { reading: now, offset: 0, fall: 0, step: step(age) }.save(tx);
+            return Ok(now);
+        };
+        clock.advance(tx, age)
+    }
 
-impl Setbacks {
-    /// Must be called for every batch, or a setback between two of them could be missed.
-    pub fn update(tx: &mut Transaction, age: Duration) -> Result<Self, Error> {
-        let before =
-            tx.get(SETBACKS)?.map_or(Ok(Self::default()), |row| Self::decode(row.head()))?;
-        let (counters, now) = (Counters::before_batch(tx)?, seconds(tx.now()));
-        let is_unswept = |revision| Stamp { revision, change: 0 } >= counters.swept;
-        let mut next = before.clone();
-        next.each.retain(|setback| is_unswept(setback.revision));
-        if now.abs_diff(next.counted_at_seconds) >= step_seconds(age) {
-            next.count(now, age, tx.since_last_run());
-        }
-        let revision = counters.revision;
-        if is_unswept(revision)
-            && next.each.last().is_none_or(|last| last.revision < revision)
-            && let Some(newest) = Version::load(tx, Stamp { revision, change: 0 })?
-            && newest.written_at_seconds > now
-        {
-            if next.each.is_empty() {
-                (next.counted_at_seconds, next.fell_from_seconds) =
-                    (now, newest.written_at_seconds);
+    /// The present date. Must be called for every batch, so that the saved reading stays recent.
+    pub fn tick(tx: &mut Transaction, age: Duration) -> Result<u64, Error> {
+        let (counters, now) = (Counters::load(tx)?, seconds(tx.now()));
+        match Self::load(tx)? {
+            Some(clock) if newest_stamp(&counters) >= counters.swept => clock.advance(tx, age),
+            Some(_) => {
+                tx.delete(CLOCK);
+                Ok(now)
             }
-            next.each.pop_if(|last| last.seconds_since == 0);
-            next.each.push(Setback { revision, seconds_since: 0 });
+            None => Ok(now),
         }
-        match (before.each.is_empty(), next.each.is_empty()) {
-            (false, true) => tx.delete(SETBACKS),
-            (_, false) if next != before => tx.put(SETBACKS, &encode(&next), Default::default()),
-            _ => {}
-        }
-        Ok(next)
     }
 
-    /// The versions up to this revision are older than `age`, whatever their dates say.
-    pub fn expired_to(&self, now: u64, age: Duration) -> i64 {
-        let uncounted = now.saturating_sub(self.counted_at_seconds);
-        let mut each = self.each.iter();
-        each.rfind(|it| it.seconds_since + uncounted > age.as_secs()).map_or(0, |it| it.revision)
-    }
-
-    fn decode(head: &[u8]) -> Result<Self, Error> {
-        postcard::from_bytes(head).map_err(|_| inconsistent())
-    }
-
-    fn count(&mut self, now: u64, age: Duration, since_last_run: Option<Duration>) {
-        let step = step_seconds(age);
-        let mut fall = self.fell_from_seconds.saturating_sub(self.counted_at_seconds);
-        if let Some(leap) = now.checked_sub(self.counted_at_seconds) {
-            let has_passed = match since_last_run.map(|since| since.as_secs()) {
-                // The last run was less than a step after the count. A second is for rounding.
-                Some(since) if since.abs_diff(leap) <= step + 1 => true,
-                Some(since) if since < leap / 2 => false,
-                _ => leap <= (STEPS_AT_ONCE_MAX * step).max(fall / FALL_DIVISOR),
-            };
-            if has_passed {
-                self.each.iter_mut().for_each(|setback| setback.seconds_since += leap);
-            } else {
-                fall = fall.saturating_sub(leap);
+    fn advance(mut self, tx: &mut Transaction, age: Duration) -> Result<u64, Error> {
+        let now = seconds(tx.now());
+        let is_due = now >= self.reading + self.step.min(step(age));
+        if is_due || self.reading > now + self.at_once_max() {
+            // The newest version's date may be a later reading than the row's.
+            if let Some(newest) = Version::load(tx, newest_stamp(&Counters::load(tx)?))? {
+                let reading = newest.written_at_seconds.saturating_add_signed(-self.offset);
+                self.reading = self.reading.max(reading);
             }
+            self.take_reading(now, tx.since_last_run());
+            self.step = step(age);
+            self.save(tx);
+        }
+        Ok(now.saturating_add_signed(self.offset))
+    }
+
+    fn take_reading(&mut self, now: u64, since_last_run: Option<Duration>) {
+        if self.reading > now + self.at_once_max() {
+            let fall = self.reading - now;
+            self.fall += fall;
+            self.offset += fall as i64;
         } else {
-            fall = fall.min(self.counted_at_seconds - now);
+            let leap = now.saturating_sub(self.reading);
+            let set_by = match since_last_run.map(|since| since.as_secs()) {
+                _ if leap <= self.at_once_max() => 0,
+                // The last run was less than a step after the reading. A second is for rounding.
+                Some(since) if since.abs_diff(leap) <= self.step + 1 => 0,
+                Some(since) if since < leap / 2 => leap - since,
+                _ if leap <= self.fall / FALL_DIVISOR => 0,
+                _ => leap.min(self.fall),
+            };
+            self.fall = self.fall.saturating_sub(set_by);
+            self.offset -= set_by as i64;
         }
-        (self.counted_at_seconds, self.fell_from_seconds) = (now, now + fall);
+        self.reading = now;
+    }
+
+    fn at_once_max(&self) -> u64 {
+        STEPS_AT_ONCE_MAX * self.step
+    }
+
+    fn load(tx: &Transaction) -> Result<Option<Self>, Error> {
+        let row = tx.get_uncharged(CLOCK)?;
+        row.map(|row| postcard::from_bytes(row.head()).map_err(|_| inconsistent())).transpose()
+    }
+
+    fn save(&self, tx: &mut Transaction) {
+        tx.put(CLOCK, &encode(self), Default::default());
     }
 }
 
-fn step_seconds(age: Duration) -> u64 {
+fn newest_stamp(counters: &Counters) -> Stamp {
+    Stamp { revision: counters.revision, change: 0 }
+}
+
+fn step(age: Duration) -> u64 {
     (age.as_secs() / STEPS_PER_AGE).max(1)
+}
+
+fn seconds(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
 }

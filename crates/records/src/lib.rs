@@ -95,7 +95,7 @@ impl Records {
         if self.has_branches {
             request.check_branches(tx)?;
         }
-        let mut writing = Writing::begin(tx, response_bytes)?;
+        let mut writing = Writing::begin(tx, response_bytes, self.retention.age)?;
         writing.put_keys = is_unmarked.as_ref().map(|_| Default::default());
         let reply = match &request {
             Request::Range(range) => rejection::accept(&writing.range(range)?),
@@ -154,9 +154,9 @@ impl StateMachine for Records {
     }
 
     fn housekeep(&self, tx: &mut Transaction) -> Result<(), store::Error> {
-        let setbacks = clock::Setbacks::update(tx, self.retention.age)?;
+        let date_seconds = clock::Clock::tick(tx, self.retention.age)?;
         let piece = self.pace.next_piece(self.history_bytes(tx)?, self.retention);
-        piece.map_or(Ok(()), |piece| sweep::sweep(tx, self.retention, &setbacks, piece))
+        piece.map_or(Ok(()), |piece| sweep::sweep(tx, self.retention, date_seconds, piece))
     }
 
     fn history_bytes(&self, tx: &Transaction) -> Result<u64, store::Error> {

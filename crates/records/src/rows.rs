@@ -4,9 +4,9 @@
 //! |-------------|--------------|-----------|
 //! | `b` + partition |          |           |
 //! | `c`         | [`Counters`] |           |
-//! | `j`         | [`Setbacks`](crate::clock::Setbacks) | |
 //! | `k` + key   | [`Latest`]   |           |
 //! | `s`         | the shard key |          |
+//! | `t`         | [`Clock`](crate::clock::Clock) | |
 //! | `v` + stamp | [`Version`]  | the value |
 //!
 //! Writing or reading a present record takes point lookups only, and a range walks small heads,
@@ -26,7 +26,7 @@ pub const KEY_BYTES_MAX: usize = 32 << 10;
 pub const VERSION_BYTES: usize = 48;
 
 const COUNTERS: &[u8] = b"c";
-pub const SETBACKS: &[u8] = b"j";
+pub const CLOCK: &[u8] = b"t";
 const LATEST: u8 = b'k';
 const VERSION: u8 = b'v';
 
@@ -86,6 +86,7 @@ pub struct Version {
     /// Of the version before, if that held a value. The sweep deletes it on passing this one.
     pub replaced: Footprint,
     /// Since 1970, by the leader's clock.
+    /// By the [`Clock`](crate::clock::Clock).
     pub written_at_seconds: u64,
 }
 

@@ -3,12 +3,11 @@
 //! compacts as it goes.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use config::Tuning;
 use store::{Error, Footprint, Transaction};
 
-use crate::clock::Setbacks;
 use crate::rows::{Counters, Latest, Stamp, Version};
 
 /// A piece passes twice the versions written since the last one, so the sweep gains on any load,
@@ -72,13 +71,12 @@ impl Pace {
 pub fn sweep(
     tx: &mut Transaction,
     retention: Retention,
-    setbacks: &Setbacks,
+    date_seconds: u64,
     piece: usize,
 ) -> Result<(), Error> {
     let mut counters = Counters::load(tx)?;
     let bytes_max = if tx.low_on_space() { 0 } else { retention.bytes };
-    let expiry = tx.now().checked_sub(retention.age).map_or(0, seconds);
-    let expired_to = setbacks.expired_to(seconds(tx.now()), retention.age);
+    let expiry = Duration::from_secs(date_seconds).saturating_sub(retention.age).as_secs();
     // Watchers read the log, so every version must get there before it is deleted.
     let logged = Counters::before_batch(tx)?.revision;
 
@@ -86,7 +84,7 @@ pub fn sweep(
     let mut key_bytes = 0;
     for found in Version::scan(tx, counters.swept).take(piece) {
         let (stamp, footprint, version) = found?;
-        let is_due = stamp.revision <= counters.compacted.max(expired_to)
+        let is_due = stamp.revision <= counters.compacted
             || counters.history_bytes > bytes_max
             || version.written_at_seconds < expiry;
         if !is_due || stamp.revision > logged || key_bytes > PIECE_KEY_BYTES_MAX {
@@ -108,10 +106,6 @@ pub fn sweep(
     }
     counters.save(tx);
     Ok(())
-}
-
-pub fn seconds(time: SystemTime) -> u64 {
-    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
 }
 
 /// A version makes the one before it obsolete. A delete leaves no trace of itself either.

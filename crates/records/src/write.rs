@@ -1,6 +1,7 @@
 //! Changes records. A [`Writing`] is one command, and all that it changes gets one revision.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
 use bytes::Bytes;
 use etcd_proto::response_op::Response;
@@ -8,9 +9,9 @@ use etcd_proto::{CompactionRequest, CompactionResponse, DeleteRangeRequest, Dele
 use etcd_proto::{PutRequest, PutResponse, RangeRequest, RangeResponse, TxnRequest, TxnResponse};
 use store::{Footprint, KEY_WORK, Transaction};
 
+use crate::clock::Clock;
 use crate::range::{Budget, Reading, header};
 use crate::rows::{Counters, Facts, KEY_BYTES_MAX, Latest, Stamp, VERSION_BYTES, Version};
-use crate::sweep::seconds;
 use crate::txn::Action;
 use crate::{Failure, Rejection};
 
@@ -28,16 +29,32 @@ pub struct Writing<'a> {
     /// For the next change.
     stamp: Stamp,
     budget: Budget,
+    history_age: Duration,
+    /// Of its versions, once there is one.
+    date_seconds: Option<u64>,
     /// The keys that were put, if anyone wants to know.
     pub put_keys: Option<HashSet<Bytes>>,
 }
 
 impl<'a> Writing<'a> {
-    pub fn begin(tx: &'a mut Transaction, response_bytes: usize) -> Result<Self, Failure> {
+    pub fn begin(
+        tx: &'a mut Transaction,
+        response_bytes: usize,
+        history_age: Duration,
+    ) -> Result<Self, Failure> {
         let counters = Counters::load(tx)?;
         let stamp = Stamp { revision: counters.revision + 1, change: 0 };
         let budget = Budget { keys: usize::MAX, response_bytes };
-        Ok(Self { tx, before: counters, counters, stamp, budget, put_keys: None })
+        Ok(Self {
+            tx,
+            before: counters,
+            counters,
+            stamp,
+            budget,
+            history_age,
+            date_seconds: None,
+            put_keys: None,
+        })
     }
 
     /// Whether it has made the first change that this store ever had. An empty one is at 1.
@@ -172,7 +189,10 @@ impl<'a> Writing<'a> {
         self.tx.meter().charge(2 * (KEY_WORK + key.len() as u64))?;
         let replaced = latest.facts.map_or(Footprint::default(), |_| latest.newest);
         let earlier = latest.advance(self.stamp, facts);
-        let written_at_seconds = seconds(self.tx.now());
+        let written_at_seconds = match self.date_seconds {
+            Some(date) => date,
+            None => *self.date_seconds.insert(Clock::date_for_writing(self.tx, self.history_age)?),
+        };
         let version = Version { key, facts, earlier, replaced, written_at_seconds };
         latest.newest = version.save(self.tx, self.stamp, value);
         latest.save(self.tx, &version.key);

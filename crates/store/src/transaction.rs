@@ -145,6 +145,11 @@ impl Transaction {
         Ok(())
     }
 
+    /// Like [`View::get`], for a row that the state machine keeps for itself: no client pays for it.
+    pub fn get_uncharged(&self, key: &[u8]) -> Result<Option<Row>> {
+        self.open.get(key).map_or_else(|| self.under_open(key), |pending| Ok(pending.row.clone()))
+    }
+
     /// Like [`View::get`], but as it was before the batch that is being written.
     pub fn under_open(&self, key: &[u8]) -> Result<Option<Row>> {
         let known = self.ahead.get(key).or_else(|| self.prefetched.get(key).cloned());
@@ -466,8 +471,7 @@ impl Transaction {
 
 impl View for Transaction {
     fn get(&self, key: &[u8]) -> Result<Option<Row>> {
-        let open = self.open.get(key).map(|pending| Ok(pending.row.clone()));
-        self.meter.charge_lookup(key, open.unwrap_or_else(|| self.under_open(key))?)
+        self.meter.charge_lookup(key, self.get_uncharged(key)?)
     }
 
     fn scan(&self, from: &[u8], to: Option<&[u8]>) -> Scan<'_> {

@@ -167,6 +167,43 @@ fn a_clock_that_is_put_right_in_steps_costs_no_history() {
 }
 
 #[test]
+fn what_is_written_while_the_clock_is_behind_keeps_its_history() {
+    for since_last_run in [None, Some(Duration::ZERO)] {
+        for (behind, minutes_behind) in [(10, 1), (120, 1), (120, 200), (500_000, 200)] {
+            let mut rig = Rig::new(Retention { age: 60 * MINUTE, ..FOREVER });
+            rig.write_all([put("k", "older")]);
+            rig.now -= behind * MINUTE;
+            rig.settle();
+            for _ in 0..minutes_behind {
+                wait_minutes(&mut rig, 1);
+                rig.write_all([put("k", "first")]);
+            }
+            let revision = rig.revision();
+            rig.write_all([put("k", "second")]);
+            (rig.now, rig.since_last_run) = (rig.now + behind * MINUTE, since_last_run);
+            rig.settle();
+
+            rig.since_last_run = Some(MINUTE);
+            wait_minutes(&mut rig, 60);
+            assert_eq!(rig.value_at("k", revision), Ok(Some("first".into())), "{behind}");
+            wait_minutes(&mut rig, 1);
+            assert_eq!(rig.value_at("k", revision), Err(Rejection::Compacted), "{behind}");
+        }
+    }
+}
+
+#[test]
+fn a_clock_that_is_set_forward_costs_no_history() {
+    for ahead in [10, 500_000] {
+        let mut rig = Rig::new(Retention { age: 60 * MINUTE, ..FOREVER });
+        rig.write_all([put("k", "first"), put("k", "second")]);
+        (rig.now, rig.since_last_run) = (rig.now + ahead * MINUTE, Some(Duration::ZERO));
+        rig.write_all([put("other", "")]);
+        assert_history_lasts_an_hour(&mut rig, 0);
+    }
+}
+
+#[test]
 fn history_stays_at_its_size_under_full_batches() {
     // More than one batch, since the newest is never swept.
     let mut rig = Rig::new(Retention { bytes: 500_000, ..FOREVER });

@@ -163,8 +163,13 @@ fn tables_that_are_touched_all_the_time_raise_no_alarm() {
     rig.check();
 }
 
+/// In about half of the pairs the two halves end at the same slot, and only their ids differ.
 #[test]
 fn an_older_half_from_another_index_is_damage() {
+    (0..12).for_each(|_| swap_older_halves());
+}
+
+fn swap_older_halves() {
     let [own, other] = ['a', 'b'].map(|letter| {
         let (path, mut rig) = filled(letter, 1);
         rig.write(vec![Step::BeginPass(Pass::Headers)]);

@@ -97,7 +97,9 @@ pub trait StateMachine: Send + Sync + 'static {
     ///
     /// It must pass on [`Error::WouldBlock`] like any other error. The command is then undone, and
     /// run again, once by the [`Warmer`] and once in earnest. So it must change nothing but `tx`.
-    /// After [`Error::Refused`] it is undone too, and takes no slot.
+    /// After [`Error::Refused`] it is undone too, and takes no slot. Only the state machine knows
+    /// which commands free room, so it must refuse the others while the disks are
+    /// [low](Transaction::low_on_space), and all writes while they are [held](Transaction::is_held).
     ///
     /// It may turn [`Error::TooMuchWork`] and [`Error::Unfinished`] into replies. If it passes them
     /// on, the command is undone as [`TooLarge`].

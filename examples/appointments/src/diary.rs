@@ -4,7 +4,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::{Buf, Bytes};
-use store::{Result, StateMachine, Transaction, View};
+use store::{Error, Lack, Result, StateMachine, Transaction, View};
 
 const APPOINTMENT_SECONDS: u64 = 15 * 60;
 
@@ -23,6 +23,9 @@ impl StateMachine for Diary {
         let key = [BOOKING, &patient].concat();
         if let Some(booking) = tx.get(&key)? {
             return tx.body(&booking);
+        }
+        if tx.low_on_space() || tx.is_held() {
+            return Err(Error::Refused(Lack::Space));
         }
 
         let now = tx.now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();

@@ -1,13 +1,13 @@
 //! Bookings outlive the leader that made up their ids and times.
 
 use std::io::{BufRead, BufReader, Write};
+use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use config::{Cluster, DevCluster};
 use paxos::{ClusterId, Sharing};
-
-const BASE_PORT: u16 = 22500;
+use tokio::runtime::Runtime;
 
 /// Only so that a hang fails.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -18,12 +18,11 @@ struct Keeper {
     answers: BufReader<ChildStdout>,
 }
 
-#[test]
-fn bookings_keep_their_ids_and_times_when_leaders_die() {
-    let folder = tempfile::tempdir().unwrap();
-    let path = folder.path().join("cluster.toml");
+/// Writes a configuration, and runs its acceptors until the runtime is dropped.
+fn start_acceptors(folder: &Path, base_port: u16, tuning: &str) -> (Cluster, Runtime) {
+    let path = folder.join("cluster.toml");
     let (id, sharing) = (ClusterId(rand::random()), Sharing::Ssms);
-    let config = DevCluster { id, base_port: BASE_PORT, sharing, wan: false }.to_toml();
+    let config = DevCluster { id, base_port, sharing, wan: false }.to_toml() + tuning;
     let (public, founders) =
         keeper_server::signing_key::create(&Cluster::parse(&config, &path).unwrap()).unwrap();
     let keys = format!("public_key = \"{public}\"\nfounders = \"{founders}\"\n");
@@ -31,13 +30,20 @@ fn bookings_keep_their_ids_and_times_when_leaders_die() {
     let cluster = Cluster::load(&path).unwrap();
     net::pki::create(&cluster).unwrap();
 
-    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let runtime = Runtime::new().unwrap();
     for node in cluster.nodes().iter().filter(|node| node.share.is_some()) {
         let (cluster, name) = (cluster.clone(), node.name.clone());
         runtime.spawn(async move {
             panic!("{}", acceptor::start(cluster, &name).await.unwrap().stopped().await)
         });
     }
+    (cluster, runtime)
+}
+
+#[test]
+fn bookings_keep_their_ids_and_times_when_leaders_die() {
+    let folder = tempfile::tempdir().unwrap();
+    let (cluster, _acceptors) = start_acceptors(folder.path(), 22500, "");
     let names: Vec<_> = cluster.keepers().map(|node| node.name.as_str()).collect();
     let mut keepers: Vec<_> = names.iter().map(|name| Keeper::start(&cluster, name)).collect();
 
@@ -60,6 +66,17 @@ fn bookings_keep_their_ids_and_times_when_leaders_die() {
     assert_eq!(Keeper::start(&cluster, names[0]).ask("list"), booked.join(", "));
 }
 
+#[test]
+fn a_full_store_refuses_bookings_and_still_lists_them() {
+    let folder = tempfile::tempdir().unwrap();
+    let (cluster, _acceptors) = start_acceptors(folder.path(), 22540, "quota_bytes = \"64KiB\"\n");
+    let mut keeper = Keeper::start(&cluster, &cluster.keepers().next().unwrap().name);
+    let first = keeper.ask("book ada");
+    let mut answers = (0..5000).map(|patient| keeper.ask_once(&format!("book {patient:0200}")));
+    assert!(answers.any(|answer| answer.contains("full")), "the quota stopped no booking");
+    assert!(keeper.ask("list").contains(&first));
+}
+
 impl Keeper {
     fn start(cluster: &Cluster, name: &str) -> Self {
         let mut command = Command::new(env!("CARGO_BIN_EXE_appointments"));
@@ -70,11 +87,12 @@ impl Keeper {
 
     /// Asks until it is not refused.
     fn ask(&mut self, request: &str) -> String {
-        eventually(|| {
-            writeln!(self.process.stdin.as_ref().unwrap(), "{request}").unwrap();
-            let answer = (&mut self.answers).lines().next().expect("the keeper ended").unwrap();
-            Some(answer).filter(|answer| !answer.starts_with("error"))
-        })
+        eventually(|| Some(self.ask_once(request)).filter(|answer| !answer.starts_with("error")))
+    }
+
+    fn ask_once(&mut self, request: &str) -> String {
+        writeln!(self.process.stdin.as_ref().unwrap(), "{request}").unwrap();
+        (&mut self.answers).lines().next().expect("the keeper ended").unwrap()
     }
 }
 

@@ -184,6 +184,7 @@ impl Store {
             since_last_run: None,
             committed,
             low_on_space: false,
+            drops_history: false,
             standby_low_on_space: false,
             room: Default::default(),
         };

@@ -75,7 +75,7 @@ pub fn sweep(
     piece: usize,
 ) -> Result<(), Error> {
     let mut counters = Counters::load(tx)?;
-    let bytes_max = if tx.low_on_space() { 0 } else { retention.bytes };
+    let bytes_max = if tx.drops_history() { 0 } else { retention.bytes };
     let expiry = Duration::from_secs(date_seconds).saturating_sub(retention.age).as_secs();
     // Watchers read the log, so every version must get there before it is deleted.
     let logged = Counters::before_batch(tx)?.revision;

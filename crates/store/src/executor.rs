@@ -71,6 +71,8 @@ pub struct Work {
     pub since_last_run: Option<Duration>,
     /// Whether any disk that the log depends on is nearly full.
     pub low_on_space: bool,
+    /// See [`Transaction::drops_history`].
+    pub drops_history: bool,
     /// The log can do without a standby, so one that is nearly full gets cleaning, but stops no
     /// write and costs no history.
     pub standby_low_on_space: bool,
@@ -174,6 +176,7 @@ impl Executor {
         assert!(work.ids.is_empty() || work.ids.len() == work.commands.len());
         self.tx.refresh(work.committed, work.now, work.low_on_space);
         self.tx.since_last_run = work.since_last_run;
+        self.tx.drops_history = work.drops_history;
         self.passed_over.clear();
         self.work_done.clear();
         self.refused.clear();

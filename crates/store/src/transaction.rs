@@ -61,6 +61,7 @@ pub struct Transaction {
     now: SystemTime,
     pub(crate) since_last_run: Option<Duration>,
     low_on_space: bool,
+    pub(crate) drops_history: bool,
     pub(crate) is_held: bool,
     pub(crate) fitting_bytes: usize,
     pub(crate) wait: Wait,
@@ -193,6 +194,11 @@ impl Transaction {
         self.low_on_space
     }
 
+    /// Whether to give up what is kept only as history, because no other room is in sight.
+    pub fn drops_history(&self) -> bool {
+        self.drops_history
+    }
+
     /// Whether to refuse every command of a client, because the room that is left is the cleaning's.
     pub fn is_held(&self) -> bool {
         self.is_held
@@ -265,6 +271,7 @@ impl Transaction {
             now: SystemTime::UNIX_EPOCH,
             since_last_run: None,
             low_on_space: false,
+            drops_history: false,
             is_held: false,
             fitting_bytes: usize::MAX,
             wait: Wait::ForDisk,

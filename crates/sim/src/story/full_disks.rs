@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use config::Tuning;
-use paxos::{KeeperId, Sharing};
+use paxos::{AcceptorId, KeeperId, Sharing};
 
 use super::Story;
 use super::scripts::{MS, calm};
@@ -56,6 +56,24 @@ fn clients_leave_the_last_room_to_a_slow_pass() {
         story.delete(saved / 2..saved);
         story.require_puts_to_resume(saved - 1);
     }
+}
+
+/// Deleted records are history, and take their room until that is dropped.
+#[test]
+fn history_is_dropped_only_once_an_acceptor_with_room_has_been_away_for_a_minute() {
+    let mut story =
+        with_small_disks(Small::Acceptors, Sharing::Shamir, 1024, RESERVE_BYTES, QUICK_PASS);
+    story.world.acceptors[2..].iter().for_each(|it| it.machine.disk.set_capacity(1 << 20));
+    story.crash_for_good(&[Node::Acceptor(AcceptorId(6))]);
+    let saved = story.fill();
+    story.delete(saved / 2..saved);
+    for _ in 0..20 {
+        story.send(Operation::Put { key: saved - 1, bytes: RECORD_BYTES });
+        story.wait(1000 * MS);
+    }
+    assert!(!story.has_record(saved - 1), "the history is gone");
+    story.wait(40_000 * MS);
+    story.require_puts_to_resume(saved - 1);
 }
 
 #[test]

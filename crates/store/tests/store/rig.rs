@@ -166,6 +166,7 @@ impl Rig {
             now: self.now,
             since_last_run: None,
             low_on_space: self.low_on_space,
+            drops_history: self.low_on_space,
             standby_low_on_space: false,
             room: Default::default(),
         }

@@ -108,6 +108,7 @@ impl<'a> NewStore<'a> {
                 now: SystemTime::now(),
                 since_last_run: None,
                 low_on_space: false,
+                drops_history: false,
                 standby_low_on_space: false,
                 room: Default::default(),
             })?;

@@ -1,0 +1,36 @@
+//! Decides when a [`Shortage`] of space costs the history, which nothing brings back.
+//!
+//! Puts stop whenever the next slot would need a disk that is low. That is also so for a moment
+//! while an acceptor with room restarts, or until a standby with room has taken over.
+
+use std::time::Duration;
+
+use paxos::Leader;
+
+use super::context::Context;
+
+/// Well over a restart or a failover. After this, deleting records must make room.
+const WAIT_FOR_ROOM_MAX: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(super) struct Shortage {
+    since: Option<Duration>,
+}
+
+impl Shortage {
+    /// `stops_puts` is whether there is a shortage now.
+    pub fn costs_history(&mut self, stops_puts: bool, leader: &Leader, cx: &Context) -> bool {
+        self.since = stops_puts.then(|| self.since.unwrap_or(cx.now));
+        self.since.is_some_and(|since| {
+            leader.every_quorum_is_low_on_space()
+                || every_keeper_is_low(leader, cx)
+                || cx.now - since >= WAIT_FOR_ROOM_MAX
+        })
+    }
+}
+
+fn every_keeper_is_low(leader: &Leader, cx: &Context) -> bool {
+    let says_so = |id| cx.peers.others(cx.now).any(|(other, it)| other == id && it.low_on_space);
+    cx.log.reader().usage().low_on_space
+        && leader.membership().places().all(|(id, _)| id == cx.settings.id || says_so(id))
+}

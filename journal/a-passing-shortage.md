@@ -1,0 +1,17 @@
+# A moment without one acceptor that has room erased all history (L7)
+
+**How it showed.** One provider's two disks were just under the reserve, which stops nothing. A third acceptor was restarted, and seven days of history went for good,
+on every keeper. So it was when only the leader's disk turned low, a second before it gave way to a standby with room.
+
+**Who found it.** A tester of the core, on real processes.
+
+**Cause.** One flag both refused puts and dropped history. It is raised whenever the acceptors that vote at this instant have no quorum with room. A refusal costs little, but a sweep cannot be undone.
+
+**Fix.** History has a flag of its own, decided in `keeper/term/shortage.rs`. It goes at once only if no return or takeover could help: the acceptors that say they are low leave no quorum,
+which two liars cannot claim, or every keeper is low. Otherwise it goes after puts have been refused for a minute without a break.
+
+**Tests.** `TestAPassingShortageOfSpaceCostsNoHistory`, whose two cases failed before, and the story `history_is_dropped_only_once_an_acceptor_with_room_has_been_away_for_a_minute`.
+The mutants are `any-shortage-costs-history` and `wait-for-room-for-ever`.
+
+**Cost.** If disks fill while a machine is down, deleting records may make room only after that minute, or after a Compact. An outage of over a minute beside low disks still costs the history,
+as the runbook says: without that, no delete would let puts resume.

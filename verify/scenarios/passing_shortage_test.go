@@ -1,0 +1,60 @@
+package scenarios
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"blindlog/verify/cluster"
+	"blindlog/verify/load"
+	"blindlog/verify/trial"
+)
+
+// Puts are refused for a while, because the machines with room are away.
+func TestAPassingShortageOfSpaceCostsNoHistory(t *testing.T) {
+	t.Parallel()
+	for name, pick := range map[string]func(*trial.Trial) (low, away cluster.Nodes){
+		"acceptors": func(t *trial.Trial) (low, away cluster.Nodes) { return t.Acceptors()[:2], t.Acceptors()[6:] },
+		"keepers":   func(t *trial.Trial) (low, away cluster.Nodes) { return t.Keepers()[:1], t.Keepers()[1:] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, trial.Options{Load: load.Light}, func(t *trial.Trial) {
+				t.Load.Stop()
+				keeper, key := t.Keepers()[0], t.Partitions[0]+"chart"
+				var first int64
+				t.Insist(func(ctx context.Context) error {
+					saved, err := t.ClientOf(keeper).Put(ctx, key, "first")
+					if err == nil {
+						first = saved.Header.Revision
+					}
+					return err
+				})
+				t.Put(keeper, key, "second")
+
+				low, away := pick(t)
+				t.Inflict(trial.Kill, low.And(away...))
+				t.Must(low.Retune(map[string]any{"quota_bytes": "1KiB"}))
+				t.Revive(low)
+				t.Insist(func(ctx context.Context) error {
+					if _, err := t.ClientOf(keeper).Put(ctx, key, "third"); !errors.Is(err, rpctypes.ErrNoSpace) {
+						return errors.Join(errors.New("puts are not refused for space"), err)
+					}
+					return nil
+				})
+				time.Sleep(time.Second) // for the sweep
+				t.Revive(away)
+				t.Put(keeper, key, "third")
+				t.Insist(func(ctx context.Context) error {
+					_, err := t.ClientOf(keeper).Get(ctx, key, clientv3.WithRev(first))
+					t.Require(!errors.Is(err, rpctypes.ErrCompacted), "the history is gone")
+					return err
+				})
+				t.Abandon()
+			})
+		})
+	}
+}

@@ -221,6 +221,7 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - A8, [a-new-leader-and-slow-standbys](a-new-leader-and-slow-standbys.md): a leader on a lossy or late link was replaced only after 3.3 s. Fixed.
 - [one-slow-sync-at-the-heir](one-slow-sync-at-the-heir.md): it delayed the replacement of a leader with a slow disk. Fixed.
 - PC5, [the-backlog-of-a-cut](the-backlog-of-a-cut.md): the usual latency took 3 to 8 s to return after a partition or a cap. Partly open.
+- PC5, [clients-held-to-an-old-cap](clients-held-to-an-old-cap.md): a keeper answered clients at the rate of a cap that was over. Fixed.
 
 How the fixes were checked:
 

@@ -13,6 +13,7 @@
 //! back off in the same way, where we cannot reach it. And a client that has long been unable to
 //! write stops reading, so it never sees GOAWAY. Once our link has recovered, it gets a reset.
 //! One that is taking its responses gets none, however slowly they go: our ping waits behind them.
+//! If our own TCP holds them back for a loss that is over, a [`net::LossMonitor`] has it forget that.
 
 use std::fmt;
 use std::pin::pin;
@@ -29,6 +30,8 @@ const INTERVAL: Duration = Duration::from_millis(500);
 /// A connection has stalled if a ping takes this long. That leaves TCP time to send a packet again
 /// twice, and a client time to reconnect within 2 s. A client that is far away gets longer.
 const STALL: Duration = Duration::from_millis(750);
+/// How often a connection's loss is sampled while a ping is out: as often as that of a link.
+const LOSS_INTERVAL: Duration = Duration::from_millis(250);
 /// How often a stalled connection looks at our own link.
 const TICK: Duration = Duration::from_millis(50);
 /// Our link is to blame for a stall if it was slow for a second of it. Counted rather than timed,
@@ -77,11 +80,12 @@ impl Keepalive {
     /// measure of how far away it is, which may be too long.
     pub async fn watch(
         &self,
-        mut pings: h2::PingPong,
+        mut pings: impl Pings,
         mut round_trip: Duration,
         link_is_congested: impl Fn() -> bool,
         is_draining: impl Fn() -> bool,
         is_in_the_way: impl Fn() -> bool,
+        mut sample_loss: impl FnMut(),
     ) -> anyhow::Result<()> {
         let (mut called_at, mut pinged_at) = (Instant::now(), Instant::now());
         loop {
@@ -93,7 +97,8 @@ impl Keepalive {
             if should_make_way || called_at.elapsed() < IDLE || pinged_at.elapsed() > VANISHED {
                 pinged_at = Instant::now();
                 let usual = round_trip * 3 / 2;
-                self.check(&mut pings, usual, &link_is_congested, &is_draining).await?;
+                let check = self.check(&mut pings, usual, &link_is_congested, &is_draining);
+                sampling(check, &mut sample_loss).await?;
                 round_trip = round_trip.min(pinged_at.elapsed());
                 if should_make_way && pinged_at.elapsed() < STALL.max(usual) {
                     self.is_making_way.send_replace(true);
@@ -144,7 +149,17 @@ impl Keepalive {
     }
 }
 
-trait Pings {
+async fn sampling<T>(check: impl Future<Output = T>, mut sample_loss: impl FnMut()) -> T {
+    let mut check = pin!(check);
+    loop {
+        sample_loss();
+        if let Ok(result) = timeout(LOSS_INTERVAL, &mut check).await {
+            return result;
+        }
+    }
+}
+
+pub trait Pings {
     async fn round_trip(&mut self) -> anyhow::Result<()>;
 }
 
@@ -201,6 +216,23 @@ mod tests {
     async fn a_client_that_is_taking_its_responses_is_never_reset() {
         assert!(matches!(stall_while(true, 5000, &[NEVER]).await, (_, None)));
         assert!(matches!(stall_while(true, 5000, &[1000, NEVER]).await, (_, None)));
+    }
+
+    /// Its responses trickle out at the rate of a loss that is over, so nothing else would help it.
+    #[tokio::test(start_paused = true)]
+    async fn loss_is_sampled_while_a_ping_waits_behind_responses() {
+        let (keepalive, began, mut samples) = (Keepalive::default(), Instant::now(), Vec::new());
+        let sample = || samples.push(began.elapsed().as_millis());
+        let watch = keepalive.watch(
+            [10, NEVER].iter(),
+            Duration::ZERO,
+            || false,
+            || true,
+            || false,
+            sample,
+        );
+        assert!(timeout(Duration::from_secs(2), watch).await.is_err());
+        assert_eq!(samples, [500, 1010, 1260, 1510, 1760]);
     }
 
     #[tokio::test(start_paused = true)]

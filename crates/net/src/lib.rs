@@ -49,7 +49,7 @@ pub use identity::Identity;
 pub use keyring::Proof;
 pub use link::Socket;
 pub use listen::{Listener, Service, listen};
-pub use loss::Segments;
+pub use loss::{LossMonitor, Segments};
 pub use outbox::Sender;
 pub use peer::Peer;
 pub use port::{Occupant, Port, PortRules, Room, Visit, accept_tls};

@@ -5,7 +5,7 @@
 //! fast as its slowest stream. See `journal/after-a-partition.md`.
 
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::AsFd;
 
 use nix::sys::socket::getsockopt;
 use nix::{getsockopt_impl, libc, sockopt_impl};
@@ -30,9 +30,9 @@ pub struct Segments {
     pub resent: u32,
 }
 
-pub(crate) struct LossMonitor {
-    /// A second descriptor, since the tasks that read and write own the stream.
-    socket: OwnedFd,
+/// For one socket.
+#[derive(Default)]
+pub struct LossMonitor {
     total: Segments,
     episode: LossEpisode,
 }
@@ -43,14 +43,9 @@ struct LossEpisode {
 }
 
 impl LossMonitor {
-    pub fn new(socket: impl AsFd) -> io::Result<Self> {
-        let (total, episode) = Default::default();
-        Ok(Self { socket: socket.as_fd().try_clone_to_owned()?, total, episode })
-    }
-
     /// Returns the segments since the last call.
-    pub fn sample(&mut self) -> io::Result<Segments> {
-        let info = getsockopt(&self.socket, TcpInfo)?;
+    pub fn sample(&mut self, socket: &impl AsFd) -> io::Result<Segments> {
+        let info = getsockopt(socket, TcpInfo)?;
         let total = Segments { sent: info[SENT], resent: info[RESENT] };
         let last = std::mem::replace(&mut self.total, total);
         let new = Segments {
@@ -58,16 +53,16 @@ impl LossMonitor {
             resent: total.resent.wrapping_sub(last.resent),
         };
         if self.episode.has_ended(new, info[UNSENT_BYTES] > 0) {
-            self.restart_bbr()?;
+            Self::restart_bbr(socket)?;
         }
         Ok(new)
     }
 
     /// Only a change of algorithm clears its state. Every process may choose Reno, and the default.
-    fn restart_bbr(&self) -> io::Result<()> {
-        if tcp_congestion(&self.socket)? == "bbr" {
-            set_tcp_congestion(&self.socket, "reno")?;
-            set_tcp_congestion(&self.socket, "bbr")?;
+    fn restart_bbr(socket: &impl AsFd) -> io::Result<()> {
+        if tcp_congestion(socket)? == "bbr" {
+            set_tcp_congestion(socket, "reno")?;
+            set_tcp_congestion(socket, "bbr")?;
         }
         Ok(())
     }
@@ -107,12 +102,12 @@ mod tests {
     fn segments_are_counted_and_a_restart_keeps_the_algorithm() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let mut stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        let mut monitor = LossMonitor::new(&stream).unwrap();
+        let mut monitor = LossMonitor::default();
         stream.write_all(b"one").unwrap();
-        assert_eq!(monitor.sample().unwrap(), Segments { sent: 1, resent: 0 });
-        assert_eq!(monitor.sample().unwrap(), Segments::default());
+        assert_eq!(monitor.sample(&stream).unwrap(), Segments { sent: 1, resent: 0 });
+        assert_eq!(monitor.sample(&stream).unwrap(), Segments::default());
         let algorithm = tcp_congestion(&stream).unwrap();
-        monitor.restart_bbr().unwrap();
+        LossMonitor::restart_bbr(&stream).unwrap();
         assert_eq!(tcp_congestion(&stream).unwrap(), algorithm);
     }
 }

@@ -191,7 +191,7 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - [stale-hand-made-openings](stale-hand-made-openings.md): a change of format left the tests' forged openings behind. Fixed.
 - H3, [a-watch-on-a-stuck-shard](a-watch-on-a-stuck-shard.md): it kept a stock client from watching any other shard. Fixed.
 - W2, [watchers-that-all-come-to-one-keeper](watchers-that-all-come-to-one-keeper.md): beyond 2,974 of one name, their watches ended for good. Fixed.
-- CL13, [redeal-and-a-short-history](redeal-and-a-short-history.md): a watch at a standby is cancelled though it kept up. Open.
+- CL13, [redeal-and-a-short-history](redeal-and-a-short-history.md): a watch at a standby was cancelled though it kept up.
 - CL12, [raw-http2-and-tls](raw-http2-and-tls.md): raw frames held up other clients, and took a keeper to gigabytes. Fixed.
 - CL12, [resets-that-go-on](resets-that-go-on.md): the allocator did not use freed memory again, and h2 kept streams that had been reset. Fixed.
 - ST5, CL6, [descriptors](descriptors.md): data, or strangers, used up a node's descriptors and ended it. Fixed.

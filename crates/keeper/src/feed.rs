@@ -14,7 +14,7 @@
 //! A follower that the trim point has passed stays with its feeder until it has caught up. Only that
 //! keeper has retained the log for it, or has it on its way, so any other would have it start over.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use dealing::Entry;
@@ -37,6 +37,9 @@ const ACKNOWLEDGE_AFTER_BYTES: u64 = 2 << 20;
 /// Values for this part of the log may be queued on a link, so it may be that much slower than the load.
 const LAG_DIVISOR: u64 = 8;
 
+/// Half of the window. A follower that keeps up never has more in the air, and the rest is for headers.
+const CROWDED_BYTES: usize = 16 << 20;
+
 /// In stalls: the longest that a feeder with a slow link is waited for.
 const PATIENCE_STALLS_MAX: u32 = 8;
 
@@ -49,6 +52,8 @@ pub(crate) struct Followers {
 struct Follower {
     subscription: u64,
     inflights: Inflights,
+    /// The end of each message that is not yet acknowledged, and when it was sent.
+    unacknowledged: VecDeque<(Slot, Duration)>,
     applied: Slot,
     room_bytes: u32,
     heard_at: Duration,
@@ -88,6 +93,7 @@ impl Followers {
         match self.each.get_mut(&from) {
             Some(follower) if follower.subscription == follow.subscription => {
                 follower.inflights.acknowledge(follow.applied, now);
+                while follower.unacknowledged.pop_front_if(|it| it.0 <= follow.applied).is_some() {}
                 // A heartbeat from before it started over may have come late.
                 follower.inflights.resume_if_idle(follow.received);
                 (follower.applied, follower.heard_at) = (follow.applied, now);
@@ -97,6 +103,7 @@ impl Followers {
                 let follower = Follower {
                     subscription: follow.subscription,
                     inflights: Inflights::new(follow.received),
+                    unacknowledged: VecDeque::new(),
                     applied: follow.applied,
                     room_bytes: follow.room_bytes,
                     heard_at: now,
@@ -155,7 +162,7 @@ impl Followers {
                 && follower.inflights.next() < committed
                 && let Some(room_bytes) = follower.unused_room_bytes()
             {
-                let is_outrun = follower.is_outrun(trim, committed);
+                let is_outrun = follower.is_outrun(trim, committed, silence, now);
                 match log.excerpt(follower.inflights.next(), committed).at_most(room_bytes) {
                     Excerpt::InMemory(entries) if is_outrun => {
                         follower.send(id, without_values(entries), trim, now, out);
@@ -235,9 +242,14 @@ impl Follower {
         trim > Slot(0) && committed - self.applied > (committed - trim) / LAG_DIVISOR
     }
 
-    fn is_outrun(&self, trim: Slot, committed: Slot) -> bool {
+    /// In a short log, as after a pass, even one that keeps up is far behind between two
+    /// acknowledgements. Its watches need every value, so it must also be late.
+    fn is_outrun(&self, trim: Slot, committed: Slot, patience: Duration, now: Duration) -> bool {
+        let bytes = self.inflights.bytes();
+        let is_crowded = bytes > CROWDED_BYTES.min(self.room_bytes as usize / 2);
+        let is_late = self.unacknowledged.front().is_some_and(|&(_, at)| now - at > patience);
         self.is_far_behind(trim, committed)
-            && self.inflights.bytes() as u64 > stride_bytes(self.room_bytes)
+            && (is_crowded || is_late && bytes as u64 > stride_bytes(self.room_bytes))
     }
 
     fn send(
@@ -251,6 +263,7 @@ impl Follower {
         for entries in Inflights::parcels(entries, weight) {
             let end = self.inflights.next() + entries.len() as u64;
             self.last = Some((end, now));
+            self.unacknowledged.push_back((end, now));
             self.inflights.sent(end, entries.iter().map(weight).sum(), now);
             out.send(id, Message::Feed(Feed { subscription: self.subscription, trim, entries }));
         }
@@ -451,5 +464,20 @@ mod tests {
         assert_eq!(followers.each[&id].inflights.next(), Slot(50));
         followers.handle_follow(id, follow(), Duration::ZERO);
         assert_eq!(followers.each[&id].inflights.next(), Slot(10));
+    }
+
+    #[test]
+    fn in_a_short_log_only_a_follower_that_is_late_or_crowded_is_outrun() {
+        let (mut followers, id) = (Followers::default(), KeeperId(1));
+        let follow =
+            Follow { subscription: 7, received: Slot(10), applied: Slot(10), room_bytes: u32::MAX };
+        followers.handle_follow(id, follow, Duration::ZERO);
+        let (follower, second) = (followers.each.get_mut(&id).unwrap(), Duration::from_secs(1));
+        let is_outrun = |it: &Follower, now| it.is_outrun(Slot(10), Slot(20), second, now);
+        follower.inflights.sent(Slot(19), 2 * ACKNOWLEDGE_AFTER_BYTES as usize, Duration::ZERO);
+        follower.unacknowledged.push_back((Slot(19), Duration::ZERO));
+        assert!(!is_outrun(follower, second / 2) && is_outrun(follower, second * 2));
+        follower.inflights.sent(Slot(20), CROWDED_BYTES, Duration::ZERO);
+        assert!(is_outrun(follower, second / 2));
     }
 }

@@ -112,15 +112,64 @@ func TestARevisionOfOver48MiBIsToldOnlyByAMemberOfItsShard(t *testing.T) {
 
 // Generated stubs and some clients have a call for each watch.
 func TestStalledWatchersSlowNoWatchOnTheirConnection(t *testing.T) {
-	watchBesideStalledCalls(t, 12, 150*time.Millisecond, 15*time.Second)
+	watchBesideStalledCalls(t, 12, 150*time.Millisecond, 15*time.Second, "now")
 }
 
 // Each keeps a page, and together they use up the connection's room for pages.
 func TestDozensOfStalledWatchersSlowNoWatchOnTheirConnection(t *testing.T) {
-	watchBesideStalledCalls(t, 100, 30*time.Millisecond, 5*time.Second)
+	watchBesideStalledCalls(t, 100, 30*time.Millisecond, 5*time.Second, "now")
 }
 
-func watchBesideStalledCalls(t *testing.T, calls int, pause, patience time.Duration) {
+// This event does not fit in a small page.
+func TestDozensOfStalledWatchersDelayNoLargeEvent(t *testing.T) {
+	watchBesideStalledCalls(t, 100, 30*time.Millisecond, 5*time.Second, strings.Repeat("v", 200<<10))
+}
+
+// A few calls with many watches use up a connection's room for full pages, at a member and at a keeper that has to ask.
+func TestAWatchBesideStalledCallsGetsEveryEventInSmallPages(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{SpareKeeper: true})
+	writer, value := connect(t, c, c.Keepers()[0]), strings.Repeat("v", 8<<10)
+	const revisions, each = 60, 3
+	for i := range revisions {
+		var puts []clientv3.Op
+		for j := range each {
+			puts = append(puts, clientv3.OpPut(fmt.Sprint("history/", i*each+j), value))
+		}
+		_, err := writer.Txn(patiently(t)).Then(puts...).Commit()
+		must(t, err)
+	}
+	for _, keeper := range []*cluster.Node{c.Keepers()[1], c.Named("keeper-spare")} {
+		client := connect(t, c, keeper)
+		ctx, stop := context.WithTimeout(t.Context(), 15*time.Second) // Before any stalled call is reset.
+		defer stop()
+		for range 8 {
+			call, err := pb.NewWatchClient(client.ActiveConnection()).Watch(t.Context())
+			must(t, err)
+			for range 40 {
+				must(t, call.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
+					Key: []byte("history/"), RangeEnd: []byte("history0"), StartRevision: 1}}}))
+			}
+		}
+		time.Sleep(2 * time.Second)
+		next, pages := 0, 0
+		for events := client.Watch(ctx, "history/", clientv3.WithPrefix(), clientv3.WithRev(1)); next < revisions*each; pages++ {
+			told := <-events
+			if len(told.Events) == 0 || len(told.Events)%each != 0 {
+				t.Fatalf("after %d events, a watch at %v was told %d more, and %v", next, keeper, len(told.Events), told.Err())
+			}
+			for _, event := range told.Events {
+				if string(event.Kv.Key) != fmt.Sprint("history/", next) || string(event.Kv.Value) != value {
+					t.Fatalf("event %d at %v is of %s", next, keeper, event.Kv.Key)
+				}
+				next++
+			}
+		}
+		t.Logf("%v sent %d pages", keeper, pages)
+	}
+}
+
+func watchBesideStalledCalls(t *testing.T, calls int, pause, patience time.Duration, alert string) {
 	t.Parallel()
 	c := cluster.ForTest(t, cluster.Options{})
 	client := connect(t, c, c.Keepers()[1])
@@ -139,7 +188,7 @@ func watchBesideStalledCalls(t *testing.T, calls int, pause, patience time.Durat
 			Key: []byte("history/"), RangeEnd: []byte("history0"), StartRevision: 1}}}))
 		time.Sleep(pause)
 	}
-	put, err := client.Put(patiently(t), "alert", "now")
+	put, err := client.Put(patiently(t), "alert", alert)
 	must(t, err)
 	select {
 	case told := <-client.Watch(t.Context(), "alert", clientv3.WithRev(put.Header.Revision)):

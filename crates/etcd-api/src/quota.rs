@@ -77,6 +77,9 @@ const CLIENT_WATCH_BYTES: usize = 6 * CONNECTION_WATCH_BYTES;
 const WATCH_BYTES: usize = 4 << 10;
 /// What a call that carries watches may hold: a window of requests, and as much half read.
 const WATCH_CALL_BYTES: usize = 2 * CALL_WINDOW_BYTES;
+/// Of a client's room for pages, so much is only for small ones. Calls that stall with full pages
+/// cannot take it.
+const CLIENT_SMALL_PAGE_BYTES: usize = 64 * MIB;
 /// What the idle watches of a client may put on the links to other keepers each second. That is
 /// enough for 90,000, and leaves room in the link's queue for the client's reads.
 const CLIENT_FORWARDED_WAIT_BYTES: usize = 16 * MIB;
@@ -96,6 +99,7 @@ pub struct KeeperQuota {
     pub bulk: Vec<BulkWindow>,
     watches: Pool,
     pub pages: Pool,
+    small_pages: Pool,
     pub forwarded_waits: Pool,
     scatters: Pool,
     tiny_responses: Pool,
@@ -126,6 +130,7 @@ pub struct ConnectionQuota {
     watches: Room,
     first_watch_call: Room,
     pub pages: Room,
+    pub small_pages: Room,
     /// Reads of all shards, each of which is made of other reads.
     pub scatters: Room,
     /// A response that comes from the log or another keeper cannot be paced. It gets much room if
@@ -162,7 +167,8 @@ impl KeeperQuota {
             reads: for_each_shard(),
             bulk: (0..shards).map(|_| BulkWindow::new()).collect(),
             watches: Pool::new(CLIENT_WATCH_BYTES),
-            pages: Pool::new(CLIENT_RESPONSE_BYTES),
+            pages: Pool::new(CLIENT_RESPONSE_BYTES - CLIENT_SMALL_PAGE_BYTES),
+            small_pages: Pool::new(CLIENT_SMALL_PAGE_BYTES),
             forwarded_waits: Pool::new(CLIENT_FORWARDED_WAIT_BYTES),
             scatters: Pool::new(CLIENT_LONG_READ_BYTES),
             tiny_responses: Pool::new(CLIENT_RESPONSE_BYTES),
@@ -200,6 +206,7 @@ impl ConnectionQuota {
             watches: keeper.watches.room_up_to(client, CONNECTION_WATCH_BYTES),
             first_watch_call: Pool::new(1).room(client),
             pages: responses(&keeper.pages),
+            small_pages: keeper.small_pages.room(client),
             scatters: keeper.scatters.room_up_to(client, CONNECTION_LONG_READ_BYTES),
             tiny_responses: responses(&keeper.tiny_responses),
             roomy_responses: responses(&keeper.roomy_responses),

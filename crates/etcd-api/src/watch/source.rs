@@ -35,6 +35,10 @@ const POLL: Duration = Duration::from_secs(1);
 /// About what a question takes on a link, besides its watch.
 const QUESTION_BYTES: usize = 128;
 
+/// A small page ends once it is past the first of these, so any revision of 96 KiB fits in the second.
+const SMALL_PAGE_BYTES: usize = 32 << 10;
+pub const SMALL_PAGE: Budget = Budget { response_bytes: 128 << 10, ..SHORT_READ };
+
 /// One for each shard, while anyone watches it here.
 pub struct Tails(Vec<Mutex<Option<Arc<Tail>>>>);
 
@@ -42,8 +46,16 @@ pub struct Tails(Vec<Mutex<Option<Arc<Tail>>>>);
 pub enum Ask {
     Begin,
     Wait(Duration),
-    Page { is_long: bool },
+    Page(PageSize),
     HasOtherLeader,
+}
+
+/// What a page has room for.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum PageSize {
+    Small,
+    Short,
+    Long,
 }
 
 /// A shard, wherever it is.
@@ -68,6 +80,20 @@ pub struct Page {
     pub room: Vec<Grant>,
     /// Whether other connections may be waiting for its room.
     pub is_long: bool,
+}
+
+impl PageSize {
+    fn page_bytes(self) -> usize {
+        if self == Self::Small { SMALL_PAGE_BYTES } else { records::watch::PAGE_BYTES }
+    }
+
+    fn budget(self) -> Budget {
+        match self {
+            Self::Small => SMALL_PAGE,
+            Self::Short => SHORT_READ,
+            Self::Long => LONG_READ,
+        }
+    }
 }
 
 impl Tails {
@@ -115,25 +141,25 @@ impl<'a> Source<'a> {
         quota: &ConnectionQuota,
         mut room: Vec<Grant>,
     ) -> Result<Page, Status> {
-        let read = async |is_long, budget, room: &mut Vec<Grant>| match self.local() {
-            Some(local) => local.page(watch, budget, &self.api.quota.short_threads, room).await,
-            None => match self.ask_for_response(Ask::Page { is_long }, watch).await? {
-                // The watch asks again, until our own keeper has caught up and may send more.
-                Err(Rejection::ResponseTooLarge)
-                    if is_long && self.api.host.keeper(self.shard).is_some() =>
-                {
-                    Err(errors::refused(Refusal::NoLeader))
-                }
-                page => Ok(page),
-            },
-        };
-        let mut page = read(false, SHORT_READ, &mut room).await?;
+        let mut page = self.read_page(watch, PageSize::Short, &mut room).await?;
         let is_long = matches!(page, Err(Rejection::ResponseTooLarge));
         if is_long {
             room.push(quota.long_reads.wait(LONG_READ.response_bytes).await);
-            page = read(true, LONG_READ, &mut room).await?;
+            page = self.read_page(watch, PageSize::Long, &mut room).await?;
         }
         Ok(Page { response: page.unwrap_or_else(refusal), room, is_long })
+    }
+
+    /// `None` if the next events do not fit in a [`SMALL_PAGE`].
+    pub async fn small_page(
+        self,
+        watch: &WatchCreateRequest,
+        mut room: Vec<Grant>,
+    ) -> Result<Option<Page>, Status> {
+        Ok(match self.read_page(watch, PageSize::Small, &mut room).await? {
+            Err(Rejection::ResponseTooLarge) => None,
+            page => Some(Page { response: page.unwrap_or_else(refusal), room, is_long: false }),
+        })
     }
 
     /// Returns once this keeper has the rights that were in the shard's log before the call.
@@ -181,16 +207,36 @@ impl<'a> Source<'a> {
                 let has = local.keeper.status().has_other_leader;
                 return Ok(Ok(postcard::to_stdvec(&has).expect("a Vec has room").into()));
             }
-            Ask::Page { is_long: false } => {
-                local.page(&watch, SHORT_READ, &api.quota.short_threads, &mut Vec::new()).await?
-            }
-            Ask::Page { is_long: true } => {
-                local
-                    .page(&watch, LONG_REMOTE_READ, &api.quota.long_threads, &mut Vec::new())
-                    .await?
+            Ask::Page(size) => {
+                let (budget, threads) = match size {
+                    PageSize::Long => (LONG_REMOTE_READ, &api.quota.long_threads),
+                    _ => (size.budget(), &api.quota.short_threads),
+                };
+                local.page(&watch, size.page_bytes(), budget, threads, &mut Vec::new()).await?
             }
         };
         Ok(response.map(|response| response.encode_to_vec().into()))
+    }
+
+    async fn read_page(
+        self,
+        watch: &WatchCreateRequest,
+        size: PageSize,
+        room: &mut Vec<Grant>,
+    ) -> Outcome<WatchResponse> {
+        if let Some(local) = self.local() {
+            let threads = &self.api.quota.short_threads;
+            return local.page(watch, size.page_bytes(), size.budget(), threads, room).await;
+        }
+        match self.ask_for_response(Ask::Page(size), watch).await? {
+            // The watch asks again, until our own keeper has caught up and may send more.
+            Err(Rejection::ResponseTooLarge)
+                if size == PageSize::Long && self.api.host.keeper(self.shard).is_some() =>
+            {
+                Err(errors::refused(Refusal::NoLeader))
+            }
+            page => Ok(page),
+        }
     }
 
     fn local(self) -> Option<Local<'a>> {
@@ -245,6 +291,7 @@ impl Local<'_> {
     async fn page(
         &self,
         watch: &WatchCreateRequest,
+        page_bytes: usize,
         budget: Budget,
         threads: &Pool,
         room: &mut Vec<Grant>,
@@ -252,8 +299,9 @@ impl Local<'_> {
         let tail = self.tail().await?;
         // As with reads, a few recent events take less time than waking another thread does.
         if let (snapshot, Some(recent)) = &tail.since(watch.start_revision)? {
-            let budget = Budget { response_bytes: SMALL_READ.response_bytes, ..budget };
-            let page = records::watch::page(&snapshot.in_memory(), Some(recent), watch, budget);
+            let response_bytes = budget.response_bytes.min(SMALL_READ.response_bytes);
+            let (view, budget) = (snapshot.in_memory(), Budget { response_bytes, ..budget });
+            let page = records::watch::page(&view, Some(recent), watch, page_bytes, budget);
             if !is_cold(&page) && !is_over_budget(&page) {
                 return sorted_out(page);
             }
@@ -264,7 +312,7 @@ impl Local<'_> {
         let make = move || {
             let page = tail.since(watch.start_revision).map(|(snapshot, recent)| {
                 let view = Metered { view: &snapshot, meter: &Meter::new(usize::MAX, progress) };
-                records::watch::page(&view, recent.as_ref(), &watch, budget)
+                records::watch::page(&view, recent.as_ref(), &watch, page_bytes, budget)
             });
             (page, taken)
         };

@@ -141,18 +141,35 @@ impl Watcher {
             _ = sent.await;
         }
         let (mut watch, mut pages) = (self.watch.clone(), Vec::new());
-        let mut room = Some(self.call.room_for_page().await);
-        while let Some(taken) = room.take() {
-            let mut page = source.page(&watch, &self.call.connection.quota, taken).await?;
+        let mut page = self.first_page(source).await?;
+        loop {
             let bytes = records::watch::bytes_of(&page.response);
             page.room.iter_mut().for_each(|grant| _ = grant.shrink_to(bytes));
             watch.start_revision = revision(&page.response) + 1;
-            if bytes >= records::watch::PAGE_BYTES && !page.is_long && self.call.may_read_ahead() {
-                room = self.call.room_for_page().now_or_never();
-            }
+            let reads_on =
+                bytes >= records::watch::PAGE_BYTES && !page.is_long && self.call.may_read_ahead();
             pages.push(page);
+            let room = reads_on.then(|| self.call.room_for_page().now_or_never()).flatten();
+            let Some(room) = room else { return Ok(pages) };
+            page = source.page(&watch, &self.call.connection.quota, room).await?;
         }
-        Ok(pages)
+    }
+
+    /// A small one, if there is room for that sooner and the next events fit.
+    async fn first_page(&self, source: Source<'_>) -> Result<Page, Status> {
+        let (room, is_small) = tokio::select! {
+            biased;
+            room = self.call.room_for_page() => (room, false),
+            room = self.call.room_for_small_page() => (room, true),
+        };
+        let room = match is_small {
+            true => match source.small_page(&self.watch, room).await? {
+                Some(page) => return Ok(page),
+                None => self.call.room_for_page().await,
+            },
+            false => room,
+        };
+        source.page(&self.watch, &self.call.connection.quota, room).await
     }
 
     /// Sends what has been confirmed. Returns the watch's last response, or why it may have none.

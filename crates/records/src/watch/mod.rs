@@ -20,7 +20,7 @@ use crate::rows::{Counters, Facts, Latest, Record, Stamp, Version};
 use crate::{Budget, Failure, check_range};
 pub use recent::{Recent, Run};
 
-/// A page ends with the first revision that takes it past either of these.
+/// A full page ends with the first revision that takes it past either of these.
 pub const PAGE_BYTES: usize = 1 << 20;
 const PAGE_CHANGES: usize = 4096;
 /// In a range of no more keys, asking each when it next changed beats passing over all changes.
@@ -140,16 +140,18 @@ pub fn begin(view: &impl View, watch: &WatchCreateRequest) -> Result<WatchRespon
 /// The first events from the watch's start revision on. They are all there are up to the revision
 /// in the header. If some are no longer known, the page is a cancellation instead.
 ///
-/// `recent` comes from [`Recent::since`], and `view` must be no older.
+/// `recent` comes from [`Recent::since`], and `view` must be no older. The page ends with the first
+/// revision that takes it past `page_bytes`.
 pub fn page(
     view: &impl View,
     recent: Option<&Recent>,
     watch: &WatchCreateRequest,
+    page_bytes: usize,
     budget: Budget,
 ) -> Result<WatchResponse, Failure> {
     check_range(view, &watch.key, &watch.range_end)?;
     let counters = Counters::load(view)?;
-    let page = Page { view, watch, compacted: counters.compacted, budget };
+    let page = Page { view, watch, compacted: counters.compacted, page_bytes, budget };
     if let Some(recent) = recent {
         return page.fill(recent.changes(watch.start_revision).map(Ok), recent.revision());
     }
@@ -180,6 +182,7 @@ struct Page<'a, V> {
     view: &'a V,
     watch: &'a WatchCreateRequest,
     compacted: i64,
+    page_bytes: usize,
     budget: Budget,
 }
 
@@ -195,7 +198,7 @@ impl<V: View> Page<'_, V> {
             let change = change?;
             let change = change.borrow();
             let Stamp { revision, change: place } = change.stamp;
-            if place == 0 && (bytes >= PAGE_BYTES || passed >= PAGE_CHANGES) {
+            if place == 0 && (bytes >= self.page_bytes || passed >= PAGE_CHANGES) {
                 last = revision - 1;
                 break;
             }

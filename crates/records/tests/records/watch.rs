@@ -6,7 +6,7 @@ use config::Tuning;
 use etcd_proto::{WatchCreateRequest, WatchResponse};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use records::watch::{Recent, Run, begin, page};
+use records::watch::{PAGE_BYTES, Recent, Run, begin, page};
 use records::{Request, Retention};
 use store::{Snapshot, View};
 
@@ -37,7 +37,7 @@ fn pages(
     let mut pages = Vec::new();
     while watch.start_revision <= records::revision(view).unwrap() {
         let part = recent.map(|recent| recent.since(watch.start_revision).unwrap());
-        let page = page(view, part.as_ref(), &watch, UNLIMITED).unwrap();
+        let page = page(view, part.as_ref(), &watch, PAGE_BYTES, UNLIMITED).unwrap();
         assert!(!page.canceled);
         watch.start_revision = page.header.unwrap().revision + 1;
         pages.push(told(&page));
@@ -111,7 +111,7 @@ fn the_compacted_revision_is_told_whole_or_not_at_all() {
     rig.settle();
     let (view, watch) = (rig.reader.snapshot(), watch("a", "", 4));
     assert_eq!(begin(&view, &watch).unwrap().compact_revision, 5);
-    assert_eq!(page(&view, None, &watch, UNLIMITED).unwrap().compact_revision, 5);
+    assert_eq!(page(&view, None, &watch, PAGE_BYTES, UNLIMITED).unwrap().compact_revision, 5);
 }
 
 #[test]
@@ -121,7 +121,7 @@ fn a_watch_that_keeps_up_is_told_all_though_no_history_is_kept() {
     rig.settle();
     let view = rig.reader.snapshot();
     assert_eq!(pages(&view, Some(&recent), watch("a", "", 2)).concat().len(), 100);
-    assert!(page(&view, None, &watch("a", "", 2), UNLIMITED).unwrap().canceled);
+    assert!(page(&view, None, &watch("a", "", 2), PAGE_BYTES, UNLIMITED).unwrap().canceled);
 }
 
 #[test]

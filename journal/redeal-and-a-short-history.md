@@ -15,3 +15,18 @@ Its tail cannot tell those, and ended. The watch fell back on history, which had
 
 **Cost.** While the log is short, a standby on a link that is too slow may have 16 MiB of values queued, and not 2, before it is fed headers alone.
 A standby that really is so late still gets no values. Its watches have then fallen behind with it, and need history that reaches back as far.
+
+## A second cause: the standby started over
+
+**How it showed.** With that fix the test still failed in one run of ten. The standby's links had been down for 150 ms, and its log said that it started over.
+
+**Who found it.** The author of the fix, by repeating the test.
+
+**Cause.** A pass over a small log takes the trim point to the head within milliseconds. A standby that lacked the last few slots was then behind it. That cost it its index too, with or without watches.
+
+**Fix.** A pass takes only the slots that every standby has, or that have been committed for one to two seconds (`PassLimit`). A standby that has been silent for a second does not count.
+Nor does the pass wait if room is short, so no client waits for a standby, and the disk's bound is as it was.
+
+**Tests.** `a_standby_that_is_away_for_a_moment_does_not_start_over_for_a_pass` (mutant `pass-leaves-a-standby-behind`).
+
+**Cost.** A pass ends a heartbeat later, and up to two seconds if a standby is behind. One that is away for longer still starts over, and its watches need history.

@@ -140,7 +140,7 @@ func TestAWatchBesideStalledCallsGetsEveryEventInSmallPages(t *testing.T) {
 		must(t, err)
 	}
 	for _, keeper := range []*cluster.Node{c.Keepers()[1], c.Named("keeper-spare")} {
-		client := connect(t, c, keeper)
+		client, scan := connect(t, c, keeper), "scan/"+keeper.Name
 		ctx, stop := context.WithTimeout(t.Context(), 15*time.Second) // Before any stalled call is reset.
 		defer stop()
 		for range 8 {
@@ -148,9 +148,15 @@ func TestAWatchBesideStalledCallsGetsEveryEventInSmallPages(t *testing.T) {
 			must(t, err)
 			for range 40 {
 				must(t, call.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
-					Key: []byte("history/"), RangeEnd: []byte("history0"), StartRevision: 1}}}))
+					Key: []byte(scan)}}}))
+			}
+			for range 40 {
+				_, err := call.Recv()
+				must(t, err)
 			}
 		}
+		_, err := writer.Put(ctx, scan, strings.Repeat("v", 1<<20))
+		must(t, err)
 		time.Sleep(2 * time.Second)
 		next, pages := 0, 0
 		for events := client.Watch(ctx, "history/", clientv3.WithPrefix(), clientv3.WithRev(1)); next < revisions*each; pages++ {

@@ -172,6 +172,15 @@ impl Executor {
             || self.reader.must_wait_for_compaction(unapplied_bytes)
     }
 
+    /// Whether a pass is under way, and nobody needs the room that it frees.
+    pub fn pass_can_wait(&self, unapplied_bytes: usize) -> bool {
+        let (totals, pacer) = (self.tx.totals(), &self.rewriter.pacer);
+        totals.pass().is_some()
+            && !pacer.is_near_limit(totals)
+            && pacer.squeeze_progress().is_none()
+            && !self.clients_must_wait(unapplied_bytes)
+    }
+
     fn try_run(&mut self, work: Work) -> Result<Vec<Executed>> {
         assert!(work.ids.is_empty() || work.ids.len() == work.commands.len());
         self.tx.refresh(work.committed, work.now, work.low_on_space);

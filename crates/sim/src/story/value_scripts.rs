@@ -395,6 +395,19 @@ fn a_standby_on_a_link_far_slower_than_the_load_does_not_start_over() {
     story.converge();
 }
 
+#[test]
+fn a_standby_that_is_away_for_a_moment_does_not_start_over_for_a_pass() {
+    let mut story = with_values(|_| {});
+    story.wait(3000 * MS);
+    let [_, standby] = story.standbys();
+    let life = story.world.machine(standby).0.life;
+    story.isolate(standby, story.world.cx.now + 600 * MS);
+    story.put(0);
+    story.trim();
+    story.wait(3000 * MS);
+    assert_eq!(story.world.machine(standby).0.life, life, "it started over");
+}
+
 /// Every record is a value, files are small, and nothing is trimmed unless the script says so.
 pub(super) fn with_values(adjust: impl FnOnce(&mut Scenario)) -> Story {
     let tuning = Tuning { separate_value_bytes: 1, segment_bytes: 2000, ..Tuning::default() };

@@ -31,6 +31,8 @@ pub struct Scanner {
     /// The executor is part of the way through a chunk, and takes no other.
     is_executor_busy: bool,
     ready: VecDeque<Chunk>,
+    /// No chunk that is handed out goes past this.
+    end: Slot,
 }
 
 impl Scanner {
@@ -45,6 +47,7 @@ impl Scanner {
             is_judging: false,
             is_executor_busy: false,
             ready: VecDeque::new(),
+            end: Slot::LIMIT,
         }
     }
 
@@ -75,17 +78,23 @@ impl Scanner {
         }
     }
 
+    /// Holds back the slots from `end` on, until it is called again.
+    pub fn stop_at(&mut self, end: Slot) {
+        self.end = end;
+    }
+
     pub fn has_chunk(&self) -> bool {
-        !self.ready.is_empty() && !self.is_executor_busy
+        self.ready.front().is_some_and(|it| it.slots.end <= self.end) && !self.is_executor_busy
     }
 
     /// About half of what is ready, so that a late job is spread over the next few runs.
     pub fn take_chunk(&mut self) -> Option<Chunk> {
         let bytes_max = (self.read_bytes / 2).max(self.gc_job_bytes);
-        let mut chunk = self.ready.pop_front_if(|_| !self.is_executor_busy)?;
+        let is_due = |chunk: &mut Chunk| !self.is_executor_busy && chunk.slots.end <= self.end;
+        let mut chunk = self.ready.pop_front_if(is_due)?;
         while chunk.bytes < bytes_max
             && chunk.rows.len() < CHUNK_ROWS_MAX
-            && let Some(next) = self.ready.pop_front()
+            && let Some(next) = self.ready.pop_front_if(is_due)
         {
             chunk.extend(next);
         }

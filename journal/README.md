@@ -182,7 +182,7 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - PV4, [floods-from-acceptors](floods-from-acceptors.md): well-formed frames stopped the log, and [a flood of handshakes](crowded-ports.md) kept callers out. Fixed.
 - [three-hundred-connections](three-hundred-connections.md): under a limit of 1,024 open files, only half of the clinics got in. Fixed.
 - [connections-that-were-once-busy](connections-that-were-once-busy.md): each kept megabytes that nobody paid for. Fixed.
-- W5, [stalled-calls-on-one-connection](stalled-calls-on-one-connection.md): six watchers that read nothing silenced the others on their connection. Fixed, but some dozens still delay them.
+- W5, [stalled-calls-on-one-connection](stalled-calls-on-one-connection.md): six watchers that read nothing silenced the others on their connection. Fixed, but some dozens still delay their large events.
 - A5, [a-watch-that-outlived-goaway](a-watch-that-outlived-goaway.md): it kept its old connection for ever, and clients were locked out. Fixed.
 - A15, [puts-that-waited-at-a-stop](puts-that-waited-at-a-stop.md): stopping a standby failed a quarter of an import. Fixed.
 - [a-distant-client](a-distant-client.md): a client with over 750 ms of round trip was asked to reconnect every few seconds. Fixed.

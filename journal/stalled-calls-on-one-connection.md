@@ -10,13 +10,29 @@
 
 **Tests.** `TestStalledWatchersSlowNoWatchOnTheirConnection`, with twelve stalled calls, and `room_is_wanted_by_one_who_waits_behind_its_own_connection`.
 
-**Cost.** When several calls of one connection catch up at once, fewer pages share a confirmation of rights. Enough stalled calls still use up a connection's room, and its other watches then wait until they are reset.
+**Cost.** When several calls of one connection catch up at once, fewer pages share a confirmation of rights. Enough stalled calls still use up a connection's room, which the next part is about.
+
+## Some dozens still did, and some hundreds silenced their whole name
+
+**How it showed.** A hundred stalled calls on one connection, or four with many busy watches, held up its other watches until they were reset, after 20 s.
+300, one on each connection, held up another watch of their name for 17 s.
+
+**Who found it.** Testers of the fixes to the client port.
+
+**Cause.** Each stalled call keeps a page of 1 MiB or more, which cannot be taken back once part of it has been sent. And every page, however short, first waited for 4 MiB of the same room.
+
+**Fix.** 64 of a name's 384 MiB are now only for small pages, which end after 32 KiB. A call may hold 256 KiB of that. A watch waits for both kinds of room, and reads a page for the one that comes first
+(`Watcher::first_page`). A page still has whole revisions, and says where the next begins, so its size bears on no event. Stalled calls are reset as before, also if nobody waits because small pages do.
+
+**Tests.** `TestDozensOfStalledWatchersSlowNoWatchOnTheirConnection`, `TestHundredsOfStalledWatchersSlowNoWatchOfTheirName` and `TestAWatchBesideStalledCallsGetsEveryEventInSmallPages`.
+
+**Cost.** A keeper's and a name's bounds are the same, but full pages have a sixth less. A connection may hold small pages on top of its 64 MiB. Keepers ask each other for one more size of page.
+A small page that proves too small was begun in vain.
 
 ## What is still open
 
-Each stalled call keeps a page of 1 MiB or more, which cannot be taken back once part of it has been sent. A connection has room for 64 MiB. So some dozens of stalled calls delay its other watches
-until the first are reset, after 20 s. `TestDozensOfStalledWatchersSlowNoWatchOnTheirConnection` shows it, and is expected to fail.
-A tester of the fixes to the client port found the same for a name's 384 MiB: 300 stalled calls, one on each connection, held up another watch for 17 s (`TestHundredsOfStalledWatchersSlowNoWatchOfTheirName`).
+A watch that is down to small pages gets 32 KiB for each confirmation of its rights. A revision of over 96 KiB may not fit, and then waits for the resets. `TestDozensOfStalledWatchersDelayNoLargeEvent`
+shows that, and is expected to fail. By arithmetic, stalled calls can also use up a name's small pages: that takes 256 with many busy watches each, or 512 to 2,000 with one.
 
-No fix was tried. More room for one connection would pass the delay on to the others of its name, and an earlier reset would hit clients on slow links (CL1).
-A real fix would cut each page to the window that its call has open.
+Cutting each page to its call's window would not help, since a revision is sent whole. What remains is to drop the unsent part of a response and make it again, byte for byte, from history that may have gone.
+That was not tried: a mistake there would send a wrong event. An earlier reset would hit clients on slow links (CL1).

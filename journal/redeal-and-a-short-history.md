@@ -30,3 +30,6 @@ Nor does the pass wait if room is short, so no client waits for a standby, and t
 **Tests.** `a_standby_that_is_away_for_a_moment_does_not_start_over_for_a_pass` (mutant `pass-leaves-a-standby-behind`).
 
 **Cost.** A pass ends a heartbeat later, and up to two seconds if a standby is behind. One that is away for longer still starts over, and its watches need history.
+
+It also moved where a pass ends in the simulator's scripts. In `a_leader_whose_fifth_acceptor_is_full_is_replaced` the acceptor could then free a file, and was not full.
+That script now takes what is freed as well, and passes with and without the fix.

@@ -130,7 +130,11 @@ fn a_leader_whose_fifth_acceptor_is_full_is_replaced() {
     story.put(0);
     let lost = [acceptor(6), acceptor(7)];
     story.part_until(Node::Keeper(leader), &lost, NEVER);
-    story.wait(4 * SECOND);
+    // What it frees is taken too. Else it is full or not by where its files happen to end.
+    for _ in 0..40 {
+        story.wait(SECOND / 10);
+        story.world.machine(acceptor(5)).0.fill_disk(7000);
+    }
     assert_ne!(story.leader(), leader);
     story.require_service_beside(leader, &lost);
 }

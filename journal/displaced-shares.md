@@ -33,7 +33,7 @@ Under `drop-the-displaced`, the first search below finds the stall after 1.7 mil
 
 Reading it showed a gap: with `--cold`, a term that began a life waited to be established, and was then never offered a write. It is now.
 
-Nothing was broken in these searches, `cargo run --release -p model -- <flags>`, which include those that had never been finished.
+Nothing was broken in these searches, `cargo run --release -p model -- <flags>`. Some had never been finished.
 *Seven* stands for `--acceptors 7 --threshold 3 --prepare-quorum 5 --accept-quorum 5`.
 
 | flags | states |
@@ -46,6 +46,11 @@ Nothing was broken in these searches, `cargo run --release -p model -- <flags>`,
 | `--cold --liars 1` | 8,703,493 |
 | `--writes 2 --lone-terms 1` | 22,035,305 |
 | *seven* `--liars 2 --trims 1 --no-outlook` | 2,015,767 |
+| `--restarts 1 --lone-terms 2` | **unfinished** at 45,442,425 |
+| *seven* `--liars 2 --lone-terms 1` | **unfinished** at 7,939,455 |
+| *seven* `--repairs 1 --restarts 1 --lone-terms 1` | **unfinished** at 18,984,120 |
+
+The last three were stopped after an hour of CPU each. None took more than 600 MB. All ran before the [rule for refills beyond the budget](a-refill-on-a-guess.md), which no search within the budget reaches.
 
 ## The simulator
 

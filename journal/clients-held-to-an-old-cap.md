@@ -14,6 +14,7 @@ Links between nodes restart BBR after such a loss, and clients' connections did 
 |---|---|
 | before | 0.5, 1.0 four times, 2.0 twice, **2.5** twice |
 | after | 0.5, 1.0 five times, 1.5 four times, 2.0 |
+| with the other fixes of that day | 1.0 twice, 1.5 twice, 2.0, and [**3.0**](the-backlog-of-a-cut.md#what-is-left) |
 
 In the six trials in which we looked again, no client's socket had such a backlog after 1.5 s.
 

@@ -43,5 +43,6 @@ A busy keeper that is cut off begins to refuse after about a second, and after 2
 - **After a cap on all three keepers** it took 1.0 s with `shamir`, but 2.5, 2.0 and 2.5 s with `ssms`. Before the fix for SL3 it was up to 8 s.
   In the first, writes were already 2 s old when the cap was lifted, and working them off took as long. We did not find which queue held them.
   In the third, a third of one keeper's calls, which is one connection's, got no answer in 10 s if they were sent within 2.5 s. That keeper led.
-  We suspected a stalled connection that was never reset. It was [TCP's memory of the cap](clients-held-to-an-old-cap.md), and since that fix 11 trials took 0.5 to 2.0 s.
+  We suspected a stalled connection that was never reset. It was [TCP's memory of the cap](clients-held-to-an-old-cap.md), and since that fix 16 trials of 17 took 0.5 to 2.0 s.
+  The other took 3.0 s, beside a compiler. All connections were slow alike, which suggests a lack of CPU, but we did not measure that.
 - **Without idle cores,** standbys that catch up slow the clients for as long as that takes. That is still open, so the test keeps its mark.

@@ -19,3 +19,8 @@ Going back to 63a790c did the same, and with the keepers' disks lost too, the cl
 
 A reader of that fix saw that one case was left: a hard state whose checksum holds and which decodes, but which fails `is_well_formed`. It still counted as damage, so the acceptor would have erased its shares.
 Another build's bytes can decode by chance. It is now refused in the same way, at no cost. The test is `an_intact_hard_state_that_makes_no_sense_is_refused_and_not_taken_for_damaged`, and the mutant `nonsense-is-damage`.
+
+## A third time
+
+[The last fix for SL2](stranded-slot.md) added a field to the hard state and to a promise, and other fixes changed messages between keepers. So the stamp is v7, the hard state's version 4, and the protocol 10.
+Folders that 8c47cc8 wrote are refused and left unchanged, and nothing converts them.

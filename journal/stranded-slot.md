@@ -34,7 +34,7 @@ that no crash, repair or truncation has taken one back.
 - While the other site has no standby that keeps up, a write takes two rounds, and the second costs each acceptor a write of its hard state.
   At 200 requests a second the median write went from 30 to 55 ms with `keeper-b1` down, and from 35 to 37 ms with all up. That is one run each against
   0acf3d4, on a very busy machine: `scripts/measure --wan --rates 200 --down keeper-b1 -- --duration 10s`. The cost at high rates was not measured.
-- The folder's stamp became v5, the hard state's version 3, and the peer protocol 8 ([now v6 and 9](folders-of-the-same-stamp.md)). Older folders and peers are refused.
+- The folder's stamp became v5, the hard state's version 3, and the peer protocol 8 ([since raised again](folders-of-the-same-stamp.md)). Older folders and peers are refused.
 - Beyond the budget, a keeper's uncommitted copy no longer saves a slot whose watermarks are all lost.
 - The model has up to 85 times the states. Two searches in the tests now take six or seven minutes of CPU each: seven acceptors with two
   liars, and one liar over three terms.

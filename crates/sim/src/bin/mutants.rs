@@ -99,7 +99,7 @@ impl Scratch {
     /// Returns the first check that fails.
     fn try_out(&self, mutant: &Mutant) -> Result<Option<String>> {
         let edited = self.edited(mutant)?;
-        for path in ["Cargo.toml", "Cargo.lock", "crates", "examples"] {
+        for path in ["Cargo.toml", "Cargo.lock", "crates", "docs", "examples"] {
             self.mirror(Path::new(path), &edited)?;
         }
         if let Some(package) = &mutant.tested_in {

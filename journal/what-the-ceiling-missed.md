@@ -24,3 +24,8 @@ The slow reads' test can meet it too, and so still allowed 1.5 times the bound.
 **An attempt that was undone.** A standby at its ceiling dropped what arrived, and asked for it again later. The feeders then held at most 94 MB in eight runs of eight.
 But two scripts of the simulator failed, one of them `a_keeper_that_starts_over_is_not_outrun_by_the_trim_point`. A standby that does not catch up is the worse bug.
 What was left to try was that a standby tells its feeder how much room it has, which changes the protocol.
+
+## A standby with tiny files never caught up
+
+With the other fixes merged, the story `a_retained_log_outlasts_a_pause_unless_that_takes_too_much_memory` failed. Its files are 600 bytes, so the standby's room let fewer entries through in a round trip than the
+load added, and it had to start over again. A standby now claims at least 16 KiB of room. The story is unchanged, and passes.

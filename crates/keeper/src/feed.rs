@@ -34,6 +34,10 @@ use crate::settings::Settings;
 /// until this much has been applied, the one at each heartbeat is enough. See [`stride_bytes`].
 const ACKNOWLEDGE_AFTER_BYTES: u64 = 2 << 20;
 
+/// With tiny files, the room left would let so little through in a round trip that the follower
+/// never caught up. This is far less than the one entry that an empty window takes anyway.
+const ROOM_BYTES_MIN: u64 = 16 << 10;
+
 /// Values for this part of the log may be queued on a link, so it may be that much slower than the load.
 const LAG_DIVISOR: u64 = 8;
 
@@ -335,7 +339,8 @@ impl Subscription {
         {
             (self.acknowledged, self.acknowledged_at) = (log.applied(), now);
             self.acknowledged_bytes = applied_bytes;
-            self.room_bytes = log.reader().bytes_to_bound().try_into().unwrap_or(u32::MAX);
+            self.room_bytes =
+                log.reader().bytes_to_bound().max(ROOM_BYTES_MIN).try_into().unwrap_or(u32::MAX);
             let (applied, room_bytes) = (log.applied(), self.room_bytes);
             let follow = Follow { subscription: self.id, received, applied, room_bytes };
             out.send(upstream, Message::Follow(follow));

@@ -213,6 +213,14 @@ impl Host {
         self.0.shards.read().clone()
     }
 
+    /// Whether it has caught up in its own shards, and can forward the calls of all others.
+    pub fn is_ready(&self) -> bool {
+        self.identity().view().file().shards().iter().all(|shard| match self.keeper(shard.id) {
+            Some(keeper) => keeper.status().state != State::CatchingUp,
+            None => self.0.forwarder.reaches(shard.id),
+        })
+    }
+
     /// Puts `question`, which must change nothing, to the leader of `shard`. Rights that are checked
     /// afterwards are no older than the answer.
     pub async fn ask(&self, shard: ShardId, client: ClientId, question: Bytes) -> WriteResult {

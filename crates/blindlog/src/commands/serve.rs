@@ -88,8 +88,8 @@ async fn run_acceptor(cluster: Cluster, node: &Node, threads: usize) -> Result<(
     Err(acceptor.stopped().await)
 }
 
-/// Clients come back as soon as the port opens, and until it has caught up they are better off
-/// with the other keepers.
+/// Clients come back as soon as the port opens, and until it has caught up and has its links they
+/// are better off with the other keepers.
 async fn start_keeper(
     cluster: Cluster,
     node: &Node,
@@ -102,10 +102,8 @@ async fn start_keeper(
         Records::new(retention).with_branches(has_branches).with_shard_key(shard_key.clone())
     };
     let host = keeper_server::start(cluster, &node.name, records).await?;
-    let is_behind =
-        |shard: &keeper_server::Handle| shard.status().state == keeper::State::CatchingUp;
     let began = Instant::now();
-    while host.shards().values().any(is_behind) && began.elapsed() < CATCHING_UP_MAX {
+    while !host.is_ready() && began.elapsed() < CATCHING_UP_MAX {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
     let watched = host.clone();

@@ -93,6 +93,11 @@ impl Forwarder {
         self.best(shard).is_some_and(|(standing, _)| standing > Standing::Leaving)
     }
 
+    /// Whether a call for `shard`, of any kind, would leave at once.
+    pub fn reaches(&self, shard: ShardId) -> bool {
+        self.best(shard).is_some_and(|(_, it)| it.writes.state.lock().connected_at.is_some())
+    }
+
     pub fn leading_ballot(&self, shard: ShardId) -> Option<u64> {
         match self.best(shard)? {
             (Standing::Leader { ballot }, _) => Some(ballot),

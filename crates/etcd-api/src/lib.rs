@@ -69,7 +69,8 @@ struct Api {
 }
 
 /// Serves a keeper's clients. Once `stop` is ready, it sends them elsewhere, answers the calls
-/// that are under way, and returns. `stop` says when the keeper was asked to, which limits the wait.
+/// that are under way, other keepers' too, and returns. `stop` says when the keeper was asked to,
+/// which limits the wait.
 pub async fn serve(
     host: keeper_server::Host,
     shard_map: ShardMap,
@@ -115,9 +116,12 @@ pub async fn serve(
         }
     };
     drop(port);
-    let all_closed = async { while connections.join_next().await.is_some() {} };
+    let all_answered = async {
+        while connections.join_next().await.is_some() {}
+        api.host.bid_farewell().await;
+    };
     tokio::select! {
-        () = all_closed => {}
+        () = all_answered => {}
         () = api.closing.run(asked_at) => {}
     }
     Ok(())

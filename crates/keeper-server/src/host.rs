@@ -296,13 +296,19 @@ impl Host {
         store::room_to_join_bytes(&cluster.data_dir(&own.name), &tuning, &self.0.account).ok()
     }
 
-    /// [Retires](Handle::retire) from every shard, and returns once the other keepers can do
-    /// without this process. Its own clients are still served.
+    /// [Retires](Handle::retire) from every shard, and returns once the other keepers no longer
+    /// turn to this one. Its own clients are still served.
     pub async fn retire(&self) {
         self.0.is_retired.store(true, Ordering::Relaxed);
         let each = self.shards().into_values().map(|keeper| async move { keeper.retire().await });
         JoinSet::from_iter(each).join_all().await;
         self.0.forwarder.let_callers_leave().await;
+    }
+
+    /// After [`Host::retire`], returns once no other keeper waits for the outcome of a write that it
+    /// forwarded here. The caller limits the wait.
+    pub async fn bid_farewell(&self) {
+        self.0.forwarder.bid_farewell().await;
     }
 
     /// Returns when the keeper cannot go on, and the process should end.

@@ -90,6 +90,10 @@ impl Drop for Asking<'_> {
 }
 
 impl LineState {
+    pub fn is_idle(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
     fn take_waiter(&mut self, id: u64) -> Option<Waiter> {
         let waiter = self.waiting.remove(&id)?;
         self.waiting_bytes

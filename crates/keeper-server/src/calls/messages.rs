@@ -32,6 +32,9 @@ pub enum Kind {
     Confirm,
     /// Whether the shard answers at the keeper that is called, which need not be a member of it.
     Probe,
+    /// From a keeper that is stopping, about no shard. It is answered once the keeper that is called
+    /// has no write under way there, and will send none.
+    Farewell,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -169,6 +169,25 @@ impl Forwarder {
         }
     }
 
+    /// Returns once every keeper in reach has had the outcome of each write that it sent here, however
+    /// long that was on the link. This keeper must offer no shards any more.
+    pub async fn bid_farewell(&self) {
+        let bid = async |remote: Arc<Remote>| {
+            let (client, body) = (ClientId::default(), Bytes::new());
+            remote.questions.call(Kind::Farewell, ShardId(0), client, body, usize::MAX).await;
+        };
+        let farewells = FuturesUnordered::from_iter(self.remotes.read().values().cloned().map(bid));
+        farewells.count().await;
+    }
+
+    /// Whether a write is under way to the keeper called `name`, or one might yet be sent there.
+    fn relies_on(&self, name: &str) -> bool {
+        self.remotes.read().get(name).is_some_and(|remote| {
+            let offers_shards = !remote.questions.state.lock().standings.is_empty();
+            offers_shards || !remote.writes.state.lock().is_idle()
+        })
+    }
+
     async fn call(&self, shard: ShardId, kind: Kind, client: ClientId, body: Bytes) -> WriteResult {
         let bytes_max = self.identity.view().latest().tuning.queue_bytes;
         for _ in 0..ATTEMPTS_MAX {
@@ -222,13 +241,19 @@ pub(crate) fn answer(host: &Host, from: &Arc<str>, call: Call, back: &net::Sende
     };
     let open = || host.forwarder().questions.open((from.clone(), id));
     let question = matches!(kind, Kind::Question).then(open);
-    let (host, back) = (host.clone(), back.clone());
+    let (host, from, back) = (host.clone(), from.clone(), back.clone());
     tokio::spawn(async move {
         let answerer = host.forwarder().answerer.get().zip(question);
         let result = match (host.keeper_for_others(shard), kind, answerer) {
             (Some(keeper), Kind::Write, _) => keeper.submit(body).await,
             (Some(keeper), Kind::Confirm, _) => keeper.read().await.map(|_| Bytes::new()),
             (_, Kind::Probe, _) => host.confirm_configuration(shard).await.map(|()| Bytes::new()),
+            (_, Kind::Farewell, _) => {
+                while back.is_connected() && host.forwarder().relies_on(&from) {
+                    tokio::time::sleep(POLL_INTERVAL).await;
+                }
+                Ok(Bytes::new())
+            }
             (Some(keeper), Kind::Question, Some((answer, question))) => tokio::select! {
                 reply = answer(keeper, body) => Ok(reply),
                 () = question.until_unwanted(&back) => return,

@@ -46,6 +46,19 @@ fn a_leader_whose_disk_hangs_is_replaced() {
 }
 
 #[test]
+fn a_leader_whose_clock_jumps_while_it_applies_does_not_take_its_disk_for_hung() {
+    let mut story = busy();
+    let ([leader, ..], ballot) = (story.keepers(), story.highest_ballot());
+    story.afflict(story.keepers().map(Node::Keeper), Jobs(Lane::Applier, 100 * MS));
+    for _ in 0..5 {
+        story.wait(SECOND + 30 * MS);
+        story.world.keepers[usize::from(leader.0)].machine.clock.jump(60 * SECOND);
+    }
+    story.wait(2 * SECOND);
+    assert_eq!(story.highest_ballot(), ballot);
+}
+
+#[test]
 fn a_leader_whose_reads_hang_is_replaced() {
     // Only a leader has such jobs, so nothing shows that a standby has the same fault.
     for lane in [Lane::Executor, Lane::Any] {

@@ -368,9 +368,13 @@ fn the_oracle_reads_every_fragment_of_a_large_store() {
     story.converge();
 }
 
-/// Its link carries about an eighth of the load, and a feed's window is written twice over meanwhile.
+/// Its link carries 1 MB/s or a quarter of that. At the second, it falls a feed's whole window behind.
 #[test]
 fn a_standby_on_a_link_far_slower_than_the_load_does_not_start_over() {
+    [1, 4].map(Duration::from_micros).into_iter().for_each(outrun_a_standbys_link);
+}
+
+fn outrun_a_standbys_link(per_byte: Duration) {
     let mut story = with_values(|scenario| {
         (scenario.store.log_bytes_floor, scenario.tuning.history_bytes) = (2_000_000, 0);
         scenario.workload.pause_max = 10 * MS;
@@ -383,7 +387,7 @@ fn a_standby_on_a_link_far_slower_than_the_load_does_not_start_over() {
 
     let [_, standby] = story.standbys();
     let life = story.world.machine(standby).0.life;
-    let link = Uplink { per_byte: Duration::from_micros(1), ..Uplink::default() };
+    let link = Uplink { per_byte, ..Uplink::default() };
     story.world.cx.network.downlinks.insert(standby, link);
     story.wait(5000 * MS);
     let halfway = story.world.cx.oracle.votes.end();

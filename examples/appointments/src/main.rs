@@ -10,7 +10,7 @@
 
 mod diary;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use config::Cluster;
 use diary::Diary;
 use tokio::io::{AsyncBufReadExt, BufReader, stdin};
@@ -22,7 +22,11 @@ async fn main() -> Result<()> {
     let [_, config, name] = &std::env::args().collect::<Vec<_>>()[..] else {
         bail!("usage: appointments CLUSTER_TOML KEEPER_NAME");
     };
-    let host = keeper_server::start(Cluster::load(config)?, name, || Diary).await?;
+    let cluster = Cluster::load(config)?;
+    // Keepers may hold different shards, and each shard would be a diary of its own.
+    let shards = cluster.shards().len();
+    ensure!(shards == 1, "the diary needs a cluster of one shard, and {config} has {shards}");
+    let host = keeper_server::start(cluster, name, || Diary).await?;
     let (_, keeper) = host.shards().pop_first().context("this keeper is no member of any shard")?;
     let mut requests = BufReader::new(stdin()).lines();
     loop {

@@ -77,6 +77,18 @@ fn a_full_store_refuses_bookings_and_still_lists_them() {
     assert!(keeper.ask("list").contains(&first));
 }
 
+#[test]
+fn a_cluster_of_several_shards_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("cluster.toml");
+    let dev = DevCluster { id: ClusterId(7), base_port: 22580, sharing: Sharing::Ssms, wan: false };
+    std::fs::write(&path, config::with_shards(&dev.to_toml(), 2).unwrap()).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_appointments"));
+    let complaint = command.arg(path).arg("keeper-a1").output().unwrap().stderr;
+    let complaint = String::from_utf8(complaint).unwrap();
+    assert!(complaint.contains("needs a cluster of one shard"), "{complaint}");
+}
+
 impl Keeper {
     fn start(cluster: &Cluster, name: &str) -> Self {
         let mut command = Command::new(env!("CARGO_BIN_EXE_appointments"));

@@ -92,6 +92,7 @@ impl Editor {
             "{path:?} was edited while this command ran; run it again"
         );
         let text = draft.document.to_string();
+        let former_key = self.committed.cluster(path).site_key_check;
         self.committed = match announce_wait(admin::propose(&self.file, &text, self.patience)).await
         {
             Err(unknown @ admin::Error::Unknown(_)) => {
@@ -100,6 +101,12 @@ impl Editor {
             }
             outcome => outcome?,
         };
+        // The file asked for it, and not the command. One that was put back names an earlier key.
+        if edited.site_key_check != former_key && edited.site_key_check == self.file.site_key_check
+        {
+            say("This version changes the site key. Destroy no key, whatever was said before, \
+                 until `blindlog site-key wait` or `blindlog site-key cancel` says which may go.");
+        }
         self.file = save(path, &self.committed)?;
         Ok(())
     }

@@ -69,6 +69,9 @@ pub async fn run(command: Command) -> Result<()> {
         draft.name_site_key(wanted);
         editor.commit(draft).await?;
         say("The change goes on if you interrupt this; `blindlog site-key wait` watches it again.");
+    } else {
+        // An earlier try may have ended before every keeper's bundle had the key.
+        bundle::refresh_existing(editor.cluster())?;
     }
     let cluster = editor.cluster().clone();
     // Under the lock, so that a key which a later command makes is not taken for a former one.

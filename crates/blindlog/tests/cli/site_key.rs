@@ -123,6 +123,84 @@ fn no_shard_goes_back_to_a_key_that_keepers_have_only_in_memory() {
 }
 
 #[test]
+fn every_command_warns_when_the_file_changes_the_site_key() {
+    let site = Site::new();
+    let _dev = site.dev("--site-key");
+    for (command, check) in [("rebalance", '1'), ("replace --node acceptor-7", '2')] {
+        let line = format!("site_key_check = \"{}\"\n", check.to_string().repeat(16));
+        fs::write(site.path("cluster.toml"), line + &without_check(&site.config())).unwrap();
+        let said = site.run(command).unwrap();
+        assert!(said.contains("changes the site key"), "{command}: {said}");
+    }
+    assert!(!site.run("site-key cancel").unwrap().contains("changes the site key"));
+}
+
+#[test]
+fn a_change_that_is_run_again_puts_the_key_in_every_keepers_bundle() {
+    let site = Site::new();
+    let _dev = site.dev("");
+    site.run("cert issue keeper-b1").unwrap();
+    site.signal(&["keeper-b1"], Signal::KILL);
+    let mut interrupted = site.spawn("site-key change");
+    let check = || Cluster::load(site.path("cluster.toml")).unwrap().site_key_check;
+    eventually("the commit", || check().is_some());
+    interrupted.stop(Signal::KILL);
+    // It may have got that far.
+    let in_bundle = site.path(&format!("bundles/keeper-b1/pki/site-{}.key", check().unwrap()));
+    _ = fs::remove_file(&in_bundle);
+
+    let _keeper = site.serve("keeper-b1");
+    site.run("site-key wait").unwrap();
+    assert!(in_bundle.exists());
+}
+
+#[test]
+fn recover_keeps_the_later_key_though_the_first_shard_has_not_begun_to_change() {
+    let site = Site::new();
+    let mut dev = site.dev("--site-key --shards 2");
+    site.etcdctl("put patient/7 penicillin").unwrap();
+    let check = |site: &Site| Cluster::load(site.path("cluster.toml")).unwrap().site_key_check;
+    let (earlier, old_file) = (check(&site), site.config());
+    site.signal(&["keeper-b1"], Signal::KILL);
+    let mut change = site.spawn("site-key change");
+    eventually("the commit", || check(&site) != earlier);
+    change.stop(Signal::KILL);
+    dev.stop(Signal::TERM);
+    let later = check(&site);
+    // Shard 0 stays as it is now, as if a keeper that it alone has had never got the key.
+    let first_shard = |acceptor| {
+        config::shard_folder(&site.path(&format!("data/acceptor-{acceptor}")), paxos::ShardId(0))
+    };
+    let kept = |acceptor| site.path(&format!("kept-{acceptor}"));
+    for acceptor in 1..=7 {
+        let mut copy = std::process::Command::new("cp");
+        assert!(
+            copy.arg("-a")
+                .arg(first_shard(acceptor))
+                .arg(kept(acceptor))
+                .status()
+                .unwrap()
+                .success()
+        );
+    }
+    dev = site.dev("");
+    site.run("site-key wait").unwrap();
+    dev.stop(Signal::TERM);
+    for acceptor in 1..=7 {
+        fs::remove_dir_all(first_shard(acceptor)).unwrap();
+        fs::rename(kept(acceptor), first_shard(acceptor)).unwrap();
+    }
+
+    fs::write(site.path("cluster.toml"), old_file).unwrap();
+    let new = site.successor();
+    let folders = format!("{FOLDERS} data/acceptor-6 data/acceptor-7");
+    site.run(&format!("recover --into {} {folders}", new.path("").display())).unwrap();
+    assert_eq!(check(&new), later);
+    let _dev = new.dev("");
+    assert_eq!(new.etcdctl(RECORD).unwrap().trim(), "penicillin");
+}
+
+#[test]
 fn a_cluster_without_a_site_key_can_get_one_by_being_salvaged() {
     let site = Site::new();
     let mut dev = site.dev("");

@@ -26,7 +26,7 @@ use dealing::{Rekeying, ShardKey, SiteKey};
 use indicatif::ProgressBar;
 use keeper_server::site_key::KeyFiles;
 use membership::Configuration;
-use paxos::{ClusterId, Slot};
+use paxos::{ClusterId, KeyCheck, Slot};
 use store::Folder;
 
 use self::complaints::Complaints;
@@ -105,7 +105,13 @@ fn recover(args: Args, complaints: &mut Complaints) -> Result<()> {
     file::set(&mut file.document, "id", ClusterId(rand::random()).to_string());
     file.restart_series();
     // The openings are signed, and the file may be old or false.
-    let mut checks = shards.iter().filter_map(Remains::site_key).chain(lost.site_key_check);
+    let in_use = Vec::from_iter(shards.iter().filter_map(Remains::site_key));
+    let is_between_keys = in_use.iter().any(|&key| key != in_use[0]) && !args.new_site_key;
+    let later = match is_between_keys {
+        true => wanted_site_key(&shards[0], &file.parse()?, complaints)?,
+        false => None,
+    };
+    let mut checks = later.into_iter().chain(in_use).chain(lost.site_key_check);
     let inherited = checks.find_map(|check| keys.key(check)).cloned();
     match args.new_site_key.then(|| SiteKey::random(&mut rand::rng())).or(inherited) {
         Some(key) => file.create_site_key(&key)?,
@@ -165,6 +171,22 @@ fn recover(args: Args, complaints: &mut Complaints) -> Result<()> {
     say(format!("{}{complaints}", verdicts.join("\n\n")));
     explain_start(&file.parse()?, &args.into, keepers);
     Ok(())
+}
+
+/// Shards change their site key one by one, and only the first one's log says for certain which is
+/// the later. The new stores depend on that key, so this salvages that log once more, and drops it.
+fn wanted_site_key(
+    first: &Remains,
+    cluster: &Cluster,
+    complaints: &mut Complaints,
+) -> Result<Option<KeyCheck>> {
+    let folder = cluster.path().with_file_name("trial");
+    let cluster = &Cluster::parse(cluster.text(), folder.join("cluster.toml"))?;
+    let (shard, list) = (&cluster.shards()[0], folder.join(losses::LIST_FILE));
+    let (salvaged, _) = salvage(first, cluster, shard, &list, complaints)
+        .with_context(|| format!("shard {}", shard.id))?;
+    fs::remove_dir_all(&folder).with_context(|| folder.display().to_string())?;
+    Ok(salvaged.configuration.and_then(|it| it.cluster(cluster.path()).site_key_check))
 }
 
 fn explain_start(cluster: &Cluster, into: &Path, keepers: BTreeSet<&str>) {

@@ -14,6 +14,10 @@ use toml_edit::{Array, DocumentMut, InlineTable, Item, Table, Value};
 /// Starts the comment in which a command notes what it changed, so that `--cancel` can go back.
 const NOTE: &str = "# before its last move: ";
 
+/// All of a `[[node]]` that a replacement may change.
+pub const PLACEMENT: [&str; 8] =
+    ["generation", "zone", "machine", "address", "listen", "client", "client_listen", "monitor"];
+
 pub struct ClusterFile {
     pub document: DocumentMut,
     path: PathBuf,
@@ -152,6 +156,31 @@ impl ClusterFile {
         Ok(())
     }
 
+    /// Notes where `keeper` is in this version of the file, before a replacement that no leader can
+    /// commit. A second such replacement keeps the note of the first.
+    pub fn remember_keeper(&mut self, keeper: &str, version: u64) -> Result<()> {
+        let entry = self.entry("node", keeper)?;
+        if recall_in(entry, version).is_none() {
+            let mut values = values_of(entry, &PLACEMENT);
+            values.insert("version", i64::try_from(version)?.into());
+            note(entry, values);
+        }
+        Ok(())
+    }
+
+    /// Puts a [remembered](Self::remember_keeper) keeper back. Returns false if this version has no
+    /// such note: that of an earlier one is about a replacement which has been committed since.
+    pub fn restore_keeper(&mut self, keeper: &str, version: u64) -> Result<bool> {
+        let entry = self.entry("node", keeper)?;
+        if recall_in(entry, version).is_none() {
+            return Ok(false);
+        }
+        restore(entry, &PLACEMENT);
+        let others = other_comments(entry);
+        entry.decor_mut().set_prefix(others);
+        Ok(true)
+    }
+
     pub fn moved_to(self, path: PathBuf) -> Self {
         Self { path, ..self }
     }
@@ -178,12 +207,26 @@ pub fn slots(slots: &[Slot]) -> Result<Value> {
 /// Notes the values of `keys` in a comment above `table`. That is committed with the rest of the
 /// file, so any administrator can [`restore`] them.
 pub fn remember(table: &mut Table, keys: &[&str]) {
-    let values = keys.iter().filter_map(|&key| Some((key, table.get(key)?.as_value()?.clone())));
-    let mut values = InlineTable::from_iter(values);
+    note(table, values_of(table, keys));
+}
+
+fn values_of(table: &Table, keys: &[&str]) -> InlineTable {
+    keys.iter().filter_map(|&key| Some((key, table.get(key)?.as_value()?.clone()))).collect()
+}
+
+fn note(table: &mut Table, mut values: InlineTable) {
     values.fmt();
-    let others = comments(table).split_inclusive('\n').filter(|line| !line.starts_with(NOTE));
-    let others = String::from_iter(others);
+    let others = other_comments(table);
     table.decor_mut().set_prefix(format!("{}{NOTE}{values}\n", others.trim_end_matches(' ')));
+}
+
+fn other_comments(table: &Table) -> String {
+    comments(table).split_inclusive('\n').filter(|line| !line.starts_with(NOTE)).collect()
+}
+
+fn recall_in(table: &Table, version: u64) -> Option<InlineTable> {
+    let made_in = |note: &InlineTable| u64::try_from(note.get("version")?.as_integer()?).ok();
+    recall(table).filter(|note| made_in(note) == Some(version))
 }
 
 fn recall(table: &Table) -> Option<InlineTable> {

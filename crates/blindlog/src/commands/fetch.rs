@@ -52,13 +52,19 @@ pub async fn run(args: Args) -> Result<()> {
     // After `replace --old-is-dead`, only this file says where the new keepers are, and
     // declares their site if that is new too.
     for keeper in ours.keepers().filter(|it| it.generation >= committed.next_generation(&it.name)) {
-        if let Ok(entry) = new.entry("node", &keeper.name) {
+        if new.entry("node", &keeper.name).is_ok() {
+            new.remember_keeper(&keeper.name, committed.version)?;
+            let entry = new.entry("node", &keeper.name)?;
             entry.clear();
             entry.extend(old.entry("node", &keeper.name)?.clone());
             if new.entry("zone", &keeper.zone).is_err() {
                 new.append("zone", old.entry("zone", &keeper.zone)?)?;
             }
-            say(format!("Kept the replacement of {}; `blindlog apply` commits it.", keeper.name));
+            say(format!(
+                "Kept the replacement of {0}; `blindlog apply` commits it, and so does any other \
+                 change. If it was given up, run `blindlog replace --node {0} --cancel` first.",
+                keeper.name
+            ));
         }
     }
     if new.document.to_string() != ours.text() {

@@ -12,11 +12,12 @@ use config::{Cluster, Node, Role};
 use keeper_server::admin;
 use net::pki;
 
+use crate::admin::bundle;
 use crate::admin::editor::{self, Editor, Timeout};
-use crate::admin::file::{self, ClusterFile};
+use crate::admin::file::{self, ClusterFile, PLACEMENT};
 use crate::admin::issuer::Issuer;
 use crate::commands::find_node;
-use crate::health::census::Census;
+use crate::health::census::{Answer, Census};
 use crate::output::say;
 
 /// With `--old-is-dead`, long enough for an election if any keeper is left.
@@ -24,10 +25,6 @@ const SEARCH_MAX: Duration = Duration::from_secs(3);
 
 /// The start of 2025, from which a generation can count seconds until 2161.
 const CLOCK_ORIGIN: Duration = Duration::from_secs(1_735_689_600);
-
-/// All of a `[[node]]` that a replacement may change.
-const PLACEMENT: [&str; 8] =
-    ["generation", "zone", "machine", "address", "listen", "client", "client_listen", "monitor"];
 
 const NO_QUORUM: &str = "\
 a replacement must be committed, so the cluster must serve first. Start lost acceptors empty, from \
@@ -65,7 +62,8 @@ pub struct Args {
     /// Do not wait for every shard. For a keeper, go ahead even if no leader can commit the change
     #[arg(long)]
     old_is_dead: bool,
-    /// Go back to the old acceptor, if its replacement has not taken over yet
+    /// Go back to the old acceptor, if its replacement has not taken over yet, or to the old keeper,
+    /// if its replacement was neither committed nor started
     #[arg(long, conflicts_with_all = ["address", "listen", "client", "zone", "machine", "old_is_dead"])]
     cancel: bool,
 }
@@ -74,6 +72,9 @@ pub async fn run(args: Args) -> Result<()> {
     let on_disk = Cluster::load(&args.config)?;
     let role = find_node(&on_disk, &args.node)?.role;
     let issuer = Issuer::of(&on_disk)?;
+    if args.cancel && role == Role::Keeper {
+        return cancel_uncommitted(&args, &issuer).await;
+    }
     let may_go_alone = args.old_is_dead && role == Role::Keeper;
     let patience = args.timeout.get().min(if may_go_alone { SEARCH_MAX } else { Duration::MAX });
     let mut editor = match Editor::begin(&args.config, patience).await {
@@ -96,7 +97,6 @@ pub async fn run(args: Args) -> Result<()> {
     let mut draft = editor.draft()?;
     let entry = draft.entry("node", &old.name)?;
     if args.cancel {
-        ensure!(role == Role::Acceptor, "a keeper's replacement is final; replace it again");
         ensure!(
             voters.iter().any(|&generation| generation != old.generation),
             "no replacement of {} is under way; to go back, replace it again",
@@ -111,7 +111,13 @@ pub async fn run(args: Args) -> Result<()> {
         if voters.contains(&old.generation) {
             file::remember(entry, &PLACEMENT);
         }
-        let generation = editor.committed().next_generation(&old.name).max(old.generation + 1);
+        let mut generation = editor.committed().next_generation(&old.name).max(old.generation + 1);
+        if role == Role::Keeper {
+            // The clock of the folder that made the running one may have been ahead of ours.
+            let running = census.answer_of(role, &old.member()).and_then(Answer::generation);
+            let after_running = running.map_or(0, |it| it.saturating_add(1));
+            generation = generation.max(generation_by_the_clock()?).max(after_running);
+        }
         move_node(&mut draft, &args, &old, generation)?;
     }
     editor.commit(draft).await?;
@@ -130,20 +136,53 @@ pub async fn run(args: Args) -> Result<()> {
 fn replace_uncommitted(args: &Args, issuer: &Issuer) -> Result<()> {
     let _lock = editor::lock(&args.config)?;
     let mut file = ClusterFile::read(&args.config)?;
-    let old = find_node(&file.parse()?, &args.node)?.clone();
-    // The file may be of any age, and nobody is left to say which generations have been used. The
-    // count of seconds is beyond them all, since committed ones only rise by one at a time.
-    let seconds = SystemTime::now().duration_since(UNIX_EPOCH + CLOCK_ORIGIN).unwrap_or_default();
-    move_node(&mut file, args, &old, u32::try_from(seconds.as_secs())?.max(old.generation + 1))?;
+    let before = file.parse()?;
+    let old = find_node(&before, &args.node)?;
+    file.remember_keeper(&old.name, before.version)?;
+    move_node(&mut file, args, old, generation_by_the_clock()?.max(old.generation + 1))?;
     let cluster = file.save().context("nothing was changed")?;
     issuer.issue(&cluster, &[&old.name], pki::LIFETIME)?;
     explain_start(&cluster, find_node(&cluster, &old.name)?);
     say(format!(
         "No leader could be reached, so this is not committed. Replace any other lost keeper, start \
-         the new ones, and once the cluster serves run `blindlog apply --config {:?}`.",
+         the new ones, and once the cluster serves run `blindlog apply --config {:?}`. If the \
+         old one returns before the new one is started, `blindlog replace --cancel` goes back to it.",
         args.config
     ));
     Ok(())
+}
+
+/// Changes only this folder, since the cluster has heard nothing of the replacement.
+async fn cancel_uncommitted(args: &Args, issuer: &Issuer) -> Result<()> {
+    let _lock = editor::lock(&args.config)?;
+    let mut file = ClusterFile::read(&args.config)?;
+    let (before, name) = (file.parse()?, args.node.as_str());
+    bundle::check(&before)?;
+    ensure!(
+        file.restore_keeper(name, before.version)?,
+        "this file has no uncommitted replacement of {name}, and a keeper's committed replacement \
+         is final; replace it again"
+    );
+    let (new, census) = (find_node(&before, name)?, Census::of_keepers(&before).await);
+    ensure!(
+        census.answer_of(Role::Keeper, &new.member()).is_none_or(|it| it.said.is_err()),
+        "the new {name} runs already, and has shut the old one out; run `blindlog apply`"
+    );
+    let cluster = file.save().context("nothing was changed")?;
+    issuer.issue(&cluster, &[name], pki::LIFETIME)?;
+    say(format!(
+        "{name} stays at {}. Destroy every copy of its replacement's bundle: a keeper that is \
+         started from one shuts the old one out. If one has been, replace {name} again.",
+        find_node(&cluster, name)?.address
+    ));
+    Ok(())
+}
+
+/// A keeper's generation may be in no commit, and a file may be of any age, so nobody can say which
+/// have been used. Counting seconds puts each replacement beyond all earlier ones, from any folder.
+fn generation_by_the_clock() -> Result<u32> {
+    let since = SystemTime::now().duration_since(UNIX_EPOCH + CLOCK_ORIGIN).unwrap_or_default();
+    Ok(u32::try_from(since.as_secs())?)
 }
 
 fn move_node(file: &mut ClusterFile, args: &Args, old: &Node, generation: u32) -> Result<()> {

@@ -5,10 +5,11 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use config::Cluster;
+use config::{Cluster, Node, Role};
 use serde::Serialize;
 use serde_json::{Value, json};
 
+use crate::admin::file::ClusterFile;
 use crate::commands::declare_lost;
 use crate::health::census::{Answer, Census};
 use crate::health::overview::Overview;
@@ -39,10 +40,37 @@ pub async fn run(args: Args) -> Result<()> {
     let cluster = Cluster::load(&args.config)?;
     let census = Census::take(&cluster).await;
     census.check_own_certificate()?;
+    if let Some(former) = without_silent_successors(&census) {
+        let census = Census::take(&former).await;
+        let has_returned = |it: &&Answer| {
+            let successor = cluster.node(&it.node.name).map(|it| it.generation);
+            it.generation().is_some_and(|running| Some(running) < successor)
+        };
+        let returned = Vec::from_iter(census.of_role(Role::Keeper).filter(has_returned));
+        for name in returned.iter().map(|it| &it.node.name) {
+            eprintln!(
+                "The old {name} runs, though this file replaces it. Start the new one, or run \
+                 `blindlog replace --node {name} --cancel`."
+            );
+        }
+        if !returned.is_empty() {
+            return show(&census, Some(FileState::Edited), args.json);
+        }
+    }
     let Some(committed) = census.last_committed().await else {
         return show(&census, None, args.json);
     };
     let (version, config) = (committed.version, args.config);
+    for keeper in census.of_role(Role::Keeper) {
+        let Node { name, generation, .. } = &keeper.node;
+        let known = committed.node(name).map(|it| it.generation).max(Some(*generation));
+        if keeper.generation() > known {
+            eprintln!(
+                "{name} has been replaced from another folder, and that is not committed yet; \
+                 run `blindlog apply` there."
+            );
+        }
+    }
     if version > cluster.version {
         // After `replace --old-is-dead`, only this file says where the new keepers are.
         let generation = |name| committed.node(name).map(|it| it.generation);
@@ -63,6 +91,17 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let file = if is_edited { FileState::Edited } else { FileState::Current };
     show(&census.against(&committed), Some(file), args.json)
+}
+
+/// The file as it was before those uncommitted replacements whose new keepers do not answer.
+fn without_silent_successors(census: &Census) -> Option<Cluster> {
+    let cluster = census.cluster;
+    let mut file = ClusterFile::new(cluster.text(), cluster.path().to_owned()).ok()?;
+    let mut has_any = false;
+    for keeper in census.of_role(Role::Keeper).filter(|it| it.is_listed && it.said.is_err()) {
+        has_any |= file.restore_keeper(&keeper.node.name, cluster.version).ok()?;
+    }
+    has_any.then(|| file.parse().ok())?
 }
 
 fn show(census: &Census, file: Option<FileState>, as_json: bool) -> Result<()> {

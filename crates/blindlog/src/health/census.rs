@@ -193,6 +193,11 @@ impl Answer {
         }
     }
 
+    /// The one that runs. A keeper's may be later than the file's.
+    pub fn generation(&self) -> Option<u32> {
+        self.said.as_ref().ok()?["generation"].as_u64()?.try_into().ok()
+    }
+
     pub fn about(&self, shard: ShardId) -> Option<&Value> {
         self.said.as_ref().ok()?["shards"].get(shard.to_string())
     }

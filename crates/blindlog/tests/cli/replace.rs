@@ -107,6 +107,76 @@ fn new_keepers_take_over_when_both_sites_are_lost() {
     assert_eq!(site.etcdctl("get patient/7").unwrap(), "patient/7\npenicillin\n");
 }
 
+const KEEPERS: [&str; 3] = ["keeper-a1", "keeper-a2", "keeper-b1"];
+
+#[test]
+fn a_keeper_whose_generation_is_in_no_commit_is_shut_out_by_a_replacement_from_another_folder() {
+    let site = Site::new();
+    let _dev = site.dev("");
+    let unaware = site.config();
+    site.signal(&KEEPERS, Signal::KILL);
+    for name in KEEPERS {
+        site.run(&format!("replace --node {name} --old-is-dead --timeout 100ms")).unwrap();
+    }
+    let [mut running, mut stopped, _third] = KEEPERS.map(|name| site.serve_bundle(name, name));
+    eventually("full health", || site.status()["failures_to_spare"] == 2);
+    stopped.stop(Signal::TERM);
+    // Generations count seconds, and the one that is stopped cannot be asked for its own.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+
+    let aware = site.config();
+    fs::write(site.path("cluster.toml"), unaware).unwrap();
+    for name in &KEEPERS[..2] {
+        site.run(&format!("replace --node {name}")).unwrap();
+    }
+    let generations = |text: &str| {
+        let cluster = Cluster::parse(text, "cluster.toml").unwrap();
+        KEEPERS.map(|name| cluster.node(name).unwrap().generation)
+    };
+    let (uncommitted, committed) = (generations(&aware), generations(&site.config()));
+    assert!((0..2).all(|at| committed[at] > uncommitted[at]), "{committed:?}, {uncommitted:?}");
+    running.stop(Signal::KILL);
+    let _successor = site.serve_bundle("keeper-a1", "successor");
+    site.await_state("keeper-a1", &["standby", "leader"]);
+
+    // The first folder's last step undoes neither.
+    fs::write(site.path("cluster.toml"), aware).unwrap();
+    site.run("fetch").unwrap();
+    site.status_without(&["keeper-a2"]);
+    assert_refused(site.run("replace --node keeper-b1 --cancel"), "runs already");
+    site.run("apply").unwrap();
+    assert_eq!(generations(&site.config()), [committed[0], committed[1], uncommitted[2]]);
+    assert_refused(site.run("replace --node keeper-b1 --cancel"), "is final");
+}
+
+#[test]
+fn keepers_that_return_before_their_successors_start_can_be_kept() {
+    let machines = Site::new();
+    let _dev = machines.dev("");
+    // The nodes of `dev` would take the new certificates from its folder.
+    let (site, mut copy) = (machines.successor(), std::process::Command::new("cp"));
+    copy.arg("-r").args(["cluster.toml", "pki"].map(|it| machines.path(it))).arg(site.path(""));
+    assert!(copy.status().unwrap().success());
+    let before = site.config();
+    machines.signal(&KEEPERS, Signal::STOP);
+    let address = format!("--address 127.0.0.1:{}", site.base_port + 30);
+    for (name, flags) in KEEPERS.into_iter().map(|it| (it, "")).chain([(KEEPERS[0], &*address)]) {
+        site.run(&format!("replace --node {name} {flags} --old-is-dead --timeout 100ms")).unwrap();
+    }
+    machines.signal(&KEEPERS, Signal::CONT);
+    eventually("status to find the old keepers", || site.status()["failures_to_spare"] == 2);
+
+    site.run("replace --node keeper-a2 --cancel").unwrap();
+    assert!(site.run("fetch").unwrap().contains("replace --node keeper-a1 --cancel"));
+    for name in ["keeper-a1", "keeper-b1"] {
+        site.run(&format!("replace --node {name} --cancel")).unwrap();
+    }
+    let nodes = |text: &str| Cluster::parse(text, "cluster.toml").unwrap().nodes().to_vec();
+    assert_eq!(nodes(&site.config()), nodes(&before));
+    site.run("apply").unwrap();
+    eventually("full health", || site.status()["failures_to_spare"] == 2);
+}
+
 #[test]
 fn a_share_that_left_a_provider_counts_until_its_slots_are_trimmed() {
     let site = Site::new();

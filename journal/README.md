@@ -218,6 +218,13 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - OP14, [rights-after-a-salvage](rights-after-a-salvage.md): `recover` gave withdrawn rights back. Fixed.
 - [a-lost-folder-after-a-renewal](a-lost-folder-after-a-renewal.md): a new administrator's folder issued only revoked certificates. Fixed.
 - [back-to-a-destroyed-key](back-to-a-destroyed-key.md): one `apply` dealt the log under a key that was only in memory. Fixed.
+- [a-successor-below-its-predecessor](a-successor-below-its-predecessor.md): `replace` gave a keeper a lower generation than one that was not committed. Fixed.
+- [no-way-back-from-old-is-dead](no-way-back-from-old-is-dead.md): old keepers that returned could be neither asked nor kept. Fixed.
+- [recover-between-two-site-keys](recover-between-two-site-keys.md): with shards under different keys, `recover` kept the first shard's. Fixed.
+- [a-site-key-changed-in-passing](a-site-key-changed-in-passing.md): `replace` and `rebalance` committed the file's site key without a warning. Fixed.
+- [a-new-key-missing-from-a-bundle](a-new-key-missing-from-a-bundle.md): `site-key change` did not finish the bundles when it was run again. Fixed.
+- [a-diary-in-each-shard](a-diary-in-each-shard.md): the example now refuses several shards. Fixed.
+- [restarts-after-a-failed-sync](restarts-after-a-failed-sync.md): it loses nothing, and the runbook now mentions it.
 - OP5, [a-move-that-could-not-be-cancelled](a-move-that-could-not-be-cancelled.md): a newcomer that never caught up never left. Fixed.
 - OP6, [draining-two-dead-keepers](draining-two-dead-keepers.md): a move waited for keepers that had no part in it. Fixed.
 - A8, [a-new-leader-and-slow-standbys](a-new-leader-and-slow-standbys.md): a leader on a lossy or late link was replaced only after 3.3 s. Fixed.

@@ -19,7 +19,7 @@ use config::Client;
 use etcd_proto::request_op::Request as Operation;
 use etcd_proto::{DeleteRangeRequest, PutRequest, TxnRequest, WatchCreateRequest};
 use keeper::Refusal;
-use keeper_server::{CONFIGURATION_SHARD, Host, await_configuration};
+use keeper_server::{Host, await_configuration};
 use net::Proof;
 use parking_lot::Mutex;
 use records::Request;
@@ -76,7 +76,7 @@ impl Gate {
         Self { host, refusals: Mutex::default() }
     }
 
-    /// A denial is final to a client. So it is given only under a version that is confirmed to be
+    /// A denial is final to a client. So it is given only under a version that some shard confirms as
     /// the latest, and without a leader the answer is that there is none.
     pub async fn check<'a>(
         &self,
@@ -149,7 +149,7 @@ impl Gate {
         if caller.proof.cert.is_revoked(identity.view().committed_or_file()) {
             return Ok(());
         }
-        self.host.confirm_configuration(CONFIGURATION_SHARD).await
+        self.host.confirm_rights().await
     }
 
     /// `None` until this keeper has heard of a committed configuration.

@@ -112,10 +112,12 @@ impl Watcher {
 
     /// Waits for news and sends some pages of it. Returns the watch's last response, if it has ended.
     async fn step(&mut self, source: Source<'_>) -> Result<Option<WatchResponse>, Status> {
-        if self.progress_requests.borrow_and_update().has_changed() {
-            self.progress_goal = Some(revision(&source.begin(&self.watch).await?));
-        }
+        // A request counts as seen only once it has a goal, since the shard may fail to give one.
         let mut requests = self.progress_requests.clone();
+        if requests.borrow_and_update().has_changed() {
+            self.progress_goal = Some(revision(&source.begin(&self.watch).await?));
+            self.progress_requests = requests.clone();
+        }
         let nudge = async { _ = requests.changed().await };
         let lull = source.wait(&self.watch, self.patience(), nudge).await?;
         self.watch.start_revision = self.watch.start_revision.max(lull.quiet_until + 1);

@@ -192,6 +192,11 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - W4, [watches-at-a-lone-keeper](watches-at-a-lone-keeper.md): a keeper that led one shard kept silent watches on the others. So did one that reached only its own zone.
 - [stale-hand-made-openings](stale-hand-made-openings.md): a change of format left the tests' forged openings behind. Fixed.
 - H3, [a-watch-on-a-stuck-shard](a-watch-on-a-stuck-shard.md): it kept a stock client from watching any other shard. Fixed.
+- W1, [a-python-watch-that-was-dead](a-python-watch-that-was-dead.md): it was refused or cancelled, and its client heard nothing. Fixed.
+- W1, [jetcd-skipped-its-backlog](jetcd-skipped-its-backlog.md): a watch lost events in a rolling restart. Fixed.
+- H3, [a-denial-that-needed-shard-0](a-denial-that-needed-shard-0.md): one denied watch silenced a client's watches on healthy shards. Fixed.
+- W3, [a-progress-request-in-an-outage](a-progress-request-in-an-outage.md): it was never answered. Fixed.
+- W2, [resumed-at-a-compacted-delete](resumed-at-a-compacted-delete.md): a restart ends a watch from now on as compacted. Open.
 - W2, [watchers-that-all-come-to-one-keeper](watchers-that-all-come-to-one-keeper.md): beyond 2,974 of one name, their watches ended for good. Fixed.
 - CL13, [redeal-and-a-short-history](redeal-and-a-short-history.md): a watch at a standby was cancelled though it kept up.
 - CL12, [raw-http2-and-tls](raw-http2-and-tls.md): raw frames held up other clients, and took a keeper to gigabytes. Fixed.

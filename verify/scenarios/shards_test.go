@@ -166,12 +166,14 @@ func awaitStep(t *trial.Trial, wanted func(before, now cluster.Membership) bool)
 // A stock client creates its watches one at a time, on one call.
 func TestAWatchOnAStuckShardHoldsUpNoOtherWatch(t *testing.T) {
 	tuning := map[string]any{"history_bytes": "64MiB"}
-	withShards(t, trial.Options{Shards: 2, Spares: true, PartitionDepth: 2, Tuning: tuning}, func(t *trial.Trial) {
-		drained := t.Spares.Except(t.Spares[5:8]...)
-		t.Must(t.Enlarge())
-		t.Must(t.AwaitHealthy())
-		sharded.Rebalance(t, drained)
-		sharded.WatchesBesideAStuckShard(t, t.Acceptors().Where(func(n *cluster.Node) bool { return 3 <= n.Share && n.Share <= 5 }))
+	withShards(t, trial.Options{Shards: 2, Spares: true, PartitionDepth: 2, Tuning: tuning}, func(r *trial.Trial) {
+		drained := r.Spares.Except(r.Spares[5:8]...)
+		r.Must(r.Enlarge())
+		r.Must(r.AwaitHealthy())
+		sharded.Rebalance(r, drained)
+		from := r.Acceptors().Where(func(n *cluster.Node) bool { return 3 <= n.Share && n.Share <= 5 })
+		sharded.WatchesBesideAStuckShard(r, from)
+		stuckShardSilencesNoWatch(t, r, from)
 	})
 }
 

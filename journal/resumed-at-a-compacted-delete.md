@@ -1,0 +1,20 @@
+# A restart ends a watch from now on as compacted, though it missed nothing (W2, open)
+
+**How it shows.** Delete any key, compact at that revision R, watch with no start revision, and restart the keeper. Go's client reports that the revision is compacted. By reading, expiry on an idle shard gets there without a Compact.
+etcd delivers the next put.
+
+**Who found it.** A tester of the clients.
+
+**Cause.** Go's client resumes such a watch at R, not R + 1, until it has had another response. jetcd does so too, and also after a progress response. A watch from R is refused once a delete has been swept from R
+(`first_revision` in `records/src/watch/mod.rs`). The keeper cannot tell this request from one that needs that delete, and no longer knows which key it was.
+
+**Why it is open.** These ways were weighed, and none was built. Each trades an error for something worse.
+
+- Start at R without the delete, as etcd 3.4 does. A watch that needs it then misses it in silence.
+- Keep the deletes of R until a later revision is swept. On a quiet shard, a deleted record's name would then outlast Compact and every pass, against S10.
+- Put R + 1 in the header of `created`. A program that resumes after that header would skip a revision.
+- Send a progress response that nobody asked for. It does not help jetcd, and Go's client hands it to programs that expect an event, with no fault at all.
+
+**What helps.** In Go, read first and watch from the revision after. Every client must in any case load again when it is told that its revision is compacted.
+
+**Test.** `TestAWatchFromNowIsResumedAtACompactedDelete`, which is expected to fail.

@@ -1,0 +1,155 @@
+// What the libraries of examples/clients need on the wire, if they are to miss no event in silence.
+
+package scenarios
+
+import (
+	"context"
+	"crypto/tls"
+	"os"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
+
+	"blindlog/verify/cluster"
+)
+
+const (
+	pythonAgent = "grpc-python/1.76.0 grpc-c/51.0.0 (linux; chttp2)"
+	javaAgent   = "grpc-java-netty/1.70.0"
+)
+
+// callAs opens a Watch call on a connection of its own, with a library's user agent.
+func callAs(t *testing.T, agent string, identity *tls.Config, keeper *cluster.Node) pb.Watch_WatchClient {
+	connection, err := grpc.NewClient(keeper.Client, grpc.WithUserAgent(agent), grpc.WithTransportCredentials(credentials.NewTLS(identity)))
+	must(t, err)
+	t.Cleanup(func() { connection.Close() })
+	ctx, cancel := context.WithTimeout(t.Context(), cluster.Patience)
+	t.Cleanup(cancel)
+	call, err := pb.NewWatchClient(connection).Watch(ctx)
+	must(t, err)
+	return call
+}
+
+func createWatch(call pb.Watch_WatchClient, watch *pb.WatchCreateRequest) (*pb.WatchResponse, error) {
+	_ = call.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: watch}}) // Recv has the error.
+	return call.Recv()
+}
+
+func prefixWatch(prefix string) *pb.WatchCreateRequest {
+	return &pb.WatchCreateRequest{Key: []byte(prefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix))}
+}
+
+// Python's etcd3 ignores a cancellation that has no compact_revision. It reports only the end of the call.
+func TestAPythonWatchThatCannotGoOnEndsItsCall(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{Shards: 2})
+	keeper, client, rogue := c.Keepers()[0], connect(t, c, c.Keepers()[0]), rogueEnrol(t, c, true, false)
+	identity, err := c.TLS("client")
+	must(t, err)
+	expect := func(what string, code codes.Code, text string, told *pb.WatchResponse, err error) {
+		if status.Code(err) != code || !strings.Contains(err.Error(), text) {
+			t.Errorf("%s was told %v, %v", what, told, err)
+		}
+	}
+	_, err = client.Put(patiently(t), "patient/7/name", "")
+	must(t, err)
+	told, err := createWatch(callAs(t, pythonAgent, identity, keeper), prefixWatch("patient/"))
+	expect("a watch over all shards", codes.FailedPrecondition, "the watch spans shards", told, err)
+	told, err = createWatch(callAs(t, pythonAgent, rogue, keeper), prefixWatch("patient/7/"))
+	expect("a watch without the right", codes.PermissionDenied, "permission denied", told, err)
+
+	// A cancellation that the client asked for, or that it understands, leaves the call open.
+	call := callAs(t, pythonAgent, identity, keeper)
+	told, err = createWatch(call, prefixWatch("patient/7/"))
+	must(t, err)
+	must(t, call.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: told.WatchId}}}))
+	_, err = call.Recv()
+	must(t, err)
+	_, err = createWatch(call, &pb.WatchCreateRequest{Key: []byte("patient/7/name"), StartRevision: -5})
+	must(t, err)
+	if told, err = call.Recv(); err != nil || told.CompactRevision == 0 {
+		t.Fatalf("a watch from before all history was told %v, %v", told, err)
+	}
+
+	_, err = createWatch(call, prefixWatch("patient/7/"))
+	must(t, err)
+	_, err = client.Put(patiently(t), "patient/7/notes/1", "")
+	must(t, err)
+	told, err = call.Recv()
+	expect("a watch that came to span shards", codes.FailedPrecondition, "the watch spans shards", told, err)
+
+	call = callAs(t, pythonAgent, rogue, keeper)
+	_, err = createWatch(call, &pb.WatchCreateRequest{Key: []byte(roguePrefix)})
+	must(t, err)
+	text, err := os.ReadFile(c.Config())
+	must(t, err)
+	must(t, os.WriteFile(c.Config(), regexp.MustCompile(`read = \[.r.\]`).ReplaceAll(text, []byte(`read = []`)), 0o644))
+	rogueCommand(t, c, "apply")
+	told, err = call.Recv()
+	expect("a watch that lost its right", codes.PermissionDenied, "permission denied", told, err)
+}
+
+// jetcd resumes from the revision in `created`, if that is later than its start. The call may end right after it.
+func TestAJavaWatchThatIsResumedAfterCreatedSkipsNothing(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	client := connect(t, c, c.Keepers()[0])
+	identity, err := c.TLS("client")
+	must(t, err)
+	first, err := client.Put(patiently(t), "drug", "stop")
+	must(t, err)
+	last, err := client.Put(patiently(t), "drug", "later")
+	must(t, err)
+	watch := &pb.WatchCreateRequest{Key: []byte("drug"), StartRevision: first.Header.Revision}
+	var call pb.Watch_WatchClient
+	for _, keeper := range c.Keepers() {
+		call = callAs(t, javaAgent, identity, keeper)
+		created, err := createWatch(call, watch)
+		must(t, err)
+		watch.StartRevision = max(watch.StartRevision, created.Header.Revision)
+	}
+	if told, err := call.Recv(); err != nil || told.Events[0].Kv.ModRevision != first.Header.Revision {
+		t.Errorf("a watch from %d was resumed at %d, and told %v, %v", first.Header.Revision, watch.StartRevision, told, err)
+	}
+	for _, watch.StartRevision = range []int64{0, last.Header.Revision + 5} {
+		if told, err := createWatch(call, watch); err != nil || told.Header.Revision != last.Header.Revision {
+			t.Errorf("a watch from %d, which has no backlog, was told %v, %v", watch.StartRevision, told, err)
+		}
+	}
+}
+
+// Go's client resumes a watch from now on at the revision in `created`, not after it.
+func TestAWatchFromNowIsResumedAtACompactedDelete(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	keeper := c.Keepers()[2]
+	client := connect(t, c, keeper)
+	_, err := client.Put(patiently(t), "other", "")
+	must(t, err)
+	deleted, err := client.Delete(patiently(t), "other")
+	must(t, err)
+	_, err = client.Compact(patiently(t), deleted.Header.Revision)
+	must(t, err)
+	time.Sleep(time.Second) // for the sweep
+	events := client.Watch(patiently(t), "alert")
+	must(t, keeper.Stop(syscall.SIGTERM))
+	must(t, cluster.Nodes{keeper}.Start())
+	must(t, c.AwaitHealthy())
+	_, err = connect(t, c, keeper).Put(patiently(t), "alert", "")
+	must(t, err)
+	for told := range events {
+		if must(t, told.Err()); len(told.Events) > 0 {
+			return
+		}
+	}
+	t.Error("the watch ended without its event")
+}

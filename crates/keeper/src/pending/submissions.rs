@@ -20,12 +20,17 @@ pub(super) struct Submissions {
     taken_bytes: f64,
     faded_at: Duration,
     overloaded_until: Duration,
+    /// When a write was last taken, or nothing was under way.
+    moved_at: Duration,
 }
 
 impl Submissions {
     pub fn fade(&mut self, tuning: &Tuning, now: Duration) {
         let elapsed = now - std::mem::replace(&mut self.faded_at, now);
         self.taken_bytes /= 1.0 + elapsed.div_duration_f64(tuning.request_timeout / 16);
+        if self.under_way.total() == 0 {
+            self.moved_at = now;
+        }
     }
 
     /// A write has been refused because the leader is offered more than it takes.
@@ -50,8 +55,10 @@ impl Submissions {
     }
 
     /// One large write can be more than the window, and than all that may wait beside it.
-    pub fn is_overfull_for(&self, client: ClientId) -> bool {
-        self.under_way.has_no_part_for(client, 2 * self.window_bytes())
+    /// If it is only just on its way, that is no sign of overload.
+    pub fn is_overfull_for(&self, client: ClientId, tuning: &Tuning) -> bool {
+        self.faded_at - self.moved_at > tuning.request_timeout / 16
+            && self.under_way.has_no_part_for(client, 2 * self.window_bytes())
     }
 
     pub fn add(&mut self, client: ClientId, bytes: usize) {
@@ -61,6 +68,9 @@ impl Submissions {
     /// A write that `was_taken` shows the rate. One that was refused or given up does not.
     pub fn remove(&mut self, client: ClientId, bytes: usize, was_taken: bool) {
         self.under_way.remove(client, bytes);
-        self.taken_bytes += if was_taken { bytes as f64 } else { 0.0 };
+        if was_taken {
+            self.taken_bytes += bytes as f64;
+            self.moved_at = self.faded_at;
+        }
     }
 }

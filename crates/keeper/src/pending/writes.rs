@@ -25,6 +25,7 @@ use crate::log::Log;
 use crate::messages::{MESSAGE_BYTES, Message, Outcome, Refusal, RequestId, Write, fill};
 use crate::outbox::{Outbox, Output};
 use crate::settings::Settings;
+use crate::timed_window::BYTES_MIN;
 
 /// How many times what a leader holds may wait for one. By default that is 512 MiB, or a second
 /// and a half of Larkspur's peak.
@@ -102,7 +103,8 @@ impl Writes {
         if submissions.is_overloaded()
             && now > self.latest.absent_at + settings.tuning.request_timeout / 4
             && (self.unsent.is_full_for(client, submissions.window_bytes())
-                || submissions.is_overfull_for(client))
+                || command.len() > BYTES_MIN
+                    && submissions.is_overfull_for(client, &settings.tuning))
         {
             submissions.note_overload(&settings.tuning, now);
             return out.push(Output::Wrote(request_id, Err(Refusal::Busy)));

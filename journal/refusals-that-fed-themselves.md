@@ -1,0 +1,11 @@
+# After a fault of three seconds, small puts were refused for good (A5)
+
+**How it showed.** A standby got 100 small puts and one of 1 MiB each second. After its link had been capped for 3 s, it refused about one small put a second for as long as the load lasted.
+
+**Who found it.** A tester of [the fix for SL3](large-writes-on-slow-links.md), which had caused it.
+
+**Cause.** Under overload, one large write on its way to the leader counted as too much, and each refusal on that ground renewed the overload.
+
+**Fix.** That ground refuses only large writes, and only once the leader has taken nothing for a sixteenth of `request_timeout`.
+
+**Test.** `TestRefusalsEndWithTheirCause`. **Cost.** Under real overload, a few more large writes wait before they are refused.

@@ -132,6 +132,8 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - L7, [a-passing-shortage](a-passing-shortage.md): a moment without an acceptor that has room erased all history. Fixed.
 - L6, [sorted-over-shards](sorted-over-shards.md): a range over shards with a sort target and no order differed from etcd's. Fixed.
 - [the-example-on-a-full-disk](the-example-on-a-full-disk.md): the `appointments` example wrote past its quota. Fixed.
+- A5, [refusals-that-fed-themselves](refusals-that-fed-themselves.md): after the fix of SL3, small puts were refused for good. Fixed.
+- L10, [an-import-in-an-outage](an-import-in-an-outage.md): after the fix of A15, large puts went unanswered in an outage. Fixed.
 - L7, [dated-by-a-wrong-clock](dated-by-a-wrong-clock.md): what was written while the clock was behind expired early. Fixed.
 - OP12, [secrets-left-in-bundles-and-open-folders](secrets-left-in-bundles-and-open-folders.md): bundles kept the keepers' keys, and `recover` left its folder open. Fixed.
 - K21, [declaring-lost-beside-a-known-liar](declaring-lost-beside-a-known-liar.md): `declare-lost` was taken beside a known liar. Fixed.

@@ -3,13 +3,16 @@
 //! Further on, a write that waits for a quarter of `request_timeout` is refused. An import would put
 //! more than that there at once, before any delay could show. So it gets room for what was lately
 //! answered and a little more, which doubles with each round trip. The rest waits here.
+//! In an outage nothing is answered, so after any other failure all are let in, until one succeeds.
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
+use tonic::Status;
 
+use crate::errors;
 use crate::quota::SMALL_BYTES_MAX;
 
 const BYTES_AT_FIRST: usize = 2 << 20;
@@ -30,22 +33,32 @@ struct Load {
     /// It fades with time.
     answered_bytes: f64,
     faded_at: Option<Instant>,
+    is_failing: bool,
 }
 
 struct Inside<'a>(&'a SlowStart, usize);
 
 impl SlowStart {
     /// Runs `write`, whose request is `bytes` long, once there is room.
-    pub async fn pass<T, E>(
+    pub async fn pass<T>(
         &self,
         bytes: usize,
-        write: impl Future<Output = Result<T, E>>,
-    ) -> Result<T, E> {
+        write: impl Future<Output = Result<T, Status>>,
+    ) -> Result<T, Status> {
         if bytes <= SMALL_BYTES_MAX {
             return write.await;
         }
         let _inside = Box::pin(self.enter(bytes)).await;
-        write.await.inspect(|_| *self.load.lock().fade() += bytes as f64)
+        let outcome = write.await;
+        let mut load = self.load.lock();
+        match &outcome {
+            Ok(_) => {
+                *load.fade() += bytes as f64;
+                load.is_failing = false;
+            }
+            Err(error) => load.is_failing |= !errors::is_busy(error),
+        }
+        outcome
     }
 
     async fn enter(&self, bytes: usize) -> Inside<'_> {
@@ -60,7 +73,7 @@ impl SlowStart {
 impl Load {
     fn admit(&mut self, bytes: usize) -> bool {
         let room = BYTES_AT_FIRST + *self.fade() as usize;
-        let has_room = self.bytes < room;
+        let has_room = self.bytes < room || self.is_failing;
         self.bytes += if has_room { bytes } else { 0 };
         has_room
     }
@@ -100,7 +113,7 @@ mod tests {
             let entered = Instant::now();
             busy_until.set(busy_until.get().max(entered) + each);
             sleep_until(busy_until.get() + 25 * MS).await;
-            Ok::<_, ()>(entered.elapsed())
+            Ok(entered.elapsed())
         };
         let times = join_all((0..100).map(|_| slow_start.pass(1 << 20, write()))).await;
         (times.into_iter().flatten().max().unwrap(), began.elapsed())

@@ -1,0 +1,83 @@
+package scenarios
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"blindlog/verify/cluster"
+)
+
+// A standby gets 100 small puts and one of 1 MiB each second. Its link is capped for three seconds.
+func TestRefusalsEndWithTheirCause(t *testing.T) {
+	t.Parallel()
+	const capAt, liftAt, calmAt, endAt = 2 * time.Second, 5 * time.Second, 10 * time.Second, 18 * time.Second
+	c := cluster.ForTest(t, cluster.Options{WAN: true})
+	leader, err := c.Leader()
+	if err != nil {
+		t.Fatal(err)
+	}
+	standby := c.Keepers().Except(leader)[1:]
+	small, large := servedClient(t, c, standby[0]), servedClient(t, c, standby[0])
+	time.AfterFunc(capAt, func() { standby.Shape(cluster.Uplink{BytesPerSecond: 400 << 10}) })
+	time.AfterFunc(liftAt, func() { standby.Shape(cluster.Uplink{}) })
+
+	var puts sync.WaitGroup
+	var refused atomic.Int64
+	smallValue, largeValue, began := thinValue(1000), thinValue(1<<20), time.Now()
+	for i := 0; time.Since(began) < endAt; i++ {
+		time.Sleep(time.Until(began.Add(time.Duration(i) * 10 * time.Millisecond)))
+		client, value, isCalm := small, smallValue, time.Since(began) > calmAt
+		if i%100 == 0 {
+			client, value = large, largeValue
+		}
+		puts.Go(func() {
+			if err := thinPut(client, fmt.Sprint("k", i), value); isCalm && errors.Is(err, rpctypes.ErrTooManyRequests) {
+				refused.Add(1)
+			}
+		})
+	}
+	puts.Wait()
+	if refused.Load() > 0 {
+		t.Errorf("%d puts were refused over 5 s after the cap was lifted", refused.Load())
+	}
+}
+
+func TestAnImportAtAKeeperThatIsCutOffIsAnswered(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	client := servedClient(t, c, c.Keepers()[0])
+	c.Isolate(c.Keepers()[:1])
+	ctx, cancel := context.WithTimeout(context.Background(), 25*time.Second)
+	defer cancel()
+	var puts sync.WaitGroup
+	value := thinValue(1 << 20)
+	for i := range 100 {
+		puts.Go(func() { _, _ = client.Put(ctx, fmt.Sprint("k", i), value) })
+	}
+	puts.Wait()
+	if ctx.Err() != nil {
+		t.Error("some puts had no answer after five times request_timeout")
+	}
+}
+
+func servedClient(t *testing.T, c *cluster.Cluster, keeper *cluster.Node) *clientv3.Client {
+	client, err := c.Client(keeper)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { client.Close() })
+	for began := time.Now(); thinPut(client, "first", "") != nil; time.Sleep(100 * time.Millisecond) {
+		if time.Since(began) > cluster.Patience {
+			t.Fatalf("%v saves nothing", keeper)
+		}
+	}
+	return client
+}

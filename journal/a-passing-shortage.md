@@ -15,3 +15,9 @@ The mutants are `any-shortage-costs-history` and `wait-for-room-for-ever`.
 
 **Cost.** If disks fill while a machine is down, deleting records may make room only after that minute, or after a Compact. An outage of over a minute beside low disks still costs the history,
 as the runbook says: without that, no delete would let puts resume.
+
+## The minute came again and again
+
+A tester of this fix had one machine down while history filled the disks. Puts then stopped for a minute each time that they filled: 163 to 479 were saved in 170 s, where 1,835 were before.
+A leader that has dropped history within the last hour now drops it again at once. The story goes on to show that, and the mutant is `wait-for-room-each-time`.
+The minute is counted by each leader anew, so while leaders change more often than that, only a Compact drops history.

@@ -74,6 +74,18 @@ fn history_is_dropped_only_once_an_acceptor_with_room_has_been_away_for_a_minute
     assert!(!story.has_record(saved - 1), "the history is gone");
     story.wait(40_000 * MS);
     story.require_puts_to_resume(saved - 1);
+
+    // Overwriting fills the disks again, with nothing but history.
+    let mut saved_at = story.world.cx.now;
+    for _ in 0..600 {
+        let before = story.world.cx.oracle.history.latest().revision_of(0);
+        story.send(Operation::Put { key: 0, bytes: RECORD_BYTES });
+        story.wait(50 * MS);
+        if story.world.cx.oracle.history.latest().revision_of(0) > before {
+            saved_at = story.world.cx.now;
+        }
+        assert!(story.world.cx.now - saved_at < 10_000 * MS, "puts wait for another minute");
+    }
 }
 
 #[test]

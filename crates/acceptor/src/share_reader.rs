@@ -63,9 +63,13 @@ pub(crate) struct Space {
 impl Space {
     /// `total` is that of all shards on the disk.
     pub fn new(reserve_bytes: u64, quota: Option<u64>, free_bytes: u64, total: Claim) -> Self {
-        let size_bytes = quota.unwrap_or(u64::MAX).saturating_add(reserve_bytes);
-        let free_bytes = free_bytes.min(size_bytes.saturating_sub(total.used_bytes));
-        let spare_bytes = free_bytes.saturating_sub(total.owed_bytes);
+        let free_under = |quota: u64| {
+            free_bytes.min(quota.saturating_add(reserve_bytes).saturating_sub(total.used_bytes))
+        };
+        let quota = quota.unwrap_or(u64::MAX);
+        let spare_bytes = free_under(quota).saturating_sub(total.owed_bytes);
+        // A quota below what was already stored must leave the reserve, or nothing could be deleted.
+        let free_bytes = free_under(quota.max(total.opened_bytes));
         Self {
             is_low: spare_bytes < reserve_bytes,
             room: paxos::Room {

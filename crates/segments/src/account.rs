@@ -17,6 +17,8 @@ pub struct Claim {
     pub used_bytes: u64,
     /// Free space that must be left alone, because cleaning will need it.
     pub owed_bytes: u64,
+    /// The sum of those two when an acceptor opened the log, perhaps under a larger quota.
+    pub opened_bytes: u64,
 }
 
 impl Account {
@@ -30,6 +32,7 @@ impl Account {
         self.0.lock().values().fold(Claim::default(), |sum, claim| Claim {
             used_bytes: sum.used_bytes + claim.used_bytes,
             owed_bytes: sum.owed_bytes + claim.owed_bytes,
+            opened_bytes: sum.opened_bytes + claim.opened_bytes,
         })
     }
 }

@@ -285,7 +285,8 @@ impl Maintainer {
         let unsaved_bytes = state.recent.bytes() + state.saving.bytes();
         let owed_bytes =
             state.checkpoint.size().owed_bytes(state.mark.totals.live_bytes, unsaved_bytes);
-        let claim = Claim { used_bytes: shared.entries.bytes_on_disk(), owed_bytes };
+        let claim =
+            Claim { used_bytes: shared.entries.bytes_on_disk(), owed_bytes, ..Claim::default() };
         let total = shared.options.account.post(shared.options.shard.0, claim);
         *shared.space.lock() = Space::new(&shared.options, self.disk.free_bytes()?, total);
         Ok(())

@@ -64,7 +64,7 @@ impl Space {
     /// `total` is that of all shards on the disk.
     pub fn new(options: &Options, free_bytes: u64, total: Claim) -> Self {
         let Options { reserve_bytes: reserve, quota_bytes, value_file_bytes, .. } = *options;
-        let Claim { used_bytes: used, owed_bytes: owed } = total;
+        let Claim { used_bytes: used, owed_bytes: owed, .. } = total;
         let quota = quota_bytes.unwrap_or(u64::MAX);
         Self {
             ample_bytes: ample_bytes(reserve, quota, value_file_bytes, free_bytes, total),
@@ -87,7 +87,7 @@ pub fn room_to_join_bytes(folder: &Path, tuning: &Tuning, account: &Account) -> 
 }
 
 fn ample_bytes(reserve: u64, quota: u64, file_bytes: u64, free_bytes: u64, total: Claim) -> u64 {
-    let Claim { used_bytes: used, owed_bytes: owed } = total;
+    let Claim { used_bytes: used, owed_bytes: owed, .. } = total;
     // Equal disks differ by what each has yet to trim, which is a few files.
     let margin = |of: u64| (file_bytes * 4).clamp(of / 4, of / 2);
     let on_disk = free_bytes.saturating_sub(reserve + owed + margin(reserve + owed));
@@ -114,7 +114,7 @@ mod tests {
     #[test]
     fn a_shard_leaves_alone_what_its_neighbours_are_owed() {
         let options = Options::new(Default::default(), Default::default(), &Default::default());
-        let claim = Claim { used_bytes: 0, owed_bytes: GIB };
+        let claim = Claim { owed_bytes: GIB, ..Claim::default() };
         let space = |shard: u8| Space::new(&options, 2 * GIB, options.account.post(shard, claim));
         assert!(!space(0).is_low);
         assert!(space(1).is_low && space(0).room.is_critical);

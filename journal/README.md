@@ -238,6 +238,9 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - [one-slow-sync-at-the-heir](one-slow-sync-at-the-heir.md): it delayed the replacement of a leader with a slow disk. Fixed.
 - PC5, [the-backlog-of-a-cut](the-backlog-of-a-cut.md): the usual latency took 3 to 8 s to return after a partition or a cap. Partly open.
 - PC5, [clients-held-to-an-old-cap](clients-held-to-an-old-cap.md): a keeper answered clients at the rate of a cap that was over. Fixed.
+- A17, [a-quota-below-what-is-stored](a-quota-below-what-is-stored.md): it stopped reads and deletes. Fixed.
+- A17, [a-full-leader-and-an-heir-as-full](a-full-leader-and-an-heir-as-full.md): a leader that served reads gave way to one that could not. Fixed.
+- A17, [reads-on-disks-that-others-filled](reads-on-disks-that-others-filled.md): a restart then stopped reads. Partly open.
 
 How the fixes were checked:
 

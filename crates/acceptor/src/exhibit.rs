@@ -62,6 +62,7 @@ pub fn holds_fragments_of(seat: Seat, name: &str, start: &[u8]) -> bool {
 pub fn is_own_file(path: &Path) -> bool {
     hard_state_file::NAMES.iter().any(|name| path.ends_with(name))
         || path.ends_with(net::DIRECTORY_FILE)
+        || path.ends_with(segments::BALLAST_FILE)
         || path.extension().is_some_and(|it| it == "segment" || it == "values" || it == "spare")
 }
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use paxos::acceptor::{DiskHealth, Read, Seat};
 use paxos::messages::{Accept, Fetched, Fragments};
-use paxos::{Address, Chain, Fragment, PageSize, Reply, Request, Session, Share, Slot};
+use paxos::{Acceptor, Address, Chain, Fragment, PageSize, Reply, Request, Session, Share, Slot};
 use rangemap::RangeSet;
 use segments::{Claim, Found, Reader};
 use values::Values;
@@ -29,6 +29,10 @@ const SHARE_OVERHEAD_BYTES: u64 = 256;
 
 /// With less room than a leader may have in flight, some of its shares may be turned away.
 const FULL_ROOM_BYTES: u64 = 32 << 20;
+
+/// Disks that fill together stop within a moment of each other. An acceptor that is further behind
+/// is one that the log went on without, and it keeps its last room for compaction.
+const NEAR_SLOTS: u64 = 64;
 
 #[derive(Clone)]
 pub struct ShareReader {
@@ -58,6 +62,8 @@ pub(crate) struct Space {
     pub room_bytes: u64,
     /// The same for a shard that is only joining. It must not make the disk low for the others.
     pub learner_room_bytes: u64,
+    /// All that the real disk could take, for shares that reads wait for.
+    pub last_bytes: u64,
 }
 
 impl Space {
@@ -78,6 +84,7 @@ impl Space {
             },
             room_bytes: free_bytes.saturating_sub(reserve_bytes / 8),
             learner_room_bytes: spare_bytes.saturating_sub(reserve_bytes + reserve_bytes / 4),
+            last_bytes: 0,
         }
     }
 }
@@ -195,8 +202,17 @@ impl ShareReader {
     /// Takes the shares out of a request if they would not fit after `queued_bytes` more. To be
     /// called before the acceptor sees it: a write that failed later would stop the node, whereas
     /// this way it goes on taking promises, and the trim points that free its disk.
-    pub fn shed_shares_if_full(&self, request: &mut Request, queued_bytes: u64) {
-        let room_bytes = self.state.lock().room_bytes().saturating_sub(queued_bytes);
+    pub fn shed_shares_if_full(&self, request: &mut Request, rules: &Acceptor, queued_bytes: u64) {
+        let state = self.state.lock();
+        // Half, so that other shards and the next leader find some too.
+        let last_bytes = match request {
+            Request::Accept(_, it) if !state.is_learner && may_hold_up_reads(it, rules) => {
+                state.space.last_bytes / 2
+            }
+            _ => 0,
+        };
+        let room_bytes = state.room_bytes().max(last_bytes).saturating_sub(queued_bytes);
+        drop(state);
         match request {
             Request::Accept(_, Accept { shares, .. }) | Request::Repair(_, shares)
                 if stored_bytes(shares) > room_bytes =>
@@ -328,6 +344,16 @@ impl State {
             }
         }
     }
+}
+
+/// A term answers no read until its first slot has committed, which follows those that it recovered.
+/// And an acceptor that has restarted confirms none until it has caught up.
+fn may_hold_up_reads(accept: &Accept, rules: &Acceptor) -> bool {
+    let hard_state = rules.hard_state();
+    let first_new = hard_state.opening.unverified().recovered.end();
+    let opens_term = accept.shares.last().is_some_and(|share| share.tag.slot <= first_new);
+    let is_near = accept.watermarks.unverified().committed - hard_state.end <= NEAR_SLOTS;
+    (opens_term || !rules.is_proven()) && is_near
 }
 
 fn fragment((address, body): (Address, Bytes)) -> Fragment {

@@ -65,7 +65,8 @@ pub async fn start<M: StateMachine>(
         membership::Configuration::check_size_of_first(&cluster)
             .with_context(|| cluster.path().display().to_string())?;
     }
-    let account = store::Account::default();
+    let reserve_bytes = cluster.tuning_of(identity.node()).reserve_bytes;
+    let account = store::Account::with_ballast(&cluster.data_dir(name), reserve_bytes);
     let host = Host(Arc::new(Shared {
         account: account.clone(),
         shards: RwLock::default(),

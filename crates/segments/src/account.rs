@@ -7,9 +7,14 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
+use crate::Ballast;
+
 /// Clones share it.
 #[derive(Clone, Debug, Default)]
-pub struct Account(Arc<Mutex<BTreeMap<u64, Claim>>>);
+pub struct Account {
+    claims: Arc<Mutex<BTreeMap<u64, Claim>>>,
+    ballast: Arc<Ballast>,
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Claim {
@@ -22,14 +27,23 @@ pub struct Claim {
 }
 
 impl Account {
+    /// For the node whose folder this is. The default has no ballast.
+    pub fn with_ballast(folder: &Path, reserve_bytes: u64) -> Self {
+        Self { claims: Arc::default(), ballast: Ballast::find(folder, reserve_bytes).into() }
+    }
+
+    pub fn ballast(&self) -> &Ballast {
+        &self.ballast
+    }
+
     /// Replaces the claim of one log, and returns the total.
     pub fn post(&self, log: impl Into<u64>, claim: Claim) -> Claim {
-        self.0.lock().insert(log.into(), claim);
+        self.claims.lock().insert(log.into(), claim);
         self.total()
     }
 
     pub fn total(&self) -> Claim {
-        self.0.lock().values().fold(Claim::default(), |sum, claim| Claim {
+        self.claims.lock().values().fold(Claim::default(), |sum, claim| Claim {
             used_bytes: sum.used_bytes + claim.used_bytes,
             owed_bytes: sum.owed_bytes + claim.owed_bytes,
             opened_bytes: sum.opened_bytes + claim.opened_bytes,

@@ -41,6 +41,7 @@
 //! [`Log::repair`] replaces whatever is damaged.
 
 mod account;
+mod ballast;
 mod bookmark;
 mod carve;
 mod catalog;
@@ -61,6 +62,7 @@ use std::io;
 use std::ops::Range;
 
 pub use account::{Account, Claim, free_bytes};
+pub use ballast::{BALLAST_FILE, Ballast};
 pub use bookmark::{Bookmark, Unscrubbed};
 pub use carve::{Piece, PieceKind, carve};
 #[cfg(feature = "sim")]

@@ -41,7 +41,7 @@ impl Flusher {
         let result = log.as_mut().ok_or(Error::Replaced).and_then(|log| {
             let goal = self.shared.entries.end();
             loop {
-                if !step_fits(&self.shared, &*self.disk)? {
+                if !find_room(&self.shared, &*self.disk)? {
                     self.shared.awaits_space.store(true, Ordering::Relaxed);
                     return Ok(());
                 }
@@ -62,12 +62,25 @@ fn step_bytes(shared: &Shared) -> usize {
     (shared.options.value_file_bytes as usize / 4).max(STEP_BYTES_MIN)
 }
 
-/// With a margin for padding, and for whoever else is writing.
-fn step_fits(shared: &Shared, disk: &dyn Disk) -> Result<bool> {
+/// Whether the next step fits, with a margin for padding and for whoever else is writing. It draws
+/// on the ballast only if all that waits then fits: a part would let no leader serve.
+fn find_room(shared: &Shared, disk: &dyn Disk) -> Result<bool> {
     let (entries, free_bytes) = (&shared.entries, disk.free_bytes()?);
-    let fits =
-        |bytes| bytes == 0 || free_bytes >= bytes + bytes / 4 + 8 * disk.block_bytes() as u64;
-    Ok(fits(entries.unwritten_bytes()) || fits(entries.next_write_bytes(step_bytes(shared))))
+    let needed = |bytes| match bytes {
+        0 => 0,
+        _ => bytes + bytes / 4 + 8 * disk.block_bytes() as u64,
+    };
+    let all_bytes = needed(entries.unwritten_bytes());
+    if free_bytes >= all_bytes || free_bytes >= needed(entries.next_write_bytes(step_bytes(shared)))
+    {
+        return Ok(true);
+    }
+    let ballast = shared.options.account.ballast();
+    let fits = free_bytes + ballast.bytes() >= all_bytes;
+    if fits {
+        ballast.make_room(all_bytes, free_bytes);
+    }
+    Ok(fits)
 }
 
 fn write_step(shared: &Shared, log: &mut Log, values: &mut values::Appender) -> Result<()> {

@@ -288,7 +288,9 @@ impl Maintainer {
         let claim =
             Claim { used_bytes: shared.entries.bytes_on_disk(), owed_bytes, ..Claim::default() };
         let total = shared.options.account.post(shared.options.shard.0, claim);
-        *shared.space.lock() = Space::new(&shared.options, self.disk.free_bytes()?, total);
+        let free_bytes = self.disk.free_bytes()?;
+        shared.options.account.ballast().refill(free_bytes);
+        *shared.space.lock() = Space::new(&shared.options, free_bytes, total);
         Ok(())
     }
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use config::Tuning;
 use paxos::{AcceptorId, KeeperId, Sharing};
+use segments::Disk;
 
 use super::Story;
 use super::scripts::{MS, calm};
@@ -194,6 +195,49 @@ fn a_standby_that_cannot_write_what_it_has_taken_is_unfit() {
     story.world.keepers[standby].machine.disk.set_capacity(1 << 20);
     story.wait(3000 * MS);
     assert!(!is_unfit(&story));
+}
+
+/// The entry that it cannot write makes its disk seem slow, and the others have none to write.
+#[test]
+fn a_full_leader_does_not_give_way_to_a_keeper_that_is_as_full() {
+    let mut story = with_small_disks(Small::Keepers, Sharing::Ssms, 100, RESERVE_BYTES, QUICK_PASS);
+    let (leader, ballot) = (story.leader(), story.last_ballot());
+    let own = usize::from(leader.0);
+    (1..3).for_each(|it| story.world.keepers[(own + it) % 3].machine.disk.set_capacity(0));
+    story.wait(200 * MS);
+    story.send(Operation::Put { key: 1, bytes: RECORD_BYTES });
+    story.world.keepers[own].machine.disk.set_capacity(0);
+    story.wait(1000 * MS);
+    assert!(story.world.keepers[own].usage().is_some_and(|it| it.unwritten_bytes > 0));
+    story.wait(20_000 * MS);
+    assert_eq!((story.last_ballot(), story.is_served()), (ballot, true));
+    let heir = (own + 1) % 3;
+    story.world.keepers[heir].machine.disk.set_capacity(1 << 20);
+    story.require_puts_to_resume(2);
+}
+
+/// They are left less than an eighth of their reserve, just as a put is on its way.
+#[test]
+fn acceptors_give_their_last_room_to_a_new_leader_and_to_a_restart() {
+    let mut story =
+        with_small_disks(Small::Acceptors, Sharing::Ssms, 100, RESERVE_BYTES, QUICK_PASS);
+    for host in &story.world.acceptors {
+        let disk = &host.machine.disk;
+        let used_bytes: u64 = disk.list().unwrap().iter().map(|(_, bytes)| bytes).sum();
+        disk.set_capacity(used_bytes + RESERVE_BYTES / 10);
+    }
+    for key in 1..3 {
+        story.send(Operation::Put { key, bytes: RECORD_BYTES });
+        story.wait(2 * MS);
+    }
+    story.wait(1000 * MS);
+    for id in 1..=3 {
+        story.world.kill(Node::Acceptor(AcceptorId(id)));
+        story.world.start(Node::Acceptor(AcceptorId(id)));
+    }
+    story.wait(2000 * MS);
+    assert!(story.is_served());
+    story.require_reads_after_a_failover();
 }
 
 /// Of a hundred records, so many are `trimmed`. Then every keeper gets an empty disk of the given

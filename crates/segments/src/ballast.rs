@@ -1,0 +1,110 @@
+//! The [`Ballast`] is a file that holds a little of a node's disk, against whoever else may fill it.
+//!
+//! No read is answered until a new leader has stored a slot, or a restarted acceptor has caught up.
+//! On a full disk the node gives up as much of the ballast as such a write needs, just before it.
+//!
+//! Its blocks lie beyond its end, so a copy of the folder does not carry them. It holds no data, and
+//! a failure here leaves the node as it would be without one.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use rustix::fs::FallocateFlags;
+
+pub const BALLAST_FILE: &str = "ballast";
+
+/// Twice the largest record, or the slots of a hundred leaders.
+const BYTES_MAX: u64 = 4 << 20;
+/// It is taken out of the reserve, so it must be a small part of that.
+const RESERVE_DIVISOR: u64 = 16;
+
+/// The default holds nothing, and has no file.
+#[derive(Debug, Default)]
+pub struct Ballast {
+    /// Locked while the file changes.
+    path: Mutex<PathBuf>,
+    reserve_bytes: u64,
+    wanted_bytes: AtomicU64,
+    held_bytes: AtomicU64,
+}
+
+impl Ballast {
+    /// Finds what an earlier run left in `folder`, and changes nothing.
+    pub fn find(folder: &Path, reserve_bytes: u64) -> Self {
+        let path = folder.join(BALLAST_FILE);
+        Self {
+            reserve_bytes,
+            wanted_bytes: BYTES_MAX.min(reserve_bytes / RESERVE_DIVISOR).into(),
+            held_bytes: path.metadata().map_or(0, |it| it.blocks() * 512).into(),
+            path: path.into(),
+        }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.held_bytes.load(Relaxed)
+    }
+
+    /// Gives up what a disk with `free_bytes` lacks for a write of `needed_bytes`, or all that it has.
+    pub fn make_room(&self, needed_bytes: u64, free_bytes: u64) {
+        if needed_bytes <= free_bytes || self.bytes() == 0 {
+            return;
+        }
+        let path = self.path.lock();
+        let kept_bytes = self.bytes().saturating_sub(needed_bytes - free_bytes);
+        // Only a file that gets shorter is sure to lose blocks.
+        let shorten = |file: File| file.set_len(self.bytes()).and(file.set_len(kept_bytes));
+        self.held_bytes.store(open(&path).and_then(shorten).map_or(0, |()| kept_bytes), Relaxed);
+    }
+
+    /// Takes its room again, once half of the reserve is free.
+    pub fn refill(&self, free_bytes: u64) {
+        let wanted_bytes = self.wanted_bytes.load(Relaxed);
+        if self.bytes() >= wanted_bytes || free_bytes < self.reserve_bytes / 2 {
+            return;
+        }
+        let Some(path) = self.path.try_lock() else { return };
+        let fill = |file: File| {
+            file.set_len(0)?;
+            self.held_bytes.store(0, Relaxed);
+            Ok(rustix::fs::fallocate(&file, FallocateFlags::KEEP_SIZE, 0, wanted_bytes)?)
+        };
+        match open(&path).and_then(fill) {
+            Ok(()) => self.held_bytes.store(wanted_bytes, Relaxed),
+            Err(error) if error.kind() == ErrorKind::StorageFull => {}
+            // Such as a file system that cannot set blocks aside.
+            Err(_) => self.wanted_bytes.store(0, Relaxed),
+        }
+    }
+}
+
+fn open(path: &Path) -> io::Result<File> {
+    let mut options = File::options();
+    options.write(true).create(true).mode(0o600);
+    descriptors::wait_for(|| options.open(path))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    #[test]
+    fn it_gives_up_only_what_is_lacking_and_takes_it_back_when_there_is_room() {
+        let folder = tempfile::tempdir().unwrap();
+        let find = || Ballast::find(folder.path(), 64 * MIB);
+        let ballast = find();
+        ballast.refill(32 * MIB);
+        ballast.make_room(MIB, MIB);
+        assert_eq!(find().bytes() / MIB, 4);
+        ballast.make_room(3 * MIB, 2 * MIB);
+        ballast.refill(31 * MIB);
+        assert_eq!((ballast.bytes(), find().bytes() / MIB), (3 * MIB, 3));
+        ballast.refill(32 * MIB);
+        assert_eq!((ballast.bytes(), find().bytes() / MIB), (4 * MIB, 4));
+    }
+}

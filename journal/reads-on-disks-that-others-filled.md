@@ -1,0 +1,32 @@
+# Reads stopped on disks that something else had filled (A17)
+
+**How it showed.** Something else left three acceptors 100 MiB each, or left them or all keepers nothing. After a restart of the leader or of those acceptors no read worked until there was room.
+With nothing free it sometimes took no restart. Nothing was lost.
+
+**Who found it.** A tester of the core, and a tester of the operator's tools.
+
+**Cause.** A term answers reads only once it has committed a slot, after those that it recovered. That takes one keeper's disk and five acceptors'. An acceptor that restarts confirms reads only once it has caught up.
+
+- Under an eighth of its reserve an acceptor turned away every share, these too.
+- With nothing free, no node could write them.
+- An acceptor whose write found the disk full closed the shard, which is a restart.
+
+**Fix.** The rules for reads are as they were. The nodes now find room for those writes.
+
+- An acceptor gives up to half of what its real disk has left to an Accept that opens a term, or that comes before it is admitted. One that is over 64 slots behind the commit point does not:
+  the log has gone on without it, and it needs that room to compact.
+- Each node keeps a file, `data/NAME/ballast`, of 4 MiB, or a sixteenth of the reserve if that is less. Just before a write to its log, it gives up what the disk lacks for that write.
+  It does not free all at once, since whatever filled the disk may still be growing. It takes the room back once half of the reserve is free.
+
+**Tests.** `TestReadsGoOnWhenSomethingElseFillsTheDisks`, `story::full_disks::acceptors_give_their_last_room_to_a_new_leader_and_to_a_restart` with the mutant `no-last-room`,
+and `the_last_room_is_not_for_an_acceptor_that_the_log_has_left_behind`. The simulator has no ballast.
+
+**Cost.** 4 MiB of each disk, and one more look at the free space for each Accept that has shares. No format or message changed.
+
+## What is still open
+
+What was in flight as the disks filled must be stored before the next leader's slot. If that is more than the ballast and the free space take, or half of that on an acceptor, a failover still stops reads until there is room.
+`TestReadsGoOnWithMoreInFlightThanAFullDiskTakes` shows it. To cover a whole window, the ballast would have to be over a hundred megabytes on every node.
+
+The same holds if a full acceptor that is needed lags by over 64 slots, or once the ballast is spent, which takes about a hundred failovers on a disk that stays full.
+A file system that cannot set blocks aside, such as ZFS, gets no ballast.

@@ -1,15 +1,16 @@
 //! A `serializable` range that spans shards: each is read in turn, at a moment of its own.
 
+use etcd_proto::RangeRequest;
 use etcd_proto::range_request::{SortOrder, SortTarget};
-use etcd_proto::{RangeRequest, RangeResponse};
 use futures_util::{StreamExt, stream};
-use prost::Message;
-use records::{Rejection, Request};
+use paxos::ShardId;
+use records::{Merge, Rejection, Request};
 use tonic::Status;
 
-use crate::answer::{Answer, LONG_READ};
+use crate::answer::{Answer, LONG_READ, SMALL_READ};
 use crate::quota::ConnectionQuota;
-use crate::{Api, errors, grpc};
+use crate::readers::off_thread;
+use crate::{Api, errors};
 
 const SHARDS_AT_ONCE: usize = 4;
 
@@ -24,7 +25,7 @@ impl Api {
         if records::names_a_revision(&range) {
             return Err(errors::rejected(Rejection::SpansShards));
         }
-        let room = Some(quota.scatters.take(LONG_READ.response_bytes).await?);
+        let mut room = Some(quota.scatters.take(LONG_READ.response_bytes).await?);
         let keys_only = range.keys_only && range.sort_target() != SortTarget::Value;
         let mut part = RangeRequest { keys_only, ..range.clone() };
         // Given a target but no order, etcd sorts only the first keys: those of all shards together.
@@ -38,18 +39,38 @@ impl Api {
         let shards = Vec::from_iter(self.cluster.shards().iter().map(|shard| shard.id));
         let parts = stream::iter(shards).map(async |shard| {
             let answer = self.read(shard, Request::Range(part.clone()), quota).await?;
-            grpc::decode::<RangeResponse>(answer.map_err(errors::rejected)?.response)
+            Ok::<_, Status>(answer.map_err(errors::rejected)?.response)
         });
         let mut parts = parts.buffer_unordered(SHARDS_AT_ONCE);
-        let mut whole = RangeResponse::default();
-        while let Some(answer) = parts.next().await {
-            records::merge_range(&mut whole, answer?, &part);
-            if whole.encoded_len() > LONG_READ.response_bytes {
-                return Err(errors::rejected(Rejection::ResponseTooLarge));
-            }
+        // Otherwise one merge gives the request's order.
+        let sorts_again = part.sort_target != range.sort_target;
+        let first = if sorts_again { &part } else { &range };
+        let (mut whole, mut bytes) = (Merge::new(first, LONG_READ.response_bytes), 0);
+        while let Some(response) = parts.next().await {
+            let response = response?;
+            bytes += response.len();
+            let add = move || whole.add(response).map(|()| (whole, room));
+            (whole, room) = work_on(bytes, add).await?;
         }
-        records::merge_range(&mut whole, RangeResponse::default(), &range);
-        whole.kvs.iter_mut().filter(|_| range.keys_only).for_each(|record| record.value.clear());
-        Ok(Answer { room, ..Answer::of(&whole) })
+        let finish = move || {
+            let mut response = whole.finish()?;
+            if sorts_again {
+                let mut sorted = Merge::new(&range, LONG_READ.response_bytes);
+                sorted.add(response)?;
+                response = sorted.finish()?;
+            }
+            Ok(Answer { shard: ShardId(0), response, room })
+        };
+        work_on(bytes, finish).await
     }
+}
+
+/// Millions of records take seconds to merge. `work` owns their room, since it runs on even if its
+/// client gives up.
+async fn work_on<T: Send + 'static>(
+    bytes: usize,
+    work: impl FnOnce() -> Result<T, Rejection> + Send + 'static,
+) -> Result<T, Status> {
+    let done = if bytes <= SMALL_READ.response_bytes { work() } else { off_thread(work).await };
+    done.map_err(errors::rejected)
 }

@@ -8,11 +8,14 @@
 //! This is trusted code: it sees keys and values. It trusts the store, and no request.
 
 mod branch;
+mod choice;
 mod clock;
 mod lost;
+mod merge;
 mod range;
 mod rejection;
 mod request;
+mod response;
 mod rows;
 mod shard_key;
 mod sweep;
@@ -30,7 +33,8 @@ pub use branch::{
     SEPARATORS_MAX, check_range, find_below, guard, is_found_below, mark_branch, puts_to_mark,
 };
 pub use lost::{LostVersion, lost_versions};
-pub use range::{Budget, merge_range, names_a_revision};
+pub use merge::Merge;
+pub use range::{Budget, names_a_revision};
 pub use rejection::{Failure, Rejection, decode_reply};
 pub use request::{Request, ResponseLimit, Span, WRITE_RESPONSE_BYTES_MAX};
 pub use rows::KEY_BYTES_MAX;
@@ -98,9 +102,11 @@ impl Records {
         let mut writing = Writing::begin(tx, response_bytes, self.retention.age)?;
         writing.put_keys = is_unmarked.as_ref().map(|_| Default::default());
         let reply = match &request {
-            Request::Range(range) => rejection::accept(&writing.range(range)?),
+            Request::Range(range) => rejection::accept_encoded(&writing.range(range)?),
             Request::Put(put) => rejection::accept(&writing.put(put)?),
-            Request::DeleteRange(delete) => rejection::accept(&writing.delete_range(delete)?),
+            Request::DeleteRange(delete) => {
+                rejection::accept_encoded(&writing.delete_range(delete)?)
+            }
             Request::Txn(txn) => rejection::accept(&writing.txn(txn)?),
             Request::Compact(compact) => rejection::accept(&writing.compact(compact)?),
         };
@@ -184,12 +190,11 @@ pub fn read_until_cancelled(
     let view = &Metered { view, meter };
     request.check_branches(view)?;
     let mut reading = Reading { view, counters: Counters::load(view)?, budget: &mut budget };
-    let response = match request {
-        Request::Range(range) => reading.range(range)?.encode_to_vec(),
-        Request::Txn(txn) if request.is_read_only() => reading.txn(txn)?.encode_to_vec(),
-        _ => return Err(Rejection::Malformed.into()),
-    };
-    Ok(response.into())
+    match request {
+        Request::Range(range) => reading.range(range),
+        Request::Txn(txn) if request.is_read_only() => Ok(reading.txn(txn)?.encode_to_vec().into()),
+        _ => Err(Rejection::Malformed.into()),
+    }
 }
 
 /// The revision of the last change in `view`.

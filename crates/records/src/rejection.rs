@@ -93,6 +93,12 @@ pub(crate) fn accept(response: &impl prost::Message) -> Bytes {
     reply.into()
 }
 
+pub(crate) fn accept_encoded(response: &[u8]) -> Bytes {
+    let mut reply = open_reply(Ok(()), response.len());
+    reply.extend_from_slice(response);
+    reply.into()
+}
+
 pub(crate) fn reject(rejection: Rejection) -> Bytes {
     open_reply(Err(rejection), 0).into()
 }

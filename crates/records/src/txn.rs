@@ -5,12 +5,11 @@ use std::cmp::Ordering;
 
 use etcd_proto::compare::{CompareResult, CompareTarget, TargetUnion};
 use etcd_proto::request_op::Request as Operation;
-use etcd_proto::response_op::Response;
-use etcd_proto::{Compare, DeleteRangeRequest, PutRequest, RangeRequest};
-use etcd_proto::{ResponseOp, TxnRequest, TxnResponse};
+use etcd_proto::{Compare, DeleteRangeRequest, PutRequest, RangeRequest, TxnRequest};
 use store::View;
 
-use crate::range::{Reading, header};
+use crate::range::Reading;
+use crate::response::{Response, ResponseOp, TxnResponse, header};
 use crate::rows::{Latest, Record};
 use crate::{Failure, Rejection};
 
@@ -52,7 +51,7 @@ impl<'a> Plan<'a> {
         let responses = self.steps.iter().map(|step| {
             let response = match step {
                 Step::Act(action) => act(*action)?,
-                Step::Nest(inner) => Response::ResponseTxn(inner.run(act)?),
+                Step::Nest(inner) => Response::Txn(inner.run(act)?),
             };
             Ok(ResponseOp { response: Some(response) })
         });
@@ -67,7 +66,7 @@ impl<V: View> Reading<'_, V> {
         let plan = self.plan(txn)?;
         self.check_revisions(&plan)?;
         let response = plan.run(&mut |action| match action {
-            Action::Range(range) => self.range(range).map(Response::ResponseRange),
+            Action::Range(range) => self.range(range).map(Response::Range),
             Action::Put(_) | Action::DeleteRange(_) => Err(Rejection::Malformed.into()),
         })?;
         Ok(TxnResponse { header: header(self.counters.revision), ..response })

@@ -4,13 +4,13 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use etcd_proto::response_op::Response;
 use etcd_proto::{CompactionRequest, CompactionResponse, DeleteRangeRequest, DeleteRangeResponse};
-use etcd_proto::{PutRequest, PutResponse, RangeRequest, RangeResponse, TxnRequest, TxnResponse};
+use etcd_proto::{PutRequest, PutResponse, RangeRequest, TxnRequest};
 use store::{Footprint, KEY_WORK, Transaction};
 
 use crate::clock::Clock;
-use crate::range::{Budget, Reading, header};
+use crate::range::{Budget, Reading};
+use crate::response::{Response, TxnResponse, header};
 use crate::rows::{Counters, Facts, KEY_BYTES_MAX, Latest, Stamp, VERSION_BYTES, Version};
 use crate::txn::Action;
 use crate::{Failure, Rejection};
@@ -70,7 +70,7 @@ impl<'a> Writing<'a> {
         self.stamp.change as usize
     }
 
-    pub fn range(&mut self, range: &RangeRequest) -> Result<RangeResponse, Failure> {
+    pub fn range(&mut self, range: &RangeRequest) -> Result<Bytes, Failure> {
         self.reading().range(range)
     }
 
@@ -84,7 +84,7 @@ impl<'a> Writing<'a> {
             _ => put.value.clone(),
         };
         let prev_kv = match previous.filter(|_| put.prev_kv) {
-            Some(record) => self.reading().fetch(vec![(put.key.clone(), record)])?.pop(),
+            Some(record) => Some(self.reading().fetch(put.key.clone(), &record)?),
             None => None,
         };
         let unborn = Facts { create_revision: self.stamp.revision, ..Facts::default() };
@@ -97,10 +97,8 @@ impl<'a> Writing<'a> {
         Ok(PutResponse { header: header(self.counters.revision), prev_kv })
     }
 
-    pub fn delete_range(
-        &mut self,
-        delete: &DeleteRangeRequest,
-    ) -> Result<DeleteRangeResponse, Failure> {
+    /// Returns an encoded [`DeleteRangeResponse`].
+    pub fn delete_range(&mut self, delete: &DeleteRangeRequest) -> Result<Bytes, Failure> {
         let mut doomed = Vec::new();
         let mut key_bytes = 0;
         let meter = self.tx.meter();
@@ -118,14 +116,16 @@ impl<'a> Writing<'a> {
                 (meter.spent() - spent_before).min(doomed.len() as u64 * FINDING_WORK_MAX);
             meter.excuse(finding - std::mem::replace(&mut excused, finding));
         }
-        let deleted = doomed.len() as i64;
+        let revision = if doomed.is_empty() { self.counters.revision } else { self.stamp.revision };
+        let (header, deleted) = (header(revision), doomed.len() as i64);
+        let response = DeleteRangeResponse { header, deleted, prev_kvs: Vec::new() };
         let returned = doomed.iter().filter(|_| delete.prev_kv);
-        let returned = returned.map(|(key, _, record)| (key.clone(), *record)).collect();
-        let prev_kvs = self.reading().fetch(returned)?;
+        let returned = returned.map(|(key, _, record)| (key.clone(), *record));
+        let response = self.reading().with_previous(&response, returned)?;
         for (key, latest, _) in doomed {
             self.add_version(key, latest, None, Bytes::new())?;
         }
-        Ok(DeleteRangeResponse { header: header(self.counters.revision), deleted, prev_kvs })
+        Ok(response)
     }
 
     pub fn txn(&mut self, txn: &TxnRequest) -> Result<TxnResponse, Failure> {
@@ -140,11 +140,9 @@ impl<'a> Writing<'a> {
         })?;
         self.reading().check_revisions(&plan)?;
         let response = plan.run(&mut |action| match action {
-            Action::Range(range) => self.range(range).map(Response::ResponseRange),
-            Action::Put(put) => self.put(put).map(Response::ResponsePut),
-            Action::DeleteRange(delete) => {
-                self.delete_range(delete).map(Response::ResponseDeleteRange)
-            }
+            Action::Range(range) => self.range(range).map(Response::Range),
+            Action::Put(put) => self.put(put).map(Response::Put),
+            Action::DeleteRange(delete) => self.delete_range(delete).map(Response::DeleteRange),
         })?;
         Ok(TxnResponse { header: header(self.counters.revision), ..response })
     }

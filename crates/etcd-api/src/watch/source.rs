@@ -207,11 +207,9 @@ impl<'a> Source<'a> {
                 let has = local.keeper.status().has_other_leader;
                 return Ok(Ok(postcard::to_stdvec(&has).expect("a Vec has room").into()));
             }
+            Ask::Page(PageSize::Long) => return local.long_page_for_another_keeper(watch).await,
             Ask::Page(size) => {
-                let (budget, threads) = match size {
-                    PageSize::Long => (LONG_REMOTE_READ, &api.quota.long_threads),
-                    _ => (size.budget(), &api.quota.short_threads),
-                };
+                let (budget, threads) = (size.budget(), &api.quota.short_threads);
                 local.page(&watch, size.page_bytes(), budget, threads, &mut Vec::new()).await?
             }
         };
@@ -319,6 +317,21 @@ impl Local<'_> {
         let page;
         (page, *room) = self.read(threads, make).await;
         sorted_out(page?)
+    }
+
+    /// That keeper has the room of a [`LONG_READ`] to decode it in. The half million events that a
+    /// revision has at most take 92 MB more there.
+    async fn long_page_for_another_keeper(&self, watch: WatchCreateRequest) -> Outcome<Bytes> {
+        let (tail, guard) = (self.tail().await?, ReadGuard::new());
+        let (progress, page_bytes) = (Some(guard.progress()), PageSize::Long.page_bytes());
+        let make = move || {
+            tail.since(watch.start_revision).map(|(snapshot, recent)| {
+                let view = Metered { view: &snapshot, meter: &Meter::new(usize::MAX, progress) };
+                let recent = recent.as_ref();
+                records::watch::encoded_page(&view, recent, &watch, page_bytes, LONG_REMOTE_READ)
+            })
+        };
+        sorted_out(self.read(&self.api.quota.long_threads, make).await?)
     }
 
     async fn tail(&self) -> Result<Arc<Tail>, Status> {

@@ -13,11 +13,12 @@ use etcd_proto::event::EventType;
 use etcd_proto::watch_create_request::FilterType;
 use etcd_proto::{Event, KeyValue, WatchCreateRequest, WatchResponse};
 use itertools::Itertools;
+use prost::Message;
 use store::{Error, Meter, Metered, View};
 
-use crate::range::{header, key_value};
+use crate::response::{self, EVENTS, header, key_value};
 use crate::rows::{Counters, Facts, Latest, Record, Stamp, Version};
-use crate::{Budget, Failure, check_range};
+use crate::{Budget, Failure, Rejection, check_range};
 pub use recent::{Recent, Run};
 
 /// A full page ends with the first revision that takes it past either of these.
@@ -147,11 +148,46 @@ pub fn page(
     recent: Option<&Recent>,
     watch: &WatchCreateRequest,
     page_bytes: usize,
-    budget: Budget,
+    mut budget: Budget,
+) -> Result<WatchResponse, Failure> {
+    let mut events = Vec::new();
+    let rest = visit_page(view, recent, watch, page_bytes, &mut |event| {
+        budget.respond(event_bytes(&event))?;
+        events.push(event);
+        Ok(())
+    })?;
+    Ok(WatchResponse { events, ..rest })
+}
+
+/// Like [`page`], but its events are encoded as they are read, and take only that much of `budget`.
+pub fn encoded_page(
+    view: &impl View,
+    recent: Option<&Recent>,
+    watch: &WatchCreateRequest,
+    page_bytes: usize,
+    mut budget: Budget,
+) -> Result<Bytes, Failure> {
+    let mut encoded = Vec::new();
+    let rest = visit_page(view, recent, watch, page_bytes, &mut |event| {
+        budget.respond(response::field_bytes(event.encoded_len()))?;
+        response::append(&mut encoded, EVENTS, &event);
+        Ok(())
+    })?;
+    rest.encode_raw(&mut encoded);
+    Ok(encoded.into())
+}
+
+/// Returns the page without its events.
+fn visit_page(
+    view: &impl View,
+    recent: Option<&Recent>,
+    watch: &WatchCreateRequest,
+    page_bytes: usize,
+    visit: &mut dyn FnMut(Event) -> Result<(), Rejection>,
 ) -> Result<WatchResponse, Failure> {
     check_range(view, &watch.key, &watch.range_end)?;
     let counters = Counters::load(view)?;
-    let page = Page { view, watch, compacted: counters.compacted, page_bytes, budget };
+    let page = Page { view, watch, compacted: counters.compacted, page_bytes, visit };
     if let Some(recent) = recent {
         return page.fill(recent.changes(watch.start_revision).map(Ok), recent.revision());
     }
@@ -175,7 +211,7 @@ pub fn bytes_of(page: &WatchResponse) -> usize {
 }
 
 fn event_bytes(event: &Event) -> usize {
-    size_of::<Event>() + prost::Message::encoded_len(event)
+    size_of::<Event>() + event.encoded_len()
 }
 
 struct Page<'a, V> {
@@ -183,17 +219,17 @@ struct Page<'a, V> {
     watch: &'a WatchCreateRequest,
     compacted: i64,
     page_bytes: usize,
-    budget: Budget,
+    visit: &'a mut dyn FnMut(Event) -> Result<(), Rejection>,
 }
 
 impl<V: View> Page<'_, V> {
     /// `changes` are all that may concern the watch, up to revision `last`.
     fn fill(
-        mut self,
+        self,
         changes: impl Iterator<Item = Result<impl Borrow<Change>, Error>>,
         mut last: i64,
     ) -> Result<WatchResponse, Failure> {
-        let (mut events, mut bytes) = (Vec::new(), 0);
+        let mut bytes = 0;
         for (passed, change) in changes.enumerate() {
             let change = change?;
             let change = change.borrow();
@@ -206,13 +242,11 @@ impl<V: View> Page<'_, V> {
                 // As in etcd, the previous value is left out once its revision is compacted.
                 let event =
                     change.event(self.view, self.watch.prev_kv && revision > self.compacted)?;
-                let event_bytes = event_bytes(&event);
-                self.budget.respond(event_bytes)?;
-                bytes += event_bytes;
-                events.push(event);
+                bytes += event_bytes(&event);
+                (self.visit)(event)?;
             }
         }
-        Ok(WatchResponse { header: header(last), events, ..Default::default() })
+        Ok(WatchResponse { header: header(last), ..Default::default() })
     }
 }
 

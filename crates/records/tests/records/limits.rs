@@ -2,8 +2,10 @@
 
 use bytes::Bytes;
 use etcd_proto::range_request::{SortOrder, SortTarget};
-use etcd_proto::{PutRequest, RangeRequest};
-use records::{Budget, KEY_BYTES_MAX, Rejection, Request, ResponseLimit};
+use etcd_proto::{DeleteRangeRequest, PutRequest, RangeRequest, RangeResponse};
+use prost::Message;
+use rand::prelude::*;
+use records::{Budget, KEY_BYTES_MAX, Merge, Rejection, Request, ResponseLimit};
 
 use crate::rig::*;
 
@@ -29,6 +31,87 @@ fn a_range_fits_its_budget_or_asks_for_a_limit() {
     assert_eq!(rig.read(&twice, budget), Err(Rejection::ResponseTooLarge));
     let count = Request::Range(RangeRequest { count_only: true, ..everything() });
     assert_eq!(rig.read(&count, Budget { keys: 199, ..budget }), Err(Rejection::TooManyKeys));
+}
+
+#[test]
+fn a_descending_range_is_not_refused_for_records_that_it_drops() {
+    let mut rig = Rig::new(FOREVER);
+    rig.write_all((0..9).map(|n| put(format!("a{n}"), vec![0; 50_000])));
+    rig.write_all((0..9).map(|n| put(format!("b{n}"), "small")));
+    let budget = Budget { response_bytes: 100_000, ..UNLIMITED };
+    let last = |limit| {
+        let range = RangeRequest { limit, sort_order: SortOrder::Descend.into(), ..everything() };
+        rig.read(&Request::Range(range), budget).map(|it| decoded(it).kvs.len())
+    };
+    assert_eq!(last(10), Ok(10));
+    assert_eq!(last(11), Err(Rejection::ResponseTooLarge));
+}
+
+#[test]
+fn a_range_in_any_order_needs_just_the_room_that_its_records_take() {
+    let (mut rig, mut rng) = (Rig::new(FOREVER), StdRng::seed_from_u64(0));
+    for _ in 0..400 {
+        let value_bytes = [0, 1, 120, 3000].choose(&mut rng).unwrap();
+        rig.write_all([put(rng.random_range(0..200), vec![rng.random(); *value_bytes])]);
+    }
+    let orders = [SortOrder::None, SortOrder::Ascend, SortOrder::Descend];
+    for (order, target, limit, keys_only) in
+        itertools::iproduct!(orders, 0..=4, [0, 1, 3, 40, 1000], [false, true])
+    {
+        let (sort_order, sort_target) = (order.into(), target);
+        let range = RangeRequest { sort_order, sort_target, limit, keys_only, ..everything() };
+        if keys_only && range.sort_target() == SortTarget::Value {
+            continue;
+        }
+        let request = Request::Range(range);
+        let read = |response_bytes| rig.read(&request, Budget { response_bytes, ..UNLIMITED });
+        let whole = read(usize::MAX).unwrap();
+        let bytes = records_bytes(&whole);
+        assert!(read(bytes) == Ok(whole), "order {sort_order} by {target}, limit {limit}");
+        assert_eq!(read(bytes - 1), Err(Rejection::ResponseTooLarge));
+    }
+}
+
+#[test]
+fn a_delete_returns_as_many_short_records_as_its_limit_holds() {
+    let mut rig = Rig::new(FOREVER);
+    rig.write_all((0..1500).map(|n| put(format!("{n:04}"), "v")));
+    let RangeRequest { key, range_end, .. } = everything();
+    let mut command = Vec::new();
+    Request::DeleteRange(DeleteRangeRequest { key, range_end, prev_kv: true })
+        .encode_within(ResponseLimit::Tiny, &mut command);
+    let response = rig.execute(vec![command.into()]).remove(0).unwrap();
+    assert!(response.len() > ResponseLimit::Tiny.bytes() * 3 / 4);
+}
+
+#[test]
+fn merged_ranges_need_just_the_room_that_their_records_take() {
+    let mut rig = Rig::new(FOREVER);
+    rig.write_all((0..300).map(|n| put(n * 7 % 200, vec![n as u8; n])));
+    for (target, limit) in itertools::iproduct!(0..=4, [0, 1, 40, 150, 200]) {
+        let (sort_order, sort_target) = (SortOrder::Descend.into(), target);
+        let range = RangeRequest { sort_order, sort_target, limit, ..everything() };
+        let read = |range| rig.read(&Request::Range(range), UNLIMITED).unwrap();
+        let merged = |bytes_max| {
+            let mut merge = Merge::new(&range, bytes_max);
+            merge.add(read(RangeRequest { range_end: "2".into(), ..range.clone() }))?;
+            merge.add(read(RangeRequest { key: "2".into(), ..range.clone() }))?;
+            merge.finish()
+        };
+        let whole = read(range.clone());
+        let bytes = records_bytes(&whole);
+        let whole = RangeResponse { header: None, ..decoded(whole) }.encode_to_vec();
+        assert!(merged(bytes) == Ok(whole.into()), "by {target}, limit {limit}");
+        assert_eq!(merged(bytes - 1), Err(Rejection::ResponseTooLarge));
+    }
+}
+
+fn decoded(response: Bytes) -> RangeResponse {
+    RangeResponse::decode(response).unwrap()
+}
+
+fn records_bytes(response: &Bytes) -> usize {
+    RangeResponse { kvs: decoded(response.clone()).kvs, ..Default::default() }.encoded_len()
 }
 
 #[test]

@@ -24,3 +24,9 @@ An error of under 3/64 of the age may be taken for time.
 
 **Cost.** One more lookup for each command that writes, and 64 small writes in one `history_age`. A fall is remembered for as long as there is history, where it was for one age.
 So [OP11's open case](clock-ahead.md#what-is-still-open) can come later, though the delay in all is still at most the error. The row `t` replaces the row `j`, which is no longer read.
+
+## A keeper that had just started
+
+A tester of this fix restarted one standby with its clock two hours ahead, during an outage of 4 s. Whenever it won the election, it erased all history, though the other two had never been down.
+It had heard no leader since its start, so it had nothing to judge the leap by. Heartbeats now say how long ago their sender last heard one serve, and such a keeper goes by those.
+`TestAKeeperThatRestartsWithItsClockAheadErasesNoHistory` failed before. A keeper that has just started and hears no other still believes its clock.

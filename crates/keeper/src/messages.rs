@@ -130,6 +130,8 @@ pub struct Heartbeat {
     pub log_has_begun: bool,
     /// Drawn at each start, since a start may forget what was committed.
     pub incarnation: u64,
+    /// How long ago it last heard a leader serve, if it has since it started.
+    pub unserved_for: Option<Duration>,
     pub vitals: Vitals,
 }
 

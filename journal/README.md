@@ -223,6 +223,7 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - OP9, [new-keepers-at-a-new-site](new-keepers-at-a-new-site.md): `fetch` and `apply` sent the operator to each other. Fixed.
 - [bundles-that-could-not-work](bundles-that-could-not-work.md): an unfit CA was taken, and a missing site key went unmentioned. Fixed.
 - [folders-of-the-same-stamp](folders-of-the-same-stamp.md): two builds had the same versions, and erased each other's folders. Fixed.
+- [a-folder-without-its-stamp](a-folder-without-its-stamp.md): an earlier format's folder was stamped as the present one. Fixed.
 - OP13, [keepers-that-were-taken-for-dead](keepers-that-were-taken-for-dead.md): they came back, and stopped the new site. Fixed.
 - OP14, [rights-after-a-salvage](rights-after-a-salvage.md): `recover` gave withdrawn rights back. Fixed.
 - [a-lost-folder-after-a-renewal](a-lost-folder-after-a-renewal.md): a new administrator's folder issued only revoked certificates. Fixed.

@@ -162,7 +162,7 @@ fn recover(args: Args, complaints: &mut Complaints) -> Result<()> {
     let keepers =
         BTreeSet::from_iter(cluster.shards().iter().map(|shard| shard.keepers[0].as_str()));
     for keeper in &keepers {
-        stamp::claim(&cluster.data_dir(keeper), &file.parse()?, config::Role::Keeper)?;
+        stamp::create(&cluster.data_dir(keeper), &file.parse()?, config::Role::Keeper)?;
     }
     // Whatever it was made from, this is now the administrator's file.
     let text = file.document.to_string().replace(config::WITHOUT_RIGHTS, "");

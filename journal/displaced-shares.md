@@ -58,3 +58,16 @@ From seed 70,002,000, it passed 3,000 seeds each with no flag, `--liars`, `--sea
 A displaced share seldom becomes a vote again there: in one of those 16,000 seeds. So that path rests on the model and on the tests above.
 
 An earlier run failed at seed 70,000,059 of `--seating moving`, by a fault of the oracle: it took a disk for whole again though it had itself rotted a displaced share there. It now looks at those too.
+
+## A full acceptor turned away the share that would free its room (A17)
+
+**How it showed.** A leader was lost with 1.2 MB of shares on two acceptors only, and a third acceptor went down. The two then had room without those shares, and none with them.
+The next leader dropped the slots, and no read worked. Before shares were displaced, reads went on. Nothing was lost.
+
+**Who found it.** A tester of the fixes to `paxos`.
+
+**Cause.** The opening used to free that room. Now the term's first share does, or the word of its commit. A full acceptor shed that share before the rules saw it, and the commit needed its vote.
+
+**Fix.** None of its own: a full acceptor now [gives its last room to a term's first share](reads-on-disks-that-others-filled.md), within the limits named there. Displaced shares are dropped before that share is written.
+
+**Test.** `a_disk_that_displaced_shares_keep_full_takes_the_share_that_drops_them` fails without that change.

@@ -33,3 +33,20 @@ A later leader then rebuilds the slot or waits. This only delays messages.
 **Cost.** Beyond the budget, a new leader's refill waits for three of the other acceptors to catch up.
 
 **What cannot be seen.** If a third disk is lost while two are half refilled, only one is empty. That looks like two restored disks and a wiped one, and restored disks [leave no proof](admission-and-cold-start.md#beyond-the-budget).
+
+## What is still open
+
+**How it showed.** As above, but the second leader also gives the slot to a sixth acceptor. Three now have it, so the refill of the wiped three begins. That leader and the sixth acceptor are then wiped too.
+The third keeper served without the record, and `status` said that two more failures could be taken. That is four acceptors and two keepers lost, and two links cut. With the sixth acceptor spared, the record was there.
+
+**Who found it.** A tester of the fixes to `paxos`, in four runs of four on real processes.
+
+**Cause.** `Leader::is_needed_as_proof` gives up the proof once three acceptors hold the slot, with no margin. The last leader sees one empty disk, two shares and two doubted denials.
+Four is less than a quorum, so `is_needed` frees the slot, though the latest opening lists it. By reading, one rotten share or a liar does the same as the fourth wipe.
+
+**Proposed fix, not tried.** Put the proof where the refill carries it. A leader that recovered with more than two disks wiped says so in its opening, and `is_needed` then holds for every slot that such an opening lists.
+That changes the opening's format and the rule for recovery, so it needs the model check, for which no time was left. It would not cover the case that cannot be seen, in which no leader ever sees three empty disks.
+
+**A smaller change that was rejected.** The refill could wait for all acceptors that are not wiped. That only raises the number of losses that it takes, and one more acceptor that is down would then stop the log.
+
+**Test.** `TestARefillThatIsCutShortByAFourthWipeLosesNoWrite` is expected to fail. It is marked as intermittent because its steps are timed, and a run that misses one loses nothing.

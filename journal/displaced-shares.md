@@ -19,7 +19,7 @@ every slot that it could rebuild, an unsecured slot with three shares would be b
 **Tests.** In the simulator, `a_slot_that_one_term_dropped_and_the_next_recovered_outlives_that_leader_and_an_acceptor` waits for ever without the fix.
 The scripts are `secured_slot_is_dropped_and_then_recovered` and `displaced_shares_go_once_the_term_has_dealt`, and `acceptor` has four tests with power cuts, rot and two dealings.
 The mutants are `drop-the-displaced`, `hide-the-displaced`, `displaced-stay-displaced`, `cut-the-displaced`, `release-among-the-displaced` and `displace-two-dealings`.
-It was not staged on real processes: three terms must each end between two particular messages.
+On real processes, `TestASlotThatOneTermDroppedAndTheNextRecoveredStopsNothing` stages the three terms, and stalls on 8c47cc8. A tester of this fix wrote it.
 
 **Changed tests.** An opening alone no longer truncates. So the tests of torn truncations now send it together with the term's first share, and the checks of what a disk holds include displaced shares.
 `no_opening_leaves_before_a_keeper_has_synced_what_it_lists` now also asserts what its name says, since the stall that it looked for has a second cure.

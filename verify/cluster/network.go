@@ -41,6 +41,14 @@ func (c *Cluster) Lag(from, to Nodes, lag time.Duration) {
 	}
 }
 
+// CutsCatchLaggingBytes makes every later cut hold back what Lag still has under way, too. A test
+// can then see in a node's log that it has sent something, and choose who gets it.
+func (c *Cluster) CutsCatchLaggingBytes() {
+	for _, r := range c.relays {
+		r.catchesLagging.Store(true)
+	}
+}
+
 // Cut separates two groups in both directions. Clients still reach every keeper.
 func (c *Cluster) Cut(these, those Nodes) {
 	c.CutOneWay(these, those)
@@ -122,6 +130,7 @@ type relay struct {
 	dialer, target *Node
 	forth, back    gate
 	resets         atomic.Int64
+	catchesLagging atomic.Bool
 	streams        streams
 }
 
@@ -195,6 +204,11 @@ func (r *relay) pump(sender *Node, source, sink net.Conn, g *gate, resets int64)
 				defer close(done)
 				if before != nil {
 					<-before
+				}
+				if r.catchesLagging.Load() {
+					if g.pass(); r.resets.Load() != resets {
+						return
+					}
 				}
 				if _, err := sink.Write(bytes); err != nil {
 					source.Close()

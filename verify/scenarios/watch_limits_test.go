@@ -172,6 +172,10 @@ func TestAWatchBesideStalledCallsGetsEveryEventInSmallPages(t *testing.T) {
 			}
 		}
 		t.Logf("%v sent %d pages", keeper, pages)
+		// A small page ends once it is past 32 KiB, so it has two of these revisions.
+		if pages < revisions/3 {
+			t.Errorf("%v sent %d pages, so they were not small", keeper, pages)
+		}
 	}
 }
 

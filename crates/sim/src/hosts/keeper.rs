@@ -283,6 +283,12 @@ impl KeeperHost {
         Some(self.process.as_ref()?.keeper.status(self.machine.clock.read(cx.now)))
     }
 
+    /// Of fetched values that wait to be written.
+    #[cfg(test)]
+    pub fn supplied_bytes(&self) -> usize {
+        self.process.as_ref().map_or(0, |it| it.reader.supplied_bytes())
+    }
+
     #[cfg(test)]
     pub fn may_leave(&self, cx: &Context) -> bool {
         let now = self.machine.clock.read(cx.now);

@@ -105,6 +105,30 @@ fn a_leader_rebuilds_no_more_values_than_its_disk_takes() {
     story.require_service("the disks have grown");
 }
 
+/// A larger page would be dropped, and asked for again without end.
+#[test]
+fn a_standby_asks_for_no_more_values_than_its_disk_takes() {
+    let (mut story, _) = with_a_standby_that_asks_for_values(CRAMPED_BYTES);
+    story.wait(5000 * MS);
+    let asked_bytes = u64::from(story.world.cx.network.asked_bytes_max);
+    assert!(asked_bytes <= CRAMPED_BYTES - RESERVE_BYTES, "it asked for {asked_bytes} bytes");
+}
+
+/// Someone else fills its disk while the page is on its way.
+#[test]
+fn a_standby_drops_a_page_of_values_that_no_longer_fits() {
+    let (mut story, id) = with_a_standby_that_asks_for_values(1 << 20);
+    let standby = usize::from(id.0);
+    story.world.cx.network.distant_keeper = Some((id, 2000 * MS));
+    story.world.keepers[standby].machine.disk.set_capacity(0);
+    story.wait(5000 * MS);
+    assert_eq!(story.world.keepers[standby].supplied_bytes(), 0);
+    story.world.cx.network.distant_keeper = None;
+    story.world.keepers[standby].machine.disk.set_capacity(1 << 20);
+    story.wait(10_000 * MS);
+    assert!(!story.world.keepers[standby].status(&story.world.cx).unwrap().unfit);
+}
+
 /// The others get from it what it has, and so never lack fewer.
 #[test]
 fn a_leader_with_no_room_for_its_values_gives_way() {
@@ -266,6 +290,26 @@ fn with_new_keepers(capacities: [u64; 3], trimmed: u8) -> Story {
     story.world.condemned.clear();
     nodes[1..].iter().for_each(|&node| story.world.start(node));
     story
+}
+
+/// It has come back with an empty disk of the given size, and its first request has just left.
+fn with_a_standby_that_asks_for_values(capacity: u64) -> (Story, KeeperId) {
+    let mut story = with_new_keepers([1 << 20; 3], 100);
+    story.wait(15_000 * MS);
+    let id = KeeperId((story.leader().0 + 1) % 3);
+    story.world.kill(Node::Keeper(id));
+    let host = &mut story.world.keepers[usize::from(id.0)];
+    host.wipe();
+    host.machine.disk.set_capacity(capacity);
+    story.world.cx.oracle.votes.keeper_forgot();
+    story.world.cx.network.asked_bytes_max = 0;
+    story.world.start(Node::Keeper(id));
+    let deadline = story.world.cx.now + 10_000 * MS;
+    while story.world.cx.network.asked_bytes_max == 0 {
+        assert!(story.world.cx.now < deadline, "it asks for no values");
+        story.world.step();
+    }
+    (story, id)
 }
 
 fn every_kind(small: Small, reserve_bytes: u64) {

@@ -13,6 +13,8 @@ even if its room had gone since it was asked for.
 A page that no longer fits is dropped, and its values are asked for again later.
 
 **Test.** `TestARefillingStandbyWithSlowReadsDoesNotFillItsDisk` failed before, with no byte free, and now keeps 1.9 MB.
-The mutant `fetch-beyond-the-room` now removes both the limit on what is asked for and the one on what is kept, since either is enough for its script.
+For a while one mutant removed both the limit on what is asked for and the one on what is kept, since either is enough for the older script.
+An independent check noticed that this held neither. Now `a_standby_asks_for_no_more_values_than_its_disk_takes` catches `fetch-beyond-the-room`,
+and `a_standby_drops_a_page_of_values_that_no_longer_fits` catches `keep-beyond-the-room`.
 
 **Cost.** One more `statvfs` for each write of fetched values. On a disk that is all but full, a page can be sent twice.

@@ -24,6 +24,6 @@ With a small reserve, those are more than the part that is kept for them.
 
 **Fix.** It asks for at most half of the room that those leave.
 
-**Test.** `a_leader_with_no_room_for_its_values_gives_way` in the simulator, with the mutant `fetch-beyond-the-room`.
+**Test.** `a_leader_with_no_room_for_its_values_gives_way` in the simulator, and `a_standby_asks_for_no_more_values_than_its_disk_takes` with the mutant `fetch-beyond-the-room`.
 
 **Cost.** The last pages before a disk is full are smaller.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -47,16 +49,7 @@ func startASecondLife(t *testing.T, isReinstalled bool) {
 	client, err := c.Client()
 	must(t, err)
 	defer client.Close()
-	put := func(key string) (err error) {
-		for began := time.Now(); time.Since(began) < 15*time.Second; time.Sleep(100 * time.Millisecond) {
-			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-			_, err = client.Put(ctx, key, "saved")
-			if cancel(); err == nil {
-				break
-			}
-		}
-		return err
-	}
+	put := func(key string) error { return putPatiently(t, client, key, "saved") }
 	// Each start raises the ballot.
 	for round := range 4 {
 		must(t, put(fmt.Sprint("trial/", round)))
@@ -85,7 +78,12 @@ func startASecondLife(t *testing.T, isReinstalled bool) {
 		must(t, put(fmt.Sprint("patient/", record)))
 	}
 	provider.And(c.Keepers()...).Kill()
-	must(t, errors.Join(provider.RollBack(), provider.Start(), c.Keepers().Start()))
+	must(t, provider.RollBack())
+	// With its directory, a folder would say that it is of another life, and get no link.
+	for _, acceptor := range provider {
+		must(t, os.RemoveAll(filepath.Join(acceptor.Data(), "directory")))
+	}
+	must(t, errors.Join(provider.Start(), c.Keepers().Start()))
 	if err := put("after"); err != nil {
 		t.Fatal("the cluster does not serve:", err)
 	}
@@ -94,4 +92,81 @@ func startASecondLife(t *testing.T, isReinstalled bool) {
 	if got.Count != records {
 		t.Errorf("%d of %d acknowledged records are left", got.Count, records)
 	}
+}
+
+// Keepers that were off while the cluster was set up again come back with the trial's log, which is
+// the longer one and has the higher ballot.
+func TestKeepersFromBeforeTheClusterWasReinstalledStopAndChangeNothing(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	sound, stale := c.Keepers()[:1], c.Keepers()[1:]
+	client, err := c.Client(sound...)
+	must(t, err)
+	defer client.Close()
+	put := func(key, value string) {
+		t.Helper()
+		must(t, putPatiently(t, client, key, value))
+	}
+	for range 2 {
+		c.Keepers().Kill()
+		must(t, c.Keepers().Start())
+		for range 20 {
+			put("chart", "trial")
+		}
+	}
+	must(t, c.AwaitHealthy())
+	c.Nodes.Kill()
+	must(t, errors.Join(c.ForgetBeginning(), stale.SaveImage(), c.Nodes.Wipe(), c.Nodes.Start()))
+	put("chart", "real")
+	must(t, c.AwaitHealthy())
+	directory := func(n *cluster.Node) string { return filepath.Join(n.Data(), "directory") }
+	time.Sleep(time.Second) // Directories are saved four times a second.
+	present, err := os.ReadFile(directory(stale[0]))
+	must(t, err)
+
+	comeBack := func(how string, prepare func(*cluster.Node) error) {
+		stale.Kill()
+		must(t, stale.RollBack())
+		for _, keeper := range stale {
+			must(t, errors.Join(prepare(keeper), os.Truncate(keeper.Log(), 0)))
+		}
+		must(t, stale.Start())
+		for _, keeper := range stale {
+			for began := time.Now(); keeper.Running(); time.Sleep(50 * time.Millisecond) {
+				if time.Since(began) > 15*time.Second {
+					t.Fatalf("%s, %s goes on running", how, keeper)
+				}
+			}
+			if log, _ := os.ReadFile(keeper.Log()); !strings.Contains(string(log), "from another life") {
+				t.Fatalf("%s, %s does not say why it stopped:\n%s", how, keeper, log)
+			}
+		}
+		put(how, "saved")
+	}
+	comeBack("with the whole folder", func(*cluster.Node) error { return nil })
+	comeBack("with no directory", func(n *cluster.Node) error { return os.Remove(directory(n)) })
+	comeBack("with the present directory", func(n *cluster.Node) error {
+		return os.WriteFile(directory(n), present, 0o600)
+	})
+
+	// Now only the acceptors have the log.
+	c.Keepers().Kill()
+	must(t, errors.Join(c.Keepers().Wipe(), c.Keepers().Start()))
+	put("last", "saved")
+	got, err := client.Get(patiently(t), "", clientv3.WithPrefix())
+	must(t, err)
+	if got.Count != 5 || string(got.Kvs[0].Value) != "real" {
+		t.Errorf("the records are %v", got.Kvs)
+	}
+}
+
+func putPatiently(t *testing.T, client *clientv3.Client, key, value string) (err error) {
+	for began := time.Now(); time.Since(began) < 15*time.Second; time.Sleep(100 * time.Millisecond) {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		_, err = client.Put(ctx, key, value)
+		if cancel(); err == nil {
+			break
+		}
+	}
+	return err
 }

@@ -89,8 +89,9 @@ impl Driver {
     }
 
     /// Returns an opening that does not give the keeper its place, unless the store fails first.
-    pub fn run(mut self, inbox: &mut Inbox) -> store::Result<Signed<Opening>> {
+    pub fn run(mut self, inbox: &mut Inbox) -> anyhow::Result<Signed<Opening>> {
         let elections_won = meters::elections_won(self.settings.shard.0);
+        self.follow_store(false, Duration::ZERO)?;
         while !self.is_displaced {
             let wake_at =
                 self.keeper.wake_at().min(inbox.requests.look_at().unwrap_or(Duration::MAX));
@@ -125,14 +126,15 @@ impl Driver {
             }
             self.carry_out(outputs, inbox)?;
             self.say_farewell_if_due(now);
-            self.follow_store(is_status_due, now);
+            self.follow_store(is_status_due, now)?;
         }
         turn_away_during(inbox, self.jobs_running, Duration::ZERO, || ());
         Ok(self.keeper.opening().expect("it began with a place, so it has learned one").clone())
     }
 
-    /// Passes on how far the store has come, and the configuration in it.
-    fn follow_store(&mut self, is_desire_due: bool, now: Duration) {
+    /// Passes on how far the store has come, and the configuration in it. Fails if that is of
+    /// another life than the directory's, which is the one that this keeper's links name.
+    fn follow_store(&mut self, is_desire_due: bool, now: Duration) -> anyhow::Result<()> {
         let (has_all_rows, snapshot) = (self.reader.has_all_rows(), self.reader.snapshot());
         let (end, configuration) = (snapshot.applied(), snapshot.configuration_version());
         let is_read = |desired: &Option<(u64, _)>| desired.as_ref().map(|it| it.0) == configuration;
@@ -143,7 +145,14 @@ impl Driver {
         {
             let committed = machine::configuration(&row);
             self.desired = Some((committed.version, committed.desired(self.settings.shard)));
+            let life = Some(committed.life);
             self.identity.learn(&committed.into());
+            anyhow::ensure!(
+                !self.identity.view().directory().is_of_another_life(life),
+                "it is from another life of this cluster than the keeper's directory: the cluster \
+                 was wiped, and set up again from the same bundles. Nothing has been erased. Move \
+                 the keeper's data folder away and start again"
+            );
         }
         if is_desire_due
             && is_read(&self.desired)
@@ -155,6 +164,7 @@ impl Driver {
             let now = Applied { end, configuration, ..*applied };
             std::mem::replace(applied, now) != now
         });
+        Ok(())
     }
 
     fn take_request(&mut self, request: Request, now: Duration) {

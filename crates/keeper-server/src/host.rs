@@ -65,6 +65,7 @@ pub async fn start<M: StateMachine>(
         membership::Configuration::check_size_of_first(&cluster)
             .with_context(|| cluster.path().display().to_string())?;
     }
+    identity.check_life().await?;
     let reserve_bytes = cluster.tuning_of(identity.node()).reserve_bytes;
     let account = store::Account::with_ballast(&cluster.data_dir(name), reserve_bytes);
     let host = Host(Arc::new(Shared {
@@ -126,6 +127,7 @@ pub async fn start<M: StateMachine>(
         };
         running.stop(tokio::select! {
             error = dismissed => error.to_string(),
+            error = identity.disowned() => error.to_string(),
             error = lacks_site_key => error.to_string(),
             never = factory.keep_cache_fresh() => match never {},
             Some(Ok(Err(error))) = managers.join_next() => format!("{error:#}"),

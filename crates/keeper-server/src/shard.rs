@@ -159,7 +159,9 @@ async fn copy_configurations(keeper: &Handle, shard: ShardId) -> Infallible {
                     _ = views.changed().await;
                     continue;
                 }
-                machine::found(&Configuration::first(view.file()))
+                let mut first = Configuration::first(view.file());
+                first.life = rand::random();
+                machine::found(&first)
             }
             _ => continue,
         };

@@ -15,6 +15,9 @@ use crate::steps::Desired;
 /// Its text quotes prefixes of keys, so it lacks `Debug`.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Configuration {
+    /// Drawn at random by the keeper that commits the first version. A cluster that is wiped, and set
+    /// up again from the same bundles, differs from what it was in nothing else.
+    pub life: u64,
     pub version: u64,
     /// Its `version` key says the same.
     pub text: String,
@@ -54,6 +57,7 @@ pub type Memberships = BTreeMap<ShardId, Membership>;
 impl Configuration {
     pub fn first(file: &Cluster) -> Self {
         let mut first = Self {
+            life: 0,
             version: file.version,
             text: config::with_version(file.text(), file.version),
             origin: 0,
@@ -125,6 +129,7 @@ impl Configuration {
     /// What an acceptor may know: no rights, prefixes, comments or history.
     pub(crate) fn public(&self) -> Self {
         Self {
+            life: self.life,
             version: self.version,
             text: self.cluster(Path::new("")).text_for(Role::Acceptor),
             // It is a digest of the prefixes, and could confirm a guess at them.

@@ -50,8 +50,11 @@ impl View {
         Self { file: Arc::new(file), ..self.clone() }
     }
 
-    /// `None` if `heard` has nothing new.
+    /// `None` if `heard` has nothing new, or is of another life.
     pub fn merged(&self, heard: &Directory) -> Option<Self> {
+        if self.directory.is_of_another_life(heard.life()) {
+            return None;
+        }
         let news = Some(heard.since(&self.directory)).filter(|news| !news.is_empty())?;
         let mut view = self.clone();
         view.directory.merge(&news);

@@ -24,7 +24,7 @@ use crate::hello::{self, Part, Purpose, Topic};
 use crate::link::{self, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Stream};
 use crate::outbox::Outbox;
 use crate::tls::Credentials;
-use crate::{Error, Identity, Peer, Result, Sender, hedge, pki};
+use crate::{Error, Identity, Peer, Result, Sender, hedge, lives, pki};
 
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 /// The directory also goes to former members, most of which are gone for good.
@@ -109,7 +109,7 @@ async fn redial<In: Message>(
         })
         .await
         {
-            Ok(streams) => {
+            Ok((streams, life)) => {
                 if !is_quiet {
                     tracing::info!("connected to {name}");
                 }
@@ -122,11 +122,13 @@ async fn redial<In: Message>(
                     Ok(())
                 };
                 let is_there = |view: &View| {
+                    lives::check(view, life)?;
                     if peer.locate(view).address == *address { Ok(()) } else { Err(Error::Moved) }
                 };
                 let error = tokio::select! {
-                    error = link.run(&place, streams, deliver) => error,
+                    biased;
                     error = identity.view.until_broken(is_there) => error,
+                    error = link.run(&place, streams, deliver) => error,
                 };
                 on_event(Event::Disconnected);
                 if !is_quiet {
@@ -166,28 +168,31 @@ pub fn streams_of_link(cluster: &Cluster, role: Role, topic: Topic) -> u8 {
     }
 }
 
-async fn connect(
+/// Also returns the peer's life.
+pub(crate) async fn connect(
     identity: &Identity,
     view: &Arc<View>,
     role: Role,
     peer: &Member,
     topic: Topic,
-) -> Result<Vec<Stream>> {
+) -> Result<(Vec<Stream>, Option<u64>)> {
     let count = streams_of_link(view.latest(), role, topic);
-    let link = rand::random();
+    let (link, life) = (rand::random(), view.directory().life());
     let calls = (0..count).map(async |index| {
-        let purpose = Purpose::Link(Part { link, index, count, topic });
+        let purpose = Purpose::Link(Part { link, index, count, topic, life });
         let (tls, view, peer) =
             (identity.keyring.now().dialing.clone(), view.clone(), peer.clone());
         let allowance = identity.allowance_of(role, peer.id);
         let calling = async move { call(tls, &view, role, &peer, purpose).await };
         let calling = identity.calling_place().run(metered(allowance, calling));
         // A call that is held back for a debt cannot see to its own deadline.
-        let (stream, _) =
-            timeout(HANDSHAKE_TIMEOUT, calling).await.unwrap_or(Err(Error::Silent))?;
-        Ok(stream)
+        timeout(HANDSHAKE_TIMEOUT, calling).await.unwrap_or(Err(Error::Silent))
     });
-    try_join_all(calls).await
+    let (streams, answers): (Vec<_>, Vec<_>) = try_join_all(calls).await?.into_iter().unzip();
+    let life = answers.iter().find_map(Value::as_u64);
+    identity.note_life(peer.id, life);
+    lives::check(&identity.view(), life)?;
+    Ok((streams, life))
 }
 
 async fn metered<T>(allowance: Option<Arc<Allowance>>, call: impl Future<Output = T>) -> T {

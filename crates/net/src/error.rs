@@ -44,6 +44,15 @@ pub enum Error {
     /// The text is the peer's, so it is shown escaped, and too short to fill a disk with.
     #[error("refused: {:.300}", .0.escape_debug().to_string().replace("\\'", "'"))]
     Refused(String),
+    #[error("one of the two has a data folder from before the cluster was wiped and set up again")]
+    OtherLife,
+    #[error(
+        "{} is from another life of this cluster than most acceptors' folders: the cluster was \
+         wiped, and set up again from the same bundles. Nothing has been erased. If theirs is the \
+         life to keep, move this folder away and start again",
+        .0.display()
+    )]
+    Disowned(PathBuf),
     #[error("the peer has moved to another address")]
     Moved,
     #[error(transparent)]

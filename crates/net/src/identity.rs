@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use crate::allowance::Allowance;
 use crate::cert_identity::CertIdentity;
 use crate::keyring::{Keyring, Proof};
+use crate::lives::Lives;
 use crate::sightings::{Sighting, Sightings};
 use crate::view::SharedView;
 use crate::{Error, Result, pki};
@@ -35,6 +36,7 @@ struct Shared {
     calling: OnceLock<Reactors>,
     allowances: Mutex<HashMap<MemberId, Arc<Allowance>>>,
     sightings: Sightings,
+    lives: watch::Sender<Lives>,
 }
 
 impl Identity {
@@ -65,6 +67,10 @@ impl Identity {
     pub(crate) fn allowance_of(&self, role: Role, member: MemberId) -> Option<Arc<Allowance>> {
         let find = || self.shared.allowances.lock().entry(member).or_default().clone();
         (role == Role::Acceptor).then(find)
+    }
+
+    pub(crate) fn lives(&self) -> &watch::Sender<Lives> {
+        &self.shared.lives
     }
 
     /// As its own file described it at the start.

@@ -26,6 +26,7 @@ mod identity;
 mod keyring;
 mod link;
 mod listen;
+mod lives;
 mod loss;
 mod outbox;
 mod peer;

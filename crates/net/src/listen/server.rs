@@ -23,7 +23,7 @@ use crate::cert_identity::{Bearer, CertIdentity};
 use crate::hello::{self, Part, Purpose, Topic};
 use crate::link::{self, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Stream};
 use crate::outbox::Outbox;
-use crate::{Error, Identity, Occupant, Port, PortRules, Result, Room, Visit, accept_tls};
+use crate::{Error, Identity, Occupant, Port, PortRules, Result, Room, Visit, accept_tls, lives};
 
 /// A refused caller tries again at once, and must not be able to fill the disk with log lines.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
@@ -130,11 +130,16 @@ impl Server {
 
     async fn serve(self: Arc<Self>, Greeted { mut stream, cert, purpose }: Greeted) -> Result<()> {
         let view = self.identity.view();
+        let life = Value::from(view.directory().life());
         let (answer, caller) = match purpose {
             Ok(Purpose::Status) => (self.status(&view, &cert), None),
             Ok(Purpose::Request(request)) => (self.request(cert, request).await, None),
+            // The answer tells it why no link follows.
+            Ok(Purpose::Link(part)) if lives::check(&view, part.life).is_err() => {
+                (cert.keeper(&view, "send messages").map(|_| life), None)
+            }
             Ok(Purpose::Link(part)) => match self.admit(&view, &cert, part) {
-                Ok(caller) => (Ok(Value::Null), Some(caller)),
+                Ok(caller) => (Ok(life), Some(caller)),
                 Err(error) => (Err(error), None),
             },
             Err(error) => (Err(error), None),
@@ -147,7 +152,7 @@ impl Server {
             && let Some(streams) = self.gather(&name, &part, stream)
         {
             let place = self.identity.next_place();
-            let link = self.run_link(name.clone(), route, place.clone(), streams);
+            let link = self.run_link(name.clone(), part.life, route, place.clone(), streams);
             let error = place.run(link).await;
             tracing::info!("the connection from {name} ended: {error}");
         }
@@ -157,6 +162,7 @@ impl Server {
     async fn run_link(
         self: Arc<Self>,
         keeper: Arc<str>,
+        life: Option<u64>,
         mut route: Route,
         place: Place,
         streams: Vec<Stream>,
@@ -165,8 +171,10 @@ impl Server {
         let link = Link::open(&self.identity, &keeper, &outbox);
         let reader = (route.open)(keeper, outbox.clone());
         tokio::select! {
-            error = link.run(&place, streams, reader) => error,
+            biased;
+            error = self.identity.view.until_broken(|view| lives::check(view, life)) => error,
             _ = route.alive.changed() => Error::Closed,
+            error = link.run(&place, streams, reader) => error,
         }
     }
 

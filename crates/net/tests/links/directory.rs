@@ -127,3 +127,54 @@ async fn a_directory_that_a_keeper_sent_outlives_a_restart_unless_it_is_damaged(
     std::fs::write(path, bytes).unwrap();
     assert_eq!(stored(), None);
 }
+
+fn of_life(fixture: &Fixture, life: u64) -> Directory {
+    let mut first = Configuration::first(&fixture.cluster);
+    first.life = life;
+    first.into()
+}
+
+#[tokio::test]
+async fn a_link_ends_once_either_end_turns_out_to_be_of_another_life() {
+    for is_callers_known_first in [true, false] {
+        let fixture = Fixture::new();
+        let (keeper, acceptor) = (fixture.identity("keeper-a1"), fixture.identity("acceptor-1"));
+        let (first, second) =
+            if is_callers_known_first { (&keeper, &acceptor) } else { (&acceptor, &keeper) };
+        first.learn(&of_life(&fixture, 1));
+        let _echo = Fixture::echo_as(&acceptor).await;
+        let (_sender, mut events) = fixture.dial_as(&keeper, "acceptor-1");
+        assert_eq!(events.recv().await, Some(Event::Connected));
+
+        second.learn(&of_life(&fixture, 2));
+        let next = tokio::time::timeout(Duration::from_secs(20), events.recv()).await;
+        assert_eq!(next, Ok(Some(Event::Disconnected)));
+        assert!(tokio::time::timeout(Duration::from_millis(300), events.recv()).await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn a_later_version_of_another_life_is_not_taken() {
+    let fixture = Fixture::new();
+    let keeper = fixture.identity("keeper-a1");
+    keeper.learn(&of_life(&fixture, 1));
+    keeper.learn(&committed(&fixture, replace_keeper));
+    assert_eq!(keeper.view().directory().version(), Some(0));
+}
+
+#[tokio::test]
+async fn only_a_quorum_of_acceptors_disowns_a_keeper() {
+    let fixture = Fixture::new();
+    let (keeper, mut echoes) = (fixture.identity("keeper-a1"), Vec::new());
+    keeper.learn(&of_life(&fixture, 1));
+    for number in 1..=5 {
+        keeper.check_life().await.unwrap();
+        let acceptor = fixture.identity(&format!("acceptor-{number}"));
+        acceptor.learn(&of_life(&fixture, 2));
+        echoes.push(Fixture::echo_as(&acceptor).await);
+    }
+    // A start does not wait for acceptors that are slow.
+    let refused = async { while keeper.check_life().await.is_ok() {} };
+    tokio::time::timeout(Duration::from_secs(20), refused).await.unwrap();
+    assert!(matches!(keeper.disowned().await, net::Error::Disowned(_)));
+}

@@ -87,9 +87,18 @@ impl Leader {
         let empty = Vec::from_iter(among.into_iter().filter(|link| link.came_empty()));
         let named = empty.iter().filter(|link| self.veterans.contains(link.id)).count();
         let holders = empty.iter().filter(|link| !self.is_incoming(link)).count();
-        let never_filled_max = self.quorums.acceptors() - self.quorums.accept();
-        let implied = holders.saturating_sub(never_filled_max);
+        let implied = holders.saturating_sub(self.never_filled_max());
         if self.has_ever_committed() { named.max(implied) } else { named }
+    }
+
+    /// How many empty disks may be taken for ones that never held anything. None if some disk was
+    /// certainly wiped and few in reach hold anything: those few may all be from before the others joined.
+    fn never_filled_max(&self) -> usize {
+        let holders = self.links().filter(|link| !self.is_incoming(link));
+        let empty = holders.clone().filter(|link| link.came_empty()).count();
+        let spare = self.quorums.acceptors() - self.quorums.accept();
+        let filled_min = self.quorums.accept() - self.quorums.losses_tolerated();
+        if empty > spare && holders.count() - empty < filled_min { 0 } else { spare }
     }
 
     /// Whether these acceptors, or those whose places they took, are known to have committed a slot.

@@ -1,0 +1,22 @@
+# CS5: three wiped acceptors still made the cluster guess, if one had joined late
+
+**How it showed.** A cluster began without acceptor 7. Acceptors 5 and 6 and a standby went down, 7 started, and writes went on. Then all were killed, and 3, 4 and 7 were wiped.
+With acceptors 3 to 7, that standby served from its old log, without some 190 acknowledged writes. That is beyond the budget, where the promise is to stop (L11).
+
+**Who found it.** A tester of the core.
+
+**Cause.** [Two empty disks](five-empty-acceptors.md) were taken never to have held anything, unless a witness named them. But 5 and 6 knew nothing of the time after 7 joined.
+
+**Fix.** If more than two are empty, and fewer than three in reach hold anything, every empty one counts as wiped (`Leader::never_filled_max`). Three that hold something include one of every quorum.
+Crashes alone leave at most two empty, so they never meet the rule. The tester proposed to ask for six witnesses, which would still guess if two had joined late and four were wiped.
+
+**Tests.** `TestThreeWipedAcceptorsStopTheLogThoughOneJoinedLate` and the script `beyond_the_budget_a_latecomer_is_wiped` fail without the fix.
+The scripts `never_filled_stand_in_*` show that a log which began without two acceptors survives two crashes, or a crash and a wipe. Two mutants.
+
+**Cost.** The log waits for a sixth acceptor if two are down and, of the three empty ones, some really never started. It cannot tell that from the case above.
+
+**What is left.** A latecomer is named only in watermarks signed after it has caught up. If it and two others are wiped when no acceptor in reach has stored those, the one slot that it has voted for
+looks like one that never had a quorum. Two wiped disks and one that never started look just the same, and there the log must go on.
+
+**The simulator** ran a thousand seeds from 72,000,000 without liars, with them, and with `--second-life`. In the last mode seed 72000370 fails, with the same trace before this fix:
+writes are saved, but a standby stays behind and answers no read. Its cause has not been found.

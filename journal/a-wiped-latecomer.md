@@ -19,4 +19,4 @@ The scripts `never_filled_stand_in_*` show that a log which began without two ac
 looks like one that never had a quorum. Two wiped disks and one that never started look just the same, and there the log must go on.
 
 **The simulator** ran a thousand seeds from 72,000,000 without liars, with them, and with `--second-life`. In the last mode seed 72000370 fails, with the same trace before this fix:
-writes are saved, but a standby stays behind and answers no read. Its cause has not been found.
+writes are saved, but a standby stays behind and answers no read. [Its cause](what-the-ceiling-missed.md#a-standby-with-tiny-files-never-caught-up) lay in the fix for K28.

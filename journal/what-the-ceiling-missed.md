@@ -28,4 +28,6 @@ What was left to try was that a standby tells its feeder how much room it has, w
 ## A standby with tiny files never caught up
 
 With the other fixes merged, the story `a_retained_log_outlasts_a_pause_unless_that_takes_too_much_memory` failed. Its files are 600 bytes, so the standby's room let fewer entries through in a round trip than the
-load added, and it had to start over again. A standby now claims at least 16 KiB of room. The story is unchanged, and passes.
+load added, and it had to start over again. A standby now claims a least room, whatever it has. The story is unchanged, and passes.
+
+16 KiB proved too little in seed 72000370 (`--liars --second-life`). A standby at its bound asked ten times a second, and the load was just 160 KB/s. The least is now 128 KiB, and that seed passes.

@@ -36,7 +36,7 @@ const ACKNOWLEDGE_AFTER_BYTES: u64 = 2 << 20;
 
 /// With tiny files, the room left would let so little through in a round trip that the follower
 /// never caught up. This is far less than the one entry that an empty window takes anyway.
-const ROOM_BYTES_MIN: u64 = 16 << 10;
+const ROOM_BYTES_MIN: u64 = 128 << 10;
 
 /// Values for this part of the log may be queued on a link, so it may be that much slower than the load.
 const LAG_DIVISOR: u64 = 8;

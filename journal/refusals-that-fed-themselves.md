@@ -9,3 +9,8 @@
 **Fix.** That ground refuses only large writes, and only once the leader has taken nothing for a sixteenth of `request_timeout`.
 
 **Test.** `TestRefusalsEndWithTheirCause`. **Cost.** Under real overload, a few more large writes wait before they are refused.
+
+## On a slow link
+
+A tester of this fix saw the same on a half-used link of 20 Mbit/s. Small puts that gathered behind a large one were refused, and the fix for SL3 had made each refusal renew the overload for 2.5 s, until the next large put.
+A refusal on arrival now renews it for 1.25 s, as it did before. The test is `TestRefusalsOnASlowLinkEndWithTheirCause`.

@@ -17,6 +17,15 @@ import (
 
 // A standby gets 100 small puts and one of 1 MiB each second. Its link is capped for three seconds.
 func TestRefusalsEndWithTheirCause(t *testing.T) {
+	requireRefusalsToEnd(t, cluster.Uplink{}, 10*time.Millisecond, 1000, 1000)
+}
+
+// The same at half the pace, with puts of 8 KB and some of 150 KiB, on a link that this about half fills.
+func TestRefusalsOnASlowLinkEndWithTheirCause(t *testing.T) {
+	requireRefusalsToEnd(t, cluster.Uplink{BytesPerSecond: 20 * mbit}, 20*time.Millisecond, 8000, 150<<10)
+}
+
+func requireRefusalsToEnd(t *testing.T, usual cluster.Uplink, pause time.Duration, smallBytes, mediumBytes int) {
 	t.Parallel()
 	const capAt, liftAt, calmAt, endAt = 2 * time.Second, 5 * time.Second, 10 * time.Second, 18 * time.Second
 	c := cluster.ForTest(t, cluster.Options{WAN: true})
@@ -26,17 +35,20 @@ func TestRefusalsEndWithTheirCause(t *testing.T) {
 	}
 	standby := c.Keepers().Except(leader)[1:]
 	small, large := servedClient(t, c, standby[0]), servedClient(t, c, standby[0])
+	standby.Shape(usual)
 	time.AfterFunc(capAt, func() { standby.Shape(cluster.Uplink{BytesPerSecond: 400 << 10}) })
-	time.AfterFunc(liftAt, func() { standby.Shape(cluster.Uplink{}) })
+	time.AfterFunc(liftAt, func() { standby.Shape(usual) })
 
 	var puts sync.WaitGroup
 	var refused atomic.Int64
-	smallValue, largeValue, began := thinValue(1000), thinValue(1<<20), time.Now()
+	smallValue, mediumValue, largeValue, began := thinValue(smallBytes), thinValue(mediumBytes), thinValue(1<<20), time.Now()
 	for i := 0; time.Since(began) < endAt; i++ {
-		time.Sleep(time.Until(began.Add(time.Duration(i) * 10 * time.Millisecond)))
+		time.Sleep(time.Until(began.Add(time.Duration(i) * pause)))
 		client, value, isCalm := small, smallValue, time.Since(began) > calmAt
 		if i%100 == 0 {
 			client, value = large, largeValue
+		} else if i%20 == 19 {
+			value = mediumValue
 		}
 		puts.Go(func() {
 			if err := thinPut(client, fmt.Sprint("k", i), value); isCalm && errors.Is(err, rpctypes.ErrTooManyRequests) {

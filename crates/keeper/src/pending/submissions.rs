@@ -41,6 +41,11 @@ impl Submissions {
         self.overloaded_until = self.overloaded_until.max(now + lasting);
     }
 
+    /// A write has been refused on arrival. That proves less, so the gap between two large writes ends it.
+    pub fn renew_overload(&mut self, tuning: &Tuning, now: Duration) {
+        self.overloaded_until = self.overloaded_until.max(now + tuning.request_timeout / 4);
+    }
+
     pub fn is_overloaded(&self) -> bool {
         self.faded_at < self.overloaded_until
     }

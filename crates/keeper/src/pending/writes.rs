@@ -106,7 +106,7 @@ impl Writes {
                 || command.len() > BYTES_MIN
                     && submissions.is_overfull_for(client, &settings.tuning))
         {
-            submissions.note_overload(&settings.tuning, now);
+            submissions.renew_overload(&settings.tuning, now);
             return out.push(Output::Wrote(request_id, Err(Refusal::Busy)));
         }
         let write = Write { origin: self.origin, request_id, command };

@@ -10,4 +10,4 @@
 
 **Test.** The second half of `TestAWatchOnAStuckShardHoldsUpNoOtherWatch`.
 
-**Cost.** A denial asks every shard for a read index, which denials share. While an `apply` that grants a right has not returned, a keeper that lags may still deny it.
+**Cost.** A denial asks every shard for a read index, which denials share. Until an `apply` that grants a right has succeeded, a keeper may still deny it. A tester of this fix saw that last as long as a cut that had made `apply` fail.

@@ -19,5 +19,5 @@ as the runbook says: without that, no delete would let puts resume.
 ## The minute came again and again
 
 A tester of this fix had one machine down while history filled the disks. Puts then stopped for a minute each time that they filled: 163 to 479 were saved in 170 s, where 1,835 were before.
-A leader that has dropped history within the last hour now drops it again at once. The story goes on to show that, and the mutant is `wait-for-room-each-time`.
+A leader that has waited in vain within the last hour now drops it again at once. At first any drop counted, and another tester then lost fresh history to a restart of 2 s. The story goes on to show that, and the mutant is `wait-for-room-each-time`.
 The minute is counted by each leader anew, so while leaders change more often than that, only a Compact drops history.

@@ -12,29 +12,30 @@ use super::context::Context;
 /// Well over a restart or a failover. After this, deleting records must make room.
 const WAIT_FOR_ROOM_MAX: Duration = Duration::from_secs(60);
 
-/// History that has just been dropped is not worth another wait, when it has filled the disks again.
+/// After a wait in vain, history may fill the disks again, and is not worth another for this long.
 const MEMORY: Duration = Duration::from_hours(1);
 
 #[derive(Default)]
 pub(super) struct Shortage {
     since: Option<Duration>,
-    dropped_at: Option<Duration>,
+    /// When history last went because a wait had been in vain.
+    waited_at: Option<Duration>,
 }
 
 impl Shortage {
     /// `stops_puts` is whether there is a shortage now.
     pub fn costs_history(&mut self, stops_puts: bool, leader: &Leader, cx: &Context) -> bool {
         self.since = stops_puts.then(|| self.since.unwrap_or(cx.now));
-        let costs = self.since.is_some_and(|since| {
-            leader.every_quorum_is_low_on_space()
-                || every_keeper_is_low(leader, cx)
-                || cx.now - since >= WAIT_FOR_ROOM_MAX
-                || self.dropped_at.is_some_and(|at| cx.now - at < MEMORY)
-        });
-        if costs {
-            self.dropped_at = Some(cx.now);
+        let Some(since) = self.since else { return false };
+        if leader.every_quorum_is_low_on_space() || every_keeper_is_low(leader, cx) {
+            return true;
         }
-        costs
+        let has_waited = cx.now - since >= WAIT_FOR_ROOM_MAX
+            || self.waited_at.is_some_and(|at| cx.now - at < MEMORY);
+        if has_waited {
+            self.waited_at = Some(cx.now);
+        }
+        has_waited
     }
 }
 

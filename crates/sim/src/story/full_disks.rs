@@ -64,7 +64,13 @@ fn clients_leave_the_last_room_to_a_slow_pass() {
 fn history_is_dropped_only_once_an_acceptor_with_room_has_been_away_for_a_minute() {
     let mut story =
         with_small_disks(Small::Acceptors, Sharing::Shamir, 1024, RESERVE_BYTES, QUICK_PASS);
+    // A shortage at all seven drops it at once, and must not shorten the later wait.
+    let saved = story.fill();
+    story.delete(saved / 2..saved);
+    story.require_puts_to_resume(saved - 1);
+
     story.world.acceptors[2..].iter().for_each(|it| it.machine.disk.set_capacity(1 << 20));
+    story.wait(1000 * MS);
     story.crash_for_good(&[Node::Acceptor(AcceptorId(6))]);
     let saved = story.fill();
     story.delete(saved / 2..saved);

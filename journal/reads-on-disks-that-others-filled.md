@@ -23,6 +23,14 @@ and `the_last_room_is_not_for_an_acceptor_that_the_log_has_left_behind`. The sim
 
 **Cost.** 4 MiB of each disk, and one more look at the free space for each Accept that has shares. No format or message changed.
 
+## The last room was spent without a bound
+
+A tester of this fix found that each Accept took half of what was left anew. An acceptor that was being refilled grew to 113 MiB under a quota of 8. One that was restarted 56 slots behind spent the room
+that it needed to compact, and deletes then freed nothing. Two tests had shown that, and e38e33a had changed them to pass: `a_full_disk_takes_no_shares_but_promises_and_the_trim_that_frees_it` and
+`a_release_frees_a_full_disk_though_every_file_has_survivors`. They are restored.
+
+A shard now takes at most a 32nd of the reserve in this way, until it has other room again or restarts, and none while it is being refilled.
+
 ## What is still open
 
 What was in flight as the disks filled must be stored before the next leader's slot. If that is more than the ballast and the free space take, or half of that on an acceptor, a failover still stops reads until there is room.

@@ -33,3 +33,8 @@ Responses have the same bytes as before, and a response is still in memory about
 - **A `keys_only` range that is sorted by value** holds the values of the keys that it returns, and they count. So 49 keys with values of 1 MiB do not fit in 48 MiB.
   A fix must sort by reading values again and again, or on the disk. Test: `TestKeysAreSortedByValuesThatWouldNotFitInAResponse`.
 - **A range over several shards with a `limit`** asks each shard for that many records, and each of those responses must fit, though the merge may drop most of it. This was found by reading, and has no test.
+
+## Memory over several shards
+
+A tester of this fix read 254 MiB from four shards in one sorted range. The keeper grew by 765 to 1,175 MiB, where it grew by 733 to 756 before, in one run each. The threat model had said twice the response,
+which holds only for one shard. The copies are made while the shards' parts are merged, and the room for such ranges still bounds how many are under way.

@@ -34,6 +34,9 @@ const FULL_ROOM_BYTES: u64 = 32 << 20;
 /// is one that the log went on without, and it keeps its last room for compaction.
 const NEAR_SLOTS: u64 = 64;
 
+/// This part of the reserve, a quarter of the last room, is all that reads may have. The rest is for compaction.
+const LAST_ROOM_DIVISOR: u64 = 32;
+
 #[derive(Clone)]
 pub struct ShareReader {
     seat: Seat,
@@ -51,6 +54,8 @@ struct State {
     incomplete: RangeSet<Slot>,
     space: Space,
     is_learner: bool,
+    /// What has been let into the last room since there was other room.
+    last_taken_bytes: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -64,6 +69,8 @@ pub(crate) struct Space {
     pub learner_room_bytes: u64,
     /// All that the real disk could take, for shares that reads wait for.
     pub last_bytes: u64,
+    /// How much of that they may have in all.
+    pub last_bytes_max: u64,
 }
 
 impl Space {
@@ -85,6 +92,7 @@ impl Space {
             room_bytes: free_bytes.saturating_sub(reserve_bytes / 8),
             learner_room_bytes: spare_bytes.saturating_sub(reserve_bytes + reserve_bytes / 4),
             last_bytes: 0,
+            last_bytes_max: reserve_bytes / LAST_ROOM_DIVISOR,
         }
     }
 }
@@ -98,8 +106,14 @@ impl State {
 impl ShareReader {
     pub(crate) fn new(seat: Seat, chain: Chain, log: Reader, fragments: Values) -> Self {
         let (damaged, incomplete) = Default::default();
-        let state =
-            State { chain, damaged, incomplete, space: Space::default(), is_learner: false };
+        let state = State {
+            chain,
+            damaged,
+            incomplete,
+            space: Space::default(),
+            is_learner: false,
+            last_taken_bytes: 0,
+        };
         Self { seat, log, fragments, state: Arc::new(Mutex::new(state)) }
     }
 
@@ -203,21 +217,25 @@ impl ShareReader {
     /// called before the acceptor sees it: a write that failed later would stop the node, whereas
     /// this way it goes on taking promises, and the trim points that free its disk.
     pub fn shed_shares_if_full(&self, request: &mut Request, rules: &Acceptor, queued_bytes: u64) {
-        let state = self.state.lock();
+        let mut state = self.state.lock();
+        let usual_bytes = state.room_bytes().saturating_sub(queued_bytes);
         // Half, so that other shards and the next leader find some too.
         let last_bytes = match request {
             Request::Accept(_, it) if !state.is_learner && may_hold_up_reads(it, rules) => {
-                state.space.last_bytes / 2
+                let left_bytes = state.space.last_bytes_max.saturating_sub(state.last_taken_bytes);
+                (state.space.last_bytes / 2).saturating_sub(queued_bytes).min(left_bytes)
             }
             _ => 0,
         };
-        let room_bytes = state.room_bytes().max(last_bytes).saturating_sub(queued_bytes);
-        drop(state);
+        let room_bytes = usual_bytes.max(last_bytes);
         match request {
             Request::Accept(_, Accept { shares, .. }) | Request::Repair(_, shares)
                 if stored_bytes(shares) > room_bytes =>
             {
                 shares.clear();
+            }
+            Request::Accept(_, it) => {
+                state.last_taken_bytes += stored_bytes(&it.shares).saturating_sub(usual_bytes);
             }
             Request::Backfill(_, it) if fragment_bytes(&it.fragments) > room_bytes => {
                 (it.slots.end, it.fragments) = (it.slots.start, Vec::new());
@@ -232,7 +250,11 @@ impl ShareReader {
     }
 
     pub(crate) fn set_space(&self, space: Space) -> Space {
-        std::mem::replace(&mut self.state.lock().space, space)
+        let mut state = self.state.lock();
+        if space.room_bytes > space.last_bytes_max {
+            state.last_taken_bytes = 0;
+        }
+        std::mem::replace(&mut state.space, space)
     }
 
     pub(crate) fn change_chain(&self, change: impl FnOnce(&mut Chain)) {
@@ -353,7 +375,8 @@ fn may_hold_up_reads(accept: &Accept, rules: &Acceptor) -> bool {
     let first_new = hard_state.opening.unverified().recovered.end();
     let opens_term = accept.shares.last().is_some_and(|share| share.tag.slot <= first_new);
     let is_near = accept.watermarks.unverified().committed - hard_state.end <= NEAR_SLOTS;
-    (opens_term || !rules.is_proven()) && is_near
+    // One that is being refilled has a long way to go, however near its last share is.
+    (opens_term || !rules.is_proven()) && is_near && hard_state.gap.is_empty()
 }
 
 fn fragment((address, body): (Address, Bytes)) -> Fragment {

@@ -177,7 +177,6 @@ fn a_release_frees_a_full_disk_though_every_file_has_survivors() {
         }
         history.deal(400);
         let fill = |history: &mut History| {
-            history.node.handle([history.leader.prepare(), history.leader.admit()]).unwrap();
             for end in history.node.rules.hard_state().end.0 as usize..400 {
                 let accept = history.leader.accept(end..end + 1);
                 history.node.handle([history.leader.prepare(), accept]).unwrap();

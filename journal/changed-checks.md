@@ -83,3 +83,31 @@ One mutant went stale in between: 472a224 changed the line that `second-life` ed
 | Operations, replacing | It named no move that cannot be cancelled. | A keeper's replacement cannot be. |
 | Operations, the site key | A keeper that lacks it refuses to start. | It asks the others, and stops 4 s later. |
 | Compatibility, unread responses | 16 MiB on a connection. | 32 to 64 MiB of each kind, under a new bound for each name. |
+
+## Since 8c47cc8
+
+Each change was judged by someone who had not written it, mostly by reading.
+
+**Two were looser, and are put back.**
+
+| commit | what changed | now |
+|---|---|---|
+| e38e33a | Two tests of a filling disk admitted the acceptor first, and so hid [a fault](reads-on-disks-that-others-filled.md#the-last-room-was-spent-without-a-bound). | Both are as they were, and pass. |
+| 64fb754 | The mutant `fetch-beyond-the-room` removed two safeguards at once. | It is two mutants, each with its story (9aa40af). |
+
+**The rest are as strict, or stricter.**
+
+| commit | what changed | why that is no looser |
+|---|---|---|
+| ce4bda8 | The simulator's oracles and the storage tests count displaced shares. Scripts and tests of torn truncations send the term's first share, which now brings the truncation. | The same checks cover more slots. `is_whole` excuses only a disk that the simulator has itself harmed. The script of SL2 demands service, where it recorded the stall. No liar makes up a `displaced` yet. |
+| c9863db, ee8ed6e | A helper, one more assertion, and one more byte in a hand-made hard state. | The steps and limits are the same. |
+| 6d651cb | All six kinds of slow leader are held to 3 s again. | Two had been excused. |
+| b95d0c9, a69bef6 | Tests name the new versions. | The assertions are the same. |
+| d3b4f16 | Keepers with slow reads must keep to the bound. | They were allowed 1.5 times it. |
+| 0c4ed77 | The test of a doubted merge touches the table inside the merge. | It had to, to reach the comparison. Both assertions remain. |
+| 556e43a, 192e94e, 4a717cf, c9ca240 | Tests lose their marks as open bugs. | Their bodies are the same, and they must now pass. |
+| 9399575 | The acceptor that is to be full is kept full. | A pass had come to free a file there. The wait, the checks and the seed are the same. |
+| 9d973f6, 2047bbd | A test runs 12 times, and another also on a slower link. | Their mutants had survived. The old cases still run. |
+| 2c319db | The stalled watches of a new test wait for one large put. | The checks are the same, and ba3ead5 adds that small pages were used. |
+| 817f780 | The test of a stuck shard has a second half. | The first half is unchanged. |
+| ac3c708, e19d4d2, 3dd830c, 4fdb0b0, 102da22 | Helpers and arguments. | No limit, seed or assertion changed. |

@@ -12,5 +12,4 @@ replacement by its old rule. `status` says when a keeper runs in a generation th
 
 **Test.** `replace::a_keeper_whose_generation_is_in_no_commit_is_shut_out_by_a_replacement_from_another_folder` fails without the fix.
 
-**Cost.** Keepers' generations are long numbers. If a keeper was replaced from a machine whose clock was ahead, then until that time has come, `--old-is-dead` from a file that missed
-the replacement gives a generation that acceptors refuse. `fetch --stored` brings such a file up to date.
+**Cost.** Keepers' generations are long numbers. A clock that was ahead broke `--old-is-dead` from an old file, until [the acceptors were asked too](a-wrong-clock-and-a-cancelled-keeper.md).

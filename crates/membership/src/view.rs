@@ -107,10 +107,7 @@ impl View {
     /// A name or generation that we have never heard of passes. The authority has signed it, and
     /// that is how new keepers take over when no old one is left to commit the change.
     pub fn check_keeper(&self, name: &str, generation: u32) -> Result<(), Dismissal> {
-        let is_file_ahead = Some(self.file.version) > self.directory.version();
-        let listings = self.committed.iter().chain(is_file_ahead.then_some(&self.file));
-        let current = listings.filter_map(|it| Some(it.node(name)?.generation)).max();
-        let current = current.max(self.successor(name));
+        let current = self.keeper_generation(name);
         let known = self.directory.configuration().and_then(|it| it.names.get(name));
         let (name, found) = (name.to_owned(), generation);
         match (current, known) {
@@ -123,6 +120,14 @@ impl View {
             }
             _ => Ok(()),
         }
+    }
+
+    /// The generation below which a keeper of this name is dismissed.
+    pub fn keeper_generation(&self, name: &str) -> Option<u32> {
+        let is_file_ahead = Some(self.file.version) > self.directory.version();
+        let listings = self.committed.iter().chain(is_file_ahead.then_some(&self.file));
+        let current = listings.filter_map(|it| Some(it.node(name)?.generation)).max();
+        current.max(self.successor(name))
     }
 
     /// Where to dial `member`. A keeper is found by name, at its highest generation. An acceptor

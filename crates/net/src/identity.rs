@@ -105,6 +105,12 @@ impl Identity {
             fields.insert("certificate".to_owned(), serde_json::json!(self.certificate()));
             let version = self.view().directory().version();
             fields.insert("configuration_version".to_owned(), version.into());
+            if self.node().role == config::Role::Acceptor {
+                let view = self.view();
+                let names = view.latest().keepers().map(|it| &it.name);
+                let known = names.map(|name| (name.clone(), view.keeper_generation(name)));
+                fields.insert("keeper_generations".to_owned(), Value::from_iter(known));
+            }
         }
         status
     }

@@ -176,9 +176,16 @@ impl ClusterFile {
             return Ok(false);
         }
         restore(entry, &PLACEMENT);
+        self.forget_keeper(keeper)?;
+        Ok(true)
+    }
+
+    /// Drops the note of a [remembered](Self::remember_keeper) keeper.
+    pub fn forget_keeper(&mut self, keeper: &str) -> Result<()> {
+        let entry = self.entry("node", keeper)?;
         let others = other_comments(entry);
         entry.decor_mut().set_prefix(others);
-        Ok(true)
+        Ok(())
     }
 
     pub fn moved_to(self, path: PathBuf) -> Self {

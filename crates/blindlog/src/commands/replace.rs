@@ -17,7 +17,7 @@ use crate::admin::editor::{self, Editor, Timeout};
 use crate::admin::file::{self, ClusterFile, PLACEMENT};
 use crate::admin::issuer::Issuer;
 use crate::commands::find_node;
-use crate::health::census::{Answer, Census};
+use crate::health::census::{self, Answer, Census};
 use crate::output::say;
 
 /// With `--old-is-dead`, long enough for an election if any keeper is left.
@@ -80,7 +80,7 @@ pub async fn run(args: Args) -> Result<()> {
     let mut editor = match Editor::begin(&args.config, patience).await {
         Err(error) if matches!(error.downcast_ref(), Some(admin::Error::Unavailable(_))) => {
             return match may_go_alone {
-                true => replace_uncommitted(&args, &issuer),
+                true => replace_uncommitted(&args, &issuer).await,
                 false => Err(error.context(NO_QUORUM)),
             };
         }
@@ -115,8 +115,8 @@ pub async fn run(args: Args) -> Result<()> {
         if role == Role::Keeper {
             // The clock of the folder that made the running one may have been ahead of ours.
             let running = census.answer_of(role, &old.member()).and_then(Answer::generation);
-            let after_running = running.map_or(0, |it| it.saturating_add(1));
-            generation = generation.max(generation_by_the_clock()?).max(after_running);
+            let known = census::generation_known_to_acceptors(editor.cluster(), &old.name).await;
+            generation = generation.max(generation_after(running.max(known))?);
         }
         move_node(&mut draft, &args, &old, generation)?;
     }
@@ -133,13 +133,18 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 /// A keeper's certificate of a later generation is an order that acceptors obey without a commit.
-fn replace_uncommitted(args: &Args, issuer: &Issuer) -> Result<()> {
+async fn replace_uncommitted(args: &Args, issuer: &Issuer) -> Result<()> {
     let _lock = editor::lock(&args.config)?;
     let mut file = ClusterFile::read(&args.config)?;
     let before = file.parse()?;
     let old = find_node(&before, &args.node)?;
+    let known = census::generation_known_to_acceptors(&before, &old.name).await;
+    // Once it has called, there is no way back to the one before it.
+    if known == Some(old.generation) {
+        file.forget_keeper(&old.name)?;
+    }
     file.remember_keeper(&old.name, before.version)?;
-    move_node(&mut file, args, old, generation_by_the_clock()?.max(old.generation + 1))?;
+    move_node(&mut file, args, old, generation_after(known.max(Some(old.generation)))?)?;
     let cluster = file.save().context("nothing was changed")?;
     issuer.issue(&cluster, &[&old.name], pki::LIFETIME)?;
     explain_start(&cluster, find_node(&cluster, &old.name)?);
@@ -172,17 +177,20 @@ async fn cancel_uncommitted(args: &Args, issuer: &Issuer) -> Result<()> {
     issuer.issue(&cluster, &[name], pki::LIFETIME)?;
     say(format!(
         "{name} stays at {}. Destroy every copy of its replacement's bundle: a keeper that is \
-         started from one shuts the old one out. If one has been, replace {name} again.",
+         started from one shuts the old one out. If one has been, replace {name} again. Any \
+         other bundle that was copied since the replacement still names the abandoned keeper: \
+         copy it again, and restart its node.",
         find_node(&cluster, name)?.address
     ));
     Ok(())
 }
 
 /// A keeper's generation may be in no commit, and a file may be of any age, so nobody can say which
-/// have been used. Counting seconds puts each replacement beyond all earlier ones, from any folder.
-fn generation_by_the_clock() -> Result<u32> {
+/// have been used. Counting seconds puts each replacement beyond all earlier ones, from any folder,
+/// unless a clock was ahead. So it is also beyond the latest that is `known`.
+fn generation_after(known: Option<u32>) -> Result<u32> {
     let since = SystemTime::now().duration_since(UNIX_EPOCH + CLOCK_ORIGIN).unwrap_or_default();
-    Ok(u32::try_from(since.as_secs())?)
+    Ok(u32::try_from(since.as_secs())?.max(known.map_or(0, |it| it.saturating_add(1))))
 }
 
 fn move_node(file: &mut ClusterFile, args: &Args, old: &Node, generation: u32) -> Result<()> {

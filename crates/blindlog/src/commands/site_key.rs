@@ -69,8 +69,11 @@ pub async fn run(command: Command) -> Result<()> {
         draft.name_site_key(wanted);
         editor.commit(draft).await?;
         say("The change goes on if you interrupt this; `blindlog site-key wait` watches it again.");
-    } else {
-        // An earlier try may have ended before every keeper's bundle had the key.
+    } else if matches!(command, Command::Change(_))
+        || editor.cluster().text() == editor.committed().text
+    {
+        // An earlier try may have ended before every keeper's bundle had the key. A command that
+        // only watches must not hand out edits that nobody has applied.
         bundle::refresh_existing(editor.cluster())?;
     }
     let cluster = editor.cluster().clone();

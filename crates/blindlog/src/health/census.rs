@@ -208,6 +208,19 @@ impl Answer {
     }
 }
 
+/// The latest generation of `keeper` that acceptors obey, committed or not. So many must have
+/// reached it that one of them is honest.
+pub async fn generation_known_to_acceptors(cluster: &Cluster, keeper: &str) -> Option<u32> {
+    let ask = |node| async move {
+        let asking = tokio::time::timeout(ANSWER_TIMEOUT, net::ask_status(cluster, node));
+        u32::try_from(asking.await.ok()?.ok()?["keeper_generations"][keeper].as_u64()?).ok()
+    };
+    let acceptors = cluster.nodes().iter().filter(|it| it.role == Role::Acceptor);
+    let mut known = Vec::from_iter(join_all(acceptors.map(ask)).await.into_iter().flatten());
+    known.sort_unstable();
+    known.into_iter().nth_back(cluster.quorums().losses_tolerated())
+}
+
 fn checked(cluster: &Cluster, role: Role, said: net::Result<Value>) -> net::Result<Value> {
     let said = said?;
     match role {

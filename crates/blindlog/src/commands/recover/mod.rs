@@ -104,6 +104,8 @@ fn recover(args: Args, complaints: &mut Complaints) -> Result<()> {
     let mut file = ClusterFile::read(&args.config)?.moved_to(args.into.join("cluster.toml"));
     file::set(&mut file.document, "id", ClusterId(rand::random()).to_string());
     file.restart_series();
+    // Versions start again, so an old note would pass for that of an uncommitted replacement.
+    lost.keepers().try_for_each(|keeper| file.forget_keeper(&keeper.name))?;
     // The openings are signed, and the file may be old or false.
     let in_use = Vec::from_iter(shards.iter().filter_map(Remains::site_key));
     let is_between_keys = in_use.iter().any(|&key| key != in_use[0]) && !args.new_site_key;

@@ -1,0 +1,149 @@
+package scenarios
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"blindlog/verify/cluster"
+)
+
+var firstKeepers = []string{"keeper-1", "keeper-2", "keeper-3"}
+
+// takeForDead is step 1 of the runbook for the loss of both sites, onto the hosts from this one on.
+func (d *deployment) takeForDead(host int) {
+	for index, keeper := range firstKeepers {
+		d.must("replace", "--node", keeper, "--old-is-dead", "--timeout", "100ms",
+			"--address", d.peerAddress(host+index), "--client", d.clientAddress(host+index))
+	}
+}
+
+// startAnew starts these nodes empty from their bundles, and returns the machines' names.
+func (d *deployment) startAnew(prefix string, nodes ...string) (machines []string) {
+	for _, node := range nodes {
+		d.install(node, prefix+node)
+		machines = append(machines, prefix+node)
+	}
+	d.start(machines...)
+	return machines
+}
+
+func (d *deployment) textOf(path string) string {
+	text, err := os.ReadFile(path)
+	d.check(err)
+	return string(text)
+}
+
+func TestAnOldFileWillDoAfterAReplacementFromAClockThatWasAhead(t *testing.T) {
+	t.Parallel()
+	d := deploy(t, deploymentOptions{})
+	backup := filepath.Join(d.root, "backup")
+	d.copy(d.admin, backup)
+	records := d.ledger(8)
+	d.check(records.writeAll(d.client(d.admin), cluster.Patience))
+	d.kill(firstKeepers...)
+	d.edit(func(text string) string { // what a clock decades ahead would give
+		return strings.ReplaceAll(text, "role = \"keeper\"\n", "role = \"keeper\"\ngeneration = 2000000000\n")
+	})
+	d.takeForDead(31)
+	ahead := d.startAnew("ahead-", firstKeepers...)
+	d.awaitHealthy()
+	d.must("apply")
+	d.check(records.writeAll(d.client(d.admin), cluster.Patience))
+	d.kill(append(ahead, "acceptor-1", "acceptor-2")...)
+
+	d.admin = backup
+	d.takeForDead(41)
+	d.startAnew("new-", firstKeepers...)
+	d.check(records.readAll(d.client(d.admin), cluster.Patience))
+}
+
+func TestCancellingGoesBackToNoKeeperThatIsShutOut(t *testing.T) {
+	t.Parallel()
+	d := deploy(t, deploymentOptions{})
+	d.kill(firstKeepers...)
+	d.takeForDead(31)
+	second := d.startAnew("second-", firstKeepers...)
+	d.awaitHealthy()
+	d.kill(second...)
+	d.takeForDead(41)
+	for index, keeper := range firstKeepers {
+		if said := d.must("replace", "--node", keeper, "--cancel"); !strings.Contains(said, d.peerAddress(31+index)) {
+			t.Fatal("it went back past the keeper that served:", said)
+		}
+	}
+	d.start(second...)
+	d.awaitHealthy()
+	d.must("apply")
+}
+
+func TestARecoveredClusterHasNoReplacementToCancel(t *testing.T) {
+	t.Parallel()
+	d := deploy(t, deploymentOptions{})
+	d.check(d.ledger(8).writeAll(d.client(d.admin), cluster.Patience))
+	d.kill(firstKeepers...)
+	d.takeForDead(31)
+	arguments := []string{"recover", "--into", filepath.Join(d.root, "salvaged")}
+	for number := 1; number <= 7; number++ {
+		name := fmt.Sprint("acceptor-", number)
+		d.kill(name)
+		arguments = append(arguments, d.folder(name, "data", name))
+	}
+	d.must(arguments...)
+	d.admin = arguments[2]
+	if said, _ := d.try("replace", "--node", "keeper-2", "--cancel"); !strings.Contains(said, "no uncommitted replacement") {
+		t.Error(said)
+	}
+}
+
+func TestWaitingForASiteKeyHandsOutNoEdit(t *testing.T) {
+	t.Parallel()
+	d := deploy(t, deploymentOptions{})
+	d.must("apply")
+	d.edit(func(text string) string { return strings.Replace(text, d.peerAddress(2), d.peerAddress(99), 1) })
+	d.must("site-key", "wait")
+	if strings.Contains(d.textOf(filepath.Join(d.admin, "bundles", "keeper-1", "cluster.toml")), d.peerAddress(99)) {
+		t.Error("the bundle has an address that nobody applied")
+	}
+}
+
+// One site returns when the other's new keepers have started.
+func TestNewKeepersFindOneWhoseReplacementWasCancelled(t *testing.T) {
+	t.Parallel()
+	d := deploy(t, deploymentOptions{})
+	d.kill(firstKeepers...)
+	d.takeForDead(31)
+	d.startAnew("new-", firstKeepers[:2]...)
+	d.check(d.ledger(8).writeAll(d.client(d.admin), cluster.Patience))
+	d.start("keeper-3")
+	d.must("replace", "--node", "keeper-3", "--cancel")
+	d.must("apply")
+	d.edit(strings.NewReplacer( // so that the client calls only that one
+		d.clientAddress(31), d.clientAddress(3), d.clientAddress(32), d.clientAddress(3)).Replace)
+	kept := d.client(d.admin)
+	if !d.within(5*time.Second, func() bool { return d.put(kept, "patient/7/allergy", "none") == nil }) {
+		t.Error("the keeper that was kept takes no write:\n" + d.lastWords("keeper-3", 3))
+	}
+}
+
+func TestAnAcceptorStartedBeforeACancellationObeysTheKeepersThatWereKept(t *testing.T) {
+	t.Parallel()
+	d := deploy(t, deploymentOptions{})
+	d.kill(append([]string{"acceptor-1"}, firstKeepers...)...)
+	d.takeForDead(31)
+	d.startAnew("new-", "acceptor-1")
+	d.start(firstKeepers...)
+	for _, keeper := range firstKeepers {
+		d.must("replace", "--node", keeper, "--cancel")
+	}
+	d.must("apply")
+	isRefused := func() bool {
+		return strings.Contains(d.textOf(d.folder("new-acceptor-1")+".log"), "has been replaced by")
+	}
+	if !d.within(5*time.Second, d.isHealthy) && isRefused() {
+		t.Error("it turns the keepers away:\n" + d.lastWords("new-acceptor-1", 3))
+	}
+}

@@ -3,6 +3,8 @@
 
 mod plots;
 mod shard;
+#[path = "../../blindlog/src/stamp.rs"]
+mod stamp;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -34,6 +36,8 @@ struct Args {
 async fn main() -> Result<()> {
     let Args { config, node, plot } = Args::parse();
     let cluster = Cluster::load(&config)?;
+    // A liar runs on any folder, but the honest program may follow it, and needs a stamp.
+    _ = stamp::claim(&cluster.data_dir(&node), &cluster, config::Role::Acceptor);
     let identity = Identity::load(&cluster, &node)?;
     // Asked by an operator, it says that all is well.
     let well = acceptor::Status { state: acceptor::State::Voting, ..Default::default() };

@@ -26,5 +26,13 @@ The older tests of a second life now remove the acceptors' `directory`, as a lia
 **Cost.** Up to ten bytes in the configuration, and a field in the hello and its answer. A keeper's start takes one more handshake, or a second if too few acceptors answer and the others are silent.
 An acceptor with a whole folder of the trial gets no link until it is wiped.
 
-**What is left.** A node with no directory takes the first life that it is told. If a stale keeper starts while fewer than five acceptors can disown it, an empty node may take the trial's, and must be wiped again.
+## What is still open
+
+A node with no directory takes the first life that it is told. If a stale keeper starts while fewer than five acceptors can disown it, an empty node may take the trial's, and must be wiped again.
 An acceptor that has lost only its `directory` is such a node too. It takes three of those, among the five that hold a write, to put that write at risk.
+
+A tester of this fix showed a worse case, in 9 of 10 runs with the stale keeper cut from the others, and 1 of 6 with no cut. It started after the others had dialled, and before they had founded.
+The acceptors took the trial's life from it, and the sound keepers saved writes through them all the same. At their next start they stopped as disowned. Once their folders were moved away, nothing was served.
+
+A link is checked against the life that its peer named in the hello, and at a first start neither end names one. The fix to try is to end such a link when its own node learns a life, so that it is dialled again.
+That drops every link once at each first start, and there was no time left to test it. `TestAStaleKeeperDuringTheFirstStartStopsNoKeeperThatSavedWrites` is expected to fail.

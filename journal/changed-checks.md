@@ -111,3 +111,4 @@ Each change was judged by someone who had not written it, mostly by reading.
 | 2c319db | The stalled watches of a new test wait for one large put. | The checks are the same, and ba3ead5 adds that small pages were used. |
 | 817f780 | The test of a stuck shard has a second half. | The first half is unchanged. |
 | ac3c708, e19d4d2, 3dd830c, 4fdb0b0, 102da22 | Helpers and arguments. | No limit, seed or assertion changed. |
+| e82b35b | In `startASecondLife`, the rolled-back acceptors lose their `directory`. | They would else get no link, and their old statements would not reach recovery. The limits and assertions are the same. |

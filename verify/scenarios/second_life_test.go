@@ -160,6 +160,37 @@ func TestKeepersFromBeforeTheClusterWasReinstalledStopAndChangeNothing(t *testin
 	}
 }
 
+// A keeper with the trial's folder starts while the others are founding, and hears only the acceptors.
+func TestAStaleKeeperDuringTheFirstStartStopsNoKeeperThatSavedWrites(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	sound, stale := c.Keepers()[:2], c.Keepers()[2:]
+	must(t, c.AwaitHealthy())
+	time.Sleep(time.Second) // Directories are saved four times a second.
+	c.Nodes.Kill()
+	must(t, errors.Join(c.ForgetBeginning(), c.Nodes.Except(stale...).Wipe()))
+	c.Cut(stale, sound)
+	must(t, c.Acceptors().Start())
+	time.Sleep(300 * time.Millisecond)
+	must(t, sound.Start())
+	time.Sleep(150 * time.Millisecond)
+	must(t, stale.Start())
+
+	client, err := c.Client(sound...)
+	must(t, err)
+	defer client.Close()
+	if putPatiently(t, client, "chart", "real") != nil {
+		return // To refuse is safe.
+	}
+	time.Sleep(time.Second)
+	sound.Kill()
+	must(t, sound.Start())
+	time.Sleep(3 * time.Second)
+	if !sound[0].Running() || !sound[1].Running() {
+		t.Error("a keeper that saved a write is told to move its folder away")
+	}
+}
+
 func putPatiently(t *testing.T, client *clientv3.Client, key, value string) (err error) {
 	for began := time.Now(); time.Since(began) < 15*time.Second; time.Sleep(100 * time.Millisecond) {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)

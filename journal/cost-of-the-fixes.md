@@ -39,3 +39,19 @@ Restart time was not measured. Each bug's own entry has its costs in memory, spa
 
 - A write takes about 1.5 ms longer at a light load, and a request 9% more CPU at 10,000 writes/s.
 - **The new build never carried 20,000 writes/s, and the old one did in two runs of three.** In its third the old one saved half as many as the new. The cause was not looked for.
+
+## After displaced shares and the fixes for overload
+
+0acf3d4 against 63ed9be, by the same command, in turn and three times each. No answer was wrong.
+
+| | | 0acf3d4 | 63ed9be |
+|---|---|--:|--:|
+| 1,000 writes/s | a write's median, ms | 28.2; 28.0; 27.3 | 29.0; 29.6; 29.0 |
+| | p99, ms | 41; 70; 43 | 42; 49; 42 |
+| 10,000 writes/s | median, ms | 48.2; 37.8; 36.0 | 38.7; 37.3; 38.2 |
+| | p99, ms | 108; 75; 52 | 49; 46; 50 |
+| | CPU for a request, µs | 265; 246; 243 | 267; 263; 262 |
+| 20,000 writes/s offered | saved each second | 19,487; 20,031; 20,046 | 16,782; 14,613; 13,591 |
+
+- The costs at 1,000 and 10,000 writes/s are about what they were at 472a224.
+- **Offered 20,000 writes/s, the new build saved a seventh to a third fewer than the old, and refused the rest.** Its writes that succeeded had a p99 of 1.1 to 1.4 s. The cause was not looked for.

@@ -232,7 +232,10 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - [back-to-a-destroyed-key](back-to-a-destroyed-key.md): one `apply` dealt the log under a key that was only in memory. Fixed.
 - [a-successor-below-its-predecessor](a-successor-below-its-predecessor.md): `replace` gave a keeper a lower generation than one that was not committed. Fixed.
 - [no-way-back-from-old-is-dead](no-way-back-from-old-is-dead.md): old keepers that returned could be neither asked nor kept. Fixed.
-- O1, [a-wrong-clock-and-a-cancelled-keeper](a-wrong-clock-and-a-cancelled-keeper.md): what an attempt to break the fixes of `replace` and of the site key's tools found. Partly open.
+- O1, [a-wrong-clock-and-a-cancelled-keeper](a-wrong-clock-and-a-cancelled-keeper.md): what an attempt to break the fixes of `replace` and of the site key's tools found. Fixed.
+- [a-replaced-keeper-that-kept-running](a-replaced-keeper-that-kept-running.md): one that missed the commit never stopped. Fixed.
+- [a-keeper-that-claimed-the-last-generation](a-keeper-that-claimed-the-last-generation.md): `replace` believed it. Fixed.
+- O3, [an-operator-far-away](an-operator-far-away.md): at a round trip of 400 ms, `status` and `declare-lost` took every node for down. Fixed.
 - [recover-between-two-site-keys](recover-between-two-site-keys.md): with shards under different keys, `recover` kept the first shard's. Fixed.
 - [a-site-key-changed-in-passing](a-site-key-changed-in-passing.md): `replace` and `rebalance` committed the file's site key without a warning. Fixed.
 - [a-new-key-missing-from-a-bundle](a-new-key-missing-from-a-bundle.md): `site-key change` did not finish the bundles when it was run again. Fixed.

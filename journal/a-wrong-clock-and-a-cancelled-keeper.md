@@ -23,19 +23,33 @@ That was a regression. With such a clock, two folders could also give one keeper
 | In a cluster made by `recover`, `--cancel` undid a replacement of the lost one. | Versions start at 0 again, and the notes stayed. | `recover` drops them. | `ARecoveredClusterHasNoReplacementToCancel` |
 | `site-key wait` copied edits that nobody had applied into every bundle. | It finished the bundles from the file. | It leaves them alone if the file is edited. | `WaitingForASiteKeyHandsOutNoEdit` |
 
-## What is still open
+## Bundles that were copied before a cancellation
 
-**O1: bundles that were copied before a cancellation.** `--old-is-dead` writes the new keepers into every bundle, and a node never rewrites its file. After `--cancel`:
+**How it showed (O1).** `--old-is-dead` writes the new keepers into every bundle, and a node never rewrites its file. After `--cancel`, a new keeper went on dialling the abandoned address, so that it or the
+kept keeper refused every write. A node that started empty turned away the kept keepers, which alone could tell it of a later version.
 
-- A new keeper goes on dialling the abandoned address, since a keeper is dialled at its highest generation in any source. Either it or the kept keeper refuses every write, and `status` may not show that.
-  Leaving out a file that is older than the commit was rejected, by reading: new keepers that start from an old file find each other only through it. `NewKeepersFindOneWhoseReplacementWasCancelled` shows it.
-- An acceptor that starts empty goes by its file, and turns away the kept keepers, which alone could tell it of a later version. `AnAcceptorStartedBeforeACancellationObeysTheKeepersThatWereKept` shows it.
+**Cause.** The cancellation was in no commit. Versions cannot stand in for it: new keepers that start from an old file find each other only through that file. And an empty node took a replacement that was only
+in its file for a committed one.
 
-Copying the bundle again and restarting the node heals both. The command and the runbook now say so.
+**Fix.**
 
-These have no test:
+- `--cancel` revokes the abandoned generation, and `apply` commits that. No keeper is then dialled at that generation's address, and neither its certificate nor a call that it has made counts. A second replacement
+  likewise revokes a first that never called. `fetch` keeps these revocations, and `replace` never gives such a number again.
+- Until a replacement is committed, the keeper's table has a `former_generation`, and a file alone shuts out only those before that one. Any commit removes the key. So an empty node does what one with data
+  always did: it shuts the old keeper out on the commit or, if it is an acceptor, on the new one's call.
+- `--cancel` refuses if three acceptors obey the new keeper, though that is down. It used to go back to a keeper that was shut out.
 
-- While a keeper's generation is ahead of the clock, `replace` relies on three acceptors that know it. If fewer can be reached, use `fetch --stored` first. Two folders that both run `--old-is-dead` in that time,
-  before either's keeper has called, still give the same generation: the keepers that start second wait, and their folder's `status` says that the cluster takes no writes.
-- If `site-key remove` overtakes a change that only some shards have made, `recover` may make the new cluster under the key that was being left. `--new-site-key` avoids that.
-- A replaced standby can be shut out before it hears of the commit. It then keeps running, refused by every node, until it is stopped.
+**Tests.** `NewKeepersFindOneWhoseReplacementWasCancelled`, `AnAcceptorStartedBeforeACancellationObeysTheKeepersThatWereKept`, `AKeeperThatStartsAfterACancellationJoinsTheKeepersThatWereKept` and
+`NoCancellationGoesBackToAKeeperWhoseSuccessorHasRun` fail without the fix. `AnEmptyAcceptorShutsOutAKeeperWhoseReplacementIsCommitted` guards what must not change.
+
+**Cost.** One more key in `cluster.toml` for a while, and a line in `[revocations]` for good. A cancellation needs an `apply`. An empty node admits the old keeper for as long as the others do.
+
+## What else was looked at
+
+- A replaced standby kept running. That is [fixed](a-replaced-keeper-that-kept-running.md).
+- While a keeper's generation is ahead of the clock, `replace --old-is-dead` relies on three acceptors that know it. No fix can do without them, since two may lie. The command now says when too few
+  answered, and a keeper whose generation is too low now stops and says why. Running the command again mends it.
+- Two folders that both run `--old-is-dead` in that time, before either's keeper has called, give the same generation. Nothing can arbitrate without a commit, so the runbook says to use one folder. The first
+  keepers serve, the second wait, and the configuration does not fork.
+- If `site-key remove` overtakes a change that only some shards have made, `recover` may make the new cluster under the key that was being left. That breaks no promise: the operator had asked for no key at all,
+  and the new folder has the one that it needs. Refusing would only give a salvage one more way to fail. `--new-site-key` gives a fresh key.

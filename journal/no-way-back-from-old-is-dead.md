@@ -12,7 +12,6 @@ answers. `fetch` carries the note over, and names that command. If a new keeper 
 
 **Test.** `replace::keepers_that_return_before_their_successors_start_can_be_kept` fails without the fix.
 
-**What it does not cover.** The abandoned certificate stays valid until that keeper is next replaced, so the command says to destroy the copies of its bundle.
-Other bundles that were copied meanwhile [keep the abandoned keeper](a-wrong-clock-and-a-cancelled-keeper.md#what-is-still-open).
+**What it does not cover.** The abandoned certificate stayed valid, and bundles that were copied meanwhile kept the abandoned keeper. Both were [fixed later](a-wrong-clock-and-a-cancelled-keeper.md#bundles-that-were-copied-before-a-cancellation).
 
 **Cost.** `status` takes up to a second longer while such a new keeper is silent.

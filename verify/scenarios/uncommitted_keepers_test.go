@@ -5,8 +5,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"blindlog/verify/cluster"
 )
@@ -146,4 +149,72 @@ func TestAnAcceptorStartedBeforeACancellationObeysTheKeepersThatWereKept(t *test
 	if !d.within(5*time.Second, d.isHealthy) && isRefused() {
 		t.Error("it turns the keepers away:\n" + d.lastWords("new-acceptor-1", 3))
 	}
+}
+
+// Its bundle names a replacement of each other keeper, one of which was replaced once more.
+func TestAKeeperThatStartsAfterACancellationJoinsTheKeepersThatWereKept(t *testing.T) {
+	t.Parallel()
+	d := deploy(t, deploymentOptions{})
+	records := d.ledger(8)
+	d.check(records.writeAll(d.client(d.admin), cluster.Patience))
+	d.kill(firstKeepers...)
+	d.takeForDead(31)
+	d.install("keeper-1", "new")
+	d.install("keeper-2", "abandoned")
+	d.must("replace", "--node", "keeper-3", "--old-is-dead", "--timeout", "100ms", "--address", d.peerAddress(43))
+	d.start("keeper-2", "keeper-3")
+	d.must("replace", "--node", "keeper-2", "--cancel")
+	d.must("replace", "--node", "keeper-3", "--cancel")
+	d.must("fetch")
+	d.must("apply")
+
+	d.start("abandoned")
+	d.awaitWords("abandoned", "has been revoked")
+	d.start("new")
+	d.awaitHealthy()
+	for _, host := range []int{31, 2, 3} {
+		d.check(records.writeAll(d.clientOf(host), cluster.Patience))
+		d.check(records.readAll(d.clientOf(host), cluster.Patience))
+	}
+}
+
+func TestAnEmptyAcceptorShutsOutAKeeperWhoseReplacementIsCommitted(t *testing.T) {
+	t.Parallel()
+	d := deploy(t, deploymentOptions{})
+	d.kill(firstKeepers...)
+	d.takeForDead(31)
+	second := d.startAnew("second-", firstKeepers...)
+	d.awaitHealthy()
+	d.must("apply")
+	d.kill(second...)
+	d.kill("acceptor-1")
+	d.startAnew("new-", "acceptor-1")
+	d.signal(syscall.SIGSTOP, "acceptor-2", "acceptor-3", "acceptor-4") // or the old keeper would stop too soon
+	d.start("keeper-1")
+	d.awaitWords("keeper-1", "cannot reach acceptor-1 at "+d.peerAddress(11)+": refused: generation 0 of keeper-1")
+}
+
+func TestNoCancellationGoesBackToAKeeperWhoseSuccessorHasRun(t *testing.T) {
+	t.Parallel()
+	d := deploy(t, deploymentOptions{})
+	d.kill(firstKeepers...)
+	d.takeForDead(31)
+	second := d.startAnew("second-", firstKeepers...)
+	d.awaitHealthy()
+	d.kill(second...)
+	if said, _ := d.try("replace", "--node", "keeper-1", "--cancel"); !strings.Contains(said, "has shut the old one out") {
+		t.Error(said)
+	}
+}
+
+func (d *deployment) awaitWords(machine, words string) {
+	d.Helper()
+	if !d.within(cluster.Patience, func() bool { return strings.Contains(d.lastWords(machine, 1000), words) }) {
+		d.Fatalf("%s does not say %q:\n%s", machine, words, d.lastWords(machine, 10))
+	}
+}
+
+// clientOf calls only the keeper at this host.
+func (d *deployment) clientOf(host int) *clientv3.Client {
+	return d.connect(d.admin, "https://"+d.clientAddress(host))
 }

@@ -121,6 +121,9 @@ pub struct Node {
     /// Counts the node's replacements. Each generation has certificates of its own.
     #[serde(default)]
     pub generation: u32,
+    /// Only while a keeper's replacement is not committed: the generation that `replace --cancel`
+    /// would go back to. This file alone does not shut that one out.
+    pub former_generation: Option<u32>,
     // Off for the same reason as `Tuning::quota_bytes`, and gains the same for one node. Set it if
     // that node's disk differs from the rest. See journal/one-quota-for-a-machine.md.
     /// Takes the place of the one in `[tuning]`.
@@ -176,6 +179,7 @@ impl Node {
             client_listen: None,
             share,
             generation: member.generation,
+            former_generation: None,
             quota_bytes: None,
             machine: None,
         }

@@ -53,6 +53,12 @@ impl Cluster {
         self.revocations.get(subject).map_or(0, |it| it.below_series)
     }
 
+    /// Whether this generation of a node has been given up, as by `blindlog replace --cancel`.
+    pub fn has_abandoned(&self, name: &str, generation: u32) -> bool {
+        self.series_of(&node_subject(name, generation)) > 0
+            && self.node(name).is_none_or(|it| it.generation != generation)
+    }
+
     pub fn is_revoked(&self, subject: &str, series: u64, key: KeyId) -> bool {
         let covers = |it: &Revocation| series < it.below_series && it.except_key != Some(key);
         self.revoked_keys.contains(&key) || self.revocations.get(subject).is_some_and(covers)

@@ -36,6 +36,13 @@ pub enum Dismissal {
     Removed(String),
 }
 
+impl Dismissal {
+    /// The `current` generation, if a peer's refusal is [`Self::Replaced`] in words.
+    pub fn successor_in(words: &str) -> Option<u32> {
+        words.rsplit_once(" has been replaced by generation ")?.1.parse().ok()
+    }
+}
+
 impl View {
     pub fn new(file: Cluster) -> Self {
         Self {
@@ -122,16 +129,19 @@ impl View {
         }
     }
 
-    /// The generation below which a keeper of this name is dismissed.
+    /// The generation below which a keeper of this name is dismissed. A replacement that is only in
+    /// the file may have been cancelled since, and only the keeper that was kept could tell us so.
+    /// Here as at every other node, it takes effect by a call or by a commit.
     pub fn keeper_generation(&self, name: &str) -> Option<u32> {
         let is_file_ahead = Some(self.file.version) > self.directory.version();
         let listings = self.committed.iter().chain(is_file_ahead.then_some(&self.file));
-        let current = listings.filter_map(|it| Some(it.node(name)?.generation)).max();
+        let settled = |node: &Node| node.former_generation.unwrap_or(u32::MAX).min(node.generation);
+        let current = listings.filter_map(|it| it.node(name).map(settled)).max();
         current.max(self.successor(name))
     }
 
-    /// Where to dial `member`. A keeper is found by name, at its highest generation. An acceptor
-    /// that is being replaced still votes, so it is found by its own.
+    /// Where to dial `member`. A keeper is found by name, at its highest generation that no
+    /// commit has abandoned. An acceptor that is being replaced still votes, so it is found by its own.
     pub fn address_of<'a>(&'a self, role: Role, member: &'a Member) -> &'a str {
         let listed = |cluster: &'a Arc<Cluster>| {
             cluster.node(&member.name).map(|node| (node.generation, node.address.as_str()))
@@ -140,8 +150,9 @@ impl View {
         let best_first =
             [listed(self.latest()), self.committed().and_then(listed), own, listed(&self.file)];
         let fits = |&(found, _): &(u32, _)| role == Role::Keeper || found == member.generation;
+        let rank = |&(found, _): &(u32, _)| (!self.is_abandoned(&member.name, found), found);
         // Of equals, `max_by_key` takes the last.
-        let found = best_first.into_iter().flatten().filter(fits).rev().max_by_key(|it| it.0);
+        let found = best_first.into_iter().flatten().filter(fits).rev().max_by_key(rank);
         found.expect("the member's own fits").1
     }
 
@@ -170,7 +181,12 @@ impl View {
 
     fn successor(&self, name: &str) -> Option<u32> {
         let Successor { generation, of } = *self.successors.get(name)?;
-        (of.is_none() || of == self.committed_generation(name)).then_some(generation)
+        let stands = of.is_none() || of == self.committed_generation(name);
+        (stands && !self.is_abandoned(name, generation)).then_some(generation)
+    }
+
+    fn is_abandoned(&self, name: &str, generation: u32) -> bool {
+        self.committed().is_some_and(|it| it.has_abandoned(name, generation))
     }
 
     fn listed(&self, role: Role) -> impl Iterator<Item = Member> {

@@ -24,7 +24,7 @@ use crate::hello::{self, Part, Purpose, Topic};
 use crate::link::{self, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Stream};
 use crate::outbox::Outbox;
 use crate::tls::Credentials;
-use crate::{Error, Identity, Peer, Result, Sender, hedge, lives, pki};
+use crate::{Error, Identity, Peer, Result, Sender, hedge, lives, pki, silence};
 
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 /// The directory also goes to former members, most of which are gone for good.
@@ -188,7 +188,9 @@ pub(crate) async fn connect(
         // A call that is held back for a debt cannot see to its own deadline.
         timeout(HANDSHAKE_TIMEOUT, calling).await.unwrap_or(Err(Error::Silent))
     });
-    let (streams, answers): (Vec<_>, Vec<_>) = try_join_all(calls).await?.into_iter().unzip();
+    let outcome = try_join_all(calls).await;
+    identity.note_outcome(role, peer.id, &outcome);
+    let (streams, answers): (Vec<_>, Vec<_>) = outcome?.into_iter().unzip();
     let life = answers.iter().find_map(Value::as_u64);
     identity.note_life(peer.id, life);
     lives::check(&identity.view(), life)?;
@@ -221,6 +223,7 @@ async fn call(
 ) -> Result<(Stream, Value)> {
     let handshake = async {
         let socket = link::socket(hedge::connect(peer.address.as_str()).await?)?;
+        silence::note_answer();
         let host = ServerName::try_from(pki::ANY_NODE).expect("a valid host name");
         let mut stream = TlsConnector::from(tls).connect(host, socket).await?;
         let (_, session) = stream.get_mut();
@@ -230,6 +233,7 @@ async fn call(
     };
     let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
     let mut stream = timeout_at(deadline, handshake).await.unwrap_or(Err(Error::Silent))?;
+    silence::note_answer();
     let may_take_long = matches!(purpose, Purpose::Request(_));
     let greeting = hello::greet(&mut stream, view.file(), role, purpose);
     let answer = match may_take_long {

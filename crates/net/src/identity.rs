@@ -14,6 +14,7 @@ use tokio::sync::watch;
 
 use crate::allowance::Allowance;
 use crate::cert_identity::CertIdentity;
+use crate::dismissal::Dismissals;
 use crate::keyring::{Keyring, Proof};
 use crate::lives::Lives;
 use crate::sightings::{Sighting, Sightings};
@@ -35,6 +36,7 @@ struct Shared {
     links: OnceLock<Reactors>,
     calling: OnceLock<Reactors>,
     allowances: Mutex<HashMap<MemberId, Arc<Allowance>>>,
+    dismissals: watch::Sender<Dismissals>,
     sightings: Sightings,
     lives: watch::Sender<Lives>,
 }
@@ -71,6 +73,10 @@ impl Identity {
 
     pub(crate) fn lives(&self) -> &watch::Sender<Lives> {
         &self.shared.lives
+    }
+
+    pub(crate) fn dismissals(&self) -> &watch::Sender<Dismissals> {
+        &self.shared.dismissals
     }
 
     /// As its own file described it at the start.
@@ -146,12 +152,6 @@ impl Identity {
     /// Returns once no authority that this node trusts vouches for `proof`.
     pub async fn distrusts(&self, proof: &Proof) -> Error {
         self.keyring.until_broken(|own| proof.check(own)).await
-    }
-
-    /// For a keeper. Returns once it has been replaced or removed.
-    pub async fn dismissed(&self) -> Error {
-        let Node { name, generation, .. } = &self.node;
-        self.view.until_broken(|view| Ok(view.check_keeper(name, *generation)?)).await
     }
 }
 

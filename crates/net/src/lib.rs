@@ -18,6 +18,7 @@ mod backoff;
 mod cert_identity;
 mod delay;
 mod dial;
+mod dismissal;
 mod error;
 mod frame;
 mod hedge;
@@ -35,6 +36,7 @@ mod port;
 mod renewal;
 mod short_chains;
 mod sightings;
+mod silence;
 mod stripes;
 mod tls;
 mod view;
@@ -55,6 +57,7 @@ pub use outbox::Sender;
 pub use peer::Peer;
 pub use port::{Occupant, Port, PortRules, Room, Visit, accept_tls};
 pub use sightings::Sighting;
+pub use silence::unless_silent;
 pub use view::{DIRECTORY_FILE, decode_directory, intact_directory, load_view};
 
 /// All that reads a peer's bytes before they are a message.

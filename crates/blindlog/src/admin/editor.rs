@@ -14,7 +14,7 @@ use membership::{Configuration, Refusal};
 use net::pki;
 
 use crate::admin::bundle;
-use crate::admin::file::ClusterFile;
+use crate::admin::file::{ClusterFile, FORMER_GENERATION};
 use crate::health::census::Census;
 use crate::output::say;
 
@@ -87,6 +87,10 @@ impl Editor {
     pub async fn commit(&mut self, mut draft: ClusterFile) -> Result<()> {
         let (edited, path) = (draft.parse().context("nothing was changed")?, self.file.path());
         self.revoke_removed(&mut draft, &edited).await?;
+        // This makes their replacements final.
+        for node in edited.nodes().iter().filter(|it| it.former_generation.is_some()) {
+            draft.entry("node", &node.name)?.remove(FORMER_GENERATION);
+        }
         ensure!(
             fs::read_to_string(path)? == self.file.text(),
             "{path:?} was edited while this command ran; run it again"

@@ -18,6 +18,9 @@ const NOTE: &str = "# before its last move: ";
 pub const PLACEMENT: [&str; 8] =
     ["generation", "zone", "machine", "address", "listen", "client", "client_listen", "monitor"];
 
+/// See [`config::Node::former_generation`].
+pub const FORMER_GENERATION: &str = "former_generation";
+
 pub struct ClusterFile {
     pub document: DocumentMut,
     path: PathBuf,
@@ -123,15 +126,21 @@ impl ClusterFile {
         subject: &str,
         except_key: Option<KeyId>,
     ) -> Result<()> {
-        let table = self.document.entry("revocations").or_insert(Table::new().into());
-        let table = table.as_table_like_mut().context("revocations is not a table")?;
-        let own = table.get(subject).and_then(|line| line.get("below_series")?.as_integer());
+        let line = self.document.get("revocations").and_then(|table| table.get(subject));
+        let own = line.and_then(|line| line.get("below_series")?.as_integer());
         let latest = u64::try_from(own.unwrap_or(0))?.max(committed.series_of(subject));
         let next = Revocation::series_after(latest, committed.version, rand::random());
-        let next = next.and_then(|it| i64::try_from(it).ok()).with_context(|| {
+        let below_series = next.filter(|&it| i64::try_from(it).is_ok()).with_context(|| {
             format!("{subject} has no series left; give it another name, and remove this one")
         })?;
-        let mut line = InlineTable::from_iter([("below_series", next)]);
+        self.set_revocation(subject, Revocation { below_series, except_key })
+    }
+
+    pub fn set_revocation(&mut self, subject: &str, revocation: Revocation) -> Result<()> {
+        let table = self.document.entry("revocations").or_insert(Table::new().into());
+        let table = table.as_table_like_mut().context("revocations is not a table")?;
+        let Revocation { below_series, except_key } = revocation;
+        let mut line = InlineTable::from_iter([("below_series", i64::try_from(below_series)?)]);
         line.extend(except_key.map(|key| ("except_key", key.to_string())));
         table.insert(subject, toml_edit::value(line));
         Ok(())
@@ -164,6 +173,8 @@ impl ClusterFile {
             let mut values = values_of(entry, &PLACEMENT);
             values.insert("version", i64::try_from(version)?.into());
             note(entry, values);
+            let generation = entry.get("generation").and_then(Item::as_integer);
+            set(entry, FORMER_GENERATION, generation.unwrap_or(0));
         }
         Ok(())
     }
@@ -185,6 +196,7 @@ impl ClusterFile {
         let entry = self.entry("node", keeper)?;
         let others = other_comments(entry);
         entry.decor_mut().set_prefix(others);
+        entry.remove(FORMER_GENERATION);
         Ok(())
     }
 

@@ -79,10 +79,13 @@ pub async fn run(args: Args) -> Result<()> {
 
     let (mut reached, mut progressed_at) = (BTreeMap::new(), Instant::now());
     while !waiting.is_empty() {
-        let mut reasons = Vec::new();
-        for declaration in &waiting {
+        // All at once, or the first shard's lease could end before the last one is told.
+        let telling = waiting.iter().map(async |declaration| {
             let survey = Survey::of(&census, cluster.shard(declaration.shard));
-            let refusals = tell_keepers(&survey, declaration).await;
+            (declaration, tell_keepers(&survey, declaration).await, survey)
+        });
+        let mut reasons = Vec::new();
+        for (declaration, refusals, survey) in join_all(telling).await {
             reasons.push(format!(
                 "shard {} is still waiting for {}{refusals}",
                 declaration.shard,

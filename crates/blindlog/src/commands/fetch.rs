@@ -12,7 +12,7 @@ use net::pki;
 
 use crate::admin::bundle;
 use crate::admin::editor::{self, Timeout};
-use crate::admin::file::ClusterFile;
+use crate::admin::file::{self, ClusterFile, FORMER_GENERATION};
 use crate::commands::find_node;
 use crate::output::say;
 
@@ -49,14 +49,16 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let mut old = ClusterFile::read(&args.config)?;
     let mut new = ClusterFile::new(&committed.text, args.config.clone())?;
+    let theirs = new.parse()?;
     // After `replace --old-is-dead`, only this file says where the new keepers are, and
     // declares their site if that is new too.
     for keeper in ours.keepers().filter(|it| it.generation >= committed.next_generation(&it.name)) {
-        if new.entry("node", &keeper.name).is_ok() {
+        if let Some(former) = theirs.node(&keeper.name) {
             new.remember_keeper(&keeper.name, committed.version)?;
             let entry = new.entry("node", &keeper.name)?;
             entry.clear();
             entry.extend(old.entry("node", &keeper.name)?.clone());
+            file::set(entry, FORMER_GENERATION, i64::from(former.generation));
             if new.entry("zone", &keeper.zone).is_err() {
                 new.append("zone", old.entry("zone", &keeper.zone)?)?;
             }
@@ -65,6 +67,17 @@ pub async fn run(args: Args) -> Result<()> {
                  change. If it was given up, run `blindlog replace --node {0} --cancel` first.",
                 keeper.name
             ));
+        }
+    }
+    // Nor does any other file say which of those have been given up.
+    for (subject, &revocation) in &ours.revocations {
+        if let Some((name, generation)) = subject.split_once('/')
+            && theirs.keepers().any(|it| it.name == name)
+            && generation.parse().is_ok_and(|it: u32| it >= committed.next_generation(name))
+            && theirs.series_of(subject) < revocation.below_series
+        {
+            new.set_revocation(subject, revocation)?;
+            say(format!("Kept the revocation of {subject}; `blindlog apply` commits it."));
         }
     }
     if new.document.to_string() != ours.text() {

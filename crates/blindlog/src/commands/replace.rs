@@ -17,7 +17,7 @@ use crate::admin::editor::{self, Editor, Timeout};
 use crate::admin::file::{self, ClusterFile, PLACEMENT};
 use crate::admin::issuer::Issuer;
 use crate::commands::find_node;
-use crate::health::census::{self, Answer, Census};
+use crate::health::census::{self, Census};
 use crate::output::say;
 
 /// With `--old-is-dead`, long enough for an election if any keeper is left.
@@ -30,6 +30,9 @@ const NO_QUORUM: &str = "\
 a replacement must be committed, so the cluster must serve first. Start lost acceptors empty, from \
 their own bundles; or use `blindlog declare-lost` if `blindlog status` suggests it; or, with more \
 than two disks gone, `blindlog recover`. If every keeper is lost, replace those with --old-is-dead";
+
+const NO_GENERATION_LEFT: &str =
+    "it has no generation left; add a node of another name in its place, and remove this one";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -111,12 +114,13 @@ pub async fn run(args: Args) -> Result<()> {
         if voters.contains(&old.generation) {
             file::remember(entry, &PLACEMENT);
         }
-        let mut generation = editor.committed().next_generation(&old.name).max(old.generation + 1);
+        let mut generation =
+            editor.committed().next_generation(&old.name).max(next_after(old.generation)?);
         if role == Role::Keeper {
             // The clock of the folder that made the running one may have been ahead of ours.
-            let running = census.answer_of(role, &old.member()).and_then(Answer::generation);
+            let running = census.proven_generation(&old).await;
             let known = census::generation_known_to_acceptors(editor.cluster(), &old.name).await;
-            generation = generation.max(generation_after(running.max(known))?);
+            generation = keepers_next(editor.cluster(), &old, generation, running.max(known))?;
         }
         move_node(&mut draft, &args, &old, generation)?;
     }
@@ -142,9 +146,17 @@ async fn replace_uncommitted(args: &Args, issuer: &Issuer) -> Result<()> {
     // Once it has called, there is no way back to the one before it.
     if known == Some(old.generation) {
         file.forget_keeper(&old.name)?;
+    } else if old.former_generation.is_some() {
+        // `--cancel` would go back past this one, and some bundle may name it.
+        file.revoke_subject(&before, &before.subject_of(&old.name), None)?;
     }
     file.remember_keeper(&old.name, before.version)?;
-    move_node(&mut file, args, old, generation_after(known.max(Some(old.generation)))?)?;
+    move_node(
+        &mut file,
+        args,
+        old,
+        keepers_next(&before, old, next_after(old.generation)?, known)?,
+    )?;
     let cluster = file.save().context("nothing was changed")?;
     issuer.issue(&cluster, &[&old.name], pki::LIFETIME)?;
     explain_start(&cluster, find_node(&cluster, &old.name)?);
@@ -154,10 +166,17 @@ async fn replace_uncommitted(args: &Args, issuer: &Issuer) -> Result<()> {
          old one returns before the new one is started, `blindlog replace --cancel` goes back to it.",
         args.config
     ));
+    if known.is_none() {
+        say(
+            "Too few acceptors answered to confirm that this generation is beyond theirs. If the new \
+             keeper stops, and says that it has been replaced, run this again where they can be reached.",
+        );
+    }
     Ok(())
 }
 
-/// Changes only this folder, since the cluster has heard nothing of the replacement.
+/// Changes only this folder, since other replacements in it may still be undecided. It revokes the
+/// abandoned generation: once that is committed, it corrects every bundle that was copied meanwhile.
 async fn cancel_uncommitted(args: &Args, issuer: &Issuer) -> Result<()> {
     let _lock = editor::lock(&args.config)?;
     let mut file = ClusterFile::read(&args.config)?;
@@ -173,13 +192,17 @@ async fn cancel_uncommitted(args: &Args, issuer: &Issuer) -> Result<()> {
         census.answer_of(Role::Keeper, &new.member()).is_none_or(|it| it.said.is_err()),
         "the new {name} runs already, and has shut the old one out; run `blindlog apply`"
     );
+    ensure!(
+        census::generation_known_to_acceptors(&before, name).await != Some(new.generation),
+        "the new {name} has run, and has shut the old one out; start it again, or replace it"
+    );
+    file.revoke_subject(&before, &before.subject_of(name), None)?;
     let cluster = file.save().context("nothing was changed")?;
     issuer.issue(&cluster, &[name], pki::LIFETIME)?;
     say(format!(
-        "{name} stays at {}. Destroy every copy of its replacement's bundle: a keeper that is \
-         started from one shuts the old one out. If one has been, replace {name} again. Any \
-         other bundle that was copied since the replacement still names the abandoned keeper: \
-         copy it again, and restart its node.",
+        "{name} stays at {}. After the last --cancel, run `blindlog apply`. Until then, a keeper \
+         whose bundle was copied since the replacement looks for the abandoned one, and one that \
+         is started from the abandoned bundle shuts the old one out.",
         find_node(&cluster, name)?.address
     ));
     Ok(())
@@ -188,9 +211,15 @@ async fn cancel_uncommitted(args: &Args, issuer: &Issuer) -> Result<()> {
 /// A keeper's generation may be in no commit, and a file may be of any age, so nobody can say which
 /// have been used. Counting seconds puts each replacement beyond all earlier ones, from any folder,
 /// unless a clock was ahead. So it is also beyond the latest that is `known`.
-fn generation_after(known: Option<u32>) -> Result<u32> {
+fn keepers_next(file: &Cluster, old: &Node, least: u32, known: Option<u32>) -> Result<u32> {
     let since = SystemTime::now().duration_since(UNIX_EPOCH + CLOCK_ORIGIN).unwrap_or_default();
-    Ok(u32::try_from(since.as_secs())?.max(known.map_or(0, |it| it.saturating_add(1))))
+    let beyond_known = known.map_or(Ok(0), next_after)?;
+    let least = least.max(beyond_known).max(since.as_secs().try_into()?);
+    (least..=u32::MAX).find(|&it| !file.has_abandoned(&old.name, it)).context(NO_GENERATION_LEFT)
+}
+
+fn next_after(generation: u32) -> Result<u32> {
+    generation.checked_add(1).context(NO_GENERATION_LEFT)
 }
 
 fn move_node(file: &mut ClusterFile, args: &Args, old: &Node, generation: u32) -> Result<()> {

@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 
 use crate::health::survey::Survey;
 
+/// For each of a call's three round trips.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// More than any `ca.pem` should hold, even a company's.
 const AUTHORITIES_MAX: usize = 256;
@@ -67,10 +68,7 @@ impl<'a> Census<'a> {
     where
         Asking: Future<Output = net::Result<Value>>,
     {
-        let ask = |node: Node| {
-            let asking = tokio::time::timeout(ANSWER_TIMEOUT, ask(node));
-            async { asking.await.unwrap_or(Err(net::Error::Silent)) }
-        };
+        let ask = |node: Node| net::unless_silent(ANSWER_TIMEOUT, ask(node));
         let mut census =
             Self::of(cluster, join_all(cluster.nodes().to_vec().into_iter().map(&ask)).await);
         let unlisted = &mut census.answers[cluster.nodes().len()..];
@@ -128,6 +126,17 @@ impl<'a> Census<'a> {
         })
     }
 
+    /// The generation in which `keeper` runs, if its certificate bears that out. One that is being
+    /// replaced may be in other hands, and could use up the numbers.
+    pub async fn proven_generation(&self, keeper: &Node) -> Option<u32> {
+        let mut claimed = keeper.clone();
+        claimed.generation = self.answer_of(Role::Keeper, &keeper.member())?.generation()?;
+        // A call fails if the certificate is of an earlier generation than the one asked for.
+        let asking = net::unless_silent(ANSWER_TIMEOUT, admin::status(self.cluster, &claimed));
+        (claimed.generation <= keeper.generation || asking.await.is_ok())
+            .then_some(claimed.generation)
+    }
+
     pub fn of_role(&self, role: Role) -> impl Iterator<Item = &Answer> {
         self.answers.iter().filter(move |answer| answer.node.role == role)
     }
@@ -161,7 +170,8 @@ impl<'a> Census<'a> {
             Some((keeper.said.as_ref().ok()?["configuration_version"].as_u64()?, &keeper.node))
         });
         let (_, keeper) = versions.max_by_key(|(version, _)| *version)?;
-        let asking = tokio::time::timeout(ANSWER_TIMEOUT, admin::last_heard(self.cluster, keeper));
+        let asking = async { Ok(admin::last_heard(self.cluster, keeper).await) };
+        let asking = net::unless_silent(ANSWER_TIMEOUT, asking);
         Some(asking.await.ok()?.ok()?.cluster(self.cluster.path()))
     }
 
@@ -208,17 +218,21 @@ impl Answer {
     }
 }
 
-/// The latest generation of `keeper` that acceptors obey, committed or not. So many must have
-/// reached it that one of them is honest.
+/// The latest generation of `keeper` that acceptors obey, committed or not. So many share numbers
+/// must have reached it that one of them is honest: in a pool, a provider has many machines.
 pub async fn generation_known_to_acceptors(cluster: &Cluster, keeper: &str) -> Option<u32> {
-    let ask = |node| async move {
-        let asking = tokio::time::timeout(ANSWER_TIMEOUT, net::ask_status(cluster, node));
-        u32::try_from(asking.await.ok()?.ok()?["keeper_generations"][keeper].as_u64()?).ok()
+    let ask = async |node: &Node| {
+        let said = net::unless_silent(ANSWER_TIMEOUT, net::ask_status(cluster, node)).await.ok()?;
+        Some((u32::try_from(said["keeper_generations"][keeper].as_u64()?).ok()?, node.share?))
     };
     let acceptors = cluster.nodes().iter().filter(|it| it.role == Role::Acceptor);
     let mut known = Vec::from_iter(join_all(acceptors.map(ask)).await.into_iter().flatten());
     known.sort_unstable();
-    known.into_iter().nth_back(cluster.quorums().losses_tolerated())
+    let mut numbers = BTreeSet::new();
+    known.into_iter().rev().find_map(|(generation, number)| {
+        numbers.insert(number);
+        (numbers.len() > cluster.quorums().losses_tolerated()).then_some(generation)
+    })
 }
 
 fn checked(cluster: &Cluster, role: Role, said: net::Result<Value>) -> net::Result<Value> {

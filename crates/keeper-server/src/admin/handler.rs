@@ -18,7 +18,7 @@ use crate::machine::{self, Change};
 
 /// `blindlog status` takes a node that is silent for a second to be down.
 const CONFIRM_PATIENCE: Duration = Duration::from_millis(600);
-/// `blindlog declare-lost` renews it every 0.3 s, plus the second that it gives a silent node.
+/// `blindlog declare-lost` renews it every 0.3 s, plus two calls of three round trips each.
 const DECLARATION_LEASE: Duration = Duration::from_secs(3);
 /// A subject is part of a key in the store, and those are bounded.
 const SUBJECT_BYTES_MAX: usize = 1024;

@@ -73,6 +73,35 @@ async fn a_keeper_is_cut_off_once_it_is_known_to_be_replaced_or_removed() {
 }
 
 #[tokio::test]
+async fn a_keeper_that_has_called_shuts_nobody_out_once_a_commit_has_abandoned_it() {
+    let fixture = Fixture::new();
+    let acceptor = fixture.identity("acceptor-1");
+    let _echo = Fixture::echo_as(&acceptor).await;
+    successor(&fixture, "keeper-a2", replace_keeper).connect("keeper-a2", "acceptor-1").await;
+    assert!(acceptor.view().check_keeper("keeper-a2", 0).is_err());
+
+    let line = "\n[revocations]\n\"keeper-a2/1\" = { below_series = 1 }\n";
+    acceptor.learn(&committed(&fixture, |text| text.to_owned() + line).public());
+    assert_eq!(acceptor.view().check_keeper("keeper-a2", 0), Ok(()));
+}
+
+#[tokio::test]
+async fn only_the_refusals_of_a_quorum_of_acceptors_dismiss_a_keeper() {
+    let fixture = Fixture::new();
+    let (keeper, mut kept) = (fixture.identity("keeper-a2"), Vec::new());
+    for number in 1..=5 {
+        let patience = Duration::from_millis(if number == 5 { 500 } else { 0 });
+        assert!(tokio::time::timeout(patience, keeper.dismissed()).await.is_err());
+        let name = format!("acceptor-{number}");
+        let acceptor = fixture.identity(&name);
+        acceptor.learn(&committed(&fixture, replace_keeper).public());
+        kept.push((Fixture::echo_as(&acceptor).await, fixture.dial_as(&keeper, &name)));
+    }
+    let dismissal = tokio::time::timeout(Duration::from_secs(20), keeper.dismissed()).await;
+    assert!(dismissal.unwrap().to_string().ends_with("replaced by generation 1"));
+}
+
+#[tokio::test]
 async fn a_keeper_of_a_later_generation_or_a_new_name_needs_no_committed_change() {
     let fixture = Fixture::new();
     let acceptor = fixture.identity("acceptor-1");

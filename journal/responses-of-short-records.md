@@ -11,7 +11,7 @@ At such a keeper, a watch was cancelled for a revision of 27 MiB.
 
 - A range packs the records that it has chosen into one buffer (`records/choice.rs`). It then reads their values, 65,536 at a time, and encodes them at once. Deletes and transactions are encoded in the same way.
 - A range over several shards merges their encoded responses in the same kind of buffer, and large ones on another thread.
-- A leader encodes a long page of events for another keeper as it reads them. That keeper decodes them in the 256 MiB that it has set aside: 48 MiB, and 184 bytes for each of at most half a million events.
+- A page of events is encoded as it is read.
 
 Responses have the same bytes as before, and a response is still in memory about twice while it is being made.
 
@@ -26,15 +26,32 @@ Responses have the same bytes as before, and a response is still in memory about
 
 **Cost.** A large sort takes a third longer. As part of a write, the one in the table is close to the 1.25 s for which a write may wait: on that machine it got `too many requests` in one try of three before, and in two of three after.
 
+## Three more answers
+
+The first fix left these refused below their limits.
+
+- **A revision's events at a member of the shard** were still held decoded, and each counted 184 bytes more. Now every page stays encoded until it is sent, and is cut into fragments as it is (`records/watch/encoded.rs`).
+  Tests: `TestAMemberTellsARevisionOfJustUnder256MiB` and `a_page_needs_just_the_room_that_its_events_take_and_is_cut_between_them`.
+- **A `keys_only` range that is sorted by value** counted the values, so 49 keys with values of 1 MiB did not fit in 48 MiB. Now it passes over the range again and again. Each pass finds the next keys whose values fit in the room for the response.
+  Tests: `TestKeysAreSortedByValuesThatWouldNotFitInAResponse` and `keys_are_sorted_by_values_of_several_times_the_room`.
+- **A range over several shards with a `limit`** needed that many records of each shard to fit, though the merge may drop most of them. A shard that refuses is now asked again for its best records, up to the first that does not fit.
+  All that it left out comes after that one. So the answer is exact unless the merge chooses that one, and then it is refused: that shard's part of it is too large indeed.
+  Tests: `TestARangeOverShardsNeedsRoomOnlyForWhatItReturns` and `parts_that_were_cut_short_are_merged_if_what_they_give_fits`.
+
+`TestAMemberTellsARevisionOfJustUnder256MiB` could not have passed as it was, since its revision was larger than the history that `dev` keeps. It now keeps 1 GiB, and still fails without the fix.
+
+**Cost.** Only requests that were refused before pay. Keys that are sorted by value read all values of their range once for each 256 MiB of values that belong to the keys returned (48 MiB at a keeper that is no member), so the time grows with the square of the size.
+That stops when the client gives up. In a write it counts as work. A range over shards whose limit is too high is refused only after it has read that much from each shard. Keepers have one more question for each other.
+
 ## What is still open
 
-- **A revision's events at a member of the shard** are still held decoded, and each counts 184 bytes more. That takes 35 MiB of the 256 from a revision of 200,000 events, and 88 MiB from one of half a million.
-  Not counting them would pass the room that was set aside. A fix must keep pages encoded until they are sent, through the cutting into fragments too. Test: `TestAMemberTellsARevisionOfJustUnder256MiB`.
-- **A `keys_only` range that is sorted by value** holds the values of the keys that it returns, and they count. So 49 keys with values of 1 MiB do not fit in 48 MiB.
-  A fix must sort by reading values again and again, or on the disk. Test: `TestKeysAreSortedByValuesThatWouldNotFitInAResponse`.
-- **A range over several shards with a `limit`** asks each shard for that many records, and each of those responses must fit, though the merge may drop most of it. This was found by reading, and has no test.
+A `keys_only` range that spans shards and is sorted by value needs the values to merge the shards' parts, and they count. A fix must read each shard in several passes at one revision, and keep that revision from being swept meanwhile.
+Test: `TestKeysOfSeveralShardsAreSortedByValuesThatWouldNotFit`, which is expected to fail.
 
 ## Memory over several shards
 
-A tester of this fix read 254 MiB from four shards in one sorted range. The keeper grew by 765 to 1,175 MiB, where it grew by 733 to 756 before, in one run each. The threat model had said twice the response,
-which holds only for one shard. The copies are made while the shards' parts are merged, and the room for such ranges still bounds how many are under way.
+A tester read 254 MiB from four shards in one sorted range, and the keeper grew by 765 to 1,175 MiB. A shard's part gave back its room before it was merged, and up to 65,536 values were read at once.
+Now a part keeps its room until it is merged, and values are read 32 MiB at a time. What is alive is then about twice what is charged, as for any response: the merge's buffer, and the response that is made from it.
+
+The keeper's peak did not fall, probably because the allocator keeps freed buffers for some seconds. In three such ranges it grew by 709 to 876 MiB, and by 703 to 850 before. So the threat model still says up to five times.
+The room for such ranges bounds how many are under way.

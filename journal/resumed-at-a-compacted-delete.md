@@ -14,6 +14,11 @@ etcd delivers the next put.
 - Keep the deletes of R until a later revision is swept. On a quiet shard, a deleted record's name would then outlast Compact and every pass, against S10.
 - Put R + 1 in the header of `created`. A program that resumes after that header would skip a revision.
 - Send a progress response that nobody asked for. It does not help jetcd, and Go's client hands it to programs that expect an event, with no fault at all.
+- Remember who made a watch from now on at R, and let only that name start there. Another process of the same name may need that delete, and would miss it in silence.
+- Keep a digest of each deleted key. It says nothing about a prefix, and whoever guesses the name can confirm it.
+
+No way of reading the request can work. Take two logs that differ only in which key was deleted at R. After Compact and a pass, S10 asks that nothing is left that tells them apart. A watch from R that needs the delete sends the same bytes as one that is resumed,
+and in one of the two logs it must be refused. So it is refused in both. That leaves changing what the client sends, which is the third and the fourth way.
 
 **What helps.** In Go, read first and watch from the revision after. Every client must in any case load again when it is told that its revision is compacted.
 

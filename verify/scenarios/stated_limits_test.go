@@ -35,7 +35,7 @@ func putNumbered(t *testing.T, client *clientv3.Client, records, valueBytes int)
 func requireDeletesTold(t *testing.T, client *clientv3.Client, deleted *clientv3.DeleteResponse) {
 	told := <-client.Watch(patiently(t), "patient/", clientv3.WithPrefix(), clientv3.WithPrevKV(), clientv3.WithRev(deleted.Header.Revision))
 	if int64(len(told.Events)) != deleted.Deleted {
-		t.Errorf("a watch was told %d of %d events", len(told.Events), deleted.Deleted)
+		t.Errorf("a watch was told %d of %d events: %v", len(told.Events), deleted.Deleted, told.Err())
 	}
 }
 
@@ -61,17 +61,68 @@ func TestResponsesOfManyShortRecordsReachTheStatedLimits(t *testing.T) {
 func TestKeysAreSortedByValuesThatWouldNotFitInAResponse(t *testing.T) {
 	c := cluster.ForTest(t, cluster.Options{SpareKeeper: true})
 	putNumbered(t, connect(t, c, c.Keepers()[0]), 49, 1<<20)
-	_, err := connect(t, c, c.Named("keeper-spare")).Get(patiently(t), "patient/", clientv3.WithPrefix(),
+	got, err := connect(t, c, c.Named("keeper-spare")).Get(patiently(t), "patient/", clientv3.WithPrefix(),
 		clientv3.WithKeysOnly(), clientv3.WithSort(clientv3.SortByValue, clientv3.SortAscend))
 	must(t, err)
+	if len(got.Kvs) != 49 || got.More {
+		t.Errorf("got %d keys", len(got.Kvs))
+	}
 }
 
-// The events have 254.8 MiB.
+// The events have 254.8 MiB, which is more history than `dev` keeps.
 func TestAMemberTellsARevisionOfJustUnder256MiB(t *testing.T) {
-	c := cluster.ForTest(t, cluster.Options{})
+	c := cluster.ForTest(t, cluster.Options{Tuning: map[string]any{"history_bytes": 1 << 30}})
 	member := connect(t, c, c.Keepers()[0])
 	putNumbered(t, member, 20_000, 13_300)
 	deleted, err := member.Delete(patiently(t), "patient/", clientv3.WithPrefix())
 	must(t, err)
 	requireDeletesTold(t, member, deleted)
+}
+
+// putInPartitions gives each record a partition of its own, and a value that falls as its key rises.
+func putInPartitions(t *testing.T, client *clientv3.Client, records, valueBytes int) {
+	var writers errgroup.Group
+	writers.SetLimit(4)
+	for number := range records {
+		writers.Go(func() error {
+			_, err := client.Put(patiently(t), numberedKey(number)+"/chart", numberedKey(records-number)+strings.Repeat("v", valueBytes))
+			return err
+		})
+	}
+	must(t, writers.Wait())
+}
+
+func getFromAllShards(t *testing.T, client *clientv3.Client, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	return client.Get(patiently(t), "patient/", append(options, clientv3.WithPrefix(), clientv3.WithSerializable())...)
+}
+
+// The answer has 53 short records and 47 MiB of long ones. One shard has over 58 MiB in its first hundred.
+func TestARangeOverShardsNeedsRoomOnlyForWhatItReturns(t *testing.T) {
+	c := cluster.ForTest(t, cluster.Options{Shards: 2, PartitionDepth: 2, SpareKeeper: true})
+	member, spare := connect(t, c, c.Keepers()[0]), connect(t, c, c.Named("keeper-spare"))
+	const records, short, limit = 170, 53, 100
+	putInPartitions(t, member, records, 1<<20)
+	putInPartitions(t, member, short, 0)
+	got, err := getFromAllShards(t, spare, clientv3.WithLimit(limit))
+	must(t, err)
+	if len(got.Kvs) != limit || !got.More || got.Count != records {
+		t.Fatalf("got %d of %d records", len(got.Kvs), got.Count)
+	}
+	for number, record := range got.Kvs {
+		if string(record.Key) != numberedKey(number)+"/chart" || (len(record.Value) > 1<<20) != (number >= short) {
+			t.Fatalf("record %d is %s, of %d bytes", number, record.Key, len(record.Value))
+		}
+	}
+	// One shard has half of the 117 MiB or more.
+	if _, err = getFromAllShards(t, spare, clientv3.WithLimit(records)); err == nil || !strings.Contains(err.Error(), "too large") {
+		t.Errorf("a range of which a shard's part does not fit got %v", err)
+	}
+}
+
+// One shard has half of the 100 MiB or more.
+func TestKeysOfSeveralShardsAreSortedByValuesThatWouldNotFit(t *testing.T) {
+	c := cluster.ForTest(t, cluster.Options{Shards: 2, PartitionDepth: 2, SpareKeeper: true})
+	putInPartitions(t, connect(t, c, c.Keepers()[0]), 100, 1<<20)
+	_, err := getFromAllShards(t, connect(t, c, c.Named("keeper-spare")), clientv3.WithKeysOnly(), clientv3.WithSort(clientv3.SortByValue, clientv3.SortAscend))
+	must(t, err)
 }

@@ -5,6 +5,7 @@ package scenarios
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"os"
 	"regexp"
 	"strings"
@@ -98,6 +99,38 @@ func TestAPythonWatchThatCannotGoOnEndsItsCall(t *testing.T) {
 	expect("a watch that lost its right", codes.PermissionDenied, "permission denied", told, err)
 }
 
+// Python's etcd3 gives up on a watch after its timeout, and takes the late `created` for that of its next watch.
+func TestAPythonWatchThatWasGivenUpIsNotTakenForTheNext(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	identity, err := c.TLS("client")
+	must(t, err)
+	leader, err := c.Leader()
+	must(t, err)
+	ask := func(call pb.Watch_WatchClient, prefix string) {
+		// Recv has the error.
+		_ = call.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: prefixWatch(prefix)}})
+	}
+	used := callAs(t, pythonAgent, identity, leader)
+	_, err = createWatch(used, prefixWatch("patient/0/"))
+	must(t, err)
+	away := c.Acceptors()[:3]
+	away.Freeze()
+	calls := map[string]pb.Watch_WatchClient{"a call in use": used, "a new call": callAs(t, pythonAgent, identity, leader)}
+	for _, prefix := range []string{"patient/1/", "patient/2/"} {
+		for _, call := range calls {
+			ask(call, prefix)
+		}
+		time.Sleep(500 * time.Millisecond)
+	}
+	away.Thaw()
+	for name, call := range calls {
+		if told, err := call.Recv(); status.Code(err) != codes.Unavailable {
+			t.Errorf("%s was told %v, %v", name, told, err)
+		}
+	}
+}
+
 // jetcd resumes from the revision in `created`, if that is later than its start. The call may end right after it.
 func TestAJavaWatchThatIsResumedAfterCreatedSkipsNothing(t *testing.T) {
 	t.Parallel()
@@ -123,6 +156,39 @@ func TestAJavaWatchThatIsResumedAfterCreatedSkipsNothing(t *testing.T) {
 	for _, watch.StartRevision = range []int64{0, last.Header.Revision + 5} {
 		if told, err := createWatch(call, watch); err != nil || told.Header.Revision != last.Header.Revision {
 			t.Errorf("a watch from %d, which has no backlog, was told %v, %v", watch.StartRevision, told, err)
+		}
+	}
+}
+
+// jetcd has a call for each watch, and never resets one. A connection has room for 512.
+func TestCallsThatTheirClientHasClosedGiveBackTheirRoom(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	identity, err := c.TLS("client")
+	must(t, err)
+	for _, agent := range []string{javaAgent, "other"} {
+		connection, err := grpc.NewClient(c.Keepers()[0].Client, grpc.WithUserAgent(agent), grpc.WithTransportCredentials(credentials.NewTLS(identity)))
+		must(t, err)
+		defer connection.Close()
+		for number := range 600 {
+			call, err := pb.NewWatchClient(connection).Watch(patiently(t))
+			must(t, err)
+			created, err := createWatch(call, prefixWatch("patient/7/"))
+			must(t, err)
+			// It sends no cancellation if it is closed before it has had `created`.
+			cancels := agent != javaAgent || number%2 == 0
+			if cancels {
+				must(t, call.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: created.WatchId}}}))
+			}
+			must(t, call.CloseSend())
+			if cancels {
+				if told, err := call.Recv(); err != nil || !told.Canceled {
+					t.Fatalf("a cancellation by %s was answered with %v, %v", agent, told, err)
+				}
+			}
+			if _, err = call.Recv(); agent == javaAgent && status.Code(err) != codes.FailedPrecondition || agent != javaAgent && err != io.EOF {
+				t.Fatalf("call %d of %s ended with %v", number, agent, err)
+			}
 		}
 	}
 }

@@ -22,6 +22,9 @@ pub const TINY_REMOTE_READ: Budget = Budget { response_bytes: 32 << 10, ..SHORT_
 pub const SMALL_REMOTE_READ: Budget = Budget { response_bytes: 128 << 10, ..SHORT_READ };
 /// As many long reads for other keepers as may run at once must fit in a link's queue together.
 pub const LONG_REMOTE_READ: Budget = Budget { keys: usize::MAX, response_bytes: 48 << 20 };
+/// For the best of a shard's records that fit. A merge may need one more than it returns.
+pub const PART: Budget = with_one_more_record(LONG_READ);
+pub const REMOTE_PART: Budget = with_one_more_record(LONG_REMOTE_READ);
 
 /// An answer, or what is wrong with the request; or else what is wrong with the cluster.
 pub type Outcome<T> = Result<Result<T, Rejection>, Status>;
@@ -64,6 +67,10 @@ impl Drop for ReadGuard {
     fn drop(&mut self) {
         self.0.cancel();
     }
+}
+
+const fn with_one_more_record(budget: Budget) -> Budget {
+    Budget { response_bytes: budget.response_bytes + (2 << 20), ..budget }
 }
 
 pub fn is_cold<T>(read: &Result<T, Failure>) -> bool {

@@ -98,19 +98,35 @@ impl Requests {
         Self { stream, arrived: BytesMut::new() }
     }
 
-    /// Never returns once the client has sent its last. Giving up on it loses nothing.
-    pub async fn next(&mut self) -> Result<Bytes, Status> {
+    /// Whether such a request has arrived, and is yet to be read.
+    pub async fn any_waits(&mut self, is_such: impl Fn(Bytes) -> bool) -> bool {
+        self.stream.gather_during(tokio::task::yield_now()).await;
+        let mut unread = Bytes::from([&self.arrived, self.stream.gathered()].concat());
+        while unread.len() >= PREFIX_BYTES
+            && let Ok(length) = take_prefix(&mut unread, STREAMED_BYTES_MAX)
+            && length <= unread.len()
+        {
+            if is_such(unread.split_to(length)) {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// `None` once the client has sent its last. Giving up on it loses nothing.
+    pub async fn next(&mut self) -> Result<Option<Bytes>, Status> {
         loop {
             if self.arrived.len() >= PREFIX_BYTES {
                 let end = PREFIX_BYTES + take_prefix(&mut &self.arrived[..], STREAMED_BYTES_MAX)?;
                 if self.arrived.len() >= end {
                     // A copy, since it may be kept for long.
-                    return Ok(Bytes::copy_from_slice(&self.arrived.split_to(end)[PREFIX_BYTES..]));
+                    let message = self.arrived.split_to(end);
+                    return Ok(Some(Bytes::copy_from_slice(&message[PREFIX_BYTES..])));
                 }
             }
             match self.stream.next().await {
                 Ok(Some(piece)) => self.arrived.put(piece),
-                Ok(None) if self.arrived.is_empty() => return std::future::pending().await,
+                Ok(None) if self.arrived.is_empty() => return Ok(None),
                 _ => return Err(cut_short()),
             }
         }

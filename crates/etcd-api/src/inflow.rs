@@ -27,6 +27,11 @@ impl Inflow {
         self.stream.is_end_stream().then_some(self.gathered.len())
     }
 
+    /// What has been [gathered](Self::gather_during), and not yet read.
+    pub fn gathered(&self) -> &[u8] {
+        &self.gathered
+    }
+
     /// Lets the client send as much again. Giving up on it loses nothing.
     pub async fn next(&mut self) -> Result<Option<Bytes>, h2::Error> {
         let piece = if self.gathered.is_empty() {

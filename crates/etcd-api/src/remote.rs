@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 use store::ClientId;
 use tonic::Status;
 
-use crate::answer::{Answer, Outcome, ReadGuard, SMALL_READ, is_cold, is_over_budget, sorted_out};
+use crate::answer::{Answer, Outcome, REMOTE_PART, ReadGuard, SMALL_READ};
 use crate::answer::{LONG_READ, LONG_REMOTE_READ, SHORT_READ, SMALL_REMOTE_READ, TINY_REMOTE_READ};
+use crate::answer::{is_cold, is_over_budget, sorted_out};
 use crate::quota::ConnectionQuota;
 use crate::watch::{Ask, Source};
 use crate::{Api, errors};
@@ -45,6 +46,8 @@ pub enum Size {
     Small,
     Short,
     Long,
+    /// Not in turn, but for [`records::read_part`].
+    Part,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -140,6 +143,7 @@ impl Api {
             Size::Small => (&self.quota.cold_threads, SMALL_REMOTE_READ),
             Size::Short => (&self.quota.short_threads, SHORT_READ),
             Size::Long => (&self.quota.long_threads, LONG_REMOTE_READ),
+            Size::Part => (&self.quota.long_threads, REMOTE_PART),
         };
         let response_bytes = budget.response_bytes.min(SMALL_READ.response_bytes);
         let found =
@@ -154,7 +158,10 @@ impl Api {
         let progress = Some(guard.progress());
         let read = self.readers.run(move || {
             let _thread = thread;
-            records::read_until_cancelled(&snapshot, &request, budget, progress)
+            match size {
+                Size::Part => records::read_part(&snapshot, &request, budget, progress),
+                _ => records::read_until_cancelled(&snapshot, &request, budget, progress),
+            }
         });
         sorted_out(read.await)
     }

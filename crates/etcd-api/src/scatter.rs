@@ -7,9 +7,10 @@ use paxos::ShardId;
 use records::{Merge, Rejection, Request};
 use tonic::Status;
 
-use crate::answer::{Answer, LONG_READ, SMALL_READ};
+use crate::answer::{Answer, LONG_READ, Outcome, PART, ReadGuard, SMALL_READ, sorted_out};
 use crate::quota::ConnectionQuota;
 use crate::readers::off_thread;
+use crate::remote::{Question, Size};
 use crate::{Api, errors};
 
 const SHARDS_AT_ONCE: usize = 4;
@@ -38,18 +39,26 @@ impl Api {
         }
         let shards = Vec::from_iter(self.cluster.shards().iter().map(|shard| shard.id));
         let parts = stream::iter(shards).map(async |shard| {
-            let answer = self.read(shard, Request::Range(part.clone()), quota).await?;
-            Ok::<_, Status>(answer.map_err(errors::rejected)?.response)
+            let request = Request::Range(part.clone());
+            let mut answer = self.read(shard, request.clone(), quota).await?;
+            // The merge may drop most of it.
+            if part.limit > 0 && matches!(answer, Err(Rejection::ResponseTooLarge)) {
+                answer = self.read_part(shard, request, quota).await?;
+            }
+            answer.map_err(errors::rejected)
         });
         let mut parts = parts.buffer_unordered(SHARDS_AT_ONCE);
         // Otherwise one merge gives the request's order.
         let sorts_again = part.sort_target != range.sort_target;
-        let first = if sorts_again { &part } else { &range };
-        let (mut whole, mut bytes) = (Merge::new(first, LONG_READ.response_bytes), 0);
-        while let Some(response) = parts.next().await {
-            let response = response?;
+        let (first, budget) = if sorts_again { (&part, PART) } else { (&range, LONG_READ) };
+        let (mut whole, mut bytes) = (Merge::new(first, budget.response_bytes), 0);
+        while let Some(answer) = parts.next().await {
+            let Answer { response, room: part_room, .. } = answer?;
             bytes += response.len();
-            let add = move || whole.add(response).map(|()| (whole, room));
+            let add = move || {
+                let _part_room = part_room;
+                whole.add(response).map(|()| (whole, room))
+            };
             (whole, room) = work_on(bytes, add).await?;
         }
         let finish = move || {
@@ -62,6 +71,28 @@ impl Api {
             Ok(Answer { shard: ShardId(0), response, room })
         };
         work_on(bytes, finish).await
+    }
+
+    /// As [`records::read_part`].
+    async fn read_part(
+        &self,
+        shard: ShardId,
+        request: Request,
+        quota: &ConnectionQuota,
+    ) -> Outcome<Answer> {
+        let room = Some(quota.long_reads.take(LONG_READ.response_bytes).await?);
+        let Some(keeper) = self.host.keeper(shard) else {
+            let question = Question::Read { size: Size::Part, request: request.encode() };
+            let response = self.ask(shard, quota.client, question).await?;
+            return Ok(response.map(|response| Answer { shard, response, room }));
+        };
+        let (snapshot, guard) = (keeper.read().await.map_err(errors::refused)?, ReadGuard::new());
+        let progress = Some(guard.progress());
+        let read = move || {
+            let response = records::read_part(&snapshot, &request, PART, progress)?;
+            Ok(Answer { shard, response, room })
+        };
+        sorted_out(off_thread(read).await)
     }
 }
 

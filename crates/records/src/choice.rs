@@ -25,6 +25,8 @@ pub struct Choice {
     limit: usize,
     /// Whether a record that is added will be returned, whatever comes after it.
     keeps_all: bool,
+    /// Whether it ends with the first record that does not fit, where it would otherwise refuse.
+    may_cut: bool,
     bytes_max: usize,
     packed: Vec<u8>,
     /// Where in `packed` each record begins.
@@ -59,6 +61,7 @@ impl Choice {
             counts_values: needs_values(request) || !request.keys_only,
             limit: limit(request),
             keeps_all: is_in_order || limit(request) == usize::MAX,
+            may_cut: false,
             bytes_max,
             packed: Vec::new(),
             starts: Vec::new(),
@@ -66,6 +69,11 @@ impl Choice {
             added: 0,
             bytes: 0,
         }
+    }
+
+    /// Never refuses. If the records do not fit, it gives the best up to the first that does not.
+    pub fn cutting(self) -> Self {
+        Self { may_cut: true, keeps_all: false, ..self }
     }
 
     /// For records whose values cannot be read later.
@@ -81,7 +89,7 @@ impl Choice {
             true => self.bytes,
             false => self.added.min(self.limit) * RECORD_BYTES_MIN,
         };
-        if bytes_min > self.bytes_max {
+        if bytes_min > self.bytes_max && !self.may_cut {
             return Err(Rejection::ResponseTooLarge);
         }
         if !self.counts_values {
@@ -107,12 +115,19 @@ impl Choice {
         self.added > self.limit
     }
 
+    /// The order of two records whose targets are in the order `ascending`. Ties are in the order of
+    /// their keys, whichever way the rest goes.
+    pub fn directed(&self, ascending: Ordering, a_key: &[u8], b_key: &[u8]) -> Ordering {
+        let wanted = if self.is_descending { ascending.reverse() } else { ascending };
+        wanted.then_with(|| a_key.cmp(b_key))
+    }
+
     /// Returns what the chosen take in a response, and each one's key, record and value, in order.
     pub fn finish(
         mut self,
-    ) -> Result<(usize, impl Iterator<Item = (Bytes, Record, Bytes)>), Rejection> {
+    ) -> Result<(usize, impl ExactSizeIterator<Item = (Bytes, Record, Bytes)>), Rejection> {
         self.sort();
-        if self.bytes > self.bytes_max {
+        if self.bytes > self.bytes_max && !self.may_cut {
             return Err(Rejection::ResponseTooLarge);
         }
         let (layout, packed) = (self.layout, Bytes::from(self.packed));
@@ -156,7 +171,6 @@ impl Choice {
         self.packed.truncate(self.pruned_len);
     }
 
-    /// Ties are in the order of their keys, whichever way the rest goes.
     fn order(&self, a: u32, b: u32) -> Ordering {
         let front = |start: u32| -> (u64, &[u8]) {
             postcard::from_bytes(&self.packed[start as usize..]).expect("we packed it")
@@ -168,8 +182,7 @@ impl Choice {
             SortTarget::Value => value(a).cmp(value(b)),
             _ => a_number.cmp(&b_number),
         };
-        let wanted = if self.is_descending { ascending.reverse() } else { ascending };
-        wanted.then_with(|| a_key.cmp(b_key))
+        self.directed(ascending, a_key, b_key)
     }
 }
 

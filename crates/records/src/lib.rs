@@ -189,12 +189,28 @@ pub fn read_until_cancelled(
     meter.charge(request.operations() as u64 * KEY_WORK)?;
     let view = &Metered { view, meter };
     request.check_branches(view)?;
-    let mut reading = Reading { view, counters: Counters::load(view)?, budget: &mut budget };
+    let (counters, sort_bytes) = (Counters::load(view)?, budget.response_bytes);
+    let mut reading = Reading { view, counters, budget: &mut budget, sort_bytes };
     match request {
         Request::Range(range) => reading.range(range),
         Request::Txn(txn) if request.is_read_only() => Ok(reading.txn(txn)?.encode_to_vec().into()),
         _ => Err(Rejection::Malformed.into()),
     }
+}
+
+/// One shard's part of a range with a limit, for a [`Merge`]. If its records do not fit, it ends with
+/// the first that does not, and says that there are more.
+pub fn read_part(
+    view: &impl View,
+    request: &Request,
+    mut budget: Budget,
+    progress: Option<Progress>,
+) -> Result<Bytes, Failure> {
+    let Request::Range(range) = request else { return Err(Rejection::Malformed.into()) };
+    let view = &Metered { view, meter: &Meter::new(budget.keys, progress) };
+    request.check_branches(view)?;
+    Reading { view, counters: Counters::load(view)?, budget: &mut budget, sort_bytes: 0 }
+        .part(range)
 }
 
 /// The revision of the last change in `view`.

@@ -4,13 +4,17 @@ use bytes::Bytes;
 use etcd_proto::{KeyValue, RangeRequest};
 
 use crate::Rejection;
-use crate::choice::Choice;
+use crate::choice::{Choice, limit};
 use crate::response::{self, KVS, key_value};
 use crate::rows::{Facts, Record, Stamp};
 
 pub struct Merge {
     keys_only: bool,
+    limit: usize,
     choice: Choice,
+    /// The last keys of the parts that were [cut short](crate::read_part). What they left out comes
+    /// after those, so it is not needed unless one of them is chosen.
+    cut_at: Vec<Bytes>,
     more: bool,
     count: i64,
 }
@@ -18,16 +22,22 @@ pub struct Merge {
 impl Merge {
     pub fn new(request: &RangeRequest, bytes_max: usize) -> Self {
         let choice = Choice::new(request, false, bytes_max).holding_values();
-        Self { keys_only: request.keys_only, choice, more: false, count: 0 }
+        let (keys_only, limit) = (request.keys_only, limit(request));
+        Self { keys_only, limit, choice, cut_at: Vec::new(), more: false, count: 0 }
     }
 
     pub fn add(&mut self, response: Bytes) -> Result<(), Rejection> {
+        let (mut records, mut last_key) = (0, Bytes::new());
         let (more, count) = response::visit_range(response, |it| {
             let KeyValue { key, create_revision, mod_revision, version, value } = it;
             let facts = Facts { create_revision, version, value_bytes: value.len() as u32 };
             let stamp = Stamp { revision: mod_revision, change: 0 };
-            self.choice.add(&key, Record { stamp, facts }, &value)
+            (records, last_key) = (records + 1, key);
+            self.choice.add(&last_key, Record { stamp, facts }, &value)
         })?;
+        if more && records < self.limit {
+            self.cut_at.push(Bytes::copy_from_slice(&last_key));
+        }
         self.more |= more;
         self.count += count;
         Ok(())
@@ -39,6 +49,9 @@ impl Merge {
         let (bytes, chosen) = self.choice.finish()?;
         let mut whole = response::open(&(), bytes);
         for (key, record, value) in chosen {
+            if self.cut_at.contains(&key) {
+                return Err(Rejection::ResponseTooLarge);
+            }
             let value = if self.keys_only { Bytes::new() } else { value };
             response::append(&mut whole, KVS, &key_value(key, &record, value));
         }

@@ -14,6 +14,10 @@ use crate::{Failure, Rejection};
 
 /// Each takes some 300 bytes while its value is read.
 const RECORDS_READ_AT_ONCE: usize = 64 << 10;
+/// They are in memory twice until they are encoded.
+const VALUE_BYTES_READ_AT_ONCE: usize = 32 << 20;
+/// A request with no more room than this is tried again with more, which takes less work than passes.
+const FIRST_TRY_BYTES_MAX: usize = 4 << 20;
 
 /// What one request may still spend.
 #[derive(Clone, Copy, Debug)]
@@ -28,6 +32,14 @@ pub struct Reading<'a, V> {
     pub view: &'a V,
     pub counters: Counters,
     pub budget: &'a mut Budget,
+    /// For the values that one range is sorted by: all that the request had for its response.
+    pub sort_bytes: usize,
+}
+
+/// How many records a range has, and how many of them pass its filters.
+struct Found {
+    count: i64,
+    admitted: usize,
 }
 
 impl Budget {
@@ -41,19 +53,78 @@ impl Budget {
 impl<V: View> Reading<'_, V> {
     /// Returns an encoded [`RangeResponse`].
     pub fn range(&mut self, request: &RangeRequest) -> Result<Bytes, Failure> {
+        if request.keys_only && needs_values(request) && self.sort_bytes > FIRST_TRY_BYTES_MAX {
+            return self.keys_by_value(request);
+        }
+        let mut choice = Choice::new(request, is_in_order(request), self.budget.response_bytes);
+        let found = self.consider(request, |key, record, value| choice.add(key, record, value))?;
+        let (bytes, chosen) = choice.finish()?;
+        self.budget.respond(bytes)?;
+        self.encode(request, &found, bytes, chosen)
+    }
+
+    /// Like [`Self::range`], but records that do not fit are [cut off](Choice::cutting).
+    pub fn part(&self, request: &RangeRequest) -> Result<Bytes, Failure> {
+        let mut choice = Choice::new(request, false, self.budget.response_bytes).cutting();
+        let found = self.consider(request, |key, record, value| choice.add(key, record, value))?;
+        let (bytes, chosen) = choice.finish()?;
+        self.encode(request, &found, bytes, chosen)
+    }
+
+    /// The keys may fit where their values do not. Each pass over the range then finds the next
+    /// keys whose values do.
+    fn keys_by_value(&mut self, request: &RangeRequest) -> Result<Bytes, Failure> {
+        let (mut encoded, mut returned) = (self.open(0), 0);
+        let mut last: Option<(Vec<u8>, Vec<u8>)> = None;
+        loop {
+            let mut choice = Choice::new(request, false, self.sort_bytes).cutting();
+            let mut left = *self.budget;
+            let found = self.consider(request, |key, record, value| {
+                if last.as_ref().is_some_and(|(last_key, last_value)| {
+                    choice.directed(value.cmp(last_value), key, last_key).is_le()
+                }) {
+                    return Ok(());
+                }
+                // Keys that cannot fit are refused in the first pass.
+                if limit(request) == usize::MAX {
+                    left.respond(record_bytes(key, &record, false))?;
+                }
+                choice.add(key, record, value)
+            })?;
+            let wanted = if request.count_only { 0 } else { found.admitted.min(limit(request)) };
+            let mut newest = None;
+            for (key, record, value) in choice.finish()?.1.take(wanted - returned) {
+                self.budget.respond(record_bytes(&key, &record, false))?;
+                response::append(&mut encoded, KVS, &key_value(key.clone(), &record, Bytes::new()));
+                returned += 1;
+                newest = Some((key, value));
+            }
+            // Copies, since these are slices of all that the pass chose.
+            last = newest.map(|(key, value)| (key.to_vec(), value.to_vec()));
+            if returned == wanted {
+                // Its room is judged by its length.
+                return Ok(Bytes::copy_from_slice(&found.close(encoded, request, returned)));
+            }
+        }
+    }
+
+    /// Visits the records that may be returned, in the order of their keys, with their values if
+    /// those are [needed](needs_values).
+    fn consider(
+        &self,
+        request: &RangeRequest,
+        mut visit: impl FnMut(&Bytes, Record, &[u8]) -> Result<(), Rejection>,
+    ) -> Result<Found, Failure> {
         let revision = if request.revision > 0 { request.revision } else { self.counters.revision };
         self.check_revision(revision)?;
         let limit = limit(request);
-        let is_in_order =
-            request.sort_target() == SortTarget::Key && request.sort_order() != SortOrder::Descend;
         let considered_max = match request.sort_order() {
             _ if request.count_only => 0,
-            _ if is_in_order => limit,
+            _ if is_in_order(request) => limit,
             // Given a target but no order, etcd sorts only the first keys. So do we.
             SortOrder::None if !is_filtered(request) => limit.saturating_add(1),
             _ => usize::MAX,
         };
-        let mut choice = Choice::new(request, is_in_order, self.budget.response_bytes);
         let (mut count, mut admitted) = (0, 0);
         for found in Latest::scan(self.view, &request.key, &request.range_end) {
             let (key, latest) = found?;
@@ -64,14 +135,21 @@ impl<V: View> Reading<'_, V> {
                 if admitted <= considered_max {
                     let value =
                         needs_values(request).then(|| record.value(self.view)).transpose()?;
-                    choice.add(&key, record, &value.unwrap_or_default())?;
+                    visit(&key, record, &value.unwrap_or_default())?;
                 }
             }
         }
-        let (bytes, chosen) = choice.finish()?;
-        self.budget.respond(bytes)?;
-        let before = RangeResponse { header: header(self.counters.revision), ..Default::default() };
-        let mut encoded = response::open(&before, bytes);
+        Ok(Found { count, admitted })
+    }
+
+    fn encode(
+        &self,
+        request: &RangeRequest,
+        found: &Found,
+        bytes: usize,
+        chosen: impl ExactSizeIterator<Item = (Bytes, Record, Bytes)>,
+    ) -> Result<Bytes, Failure> {
+        let (mut encoded, returned) = (self.open(bytes), chosen.len());
         if request.keys_only || needs_values(request) {
             for (key, record, value) in chosen {
                 let value = if request.keys_only { Bytes::new() } else { value };
@@ -80,7 +158,12 @@ impl<V: View> Reading<'_, V> {
         } else {
             self.append_whole(&mut encoded, KVS, chosen.map(|(key, record, _)| (key, record)))?;
         }
-        Ok(response::close_range(encoded, !request.count_only && admitted > limit, count))
+        Ok(found.close(encoded, request, returned))
+    }
+
+    fn open(&self, records_bytes: usize) -> Vec<u8> {
+        let before = RangeResponse { header: header(self.counters.revision), ..Default::default() };
+        response::open(&before, records_bytes)
     }
 
     pub fn check_revision(&self, revision: i64) -> Result<(), Rejection> {
@@ -116,20 +199,36 @@ impl<V: View> Reading<'_, V> {
         &self,
         encoded: &mut Vec<u8>,
         field: u8,
-        mut found: impl Iterator<Item = (Bytes, Record)>,
+        found: impl Iterator<Item = (Bytes, Record)>,
     ) -> Result<(), Failure> {
-        loop {
-            let (keys, records): (Vec<_>, Vec<_>) =
-                found.by_ref().take(RECORDS_READ_AT_ONCE).unzip();
+        let mut found = found.peekable();
+        while found.peek().is_some() {
+            let (mut keys, mut records, mut bytes) = (Vec::new(), Vec::new(), 0);
+            while records.len() < RECORDS_READ_AT_ONCE
+                && bytes <= VALUE_BYTES_READ_AT_ONCE
+                && let Some((key, record)) = found.next()
+            {
+                bytes += record.facts.value_bytes as usize;
+                keys.push(key);
+                records.push(record);
+            }
             let values = Record::values(self.view, &records)?;
             for ((key, record), value) in keys.into_iter().zip(&records).zip(values) {
                 response::append(encoded, field, &key_value(key, record, value));
             }
-            if records.len() < RECORDS_READ_AT_ONCE {
-                return Ok(());
-            }
         }
+        Ok(())
     }
+}
+
+impl Found {
+    fn close(&self, encoded: Vec<u8>, request: &RangeRequest, returned: usize) -> Bytes {
+        response::close_range(encoded, !request.count_only && self.admitted > returned, self.count)
+    }
+}
+
+fn is_in_order(request: &RangeRequest) -> bool {
+    request.sort_target() == SortTarget::Key && request.sort_order() != SortOrder::Descend
 }
 
 /// Whether it asks for a past revision, or filters by revisions.

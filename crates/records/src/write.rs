@@ -29,6 +29,7 @@ pub struct Writing<'a> {
     /// For the next change.
     stamp: Stamp,
     budget: Budget,
+    sort_bytes: usize,
     history_age: Duration,
     /// Of its versions, once there is one.
     date_seconds: Option<u64>,
@@ -51,6 +52,7 @@ impl<'a> Writing<'a> {
             counters,
             stamp,
             budget,
+            sort_bytes: response_bytes,
             history_age,
             date_seconds: None,
             put_keys: None,
@@ -158,7 +160,8 @@ impl<'a> Writing<'a> {
     }
 
     fn reading(&mut self) -> Reading<'_, Transaction> {
-        Reading { view: self.tx, counters: self.counters, budget: &mut self.budget }
+        let (counters, sort_bytes) = (self.counters, self.sort_bytes);
+        Reading { view: self.tx, counters, budget: &mut self.budget, sort_bytes }
     }
 
     fn exists(&self, key: &[u8]) -> Result<bool, Failure> {

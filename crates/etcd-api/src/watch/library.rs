@@ -1,4 +1,7 @@
-//! Two stock clients would miss events in silence if they were answered just as etcd answers.
+//! Two stock clients would miss events in silence if they were answered just as etcd answers, and
+//! one would leave calls behind.
+
+use std::time::Duration;
 
 use etcd_proto::{WatchCreateRequest, WatchResponse};
 use http::HeaderMap;
@@ -8,6 +11,9 @@ use tonic::Status;
 
 use super::{PERMISSION_DENIED, SHARD_IS_STUCK, TOO_MANY};
 use crate::errors;
+
+/// No client gives up on a watch sooner. Those that ask for several at once may do so at any time.
+const TIMEOUT_MIN: Duration = Duration::from_millis(100);
 
 /// The language of a call's gRPC library.
 #[derive(Clone, Copy, PartialEq)]
@@ -39,6 +45,26 @@ impl Library {
             SHARD_IS_STUCK => Err(errors::refused(Refusal::NoLeader)),
             TOO_MANY => Err(errors::busy()),
             reason => Err(Status::failed_precondition(reason)),
+        }
+    }
+
+    /// Whether it may have given up on a watch that has `waited` to be created. Python's etcd3 does so
+    /// after its timeout, and then takes the late `created` for that of the next watch it asks for.
+    pub fn may_have_given_up(self, waited: Duration) -> bool {
+        self == Self::Python && waited > TIMEOUT_MIN
+    }
+
+    /// An error if the call must end with its requests. jetcd has a call for each watch, and closes it
+    /// just so. It cancels the watch first only if it has had `created`.
+    ///
+    /// After OK it would tell its listener a second time that the watch is over. After UNAVAILABLE, a
+    /// watch that was denied would be tried again ever more often.
+    pub fn check_end_of_requests(self) -> Result<(), Status> {
+        match self {
+            Self::Java => Err(Status::failed_precondition(
+                "blindlog: the watches of a Java client end when it closes its side of the call",
+            )),
+            _ => Ok(()),
         }
     }
 

@@ -14,6 +14,7 @@ use keeper_server::Handle;
 use parking_lot::Mutex;
 use paxos::ShardId;
 use prost::Message;
+use records::watch::EncodedPage;
 use records::{Budget, Failure, Rejection};
 use serde::{Deserialize, Serialize};
 use store::{ClientId, Meter, Metered};
@@ -76,7 +77,7 @@ struct Local<'a> {
 
 /// Some events, and the room that they take.
 pub struct Page {
-    pub response: WatchResponse,
+    pub response: EncodedPage,
     pub room: Vec<Grant>,
     /// Whether other connections may be waiting for its room.
     pub is_long: bool,
@@ -107,7 +108,10 @@ impl<'a> Source<'a> {
     pub async fn begin(self, watch: &WatchCreateRequest) -> Result<WatchResponse, Status> {
         let begun = match self.local() {
             Some(local) => local.begin(watch).await?,
-            None => self.ask_for_response(Ask::Begin, watch).await?,
+            None => match self.ask(Ask::Begin, watch).await? {
+                Ok(begun) => Ok(grpc::decode(begun)?),
+                Err(rejection) => Err(rejection),
+            },
         };
         Ok(begun.unwrap_or_else(refusal))
     }
@@ -147,7 +151,7 @@ impl<'a> Source<'a> {
             room.push(quota.long_reads.wait(LONG_READ.response_bytes).await);
             page = self.read_page(watch, PageSize::Long, &mut room).await?;
         }
-        Ok(Page { response: page.unwrap_or_else(refusal), room, is_long })
+        Ok(Page { response: split(page)?, room, is_long })
     }
 
     /// `None` if the next events do not fit in a [`SMALL_PAGE`].
@@ -158,7 +162,7 @@ impl<'a> Source<'a> {
     ) -> Result<Option<Page>, Status> {
         Ok(match self.read_page(watch, PageSize::Small, &mut room).await? {
             Err(Rejection::ResponseTooLarge) => None,
-            page => Some(Page { response: page.unwrap_or_else(refusal), room, is_long: false }),
+            page => Some(Page { response: split(page)?, room, is_long: false }),
         })
     }
 
@@ -197,23 +201,24 @@ impl<'a> Source<'a> {
     pub async fn answer(self, keeper: Handle, ask: Ask, watch: Bytes) -> Outcome<Bytes> {
         let Self { api, shard, client } = self;
         let (local, watch) = (Local { api, shard, client, keeper }, grpc::decode(watch)?);
-        let response = match ask {
-            Ask::Begin => local.begin(&watch).await?,
+        match ask {
+            Ask::Begin => Ok(local.begin(&watch).await?.map(|begun| begun.encode_to_vec().into())),
             Ask::Wait(patience) => {
                 let lull = local.wait(&watch, patience, std::future::pending()).await?;
-                return Ok(Ok(postcard::to_stdvec(&lull).expect("a Vec has room").into()));
+                Ok(Ok(postcard::to_stdvec(&lull).expect("a Vec has room").into()))
             }
             Ask::HasOtherLeader => {
                 let has = local.keeper.status().has_other_leader;
-                return Ok(Ok(postcard::to_stdvec(&has).expect("a Vec has room").into()));
+                Ok(Ok(postcard::to_stdvec(&has).expect("a Vec has room").into()))
             }
-            Ask::Page(PageSize::Long) => return local.long_page_for_another_keeper(watch).await,
             Ask::Page(size) => {
-                let (budget, threads) = (size.budget(), &api.quota.short_threads);
-                local.page(&watch, size.page_bytes(), budget, threads, &mut Vec::new()).await?
+                let (budget, threads) = match size {
+                    PageSize::Long => (LONG_REMOTE_READ, &api.quota.long_threads),
+                    _ => (size.budget(), &api.quota.short_threads),
+                };
+                local.page(&watch, size.page_bytes(), budget, threads, &mut Vec::new()).await
             }
-        };
-        Ok(response.map(|response| response.encode_to_vec().into()))
+        }
     }
 
     async fn read_page(
@@ -221,12 +226,12 @@ impl<'a> Source<'a> {
         watch: &WatchCreateRequest,
         size: PageSize,
         room: &mut Vec<Grant>,
-    ) -> Outcome<WatchResponse> {
+    ) -> Outcome<Bytes> {
         if let Some(local) = self.local() {
             let threads = &self.api.quota.short_threads;
             return local.page(watch, size.page_bytes(), size.budget(), threads, room).await;
         }
-        match self.ask_for_response(Ask::Page(size), watch).await? {
+        match self.ask(Ask::Page(size), watch).await? {
             // The watch asks again, until our own keeper has caught up and may send more.
             Err(Rejection::ResponseTooLarge)
                 if size == PageSize::Long && self.api.host.keeper(self.shard).is_some() =>
@@ -245,17 +250,6 @@ impl<'a> Source<'a> {
     async fn ask(self, ask: Ask, watch: &WatchCreateRequest) -> Outcome<Bytes> {
         let (shard, watch) = (self.shard, watch.encode_to_vec().into());
         self.api.ask(shard, self.client, Question::Watch { shard, ask, watch }).await
-    }
-
-    async fn ask_for_response(
-        self,
-        ask: Ask,
-        watch: &WatchCreateRequest,
-    ) -> Outcome<WatchResponse> {
-        match self.ask(ask, watch).await? {
-            Ok(response) => grpc::decode(response).map(Ok),
-            Err(rejection) => Ok(Err(rejection)),
-        }
     }
 }
 
@@ -293,7 +287,7 @@ impl Local<'_> {
         budget: Budget,
         threads: &Pool,
         room: &mut Vec<Grant>,
-    ) -> Outcome<WatchResponse> {
+    ) -> Outcome<Bytes> {
         let tail = self.tail().await?;
         // As with reads, a few recent events take less time than waking another thread does.
         if let (snapshot, Some(recent)) = &tail.since(watch.start_revision)? {
@@ -317,21 +311,6 @@ impl Local<'_> {
         let page;
         (page, *room) = self.read(threads, make).await;
         sorted_out(page?)
-    }
-
-    /// That keeper has the room of a [`LONG_READ`] to decode it in. The half million events that a
-    /// revision has at most take 92 MB more there.
-    async fn long_page_for_another_keeper(&self, watch: WatchCreateRequest) -> Outcome<Bytes> {
-        let (tail, guard) = (self.tail().await?, ReadGuard::new());
-        let (progress, page_bytes) = (Some(guard.progress()), PageSize::Long.page_bytes());
-        let make = move || {
-            tail.since(watch.start_revision).map(|(snapshot, recent)| {
-                let view = Metered { view: &snapshot, meter: &Meter::new(usize::MAX, progress) };
-                let recent = recent.as_ref();
-                records::watch::encoded_page(&view, recent, &watch, page_bytes, LONG_REMOTE_READ)
-            })
-        };
-        sorted_out(self.read(&self.api.quota.long_threads, make).await?)
     }
 
     async fn tail(&self) -> Result<Arc<Tail>, Status> {
@@ -373,6 +352,13 @@ impl Local<'_> {
             read()
         });
         read.await
+    }
+}
+
+fn split(page: Result<Bytes, Rejection>) -> Result<EncodedPage, Status> {
+    match page {
+        Ok(page) => EncodedPage::split(page).map_err(errors::rejected),
+        Err(rejection) => Ok(EncodedPage::without_events(refusal(rejection))),
     }
 }
 

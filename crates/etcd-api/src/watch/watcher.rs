@@ -123,7 +123,7 @@ impl Watcher {
         self.watch.start_revision = self.watch.start_revision.max(lull.quiet_until + 1);
         let mut pages = if lull.has_news { self.read_pages(source).await? } else { Vec::new() };
         let through = covered_by(&pages).unwrap_or(lull.quiet_until);
-        pages.retain(|page| page.response.canceled || !page.response.events.is_empty());
+        pages.retain(|page| page.response.rest.canceled || page.response.event_count() > 0);
         if pages.is_empty() && !self.owes_progress(through) {
             self.watch.start_revision = self.watch.start_revision.max(through + 1);
             return Ok(None);
@@ -145,9 +145,9 @@ impl Watcher {
         let (mut watch, mut pages) = (self.watch.clone(), Vec::new());
         let mut page = self.first_page(source).await?;
         loop {
-            let bytes = records::watch::bytes_of(&page.response);
+            let bytes = page.response.weight();
             page.room.iter_mut().for_each(|grant| _ = grant.shrink_to(bytes));
-            watch.start_revision = revision(&page.response) + 1;
+            watch.start_revision = revision(&page.response.rest) + 1;
             let reads_on =
                 bytes >= records::watch::PAGE_BYTES && !page.is_long && self.call.may_read_ahead();
             pages.push(page);
@@ -183,12 +183,13 @@ impl Watcher {
         // A long page's room is held while those before it are sent.
         let is_long = pages.iter().any(|page| page.is_long);
         for Page { mut response, room, .. } in pages {
-            if response.canceled {
-                return self.call.check_rights(&self.watch).map(|()| Some(response));
+            if response.rest.canceled {
+                return self.call.check_rights(&self.watch).map(|()| Some(response.rest));
             }
-            response.watch_id = self.watch.watch_id;
-            self.meter.sent(response.events.len());
-            let responses = if self.watch.fragment { fragments(response) } else { vec![response] };
+            response.rest.watch_id = self.watch.watch_id;
+            self.meter.sent(response.event_count());
+            let fragment_bytes = if self.watch.fragment { FRAGMENT_BYTES } else { usize::MAX };
+            let responses = response.into_responses(fragment_bytes);
             let sent = self.call.send(self.shard, &self.watch, responses, room, is_long).await?;
             self.last_page = Some(sent);
             self.spoke_at = Instant::now();
@@ -203,7 +204,8 @@ impl Watcher {
                 let header = Some(ResponseHeader { revision: through, ..Default::default() });
                 let progress =
                     WatchResponse { header, watch_id: self.watch.watch_id, ..Default::default() };
-                self.call.send(self.shard, &self.watch, vec![progress], Vec::new(), false).await?;
+                let responses = vec![progress.encode_to_vec().into()];
+                self.call.send(self.shard, &self.watch, responses, Vec::new(), false).await?;
             }
         }
         self.watch.start_revision = self.watch.start_revision.max(through + 1);
@@ -231,26 +233,7 @@ impl Watcher {
 /// The revision up to which the pages have every event. The last need not reach furthest: it may
 /// come from this keeper, and the one before from the leader.
 fn covered_by(pages: &[Page]) -> Option<i64> {
-    pages.iter().map(|page| revision(&page.response)).max()
-}
-
-fn fragments(mut whole: WatchResponse) -> Vec<WatchResponse> {
-    let events = std::mem::take(&mut whole.events);
-    let (mut fragments, mut bytes) = (Vec::new(), 0);
-    let mut open = whole.clone();
-    for event in events {
-        bytes += event.encoded_len();
-        if bytes > FRAGMENT_BYTES && !open.events.is_empty() {
-            fragments.push(WatchResponse {
-                fragment: true,
-                ..std::mem::replace(&mut open, whole.clone())
-            });
-            bytes = event.encoded_len();
-        }
-        open.events.push(event);
-    }
-    fragments.push(open);
-    fragments
+    pages.iter().map(|page| revision(&page.response.rest)).max()
 }
 
 #[cfg(test)]
@@ -261,7 +244,8 @@ mod tests {
     fn an_empty_page_from_a_keeper_that_is_behind_does_not_rewind_the_watch() {
         let page = |revision| {
             let header = Some(ResponseHeader { revision, ..Default::default() });
-            let response = WatchResponse { header, ..Default::default() };
+            let rest = WatchResponse { header, ..Default::default() };
+            let response = records::watch::EncodedPage::without_events(rest);
             Page { response, room: Vec::new(), is_long: false }
         };
         assert_eq!(covered_by(&[page(2835), page(2790)]), Some(2835));

@@ -4,6 +4,7 @@
 //! nothing more for the sake of watchers. One that keeps up is served from [`Recent`], which is
 //! filled from the log's end. One that is further behind is served from the store's history.
 
+mod encoded;
 mod recent;
 
 use std::borrow::Borrow;
@@ -19,6 +20,7 @@ use store::{Error, Meter, Metered, View};
 use crate::response::{self, EVENTS, header, key_value};
 use crate::rows::{Counters, Facts, Latest, Record, Stamp, Version};
 use crate::{Budget, Failure, Rejection, check_range};
+pub use encoded::EncodedPage;
 pub use recent::{Recent, Run};
 
 /// A full page ends with the first revision that takes it past either of these.
@@ -138,29 +140,13 @@ pub fn begin(view: &impl View, watch: &WatchCreateRequest) -> Result<WatchRespon
     })
 }
 
-/// The first events from the watch's start revision on. They are all there are up to the revision
-/// in the header. If some are no longer known, the page is a cancellation instead.
+/// The first events from the watch's start revision on, as an encoded [`WatchResponse`] for
+/// [`EncodedPage::split`]. They are all there are up to the revision in the header. If some are no
+/// longer known, the page is a cancellation instead.
 ///
 /// `recent` comes from [`Recent::since`], and `view` must be no older. The page ends with the first
 /// revision that takes it past `page_bytes`.
 pub fn page(
-    view: &impl View,
-    recent: Option<&Recent>,
-    watch: &WatchCreateRequest,
-    page_bytes: usize,
-    mut budget: Budget,
-) -> Result<WatchResponse, Failure> {
-    let mut events = Vec::new();
-    let rest = visit_page(view, recent, watch, page_bytes, &mut |event| {
-        budget.respond(event_bytes(&event))?;
-        events.push(event);
-        Ok(())
-    })?;
-    Ok(WatchResponse { events, ..rest })
-}
-
-/// Like [`page`], but its events are encoded as they are read, and take only that much of `budget`.
-pub fn encoded_page(
     view: &impl View,
     recent: Option<&Recent>,
     watch: &WatchCreateRequest,
@@ -174,6 +160,8 @@ pub fn encoded_page(
         Ok(())
     })?;
     rest.encode_raw(&mut encoded);
+    // Its room is judged by its length.
+    encoded.shrink_to_fit();
     Ok(encoded.into())
 }
 
@@ -205,11 +193,7 @@ fn visit_page(
     page.fill(changes, counters.revision)
 }
 
-/// About the memory that a page takes, as [`PAGE_BYTES`] counts it.
-pub fn bytes_of(page: &WatchResponse) -> usize {
-    page.events.iter().map(event_bytes).sum()
-}
-
+/// As [`PAGE_BYTES`] counts it.
 fn event_bytes(event: &Event) -> usize {
     size_of::<Event>() + event.encoded_len()
 }

@@ -60,6 +60,7 @@ fn a_range_in_any_order_needs_just_the_room_that_its_records_take() {
     {
         let (sort_order, sort_target) = (order.into(), target);
         let range = RangeRequest { sort_order, sort_target, limit, keys_only, ..everything() };
+        // With this little room they count their values, and the request is tried again with more.
         if keys_only && range.sort_target() == SortTarget::Value {
             continue;
         }
@@ -103,6 +104,71 @@ fn merged_ranges_need_just_the_room_that_their_records_take() {
         let whole = RangeResponse { header: None, ..decoded(whole) }.encode_to_vec();
         assert!(merged(bytes) == Ok(whole.into()), "by {target}, limit {limit}");
         assert_eq!(merged(bytes - 1), Err(Rejection::ResponseTooLarge));
+    }
+}
+
+#[test]
+fn parts_that_were_cut_short_are_merged_if_what_they_give_fits() {
+    let (mut rig, mut rng) = (Rig::new(FOREVER), StdRng::seed_from_u64(0));
+    for _ in 0..400 {
+        let value_bytes = [0, 1, 120, 3000].choose(&mut rng).unwrap();
+        rig.write_all([put(rng.random_range(100..300), vec![rng.random(); *value_bytes])]);
+    }
+    let (view, mut merged_cuts) = (rig.reader.snapshot(), 0);
+    let orders = [SortOrder::Ascend, SortOrder::Descend];
+    for (order, target, limit, keys_only) in
+        itertools::iproduct!(orders, 0..=4, [1, 3, 40, 150, 1000], [false, true])
+    {
+        let (sort_order, sort_target) = (order.into(), target);
+        let range = RangeRequest { sort_order, sort_target, limit, keys_only, ..everything() };
+        let keys_only = keys_only && range.sort_target() != SortTarget::Value;
+        let asked = RangeRequest { keys_only, ..range.clone() };
+        let read = |range| decoded(rig.read(&Request::Range(range), UNLIMITED).unwrap());
+        let whole = RangeResponse { header: None, ..read(range.clone()) }.encode_to_vec();
+        let sides = read(asked.clone()).kvs.into_iter().partition(|it| it.key < "2");
+        let bytes_of = |kvs| RangeResponse { kvs, ..Default::default() }.encoded_len();
+        let needed = <[_; 2]>::from(sides).map(bytes_of).into_iter().max().unwrap();
+        for response_bytes in [0, needed / 2, needed - 1, needed, needed + 500] {
+            let (mut merge, mut cuts) = (Merge::new(&range, usize::MAX), 0);
+            for part in [
+                RangeRequest { range_end: "2".into(), ..asked.clone() },
+                RangeRequest { key: "2".into(), ..asked.clone() },
+            ] {
+                let budget = Budget { response_bytes, ..UNLIMITED };
+                let request = Request::Range(part.clone());
+                let response = records::read_part(&view, &request, budget, None).unwrap();
+                assert!(records_bytes(&response) < response_bytes + 3100);
+                cuts += usize::from(decoded(response.clone()) != read(part));
+                merge.add(response).unwrap();
+            }
+            match merge.finish() {
+                Ok(merged) => assert!(merged == whole, "by {target}, limit {limit}"),
+                Err(_) => assert!(response_bytes < needed, "by {target}, limit {limit}"),
+            }
+            merged_cuts += if response_bytes >= needed { cuts } else { 0 };
+        }
+    }
+    assert!(merged_cuts > 50, "{merged_cuts}");
+}
+
+#[test]
+fn keys_are_sorted_by_values_of_several_times_the_room() {
+    let mut rig = Rig::new(FOREVER);
+    let value = |n: usize| [vec![0; 600_000], vec![(n * 7 % 5) as u8; n % 2]].concat();
+    rig.write_all((10..50).map(|n| put(n, value(n))));
+    rig.write_all([put(20, "small")]);
+    let budget = Budget { response_bytes: 5 << 20, ..UNLIMITED };
+    let orders = [SortOrder::None, SortOrder::Ascend, SortOrder::Descend];
+    for (order, limit, min_mod_revision, count_only) in
+        itertools::iproduct!(orders, [0, 3, 9, 25, 40], [0, 10, 99], [false, true])
+    {
+        let (sort_order, sort_target) = (order.into(), SortTarget::Value.into());
+        let range = RangeRequest { sort_order, sort_target, limit, count_only, ..everything() };
+        let range = RangeRequest { min_mod_revision, ..range };
+        let mut expected = decoded(rig.read(&Request::Range(range.clone()), UNLIMITED).unwrap());
+        expected.kvs.iter_mut().for_each(|it| it.value.clear());
+        let keys = rig.read(&Request::Range(RangeRequest { keys_only: true, ..range }), budget);
+        assert!(keys.map(decoded) == Ok(expected), "order {sort_order}, limit {limit}");
     }
 }
 

@@ -4,10 +4,11 @@ use std::cell::Cell;
 
 use config::Tuning;
 use etcd_proto::{WatchCreateRequest, WatchResponse};
+use prost::Message;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use records::watch::{PAGE_BYTES, Recent, Run, begin, page};
-use records::{Request, Retention};
+use records::watch::{EncodedPage, PAGE_BYTES, Recent, Run, begin};
+use records::{Budget, Failure, Request, Retention};
 use store::{Snapshot, View};
 
 use crate::history::Counting;
@@ -19,6 +20,17 @@ type Told = (i64, String, i64);
 fn watch(key: &str, range_end: &str, start_revision: i64) -> WatchCreateRequest {
     let (key, range_end) = (bytes(key), bytes(range_end));
     WatchCreateRequest { key, range_end, start_revision, ..Default::default() }
+}
+
+fn page(
+    view: &impl View,
+    recent: Option<&Recent>,
+    watch: &WatchCreateRequest,
+    page_bytes: usize,
+    budget: Budget,
+) -> Result<WatchResponse, Failure> {
+    let page = records::watch::page(view, recent, watch, page_bytes, budget)?;
+    Ok(WatchResponse::decode(page).unwrap())
 }
 
 fn told(page: &WatchResponse) -> Vec<Told> {
@@ -96,6 +108,37 @@ fn a_page_ends_only_between_revisions() {
     for recent in [None, Some(&recent)] {
         let pages = pages(&view, recent, watch("a", "z", 2));
         assert_eq!(pages.iter().map(Vec::len).collect::<Vec<_>>(), [3, 3]);
+    }
+}
+
+#[test]
+fn a_page_needs_just_the_room_that_its_events_take_and_is_cut_between_them() {
+    let mut rig = Rig::new(FOREVER);
+    rig.write_all([txn((0..100).map(|n| put(n, vec![0; n * 37 % 300])))]);
+    let (view, watch) = (rig.reader.snapshot(), watch("\0", "\0", 2));
+    let whole = page(&view, None, &watch, PAGE_BYTES, UNLIMITED).unwrap();
+    let bytes_of = |it: &WatchResponse| {
+        WatchResponse { events: it.events.clone(), ..Default::default() }.encoded_len()
+    };
+    let encoded = |response_bytes| {
+        let budget = Budget { response_bytes, ..UNLIMITED };
+        records::watch::page(&view, None, &watch, PAGE_BYTES, budget)
+    };
+    assert!(encoded(bytes_of(&whole) - 1).is_err());
+    let encoded = encoded(bytes_of(&whole)).unwrap();
+    assert!(EncodedPage::split(encoded.slice(..1000)).is_err());
+    let cut = |bytes| EncodedPage::split(encoded.clone()).unwrap().into_responses(bytes);
+    assert!(cut(bytes_of(&whole)) == [whole.encode_to_vec()]);
+    for bytes_max in [0, 200, 1000, bytes_of(&whole) - 1] {
+        let mut events = Vec::new();
+        for fragment in cut(bytes_max) {
+            let fragment = WatchResponse::decode(fragment).unwrap();
+            assert!(fragment.events.len() == 1 || (1..=bytes_max).contains(&bytes_of(&fragment)));
+            events.extend(fragment.events);
+            assert!(fragment.header == whole.header);
+            assert_eq!(fragment.fragment, events.len() < whole.events.len());
+        }
+        assert!(events == whole.events);
     }
 }
 

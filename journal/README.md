@@ -147,9 +147,9 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - K27, [challenges-and-who-is-named](challenges-and-who-is-named.md): a discarder was not named, and a slow honest acceptor was. Fixed.
 - [an-honest-folder-called-a-liar](an-honest-folder-called-a-liar.md): `recover` named a folder that had only crashed. Fixed.
 - CS5, [five-empty-acceptors](five-empty-acceptors.md): beside them a keeper guessed, and dropped writes. Fixed.
-  - [a-wiped-latecomer](a-wiped-latecomer.md): it still did beside three, if one of them had joined late. Fixed.
+  - [a-wiped-latecomer](a-wiped-latecomer.md): it still did beside three, if one of them had joined late, or had cast only its first vote. Fixed.
 - CS6, [wiped-disks-that-were-half-refilled](wiped-disks-that-were-half-refilled.md): a deposed leader forked the log. Fixed.
-  - [a-refill-on-a-guess](a-refill-on-a-guess.md): it still could beside keepers that had restarted, and a refill that was cut short lost a write. Fixed, but **open** (L11) if one more disk is lost during the refill.
+  - [a-refill-on-a-guess](a-refill-on-a-guess.md): it still could beside keepers that had restarted, and a refill that was cut short lost a write. So did one more wipe during a refill (L11). Fixed.
 - [a-liar-from-another-shard](a-liar-from-another-shard.md): `declare-lost` overlooked it, and dropped a write. Fixed.
 - [too-many-terms](too-many-terms.md): an opening grew with every term, and a copy without its values could join a log. Fixed.
 - SL1, [a-leader-in-mid-refill](a-leader-in-mid-refill.md): a keeper in mid-refill took the lead. Fixed.

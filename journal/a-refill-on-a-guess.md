@@ -1,6 +1,6 @@
-# Beyond the budget, two kinds of refill lost acknowledged writes
+# Beyond the budget, refills lost acknowledged writes
 
-With more than two disks lost, the promise is to stop (L11). Both faults were left by the fix of [CS6](wiped-disks-that-were-half-refilled.md).
+With more than two disks lost, the promise is to stop (L11). The first two faults were left by the fix of [CS6](wiped-disks-that-were-half-refilled.md).
 
 **Who found them.** Its author had noted the first as a guess, and a reader asked about the second. Both were then staged.
 
@@ -32,21 +32,56 @@ A later leader then rebuilds the slot or waits. This only delays messages.
 
 **Cost.** Beyond the budget, a new leader's refill waits for three of the other acceptors to catch up.
 
-**What cannot be seen.** If a third disk is lost while two are half refilled, only one is empty. That looks like two restored disks and a wiped one, and restored disks [leave no proof](admission-and-cold-start.md#beyond-the-budget).
-
-## What is still open
+## A refill met one more wipe
 
 **How it showed.** As above, but the second leader also gives the slot to a sixth acceptor. Three now have it, so the refill of the wiped three begins. That leader and the sixth acceptor are then wiped too.
-The third keeper served without the record, and `status` said that two more failures could be taken. That is four acceptors and two keepers lost, and two links cut. With the sixth acceptor spared, the record was there.
+The third keeper served without the record, and `status` said that two more failures could be taken. A third wipe beside two half refilled disks did the same, and there no leader ever sees three empty disks.
 
-**Who found it.** A tester of the fixes to `paxos`, in four runs of four on real processes.
+**Who found it.** A tester of the fixes to `paxos`, in four runs of four on real processes. The second case was known, and was thought to be beyond any fix.
 
-**Cause.** `Leader::is_needed_as_proof` gives up the proof once three acceptors hold the slot, with no margin. The last leader sees one empty disk, two shares and two doubted denials.
-Four is less than a quorum, so `is_needed` frees the slot, though the latest opening lists it. By reading, one rotten share or a liar does the same as the fourth wipe.
+**Cause.** An empty disk was the only proof of a wipe, and a refill's first share erased it. Delaying the refill only moved that moment.
 
-**Proposed fix, not tried.** Put the proof where the refill carries it. A leader that recovered with more than two disks wiped says so in its opening, and `is_needed` then holds for every slot that such an opening lists.
-That changes the opening's format and the rule for recovery, so it needs the model check, for which no time was left. It would not cover the case that cannot be seen, in which no leader ever sees three empty disks.
+**Fix.** The disk keeps the proof. An acceptor that holds nothing, and is named as a veteran in the Accept that brings an opening, stores that opening's end as `HardState::refill_end`.
+Until its log reaches there, its promises say so, and recovery counts its denial of an earlier slot as a certain loss, as it does an empty disk's. If it has lost a vote for a later slot, the same Accept says that this is committed.
+So an acceptor that voted for a slot either holds it, is silent, is empty or says this, however many are wiped. The delay above stays, as a second line of defence.
 
-**A smaller change that was rejected.** The refill could wait for all acceptors that are not wiped. That only raises the number of losses that it takes, and one more acceptor that is down would then stop the log.
+**Within the budget** nothing changes. An acceptor says this only between a wipe and its admission, when it takes a place in the budget anyway. One that is filled for the first time is no veteran, and says nothing,
+unless liars have named it from [an earlier life](a-second-life.md), which already made its empty disk pass for a wiped one.
+A liar that says it counts as one loss, which it already could by withholding a share that it claims.
 
-**Test.** `TestARefillThatIsCutShortByAFourthWipeLosesNoWrite` is expected to fail. It is marked as intermittent because its steps are timed, and a run that misses one loses nothing.
+**The fix that had been proposed** was for a leader that sees three empty disks to say so in its opening. That misses the second case, and would wait for a listed slot that no acceptor ever had.
+
+**Tests.** `TestARefillThatIsCutShortByAFourthWipeLosesNoWrite` and `TestAThirdWipeBesideTwoHalfRefilledDisksLosesNoWrite`. The scripts `beyond_the_budget_a_refill_meets_a_fourth_wipe`,
+`beyond_the_budget_a_wipe_follows_two_half_refills` and `half_refilled_disks_stop_nothing_within_the_budget`. The mutants `forget-the-refill`, `refill-a-latecomer` and `refill-without-end`. Liars have a new lie, `FalseRefill`.
+
+**Cost.** A field in the hard state and in the promise. An acceptor that is catching up when the membership changes is admitted only once it has all that the new opening lists.
+
+## A leader that knew of no commit filled wiped disks
+
+**How it showed.** The model now has `--wipes`, which wipes disks whatever the budget. On one of its first walks, a leader was deposed before the log's first commit, and later gave a wiped disk a share.
+It knew no veterans, so the disk looked merely old, and a second wipe lost a slot.
+
+**Cause.** The rule of [CS6](wiped-disks-that-were-half-refilled.md), that an empty disk gets nothing until it is confirmed, held only once the leader knew of a commit.
+
+**Fix.** It always holds. An acceptor that misses a first leader's election gets its first Accept one round later.
+
+**Tests.** The script `beyond_the_budget_a_first_leader_fills_nobody`, the mutant `fill-before-the-first-commit`, and the model's `beyond_the_budget_no_wipes_make_recovery_miss_a_slot`. It was not staged on real processes.
+
+## What no fix can cover
+
+A disk that is *restored* keeps no proof. Take two runs in which a slot is secured, the keepers that had it are lost, and acceptors 1 and 2 are wiped.
+In the first, the slot reached 1 to 5 and was acknowledged, and 3 is put back from an image taken just before. In the second it reached only 4 and 5, and 3 merely restarts.
+Every disk has the same bytes in both. The second is within the budget and the slot cannot be rebuilt, so the log must go on without it. Then it does in the first too. A liar can play the part of 3.
+
+## The model and the simulator
+
+`--wipes N` lets acceptors come back empty whatever the budget, and checks only that no slot changes or is missed. It needs walks, since a search leaves out the names of veterans.
+With `--terms 3 --writes 2 --aided`, nothing was broken on 1,500 walks of `--wipes 2`, on 4,000 of `--wipes 4`, or on 600 of that with seven acceptors.
+With `--wipes 2`, walk 1005 loses a slot `--without remembered-refills`, and walk 328 `--without named-voters`. The searches in the tests all pass; the longer ones were not run again.
+
+A search with moves now gives an empty newcomer the round that confirms it. Before, it could fill one only while nothing was committed.
+
+The simulator never exceeds the budget, so it can only show that nothing was harmed there. From seed 73,005,000 on, it passed 1,000 seeds with no flag, 2,700 with `--liars`, 1,400 with `--liars --second-life`,
+and 500 each of `--seating moving` with and without liars.
+
+**Changed test.** The new lies change every lying seed's course. `acceptors_lie_and_every_promise_is_kept` now runs 610 seeds and not 410, so that one of them still reaches `declare-lost`.

@@ -15,8 +15,23 @@ The scripts `never_filled_stand_in_*` show that a log which began without two ac
 
 **Cost.** The log waits for a sixth acceptor if two are down and, of the three empty ones, some really never started. It cannot tell that from the case above.
 
-**What is left.** A latecomer is named only in watermarks signed after it has caught up. If it and two others are wiped when no acceptor in reach has stored those, the one slot that it has voted for
-looks like one that never had a quorum. Two wiped disks and one that never started look just the same, and there the log must go on.
-
 **The simulator** ran a thousand seeds from 72,000,000 without liars, with them, and with `--second-life`. In the last mode seed 72000370 fails, with the same trace before this fix:
 writes are saved, but a standby stays behind and answers no read. [Its cause](what-the-ceiling-missed.md#a-standby-with-tiny-files-never-caught-up) lay in the fix for K28.
+
+## A latecomer's first vote
+
+**How it showed.** A write waited for the vote of an acceptor that had yet to start. It started, and the write was acknowledged. It and two other holders were then wiped, and a standby served without the write.
+
+**Who found it.** The author of the fix above, who took it for unavoidable: two wiped disks and one that never started look just the same, and there the log must go on.
+
+**Cause.** They looked the same only because the latecomer's vote counted before any other disk named it.
+
+**Fix.** Each `Accepted` says which veterans the acceptor has stored, and a vote counts only once five have stored its acceptor's name (`Leader::vote_limit`). Any three filled disks then include one that names every voter.
+Slot 0 is exempt: it is empty, and makes the first veterans. If a slot is waiting when a name is added, the leader sends the names at once.
+
+**Tests.** `TestALatecomerThatIsWipedAfterItsFirstVoteLosesNoWrite`, the script `beyond_the_budget_a_latecomer_is_wiped_after_one_vote`, and the mutants `vote-unnamed` and `names-wait-for-a-write`.
+The model finds the loss with `--wipes 2 --without named-voters`, [among other runs](a-refill-on-a-guess.md#the-model-and-the-simulator).
+
+**Changed tests.** In the scripts `ballots_are_never_shared` and `first_life_ends_before_its_first_commit`, slots 0 and 1 now commit one round apart.
+
+**Cost.** Four bytes or so in each `Accepted`. A write that needs an acceptor's first vote takes one more round.

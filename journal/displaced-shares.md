@@ -59,6 +59,8 @@ A displaced share seldom becomes a vote again there: in one of those 16,000 seed
 
 An earlier run failed at seed 70,000,059 of `--seating moving`, by a fault of the oracle: it took a disk for whole again though it had itself rotted a displaced share there. It now looks at those too.
 
+At first no liar forged the displaced part of a promise. The lie `FalseDisplaced` now does, with any term's dealing and any end. [The seeds](a-refill-on-a-guess.md#the-model-and-the-simulator) that ran with it found nothing.
+
 ## A full acceptor turned away the share that would free its room (A17)
 
 **How it showed.** A leader was lost with 1.2 MB of shares on two acceptors only, and a third acceptor went down. The two then had room without those shares, and none with them.

@@ -7,7 +7,7 @@ Then the three restarted, and it served, without over 100 acknowledged writes. T
 
 **Cause.** A leader sent its log to an acceptor before it had confirmed its own ballot. In their next sessions the three were no longer empty, and so looked merely restarted.
 
-**Fix.** Once any slot is known to be committed, an acceptor that came empty is sent no Accept until it is confirmed (`Leader::is_left_empty`). Confirming takes five acceptors, as a commit does.
+**Fix.** Once any slot is known to be committed ([and now before](a-refill-on-a-guess.md#a-leader-that-knew-of-no-commit-filled-wiped-disks)), an acceptor that came empty is sent no Accept until it is confirmed (`Leader::is_left_empty`). Confirming takes five acceptors, as a commit does.
 
 That alone would have closed the one way out after losing five or more disks, where no round confirms anyone and only the keepers have the records. So a leader still refills those, if it
 reaches all seven acceptors and hears every keeper, and none knows of a later leader or commit. They vote in their next sessions, as before. `TestALeaderThatStaysUpRefillsFiveWipedAcceptors` holds that.

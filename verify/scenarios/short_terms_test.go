@@ -78,6 +78,17 @@ func TestASlotThatOneTermDroppedAndTheNextRecoveredStopsNothing(t *testing.T) {
 // A write is acknowledged, and its leader is wiped with three of its five holders. The next leader
 // gives it to one more acceptor, and begins to refill the three. Both are then wiped too.
 func TestARefillThatIsCutShortByAFourthWipeLosesNoWrite(t *testing.T) {
+	cutRefillShort(t, []int{1, 2, 3}, []int{7}, 6)
+}
+
+// The same with two holders, and then a third. No leader ever sees three empty disks.
+func TestAThirdWipeBesideTwoHalfRefilledDisksLosesNoWrite(t *testing.T) {
+	cutRefillShort(t, []int{1, 2}, []int{6, 7}, 3)
+}
+
+// cutRefillShort takes the numbers of the acceptors that are wiped with the first leader, of those
+// that the second never gives the slot, and of the one that is wiped with the second.
+func cutRefillShort(t *testing.T, refilled, unreached []int, last int) {
 	tuning := map[string]any{"log_bytes_floor": "256MiB"}
 	run(t, trial.Options{Sharing: "shamir", Load: load.Light, Tuning: tuning}, func(t *trial.Trial) {
 		t.Load.Stop()
@@ -90,7 +101,7 @@ func TestARefillThatIsCutShortByAFourthWipeLosesNoWrite(t *testing.T) {
 		first := cluster.Nodes{t.Leader()}
 		second := t.Keepers().Except(t.Zones(first[0].Zone)...)[:1]
 		third := t.Keepers().Except(first[0], second[0])
-		wiped, key := acceptorsNumbered(t, 1, 2, 3), t.Partitions[0]+"acknowledged"
+		wiped, key := acceptorsNumbered(t, refilled...), t.Partitions[0]+"acknowledged"
 
 		t.Note("acceptors 1 to 5 get the slot, and nobody hears that it is committed")
 		t.Isolate(third)
@@ -112,9 +123,9 @@ func TestARefillThatIsCutShortByAFourthWipeLosesNoWrite(t *testing.T) {
 		t.Lag(second, acceptorsNumbered(t, 6, 7), 60*time.Millisecond)
 		t.Throttle(second, wiped, 2<<20)
 		awaitBriefly(t, func() bool { return recovered() != nil })
-		t.CutOneWay(second, acceptorsNumbered(t, 7))
+		t.CutOneWay(second, acceptorsNumbered(t, unreached...))
 		time.Sleep(1500 * time.Millisecond)
-		t.Inflict(trial.Wipe, second.And(acceptorsNumbered(t, 6)...))
+		t.Inflict(trial.Wipe, second.And(acceptorsNumbered(t, last)...))
 
 		t.Lag(second, t.Acceptors(), 0)
 		t.Rejoin(t.Keepers(), t.Nodes)

@@ -44,6 +44,7 @@ fn replies() {
         watermarks,
         end,
         displaced: None,
+        refill_end: end,
         damaged: vec![],
     };
     let confirmed = Confirmed {

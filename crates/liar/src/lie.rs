@@ -91,6 +91,12 @@ pub enum Lie {
     /// Answers fetches of shares, and never those of fragments.
     IgnoreFragmentFetches,
 
+    // More in a promise. They come last, since recorded conversations name a lie by its number.
+    /// Says that its last slots, and perhaps more, are displaced shares of some term's dealing.
+    FalseDisplaced,
+    /// Says that it was wiped, and has yet to be refilled.
+    FalseRefill,
+
     // These cost a keeper time and memory, which only real processes can show.
     /// Sends a burst of small replies after each request.
     Spam,

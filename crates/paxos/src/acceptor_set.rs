@@ -9,6 +9,8 @@ use crate::ids::AcceptorId;
 pub struct AcceptorSet([u64; 4]);
 
 impl AcceptorSet {
+    pub const ALL: Self = Self([!1, u64::MAX, u64::MAX, u64::MAX]);
+
     pub fn contains(&self, AcceptorId(number): AcceptorId) -> bool {
         self.0[usize::from(number / 64)] >> (number % 64) & 1 == 1
     }

@@ -49,8 +49,7 @@ impl Leader {
         let is_last_resort = self.is_unopposed
             && holders().count() == self.quorums.acceptors()
             && self.wiped(holders()) >= self.quorums.prepare();
-        let is_doubted =
-            link.standing == Standing::Unconfirmed && self.has_ever_committed() && !is_last_resort;
+        let is_doubted = link.standing == Standing::Unconfirmed && !is_last_resort;
         link.came_empty() && (is_doubted || self.is_needed_as_proof(link))
     }
 

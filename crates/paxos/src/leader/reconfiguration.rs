@@ -46,6 +46,9 @@ impl Leader {
         self.open();
         for id in self.quorums.positions() {
             self.peers[id.index()].link.iter_mut().for_each(|link| link.has_opening = false);
+            // A refill may end where this opening does, and nobody is admitted before that.
+            let end = self.chain.end();
+            self.peers[id.index()].link.iter_mut().for_each(|link| link.admission_end = end);
             self.send_accept(id, Vec::new(), now);
         }
     }

@@ -237,6 +237,8 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - O1, [a-wrong-clock-and-a-cancelled-keeper](a-wrong-clock-and-a-cancelled-keeper.md): what an attempt to break the fixes of `replace` and of the site key's tools found. Fixed.
 - [a-replaced-keeper-that-kept-running](a-replaced-keeper-that-kept-running.md): one that missed the commit never stopped. Fixed.
 - [a-keeper-that-claimed-the-last-generation](a-keeper-that-claimed-the-last-generation.md): `replace` believed it. Fixed.
+- O1, [stopping-a-cancelled-acceptor](stopping-a-cancelled-acceptor.md): `replace --cancel` said to stop one that still voted. Fixed.
+- [a-temporary-file-among-the-certificates](a-temporary-file-among-the-certificates.md): one that a killed command left stopped later commands. Fixed.
 - O3, [an-operator-far-away](an-operator-far-away.md): at a round trip of 400 ms, `status` and `declare-lost` took every node for down. Fixed.
 - [recover-between-two-site-keys](recover-between-two-site-keys.md): with shards under different keys, `recover` kept the first shard's. Fixed.
 - [a-site-key-changed-in-passing](a-site-key-changed-in-passing.md): `replace` and `rebalance` committed the file's site key without a warning. Fixed.

@@ -33,3 +33,20 @@ func TestNoCommandSucceedsAndLeavesABundleStale(t *testing.T) {
 		t.Error("fetch left a bundle as it was")
 	}
 }
+
+func TestAFileThatAKilledCommandLeftStopsNoOther(t *testing.T) {
+	t.Parallel()
+	d := deploy(t, deploymentOptions{noStart: true})
+	d.check(os.WriteFile(filepath.Join(d.admin, "pki", "issued", "keeper-2", ".tmpAAAAAA"), nil, 0o600))
+	d.must("cert", "issue", "keeper-2")
+}
+
+// With several shards, it may be the only holder of its share number in one of them.
+func TestACancelledAcceptorIsToBeKeptRunning(t *testing.T) {
+	t.Parallel()
+	d := deploy(t, deploymentOptions{})
+	d.must("replace", "--node", "acceptor-7", "--address", d.peerAddress(37))
+	if said := d.must("replace", "--node", "acceptor-7", "--cancel"); !strings.Contains(said, "Keep its replacement running") {
+		t.Error(said)
+	}
+}

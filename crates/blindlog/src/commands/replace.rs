@@ -130,7 +130,11 @@ pub async fn run(args: Args) -> Result<()> {
     let (cluster, new) = (editor.cluster(), find_node(editor.cluster(), &args.node)?);
     issuer.issue(cluster, &[&new.name], pki::LIFETIME)?;
     match args.cancel {
-        true => say(format!("{} stays at {}. Stop its replacement.", new.name, new.address)),
+        true => say(format!(
+            "{} stays at {}. Keep its replacement running until `blindlog status` no longer lists \
+             that: where it has taken over, it votes until the old one has caught up again.",
+            new.name, new.address
+        )),
         false => explain_start(cluster, new),
     }
     if args.old_is_dead { Ok(()) } else { editor.await_shards().await }

@@ -81,9 +81,16 @@ pub fn issued_keys(cluster: &Cluster, holder: &str) -> Result<Vec<KeyId>> {
     let files = fs::read_dir(&folder).and_then(Iterator::collect::<std::io::Result<Vec<_>>>);
     let key_in =
         |file: &fs::DirEntry| Ok(CertIdentity::read(&read_certificates(&file.path())?[0])?.key);
+    // A command that was killed may have left a temporary file.
+    let is_record = |file: &&fs::DirEntry| file.path().extension().is_some_and(|it| it == "pem");
     match files {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
-        files => files.map_err(|error| Error::file(&folder, error))?.iter().map(key_in).collect(),
+        files => files
+            .map_err(|error| Error::file(&folder, error))?
+            .iter()
+            .filter(is_record)
+            .map(key_in)
+            .collect(),
     }
 }
 

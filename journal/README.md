@@ -140,7 +140,7 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - [a-compressed-folder](a-compressed-folder.md): `recover` refused an honest folder on a file system that compresses. Fixed.
 - PV6, [a-second-life](a-second-life.md): a cluster that was wiped and started again believed statements of its first life. Fixed.
   - [three-machines-two-numbers](three-machines-two-numbers.md): after that fix, one provider's three machines could still vouch for an earlier life. Fixed.
-  - [a-keeper-from-an-earlier-life](a-keeper-from-an-earlier-life.md): a keeper's folder of the first life still overwrote the log. Partly open.
+  - [a-keeper-from-an-earlier-life](a-keeper-from-an-earlier-life.md): a keeper's folder of the first life still overwrote the log, and acceptors could side with it during a first start. Fixed.
 - K32, [the-watch-test-that-failed-once](the-watch-test-that-failed-once.md): a test of rights failed once. Two faults of the test are fixed, and no leak was found.
 - SL2, [stranded-slot](stranded-slot.md): a slot was stranded on two acceptors, also by [a copy in memory](a-copy-in-memory.md), and by [a term that was overruled](displaced-shares.md). Fixed.
 - CS4, K15, [a-keeper-that-keeps-restarting](a-keeper-that-keeps-restarting.md): a keeper that had just started took the others' turn, and a repair held up catching up. Fixed. A gap still waits for the leader's census.

@@ -26,13 +26,34 @@ The older tests of a second life now remove the acceptors' `directory`, as a lia
 **Cost.** Up to ten bytes in the configuration, and a field in the hello and its answer. A keeper's start takes one more handshake, or a second if too few acceptors answer and the others are silent.
 An acceptor with a whole folder of the trial gets no link until it is wiped.
 
-## What is still open
+## Acceptors sided with a stale keeper
 
-A node with no directory takes the first life that it is told. If a stale keeper starts while fewer than five acceptors can disown it, an empty node may take the trial's, and must be wiped again.
-An acceptor that has lost only its `directory` is such a node too. It takes three of those, among the five that hold a write, to put that write at risk.
+**How it showed.** A stale keeper started after the others had dialled, and before they had founded. The acceptors took the trial's life from it, and the sound keepers saved writes through them all the same.
+At their next start those stopped as disowned. Once their folders were moved away, nothing was served. That was in 9 of 10 runs with the stale keeper cut from the others, and 1 of 6 with no cut.
 
-A tester of this fix showed a worse case, in 9 of 10 runs with the stale keeper cut from the others, and 1 of 6 with no cut. It started after the others had dialled, and before they had founded.
-The acceptors took the trial's life from it, and the sound keepers saved writes through them all the same. At their next start they stopped as disowned. Once their folders were moved away, nothing was served.
+**Who found it.** A tester of the fix above. The other causes below were found by reading.
 
-A link is checked against the life that its peer named in the hello, and at a first start neither end names one. The fix to try is to end such a link when its own node learns a life, so that it is dialled again.
-That drops every link once at each first start, and there was no time left to test it. `TestAStaleKeeperDuringTheFirstStartStopsNoKeeperThatSavedWrites` is expected to fail.
+**Causes.**
+
+- A link was checked against the life that its peer named in the hello, and at a first start neither end names one.
+- A node's life was only in its `directory`. That came on another link than the shares, was saved up to 250 ms later, and counted as none if it was lost or damaged.
+- Only shard 0's acceptors were asked, though a keeper may have saved writes through others.
+- A starting keeper stopped asking once three acceptors had let it in, even empty ones.
+
+**Fix.** A keeper names its life in a frame of its own on each link that it has dialled, ahead of every message that it sends once it knows one. The listener reads no further unless that life is its own.
+If it has none, it first notes this one in the name of an empty file, and syncs the folder (`net/lives.rs`). A client's write is made only by a keeper that knows its life.
+So every node that stores or passes on that write belongs to that life, also after a crash, and a keeper that has saved a write cannot be disowned within the budget.
+
+The note and the directory each restore the other. A keeper is disowned only by five acceptors of every shard, and only those that name its life end its asking early.
+
+To end such links and dial again was considered, and not tried: a write that was being forwarded at a first start would have had an unknown outcome.
+
+**Tests.** `TestAStaleKeeperDuringTheFirstStartStopsNoKeeperThatSavedWrites` and `TestAcceptorsThatLostTheirDirectoriesDoNotSideWithAStaleKeeper` fail without the fix. Three more tests in `net`, and two more mutants.
+The two mutants of a link that outlives a life now remove the two ends of the new frame. Their test had an empty acceptor take a second life while a keeper of the first was linked to it, which it now refuses.
+Tests that removed a `directory`, as a liar would, remove the note too. The audit's tap accounts for the new frame.
+
+**Cost.** 22 bytes on each link, and one sync in the life of a data folder. No link is dropped.
+
+**What no rule can tell.** To a stale keeper, empty acceptors look like its own after they lost their disks. So during a first start it may win them, before any write is saved.
+With five, the trial goes on, and the other keepers stop. With three or four, nothing is served until the stale keeper is stopped and those are wiped. Shards on different acceptors may fall to different sides.
+An empty node that it reaches while it is cut from most acceptors must be wiped again too. A new `init` rules all of this out.

@@ -79,9 +79,9 @@ func startASecondLife(t *testing.T, isReinstalled bool) {
 	}
 	provider.And(c.Keepers()...).Kill()
 	must(t, provider.RollBack())
-	// With its directory, a folder would say that it is of another life, and get no link.
+	// The folders would say that they are of another life, and get no link.
 	for _, acceptor := range provider {
-		must(t, os.RemoveAll(filepath.Join(acceptor.Data(), "directory")))
+		must(t, forgetLife(acceptor))
 	}
 	must(t, errors.Join(provider.Start(), c.Keepers().Start()))
 	if err := put("after"); err != nil {
@@ -119,9 +119,8 @@ func TestKeepersFromBeforeTheClusterWasReinstalledStopAndChangeNothing(t *testin
 	must(t, errors.Join(c.ForgetBeginning(), stale.SaveImage(), c.Nodes.Wipe(), c.Nodes.Start()))
 	put("chart", "real")
 	must(t, c.AwaitHealthy())
-	directory := func(n *cluster.Node) string { return filepath.Join(n.Data(), "directory") }
 	time.Sleep(time.Second) // Directories are saved four times a second.
-	present, err := os.ReadFile(directory(stale[0]))
+	present, err := os.ReadFile(directoryOf(stale[0]))
 	must(t, err)
 
 	comeBack := func(how string, prepare func(*cluster.Node) error) {
@@ -144,9 +143,10 @@ func TestKeepersFromBeforeTheClusterWasReinstalledStopAndChangeNothing(t *testin
 		put(how, "saved")
 	}
 	comeBack("with the whole folder", func(*cluster.Node) error { return nil })
-	comeBack("with no directory", func(n *cluster.Node) error { return os.Remove(directory(n)) })
+	comeBack("with no directory", func(n *cluster.Node) error { return os.Remove(directoryOf(n)) })
+	comeBack("with nothing but its store", forgetLife)
 	comeBack("with the present directory", func(n *cluster.Node) error {
-		return os.WriteFile(directory(n), present, 0o600)
+		return errors.Join(forgetLife(n), os.WriteFile(directoryOf(n), present, 0o600))
 	})
 
 	// Now only the acceptors have the log.
@@ -155,7 +155,7 @@ func TestKeepersFromBeforeTheClusterWasReinstalledStopAndChangeNothing(t *testin
 	put("last", "saved")
 	got, err := client.Get(patiently(t), "", clientv3.WithPrefix())
 	must(t, err)
-	if got.Count != 5 || string(got.Kvs[0].Value) != "real" {
+	if got.Count != 6 || string(got.Kvs[0].Value) != "real" {
 		t.Errorf("the records are %v", got.Kvs)
 	}
 }
@@ -187,8 +187,68 @@ func TestAStaleKeeperDuringTheFirstStartStopsNoKeeperThatSavedWrites(t *testing.
 	must(t, sound.Start())
 	time.Sleep(3 * time.Second)
 	if !sound[0].Running() || !sound[1].Running() {
-		t.Error("a keeper that saved a write is told to move its folder away")
+		t.Fatal("a keeper that saved a write is told to move its folder away")
 	}
+	expectTheRealChart(t, client)
+}
+
+// While the sound keepers are down, every acceptor loses its directory, and a keeper starts with the
+// trial's folder.
+func TestAcceptorsThatLostTheirDirectoriesDoNotSideWithAStaleKeeper(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	sound, stale := c.Keepers()[:2], c.Keepers()[2:]
+	client, err := c.Client(sound...)
+	must(t, err)
+	defer client.Close()
+	must(t, putPatiently(t, client, "chart", "trial"))
+	for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
+		// It has more than openings once it has the text of the configuration.
+		if saved, _ := os.ReadFile(directoryOf(stale[0])); strings.Contains(string(saved), "[[node]]") {
+			break
+		} else if time.Since(began) > 15*time.Second {
+			t.Fatal("no directory is saved")
+		}
+	}
+	c.Nodes.Kill()
+	others := c.Nodes.Except(stale...)
+	must(t, errors.Join(c.ForgetBeginning(), others.Wipe(), others.Start()))
+	must(t, putPatiently(t, client, "chart", "real"))
+	others.Kill()
+	for _, acceptor := range c.Acceptors() {
+		must(t, os.RemoveAll(directoryOf(acceptor)))
+	}
+
+	must(t, errors.Join(c.Acceptors().Start(), stale.Start()))
+	for began := time.Now(); stale[0].Running(); time.Sleep(50 * time.Millisecond) {
+		if time.Since(began) > 15*time.Second {
+			t.Fatal("the stale keeper goes on running")
+		}
+	}
+	// Now only the acceptors have the write.
+	must(t, errors.Join(c.Keepers().Wipe(), c.Keepers().Start()))
+	expectTheRealChart(t, client)
+}
+
+func expectTheRealChart(t *testing.T, client *clientv3.Client) {
+	t.Helper()
+	must(t, putPatiently(t, client, "after", "saved"))
+	got, err := client.Get(patiently(t), "chart")
+	must(t, err)
+	if got.Count != 1 || string(got.Kvs[0].Value) != "real" {
+		t.Errorf("the chart is %v", got.Kvs)
+	}
+}
+
+func directoryOf(n *cluster.Node) string { return filepath.Join(n.Data(), "directory") }
+
+// forgetLife removes the two files that say which life a folder is of.
+func forgetLife(n *cluster.Node) error {
+	notes, err := filepath.Glob(filepath.Join(n.Data(), "*.life"))
+	for _, path := range append(notes, directoryOf(n)) {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	return err
 }
 
 func putPatiently(t *testing.T, client *clientv3.Client, key, value string) (err error) {

@@ -133,7 +133,7 @@ impl Driver {
     }
 
     /// Passes on how far the store has come, and the configuration in it. Fails if that is of
-    /// another life than the directory's, which is the one that this keeper's links name.
+    /// another life than the one that this keeper's links name.
     fn follow_store(&mut self, is_desire_due: bool, now: Duration) -> anyhow::Result<()> {
         let (has_all_rows, snapshot) = (self.reader.has_all_rows(), self.reader.snapshot());
         let (end, configuration) = (snapshot.applied(), snapshot.configuration_version());
@@ -148,10 +148,10 @@ impl Driver {
             let life = Some(committed.life);
             self.identity.learn(&committed.into());
             anyhow::ensure!(
-                !self.identity.view().directory().is_of_another_life(life),
-                "it is from another life of this cluster than the keeper's directory: the cluster \
-                 was wiped, and set up again from the same bundles. Nothing has been erased. Move \
-                 the keeper's data folder away and start again"
+                !self.identity.view().is_of_another_life(life),
+                "it is from another life of this cluster than the keeper's `.life` file: the \
+                 cluster was wiped, and set up again from the same bundles. Nothing has been erased. \
+                 Move the keeper's data folder away and start again"
             );
         }
         if is_desire_due

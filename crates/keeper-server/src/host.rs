@@ -23,7 +23,7 @@ use crate::calls::{self, Answerer, Forwarder};
 use crate::confirmations::Confirmations;
 use crate::machine::{self, Command, Configured, Outdated};
 use crate::manager::{ShardFactory, ShardManager};
-use crate::{Handle, WriteResult, admin, announcer, await_configuration, balance};
+use crate::{Handle, WriteResult, admin, announcer, await_configuration, await_life, balance};
 use crate::{begun, liars, signing_key, site_key};
 
 /// Its log decides the configuration. The others copy it.
@@ -152,10 +152,12 @@ impl Host {
         checked_under: u64,
         command: &[u8],
     ) -> Result<Result<Bytes, Outdated>, Refusal> {
+        await_life(self.identity()).await?;
         self.submit(shard, machine::execute(checked_under, command)).await
     }
 
-    /// Like [`Host::write`], without a copy of the command.
+    /// Like [`Host::write`], without a copy of the command. The caller has checked rights, so this
+    /// keeper has a configuration.
     pub async fn execute(
         &self,
         shard: ShardId,

@@ -73,6 +73,7 @@ type ReadResult = Result<Reader, Refusal>;
 impl Handle {
     /// Has the leader execute `command`, and returns its reply once that is committed.
     pub async fn write(&self, command: Bytes) -> Result<Bytes, Refusal> {
+        await_life(&self.identity).await?;
         let reply = self.submit(machine::execute(machine::ANY_VERSION, &command)).await?;
         Ok(machine::open_reply(reply).expect("no version is later"))
     }
@@ -134,4 +135,9 @@ pub async fn await_configuration(identity: &Identity, version: Option<u64>) -> R
     let heard = async move { _ = views.wait_for(|it| it.directory().version() >= version).await };
     // Boxed, so that every request's task need not have room for it.
     Box::pin(tokio::time::timeout(patience, heard)).await.map_err(|_| Refusal::NoLeader)
+}
+
+/// Only a keeper that knows its life binds the acceptors to it, so no write may come earlier.
+async fn await_life(identity: &Identity) -> Result<(), Refusal> {
+    await_configuration(identity, Some(0)).await
 }

@@ -33,11 +33,6 @@ impl Directory {
         self.configuration.as_ref().map(|it| it.life)
     }
 
-    /// False unless both are known.
-    pub fn is_of_another_life(&self, than: Option<u64>) -> bool {
-        self.life().zip(than).is_some_and(|(own, other)| own != other)
-    }
-
     pub fn opening(&self, shard: ShardId) -> Option<&Signed<Opening>> {
         self.openings.get(&shard).map(|it| &**it)
     }

@@ -14,6 +14,8 @@ use crate::directory::Directory;
 pub struct View {
     file: Arc<Cluster>,
     directory: Directory,
+    /// It may be known before the directory has a configuration, and never changes.
+    life: Option<u64>,
     /// The directory's configuration, read as if it were at the file's path.
     committed: Option<Arc<Cluster>>,
     /// By name, the keepers that have called with a later generation than the committed one.
@@ -48,6 +50,7 @@ impl View {
         Self {
             file: Arc::new(file),
             directory: Directory::default(),
+            life: None,
             committed: None,
             successors: BTreeMap::new(),
         }
@@ -57,13 +60,18 @@ impl View {
         Self { file: Arc::new(file), ..self.clone() }
     }
 
+    /// Changes nothing if it has a life already.
+    pub fn with_life(&self, life: Option<u64>) -> Self {
+        Self { life: self.life.or(life), ..self.clone() }
+    }
+
     /// `None` if `heard` has nothing new, or is of another life.
     pub fn merged(&self, heard: &Directory) -> Option<Self> {
-        if self.directory.is_of_another_life(heard.life()) {
+        if self.is_of_another_life(heard.life()) {
             return None;
         }
         let news = Some(heard.since(&self.directory)).filter(|news| !news.is_empty())?;
-        let mut view = self.clone();
+        let mut view = self.with_life(heard.life());
         view.directory.merge(&news);
         if let Some(configuration) = news.configuration() {
             view.committed = Some(Arc::new(configuration.cluster(self.file.path())));
@@ -88,6 +96,16 @@ impl View {
 
     pub fn directory(&self) -> &Directory {
         &self.directory
+    }
+
+    /// See [`Configuration::life`](crate::Configuration::life).
+    pub fn life(&self) -> Option<u64> {
+        self.life
+    }
+
+    /// False unless both are known.
+    pub fn is_of_another_life(&self, than: Option<u64>) -> bool {
+        self.life.zip(than).is_some_and(|(own, other)| own != other)
     }
 
     /// The only source of clients' rights to records.

@@ -21,7 +21,7 @@ use wire::Message;
 use crate::allowance::Allowance;
 use crate::cert_identity::CertIdentity;
 use crate::hello::{self, Part, Purpose, Topic};
-use crate::link::{self, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Stream};
+use crate::link::{self, End, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Stream};
 use crate::outbox::Outbox;
 use crate::tls::Credentials;
 use crate::{Error, Identity, Peer, Result, Sender, hedge, lives, pki, silence};
@@ -109,20 +109,19 @@ async fn redial<In: Message>(
         })
         .await
         {
-            Ok((streams, life)) => {
+            Ok((streams, _)) => {
                 if !is_quiet {
                     tracing::info!("connected to {name}");
                 }
                 complaints.clear();
                 let opened = Instant::now();
-                let link = Link::open(&identity, name, &outbox);
+                let link = Link::open(&identity, End::Caller, name, &outbox);
                 on_event(Event::Connected);
                 let deliver = |frame| {
                     on_event(Event::Message(wire::decode(frame)?));
                     Ok(())
                 };
                 let is_there = |view: &View| {
-                    lives::check(view, life)?;
                     if peer.locate(view).address == *address { Ok(()) } else { Err(Error::Moved) }
                 };
                 let error = tokio::select! {
@@ -177,7 +176,7 @@ pub(crate) async fn connect(
     topic: Topic,
 ) -> Result<(Vec<Stream>, Option<u64>)> {
     let count = streams_of_link(view.latest(), role, topic);
-    let (link, life) = (rand::random(), view.directory().life());
+    let (link, life) = (rand::random(), view.life());
     let calls = (0..count).map(async |index| {
         let purpose = Purpose::Link(Part { link, index, count, topic, life });
         let (tls, view, peer) =

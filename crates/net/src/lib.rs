@@ -52,6 +52,7 @@ pub use identity::Identity;
 pub use keyring::Proof;
 pub use link::Socket;
 pub use listen::{Listener, Service, listen};
+pub use lives::life_named_by;
 pub use loss::{LossMonitor, Segments};
 pub use outbox::Sender;
 pub use peer::Peer;

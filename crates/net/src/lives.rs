@@ -1,32 +1,77 @@
 //! Keeps apart the lives of a cluster that was wiped, and set up again from the same bundles.
 //!
 //! Certificates and signatures hold in both, and neither ballots nor versions say which came first.
-//! So each end of a link names [its life](membership::Configuration::life), and no link joins two.
-//! A node that has heard of none takes the first that a keeper tells it.
+//! So a keeper names [its life](membership::Configuration::life) on each link that it has dialled,
+//! ahead of every message that it sends once it knows one. The listener reads no further unless that
+//! is its own. If it has none, it first notes this one on its disk, for good.
+//!
+//! A client's write is made only by a keeper that knows its life. So whoever stores or passes on
+//! that write belongs to that life, even if the link is older than the life is.
+//!
+//! The hello names both lives too. That binds nobody, so a keeper can ask before it joins in.
 
 use std::collections::HashMap;
+use std::fs::{self, File};
 use std::time::Duration;
 
-use config::Role;
+use bytes::Bytes;
+use config::{Cluster, Node, Role};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use membership::View;
 use paxos::{Member, MemberId, ShardId};
 
+use crate::frame::Frame;
 use crate::{Error, Identity, Result, Topic, dial};
 
 /// The longest that a start waits for acceptors which do not answer.
 const START_PATIENCE: Duration = Duration::from_secs(1);
+/// No message begins like this: each begins with a varint, and none is so long.
+const MARK: &[u8] = &[0xfe; 10];
+/// Of an empty file in the data folder. A name does not rot, and needs no room on a full disk.
+const EXTENSION: &str = ".life";
 
 /// What each node that has been called said last.
 pub(crate) type Lives = HashMap<MemberId, Option<u64>>;
 
 pub(crate) fn check(view: &View, peers: Option<u64>) -> Result<()> {
-    if view.directory().is_of_another_life(peers) { Err(Error::OtherLife) } else { Ok(()) }
+    if view.is_of_another_life(peers) { Err(Error::OtherLife) } else { Ok(()) }
+}
+
+pub(crate) fn frame_naming(life: u64) -> Frame {
+    Frame::new(vec![Bytes::from([MARK, &life.to_le_bytes()].concat())]).expect("it is short")
+}
+
+/// The life that a frame names, if it is of that kind.
+pub fn life_named_by(frame: &[u8]) -> Option<u64> {
+    Some(u64::from_le_bytes(frame.strip_prefix(MARK)?.try_into().ok()?))
+}
+
+pub(crate) fn note(cluster: &Cluster, node: &str, life: u64) -> Result<()> {
+    let folder = cluster.data_dir(node);
+    let path = folder.join(format!("{}.{life:016x}{EXTENSION}", cluster.id));
+    let create = || {
+        fs::create_dir_all(&folder)?;
+        File::create(&path)?;
+        File::open(&folder)?.sync_all()
+    };
+    create().map_err(|problem| Error::file(&path, problem))
+}
+
+/// If one folder was copied over another there are two, and the directory decides.
+pub(crate) fn noted(cluster: &Cluster, node: &str) -> Option<u64> {
+    let prefix = format!("{}.", cluster.id);
+    let life_in = |name: &str| {
+        u64::from_str_radix(name.strip_prefix(&prefix)?.strip_suffix(EXTENSION)?, 16).ok()
+    };
+    let files = fs::read_dir(cluster.data_dir(node)).ok()?.flatten();
+    let mut lives = files.filter_map(|it| life_in(it.file_name().to_str()?));
+    lives.next().filter(|_| lives.next().is_none())
 }
 
 impl Identity {
-    /// For a keeper. Returns once a quorum of acceptors is of another life, which liars cannot bring about.
+    /// For a keeper. Returns once a quorum of each shard's acceptors is of another life, which liars
+    /// cannot bring about. No shard can then have saved a write in this one.
     pub async fn disowned(&self) -> Error {
         let (mut views, mut lives) = (self.views(), self.lives().subscribe());
         while !self.is_disowned() {
@@ -41,13 +86,16 @@ impl Identity {
     /// For a keeper, before it talks to anyone else: it could pass a former life on to an empty node.
     pub async fn check_life(&self) -> Result<()> {
         let view = self.view();
-        if view.directory().life().is_none() {
+        if view.life().is_none() {
             return Ok(());
         }
-        let (acceptors, quorums) = (witnesses(&view), view.file().quorums());
+        let nodes = view.latest().nodes().iter().filter(|it| it.role == Role::Acceptor);
+        let (acceptors, quorums) = (Vec::from_iter(nodes.map(Node::member)), view.file().quorums());
         let call = |it| dial::connect(self, &view, Role::Acceptor, it, Topic::Directory);
         let calls = FuturesUnordered::from_iter(acceptors.iter().map(call));
-        let agreeing = calls.filter(|it| std::future::ready(it.is_ok())).take(quorums.blocking());
+        // An empty acceptor links to anyone.
+        let agreeing = calls.filter(|it| std::future::ready(matches!(it, Ok((_, Some(_))))));
+        let agreeing = agreeing.take(quorums.blocking());
         _ = tokio::time::timeout(START_PATIENCE, agreeing.count()).await;
         if self.is_disowned() { Err(self.disowning()) } else { Ok(()) }
     }
@@ -58,9 +106,11 @@ impl Identity {
 
     fn is_disowned(&self) -> bool {
         let view = self.view();
-        let (acceptors, lives) = (witnesses(&view), self.lives().borrow());
-        let said = acceptors.iter().filter_map(|it| lives.get(&it.id));
-        said.filter(|&&life| check(&view, life).is_err()).count() >= view.file().quorums().prepare()
+        let (quorum, lives) = (view.file().quorums().prepare(), self.lives().borrow());
+        view.latest().shards().iter().all(|shard| {
+            let said = witnesses(&view, shard.id).into_iter().filter_map(|it| lives.get(&it.id));
+            said.filter(|&&life| check(&view, life).is_err()).count() >= quorum
+        })
     }
 
     fn disowning(&self) -> Error {
@@ -69,6 +119,6 @@ impl Identity {
 }
 
 /// One for each share number.
-fn witnesses(view: &View) -> Vec<Member> {
-    view.latest().membership(ShardId(0)).acceptors
+fn witnesses(view: &View, shard: ShardId) -> Vec<Member> {
+    view.latest().membership(shard).acceptors
 }

@@ -1,5 +1,5 @@
 //! A node's [`View`] as it stands now. It follows `cluster.toml`, which it never writes, and keeps
-//! the directory in the data folder.
+//! the directory and the [life](crate::lives) in the data folder.
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
@@ -11,9 +11,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use config::{Cluster, Role};
 use membership::{Directory, View};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::{Error, Result};
+use crate::{Error, Result, lives};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -24,11 +25,14 @@ pub const DIRECTORY_FILE: &str = "directory";
 pub(crate) struct SharedView {
     sender: watch::Sender<Arc<View>>,
     receiver: watch::Receiver<Arc<View>>,
+    /// Held while a life is taken, so that only one is ever noted.
+    taking_life: Arc<Mutex<()>>,
+    name: Arc<str>,
 }
 
 /// What the node called `name` knew when it last ran. A damaged directory counts as none.
 pub fn load_view(file: &Cluster, name: &str) -> View {
-    let view = View::new(file.clone());
+    let view = View::new(file.clone()).with_life(lives::noted(file, name));
     let bytes = fs::read(directory_path(file, name)).ok();
     let stored = bytes.and_then(|it| intact_directory(file, role_of(file, name), &it));
     stored.and_then(|it| view.merged(&it)).unwrap_or(view)
@@ -50,9 +54,9 @@ impl SharedView {
     /// Watches from a thread that ends with the last clone and subscriber.
     pub fn follow(file: &Cluster, name: &str) -> Self {
         let (sender, receiver) = watch::channel(Arc::new(load_view(file, name)));
-        let (publisher, name) = (sender.clone(), name.to_owned());
-        std::thread::spawn(move || poll(&publisher, &name));
-        Self { sender, receiver }
+        let (publisher, own_name) = (sender.clone(), name.to_owned());
+        std::thread::spawn(move || poll(&publisher, &own_name));
+        Self { sender, receiver, taking_life: Arc::default(), name: name.into() }
     }
 
     pub fn now(&self) -> Arc<View> {
@@ -63,9 +67,32 @@ impl SharedView {
         self.sender.subscribe()
     }
 
+    /// May wait for the disk, if this is the first that the node hears of a life.
     pub fn learn(&self, heard: &Directory) {
+        // Only a keeper hears of it here first, and its store names it too. `poll` tries again.
+        _ = heard.life().map(|life| self.note_if_first(life));
         self.sender
             .send_if_modified(|view| view.merged(heard).map(|new| *view = new.into()).is_some());
+    }
+
+    /// Returns once this node belongs to `life`, also after a crash. Fails if it has another.
+    pub async fn take_life(&self, life: u64) -> Result<()> {
+        if self.now().life().is_none() {
+            let own = self.clone();
+            let noting = tokio::task::spawn_blocking(move || own.note_if_first(life));
+            noting.await.map_err(|_| Error::Closed)??;
+        }
+        lives::check(&self.now(), Some(life))
+    }
+
+    fn note_if_first(&self, life: u64) -> Result<()> {
+        let _taking = self.taking_life.lock();
+        let view = self.now();
+        if view.life().is_none() {
+            lives::note(view.file(), &self.name, life)?;
+            self.sender.send_modify(|view| *view = view.with_life(Some(life)).into());
+        }
+        Ok(())
     }
 
     /// See [`View::with_caller`].
@@ -91,6 +118,7 @@ fn poll(publisher: &watch::Sender<Arc<View>>, name: &str) {
     let first = publisher.borrow().clone();
     let directory_path = directory_path(first.file(), name);
     let (mut seen, mut saved, mut has_complained) = (None, first.directory().clone(), false);
+    let mut is_life_noted = lives::noted(first.file(), name).is_some();
     while !publisher.is_closed() {
         let text = fs::read(first.file().path()).ok();
         if text != seen {
@@ -98,6 +126,10 @@ fn poll(publisher: &watch::Sender<Arc<View>>, name: &str) {
             reload(publisher, first.file());
         }
         let directory = publisher.borrow().directory().clone();
+        // Each of the two files restores the other.
+        if !is_life_noted && let Some(life) = directory.life() {
+            is_life_noted = lives::note(first.file(), name, life).is_ok();
+        }
         if !directory.since(&saved).is_empty() {
             match save(first.file(), name, directory.clone()) {
                 Ok(()) => (saved, has_complained) = (directory, false),

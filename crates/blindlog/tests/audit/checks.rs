@@ -134,8 +134,11 @@ pub fn only_requests_arrive(evidence: &Evidence) -> Result<()> {
 
 /// The same for the links that carry the configuration, of which only a part is for acceptors.
 pub fn only_the_public_directory_arrives(evidence: &Evidence) -> Result<()> {
-    for Recording { name, directories, .. } in &evidence.recordings {
+    let public = evidence.recordings.iter().flat_map(Recording::directories);
+    let public_lives: HashSet<u64> = public.filter_map(|it| it.life()).collect();
+    for Recording { name, lives, directories, .. } in &evidence.recordings {
         ensure!(!directories.is_empty(), "{name} was sent no directory");
+        ensure!(lives.iter().all(|it| public_lives.contains(it)), "{name} got more than a life");
         for frame in directories {
             let public = wire::decode::<Directory>(frame.clone()).map(|it| it.public());
             let again = public.map(|it| wire::encode(it).concat());

@@ -59,6 +59,10 @@ pub fn each_is_caught(clean: &Evidence) {
             evidence.recordings[0].directories.push(wire::encode(whole).concat().into());
         });
     }
+    catches(only_the_public_directory_arrives, "eight bytes that pass for a life", &|evidence| {
+        let lives = &mut evidence.recordings[0].lives;
+        lives.push(!lives[0]);
+    });
     catches(no_pair_or_provider_rebuilds, "a replacement that is sent old slots", &|evidence| {
         let newest = evidence.recordings.len() - 1;
         let number = evidence.recordings[newest].number;

@@ -42,7 +42,9 @@ pub struct Recording {
     pub number: AcceptorId,
     /// The first frame of each connection.
     pub hellos: Vec<Bytes>,
-    /// The frames on links for the directory, but for the empty ones, which are pings.
+    /// What the frames that hold nothing but a life have named.
+    pub lives: Vec<u64>,
+    /// The other frames on links for the directory, but for the empty ones, which are pings.
     pub directories: Vec<Bytes>,
     /// The same on all other links.
     pub messages: Vec<Bytes>,
@@ -65,6 +67,7 @@ impl Tap {
             zone: node.zone.clone(),
             number: node.share.unwrap(),
             hellos: Vec::new(),
+            lives: Vec::new(),
             directories: Vec::new(),
             messages: Vec::new(),
             came_after: Vec::new(),
@@ -148,7 +151,9 @@ impl Tap {
         let is_directory = purpose(hello)["link"]["topic"] == "directory";
         loop {
             let frame = read_frame(&mut from_keeper).await?;
-            if !frame.is_empty() {
+            if let Some(life) = net::life_named_by(&frame) {
+                self.recording.lock().lives.push(life);
+            } else if !frame.is_empty() {
                 let mut recording = self.recording.lock();
                 if is_directory {
                     recording.directories.push(frame.clone());

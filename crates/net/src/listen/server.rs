@@ -21,7 +21,7 @@ use tokio::time::timeout;
 
 use crate::cert_identity::{Bearer, CertIdentity};
 use crate::hello::{self, Part, Purpose, Topic};
-use crate::link::{self, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Stream};
+use crate::link::{self, End, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Stream};
 use crate::outbox::Outbox;
 use crate::{Error, Identity, Occupant, Port, PortRules, Result, Room, Visit, accept_tls, lives};
 
@@ -130,7 +130,7 @@ impl Server {
 
     async fn serve(self: Arc<Self>, Greeted { mut stream, cert, purpose }: Greeted) -> Result<()> {
         let view = self.identity.view();
-        let life = Value::from(view.directory().life());
+        let life = Value::from(view.life());
         let (answer, caller) = match purpose {
             Ok(Purpose::Status) => (self.status(&view, &cert), None),
             Ok(Purpose::Request(request)) => (self.request(cert, request).await, None),
@@ -152,7 +152,7 @@ impl Server {
             && let Some(streams) = self.gather(&name, &part, stream)
         {
             let place = self.identity.next_place();
-            let link = self.run_link(name.clone(), part.life, route, place.clone(), streams);
+            let link = self.run_link(name.clone(), route, place.clone(), streams);
             let error = place.run(link).await;
             tracing::info!("the connection from {name} ended: {error}");
         }
@@ -162,17 +162,15 @@ impl Server {
     async fn run_link(
         self: Arc<Self>,
         keeper: Arc<str>,
-        life: Option<u64>,
         mut route: Route,
         place: Place,
         streams: Vec<Stream>,
     ) -> Error {
         let outbox = Arc::new(Outbox::default());
-        let link = Link::open(&self.identity, &keeper, &outbox);
+        let link = Link::open(&self.identity, End::Listener, &keeper, &outbox);
         let reader = (route.open)(keeper, outbox.clone());
         tokio::select! {
             biased;
-            error = self.identity.view.until_broken(|view| lives::check(view, life)) => error,
             _ = route.alive.changed() => Error::Closed,
             error = link.run(&place, streams, reader) => error,
         }

@@ -165,21 +165,60 @@ fn of_life(fixture: &Fixture, life: u64) -> Directory {
 
 #[tokio::test]
 async fn a_link_ends_once_either_end_turns_out_to_be_of_another_life() {
-    for is_callers_known_first in [true, false] {
+    for is_listeners_in_the_hello in [true, false] {
         let fixture = Fixture::new();
         let (keeper, acceptor) = (fixture.identity("keeper-a1"), fixture.identity("acceptor-1"));
-        let (first, second) =
-            if is_callers_known_first { (&keeper, &acceptor) } else { (&acceptor, &keeper) };
-        first.learn(&of_life(&fixture, 1));
-        let _echo = Fixture::echo_as(&acceptor).await;
-        let (_sender, mut events) = fixture.dial_as(&keeper, "acceptor-1");
+        if is_listeners_in_the_hello {
+            acceptor.learn(&of_life(&fixture, 1));
+        }
+        let (_echo, mut heard) = Fixture::echo_as(&acceptor).await;
+        let (sender, mut events) = fixture.dial_as(&keeper, "acceptor-1");
         assert_eq!(events.recv().await, Some(Event::Connected));
 
-        second.learn(&of_life(&fixture, 2));
+        acceptor.learn(&of_life(&fixture, 1));
+        keeper.learn(&of_life(&fixture, 2));
+        sender.send(parcel(0, 10));
         let next = tokio::time::timeout(Duration::from_secs(20), events.recv()).await;
         assert_eq!(next, Ok(Some(Event::Disconnected)));
         assert!(tokio::time::timeout(Duration::from_millis(300), events.recv()).await.is_err());
+        assert!(heard.try_recv().is_err());
     }
+}
+
+#[tokio::test]
+async fn a_node_belongs_to_a_life_for_good_before_it_hears_a_message_of_it() {
+    for (listener, is_callers_in_the_hello) in
+        [("acceptor-1", true), ("acceptor-1", false), ("keeper-a2", false)]
+    {
+        let fixture = Fixture::new();
+        let (keeper, node) = (fixture.identity("keeper-a1"), fixture.identity(listener));
+        if is_callers_in_the_hello {
+            keeper.learn(&of_life(&fixture, 1));
+        }
+        let _echo = Fixture::echo_as(&node).await;
+        let (sender, mut events) = fixture.dial_as(&keeper, listener);
+        assert_eq!(events.recv().await, Some(Event::Connected));
+
+        keeper.learn(&of_life(&fixture, 1));
+        sender.send(parcel(0, 10));
+        assert_eq!(events.recv().await, Some(Event::Message(parcel(0, 10))));
+        // It has been sent no directory.
+        for node in [node, fixture.identity(listener)] {
+            node.learn(&of_life(&fixture, 2));
+            assert_eq!((node.view().life(), node.view().directory().life()), (Some(1), None));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_keeper_that_asks_about_its_life_passes_it_on_to_nobody() {
+    let fixture = Fixture::new();
+    let (keeper, acceptor) = (fixture.identity("keeper-a1"), fixture.identity("acceptor-1"));
+    keeper.learn(&of_life(&fixture, 1));
+    let _echo = Fixture::echo_as(&acceptor).await;
+    keeper.check_life().await.unwrap();
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    assert_eq!(acceptor.view().life(), None);
 }
 
 #[tokio::test]
@@ -206,4 +245,28 @@ async fn only_a_quorum_of_acceptors_disowns_a_keeper() {
     let refused = async { while keeper.check_life().await.is_ok() {} };
     tokio::time::timeout(Duration::from_secs(20), refused).await.unwrap();
     assert!(matches!(keeper.disowned().await, net::Error::Disowned(_)));
+}
+
+#[tokio::test]
+async fn a_keeper_is_not_disowned_while_one_shard_may_have_saved_its_writes() {
+    let fixture = Fixture::with(|text| {
+        let first = text.split("[[node]]").filter(|it| it.contains("role = \"acceptor\""));
+        let second = first.map(|it| {
+            let node = it.split("\n\n").next().unwrap();
+            format!("\n[[node]]{}\n", node.replace("acceptor-", "other-").replace(":220", ":221"))
+        });
+        config::with_shards(&(text.clone() + &String::from_iter(second)), 2).unwrap()
+    });
+    let (keeper, mut echoes) = (fixture.identity("keeper-a1"), Vec::new());
+    keeper.learn(&of_life(&fixture, 1));
+    for shard in fixture.cluster.shards() {
+        keeper.check_life().await.unwrap();
+        for name in &shard.acceptors {
+            let acceptor = fixture.identity(name);
+            acceptor.learn(&of_life(&fixture, 2));
+            echoes.push(Fixture::echo_as(&acceptor).await);
+        }
+    }
+    let refused = async { while keeper.check_life().await.is_ok() {} };
+    tokio::time::timeout(Duration::from_secs(20), refused).await.unwrap();
 }

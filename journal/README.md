@@ -194,6 +194,7 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - L9, [responses-of-short-records](responses-of-short-records.md): responses of a ninth of the stated limits were refused. Partly open.
 - L9, [refused-for-dropped-records](refused-for-dropped-records.md): a descending range was refused for records that it would not return. Fixed.
 - A15, [a-port-that-opened-before-the-links](a-port-that-opened-before-the-links.md): a restarted keeper failed the puts that it should have forwarded. Fixed.
+  - [a-stop-before-the-port-opens](a-stop-before-the-port-opens.md): a keeper that was stopped in that wait did not hand over. Fixed.
 - A15, [forwarded-puts-at-a-stop](forwarded-puts-at-a-stop.md): stopping a leader left puts on a slow link in doubt. Fixed.
 - W4, [watches-at-a-lone-keeper](watches-at-a-lone-keeper.md): a keeper that led one shard kept silent watches on the others. So did one that reached only its own zone.
 - [stale-hand-made-openings](stale-hand-made-openings.md): a change of format left the tests' forged openings behind. Fixed.

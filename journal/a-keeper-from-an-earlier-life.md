@@ -48,7 +48,7 @@ The note and the directory each restore the other. A keeper is disowned only by 
 
 To end such links and dial again was considered, and not tried: a write that was being forwarded at a first start would have had an unknown outcome.
 
-**Tests.** `TestAStaleKeeperDuringTheFirstStartStopsNoKeeperThatSavedWrites` and `TestAcceptorsThatLostTheirDirectoriesDoNotSideWithAStaleKeeper` fail without the fix. Three more tests in `net`, and two more mutants.
+**Tests.** `TestAStaleKeeperDuringTheFirstStartStopsNoKeeperThatSavedWrites` and `TestAcceptorsThatLostTheirDirectoriesDoNotSideWithAStaleKeeper` fail without the fix, the first only when its race falls that way. Three more tests in `net`, and two more mutants.
 The two mutants of a link that outlives a life now remove the two ends of the new frame. Their test had an empty acceptor take a second life while a keeper of the first was linked to it, which it now refuses.
 Tests that removed a `directory`, as a liar would, remove the note too. The audit's tap accounts for the new frame.
 

@@ -18,6 +18,8 @@ use crate::process::open_files;
 
 /// Enough to catch up after a restart. A keeper that needs longer can at least forward writes.
 const CATCHING_UP_MAX: Duration = Duration::from_secs(3);
+/// From a request to stop that comes before the client port opens. The process has five seconds.
+const FAREWELL_MAX: Duration = Duration::from_millis(3500);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -65,14 +67,24 @@ async fn play_role(cluster: Cluster, node: &Node, threads: usize) -> Result<()> 
                 keeper = start_keeper(cluster, node, &shard_map) => keeper?,
                 () = &mut stop_request => return Ok(()),
             };
-            open_files::follow(keeper.identity(), threads);
-            let retired = async {
+            let mut retired = std::pin::pin!(async {
                 stop_request.await;
                 let asked_at = tokio::time::Instant::now();
                 tracing::info!("asked to stop");
                 keeper.retire().await;
                 asked_at
-            };
+            });
+            // It may lead some shards already, and have writes that others forwarded.
+            tokio::select! {
+                () = await_readiness(&keeper) => {}
+                asked_at = &mut retired => {
+                    _ = tokio::time::timeout_at(asked_at + FAREWELL_MAX, keeper.bid_farewell()).await;
+                    return Ok(());
+                }
+            }
+            let watched = keeper.clone();
+            monitor::start(keeper.identity(), move || watched.status());
+            open_files::follow(keeper.identity(), threads);
             tokio::select! {
                 outcome = etcd_api::serve(keeper.clone(), shard_map, retired) => outcome,
                 fault = keeper.stopped() => Err(fault),
@@ -88,8 +100,6 @@ async fn run_acceptor(cluster: Cluster, node: &Node, threads: usize) -> Result<(
     Err(acceptor.stopped().await)
 }
 
-/// Clients come back as soon as the port opens, and until it has caught up and has its links they
-/// are better off with the other keepers.
 async fn start_keeper(
     cluster: Cluster,
     node: &Node,
@@ -101,12 +111,14 @@ async fn start_keeper(
     let records = move || {
         Records::new(retention).with_branches(has_branches).with_shard_key(shard_key.clone())
     };
-    let host = keeper_server::start(cluster, &node.name, records).await?;
+    keeper_server::start(cluster, &node.name, records).await
+}
+
+/// Clients come back as soon as the port opens, and until it has caught up and has its links they
+/// are better off with the other keepers.
+async fn await_readiness(host: &keeper_server::Host) {
     let began = Instant::now();
     while !host.is_ready() && began.elapsed() < CATCHING_UP_MAX {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
-    let watched = host.clone();
-    monitor::start(host.identity(), move || watched.status());
-    Ok(host)
 }

@@ -1,0 +1,14 @@
+# A keeper that was stopped before its client port opened did not hand over
+
+**How it showed.** A starting keeper waits up to 3 s for all its shards before it opens its client port, and may lead one of them meanwhile.
+A SIGTERM in that wait ended the process at once, like a crash. The shard then waited for an election, and writes that others had forwarded had an unknown outcome.
+
+**Who found it.** An independent check suspected it by reading. The test below confirmed it.
+
+**Cause.** `serve` counted the wait as part of the start, during which a request to stop just returns.
+
+**Fix.** From the moment that its shards are open, a keeper that is asked to stop retires, and answers what was forwarded to it, as it does later.
+
+**Test.** `TestAKeeperThatIsStoppedBeforeItsPortOpensHandsOver` failed in two of three runs without the fix.
+
+**What is left.** A stop while the stores are still being opened is as abrupt as before, though an earlier shard may be led by then. A first form of the test met that once in 16 runs. No acknowledged write depends on a handover.

@@ -112,3 +112,28 @@ Each change was judged by someone who had not written it, mostly by reading.
 | 817f780 | The test of a stuck shard has a second half. | The first half is unchanged. |
 | ac3c708, e19d4d2, 3dd830c, 4fdb0b0, 102da22 | Helpers and arguments. | No limit, seed or assertion changed. |
 | e82b35b | In `startASecondLife`, the rolled-back acceptors lose their `directory`. | They would else get no link, and their old statements would not reach recovery. The limits and assertions are the same. |
+
+### The commits that those tables leave out
+
+Another checker, who wrote none of them, read these at 63ed9be, with every test, helper or mutant whose body a commit had changed, if only by an insertion.
+
+**One was narrower, and is put back.**
+
+| commit | what changed | now |
+|---|---|---|
+| 3bca810 | The story of history that lasts a minute came to begin with an earlier shortage. So it no longer showed that a leader's first shortage waits. | It runs both ways, and passes. |
+
+**The rest are as strict, or stricter.**
+
+| commit | what changed | why that is no looser |
+|---|---|---|
+| 93dd9da | Two tests of a filling disk no longer admit the acceptor. | They are letter for letter what they were before e38e33a. |
+| b9b90e2 | `RefusalsEndWithTheirCause` shares its body with a new test. | Its arguments give the same link, pace and sizes. The times and the assertion are the same. |
+| 68df96d | The liar stamps its folder. | It tells the same lies, and the honest program still refuses data without a stamp. |
+| 2eebed5, 8c5612c, 63ed9be | Only new tests and mutants. | Their three marks as open bugs are on new tests. |
+| fe48bc4, b0d73b9, 4a717cf | Twelve mutants follow the code. | Each removes the same rule, and no second one. |
+| 938bd01, e20ad3d, b0d73b9, c1992f4 | Tests lose their marks as open bugs. | Their limits are the same, and they must now pass. |
+| f387af6 | That story of history gains a second half. | The first half is unchanged. |
+| 258506d | The rigs set the new `drops_history`. | It follows `low_on_space`, which had that meaning too. |
+| 48a85e2 | A cut may also stop the bytes that are on their way. | Only a test that asks for it gets that. |
+| f0ee223, 7f41153, 480b0f8, aaf81ba | Signatures, and one more folder in the mutants' copy. | No figure or assertion changed. |

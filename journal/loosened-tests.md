@@ -8,7 +8,7 @@ simulator's oracle for more.
 |---|---|---|---|
 | The backlog of a wiped node in a saturated cluster, 24 MiB | d2978f0 | 40 MiB | Passed, in 44 and 46 s for the whole scenario. |
 | `rebalance` had 90 s for each move | d2b4912 | 90 s in all, or 180 s after troubles. The checks added since stay. | **`ghosts/1` failed**: 14 of 20 moves in 90 s. |
-| Two rows of `verify/PROMISES.md` gained exceptions | 7db48cf, 9014bf8 | Their first words | Marked as [failing today](../verify/PROMISES.md#failing-today). |
+| Two rows of `verify/PROMISES.md` gained exceptions | 7db48cf, 9014bf8 | Their first words | Marked as failing in [that file](../verify/PROMISES.md), until 3f97e65 took the marks off. |
 | The `ranges` rounds tried 100 roots, and later 200 | 4036da2 | 300 | `ranges/0` passed. |
 
 ## Why `rebalance` was slow

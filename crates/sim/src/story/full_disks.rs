@@ -59,16 +59,22 @@ fn clients_leave_the_last_room_to_a_slow_pass() {
     }
 }
 
-/// Deleted records are history, and take their room until that is dropped.
 #[test]
 fn history_is_dropped_only_once_an_acceptor_with_room_has_been_away_for_a_minute() {
+    require_history_to_last_a_minute(|_| {});
+    // A shortage at all seven drops it at once, and must not shorten the later wait.
+    require_history_to_last_a_minute(|story| {
+        let saved = story.fill();
+        story.delete(saved / 2..saved);
+        story.require_puts_to_resume(saved - 1);
+    });
+}
+
+/// Deleted records are history, and take their room until that is dropped.
+fn require_history_to_last_a_minute(before: fn(&mut Story)) {
     let mut story =
         with_small_disks(Small::Acceptors, Sharing::Shamir, 1024, RESERVE_BYTES, QUICK_PASS);
-    // A shortage at all seven drops it at once, and must not shorten the later wait.
-    let saved = story.fill();
-    story.delete(saved / 2..saved);
-    story.require_puts_to_resume(saved - 1);
-
+    before(&mut story);
     story.world.acceptors[2..].iter().for_each(|it| it.machine.disk.set_capacity(1 << 20));
     story.wait(1000 * MS);
     story.crash_for_good(&[Node::Acceptor(AcceptorId(6))]);

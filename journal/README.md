@@ -101,6 +101,7 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 - [moves-campaign](moves-campaign.md): every kind of fault at every step of a move.
 - [two-cores](two-cores.md): tests that fail on a small machine, and the fault that we nearly hid.
 - [loosened-tests](loosened-tests.md): giving tests their first limits back, and what then failed.
+- [mutants-against-the-check](mutants-against-the-check.md): the mutants against the tests of `./check` alone; six needed a new test.
 - [changed-checks](changed-checks.md): an independent check of each test, rule and mutant that the fixes changed.
 - [last-check](last-check.md): all of it again on 48 machines, four failures, and tests that had been loosened.
 - [checking-p7](checking-p7.md): an independent check; a lost site, and a declaration that outlived its outage.

@@ -11,6 +11,7 @@ use super::Story;
 use super::scripts::{MS, acceptor, calm};
 use crate::context::Node;
 use crate::network::Cut;
+use crate::oracle::Operation;
 use crate::world::World;
 
 #[test]
@@ -99,6 +100,26 @@ fn shares_that_liars_claim_and_never_send_do_not_delay_a_failover() {
     story.require_service("losing the leader");
     assert_eq!(Node::Keeper(story.leader()), other);
     assert!(story.world.cx.now - since < 3000 * MS);
+}
+
+/// Four shares rebuild its header, but only two fragments are sound, and no keeper has a copy.
+#[test]
+fn a_slot_whose_value_cannot_be_rebuilt_is_not_proposed_again() {
+    let mut story = calm(Tuning { separate_value_bytes: 1, ..Tuning::default() }, |_| {});
+    story.world.is_operator_away = true;
+    [3, 4].into_iter().for_each(|number| story.enlist(number, Plot::always(&[])));
+    story.require_service("the first start");
+    story.wait(2000 * MS);
+    let (leader, cut) =
+        (story.leader(), Cut { until: story.world.cx.now + 100 * MS, holds: false });
+    (5..=7).for_each(|id| story.world.cx.cut(Node::Keeper(leader), acceptor(id), cut));
+    let put = Operation::Put { key: 0, bytes: 500 };
+    story.world.keepers[usize::from(leader.0)].call(Some(put), &mut story.world.cx);
+    story.wait(50 * MS);
+
+    let plot = Plot::always(&[Lie::ForgedFragments]);
+    story.world.acceptors[2..4].iter_mut().for_each(|host| host.follow(plot.clone()));
+    story.lose_every_keeper();
 }
 
 /// The keepers cannot hear each other, so two of them never see the outage end.

@@ -312,6 +312,32 @@ fn a_keeper_that_is_far_behind_does_not_keep_a_slower_one_from_its_turn() {
     story.require_service("both keepers have restarted");
 }
 
+/// The one that is ahead needs the word of an acceptor whose clock is slow. So the other's turn comes,
+/// however long it defers.
+#[test]
+fn a_keeper_that_is_far_behind_lets_its_turn_pass() {
+    let tuning = Tuning { window_slots: 4, ..Tuning::default() };
+    let mut story = calm(tuning, |scenario| {
+        scenario.keepers = 2;
+        scenario.workload.pause_max = 20 * MS;
+    });
+    story.world.acceptors[4].machine.clock.rate = 10;
+    story.world.cx.network.drops_appends = true;
+    story.require_service("the first start");
+    story.world.cx.network.feed_lag = 20_000 * MS;
+    story.wait(1000 * MS);
+
+    let (ahead, promised) = (Node::Keeper(story.leader()), story.world.acceptors[0].promised());
+    let cut = Cut { until: story.world.cx.now + 16_000 * MS, holds: false };
+    [6, 7].into_iter().for_each(|id| story.world.cx.cut(acceptor(id), ahead, cut));
+    story.world.kill(ahead);
+    story.world.start(ahead);
+    story.wait(15_000 * MS);
+    assert_eq!(story.world.acceptors[0].promised(), promised, "the one behind campaigned");
+    story.world.cx.network.feed_lag = Duration::ZERO;
+    story.require_service("the restart");
+}
+
 #[test]
 fn a_new_leader_displaces_what_the_last_left_behind_without_waiting_for_a_write() {
     let mut story = calm(Tuning::default(), |_| {});

@@ -62,6 +62,46 @@ func requireRefusalsToEnd(t *testing.T, usual cluster.Uplink, pause time.Duratio
 	}
 }
 
+// A standby gets 100 puts of 8 KB at once, each second. Its link is capped for five seconds.
+func TestRefusalsOfBurstsEndWithTheirCause(t *testing.T) {
+	t.Parallel()
+	const capAt, liftAt, calmAt, endAt = 1 * time.Second, 6 * time.Second, 13 * time.Second, 18 * time.Second
+	c := cluster.ForTest(t, cluster.Options{WAN: true})
+	leader, err := c.Leader()
+	if err != nil {
+		t.Fatal(err)
+	}
+	standby := c.Keepers().Except(leader)[1:]
+	client := servedClient(t, c, standby[0])
+	time.AfterFunc(capAt, func() { standby.Shape(cluster.Uplink{BytesPerSecond: 200 << 10}) })
+	time.AfterFunc(liftAt, func() { standby.Shape(cluster.Uplink{}) })
+
+	var puts sync.WaitGroup
+	var refusedBefore, refusedAfter atomic.Int64
+	value, began := thinValue(8000), time.Now()
+	for burst := 0; time.Since(began) < endAt; burst++ {
+		time.Sleep(time.Until(began.Add(time.Duration(burst) * time.Second)))
+		refused := &refusedBefore
+		if time.Since(began) > calmAt {
+			refused = &refusedAfter
+		}
+		for i := range 100 {
+			puts.Go(func() {
+				if errors.Is(thinPut(client, fmt.Sprint("k", i), value), rpctypes.ErrTooManyRequests) {
+					refused.Add(1)
+				}
+			})
+		}
+	}
+	puts.Wait()
+	if refusedBefore.Load() == 0 {
+		t.Error("the cap caused no overload")
+	}
+	if refusedAfter.Load() > 0 {
+		t.Errorf("%d puts were refused over 7 s after the cap was lifted", refusedAfter.Load())
+	}
+}
+
 func TestAnImportAtAKeeperThatIsCutOffIsAnswered(t *testing.T) {
 	t.Parallel()
 	c := cluster.ForTest(t, cluster.Options{})

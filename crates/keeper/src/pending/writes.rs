@@ -99,14 +99,18 @@ impl Writes {
             return out.push(Output::Wrote(request_id, Err(Refusal::Busy)));
         }
         // A burst may wait whole. Once that has proved in vain, only what will soon be sent may.
-        let submissions = &mut self.latest.submissions;
+        let (submissions, tuning) = (&mut self.latest.submissions, &settings.tuning);
+        let is_overfull = command.len() > BYTES_MIN && submissions.is_overfull_for(client, tuning);
         if submissions.is_overloaded()
-            && now > self.latest.absent_at + settings.tuning.request_timeout / 4
-            && (self.unsent.is_full_for(client, submissions.window_bytes())
-                || command.len() > BYTES_MIN
-                    && submissions.is_overfull_for(client, &settings.tuning))
+            && now > self.latest.absent_at + tuning.request_timeout / 4
+            && (is_overfull || self.unsent.is_full_for(client, submissions.window_bytes()))
         {
-            submissions.renew_overload(&settings.tuning, now);
+            // A burst fills the window even of an idle leader. Only a queue that stands is a sign
+            // of overload, and a window's worth stands for twice this long.
+            let has_stood = |it: &Waiting| it.arrived_at + tuning.request_timeout / 32 < now;
+            if is_overfull || self.unsent.oldest().is_some_and(has_stood) {
+                submissions.renew_overload(tuning, now);
+            }
             return out.push(Output::Wrote(request_id, Err(Refusal::Busy)));
         }
         let write = Write { origin: self.origin, request_id, command };

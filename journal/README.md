@@ -204,6 +204,7 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - W1, [jetcd-skipped-its-backlog](jetcd-skipped-its-backlog.md): a watch lost events in a rolling restart. Fixed.
 - H3, [a-denial-that-needed-shard-0](a-denial-that-needed-shard-0.md): one denied watch silenced a client's watches on healthy shards. Fixed.
 - W3, [a-progress-request-in-an-outage](a-progress-request-in-an-outage.md): it was never answered. Fixed.
+- [member-ids-after-a-removal](member-ids-after-a-removal.md): once a keeper had left, tools named the wrong leader. Fixed.
 - W2, [resumed-at-a-compacted-delete](resumed-at-a-compacted-delete.md): a restart ends a watch from now on as compacted. Open.
 - W1, [a-late-created-in-python](a-late-created-in-python.md): a Python watch got another patient's events. Fixed.
 - W2, [calls-that-jetcd-leaves-behind](calls-that-jetcd-leaves-behind.md): a Java client that had closed 512 watches got no more. Fixed.

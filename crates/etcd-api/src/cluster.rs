@@ -27,10 +27,16 @@ impl Api {
     pub fn header(&self, shard: ShardId) -> ResponseHeader {
         ResponseHeader {
             cluster_id: self.cluster.id.0.wrapping_add(shard.0.into()),
-            member_id: self.member_id,
+            member_id: self.member_id(),
             raft_term: self.host.ballot(shard),
             revision: 0,
         }
+    }
+
+    /// It changes when a keeper before this one leaves the file.
+    fn member_id(&self) -> u64 {
+        let identity = self.host.identity();
+        member_id(&identity.cluster(), &identity.node().name)
     }
 
     pub fn member_list(&self) -> MemberListResponse {
@@ -57,7 +63,7 @@ impl Api {
         let keepers = self.host.shards();
         let shard = keepers.keys().next().copied().unwrap_or_default();
         let header = self.confirmed_header(shard, quota).await?;
-        let alarm = AlarmMember { member_id: self.member_id, alarm: AlarmType::Nospace.into() };
+        let alarm = AlarmMember { member_id: self.member_id(), alarm: AlarmType::Nospace.into() };
         let is_low = keepers.values().any(|keeper| keeper.status().low_on_space);
         let alarms = Vec::from_iter(is_low.then_some(alarm));
         Ok(Answer { shard, ..Answer::of(&AlarmResponse { header, alarms }) })
@@ -103,6 +109,6 @@ impl Api {
 }
 
 /// A keeper's place in the file, from 1: zero means "none" to etcd's clients.
-pub fn member_id(cluster: &Cluster, name: &str) -> u64 {
+fn member_id(cluster: &Cluster, name: &str) -> u64 {
     cluster.keepers().position(|keeper| keeper.name == name).map_or(0, |at| at as u64 + 1)
 }

@@ -53,7 +53,6 @@ use routing::Branches;
 struct Api {
     /// As it was at the start, for what never changes.
     cluster: Arc<Cluster>,
-    member_id: u64,
     shard_map: ShardMap,
     host: keeper_server::Host,
     branches: Branches,
@@ -77,9 +76,8 @@ pub async fn serve(
     stop: impl Future<Output = Instant>,
 ) -> anyhow::Result<()> {
     let gate = Gate::new(host.clone());
-    let (cluster, node) = (host.identity().cluster(), host.identity().node().clone());
+    let cluster = host.identity().cluster();
     let api = Arc::new(Api {
-        member_id: cluster::member_id(&cluster, &node.name),
         quota: KeeperQuota::new(cluster.shards().len(), cluster.tuning.request_timeout),
         tails: watch::Tails::new(cluster.shards().len()),
         cluster,

@@ -21,3 +21,15 @@ as the runbook says: without that, no delete would let puts resume.
 A tester of this fix had one machine down while history filled the disks. Puts then stopped for a minute each time that they filled: 163 to 479 were saved in 170 s, where 1,835 were before.
 A leader that has waited in vain within the last hour now drops it again at once. At first any drop counted, and another tester then lost fresh history to a restart of 2 s. The story goes on to show that, and the mutant is `wait-for-room-each-time`.
 The minute is counted by each leader anew, so while leaders change more often than that, only a Compact drops history.
+
+## A long shortage counted as a wait
+
+**How it showed.** Three acceptors were low for over a minute, and one was then restarted with a larger disk. Within the next hour, a restart of 2 s of another acceptor erased all fresh history. A tester of the core found it.
+
+**Cause.** The minute ran also while history was being dropped at once. When one of the three went away, the leader took that for a wait in vain. Each passing shortage then renewed the hour.
+
+**Fix.** Only the time for which a shortage may pass counts, and only a whole minute of it starts the hour.
+
+**Tests.** `TestALongShortageDoesNotMakeAPassingOneCostHistory` and `passing_shortages_do_not_prolong_the_memory_of_a_wait`.
+
+**Cost.** While a machine stays down and history keeps filling the disks, puts can wait for a minute once an hour.

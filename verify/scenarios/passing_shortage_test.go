@@ -58,3 +58,52 @@ func TestAPassingShortageOfSpaceCostsNoHistory(t *testing.T) {
 		})
 	}
 }
+
+// Three acceptors are low for over a minute, and one of them is restarted with room. Nobody has waited in vain.
+func TestALongShortageDoesNotMakeAPassingOneCostHistory(t *testing.T) {
+	run(t, trial.Options{Load: load.Light}, func(t *trial.Trial) {
+		t.Load.Stop()
+		keeper, key := t.Keepers()[0], t.Partitions[0]+"chart"
+		restartWith := func(nodes cluster.Nodes, quota string) {
+			t.Inflict(trial.Kill, nodes)
+			t.Must(nodes.Retune(map[string]any{"quota_bytes": quota}))
+			time.Sleep(2 * time.Second)
+			t.Revive(nodes)
+		}
+		awaitRefusal := func() {
+			t.Insist(func(ctx context.Context) error {
+				if _, err := t.ClientOf(keeper).Put(ctx, key+"/other", ""); !errors.Is(err, rpctypes.ErrNoSpace) {
+					return errors.Join(errors.New("puts are not refused for space"), err)
+				}
+				return nil
+			})
+		}
+		restartWith(t.Acceptors()[:2], "1KiB")
+		t.Put(keeper, key, "before")
+		restartWith(t.Acceptors()[2:3], "1KiB")
+		awaitRefusal()
+		time.Sleep(62 * time.Second)
+		restartWith(t.Acceptors()[2:3], "100GiB")
+
+		var first int64
+		t.Insist(func(ctx context.Context) error {
+			saved, err := t.ClientOf(keeper).Put(ctx, key, "first")
+			if err == nil {
+				first = saved.Header.Revision
+			}
+			return err
+		})
+		t.Put(keeper, key, "second")
+		t.Inflict(trial.Kill, t.Acceptors()[6:])
+		awaitRefusal()
+		time.Sleep(time.Second) // for the sweep
+		t.Revive(t.Acceptors()[6:])
+		t.Put(keeper, key, "third")
+		t.Insist(func(ctx context.Context) error {
+			_, err := t.ClientOf(keeper).Get(ctx, key, clientv3.WithRev(first))
+			t.Require(!errors.Is(err, rpctypes.ErrCompacted), "the history is gone")
+			return err
+		})
+		t.Abandon()
+	})
+}

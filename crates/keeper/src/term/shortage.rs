@@ -17,6 +17,7 @@ const MEMORY: Duration = Duration::from_hours(1);
 
 #[derive(Default)]
 pub(super) struct Shortage {
+    /// When the present wait for room began.
     since: Option<Duration>,
     /// When history last went because a wait had been in vain.
     waited_at: Option<Duration>,
@@ -25,17 +26,19 @@ pub(super) struct Shortage {
 impl Shortage {
     /// `stops_puts` is whether there is a shortage now.
     pub fn costs_history(&mut self, stops_puts: bool, leader: &Leader, cx: &Context) -> bool {
-        self.since = stops_puts.then(|| self.since.unwrap_or(cx.now));
+        let is_hopeless = stops_puts
+            && (leader.every_quorum_is_low_on_space() || every_keeper_is_low(leader, cx));
+        self.has_waited(stops_puts && !is_hopeless, cx.now) || is_hopeless
+    }
+
+    /// Only the time for which a shortage `may_pass` counts as a wait.
+    fn has_waited(&mut self, may_pass: bool, now: Duration) -> bool {
+        self.since = may_pass.then(|| self.since.unwrap_or(now));
         let Some(since) = self.since else { return false };
-        if leader.every_quorum_is_low_on_space() || every_keeper_is_low(leader, cx) {
-            return true;
+        if now - since >= WAIT_FOR_ROOM_MAX {
+            self.waited_at = Some(now);
         }
-        let has_waited = cx.now - since >= WAIT_FOR_ROOM_MAX
-            || self.waited_at.is_some_and(|at| cx.now - at < MEMORY);
-        if has_waited {
-            self.waited_at = Some(cx.now);
-        }
-        has_waited
+        self.waited_at.is_some_and(|at| now - at < MEMORY)
     }
 }
 
@@ -43,4 +46,20 @@ fn every_keeper_is_low(leader: &Leader, cx: &Context) -> bool {
     let says_so = |id| cx.peers.others(cx.now).any(|(other, it)| other == id && it.low_on_space);
     cx.log.reader().usage().low_on_space
         && leader.membership().places().all(|(id, _)| id == cx.settings.id || says_so(id))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn passing_shortages_do_not_prolong_the_memory_of_a_wait() {
+        let mut shortage = Shortage::default();
+        assert!(!shortage.has_waited(true, Duration::ZERO));
+        assert!(shortage.has_waited(true, WAIT_FOR_ROOM_MAX));
+        for (minute, costs_history) in [(40, true), (80, false)] {
+            assert!(!shortage.has_waited(false, Duration::from_mins(minute - 1)));
+            assert_eq!(shortage.has_waited(true, Duration::from_mins(minute)), costs_history);
+        }
+    }
 }

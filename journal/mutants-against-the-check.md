@@ -4,7 +4,7 @@ An independent check found twelve mutants that 1,500 seeds did not catch. Seeds 
 seed catches is not held by `./check`. Another then tried the mutants of 63ed9be against only what `./check` runs: the test that
 [the safeguards](../docs/safeguards.md) name, or else the `paxos` scripts and the first seeds. No fault of the product was found.
 
-362 of the 377 were tried, the 30 that are new since 8c47cc8 among them, and all are now caught. The other 15, mostly of `etcd-api`, were not tried.
+All 377 were tried, and all are now caught. So are the ten that were added up to 126f03f. The 377 were not tried again after 935449e changed `paxos`.
 
 ## New tests
 
@@ -24,6 +24,7 @@ Each passes, and was seen to fail with its mutant.
 - `match-by-ballot` did not compile for the `paxos` tests, so a run stopped there unless a seed had caught it.
 - `count-unadmitted-votes` also removed the rules for learners and joint steps. It now removes only its own, and `votes_die_with_their_incarnation` catches it.
 - `retry-failed-shares` made a script spin for ever. The scripts' keeper now fails if it is offered the same bad shares twice.
+- Two mutants were called `lead-without-values`, and one had no row. That one is now `lead-beside-a-whole-keeper`.
 
 The other mutants that had lost their catcher were caught by tests that were already there, and the safeguards now name those.
 The cold start with an old keeper's disk no longer catches `deal-the-trimmed`, though another story does.

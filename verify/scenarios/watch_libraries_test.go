@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"net"
 	"os"
 	"regexp"
 	"strings"
@@ -29,8 +30,9 @@ const (
 )
 
 // callAs opens a Watch call on a connection of its own, with a library's user agent.
-func callAs(t *testing.T, agent string, identity *tls.Config, keeper *cluster.Node) pb.Watch_WatchClient {
-	connection, err := grpc.NewClient(keeper.Client, grpc.WithUserAgent(agent), grpc.WithTransportCredentials(credentials.NewTLS(identity)))
+func callAs(t *testing.T, agent string, identity *tls.Config, keeper *cluster.Node, options ...grpc.DialOption) pb.Watch_WatchClient {
+	options = append(options, grpc.WithUserAgent(agent), grpc.WithTransportCredentials(credentials.NewTLS(identity)))
+	connection, err := grpc.NewClient(keeper.Client, options...)
 	must(t, err)
 	t.Cleanup(func() { connection.Close() })
 	ctx, cancel := context.WithTimeout(t.Context(), cluster.Patience)
@@ -127,6 +129,55 @@ func TestAPythonWatchThatWasGivenUpIsNotTakenForTheNext(t *testing.T) {
 	for name, call := range calls {
 		if told, err := call.Recv(); status.Code(err) != codes.Unavailable {
 			t.Errorf("%s was told %v, %v", name, told, err)
+		}
+	}
+}
+
+// The keeper is paused, so it sees both requests at once and no wait.
+func TestAPythonWatchThatWasGivenUpUnseenIsNotTakenForTheNext(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	identity, err := c.TLS("client")
+	must(t, err)
+	leader, err := c.Leader()
+	must(t, err)
+	standby := c.Keepers().Except(leader)[:1]
+	call := callAs(t, pythonAgent, identity, standby[0])
+	_, err = createWatch(call, prefixWatch("patient/0/"))
+	must(t, err)
+	standby.Freeze()
+	for _, prefix := range []string{"patient/1/", "patient/2/"} {
+		must(t, call.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: prefixWatch(prefix)}}))
+		time.Sleep(200 * time.Millisecond)
+	}
+	standby.Thaw()
+	if told, err := call.Recv(); status.Code(err) != codes.Unavailable {
+		t.Errorf("it was told %v, %v", told, err)
+	}
+}
+
+// The link takes longer than the client's timeout, so the keeper answers before it sees the second request.
+func TestAPythonWatchThatWasGivenUpOnASlowLinkIsNotTakenForTheNext(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	identity, err := c.TLS("client")
+	must(t, err)
+	call := callAs(t, pythonAgent, identity, c.Keepers()[0], grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		return &distantConn{Conn: conn, delay: 500 * time.Millisecond}, err
+	}))
+	_, err = createWatch(call, prefixWatch("patient/0/"))
+	must(t, err)
+	must(t, call.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: prefixWatch("patient/1/")}}))
+	time.Sleep(300 * time.Millisecond)
+	// Like the package, this takes the next `created` for that of the second watch.
+	second, err := createWatch(call, prefixWatch("patient/2/"))
+	_, putErr := connect(t, c, c.Keepers()[0]).Put(patiently(t), "patient/1/allergy", "penicillin")
+	must(t, putErr)
+	for err == nil {
+		var told *pb.WatchResponse
+		if told, err = call.Recv(); err == nil && told.WatchId == second.WatchId && len(told.Events) > 0 {
+			t.Fatalf("the watch on patient/2/ was told of %s", told.Events[0].Kv.Key)
 		}
 	}
 }

@@ -19,6 +19,7 @@ const TIMEOUT_MIN: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy, PartialEq)]
 pub enum Library {
     Python,
+    AsyncPython,
     Java,
     Other,
 }
@@ -27,6 +28,7 @@ impl Library {
     pub fn of(headers: &HeaderMap) -> Self {
         let agent = headers.get(USER_AGENT).and_then(|agent| agent.to_str().ok());
         match agent.unwrap_or_default() {
+            agent if agent.contains("grpc-python-asyncio") => Self::AsyncPython,
             agent if agent.contains("grpc-python") => Self::Python,
             agent if agent.contains("grpc-java") => Self::Java,
             _ => Self::Other,
@@ -36,7 +38,7 @@ impl Library {
     /// An error if the call must end instead. Python's etcd3 ignores a cancellation that has no
     /// `compact_revision`, and would wait on that watch for ever.
     pub fn check_last(self, last: &WatchResponse) -> Result<(), Status> {
-        if self != Self::Python {
+        if !matches!(self, Self::Python | Self::AsyncPython) {
             return Ok(());
         }
         match &last.cancel_reason[..] {
@@ -51,7 +53,12 @@ impl Library {
     /// Whether it may have given up on a watch that has `waited` to be created. Python's etcd3 does so
     /// after its timeout, and then takes the late `created` for that of the next watch it asks for.
     pub fn may_have_given_up(self, waited: Duration) -> bool {
-        self == Self::Python && waited > TIMEOUT_MIN
+        match self {
+            // The wait may have been on the link, or while this process was paused.
+            Self::Python => true,
+            Self::AsyncPython => waited > TIMEOUT_MIN,
+            Self::Java | Self::Other => false,
+        }
     }
 
     /// An error if the call must end with its requests. jetcd has a call for each watch, and closes it

@@ -44,6 +44,15 @@ in its file for a committed one.
 
 **Cost.** One more key in `cluster.toml` for a while, and a line in `[revocations]` for good. A cancellation needs an `apply`. An empty node admits the old keeper for as long as the others do.
 
+## Two gaps in that fix
+
+A tester of it found both. Neither lost a record.
+
+- **`--cancel` still went back to a keeper that was shut out,** if `--old-is-dead` had been run twice and the bundles of the first time were started. It asked only whether acceptors obey the file's last generation.
+  It now refuses if they obey any beyond the one that it would restore. The test is `NoCancellationGoesBackPastAKeeperThatTheFileNoLongerNames`.
+- **`fetch` kept a replacement that another folder had cancelled.** The next change from that folder committed it, and so stopped the keeper that had been kept. `fetch` now drops a generation that the committed
+  version has abandoned. The test is `FetchingDropsAReplacementThatAnotherFolderHasCancelled`.
+
 ## What else was looked at
 
 - A replaced standby kept running. That is [fixed](a-replaced-keeper-that-kept-running.md).

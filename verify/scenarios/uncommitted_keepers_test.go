@@ -207,6 +207,48 @@ func TestNoCancellationGoesBackToAKeeperWhoseSuccessorHasRun(t *testing.T) {
 	}
 }
 
+// Step 1 is run twice, and the bundles of the first time are started.
+func TestNoCancellationGoesBackPastAKeeperThatTheFileNoLongerNames(t *testing.T) {
+	t.Parallel()
+	d := deploy(t, deploymentOptions{})
+	d.kill(firstKeepers...)
+	d.takeForDead(31)
+	var second []string
+	for _, keeper := range firstKeepers {
+		second = append(second, "second-"+keeper)
+		d.install(keeper, "second-"+keeper)
+	}
+	records, client := d.ledger(8), d.client(d.admin)
+	d.takeForDead(41)
+	d.start(second...)
+	d.check(records.writeAll(client, cluster.Patience))
+	for _, keeper := range firstKeepers { // so that each has called the acceptors
+		d.awaitWords("second-"+keeper, "connected to acceptor-7")
+	}
+	if said, _ := d.try("replace", "--node", "keeper-1", "--cancel"); !strings.Contains(said, "has shut the old one out") {
+		t.Error(said)
+	}
+}
+
+func TestFetchingDropsAReplacementThatAnotherFolderHasCancelled(t *testing.T) {
+	t.Parallel()
+	d := deploy(t, deploymentOptions{})
+	d.kill(firstKeepers...)
+	d.takeForDead(31)
+	backup := filepath.Join(d.root, "backup")
+	d.copy(d.admin, backup)
+	d.startAnew("new-", firstKeepers[:2]...)
+	d.check(d.ledger(8).writeAll(d.client(d.admin), cluster.Patience))
+	d.start("keeper-3")
+	d.must("replace", "--node", "keeper-3", "--cancel")
+	d.must("apply")
+
+	d.admin = backup
+	if said := d.must("fetch"); strings.Contains(said, "Kept the replacement") {
+		t.Error(said)
+	}
+}
+
 func (d *deployment) awaitWords(machine, words string) {
 	d.Helper()
 	if !d.within(cluster.Patience, func() bool { return strings.Contains(d.lastWords(machine, 1000), words) }) {

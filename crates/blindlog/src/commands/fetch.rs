@@ -53,7 +53,9 @@ pub async fn run(args: Args) -> Result<()> {
     // After `replace --old-is-dead`, only this file says where the new keepers are, and
     // declares their site if that is new too.
     for keeper in ours.keepers().filter(|it| it.generation >= committed.next_generation(&it.name)) {
-        if let Some(former) = theirs.node(&keeper.name) {
+        if let Some(former) = theirs.node(&keeper.name)
+            && !theirs.has_abandoned(&keeper.name, keeper.generation)
+        {
             new.remember_keeper(&keeper.name, committed.version)?;
             let entry = new.entry("node", &keeper.name)?;
             entry.clear();

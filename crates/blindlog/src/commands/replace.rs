@@ -196,8 +196,10 @@ async fn cancel_uncommitted(args: &Args, issuer: &Issuer) -> Result<()> {
         census.answer_of(Role::Keeper, &new.member()).is_none_or(|it| it.said.is_err()),
         "the new {name} runs already, and has shut the old one out; run `blindlog apply`"
     );
+    // The one that has run may be of an earlier replacement, which this file no longer names.
+    let restored = find_node(&file.parse()?, name)?.generation;
     ensure!(
-        census::generation_known_to_acceptors(&before, name).await != Some(new.generation),
+        census::generation_known_to_acceptors(&before, name).await <= Some(restored),
         "the new {name} has run, and has shut the old one out; start it again, or replace it"
     );
     file.revoke_subject(&before, &before.subject_of(name), None)?;

@@ -249,6 +249,25 @@ func TestFetchingDropsAReplacementThatAnotherFolderHasCancelled(t *testing.T) {
 	}
 }
 
+// Three acceptors are down, which stands for a long rebuild.
+func TestANewKeeperShutsOutOneThatWasTakenForDead(t *testing.T) {
+	t.Parallel()
+	d := deploy(t, deploymentOptions{})
+	d.kill(firstKeepers...)
+	for _, keeper := range firstKeepers {
+		d.must("replace", "--node", keeper, "--old-is-dead", "--timeout", "100ms")
+	}
+	d.kill("acceptor-5", "acceptor-6", "acceptor-7")
+	d.startAnew("new-", "keeper-1")
+	d.awaitWords("new-keeper-1", "connected to acceptor-1")
+	log := d.folder("keeper-3") + ".log"
+	before := len(d.textOf(log))
+	d.start("keeper-3")
+	if d.within(3*time.Second, func() bool { return strings.Contains(d.textOf(log)[before:], "connected to keeper-1") }) {
+		t.Error("the new keeper-1 admits the old keeper-3")
+	}
+}
+
 func (d *deployment) awaitWords(machine, words string) {
 	d.Helper()
 	if !d.within(cluster.Patience, func() bool { return strings.Contains(d.lastWords(machine, 1000), words) }) {

@@ -15,10 +15,23 @@ At first that held only for a watch that had waited over 100 ms. A tester of the
 
 **Tests.** `TestAPythonWatchThatWasGivenUpIsNotTakenForTheNext` and `TestAPythonWatchThatWasGivenUpUnseenIsNotTakenForTheNext`.
 
+## On a slow link
+
+The keeper could still answer before the second request had reached it: `created` was then on the wire, or that request was. The tester showed it with a link that stalled for 3 s.
+
+**Fix.** For `grpc-python` without asyncio, an HTTP/2 ping goes just ahead of each `created`, and the watch begins only once it is answered (`etcd-api/src/receipt.rs`).
+A request for another watch that arrived ahead of that answer was sent before the client had `created`, so the call ends with UNAVAILABLE, before any event. A request behind the answer is served, even if both came in one packet.
+
+**Cost.** Such a watch's first event comes a round trip later. Its `created` may wait for a ping that is already out.
+
+**Tests.** `TestAPythonWatchThatWasGivenUpOnASlowLinkIsNotTakenForTheNext` and `TestPythonWatchesThatAreMadeInTurnAreAllServed`.
+The real package was run with a timeout of 1 s, through links that were slow or stalled in either direction or both. Before, 30 of 40 cases gave a watch another's events; now those 30 end in an error, and the other 10 are right.
+It also made 5,000 watches with no failure, from one thread and from several, on a jerky link and among large events.
+
 ## What is still open
 
-The keeper may answer before the second request has reached it: `created` is then on the wire, or that request is. The tester's link that stalls for 3 s still shows it, as it does against etcd.
-From the messages alone, that cannot be told from a client that has had `created` and then asks for another watch, which must be served. After `WatchTimedOut`, make a new client.
+gRPC answers a ping by itself, while the package takes responses on the thread that also runs its callbacks. If a callback runs for longer than the timeout, the package gives up on a `created` that is already in its process, and takes it for the next watch.
+The keeper then sees just what it sees of a client that has had `created` and later asks for another watch, which must be served. So no server can fix this.
+The same holds if the client's process is paused at that moment, or if `created` is held up after its ping has got through. Keep callbacks short, and after `WatchTimedOut`, make a new client.
 
-An HTTP/2 ping just before each `created` would narrow it: a request that arrives before the ping's answer was sent too early, and the call could end before any event. That was not tried.
-`TestAPythonWatchThatWasGivenUpOnASlowLinkIsNotTakenForTheNext` is expected to fail.
+`TestAPythonWatchThatWasGivenUpDuringACallbackIsNotTakenForTheNext` is expected to fail.

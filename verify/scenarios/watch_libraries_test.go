@@ -10,6 +10,7 @@ import (
 	"os"
 	"regexp"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -168,6 +169,22 @@ func TestAPythonWatchThatWasGivenUpOnASlowLinkIsNotTakenForTheNext(t *testing.T)
 	}))
 	_, err = createWatch(call, prefixWatch("patient/0/"))
 	must(t, err)
+	giveUpAndWatchAnother(t, c, call)
+}
+
+// The link is quick, but the thread that takes the responses is in a callback for longer than the timeout.
+func TestAPythonWatchThatWasGivenUpDuringACallbackIsNotTakenForTheNext(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	identity, err := c.TLS("client")
+	must(t, err)
+	// A keeper that is slow to answer sees the second request in time.
+	for range 10 {
+		giveUpAndWatchAnother(t, c, callAs(t, pythonAgent, identity, c.Keepers()[0]))
+	}
+}
+
+func giveUpAndWatchAnother(t *testing.T, c *cluster.Cluster, call pb.Watch_WatchClient) {
 	must(t, call.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: prefixWatch("patient/1/")}}))
 	time.Sleep(300 * time.Millisecond)
 	// Like the package, this takes the next `created` for that of the second watch.
@@ -178,6 +195,52 @@ func TestAPythonWatchThatWasGivenUpOnASlowLinkIsNotTakenForTheNext(t *testing.T)
 		var told *pb.WatchResponse
 		if told, err = call.Recv(); err == nil && told.WatchId == second.WatchId && len(told.Events) > 0 {
 			t.Fatalf("the watch on patient/2/ was told of %s", told.Events[0].Kv.Key)
+		}
+	}
+}
+
+// A batchingConn sends what is written within 10 ms as one piece.
+type batchingConn struct {
+	net.Conn
+	lock sync.Mutex
+	held []byte
+}
+
+func (c *batchingConn) Write(bytes []byte) (int, error) {
+	c.lock.Lock()
+	defer c.lock.Unlock()
+	if c.held == nil {
+		time.AfterFunc(10*time.Millisecond, func() {
+			c.lock.Lock()
+			defer c.lock.Unlock()
+			_, _ = c.Conn.Write(c.held)
+			c.held = nil
+		})
+	}
+	c.held = append(c.held, bytes...)
+	return len(bytes), nil
+}
+
+// Each request arrives together with the answer to the ping that went ahead of the last `created`.
+func TestPythonWatchesThatAreMadeInTurnAreAllServed(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	identity, err := c.TLS("client")
+	must(t, err)
+	call := callAs(t, pythonAgent, identity, c.Keepers()[0], grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		return &batchingConn{Conn: conn}, err
+	}))
+	const watches = 30
+	for range watches {
+		_, err := createWatch(call, prefixWatch("patient/1/"))
+		must(t, err)
+	}
+	_, err = connect(t, c, c.Keepers()[0]).Put(patiently(t), "patient/1/allergy", "penicillin")
+	must(t, err)
+	for range watches {
+		if told, err := call.Recv(); err != nil || len(told.Events) != 1 {
+			t.Fatalf("a watch was told %v, %v", told, err)
 		}
 	}
 }

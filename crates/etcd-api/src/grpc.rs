@@ -98,10 +98,13 @@ impl Requests {
         Self { stream, arrived: BytesMut::new() }
     }
 
-    /// Whether such a request has arrived, and is yet to be read.
-    pub async fn any_waits(&mut self, is_such: impl Fn(Bytes) -> bool) -> bool {
+    /// Whether such a request has arrived, and is yet to be read. It looks no further than
+    /// `bytes_max` into what the stream holds.
+    pub async fn any_waits(&mut self, bytes_max: usize, is_such: impl Fn(Bytes) -> bool) -> bool {
         self.stream.gather_during(tokio::task::yield_now()).await;
-        let mut unread = Bytes::from([&self.arrived, self.stream.gathered()].concat());
+        let gathered = self.stream.gathered();
+        let gathered = &gathered[..gathered.len().min(bytes_max)];
+        let mut unread = Bytes::from([&self.arrived, gathered].concat());
         while unread.len() >= PREFIX_BYTES
             && let Ok(length) = take_prefix(&mut unread, STREAMED_BYTES_MAX)
             && length <= unread.len()

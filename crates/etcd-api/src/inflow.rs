@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::task::Poll;
 
 use bytes::Bytes;
-use h2::RecvStream;
+use h2::{FlowControl, RecvStream};
 
 pub struct Inflow {
     stream: RecvStream,
@@ -30,6 +30,11 @@ impl Inflow {
     /// What has been [gathered](Self::gather_during), and not yet read.
     pub fn gathered(&self) -> &[u8] {
         &self.gathered
+    }
+
+    /// Its used capacity is what has arrived, gathered or not, and is yet to be read.
+    pub fn window(&mut self) -> FlowControl {
+        self.stream.flow_control().clone()
     }
 
     /// Lets the client send as much again. Giving up on it loses nothing.

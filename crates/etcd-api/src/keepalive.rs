@@ -89,12 +89,13 @@ impl Keepalive {
     ) -> anyhow::Result<()> {
         let (mut called_at, mut pinged_at) = (Instant::now(), Instant::now());
         loop {
-            sleep(INTERVAL).await;
+            let is_wanted = timeout(INTERVAL, pings.until_wanted()).await.is_ok();
             if self.has_called.swap(false, Relaxed) {
                 called_at = Instant::now();
             }
             let should_make_way = is_in_the_way() && !*self.is_making_way.borrow();
-            if should_make_way || called_at.elapsed() < IDLE || pinged_at.elapsed() > VANISHED {
+            let is_due = called_at.elapsed() < IDLE || pinged_at.elapsed() > VANISHED;
+            if should_make_way || is_wanted || is_due {
                 pinged_at = Instant::now();
                 let usual = round_trip * 3 / 2;
                 let check = self.check(&mut pings, usual, &link_is_congested, &is_draining);
@@ -161,12 +162,10 @@ async fn sampling<T>(check: impl Future<Output = T>, mut sample_loss: impl FnMut
 
 pub trait Pings {
     async fn round_trip(&mut self) -> anyhow::Result<()>;
-}
 
-impl Pings for h2::PingPong {
-    async fn round_trip(&mut self) -> anyhow::Result<()> {
-        self.ping(h2::Ping::opaque()).await?;
-        Ok(())
+    /// Returns once a call waits for the next ping.
+    async fn until_wanted(&self) {
+        std::future::pending().await
     }
 }
 

@@ -24,6 +24,7 @@ mod operations;
 mod pool;
 mod quota;
 mod readers;
+mod receipt;
 mod remote;
 mod rights;
 mod routing;

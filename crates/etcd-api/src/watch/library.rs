@@ -61,6 +61,11 @@ impl Library {
         }
     }
 
+    /// Whether it may also give up while `created`, or its next request, is on the link.
+    pub fn needs_receipt(self) -> bool {
+        self == Self::Python
+    }
+
     /// An error if the call must end with its requests. jetcd has a call for each watch, and closes it
     /// just so. It cancels the watch first only if it has had `created`.
     ///

@@ -11,4 +11,11 @@ A SIGTERM in that wait ended the process at once, like a crash. The shard then w
 
 **Test.** `TestAKeeperThatIsStoppedBeforeItsPortOpensHandsOver` failed in two of three runs without the fix.
 
-**What is left.** A stop while the stores are still being opened is as abrupt as before, though an earlier shard may be led by then. A first form of the test met that once in 16 runs. No acknowledged write depends on a handover.
+## A stop while a store was being opened
+
+That fix left a stop abrupt while the stores were still being opened, though an earlier shard may be led by then. A first form of the test met that once in 16 runs.
+
+A keeper now starts in two steps, so that `serve` has the host before any shard is open. Asked to stop in the second step, it opens no more stores, retires from the shards that it has,
+and answers what was forwarded to it, within 3.5 s. With no shard open it exits at once, as before.
+
+`TestAKeeperThatIsStoppedWhileItOpensAStoreHandsOver` holds up the second store with named pipes, and fails without the fix. It checks the handover, and sends no writes.

@@ -56,6 +56,17 @@ pub async fn start<M: StateMachine>(
     name: &str,
     machine: impl Fn() -> M + Send + Sync + 'static,
 ) -> anyhow::Result<Host> {
+    let (host, opening) = prepare(cluster, name, machine).await?;
+    opening.await?;
+    Ok(host)
+}
+
+/// [`start`] in two steps. The host has no shard until the future opens them, one after another.
+pub async fn prepare<M: StateMachine>(
+    cluster: Cluster,
+    name: &str,
+    machine: impl Fn() -> M + Send + Sync + 'static,
+) -> anyhow::Result<(Host, impl Future<Output = anyhow::Result<()>>)> {
     (cluster.node(name).filter(|node| node.role == Role::Keeper))
         .with_context(|| format!("{name} is not a keeper"))?;
     let signing_key = Arc::new(signing_key::load(&cluster)?);
@@ -89,7 +100,14 @@ pub async fn start<M: StateMachine>(
     let cache = store::Cache::new(identity.view().latest().tuning.cache_bytes);
     let factory =
         ShardFactory { host: host.clone(), listener, signing_key, cache, account, machine };
-    let factory = Arc::new(factory);
+    Ok((host, open_shards(cluster, Arc::new(factory), calls)))
+}
+
+async fn open_shards(
+    cluster: Cluster,
+    factory: Arc<ShardFactory>,
+    calls: impl Send + 'static,
+) -> anyhow::Result<()> {
     let mut managers = JoinSet::new();
     for shard in cluster.shards() {
         let span = match cluster.shards().len() {
@@ -101,7 +119,7 @@ pub async fn start<M: StateMachine>(
         managers.spawn(manager.run().instrument(span));
     }
 
-    let running = host.clone();
+    let (running, identity) = (factory.host.clone(), factory.host.identity().clone());
     tokio::spawn(async move {
         let _calls = calls;
         let dismissed = async {
@@ -138,7 +156,7 @@ pub async fn start<M: StateMachine>(
             never = running.0.forwarder.keep_in_touch() => match never {},
         });
     });
-    Ok(host)
+    Ok(())
 }
 
 impl Host {
@@ -314,6 +332,24 @@ impl Host {
     /// forwarded here. The caller limits the wait.
     pub async fn bid_farewell(&self) {
         self.0.forwarder.bid_farewell().await;
+    }
+
+    /// [`Host::retire`] and [`Host::bid_farewell`] for a host whose shards are not all open. The caller
+    /// keeps the future of [`prepare`], no longer polls it, and limits the wait.
+    pub async fn leave_while_opening(&self) {
+        if self.shards().is_empty() {
+            return;
+        }
+        let leave = async {
+            self.retire().await;
+            self.bid_farewell().await;
+        };
+        tokio::select! {
+            // Both steps need the links to the other keepers, which nothing has made yet.
+            biased;
+            never = self.0.forwarder.keep_in_touch() => match never {},
+            () = leave => {}
+        }
     }
 
     /// Returns when the keeper cannot go on, and the process should end.

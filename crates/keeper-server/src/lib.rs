@@ -37,7 +37,7 @@ use store::{Reader, Snapshot};
 use tokio::sync::{oneshot, watch};
 
 pub use calls::Answerer;
-pub use host::{CONFIGURATION_SHARD, Host, start};
+pub use host::{CONFIGURATION_SHARD, Host, prepare, start};
 use keeper::{Input, Refusal, Status};
 pub use machine::{Command, Outdated, configuration};
 use mailbox::Mail;

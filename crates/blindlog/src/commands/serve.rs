@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use config::{Cluster, Node, Role};
+use dealing::ShardKey;
 use keeper_server::shard_key::ShardMap;
 use records::{Records, Retention};
 
@@ -63,10 +64,20 @@ async fn play_role(cluster: Cluster, node: &Node, threads: usize) -> Result<()> 
         },
         Role::Keeper => {
             let shard_map = ShardMap::load(&cluster)?;
-            let keeper = tokio::select! {
-                keeper = start_keeper(cluster, node, &shard_map) => keeper?,
+            let (keeper, opening) = tokio::select! {
+                prepared = prepare_keeper(cluster, node, shard_map.key().cloned()) => prepared?,
                 () = &mut stop_request => return Ok(()),
             };
+            let mut opening = std::pin::pin!(opening);
+            // It may lead one shard while it opens the store of the next.
+            tokio::select! {
+                opened = &mut opening => opened?,
+                () = &mut stop_request => {
+                    tracing::info!("asked to stop");
+                    _ = tokio::time::timeout(FAREWELL_MAX, keeper.leave_while_opening()).await;
+                    return Ok(());
+                }
+            }
             let mut retired = std::pin::pin!(async {
                 stop_request.await;
                 let asked_at = tokio::time::Instant::now();
@@ -100,18 +111,17 @@ async fn run_acceptor(cluster: Cluster, node: &Node, threads: usize) -> Result<(
     Err(acceptor.stopped().await)
 }
 
-async fn start_keeper(
+async fn prepare_keeper(
     cluster: Cluster,
     node: &Node,
-    shard_map: &ShardMap,
-) -> Result<keeper_server::Host> {
+    shard_key: Option<ShardKey>,
+) -> Result<(keeper_server::Host, impl Future<Output = Result<()>>)> {
     let retention = Retention::from(&net::load_view(&cluster, &node.name).latest().tuning_of(node));
     let has_branches = cluster.partitioning.has_branches();
-    let shard_key = shard_map.key().cloned();
     let records = move || {
         Records::new(retention).with_branches(has_branches).with_shard_key(shard_key.clone())
     };
-    keeper_server::start(cluster, &node.name, records).await
+    keeper_server::prepare(cluster, &node.name, records).await
 }
 
 /// Clients come back as soon as the port opens, and until it has caught up and has its links they

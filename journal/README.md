@@ -195,7 +195,7 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - L9, [responses-of-short-records](responses-of-short-records.md): responses of a ninth of the stated limits were refused. Partly open.
 - L9, [refused-for-dropped-records](refused-for-dropped-records.md): a descending range was refused for records that it would not return. Fixed.
 - A15, [a-port-that-opened-before-the-links](a-port-that-opened-before-the-links.md): a restarted keeper failed the puts that it should have forwarded. Fixed.
-  - [a-stop-before-the-port-opens](a-stop-before-the-port-opens.md): a keeper that was stopped in that wait did not hand over. Fixed.
+  - [a-stop-before-the-port-opens](a-stop-before-the-port-opens.md): a keeper that was stopped in that wait, or while it opened a store, did not hand over. Fixed.
 - A15, [forwarded-puts-at-a-stop](forwarded-puts-at-a-stop.md): stopping a leader left puts on a slow link in doubt. Fixed.
 - W4, [watches-at-a-lone-keeper](watches-at-a-lone-keeper.md): a keeper that led one shard kept silent watches on the others. So did one that reached only its own zone.
 - [stale-hand-made-openings](stale-hand-made-openings.md): a change of format left the tests' forged openings behind. Fixed.
@@ -257,6 +257,7 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - A17, [a-quota-below-what-is-stored](a-quota-below-what-is-stored.md): it stopped reads and deletes. Fixed.
 - A17, [a-full-leader-and-an-heir-as-full](a-full-leader-and-an-heir-as-full.md): a leader that served reads gave way to one that could not. Fixed.
 - A17, [reads-on-disks-that-others-filled](reads-on-disks-that-others-filled.md): a restart then stopped reads. Partly open.
+- A17, O3, [disks-without-inodes](disks-without-inodes.md): reads stop, which is open. `status` gave a wrong cause and too many spares, which is fixed.
 
 How the fixes were checked:
 

@@ -178,7 +178,8 @@ impl<'a> Census<'a> {
     /// The present leader's, or else the latest.
     fn reported(&self, shard: ShardId) -> Option<Membership> {
         let said = self.of_role(Role::Keeper).filter_map(|keeper| keeper.about(shard));
-        let said = Vec::from_iter(said.filter_map(|it| keeper::Status::deserialize(it).ok()));
+        let said = said.filter_map(|it| keeper::Status::deserialize(it).ok());
+        let said = Vec::from_iter(said.filter(|it| !is_blank(it)));
         let ballot = said.iter().map(|it| it.ballot).max()?;
         let leads = |it: &keeper::Status| it.state == keeper::State::Leader && it.ballot == ballot;
         let best = said.into_iter().max_by_key(|it| (leads(it), it.membership.version, it.ballot));
@@ -191,6 +192,11 @@ impl<'a> Census<'a> {
             self.answers.push(Answer { node, is_listed: false, said: Err(net::Error::Silent) });
         }
     }
+}
+
+/// A keeper that has no store open, or whose thread is held up, knows of no member.
+pub fn is_blank(said: &keeper::Status) -> bool {
+    said.membership.places().next().is_none()
 }
 
 impl Answer {

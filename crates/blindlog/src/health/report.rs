@@ -244,6 +244,9 @@ fn troubles(answer: &Answer, places: &[Place]) -> Vec<String> {
     // A shard that has stopped says why in its own line.
     let left_out = places.iter().filter(|(survey, _)| survey.is_serving());
     let left_out = left_out.filter_map(|(survey, seen)| survey.awaited_by(seen.keeper.as_ref()?));
+    // Keepers take acceptors that have closed the shard for a slow link.
+    let refusing = (places.iter().filter(|(survey, _)| survey.held_up_by_disks().is_none()))
+        .find_map(|(_, seen)| seen.keeper.as_ref()?.refusing);
     let certificate = (answer.said.as_ref().ok())
         .and_then(|said| pki::Summary::deserialize(&said["certificate"]).ok())
         .filter(pki::Summary::expires_soon);
@@ -267,7 +270,7 @@ fn troubles(answer: &Answer, places: &[Place]) -> Vec<String> {
             .then(|| "it could not lead now, so it is no spare".to_owned()),
         (keepers().find_map(|it| it.impairment).filter(|&it| it != Trouble::LowOnSpace))
             .map(|trouble| format!("{trouble}, so it is the last to lead")),
-        keepers().find_map(|it| it.refusing).map(|trouble| format!("refusing writes: {trouble}")),
+        refusing.map(|trouble| format!("refusing writes: {trouble}")),
         is_slowing.then(|| "slowing writes for a node that catches up".to_owned()),
         certificate.map(|it| format!("its certificate expires on {}", it.expiry_date())),
     ];

@@ -8,7 +8,7 @@ use keeper::{AcceptorState, AcceptorStatus, Trouble};
 use paxos::{AcceptorId, Member, Membership};
 use serde::{Deserialize, Serialize};
 
-use crate::health::census::{Answer, Census};
+use crate::health::census::{Answer, Census, is_blank};
 
 pub struct Survey<'a> {
     pub cluster: &'a Cluster,
@@ -174,7 +174,7 @@ impl<'a> Survey<'a> {
         };
         let acceptors = votes(&is_spare).saturating_sub(self.votes_needed());
 
-        let fit = self.keepers().map(|(_, said)| said);
+        let fit = self.keepers().map(|(_, said)| said).filter(|it| !is_blank(it));
         let fit = fit.filter(|it| !it.unfit && !it.low_on_space && it.missing_site_key.is_none());
         let spare_from = |said: &keeper::Status| {
             let is_lost =
@@ -211,6 +211,11 @@ impl<'a> Survey<'a> {
             format!("a keeper: {} are all down", keepers.join(", "))
         } else if missing > 0 {
             format!("{missing} of {} to come back", acceptors.join(", "))
+        } else if let Some(names) = self.held_up_by_disks() {
+            format!(
+                "the shard to be open at {}: a disk may be slow, or have no free bytes or inodes",
+                names.join(", ")
+            )
         } else if let Some(reason) = by_authority.find_map(|(_, said)| self.awaited_by(said)) {
             let objection = self.objection_to_declaring(&self.stalled_on());
             reason + &objection.map(|it| format!("; {it}")).unwrap_or_default()
@@ -219,6 +224,21 @@ impl<'a> Survey<'a> {
         } else {
             "the keepers to elect a leader".to_owned()
         }
+    }
+
+    /// The nodes that answer but do not have the shard open, if it cannot serve without them.
+    pub fn held_up_by_disks(&self) -> Option<Vec<&str>> {
+        let is_open = |seen: &Seen| {
+            seen.acceptor.is_some() || seen.keeper.as_ref().is_some_and(|it| !is_blank(it))
+        };
+        let closed_among = |role, needed| {
+            let voters = self.of_role(role).filter(|seen| !seen.is_incoming);
+            let (open, closed): (Vec<_>, Vec<_>) =
+                voters.filter(|seen| seen.state != State::Down).partition(|seen| is_open(seen));
+            (open.len() < needed && !closed.is_empty())
+                .then(|| closed.iter().map(|seen| seen.node.name.as_str()).collect())
+        };
+        closed_among(Role::Keeper, 1).or_else(|| closed_among(Role::Acceptor, self.votes_needed()))
     }
 
     /// What any keeper says of any shard, if it knows of a liar there.

@@ -265,6 +265,7 @@ How the fixes were checked:
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): their causes.
 - [promise-check-1](promise-check-1.md): an independent check of every promise.
 - [promise-check-2](promise-check-2.md): the same before and after the last fixes, and which promises are still broken.
+- [promise-check-3](promise-check-3.md): the same at 3c5498c, with more wipes, stale keepers and cancellations, and which promises are still broken.
 - [second-look-at-the-follow-ups](second-look-at-the-follow-ups.md): an independent reading of the fixes that the first attempts to break them led to.
 - [seeds-after-the-fixes](seeds-after-the-fixes.md): the simulator on all the fixes together.
 - [cost-of-the-fixes](cost-of-the-fixes.md): latency and CPU against 0acf3d4.

@@ -57,3 +57,8 @@ Tests that removed a `directory`, as a liar would, remove the note too. The audi
 **What no rule can tell.** To a stale keeper, empty acceptors look like its own after they lost their disks. So during a first start it may win them, before any write is saved.
 With five, the trial goes on, and the other keepers stop. With three or four, nothing is served until the stale keeper is stopped and those are wiped. Shards on different acceptors may fall to different sides.
 An empty node that it reaches while it is cut from most acceptors must be wiped again too. A new `init` rules all of this out.
+
+## One provider vouched for a stale keeper
+
+A tester of that fix found it. A starting keeper stopped asking once three acceptors shared its life, and in a pool one provider runs more than three. It then passed the trial's life to an empty keeper, which had to be wiped again.
+It now takes three acceptors of one shard. The test is `TestOneProviderOfAPoolCannotVouchForAStaleKeeper`.

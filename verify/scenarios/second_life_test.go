@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -162,6 +164,15 @@ func TestKeepersFromBeforeTheClusterWasReinstalledStopAndChangeNothing(t *testin
 
 // A keeper with the trial's folder starts while the others are founding, and hears only the acceptors.
 func TestAStaleKeeperDuringTheFirstStartStopsNoKeeperThatSavedWrites(t *testing.T) {
+	startAStaleKeeperAfter(t, 150*time.Millisecond)
+}
+
+// That one mostly ends in a refusal. By this time the others have founded.
+func TestAStaleKeeperJustAfterTheFirstStartStopsNoKeeperThatSavedWrites(t *testing.T) {
+	startAStaleKeeperAfter(t, 1200*time.Millisecond)
+}
+
+func startAStaleKeeperAfter(t *testing.T, delay time.Duration) {
 	t.Parallel()
 	c := cluster.ForTest(t, cluster.Options{})
 	sound, stale := c.Keepers()[:2], c.Keepers()[2:]
@@ -173,7 +184,7 @@ func TestAStaleKeeperDuringTheFirstStartStopsNoKeeperThatSavedWrites(t *testing.
 	must(t, c.Acceptors().Start())
 	time.Sleep(300 * time.Millisecond)
 	must(t, sound.Start())
-	time.Sleep(150 * time.Millisecond)
+	time.Sleep(delay)
 	must(t, stale.Start())
 
 	client, err := c.Client(sound...)
@@ -190,6 +201,44 @@ func TestAStaleKeeperDuringTheFirstStartStopsNoKeeperThatSavedWrites(t *testing.
 		t.Fatal("a keeper that saved a write is told to move its folder away")
 	}
 	expectTheRealChart(t, client)
+}
+
+// One provider's four machines come back with the trial's folders, and answer a stale keeper first.
+func TestOneProviderOfAPoolCannotVouchForAStaleKeeper(t *testing.T) {
+	t.Parallel()
+	d := deploy(t, deploymentOptions{shards: 2, hasPool: true})
+	var all, provider, sound []string
+	for _, node := range d.nodes() {
+		all = append(all, node.Name)
+		if node.Zone == "provider-a" {
+			provider = append(provider, node.Name)
+		} else if node.Role == "acceptor" {
+			sound = append(sound, "second-"+node.Name)
+		}
+	}
+	d.check(d.ledger(8).writeAll(d.client(d.admin), cluster.Patience))
+	time.Sleep(time.Second) // Directories are saved four times a second.
+	d.kill(all...)
+	second := d.startAnew("second-", all...)
+	d.awaitHealthy()
+	d.check(d.ledger(8).writeAll(d.client(d.admin), cluster.Patience))
+	d.kill(slices.DeleteFunc(second, func(it string) bool { return slices.Contains(sound, it) })...)
+
+	d.start(provider...)
+	d.startAnew("empty-", "keeper-1")
+	d.awaitWords("empty-keeper-1", "connected to")
+	d.signal(syscall.SIGSTOP, sound...)
+	d.start("keeper-3")
+	time.Sleep(400 * time.Millisecond)
+	d.signal(syscall.SIGCONT, sound...)
+	d.awaitWords("keeper-3", "from another life")
+	lives, _ := filepath.Glob(d.folder("keeper-3", "data", "keeper-3", "*.life"))
+	if len(lives) != 1 {
+		t.Fatal("the stale keeper's lives are", lives)
+	}
+	if _, err := os.Stat(d.folder("empty-keeper-1", "data", "keeper-1", filepath.Base(lives[0]))); err == nil {
+		t.Error("the empty keeper has taken the trial's life")
+	}
 }
 
 // While the sound keepers are down, every acceptor loses its directory, and a keeper starts with the

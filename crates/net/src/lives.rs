@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use config::{Cluster, Node, Role};
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use membership::View;
 use paxos::{Member, MemberId, ShardId};
 
@@ -91,12 +91,26 @@ impl Identity {
         }
         let nodes = view.latest().nodes().iter().filter(|it| it.role == Role::Acceptor);
         let (acceptors, quorums) = (Vec::from_iter(nodes.map(Node::member)), view.file().quorums());
-        let call = |it| dial::connect(self, &view, Role::Acceptor, it, Topic::Directory);
-        let calls = FuturesUnordered::from_iter(acceptors.iter().map(call));
-        // An empty acceptor links to anyone.
-        let agreeing = calls.filter(|it| std::future::ready(matches!(it, Ok((_, Some(_))))));
-        let agreeing = agreeing.take(quorums.blocking());
-        _ = tokio::time::timeout(START_PATIENCE, agreeing.count()).await;
+        let call = |it| {
+            let called = dial::connect(self, &view, Role::Acceptor, it, Topic::Directory);
+            called.map(move |called| (it.id, called))
+        };
+        let mut calls = FuturesUnordered::from_iter(acceptors.iter().map(call));
+        let ask = async {
+            let mut agreeing = Vec::new();
+            while let Some((id, called)) = calls.next().await {
+                // An empty acceptor links to anyone.
+                agreeing.extend(matches!(called, Ok((_, Some(_)))).then_some(id));
+                // One provider may run many machines, but only two of any one shard.
+                if view.latest().shards().iter().any(|shard| {
+                    let witnesses = witnesses(&view, shard.id).into_iter();
+                    witnesses.filter(|it| agreeing.contains(&it.id)).count() >= quorums.blocking()
+                }) {
+                    break;
+                }
+            }
+        };
+        _ = tokio::time::timeout(START_PATIENCE, ask).await;
         if self.is_disowned() { Err(self.disowning()) } else { Ok(()) }
     }
 

@@ -150,7 +150,7 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - CS5, [five-empty-acceptors](five-empty-acceptors.md): beside them a keeper guessed, and dropped writes. Fixed.
   - [a-wiped-latecomer](a-wiped-latecomer.md): it still did beside three, if one of them had joined late, or had cast only its first vote. Fixed.
 - CS6, [wiped-disks-that-were-half-refilled](wiped-disks-that-were-half-refilled.md): a deposed leader forked the log. Fixed.
-  - [a-refill-on-a-guess](a-refill-on-a-guess.md): it still could beside keepers that had restarted, and a refill that was cut short lost a write. So did one more wipe during a refill (L11). Fixed.
+  - [a-refill-on-a-guess](a-refill-on-a-guess.md): it still could beside keepers that had restarted, and a refill that was cut short lost a write. So did one more wipe during a refill (L11). Fixed, but no fix can cover a restored disk beside two wipes.
 - [a-liar-from-another-shard](a-liar-from-another-shard.md): `declare-lost` overlooked it, and dropped a write. Fixed.
 - [too-many-terms](too-many-terms.md): an opening grew with every term, and a copy without its values could join a log. Fixed.
 - SL1, [a-leader-in-mid-refill](a-leader-in-mid-refill.md): a keeper in mid-refill took the lead. Fixed.

@@ -46,7 +46,7 @@ Until its log reaches there, its promises say so, and recovery counts its denial
 So an acceptor that voted for a slot either holds it, is silent, is empty or says this, however many are wiped. The delay above stays, as a second line of defence.
 
 **Within the budget** nothing changes. An acceptor says this only between a wipe and its admission, when it takes a place in the budget anyway. One that is filled for the first time is no veteran, and says nothing,
-unless liars have named it from [an earlier life](a-second-life.md), which already made its empty disk pass for a wiped one.
+unless liars have named it from [an earlier life](a-second-life.md), which already made its empty disk pass for a wiped one. A replacement says it too, since its number is a veteran, but recovery leaves incoming acceptors out.
 A liar that says it counts as one loss, which it already could by withholding a share that it claims.
 
 **The fix that had been proposed** was for a leader that sees three empty disks to say so in its opening. That misses the second case, and would wait for a listed slot that no acceptor ever had.
@@ -72,6 +72,8 @@ It knew no veterans, so the disk looked merely old, and a second wipe lost a slo
 A disk that is *restored* keeps no proof. Take two runs in which a slot is secured, the keepers that had it are lost, and acceptors 1 and 2 are wiped.
 In the first, the slot reached 1 to 5 and was acknowledged, and 3 is put back from an image taken just before. In the second it reached only 4 and 5, and 3 merely restarts.
 Every disk has the same bytes in both. The second is within the budget and the slot cannot be rebuilt, so the log must go on without it. Then it does in the first too. A liar can play the part of 3.
+
+`TestTwoWipesBesideARestoredDiskLoseNoWrite` stages the first run, and is expected to fail. Its steps are timed, so it is marked as intermittent.
 
 ## The model and the simulator
 

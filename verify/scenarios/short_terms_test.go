@@ -130,17 +130,50 @@ func cutRefillShort(t *testing.T, refilled, unreached []int, last int) {
 		t.Lag(second, t.Acceptors(), 0)
 		t.Rejoin(t.Keepers(), t.Nodes)
 		t.Revive(t.Nodes)
-		// The cluster may wait for ever, but may not serve without the record.
-		for began := time.Now(); time.Since(began) < 8*time.Second; time.Sleep(50 * time.Millisecond) {
-			ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
-			got, err := t.ClientOf(third[0]).Get(ctx, key)
-			cancel()
-			if err == nil {
-				t.Require(len(got.Kvs) == 1 || !isAcknowledged, "an acknowledged write is lost")
-				return
-			}
-		}
+		requireNoServiceWithout(t, third[0], key, isAcknowledged)
 	})
+}
+
+// Two of a write's five holders are wiped with all the keepers, and a third is put back from an image.
+func TestTwoWipesBesideARestoredDiskLoseNoWrite(t *testing.T) {
+	run(t, trial.Options{Load: load.Light}, func(t *trial.Trial) {
+		t.Load.Stop()
+		t.Abandon()
+		t.CutsCatchLaggingBytes()
+		time.Sleep(3 * time.Second)
+		leader, restored, key := cluster.Nodes{t.Leader()}, acceptorsNumbered(t, 3), t.Partitions[0]+"acknowledged"
+		t.Sever(leader, acceptorsNumbered(t, 6, 7))
+		time.Sleep(1500 * time.Millisecond)
+		t.Must(restored.SaveImage())
+
+		t.Note("acceptors 1 to 5 get the slot, and nobody hears that it is committed")
+		t.Lag(acceptorsNumbered(t, 1, 2, 3, 4, 5), leader, 250*time.Millisecond)
+		outcome := putInBackground(t, leader[0], key, "")
+		time.Sleep(200 * time.Millisecond)
+		t.CutOneWay(leader, t.Outside(leader))
+		isAcknowledged := <-outcome == nil
+		t.Inflict(trial.Wipe, t.Keepers().And(acceptorsNumbered(t, 1, 2)...))
+		t.Inflict(trial.Kill, restored)
+		t.Must(restored.RollBack())
+
+		t.Lag(t.Acceptors(), leader, 0)
+		t.Rejoin(t.Keepers(), t.Nodes)
+		t.Revive(t.Nodes)
+		requireNoServiceWithout(t, leader[0], key, isAcknowledged)
+	})
+}
+
+// The cluster may wait for ever, but may not serve without the record.
+func requireNoServiceWithout(t *trial.Trial, keeper *cluster.Node, key string, isAcknowledged bool) {
+	for began := time.Now(); time.Since(began) < 8*time.Second; time.Sleep(50 * time.Millisecond) {
+		ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+		got, err := t.ClientOf(keeper).Get(ctx, key)
+		cancel()
+		if err == nil {
+			t.Require(len(got.Kvs) == 1 || !isAcknowledged, "an acknowledged write is lost")
+			return
+		}
+	}
 }
 
 // openBriefly lets a keeper recover the log from some acceptors. Its opening misses the `unreached`.

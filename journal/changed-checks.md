@@ -137,3 +137,16 @@ Another checker, who wrote none of them, read these at 63ed9be, with every test,
 | 258506d | The rigs set the new `drops_history`. | It follows `low_on_space`, which had that meaning too. |
 | 48a85e2 | A cut may also stop the bytes that are on their way. | Only a test that asks for it gets that. |
 | f0ee223, 7f41153, 480b0f8, aaf81ba | Signatures, and one more folder in the mutants' copy. | No figure or assertion changed. |
+
+## Since 63ed9be
+
+Each was judged by a tester who had not written it, mostly by reading.
+
+| commit | what changed | verdict |
+|---|---|---|
+| c6e3a31 | `AMemberTellsARevisionOfJustUnder256MiB` keeps 1 GiB of history. | The old form was wrong: its revision was compacted at once. The workload and the assertion are the same, and it still fails without the fix. |
+| 935449e | `acceptors_lie_and_every_promise_is_kept` runs 610 seeds, not 410, since two new lies moved its rare paths. | They include the old seeds, with the same assertions. Only about one seed in 700 reaches `declare-lost`. |
+| 935449e | Two scripts commit their slots one round apart. A search with moves has one more round. A mutant and a hand-made hard state follow the code. | As strict. But only the model's walks, not its searches, exercise the rule that a first vote waits, and the simulator's oracle does not check that the veterans are on disk. |
+| 0e4dc73 | A test of links, two mutants, the tests of a second life and the audit's tap follow the new frame. | As strict, but the test of links no longer covers an idle one. |
+| 0e4dc73 | Nothing, but the test of a stale keeper in the first start now mostly ends in a safe refusal. | A second test starts that keeper later, and reaches the assertions. |
+| 1e5dffb, 7ea5e95 | Two tests lose their marks as open bugs, and three mutants follow the code. | As strict. |

@@ -28,6 +28,11 @@ A request for another watch that arrived ahead of that answer was sent before th
 The real package was run with a timeout of 1 s, through links that were slow or stalled in either direction or both. Before, 30 of 40 cases gave a watch another's events; now those 30 end in an error, and the other 10 are right.
 It also made 5,000 watches with no failure, from one thread and from several, on a jerky link and among large events.
 
+## The ping waited for a congested link
+
+A tester of that fix read that after one slow ping, no other went out while the keeper's own link was congested. A Python call's `created`, and all its events behind that, would have waited as long.
+A ping that is wanted now ends that wait. The test is `a_call_that_wants_a_ping_does_not_wait_for_our_link_to_recover`.
+
 ## What is still open
 
 gRPC answers a ping by itself, while the package takes responses on the thread that also runs its callbacks. If a callback runs for longer than the timeout, the package gives up on a `created` that is already in its process, and takes it for the next watch.

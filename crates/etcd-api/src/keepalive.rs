@@ -117,12 +117,17 @@ impl Keepalive {
         is_draining: impl Fn() -> bool,
     ) -> anyhow::Result<()> {
         {
+            let is_wanted = pings.demand();
             let mut pong = pin!(timeout(VANISHED, pings.round_trip()).fuse());
             if let Ok(answer) = timeout(STALL.max(usual), &mut pong).await {
                 return answer?;
             }
             let (mut slow_ticks, mut well_ticks) = (0, 0);
             while well_ticks < RESET_TICKS || slow_ticks < SLOW_TICKS_MIN && !pong.is_terminated() {
+                // The events of a whole call wait for that ping. If it is slow too, we come back here.
+                if pong.is_terminated() && is_wanted() {
+                    return Ok(());
+                }
                 (slow_ticks, well_ticks) = if link_is_congested() {
                     (slow_ticks + 1, 0)
                 } else {
@@ -166,6 +171,11 @@ pub trait Pings {
     /// Returns once a call waits for the next ping.
     async fn until_wanted(&self) {
         std::future::pending().await
+    }
+
+    /// Tells whether one waits, also while a ping is out.
+    fn demand(&self) -> impl Fn() -> bool + Send + use<Self> {
+        || false
     }
 }
 
@@ -232,6 +242,24 @@ mod tests {
         );
         assert!(timeout(Duration::from_secs(2), watch).await.is_err());
         assert_eq!(samples, [500, 1010, 1260, 1510, 1760]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_that_wants_a_ping_does_not_wait_for_our_link_to_recover() {
+        struct Wanted;
+        impl Pings for Wanted {
+            async fn round_trip(&mut self) -> anyhow::Result<()> {
+                sleep(Duration::from_secs(1)).await;
+                Ok(())
+            }
+
+            fn demand(&self) -> impl Fn() -> bool + Send + use<> {
+                || true
+            }
+        }
+        let (keepalive, mut pings) = (Keepalive::default(), Wanted);
+        let check = keepalive.check(&mut pings, Duration::ZERO, || true, || false);
+        timeout(Duration::from_millis(1100), check).await.unwrap().unwrap();
     }
 
     #[tokio::test(start_paused = true)]

@@ -76,7 +76,12 @@ impl<'a> Pinger<'a> {
     }
 }
 
-impl Pings for Pinger<'_> {
+impl<'a> Pings for Pinger<'a> {
+    fn demand(&self) -> impl Fn() -> bool + Send + use<'a> {
+        let receipts = self.receipts;
+        || !receipts.waiting.lock().is_empty()
+    }
+
     async fn until_wanted(&self) {
         while self.receipts.waiting.lock().is_empty() {
             self.receipts.wanted.notified().await;

@@ -24,3 +24,8 @@ Another build's bytes can decode by chance. It is now refused in the same way, a
 
 [The last fix for SL2](stranded-slot.md) added a field to the hard state and to a promise, and other fixes changed messages between keepers. So the stamp is v7, the hard state's version 4, and the protocol 10.
 Folders that 8c47cc8 wrote are refused and left unchanged, and nothing converts them.
+
+## A fourth time
+
+The fixes of L11, PV6 and L9 changed the hard state and the messages again. Two testers then mixed builds from before and after them: the hello passed, links broke on `malformed message`, and `status` blamed a slow link.
+So the stamp is v8 and the protocol 11. The hard state's own version stays 4, since the stamp is checked first.

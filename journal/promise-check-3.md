@@ -68,7 +68,7 @@ That tester also counted D3, L9, L11, W2, W5, S7 and O1 as broken, by the known 
 | W5 | W5 |
 | What operations.md says of `history_age`. L7 asks only that history lasts. | OP11 |
 | L11, and so D3 | Beyond the budget, a disk that is restored beside two wiped ones. [No fix can cover that](a-refill-on-a-guess.md#what-no-fix-can-cover). |
-| O5 | Other testers found that 63ed9be and 3c5498c have the same version numbers but differ in their messages, so a mix of the two is not refused. 8c47cc8 has earlier numbers. |
+| O5 | Other testers found that 63ed9be and 3c5498c have the same version numbers but differ in their messages, so a mix of the two is not refused. The numbers were [raised afterwards](folders-of-the-same-stamp.md#a-fourth-time). |
 
 ## Not checked
 

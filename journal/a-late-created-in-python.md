@@ -30,7 +30,7 @@ It also made 5,000 watches with no failure, from one thread and from several, on
 
 ## The ping waited for a congested link
 
-A tester of that fix read that after one slow ping, no other went out while the keeper's own link was congested. A Python call's `created`, and all its events behind that, would have waited as long.
+A tester of that fix found that after one slow ping, no other went out while the keeper's own link was congested. A Python call's `created`, and all its events behind that, waited as long: 15 s with slow acceptors.
 A ping that is wanted now ends that wait. The test is `a_call_that_wants_a_ping_does_not_wait_for_our_link_to_recover`.
 
 ## What is still open

@@ -197,6 +197,9 @@ func giveUpAndWatchAnother(t *testing.T, c *cluster.Cluster, call pb.Watch_Watch
 			t.Fatalf("the watch on patient/2/ was told of %s", told.Events[0].Kv.Key)
 		}
 	}
+	if status.Code(err) != codes.Unavailable {
+		t.Error("the call ended with", err)
+	}
 }
 
 // A batchingConn sends what is written within 10 ms as one piece.

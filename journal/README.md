@@ -7,7 +7,7 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 
 - [one-dealing-id-per-term](one-dealing-id-per-term.md): why a whole log's tags fit in one promise.
 - [signed-statements](signed-statements.md): letting any two acceptors lie, with one signature a term for the votes.
-- [keepers-copies](keepers-copies.md): a standby and a disk have each batch before its shares leave, and what that costs.
+- [keepers-copies](keepers-copies.md): a standby and a disk have each batch before its shares leave, and what that costs (superseded in part).
 - [admission-and-cold-start](admission-and-cold-start.md): trusting acceptors again when all have restarted.
 - [elections](elections.md): why acceptors, and not keepers, notice a dead leader.
 - [resending](resending.md): receipts in the log, so that a failover fails no write at the other keepers.
@@ -73,7 +73,8 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 ## Shards
 
 - [partitions](partitions.md): why a prefix cannot tell whether it is one partition, and how requests find their leader.
-- [moving-a-seat](moving-a-seat.md): never two acceptors in one seat, and the design that a power cut stopped for good.
+- [moving-a-seat](moving-a-seat.md): never two acceptors in one seat, and the design that a power cut stopped for good (superseded).
+- [membership](membership.md): changing the members through consensus, which replaced that.
 - [shards-on-machines](shards-on-machines.md): one shard against its links, and ten machines to eighty.
 
 ## Running it
@@ -112,12 +113,13 @@ the code as it stood then; [docs/](../docs/architecture.md) describes it as it i
 
 ## The bugs found at 0acf3d4
 
-The README's [known issues](../README.md#known-issues) say what is left of those that are partly open.
+These are the bugs of the last round: those found at that commit, and those found while they were fixed. Each is fixed, or open.
+The README's [known issues](../README.md#known-issues) say what is left of those that are open or partly open.
 
 - RC1, [a-clients-bytes-replayed-as-an-entry](a-clients-bytes-replayed-as-an-entry.md): a client's bytes were replayed as a committed entry. Fixed.
 - RC2, [values-passed-on-unchecked](values-passed-on-unchecked.md): a client's bytes passed for other records' values. Fixed.
-- RC6, [a-former-table-hid-synced-values](a-former-table-hid-synced-values.md): a recycled file's former table hid synced values. Fixed.
-- ST3, [misplaced-index-table](misplaced-index-table.md): one misplaced file on one keeper destroyed records everywhere. Fixed.
+- RC6, K20, [a-former-table-hid-synced-values](a-former-table-hid-synced-values.md): a recycled file's former table hid synced values. Fixed.
+- ST3, [misplaced-index-table](misplaced-index-table.md): one misplaced file on one keeper destroyed records everywhere, and an unreadable one ended a keeper at every start. Fixed.
 - PV1, [whose-folder-it-is](whose-folder-it-is.md): one provider's folders made `recover` salvage a forged record. Fixed.
 - OP2, [revocation-from-any-folder](revocation-from-any-folder.md): `cert revoke` succeeded, and the client went on reading. Partly open.
 - CL3, [watches-end-with-their-rights](watches-end-with-their-rights.md): a revoked client learned which keys were written. Fixed.
@@ -143,7 +145,8 @@ The README's [known issues](../README.md#known-issues) say what is left of those
   - [three-machines-two-numbers](three-machines-two-numbers.md): after that fix, one provider's three machines could still vouch for an earlier life. Fixed.
   - [a-keeper-from-an-earlier-life](a-keeper-from-an-earlier-life.md): a keeper's folder of the first life still overwrote the log, and acceptors could side with it during a first start. Fixed.
 - K32, [the-watch-test-that-failed-once](the-watch-test-that-failed-once.md): a test of rights failed once. Two faults of the test are fixed, and no leak was found.
-- SL2, [stranded-slot](stranded-slot.md): a slot was stranded on two acceptors, also by [a copy in memory](a-copy-in-memory.md), and by [a term that was overruled](displaced-shares.md). Fixed.
+- SL2, CS1, PC1, PC2, K1, K2, K5, [stranded-slot](stranded-slot.md): a slot was stranded on two acceptors, also by [a copy in memory](a-copy-in-memory.md), and by [a term that was overruled](displaced-shares.md). Fixed.
+- K3, [stranded-slot](stranded-slot.md#what-still-stalls): `soak/4` stalled with two keepers and two acceptors cut off. Not fixed: four faults are beyond the promises, and nothing is lost.
 - CS4, K15, [a-keeper-that-keeps-restarting](a-keeper-that-keeps-restarting.md): a keeper that had just started took the others' turn, and a repair held up catching up. Fixed. A gap still waits for the leader's census.
 - K27, [challenges-and-who-is-named](challenges-and-who-is-named.md): a discarder was not named, and a slow honest acceptor was. Fixed.
 - [an-honest-folder-called-a-liar](an-honest-folder-called-a-liar.md): `recover` named a folder that had only crashed. Fixed.
@@ -157,12 +160,12 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - [a-leader-with-no-room-for-its-values](a-leader-with-no-room-for-its-values.md): it kept the lead for ever, beside keepers with room. Fixed.
 - [pages-of-values](pages-of-values.md): a keeper asked the wrong keeper for each page, and for more than its disk took. Fixed.
 - LG1, [a-long-search-for-values](a-long-search-for-values.md): new keepers passed the lead round for ever. Fixed.
-- SL3, [overload-on-slow-links](overload-on-slow-links.md): an overload of slow links or disks saved almost nothing. Fixed.
+- SL3, PC3, PC4, K6, [overload-on-slow-links](overload-on-slow-links.md): an overload of slow links or disks saved almost nothing. Fixed.
 - [a-scrub-that-starved-writes](a-scrub-that-starved-writes.md): on a slow disk the scrub took three quarters of the rate. Fixed.
 - [slow-disks-in-turns](slow-disks-in-turns.md): equally slow disks worked in turns, and saved 60%. Fixed.
 - SL3, [a-window-that-swung](a-window-that-swung.md): on slow disks the window swung sixfold, and left them idle. Fixed.
 - SL3, [large-writes-on-slow-links](large-writes-on-slow-links.md): writes of 1 MiB were sent twice, and refused late. Fixed.
-- SL4, [a-leader-short-of-votes](a-leader-short-of-votes.md): a leader that could commit nothing held on. Fixed.
+- SL4, CS2, [a-leader-short-of-votes](a-leader-short-of-votes.md): a leader that could commit nothing held on. Fixed.
 - OP3, [spares-that-were-none](spares-that-were-none.md): `status` counted spares that were none. Fixed.
 - ST1, [deletes-on-full-acceptors](deletes-on-full-acceptors.md): deletes on full acceptors stopped the log. Fixed.
 - ST2, [keepers-filled-by-their-index](keepers-filled-by-their-index.md): keepers filled their disks with their own index. Fixed.
@@ -181,7 +184,7 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - K31, [releases-at-the-peak](releases-at-the-peak.md): acceptors heard of deaths more slowly than the peak makes them. Fixed.
 - RC5, [one-quota-for-a-machine](one-quota-for-a-machine.md): one acceptor's second shard halved the others' quota. Fixed.
 - ST6, [scattered-deletes](scattered-deletes.md): scattered deletes freed nothing. Fixed.
-- ST7, [files-too-large-for-their-offsets](files-too-large-for-their-offsets.md): a `segment_bytes` of 4 GiB stopped the keepers. Fixed.
+- ST7, OP10, [files-too-large-for-their-offsets](files-too-large-for-their-offsets.md): a `segment_bytes` of 4 GiB stopped the keepers. Fixed.
 - PV2, [long-certificate-chains](long-certificate-chains.md): a chain of certificates froze a node's links. Fixed.
 - PV3, [a-directory-from-an-acceptor](a-directory-from-an-acceptor.md): one frame took every keeper to gigabytes. Fixed.
 - PV4, [floods-from-acceptors](floods-from-acceptors.md): well-formed frames stopped the log, and [a flood of handshakes](crowded-ports.md) kept callers out. Fixed.
@@ -197,7 +200,7 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - A15, [a-port-that-opened-before-the-links](a-port-that-opened-before-the-links.md): a restarted keeper failed the puts that it should have forwarded. Fixed.
   - [a-stop-before-the-port-opens](a-stop-before-the-port-opens.md): a keeper that was stopped in that wait, or while it opened a store, did not hand over. Fixed.
 - A15, [forwarded-puts-at-a-stop](forwarded-puts-at-a-stop.md): stopping a leader left puts on a slow link in doubt. Fixed.
-- W4, [watches-at-a-lone-keeper](watches-at-a-lone-keeper.md): a keeper that led one shard kept silent watches on the others. So did one that reached only its own zone.
+- W4, [watches-at-a-lone-keeper](watches-at-a-lone-keeper.md): a keeper that led one shard kept silent watches on the others. So did one that reached only its own zone. Fixed.
 - [stale-hand-made-openings](stale-hand-made-openings.md): a change of format left the tests' forged openings behind. Fixed.
 - H3, [a-watch-on-a-stuck-shard](a-watch-on-a-stuck-shard.md): it kept a stock client from watching any other shard. Fixed.
 - W1, [a-python-watch-that-was-dead](a-python-watch-that-was-dead.md): it was refused or cancelled, and its client heard nothing. Fixed.
@@ -209,7 +212,7 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - W1, [a-late-created-in-python](a-late-created-in-python.md): a Python watch got another patient's events. Partly open.
 - W2, [calls-that-jetcd-leaves-behind](calls-that-jetcd-leaves-behind.md): a Java client that had closed 512 watches got no more. Fixed.
 - W2, [watchers-that-all-come-to-one-keeper](watchers-that-all-come-to-one-keeper.md): beyond 2,974 of one name, their watches ended for good. Fixed.
-- CL13, [redeal-and-a-short-history](redeal-and-a-short-history.md): a watch at a standby was cancelled though it kept up.
+- CL13, [redeal-and-a-short-history](redeal-and-a-short-history.md): a watch at a standby was cancelled though it kept up. Fixed.
 - CL12, [raw-http2-and-tls](raw-http2-and-tls.md): raw frames held up other clients, and took a keeper to gigabytes. Fixed.
 - CL12, [resets-that-go-on](resets-that-go-on.md): the allocator did not use freed memory again, and h2 kept streams that had been reset. Fixed.
 - ST5, CL6, [descriptors](descriptors.md): data, or strangers, used up a node's descriptors and ended it. Fixed.
@@ -219,7 +222,7 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - LG2, [deleting-an-emptied-range](deleting-an-emptied-range.md): a delete over an emptied range unseated the leader. Fixed.
 - CL5, [lanes-for-long-reads](lanes-for-long-reads.md): four clients kept all the lanes for long reads. Fixed.
 - CL4, [slow-requests](slow-requests.md): a client without rights got everyone's reads refused. Fixed.
-- CL7, [a-clients-watches-filled-memory](a-clients-watches-filled-memory.md): one client's watches and connections exhausted memory. Fixed.
+- CL7, K29, [a-clients-watches-filled-memory](a-clients-watches-filled-memory.md): one client's watches and connections exhausted memory. Fixed.
 - CL11, [idle-watches-and-forwarded-reads](idle-watches-and-forwarded-reads.md): idle watches got others' forwarded reads refused. Fixed.
 - CL8, [costly-watches](costly-watches.md): a few hundred watches froze a keeper. Fixed.
 - CL10, [marks-of-a-put-that-is-not-done](marks-of-a-put-that-is-not-done.md): a put that was not done marked branches for good. Fixed.
@@ -247,12 +250,12 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - [a-site-key-changed-in-passing](a-site-key-changed-in-passing.md): `replace` and `rebalance` committed the file's site key without a warning. Fixed.
 - [a-new-key-missing-from-a-bundle](a-new-key-missing-from-a-bundle.md): `site-key change` did not finish the bundles when it was run again. Fixed.
 - [a-diary-in-each-shard](a-diary-in-each-shard.md): the example now refuses several shards. Fixed.
-- [restarts-after-a-failed-sync](restarts-after-a-failed-sync.md): it loses nothing, and the runbook now mentions it.
+- [restarts-after-a-failed-sync](restarts-after-a-failed-sync.md): systemd restarts a node whose sync failed. No bug: it loses nothing, and the runbook now mentions it.
 - OP5, [a-move-that-could-not-be-cancelled](a-move-that-could-not-be-cancelled.md): a newcomer that never caught up never left. Fixed.
 - OP6, [draining-two-dead-keepers](draining-two-dead-keepers.md): a move waited for keepers that had no part in it. Fixed.
 - A8, [a-new-leader-and-slow-standbys](a-new-leader-and-slow-standbys.md): a leader on a lossy or late link was replaced only after 3.3 s. Fixed.
 - [one-slow-sync-at-the-heir](one-slow-sync-at-the-heir.md): it delayed the replacement of a leader with a slow disk. Fixed.
-- PC5, [the-backlog-of-a-cut](the-backlog-of-a-cut.md): the usual latency took 3 to 8 s to return after a partition or a cap. Partly open.
+- PC5, K7, [the-backlog-of-a-cut](the-backlog-of-a-cut.md): the usual latency took 3 to 8 s to return after a partition or a cap. Partly open.
 - PC5, [clients-held-to-an-old-cap](clients-held-to-an-old-cap.md): a keeper answered clients at the rate of a cap that was over. Fixed.
 - A17, [a-quota-below-what-is-stored](a-quota-below-what-is-stored.md): it stopped reads and deletes. Fixed.
 - A17, [a-full-leader-and-an-heir-as-full](a-full-leader-and-an-heir-as-full.md): a leader that served reads gave way to one that could not. Fixed.
@@ -261,8 +264,9 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 
 How the fixes were checked:
 
-- K38 to K42, [checks-put-back](checks-put-back.md): checks that had been loosened, or were missing.
+- K38 to K42, [checks-put-back](checks-put-back.md): checks that had been loosened, or were missing. Put back, but for four that it names.
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): their causes.
+- `TestARevocationOutlivesCleaningLiarsAndEveryKeeper` once ran out of time at a load average of 400, with its pass still moving. No bug was shown, and it has no entry.
 - [promise-check-1](promise-check-1.md): an independent check of every promise.
 - [promise-check-2](promise-check-2.md): the same before and after the last fixes, and which promises are still broken.
 - [promise-check-3](promise-check-3.md): the same at 3c5498c, with more wipes, stale keepers and cancellations, and which promises are still broken.

@@ -3,6 +3,8 @@
 **How it showed.** With [the `secured` watermark](stranded-slot.md) in place, we killed a leader and its backup over a stranded slot,
 started the backup again, and then killed an acceptor. No more than two machines were ever down, and the log stopped.
 
+**Who found it.** The author of the fix for SL2, by that trial.
+
 **The cause.** A slot counted as secured once the backup had it in memory, and any one keeper had it on disk. A standby let its writes
 gather for 20 ms, so a restart lost the copy that the word rested on.
 

@@ -151,3 +151,5 @@ Each was judged by a tester who had not written it, mostly by reading.
 | 0e4dc73 | Nothing, but the test of a stale keeper in the first start now mostly ends in a safe refusal. | A second test starts that keeper later, and reaches the assertions. |
 | 1e5dffb, 7ea5e95 | Two tests lose their marks as open bugs, and three mutants follow the code. | As strict. |
 | 488e8c4, f5d6106, 7ecfbe4, 72f110c, e49882b, 089a2a2 | The scripts' keeper gains an assertion, a mutant removes only its own rule, another is renamed, and helpers are shared. | As strict, or stricter. One helper let a Python call end with any error, and now requires UNAVAILABLE. No test has the asyncio agent. |
+| 1563b765 | That helper requires UNAVAILABLE. | Stricter, by an independent reading. |
+| 68c4ed4e, 85ba269d, c2c718f1, 9fc5b35b, e52a144c | Tests are added, some of which share their setup with older ones, and tests name the new versions. | As strict as what they replaced, by the same reading. |

@@ -32,6 +32,7 @@ three alternating runs for each row. The first row's VM was the noisier.
 The neighbour still takes over while the other site's standby is down, catching up, or was 50 ms late in
 the last 3.5 s. Losing site-a just then may need `declare-lost`, and so may any loss of it if the sites are
 more than 50 ms apart. A keeper learns who its neighbours are when it starts a shard.
+*Since fixed by [the `secured` watermark](stranded-slot.md): losing site-a needs no `declare-lost`.*
 
 ## A declaration outlived its outage, and dropped an acknowledged write
 

@@ -1,5 +1,8 @@
 # Checking the request path
 
+*What this entry leaves open was taken up later: [slow standbys](stranded-slot.md), [the old table](a-former-table-hid-synced-values.md), [starting over twice](starting-over-twice.md),
+[uncounted connections](a-clients-watches-filled-memory.md) and [the missing tests](checks-put-back.md) are fixed. `soak/4`, with four faults, [can still stall](stranded-slot.md#what-still-stalls).*
+
 An independent check of [writes that are sent again](../docs/architecture.md#a-failover), [the cache](cache.md) and [the write path](write-path.md).
 [verify/PROMISES.md](../verify/PROMISES.md#the-request-path) lists the promises.
 

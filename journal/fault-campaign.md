@@ -75,6 +75,7 @@ Nine more rounds were under way, none for longer than 83 s, and have no verdict.
 
 **The heavy rounds were not repeated, and remain failed.** Nor were the tests or the other checks
 by hand repeated here, so the bound on disk use was not measured after the changes to cleaning.
+*They were run again later: see the next section, and [the last check](last-check.md).*
 
 ## The heavy rounds, with the brake
 
@@ -114,7 +115,7 @@ the floor to 4 MiB, and against twice the live bytes alone, folders did overshoo
   alive. A keeper holds trimmed log for 3.5 s for such a follower (`Followers::grace`), and the
   segments did shrink within seconds. The folder stayed large for up to a minute, probably because
   those files went on circulating as spares. They now expire, but the peak is **not fixed**, and at 40,000 writes a second
-  3.5 s of log is over 1 GB.
+  3.5 s of log is over 1 GB. *Since fixed, by [a head start in memory](head-start.md) and [a ceiling](slow-reads-and-the-disk-bound.md).*
 - An acceptor's reached 2.1 times, with `shamir`.
 
 ## Two earlier changes to tests, checked by someone else

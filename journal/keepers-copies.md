@@ -1,5 +1,7 @@
 # A standby and a disk have each batch before its shares leave
 
+*Superseded in part by [the `secured` watermark](stranded-slot.md), which covers a leader that goes on alone. The backup now [syncs at once](a-copy-in-memory.md).*
+
 ## The problem
 
 A slot that reached one or two acceptors cannot be rebuilt. With two others down, and two more that

@@ -176,7 +176,7 @@ The campaign and the seeds passed every time. All that was found came from tests
 | bdfb9a9 | Stale reads, after a seat was given away by hand. | old | mended, with a test |
 | 9014bf8 | Three more ways to get such an edit in, and an outage after a fork. | old; new | mended |
 | 174780c | A shard was erased by raising `epoch`; an edit was sealed by way of a restarted keeper. | new; old | mended |
-| e4301ce | Three failures in mid-move can stop a shard. Some forks have no cure, and tables that an earlier build moved are refused. | old; new; new | [**open**](moving-a-seat.md#what-is-left) |
+| e4301ce | Three failures in mid-move can stop a shard. Some forks have no cure, and tables that an earlier build moved are refused. | old; new; new | [open then](moving-a-seat.md#what-is-left); that design was [replaced](membership.md) |
 
 | at e4301ce | rounds | failed | faults | requests | slowest resumption |
 |---|--:|--:|--:|--:|--:|

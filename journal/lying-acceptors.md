@@ -48,6 +48,7 @@ Three of them passed at first, for the wrong reasons:
   where a place in the budget has gone, so recovery now treats its sender as declared lost. A liar
   that just stays silent still causes this stall, until the leader returns or `declare-lost` is run.
   No promise covers that: three keepers and an acceptor are out at once. [The threat model](../docs/threat-model.md#what-two-lying-acceptors-can-still-do) says so.
+  *Since [the `secured` watermark](stranded-slot.md#what-still-stalls), the wait needs a slot that was secured and has no copy in reach.*
   The simulator had missed it, because its operator runs that command whenever a keeper has lost its disk.
 - Porting the fuzzer found that the rewrite had dropped four checks, on numbers that only a faulty
   keeper could send. A story found that reads waited out their timeout with three acceptors down.

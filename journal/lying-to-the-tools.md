@@ -68,3 +68,4 @@ report a trim point three are honest, so every quorum has one.
 
 Left for the redesign of membership: a move takes one acceptor out, so two liars besides can stop the shard while
 it lasts. One liar can keep a move from beginning or ending, by looking unwell or unaware. `replace` still works then.
+*[That redesign](membership.md) ended both: see `TwoLiarsBlockNoChange`.*

@@ -1,5 +1,8 @@
 # Moving a seat without two holders
 
+*Superseded by [membership through consensus](membership.md). This design is gone, and with it the failures under "What is left".
+Those cases are now `AKeeperIsLostInMidMoveAndThen` and `AnOlderCopyOfTheFileForksNothing`.*
+
 ## The problem
 
 An acceptor's seat moves from A to B by an edit of `cluster.toml`, which reaches the nodes at
@@ -102,7 +105,7 @@ emptied holders, and began again at revision 1. Now nothing of a table may be ed
 
 ### What is left
 
-**These fault tests still fail.** From the handover until the move ends, the newcomer waits for all three keepers to call it, and again each time it restarts. While it waits the shard has six acceptors.
+**These fault tests still failed with this design.** From the handover until the move ends, the newcomer waits for all three keepers to call it, and again each time it restarts. While it waits the shard has six acceptors.
 In these cases one keeper was cut off as it passed on a step of the move, and `rebalance` was killed.
 
 | that keeper | and then | the shard |

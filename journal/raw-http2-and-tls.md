@@ -4,6 +4,8 @@
 It tries rapid reset of reads, puts and watches, later resets, "MadeYouReset", CONTINUATION floods, HPACK bombs, floods of SETTINGS, PING, WINDOW_UPDATE, PRIORITY, empty and
 unknown frames, a TLS record for each byte, empty records, key updates, tickets and warnings, and then all at once. No keeper ended, before the fixes or after.
 
+**Who found them.** The author of that test.
+
 | how it showed | cause | fix |
 |---|---|---|
 | Another client's puts took up to 2 s. | A connection yielded after 128 reads whatever they cost, and each connection had its own turn. | Names take turns of 1 ms on each thread, timed beneath TLS (`etcd-api/src/thread_share.rs`). |

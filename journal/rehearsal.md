@@ -16,4 +16,4 @@ administrator's folder, and `recover`. There was no load. Every drill ended with
 | A waiting `rebalance` kept `replace` out, with the operating system's words for a lock. | It says what to do. |
 
 From reading only: a name that is deleted from the file and later used again revives its old
-certificate. The runbook warns of it, and nothing enforces it.
+certificate. The runbook warns of it, and nothing enforces it. *Since fixed: `apply` revokes what it finds deleted (`a_name_that_is_used_again_does_not_revive_its_certificate`).*

@@ -7,6 +7,10 @@ By reading, and then on real processes: an acceptor found a flipped bit while no
 That breaks "rot is found within two passes" and "found and repaired unaided". The scrub [goes on where it was](scrub-under-load.md), so the repair waited for a further
 pass, which is 33 hours for a terabyte. Meanwhile the acceptor took a place in the budget of two, and `status` showed nothing.
 
+## Who found it
+
+[An independent reading](second-look-at-the-follow-ups.md#what-is-left-by-reading-only) of the follow-up fixes.
+
 ## The cause
 
 Known damage was only in memory.

@@ -23,4 +23,4 @@ Reading found no order of a cancel, a denial and a task's end that loses a watch
 ## What it did for CL4
 
 A revoked client's connections now end, so its slow requests no longer hold room, and `TestSlowRequestsDoNotShutOutOtherClients` passes.
-Until it is revoked they still do. `TestSlowRequestsShutOutNobodyBeforeARevocation` is the same test without the revocation, and is expected to fail.
+Until it was revoked they still did. That was [fixed later](slow-requests.md): `TestSlowRequestsShutOutNobodyBeforeARevocation` is the same test without the revocation.

@@ -182,6 +182,9 @@ def write(rows):
 `scripts/performance` makes this page, from [every run](performance/runs.csv). `scripts/measure` tries one load.
 [The journal](../journal/real-traffic.md) says what limits each figure, and which runs met a busy host.
 
+**The runs of 9f59fc1 and older builds are from before the fixes** for [the bugs found at 0acf3d4](../journal/README.md#the-bugs-found-at-0acf3d4), even where they are headed "today".
+Those fixes [cost some speed](../journal/cost-of-the-fixes.md).
+
 All ten nodes and the load share one 32-core VM and one disk, with TLS and fsync. Each cluster is first loaded with
 {RECORDS:,} records of 8 KiB, and overwritten until it reclaims space. Unless it says otherwise, it has the
 `larkspur` delays, under which nothing beats 20 ms. Load is open-loop, and comes from `blindlog bench` on 300 connections or from

@@ -1,6 +1,7 @@
 //! A short, repeatable run of every target, on blind mutations of its seeds.
 
 use std::panic::catch_unwind;
+use std::thread;
 
 use fuzz_targets::{TARGETS, Target};
 use rand::rngs::StdRng;
@@ -12,7 +13,9 @@ const CONVERSATIONS: u64 = 200;
 
 #[test]
 fn no_mutation_of_a_seed_causes_a_panic_or_a_large_allocation() {
-    let failures: Vec<_> = TARGETS.iter().filter_map(first_failure).collect();
+    // Memory and time are measured by thread, so the targets can run side by side.
+    let runs = TARGETS.each_ref().map(|target| thread::spawn(|| first_failure(target)));
+    let failures: Vec<_> = runs.into_iter().filter_map(|run| run.join().unwrap()).collect();
     assert!(failures.is_empty(), "{failures:#?}");
 }
 

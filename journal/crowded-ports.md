@@ -2,6 +2,8 @@
 
 **How it showed.** Beside 4,000 connections to a client port, each with a hello of 9 KB in records of one byte, 7 to 16 of 20 new connections failed.
 
+**Who found it.** The author of the tests of what [the first fix](floods-from-acceptors.md) had left open.
+
 **Cause.** A stranger chose what its handshake cost, and all handshakes waited in one line with a deadline of three seconds.
 
 **Fix.** `net/src/port` serves the client, peer and monitor ports, each on a thread that also does the accepting.

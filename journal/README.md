@@ -240,7 +240,8 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - [back-to-a-destroyed-key](back-to-a-destroyed-key.md): one `apply` dealt the log under a key that was only in memory. Fixed.
 - [a-successor-below-its-predecessor](a-successor-below-its-predecessor.md): `replace` gave a keeper a lower generation than one that was not committed. Fixed.
 - [no-way-back-from-old-is-dead](no-way-back-from-old-is-dead.md): old keepers that returned could be neither asked nor kept. Fixed.
-- O1, [a-wrong-clock-and-a-cancelled-keeper](a-wrong-clock-and-a-cancelled-keeper.md): what an attempt to break the fixes of `replace` and of the site key's tools found. Partly open.
+- O1, [a-wrong-clock-and-a-cancelled-keeper](a-wrong-clock-and-a-cancelled-keeper.md): what an attempt to break the fixes of `replace` and of the site key's tools found. Fixed.
+- O1, [a-new-keeper-admitted-an-old-one](a-new-keeper-admitted-an-old-one.md): until `apply`, new keepers trusted one that was taken for dead. Fixed.
 - [a-replaced-keeper-that-kept-running](a-replaced-keeper-that-kept-running.md): one that missed the commit never stopped. Fixed.
 - [a-keeper-that-claimed-the-last-generation](a-keeper-that-claimed-the-last-generation.md): `replace` believed it. Fixed.
 - O1, [stopping-a-cancelled-acceptor](stopping-a-cancelled-acceptor.md): `replace --cancel` said to stop one that still voted. Fixed.

@@ -63,10 +63,6 @@ A tester of it found both. Neither lost a record.
 - If `site-key remove` overtakes a change that only some shards have made, `recover` may make the new cluster under the key that was being left. That breaks no promise: the operator had asked for no key at all,
   and the new folder has the one that it needs. Refusing would only give a salvage one more way to fail. `--new-site-key` gives a fresh key.
 
-## What is still open
+## What it left open
 
-Until the replacement is committed, a new keeper admits an old one, and takes its directory. A stolen keeper could forge that. This was so from the end of the new keeper's rebuild, and
-`former_generation` has made it so during the rebuild too. A tester of that fix saw the admission on real processes, and forged nothing.
-
-Ignoring `former_generation` at keepers would only narrow it again, and would bring back the bug above. The fix to try is that a keeper also shuts out a generation that three acceptors say they have shut out.
-`TestANewKeeperShutsOutOneThatWasTakenForDead` is expected to fail.
+Until the replacement was committed, a new keeper admitted an old one. That is [fixed](a-new-keeper-admitted-an-old-one.md).

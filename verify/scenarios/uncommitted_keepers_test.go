@@ -268,6 +268,58 @@ func TestANewKeeperShutsOutOneThatWasTakenForDead(t *testing.T) {
 	}
 }
 
+// The rebuild has ended, and the file is older than what it brought.
+func TestANewKeeperThatServesShutsOutOneThatWasTakenForDead(t *testing.T) {
+	t.Parallel()
+	d := deploy(t, deploymentOptions{})
+	backup := filepath.Join(d.root, "backup")
+	d.copy(d.admin, backup)
+	d.edit(func(text string) string { return text + "# a later version\n" })
+	d.must("apply")
+	d.kill(firstKeepers...)
+	d.admin = backup
+	for _, keeper := range firstKeepers {
+		d.must("replace", "--node", keeper, "--old-is-dead", "--timeout", "100ms")
+	}
+	d.startAnew("new-", firstKeepers[:2]...)
+	d.check(d.ledger(8).writeAll(d.client(d.admin), cluster.Patience))
+	log := d.folder("keeper-3") + ".log"
+	before := len(d.textOf(log))
+	d.start("keeper-3")
+	says := func(words string) bool { return strings.Contains(d.textOf(log)[before:], words) }
+	isAdmitted := func() bool { return says("connected to keeper-") }
+	isRefused := func(host int) bool { return says(d.peerAddress(host) + ": refused: generation 0 of keeper-3") }
+	if !d.within(cluster.Patience, func() bool { return isAdmitted() || isRefused(1) && isRefused(2) }) || isAdmitted() {
+		t.Fatal("the new keepers do not both refuse the old keeper-3:\n" + d.lastWords("keeper-3", 20))
+	}
+	d.awaitWords("new-keeper-1", "generation 0 of keeper-3 has been replaced")
+
+	d.must("replace", "--node", "keeper-3", "--cancel")
+	d.must("fetch")
+	d.must("apply")
+	d.awaitHealthy()
+}
+
+// The kept keepers lead and commit the cancellation, so only acceptors can tell the new one of it.
+func TestARunningNewKeeperHearsOfACancellationFromAcceptors(t *testing.T) {
+	t.Parallel()
+	d := deploy(t, deploymentOptions{})
+	d.kill(firstKeepers...)
+	for _, keeper := range firstKeepers {
+		d.must("replace", "--node", keeper, "--old-is-dead", "--timeout", "100ms")
+	}
+	d.start(firstKeepers[1:]...)
+	records := d.ledger(8)
+	d.check(records.writeAll(d.clientOf(2), cluster.Patience))
+	d.startAnew("new-", "keeper-1")
+	d.awaitWords("new-keeper-1", "has been replaced by generation")
+	d.must("replace", "--node", "keeper-2", "--cancel")
+	d.must("replace", "--node", "keeper-3", "--cancel")
+	d.must("apply")
+	d.awaitHealthy()
+	d.check(records.readAll(d.clientOf(1), cluster.Patience))
+}
+
 func (d *deployment) awaitWords(machine, words string) {
 	d.Helper()
 	if !d.within(cluster.Patience, func() bool { return strings.Contains(d.lastWords(machine, 1000), words) }) {

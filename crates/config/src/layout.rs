@@ -122,7 +122,7 @@ pub struct Node {
     #[serde(default)]
     pub generation: u32,
     /// Only while a keeper's replacement is not committed: the generation that `replace --cancel`
-    /// would go back to. This file alone does not shut that one out.
+    /// would go back to. This file shuts that one out only at keepers.
     pub former_generation: Option<u32>,
     // Off for the same reason as `Tuning::quota_bytes`, and gains the same for one node. Set it if
     // that node's disk differs from the rest. See journal/one-quota-for-a-machine.md.

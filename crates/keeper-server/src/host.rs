@@ -150,6 +150,7 @@ async fn open_shards(
             never = factory.keep_cache_fresh() => match never {},
             Some(Ok(Err(error))) = managers.join_next() => format!("{error:#}"),
             never = announcer::keep_nodes_informed(&identity) => match never {},
+            never = identity.follow_cancellations() => match never {},
             never = balance::keep_balanced(&running) => match never {},
             never = begun::keep_noted(&running) => match never {},
             never = liars::keep_liars_named(&running) => match never {},

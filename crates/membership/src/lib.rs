@@ -25,4 +25,4 @@ pub use refusal::Refusal;
 pub use site_key::next_site_key_step;
 pub use size::BYTES_MAX as CONFIGURATION_BYTES_MAX;
 pub use steps::{Desired, Health, Observed, Step, next_leaver, next_step, surplus_keeper};
-pub use view::{Dismissal, View};
+pub use view::{Dismissal, Replacement, View};

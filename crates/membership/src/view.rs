@@ -1,7 +1,7 @@
 //! A [`View`] is all that one node knows of the cluster: its own `cluster.toml`, which may be of
 //! any age, and its [`Directory`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use config::{Cluster, KeyId, Node, Role};
@@ -20,7 +20,14 @@ pub struct View {
     committed: Option<Arc<Cluster>>,
     /// By name, the keepers that have called with a later generation than the committed one.
     successors: BTreeMap<String, Successor>,
+    /// Only a keeper's has [uncommitted replacements](Self::uncommitted_replacements).
+    is_a_keepers: bool,
+    /// Those of which acceptors have said that a commit has abandoned them.
+    cancelled: BTreeSet<Replacement>,
 }
+
+/// A keeper's name, and the generation that takes its place.
+pub type Replacement = (String, u32);
 
 #[derive(Clone, Copy)]
 struct Successor {
@@ -53,7 +60,19 @@ impl View {
             life: None,
             committed: None,
             successors: BTreeMap::new(),
+            is_a_keepers: false,
+            cancelled: BTreeSet::new(),
         }
+    }
+
+    pub fn of_role(self, role: Role) -> Self {
+        Self { is_a_keepers: role == Role::Keeper, ..self }
+    }
+
+    pub fn with_cancelled(&self, replacement: Replacement) -> Self {
+        let mut view = self.clone();
+        view.cancelled.insert(replacement);
+        view
     }
 
     pub fn with_file(&self, file: Cluster) -> Self {
@@ -147,9 +166,37 @@ impl View {
         }
     }
 
+    /// Like [`Self::check_keeper`], for the other end of a connection. A keeper takes another's word
+    /// for what is committed, so it does not wait for a commit to shut out one that was taken for dead.
+    pub fn check_peer_keeper(&self, name: &str, found: u32) -> Result<(), Dismissal> {
+        self.check_keeper(name, found)?;
+        match self.uncommitted_replacements().find(|it| it.0 == name && found < it.1) {
+            Some((name, current)) => Err(Dismissal::Replaced { name, found, current }),
+            None => Ok(()),
+        }
+    }
+
+    /// What `replace --old-is-dead` has written into a keeper's file, of whatever version, and is not
+    /// known to be committed or cancelled. An acceptor has none: it could not ask about them.
+    pub fn uncommitted_replacements(&self) -> impl Iterator<Item = Replacement> {
+        let is_open = |node: &&Node| {
+            self.is_a_keepers
+                && node.former_generation.is_some()
+                && (self.directory.configuration())
+                    .is_none_or(|it| it.next_generation(&node.name) <= node.generation)
+                && !self.is_abandoned(&node.name, node.generation)
+        };
+        let open = self.file.keepers().filter(is_open).map(|it| (it.name.clone(), it.generation));
+        open.filter(|it| !self.cancelled.contains(it))
+    }
+
+    /// Whether a commit has given up this generation, as after `replace --cancel`.
+    pub fn is_abandoned(&self, name: &str, generation: u32) -> bool {
+        self.committed().is_some_and(|it| it.has_abandoned(name, generation))
+    }
+
     /// The generation below which a keeper of this name is dismissed. A replacement that is only in
-    /// the file may have been cancelled since, and only the keeper that was kept could tell us so.
-    /// Here as at every other node, it takes effect by a call or by a commit.
+    /// the file may have been cancelled since, so it counts here only after a call or a commit.
     pub fn keeper_generation(&self, name: &str) -> Option<u32> {
         let is_file_ahead = Some(self.file.version) > self.directory.version();
         let listings = self.committed.iter().chain(is_file_ahead.then_some(&self.file));
@@ -201,10 +248,6 @@ impl View {
         let Successor { generation, of } = *self.successors.get(name)?;
         let stands = of.is_none() || of == self.committed_generation(name);
         (stands && !self.is_abandoned(name, generation)).then_some(generation)
-    }
-
-    fn is_abandoned(&self, name: &str, generation: u32) -> bool {
-        self.committed().is_some_and(|it| it.has_abandoned(name, generation))
     }
 
     fn listed(&self, role: Role) -> impl Iterator<Item = Member> {

@@ -70,7 +70,7 @@ impl CertIdentity {
         match &self.bearer {
             Bearer::Client { .. } => Err(self.bearer.may_not("act as a node")),
             Bearer::Node { role: Role::Acceptor, .. } => Ok(()),
-            Bearer::Node { name, generation, .. } => Ok(view.check_keeper(name, *generation)?),
+            Bearer::Node { name, generation, .. } => Ok(view.check_peer_keeper(name, *generation)?),
         }
     }
 

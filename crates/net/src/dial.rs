@@ -86,6 +86,16 @@ impl Identity {
         let asking = ask(self.keyring.now().dialing.clone(), cluster, node, Purpose::Status);
         metered(self.allowance_of(node.role, node.member().id), asking).await
     }
+
+    /// A single question, whose answer must come within the time of a handshake.
+    pub(crate) async fn ask_acceptor(&self, acceptor: &Member, purpose: Purpose) -> Result<Value> {
+        let (tls, view) = (self.keyring.now().dialing.clone(), self.view());
+        let peer = Peer::new(Role::Acceptor, acceptor.clone()).locate(&view);
+        let allowance = self.allowance_of(Role::Acceptor, peer.id);
+        let calling = async move { Ok(call(tls, &view, Role::Acceptor, &peer, purpose).await?.1) };
+        let calling = self.calling_place().run(metered(allowance, calling));
+        timeout(HANDSHAKE_TIMEOUT, calling).await.unwrap_or(Err(Error::Silent))
+    }
 }
 
 async fn redial<In: Message>(

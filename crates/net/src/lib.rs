@@ -15,6 +15,7 @@
 mod allowance;
 mod backlog;
 mod backoff;
+mod cancellations;
 mod cert_identity;
 mod delay;
 mod dial;

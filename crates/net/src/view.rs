@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use config::{Cluster, Role};
-use membership::{Directory, View};
+use membership::{Directory, Replacement, View};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -32,9 +32,10 @@ pub(crate) struct SharedView {
 
 /// What the node called `name` knew when it last ran. A damaged directory counts as none.
 pub fn load_view(file: &Cluster, name: &str) -> View {
-    let view = View::new(file.clone()).with_life(lives::noted(file, name));
+    let role = role_of(file, name);
+    let view = View::new(file.clone()).of_role(role).with_life(lives::noted(file, name));
     let bytes = fs::read(directory_path(file, name)).ok();
-    let stored = bytes.and_then(|it| intact_directory(file, role_of(file, name), &it));
+    let stored = bytes.and_then(|it| intact_directory(file, role, &it));
     stored.and_then(|it| view.merged(&it)).unwrap_or(view)
 }
 
@@ -100,6 +101,11 @@ impl SharedView {
         self.sender.send_if_modified(|view| {
             view.with_caller(name, generation).map(|new| *view = new.into()).is_some()
         });
+    }
+
+    /// See [`crate::cancellations`].
+    pub fn note_cancelled(&self, replacement: Replacement) {
+        self.sender.send_modify(|view| *view = view.with_cancelled(replacement).into());
     }
 
     /// Returns once the view fails `check`.

@@ -134,6 +134,10 @@ impl Server {
         let (answer, caller) = match purpose {
             Ok(Purpose::Status) => (self.status(&view, &cert), None),
             Ok(Purpose::Request(request)) => (self.request(cert, request).await, None),
+            Ok(Purpose::Cancellations(asked)) => {
+                let each = asked.iter().map(|(name, it)| view.is_abandoned(name, *it));
+                (cert.keeper(&view, "ask about replacements").map(|_| each.collect()), None)
+            }
             // The answer tells it why no link follows.
             Ok(Purpose::Link(part)) if lives::check(&view, part.life).is_err() => {
                 (cert.keeper(&view, "send messages").map(|_| life), None)

@@ -85,6 +85,57 @@ async fn a_keeper_that_has_called_shuts_nobody_out_once_a_commit_has_abandoned_i
     assert_eq!(acceptor.view().check_keeper("keeper-a2", 0), Ok(()));
 }
 
+fn take_keeper_for_dead(text: &str) -> String {
+    replace_keeper(text).replace("generation = 1", "generation = 1\nformer_generation = 0")
+}
+
+fn cancel_that(text: &str) -> String {
+    text.to_owned() + "\n[revocations]\n\"keeper-a2/1\" = { below_series = 1 }\n"
+}
+
+#[tokio::test]
+async fn a_keeper_shuts_out_one_that_its_file_takes_for_dead_until_that_is_cancelled() {
+    let fixture = Fixture::new();
+    let keeper = fixture.copy(|text| take_keeper_for_dead(&text));
+    let identity = keeper.identity("keeper-a1");
+    let _echo = Fixture::echo_as(&identity).await;
+    // The file need not be the latest.
+    for known in [Directory::default(), committed(&fixture, |text| text.to_owned() + "# later\n")] {
+        identity.learn(&known);
+        let answer = raw::call(&fixture, "keeper-a2", "keeper-a1", LINK).await;
+        assert!(answer.unwrap_err().contains("replaced"));
+    }
+
+    let identity = keeper.identity("keeper-b1");
+    let _echo = Fixture::echo_as(&identity).await;
+    identity.learn(&committed(&fixture, cancel_that));
+    fixture.connect("keeper-a2", "keeper-b1").await;
+}
+
+#[tokio::test]
+async fn only_three_acceptors_convince_a_keeper_of_a_cancellation() {
+    let fixture = Fixture::new();
+    let machine = fixture.copy(|text| take_keeper_for_dead(&text));
+    let (keeper, mut acceptors) = (machine.identity("keeper-a1"), Vec::new());
+    for number in 1..=7 {
+        let acceptor = fixture.identity(&format!("acceptor-{number}"));
+        acceptors.push((Fixture::echo_as(&acceptor).await, acceptor));
+    }
+    let is_convinced_within = async |patience| {
+        let mut views = keeper.views();
+        let convinced = views.wait_for(|view| view.check_peer_keeper("keeper-a2", 0).is_ok());
+        tokio::select! {
+            never = keeper.follow_cancellations() => match never {},
+            outcome = tokio::time::timeout(patience, convinced) => outcome.is_ok(),
+        }
+    };
+    let cancellation = committed(&fixture, cancel_that).public();
+    acceptors[..2].iter().for_each(|(_, it)| it.learn(&cancellation));
+    assert!(!is_convinced_within(Duration::from_millis(1500)).await);
+    acceptors[6].1.learn(&cancellation);
+    assert!(is_convinced_within(Duration::from_secs(20)).await);
+}
+
 #[tokio::test]
 async fn only_the_refusals_of_a_quorum_of_acceptors_dismiss_a_keeper() {
     let fixture = Fixture::new();

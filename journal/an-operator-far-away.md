@@ -11,3 +11,6 @@
 **Test.** `AcceptorsAreDeclaredLostFromFarAway` fails without the fix. Its relays delay two round trips by 600 ms each, since a relay cannot delay TCP's own.
 
 **Cost.** A node that is slow at each step can hold up `status` for 3 s, not 1. From a round trip of about a second on, every node still seems down.
+
+**The lease can lapse, and the command still succeeds.** From a round trip of about 450 ms on, a renewal takes longer than the lease's 3 s. Recovery needs the declaration only for the moment in which it
+judges the slot, and the next renewal gives it that. With relays of 750 and 950 ms, the command succeeded in 16 runs of 16, in eight of them after three or four lapses.

@@ -5,20 +5,37 @@ For the acceptors `status` blamed a `slow link`. For the keepers it said `Waitin
 
 **Who found it.** A tester of the core. The new test then showed that two keepers whose stores were closed were counted as spares.
 
-**Cause.** Nodes watch only free bytes, so none was low on space. The next new file failed with ENOSPC. An acceptor then closes the shard, and a keeper its store, and each keeps trying to open it again.
+**Cause.** Nodes watched only free bytes, so none was low on space. The next new file failed with ENOSPC. An acceptor then closes the shard, and a keeper its store, and each keeps trying to open it again.
 
 - An acceptor answers no pings for a closed shard, which a keeper takes for a slow link.
 - A keeper with no store reports a blank status. `status` took its empty membership for the shard's, and saw nothing in it against being a spare.
 
-**Fix, of `status` only.** A blank status gives no membership, and is no spare. If the shard cannot serve without nodes that answer but do not have it open, the last line names them and points to their disks.
+**The first fix, of `status` only.** A blank status gives no membership, and is no spare. If the shard cannot serve without nodes that answer but do not have it open, the last line names them and points to their disks.
 The keepers' lines then leave out their own guess at the cause. Their logs and monitor ports may still give it.
 
 **Test.** `TestStatusNamesTheNodesThatHaveNoFreeInodes` fails for both roles without the fix. It does not check the count of spares.
 
-## What is still open
+## The reads
 
-Reads stop. `TestReadsGoOnWithNoFreeInodes` shows it for acceptors, and is expected to fail. Both tests are skipped, and say so, without the right to mount.
-By reading, a user's disk quota, which `statvfs` does not show, goes the same way.
+**Fix** (`segments/inodes.rs`). A disk without inodes is now a full disk like any other.
 
-No fix was tried. Counting free inodes as space would refuse puts in time while the nodes use them up themselves. It would not help once something else has taken the last one:
-a node would need files set aside, as it has a ballast of bytes, and a keeper's index makes its own files.
+- Wherever a node looks at its free space, it takes the lesser of the free bytes and what the free inodes are worth. The last 128 are worth nothing, and 256 more are worth the reserve.
+  So puts are refused in time, `status` says `low on space`, and an index, which makes its own files, waits for room. A file system that reports no inodes at all, such as btrfs, is judged by its bytes.
+- Each node keeps 64 empty files in `data/NAME/inodes/`. If the disk refuses a new file in a log's folder, one of them is renamed into its place. Deleting one would not do: whatever took the others would take that inode too.
+  They are made again once half of the reserve is free.
+
+**Tests.** `TestReadsGoOnWithNoFreeInodes`, and `TestWithNoFreeInodesPutsAreRefusedAndRestartsStopNoRead` for both roles. They are skipped, and say so, without the right to mount.
+The mutants are `inodes-uncounted` and `give-any-file`.
+
+Shards no longer close under the puts of `TestStatusNamesTheNodesThatHaveNoFreeInodes`. It now takes the empty files away and restarts the nodes, and demands the same of `status` as before.
+
+**Cost.** 65 inodes on each node. With under 384 free inodes, or more where cleaning is owed room, puts are refused although the next few might have needed no file. No format or message changed.
+
+## What is left
+
+The limits of [a disk that something else has filled](reads-on-disks-that-others-filled.md#what-is-still-open) hold here too, since those last writes are charged to the ballast. The rest is by reading:
+
+- Each restart takes about two of the 64 files for each shard. Once they are spent, a restarted node cannot open its shard until there are inodes.
+- Nor can a keeper whose index was making a new tree at the moment when the last inode went, as with the last byte.
+- A user's disk quota, which `statvfs` does not show, is not counted.
+- A file system that reports inodes in use and none free, although it has no limit, would count as full.

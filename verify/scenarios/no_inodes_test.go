@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
 	"blindlog/verify/cluster"
 	"blindlog/verify/load"
 	"blindlog/verify/trial"
@@ -27,13 +29,57 @@ func TestReadsGoOnWithNoFreeInodes(t *testing.T) {
 	})
 }
 
+// The inodes go under load, and stay away through a failover and a restart of their nodes.
+func TestWithNoFreeInodesPutsAreRefusedAndRestartsStopNoRead(t *testing.T) {
+	for role := range tooMany {
+		t.Run(role, func(t *testing.T) {
+			t.Parallel()
+			disks := mountSmallDisks(t, 3)
+			run(t, trial.Options{Sharing: "ssms", Tuning: littleSpace, Load: load.Light}, func(t *trial.Trial) {
+				victims := tooMany[role](t)
+				moveTo(t, disks, victims)
+				leader := t.Leader()
+				stop := hogInodes(t, victims)
+				defer stop()
+				t.Insist(func(ctx context.Context) error {
+					if _, err := t.ClientOf(leader).Put(ctx, ballastPrefix, ""); !errors.Is(err, rpctypes.ErrNoSpace) {
+						return errors.Join(errors.New("puts are not refused for space"), err)
+					}
+					return nil
+				})
+				for _, restarted := range []cluster.Nodes{{leader}, victims} {
+					t.Inflict(trial.Kill, restarted)
+					t.Revive(restarted)
+					readAtEveryKeeper(t)
+				}
+				stop()
+				for _, node := range victims {
+					t.Must(syscall.Mount("small", node.Data(), "tmpfs", syscall.MS_REMOUNT, "nr_inodes=2000"))
+				}
+				t.Put(leader, ballastPrefix, "")
+			})
+		})
+	}
+}
+
+// The nodes have spent the files that they had set aside, and cannot open their shard after a restart.
 func TestStatusNamesTheNodesThatHaveNoFreeInodes(t *testing.T) {
 	for role := range tooMany {
 		t.Run(role, func(t *testing.T) {
 			t.Parallel()
 			withoutInodes(t, role, func(t *trial.Trial, victims cluster.Nodes) {
+				for _, node := range victims {
+					// These are not freed, or the node might get them back.
+					t.Must(os.Rename(filepath.Join(node.Data(), "inodes"), filepath.Join(node.Data(), "spent")))
+				}
+				var restarted time.Time
 				t.Eventually(func() error {
-					_ = putLarge(t) // A keeper that has yet to need a file still serves.
+					// A start may delete a file, and so find one inode.
+					if time.Since(restarted) > 6*time.Second {
+						t.Inflict(trial.Kill, victims)
+						t.Revive(victims)
+						restarted = time.Now()
+					}
 					said, _ := t.Command("status")
 					_, awaited, _ := strings.Cut(said, "Waiting for")
 					isNamed := func(n *cluster.Node) bool { return strings.Contains(awaited, n.Name) }
@@ -47,7 +93,7 @@ func TestStatusNamesTheNodesThatHaveNoFreeInodes(t *testing.T) {
 	}
 }
 
-// withoutInodes puts records until one fails because too many nodes of a role cannot begin a file.
+// withoutInodes puts records until one fails because too many nodes of a role have no free inodes.
 // It skips the test without the right to mount.
 func withoutInodes(t *testing.T, role string, check func(*trial.Trial, cluster.Nodes)) {
 	disks := mountSmallDisks(t, 3)
@@ -56,27 +102,7 @@ func withoutInodes(t *testing.T, role string, check func(*trial.Trial, cluster.N
 		victims := tooMany[role](t)
 		moveTo(t, disks, victims)
 		t.Load.Stop()
-		for _, node := range victims {
-			t.Must(syscall.Mount("small", node.Data(), "tmpfs", syscall.MS_REMOUNT, "nr_inodes=300"))
-		}
-		files := 0
-		takeInodes := func() {
-			for _, node := range victims {
-				for files++; os.WriteFile(filepath.Join(node.Data(), fmt.Sprint("hog", files)), nil, 0o600) == nil; {
-					files++
-				}
-			}
-		}
-		takeInodes()
-		ctx, stop := context.WithCancel(context.Background())
-		stopped := make(chan struct{})
-		defer func() { stop(); <-stopped }()
-		go func() {
-			defer close(stopped)
-			for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
-				takeInodes()
-			}
-		}()
+		defer hogInodes(t, victims)()
 		var err error
 		for number := 0; err == nil && number < 40; number++ {
 			err = putLarge(t)
@@ -85,6 +111,31 @@ func withoutInodes(t *testing.T, role string, check func(*trial.Trial, cluster.N
 		check(t, victims)
 		t.Abandon()
 	})
+}
+
+// hogInodes takes every free inode of each node's disk, and whatever is freed, until it is stopped.
+func hogInodes(t *trial.Trial, nodes cluster.Nodes) (stop func()) {
+	for _, node := range nodes {
+		t.Must(syscall.Mount("small", node.Data(), "tmpfs", syscall.MS_REMOUNT, "nr_inodes=300"))
+	}
+	files := 0
+	takeInodes := func() {
+		for _, node := range nodes {
+			for files++; os.WriteFile(filepath.Join(node.Data(), fmt.Sprint("hog", files)), nil, 0o600) == nil; {
+				files++
+			}
+		}
+	}
+	takeInodes()
+	ctx, cancel := context.WithCancel(context.Background())
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+			takeInodes()
+		}
+	}()
+	return func() { cancel(); <-stopped }
 }
 
 // putLarge asks every keeper, since one whose store is closed passes nothing on.

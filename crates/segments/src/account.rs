@@ -36,6 +36,11 @@ impl Account {
         &self.ballast
     }
 
+    /// Of the file system that `folder` is on. A lack of inodes counts as a lack of bytes.
+    pub fn free_bytes(&self, folder: &Path) -> io::Result<u64> {
+        Ok(self.ballast.inodes.free_bytes(&rustix::fs::statvfs(folder)?))
+    }
+
     /// Replaces the claim of one log, and returns the total.
     pub fn post(&self, log: impl Into<u64>, claim: Claim) -> Claim {
         self.claims.lock().insert(log.into(), claim);
@@ -49,10 +54,4 @@ impl Account {
             opened_bytes: sum.opened_bytes + claim.opened_bytes,
         })
     }
-}
-
-/// Of the file system that `folder` is on.
-pub fn free_bytes(folder: &Path) -> io::Result<u64> {
-    let space = rustix::fs::statvfs(folder)?;
-    Ok(space.f_bavail.saturating_mul(space.f_frsize))
 }

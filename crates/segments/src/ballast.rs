@@ -15,6 +15,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 use rustix::fs::FallocateFlags;
 
+use crate::inodes::Inodes;
+
 pub const BALLAST_FILE: &str = "ballast";
 
 /// Twice the largest record, or the slots of a hundred leaders.
@@ -30,6 +32,7 @@ pub struct Ballast {
     reserve_bytes: u64,
     wanted_bytes: AtomicU64,
     held_bytes: AtomicU64,
+    pub(crate) inodes: Inodes,
 }
 
 impl Ballast {
@@ -41,6 +44,7 @@ impl Ballast {
             wanted_bytes: BYTES_MAX.min(reserve_bytes / RESERVE_DIVISOR).into(),
             held_bytes: path.metadata().map_or(0, |it| it.blocks() * 512).into(),
             path: path.into(),
+            inodes: Inodes::new(folder, reserve_bytes),
         }
     }
 
@@ -62,8 +66,12 @@ impl Ballast {
 
     /// Takes its room again, once half of the reserve is free.
     pub fn refill(&self, free_bytes: u64) {
+        if free_bytes < self.reserve_bytes / 2 {
+            return;
+        }
+        self.inodes.refill();
         let wanted_bytes = self.wanted_bytes.load(Relaxed);
-        if self.bytes() >= wanted_bytes || free_bytes < self.reserve_bytes / 2 {
+        if self.bytes() >= wanted_bytes {
             return;
         }
         let Some(path) = self.path.try_lock() else { return };

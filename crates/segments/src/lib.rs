@@ -47,6 +47,7 @@ mod carve;
 mod catalog;
 mod disk;
 mod frame;
+mod inodes;
 mod log;
 mod name;
 mod reader;
@@ -61,7 +62,7 @@ mod writer;
 use std::io;
 use std::ops::Range;
 
-pub use account::{Account, Claim, free_bytes};
+pub use account::{Account, Claim};
 pub use ballast::{BALLAST_FILE, Ballast};
 pub use bookmark::{Bookmark, Unscrubbed};
 pub use carve::{Piece, PieceKind, carve};

@@ -50,6 +50,7 @@ impl Folder {
             io::ErrorKind::ResourceBusy => Error::Locked,
             _ => error.into(),
         })?;
+        let disk = disk.with_account(options.account.clone());
         let index = LsmIndex::new(path.join("index"), &options)?;
         Ok(Self::new(Arc::new(disk), Arc::new(index), options))
     }

@@ -82,7 +82,7 @@ impl Space {
 
 /// How much the disk under `folder` has for shards that join those of `account`.
 pub fn room_to_join_bytes(folder: &Path, tuning: &Tuning, account: &Account) -> io::Result<u64> {
-    let (quota, free) = (tuning.quota_bytes.unwrap_or(u64::MAX), segments::free_bytes(folder)?);
+    let (quota, free) = (tuning.quota_bytes.unwrap_or(u64::MAX), account.free_bytes(folder)?);
     Ok(ample_bytes(tuning.reserve_bytes, quota, tuning.segment_bytes, free, account.total()))
 }
 

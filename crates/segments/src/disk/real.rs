@@ -19,7 +19,7 @@ use super::huge_page::HugePage;
 use super::spares::{Spares, is_spare};
 use super::{Disk, File, WriteBuffer};
 use crate::frame::Blocks;
-use crate::without_salt;
+use crate::{Account, without_salt};
 
 const BLOCK_BYTES: usize = 4096;
 
@@ -29,6 +29,7 @@ pub struct RealDisk {
     folder: fs::File,
     /// `None` if the disk is read-only.
     spares: Option<Spares>,
+    account: Account,
 }
 
 struct RealFile {
@@ -57,7 +58,12 @@ impl RealDisk {
     pub fn open_read_only(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = path.as_ref();
         let folder = wait_for(|| fs::File::open(path)).map_err(|error| naming(path, error))?;
-        Ok(Self { path: path.into(), folder, spares: None })
+        Ok(Self { path: path.into(), folder, spares: None, account: Account::default() })
+    }
+
+    /// From now on it counts free inodes as the node of `account` does, and draws on those it holds.
+    pub fn with_account(self, account: Account) -> Self {
+        Self { account, ..self }
     }
 
     fn path_to_change(&self, name: &str) -> io::Result<PathBuf> {
@@ -84,8 +90,7 @@ impl Disk for RealDisk {
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        let space = rustix::fs::fstatvfs(&self.folder)?;
-        Ok(space.f_bavail.saturating_mul(space.f_frsize))
+        Ok(self.account.ballast().inodes.free_bytes(&rustix::fs::fstatvfs(&self.folder)?))
     }
 
     fn cached_files_max(&self) -> usize {
@@ -117,7 +122,11 @@ impl Disk for RealDisk {
         let path = self.path_to_change(name)?;
         let mut options = fs::OpenOptions::new();
         options.read(true).write(true).create(true).mode(0o600);
-        let cached = open_shared(&path, &options)?;
+        let cached = open_shared(&path, &options).or_else(|error| {
+            let is_given =
+                error.kind() == ErrorKind::StorageFull && self.account.ballast().inodes.give(&path);
+            if is_given { open_shared(&path, &options) } else { Err(error) }
+        })?;
         let file = RealFile { cached, direct: open_direct(&path)? };
         let length = file.length()?;
         if length > 0 {

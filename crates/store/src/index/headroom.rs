@@ -45,7 +45,7 @@ impl Headroom {
 
     /// If the disk cannot be asked, the write that follows will say why.
     pub fn free_bytes(&self) -> u64 {
-        segments::free_bytes(&self.folder).unwrap_or(u64::MAX)
+        self.account.free_bytes(&self.folder).unwrap_or(u64::MAX)
     }
 
     /// Returns false if it was stopped first.

@@ -11,7 +11,7 @@ A late `created` with no request behind it is harmless, since the package cancel
 
 At first that held only for a watch that had waited over 100 ms. A tester of the fix paused the keeper, or held up the link, so that both requests came together with no wait that the keeper saw.
 
-**Cost.** A Python program that asks for several watches at once on one call gets that error. With `grpc-python-asyncio` it does only if one of them takes over 100 ms.
+**Cost.** A Python program that asks for several watches at once on one call gets that error. At first `grpc-python-asyncio` [was spared](a-cancelled-asyncio-task.md).
 
 **Tests.** `TestAPythonWatchThatWasGivenUpIsNotTakenForTheNext` and `TestAPythonWatchThatWasGivenUpUnseenIsNotTakenForTheNext`.
 
@@ -19,7 +19,7 @@ At first that held only for a watch that had waited over 100 ms. A tester of the
 
 The keeper could still answer before the second request had reached it: `created` was then on the wire, or that request was. The tester showed it with a link that stalled for 3 s.
 
-**Fix.** For `grpc-python` without asyncio, an HTTP/2 ping goes just ahead of each `created`, and the watch begins only once it is answered (`etcd-api/src/receipt.rs`).
+**Fix.** For `grpc-python`, an HTTP/2 ping goes just ahead of each `created`, and the watch begins only once it is answered (`etcd-api/src/receipt.rs`).
 A request for another watch that arrived ahead of that answer was sent before the client had `created`, so the call ends with UNAVAILABLE, before any event. A request behind the answer is served, even if both came in one packet.
 
 **Cost.** Such a watch's first event comes a round trip later. Its `created` may wait for a ping that is already out.

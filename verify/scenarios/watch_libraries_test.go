@@ -3,6 +3,7 @@
 package scenarios
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"io"
@@ -27,7 +28,9 @@ import (
 
 const (
 	pythonAgent = "grpc-python/1.76.0 grpc-c/51.0.0 (linux; chttp2)"
+	asyncAgent  = "grpc-python-asyncio/1.76.0 grpc-c/51.0.0 (linux; chttp2)"
 	javaAgent   = "grpc-java-netty/1.70.0"
+	nodeAgent   = "grpc-node-js/1.13.4"
 )
 
 // callAs opens a Watch call on a connection of its own, with a library's user agent.
@@ -172,6 +175,21 @@ func TestAPythonWatchThatWasGivenUpOnASlowLinkIsNotTakenForTheNext(t *testing.T)
 	giveUpAndWatchAnother(t, c, call)
 }
 
+// aetcd gives up on a watch whenever its task is cancelled, and asks for the next one at once.
+func TestAnAsyncioWatchThatWasCancelledIsNotTakenForTheNext(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	identity, err := c.TLS("client")
+	must(t, err)
+	call := callAs(t, asyncAgent, identity, c.Keepers()[0], grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		return &distantConn{Conn: conn, delay: 500 * time.Millisecond}, err
+	}))
+	_, err = createWatch(call, prefixWatch("patient/0/"))
+	must(t, err)
+	giveUpAndWatchAnother(t, c, call)
+}
+
 // The link is quick, but the thread that takes the responses is in a callback for longer than the timeout.
 func TestAPythonWatchThatWasGivenUpDuringACallbackIsNotTakenForTheNext(t *testing.T) {
 	t.Parallel()
@@ -273,6 +291,28 @@ func TestAJavaWatchThatIsResumedAfterCreatedSkipsNothing(t *testing.T) {
 	for _, watch.StartRevision = range []int64{0, last.Header.Revision + 5} {
 		if told, err := createWatch(call, watch); err != nil || told.Header.Revision != last.Header.Revision {
 			t.Errorf("a watch from %d, which has no backlog, was told %v, %v", watch.StartRevision, told, err)
+		}
+	}
+}
+
+// Python's etcd3aio and Node's etcd3 resume after the revision in `created`. The call may end right after it.
+func TestAWatchThatIsResumedOnePastCreatedSkipsNothing(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	client := connect(t, c, c.Keepers()[0])
+	identity, err := c.TLS("client")
+	must(t, err)
+	first, err := client.Put(patiently(t), "drug", "stop")
+	must(t, err)
+	last, err := client.Put(patiently(t), "drug", "later")
+	must(t, err)
+	for _, agent := range []string{asyncAgent, nodeAgent} {
+		for _, start := range []int64{0, first.Header.Revision, last.Header.Revision + 5} {
+			created, err := createWatch(callAs(t, agent, identity, c.Keepers()[0]), &pb.WatchCreateRequest{Key: []byte("drug"), StartRevision: start})
+			must(t, err)
+			if resumed := created.Header.Revision + 1; resumed != cmp.Or(start, last.Header.Revision+1) {
+				t.Errorf("%s would resume a watch from %d at %d", agent, start, resumed)
+			}
 		}
 	}
 }

@@ -1,7 +1,5 @@
-//! Two stock clients would miss events in silence if they were answered just as etcd answers, and
+//! Some stock clients would miss events in silence if they were answered just as etcd answers, and
 //! one would leave calls behind.
-
-use std::time::Duration;
 
 use etcd_proto::{WatchCreateRequest, WatchResponse};
 use http::HeaderMap;
@@ -12,15 +10,12 @@ use tonic::Status;
 use super::{PERMISSION_DENIED, SHARD_IS_STUCK, TOO_MANY};
 use crate::errors;
 
-/// No client gives up on a watch sooner. Those that ask for several at once may do so at any time.
-const TIMEOUT_MIN: Duration = Duration::from_millis(100);
-
 /// The language of a call's gRPC library.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Library {
     Python,
-    AsyncPython,
     Java,
+    Node,
     Other,
 }
 
@@ -28,9 +23,9 @@ impl Library {
     pub fn of(headers: &HeaderMap) -> Self {
         let agent = headers.get(USER_AGENT).and_then(|agent| agent.to_str().ok());
         match agent.unwrap_or_default() {
-            agent if agent.contains("grpc-python-asyncio") => Self::AsyncPython,
             agent if agent.contains("grpc-python") => Self::Python,
             agent if agent.contains("grpc-java") => Self::Java,
+            agent if agent.contains("grpc-node") => Self::Node,
             _ => Self::Other,
         }
     }
@@ -38,7 +33,7 @@ impl Library {
     /// An error if the call must end instead. Python's etcd3 ignores a cancellation that has no
     /// `compact_revision`, and would wait on that watch for ever.
     pub fn check_last(self, last: &WatchResponse) -> Result<(), Status> {
-        if !matches!(self, Self::Python | Self::AsyncPython) {
+        if self != Self::Python {
             return Ok(());
         }
         match &last.cancel_reason[..] {
@@ -50,19 +45,9 @@ impl Library {
         }
     }
 
-    /// Whether it may have given up on a watch that has `waited` to be created. Python's etcd3 does so
-    /// after its timeout, and then takes the late `created` for that of the next watch it asks for.
-    pub fn may_have_given_up(self, waited: Duration) -> bool {
-        match self {
-            // The wait may have been on the link, or while this process was paused.
-            Self::Python => true,
-            Self::AsyncPython => waited > TIMEOUT_MIN,
-            Self::Java | Self::Other => false,
-        }
-    }
-
-    /// Whether it may also give up while `created`, or its next request, is on the link.
-    pub fn needs_receipt(self) -> bool {
+    /// Whether it may give up on a watch, and take the late `created` for that of the next one it asks
+    /// for. Python's etcd3 does so after its timeout, and aetcd whenever a task is cancelled.
+    pub fn may_give_up(self) -> bool {
         self == Self::Python
     }
 
@@ -81,10 +66,11 @@ impl Library {
     }
 
     /// For the header of `created`. jetcd resumes from there, even if the call ends before it has
-    /// had the events since its start revision.
+    /// had the events since its start revision. Python's etcd3aio and Node's etcd3 resume after it.
     pub fn created_at(self, watch: &WatchCreateRequest, present: i64) -> i64 {
         match self {
             Self::Java if watch.start_revision > 0 => present.min(watch.start_revision),
+            Self::Python | Self::Node if watch.start_revision > 0 => watch.start_revision - 1,
             _ => present,
         }
     }

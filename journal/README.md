@@ -205,11 +205,13 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - H3, [a-watch-on-a-stuck-shard](a-watch-on-a-stuck-shard.md): it kept a stock client from watching any other shard. Fixed.
 - W1, [a-python-watch-that-was-dead](a-python-watch-that-was-dead.md): it was refused or cancelled, and its client heard nothing. Fixed.
 - W1, [jetcd-skipped-its-backlog](jetcd-skipped-its-backlog.md): a watch lost events in a rolling restart. Fixed.
+- W1, [resumed-one-past-created](resumed-one-past-created.md): so did those of Python's `etcd3aio` and Node's `etcd3`. Fixed.
 - H3, [a-denial-that-needed-shard-0](a-denial-that-needed-shard-0.md): one denied watch silenced a client's watches on healthy shards. Fixed.
 - W3, [a-progress-request-in-an-outage](a-progress-request-in-an-outage.md): it was never answered. Fixed.
 - [member-ids-after-a-removal](member-ids-after-a-removal.md): once a keeper had left, tools named the wrong leader. Fixed.
 - W2, [resumed-at-a-compacted-delete](resumed-at-a-compacted-delete.md): a restart ends a watch from now on as compacted. Open.
 - W1, [a-late-created-in-python](a-late-created-in-python.md): a Python watch got another patient's events. Partly open.
+- W1, [a-cancelled-asyncio-task](a-cancelled-asyncio-task.md): so did one of `aetcd`, with no fault at all. Fixed as far as that one is.
 - W2, [calls-that-jetcd-leaves-behind](calls-that-jetcd-leaves-behind.md): a Java client that had closed 512 watches got no more. Fixed.
 - W2, [watchers-that-all-come-to-one-keeper](watchers-that-all-come-to-one-keeper.md): beyond 2,974 of one name, their watches ended for good. Fixed.
 - CL13, [redeal-and-a-short-history](redeal-and-a-short-history.md): a watch at a standby was cancelled though it kept up. Fixed.
@@ -230,6 +232,8 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - A15, [a-stop-within-five-seconds](a-stop-within-five-seconds.md): a slow client kept a keeper from stopping for two minutes. Fixed.
 - OP4, [trust-withdrawn-from-silent-nodes](trust-withdrawn-from-silent-nodes.md): trust was withdrawn from nodes that were only out of reach. Fixed.
 - OP8, [a-retired-site-key-demanded](a-retired-site-key-demanded.md): an empty keeper demanded a site key that had been destroyed. Fixed.
+- L7, M2, [the-tuning-of-the-first-day](the-tuning-of-the-first-day.md): a keeper that started empty erased history that the cluster was set to keep. Fixed.
+- [five-lost-disks-and-a-leader-that-resigns](five-lost-disks-and-a-leader-that-resigns.md): the runbook gave false hope beyond the budget. The runbook is corrected.
 - OP9, [new-keepers-at-a-new-site](new-keepers-at-a-new-site.md): `fetch` and `apply` sent the operator to each other. Fixed.
 - [bundles-that-could-not-work](bundles-that-could-not-work.md): an unfit CA was taken, and a missing site key went unmentioned. Fixed.
 - [folders-of-the-same-stamp](folders-of-the-same-stamp.md): two builds had the same versions, and erased each other's folders. Fixed.

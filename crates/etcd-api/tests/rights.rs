@@ -19,7 +19,7 @@ const DENIED: &str = "permission denied";
 fn start() -> Rig {
     let mut rig = Rig::start(1, |runtime, file, name| {
         let (map, retention) = (ShardMap::load(&file).unwrap(), Retention::from(&file.tuning));
-        let host = keeper_server::start(file, name, move || Records::new(retention));
+        let host = keeper_server::start(file, name, move |_| Records::new(retention));
         let host = runtime.block_on(host).unwrap();
         runtime.spawn(etcd_api::serve(host.clone(), map, std::future::pending()));
         host

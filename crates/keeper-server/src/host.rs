@@ -54,7 +54,7 @@ struct Shared {
 pub async fn start<M: StateMachine>(
     cluster: Cluster,
     name: &str,
-    machine: impl Fn() -> M + Send + Sync + 'static,
+    machine: impl Fn(&Identity) -> M + Send + Sync + 'static,
 ) -> anyhow::Result<Host> {
     let (host, opening) = prepare(cluster, name, machine).await?;
     opening.await?;
@@ -65,7 +65,7 @@ pub async fn start<M: StateMachine>(
 pub async fn prepare<M: StateMachine>(
     cluster: Cluster,
     name: &str,
-    machine: impl Fn() -> M + Send + Sync + 'static,
+    machine: impl Fn(&Identity) -> M + Send + Sync + 'static,
 ) -> anyhow::Result<(Host, impl Future<Output = anyhow::Result<()>>)> {
     (cluster.node(name).filter(|node| node.role == Role::Keeper))
         .with_context(|| format!("{name} is not a keeper"))?;
@@ -96,8 +96,9 @@ pub async fn prepare<M: StateMachine>(
     let calls = listener
         .serve(Topic::Calls, move |from, call, back| calls::answer(&called, from, call, back));
     listener.serve_requests(move |caller, it| admin::handler::answer(told.clone(), caller, it));
-    let machine = Box::new(move || Arc::new(Configured(machine())) as Arc<dyn StateMachine>);
     let cache = store::Cache::new(identity.view().latest().tuning.cache_bytes);
+    let machine =
+        Box::new(move || Arc::new(Configured(machine(&identity))) as Arc<dyn StateMachine>);
     let factory =
         ShardFactory { host: host.clone(), listener, signing_key, cache, account, machine };
     Ok((host, open_shards(cluster, Arc::new(factory), calls)))
@@ -148,6 +149,7 @@ async fn open_shards(
             error = identity.disowned() => error.to_string(),
             error = lacks_site_key => error.to_string(),
             never = factory.keep_cache_fresh() => match never {},
+            never = factory.follow_quota() => match never {},
             Some(Ok(Err(error))) = managers.join_next() => format!("{error:#}"),
             never = announcer::keep_nodes_informed(&identity) => match never {},
             never = identity.follow_cancellations() => match never {},
@@ -316,7 +318,7 @@ impl Host {
 
     fn room_to_join_bytes(&self) -> Option<u64> {
         let (cluster, own) = (self.identity().cluster(), self.identity().node());
-        let tuning = cluster.tuning_of(cluster.node(&own.name).unwrap_or(own));
+        let tuning = self.identity().tuning();
         store::room_to_join_bytes(&cluster.data_dir(&own.name), &tuning, &self.0.account).ok()
     }
 

@@ -43,6 +43,14 @@ impl ShardFactory {
             _ = tokio::task::spawn_blocking(move || cache.expire()).await;
         }
     }
+
+    pub async fn follow_quota(&self) -> std::convert::Infallible {
+        let mut views = self.host.identity().views();
+        loop {
+            self.account.raise_quota(self.host.identity().tuning().quota_bytes);
+            views.changed().await.expect("the identity has the sender");
+        }
+    }
 }
 
 impl ShardManager {

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
-use config::{Cluster, Node, Role};
+use config::{Cluster, Node, Role, Tuning};
 use membership::{Directory, View};
 use parking_lot::Mutex;
 use paxos::MemberId;
@@ -96,6 +96,12 @@ impl Identity {
     /// See [`View::latest`].
     pub fn cluster(&self) -> Arc<Cluster> {
         self.view().latest().clone()
+    }
+
+    /// This node's, in [`Self::cluster`].
+    pub fn tuning(&self) -> Tuning {
+        let cluster = self.cluster();
+        cluster.tuning_of(cluster.node(&self.node.name).unwrap_or(&self.node))
     }
 
     /// Adds to the directory. All of `heard` must be committed, or established.

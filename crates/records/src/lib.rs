@@ -55,7 +55,7 @@ const READ_TXN_KEYS_MAX: usize = 16 << 20;
 
 /// The record store's state machine. All that bears on its answers is in the store's rows.
 pub struct Records {
-    retention: Retention,
+    retention: Box<dyn Fn() -> Retention + Send + Sync>,
     pace: Pace,
     has_branches: bool,
     shard_key: Option<ShardKey>,
@@ -63,6 +63,12 @@ pub struct Records {
 
 impl Records {
     pub fn new(retention: Retention) -> Self {
+        Self::following(move || retention)
+    }
+
+    /// Asks for the retention each time that it is needed.
+    pub fn following(retention: impl Fn() -> Retention + Send + Sync + 'static) -> Self {
+        let retention = Box::new(retention);
         Self { retention, pace: Pace::default(), has_branches: true, shard_key: None }
     }
 
@@ -99,7 +105,7 @@ impl Records {
         if self.has_branches {
             request.check_branches(tx)?;
         }
-        let mut writing = Writing::begin(tx, response_bytes, self.retention.age)?;
+        let mut writing = Writing::begin(tx, response_bytes, (self.retention)().age)?;
         writing.put_keys = is_unmarked.as_ref().map(|_| Default::default());
         let reply = match &request {
             Request::Range(range) => rejection::accept_encoded(&writing.range(range)?),
@@ -160,9 +166,10 @@ impl StateMachine for Records {
     }
 
     fn housekeep(&self, tx: &mut Transaction) -> Result<(), store::Error> {
-        let date_seconds = clock::Clock::tick(tx, self.retention.age)?;
-        let piece = self.pace.next_piece(self.history_bytes(tx)?, self.retention);
-        piece.map_or(Ok(()), |piece| sweep::sweep(tx, self.retention, date_seconds, piece))
+        let retention = (self.retention)();
+        let date_seconds = clock::Clock::tick(tx, retention.age)?;
+        let piece = self.pace.next_piece(self.history_bytes(tx)?, retention);
+        piece.map_or(Ok(()), |piece| sweep::sweep(tx, retention, date_seconds, piece))
     }
 
     fn history_bytes(&self, tx: &Transaction) -> Result<u64, store::Error> {

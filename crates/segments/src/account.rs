@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
@@ -14,6 +15,7 @@ use crate::Ballast;
 pub struct Account {
     claims: Arc<Mutex<BTreeMap<u64, Claim>>>,
     ballast: Arc<Ballast>,
+    largest_quota_bytes: Arc<AtomicU64>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -29,7 +31,7 @@ pub struct Claim {
 impl Account {
     /// For the node whose folder this is. The default has no ballast.
     pub fn with_ballast(folder: &Path, reserve_bytes: u64) -> Self {
-        Self { claims: Arc::default(), ballast: Ballast::find(folder, reserve_bytes).into() }
+        Self { ballast: Ballast::find(folder, reserve_bytes).into(), ..Self::default() }
     }
 
     pub fn ballast(&self) -> &Ballast {
@@ -39,6 +41,18 @@ impl Account {
     /// Of the file system that `folder` is on. A lack of inodes counts as a lack of bytes.
     pub fn free_bytes(&self, folder: &Path) -> io::Result<u64> {
         Ok(self.ballast.inodes.free_bytes(&rustix::fs::statvfs(folder)?))
+    }
+
+    /// A node that started empty may have had its quota from an old file, so a larger one counts at
+    /// once. A smaller one waits for a restart, when [`Claim::opened_bytes`] leaves room to delete.
+    pub fn raise_quota(&self, quota_bytes: Option<u64>) {
+        self.largest_quota_bytes.fetch_max(quota_bytes.unwrap_or(u64::MAX), Relaxed);
+    }
+
+    /// For a log that was opened with `quota_bytes`.
+    pub fn raised_quota(&self, quota_bytes: Option<u64>) -> Option<u64> {
+        let raised = quota_bytes?.max(self.largest_quota_bytes.load(Relaxed));
+        (raised < u64::MAX).then_some(raised)
     }
 
     /// Replaces the claim of one log, and returns the total.

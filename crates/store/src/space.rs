@@ -65,7 +65,7 @@ impl Space {
     pub fn new(options: &Options, free_bytes: u64, total: Claim) -> Self {
         let Options { reserve_bytes: reserve, quota_bytes, value_file_bytes, .. } = *options;
         let Claim { used_bytes: used, owed_bytes: owed, .. } = total;
-        let quota = quota_bytes.unwrap_or(u64::MAX);
+        let quota = options.account.raised_quota(quota_bytes).unwrap_or(u64::MAX);
         Self {
             ample_bytes: ample_bytes(reserve, quota, value_file_bytes, free_bytes, total),
             last_bytes: free_bytes.saturating_sub(reserve / 16),

@@ -26,7 +26,7 @@ async fn main() -> Result<()> {
     // Keepers may hold different shards, and each shard would be a diary of its own.
     let shards = cluster.shards().len();
     ensure!(shards == 1, "the diary needs a cluster of one shard, and {config} has {shards}");
-    let host = keeper_server::start(cluster, name, || Diary).await?;
+    let host = keeper_server::start(cluster, name, |_| Diary).await?;
     let (_, keeper) = host.shards().pop_first().context("this keeper is no member of any shard")?;
     let mut requests = BufReader::new(stdin()).lines();
     loop {

@@ -116,10 +116,12 @@ async fn prepare_keeper(
     node: &Node,
     shard_key: Option<ShardKey>,
 ) -> Result<(keeper_server::Host, impl Future<Output = Result<()>>)> {
-    let retention = Retention::from(&net::load_view(&cluster, &node.name).latest().tuning_of(node));
     let has_branches = cluster.partitioning.has_branches();
-    let records = move || {
-        Records::new(retention).with_branches(has_branches).with_shard_key(shard_key.clone())
+    let records = move |identity: &net::Identity| {
+        // One keeper erases history for all, and may have started empty beside an old file.
+        let identity = identity.clone();
+        let retention = move || Retention::from(&identity.view().latest().tuning);
+        Records::following(retention).with_branches(has_branches).with_shard_key(shard_key.clone())
     };
     keeper_server::prepare(cluster, &node.name, records).await
 }

@@ -24,7 +24,7 @@ impl StateMachine for Set {
 
 fn start(shards: usize) -> Rig {
     Rig::start(shards, |runtime, file, name| {
-        runtime.block_on(keeper_server::start(file, name, || Set)).unwrap()
+        runtime.block_on(keeper_server::start(file, name, |_| Set)).unwrap()
     })
 }
 

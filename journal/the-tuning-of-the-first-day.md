@@ -1,0 +1,15 @@
+# A node that started empty ran by the tuning of its first day (L7, M2)
+
+**How it showed.** `history_age` had been raised, applied, and every node restarted. A keeper then lost its disk, and started empty as the runbook says. Once it led, it erased the older history, for all keepers and for good.
+Likewise three acceptors lost their disks one at a time, and then refused all puts under a quota that had long been lifted.
+
+**Who found it.** A tester of the operator's tools.
+
+**Cause.** A node read its tuning once, from the later of its `cluster.toml` and the configuration saved in its folder. Nodes never rewrite that file, so with an empty or restored folder the tuning was as old as the machine.
+
+**Fix.** The leader takes `history_age` and `history_bytes` from the latest configuration that it knows, each time that it uses them (`Records::following`).
+Every node follows a quota that grows (`Account::raise_quota`). One that shrinks still waits for a restart, since only a log that is being opened sets aside the room [to get back under it](a-quota-below-what-is-stored.md).
+
+**Tests.** `TestKeepersThatStartEmptyKeepTheCommittedHistory` and `TestNodesThatStartEmptyTakeTheCommittedQuota`.
+
+**Cost.** A shorter history now takes effect with `apply`, and not at the next restart. For the other knobs, a node that started empty is like one that has not been restarted since they changed.

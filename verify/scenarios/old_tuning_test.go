@@ -1,0 +1,59 @@
+// Nodes that lose their disks, and start again beside the cluster.toml of their first day.
+
+package scenarios
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+var allKeepers = []string{"keeper-1", "keeper-2", "keeper-3"}
+
+// deployAndRetune leaves the first tuning in the nodes' files.
+func deployAndRetune(t *testing.T, first, later string) *deployment {
+	d := deploy(t, deploymentOptions{tuning: first})
+	d.edit(func(text string) string { return strings.Replace(text, first, later, 1) })
+	d.must("apply")
+	for name := range d.machines {
+		d.kill(name)
+		d.start(name)
+	}
+	d.awaitHealthy()
+	return d
+}
+
+func (d *deployment) startEmpty(machines ...string) {
+	d.kill(machines...)
+	for _, name := range machines {
+		d.check(os.RemoveAll(d.folder(name, "data")))
+	}
+	d.start(machines...)
+	d.awaitHealthy()
+}
+
+func TestKeepersThatStartEmptyKeepTheCommittedHistory(t *testing.T) {
+	t.Parallel()
+	d := deployAndRetune(t, `history_age = "1s"`, `history_age = "1h"`)
+	for range 3 {
+		d.check(d.ledger(1).writeAll(d.client(d.admin), time.Minute))
+	}
+	time.Sleep(2 * time.Second)
+	d.startEmpty(allKeepers...)
+	time.Sleep(3 * time.Second) // for the sweep
+	_, err := d.client(d.admin).Get(patiently(t), "any", clientv3.WithRev(2))
+	d.check(err)
+}
+
+func TestNodesThatStartEmptyTakeTheCommittedQuota(t *testing.T) {
+	t.Parallel()
+	d := deployAndRetune(t, `quota_bytes = "100KiB"`, `quota_bytes = "1GiB"`)
+	ledger := d.ledger(400)
+	d.check(ledger.writeAll(d.client(d.admin), time.Minute))
+	d.startEmpty("keeper-2", "keeper-3", "acceptor-3", "acceptor-5")
+	d.kill("keeper-1", "acceptor-7")
+	d.check(ledger.writeAll(d.client(d.admin), time.Minute))
+}

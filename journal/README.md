@@ -222,6 +222,7 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - ST4, [long-keys-in-memory](long-keys-in-memory.md): every long key stayed in memory. Fixed.
 - CL2, [one-request-stops-all-keepers](one-request-stops-all-keepers.md): one request stopped all three keepers. Fixed.
 - LG2, [deleting-an-emptied-range](deleting-an-emptied-range.md): a delete over an emptied range unseated the leader. Fixed.
+- [a-rehearsal-that-ran-out-of-time](a-rehearsal-that-ran-out-of-time.md): on slow cores a large delete was refused each time. Fixed.
 - CL5, [lanes-for-long-reads](lanes-for-long-reads.md): four clients kept all the lanes for long reads. Fixed.
 - CL4, [slow-requests](slow-requests.md): a client without rights got everyone's reads refused. Fixed.
 - CL7, K29, [a-clients-watches-filled-memory](a-clients-watches-filled-memory.md): one client's watches and connections exhausted memory. Fixed.

@@ -63,7 +63,7 @@ The million, the moves and the shards were not run again, and of the mutants onl
 
 ## Seen in the code, and not tried
 
-- A write that has stepped aside is refused after a quarter of `request_timeout`, even while its rehearsal runs. On a very slow disk a large one may need a second try.
+- A write that has stepped aside is refused after a quarter of `request_timeout`, even while its rehearsal runs. On a very slow disk a large one may need a second try. (A costly one [now has half](a-rehearsal-that-ran-out-of-time.md).)
 - Memory is bounded for each connection, but the connections of a client with rights are not counted.
 - A keeper with no seat in a shard sends no write again, so its clients get an unknown outcome when the keeper that it forwards to dies.
 

@@ -85,7 +85,8 @@ impl ColdWrites {
         {
             let mut writes = take_in_turn(&mut self.costly, 1);
             // It waits no longer for its turn than others do, but the rehearsal itself takes time.
-            writes[0].deadline = cx.now + cx.settings.tuning.request_timeout / 4;
+            // Executing takes as long again, so after half the timeout no answer could come in time.
+            writes[0].deadline = cx.now + cx.settings.tuning.request_timeout / 2;
             self.start_job(writes, Stage::Costly, ballot, cx);
         }
         while !self.waiting.is_empty() && self.warming.len() < JOBS_MAX {

@@ -54,3 +54,16 @@ All on three cores of a busy machine. These are too few runs to call any of them
 It failed once in a full check. The test started each new keeper just after its own `replace`, where the runbook copies the bundles after the last. Usually the first keeper then led, and the later
 commands were committed. That time shard 0 waited for `declare-lost`, so none was. Two keepers led a shard each without the third's address, and no write went through that one before `apply`.
 The test still starts them early, and now gives all three the last file, which they reload. An independent check agreed that the test was wrong, and that it is as strict as before.
+
+## `TestDeletingAnEmptiedRangeUnseatsNobody`
+
+**How it showed.** In two of five runs of the whole stage, the first delete did not end within the test's 10 s. Nothing was refused in the second of those, and no leader gave way.
+
+**Cause.** The test says that it times an idle cluster, but did not wait for one. All three keepers were still merging what the sweep had written.
+
+**Fix.** The delete beside the merges must still succeed and unseat nobody, but may take the usual patience. The three that get 10 s now follow once the merges have ended,
+and the leader has forgotten the range. On a crowded machine the first took 5.6 to 21 s, and the idle one 4.5 to 9.7 s, of which 4 s are computing. So the margin is still thin on a slow machine.
+
+## Two deployments at one address
+
+Not seen to fail. Each deployment drew one of 50,000 networks at random, and all use the same ports. Each now claims its network, as a cluster claims its ports.

@@ -267,6 +267,7 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - A17, [a-full-leader-and-an-heir-as-full](a-full-leader-and-an-heir-as-full.md): a leader that served reads gave way to one that could not. Fixed.
 - A17, [reads-on-disks-that-others-filled](reads-on-disks-that-others-filled.md): a restart then stopped reads. Partly open.
 - A17, O3, [disks-without-inodes](disks-without-inodes.md): reads stopped, and `status` gave a wrong cause and too many spares. Fixed.
+- [a-read-of-a-later-state](a-read-of-a-later-state.md): a standby that was catching up failed a read for a missing value. Fixed.
 
 How the fixes were checked:
 

@@ -5,6 +5,8 @@ use records::{Failure, Rejection};
 use tonic::{Code, Status};
 
 const BUSY: &str = "etcdserver: too many requests";
+const LACKS_VALUE: &str = "blindlog: this keeper cannot read its store: \
+                           a value is missing here, and is being fetched again";
 
 pub fn refused(refusal: Refusal) -> Status {
     match refusal {
@@ -58,10 +60,15 @@ pub fn rejected(rejection: Rejection) -> Status {
 pub fn failed(failure: Failure) -> Status {
     match failure {
         Failure::Rejected(rejection) => rejected(rejection),
+        Failure::Fault(store::Error::Missing) => Status::unavailable(LACKS_VALUE),
         Failure::Fault(fault) => {
             Status::unavailable(format!("blindlog: this keeper cannot read its store: {fault}"))
         }
     }
+}
+
+pub fn lacks_value(status: &Status) -> bool {
+    status.message() == LACKS_VALUE
 }
 
 pub fn unsupported(what: &str) -> Status {

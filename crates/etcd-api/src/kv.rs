@@ -156,16 +156,34 @@ impl Api {
         }
     }
 
+    /// A read is confirmed while the store is whole, but is answered from a later state. In a keeper
+    /// that is catching up, that may lack values which have died since. The read is then confirmed
+    /// anew, which waits until the keeper has caught up, or goes to the leader.
     pub async fn read(
         &self,
         shard: ShardId,
         request: Request,
         quota: &ConnectionQuota,
     ) -> Outcome<Answer> {
+        let request = Arc::new(request);
+        match self.try_read(shard, &request, quota).await {
+            Err(status) if errors::lacks_value(&status) => {
+                Box::pin(self.try_read(shard, &request, quota)).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn try_read(
+        &self,
+        shard: ShardId,
+        request: &Arc<Request>,
+        quota: &ConnectionQuota,
+    ) -> Outcome<Answer> {
         let snapshot = match self.host.read(shard).await {
             Some(snapshot) => snapshot,
             None => {
-                let outcome = Box::pin(self.read_remotely(shard, &request, quota)).await?;
+                let outcome = Box::pin(self.read_remotely(shard, request, quota)).await?;
                 match (outcome, self.host.keeper(shard)) {
                     // Our own keeper may send more than a link carries, once it has caught up.
                     (Err(Rejection::ResponseTooLarge), Some(keeper)) => keeper.read().await,
@@ -182,14 +200,14 @@ impl Api {
             }
             room => (snapshot, room),
         };
-        let found = records::read(&snapshot.in_memory(), &request, SMALL_READ);
+        let found = records::read(&snapshot.in_memory(), request, SMALL_READ);
         let is_small = !is_over_budget(&found);
         if is_small && !is_cold(&found) {
             return sorted_out(found.map(|response| Answer { shard, response, room }));
         }
         drop(room);
         let guard = ReadGuard::new();
-        let read = Arc::new(Read { shard, request, progress: guard.progress() });
+        let read = Arc::new(Read { shard, request: request.clone(), progress: guard.progress() });
         Box::pin(self.read_off_thread(snapshot.into_reader(), read, is_small, quota)).await
     }
 
@@ -233,7 +251,7 @@ impl Api {
 
 struct Read {
     shard: ShardId,
-    request: Request,
+    request: Arc<Request>,
     progress: Progress,
 }
 

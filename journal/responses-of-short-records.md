@@ -48,6 +48,15 @@ That stops when the client gives up. In a write it counts as work. A range over 
 A `keys_only` range that spans shards and is sorted by value needs the values to merge the shards' parts, and they count. A fix must read each shard in several passes at one revision, and keep that revision from being swept meanwhile.
 Test: `TestKeysOfSeveralShardsAreSortedByValuesThatWouldNotFit`, which is expected to fail.
 
+A second way was worked out, and not built. Each shard can already sort its own keys by value. The merge could take those lists, and read each value at its list's revision, so that it holds one value for each shard.
+
+- That is a confirmed read for each key, while the range holds its room. With records of 8 KB the refusal begins at some 6,000 keys of a shard, which is two minutes at a round trip of 20 ms.
+  Reading values in batches needs their sizes, which a list of keys does not have.
+- It still fails if that revision is swept meanwhile.
+- The lists hold room for long reads, and a call that holds that may not wait for the room of a short one. They would need an account of their own.
+
+It would also be a second merge, with etcd's ties, limits and orders to get right again. A mistake there gives a wrong answer, where there is now a refusal.
+
 ## Memory over several shards
 
 A tester read 254 MiB from four shards in one sorted range, and the keeper grew by 765 to 1,175 MiB. A shard's part gave back its room before it was merged, and up to 65,536 values were read at once.

@@ -220,6 +220,7 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - ST5, CL6, [descriptors](descriptors.md): data, or strangers, used up a node's descriptors and ended it. Fixed.
 - PV5, [a-hard-state-that-grows](a-hard-state-that-grows.md): one folder took `recover` to gigabytes. Fixed.
 - ST4, [long-keys-in-memory](long-keys-in-memory.md): every long key stayed in memory. Fixed.
+- ST4, [a-list-that-was-read-whole](a-list-that-was-read-whole.md): opening a table of long keys took as much memory as its keys. Fixed.
 - CL2, [one-request-stops-all-keepers](one-request-stops-all-keepers.md): one request stopped all three keepers. Fixed.
 - LG2, [deleting-an-emptied-range](deleting-an-emptied-range.md): a delete over an emptied range unseated the leader. Fixed.
 - [a-rehearsal-that-ran-out-of-time](a-rehearsal-that-ran-out-of-time.md): on slow cores a large delete was refused each time. Fixed.

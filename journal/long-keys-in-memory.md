@@ -13,9 +13,9 @@ The library's two-level lists would not have done: their top level is also kept,
 
 What an open table keeps is now about two bytes a row with short keys, and at most 152 bytes for each block, besides its filter, with any keys.
 That is under 4% of the keys and rows, so long keys cost no more memory for each byte stored than short ones. It still grows with the index, and lies outside `cache_bytes`.
-Opening or writing a table holds its whole list for a moment, up to some 128 MiB.
+Writing a table holds its keys and its list for a moment, up to about three times the 128 MiB of a table. Opening one [no longer does](a-list-that-was-read-whole.md).
 
-**Tests.** `TestLongKeysAreNotAllHeldInMemory` (now 51 MiB as keys, 59 MiB as values) and `TestLongKeysDoNotStayInMemory` failed before, and pass.
+**Tests.** `TestLongKeysAreNotAllHeldInMemory` and `TestLongKeysDoNotStayInMemory` failed before, and pass.
 `keys_that_differ_only_far_in_are_found` compares lookups and scans with a map, for keys on both sides of the 128 bytes. It catches the mutant `fences-settle-every-key`.
 
 **Cost.** Among keys that share their first 128 bytes, finding one takes up to 15 more blocks in each table searched, which are then cached.

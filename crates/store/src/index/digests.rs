@@ -9,12 +9,13 @@
 
 use std::fs::{self, File, Metadata};
 use std::io::{self, BufReader, Read};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
+use lsm_tree::Table;
+use lsm_tree::coding::Decode;
 use lsm_tree::table::block::Header;
 use lsm_tree::table::{Block, BlockHandle};
-use lsm_tree::{CompressionType, Table};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
@@ -45,6 +46,9 @@ struct FileStat {
 /// Hashes all that is read through it.
 struct Hashing<R>(R, Xxh3Default);
 
+/// Reads a file from this offset on.
+struct At<'a>(&'a File, u64);
+
 impl Digests {
     /// Fails unless `file` is the one that the manifest means by `table`.
     pub fn of(table: &Table, file: &File) -> Result<Self> {
@@ -54,9 +58,28 @@ impl Digests {
 
     /// Fails unless `block`, which was read at `handle`, is the one that was there at first.
     pub fn check(&self, handle: BlockHandle, block: Block) -> Result<Block> {
+        self.check_header(handle, &block.header).map(|()| block)
+    }
+
+    /// For a block that may be too large to hold. What `parse` made of it is returned only if it
+    /// passes the same checks as any other, so `parse` must expect any bytes.
+    pub fn parse_checked<T>(
+        &self,
+        file: &File,
+        handle: BlockHandle,
+        parse: impl FnOnce(&mut dyn Read) -> Result<T>,
+    ) -> Result<T> {
+        let mut block = At(file, *handle.offset()).take(handle.size().into());
+        let (header, parsed) = stream_block(&mut block, |data| {
+            parse(&mut BufReader::with_capacity(READ_BYTES.min(handle.size() as usize), data))
+        })?;
+        self.check_header(handle, &header).map(|()| parsed)
+    }
+
+    fn check_header(&self, handle: BlockHandle, header: &Header) -> Result<()> {
         let found = self.blocks.binary_search_by_key(&*handle.offset(), |it| it.0.into());
-        if found.is_ok_and(|position| self.blocks[position].1 == digest(&block)) {
-            return Ok(block);
+        if found.is_ok_and(|position| self.blocks[position].1 == digest(header)) {
+            return Ok(());
         }
         Err(Error::damaged("a block of the index belongs to another table"))
     }
@@ -78,10 +101,9 @@ impl Digests {
         // Blocks follow each other up to the format's number, a byte that precedes the metadata.
         let mut offset = 0;
         while offset + 1 < *table.regions.metadata.offset() {
-            let block =
-                Block::from_reader(&mut reader, CompressionType::None).map_err(read_error)?;
-            blocks.push((u32::try_from(offset).map_err(Error::damaged)?, digest(&block)));
-            offset += (Header::serialized_len() + block.size()) as u64;
+            let (header, ()) = stream_block(&mut reader, |_| Ok(()))?;
+            blocks.push((u32::try_from(offset).map_err(Error::damaged)?, digest(&header)));
+            offset += Header::serialized_len() as u64 + u64::from(header.data_length);
         }
         io::copy(&mut reader, &mut io::sink()).map_err(read_error)?;
         let checksum = reader.1.digest128();
@@ -129,6 +151,12 @@ impl<R: Read> Read for Hashing<R> {
     }
 }
 
+impl Read for At<'_> {
+    fn read(&mut self, to: &mut [u8]) -> io::Result<usize> {
+        self.0.read_at(to, self.1).inspect(|&length| self.1 += length as u64)
+    }
+}
+
 /// Removes the saved digests of the tables that `tree` no longer has. It may fail.
 pub fn remove_all_but(tree: &Path, is_kept: impl Fn(u64) -> bool) {
     for entry in fs::read_dir(tree.join(FOLDER)).into_iter().flatten().flatten() {
@@ -143,6 +171,21 @@ fn path(table: &Table) -> PathBuf {
     tables.with_file_name(FOLDER).join(table.id().to_string())
 }
 
-fn digest(block: &Block) -> u32 {
-    block.header.checksum.into_u128() as u32
+/// Reads the next block to its end without holding it, and fails unless it has its own checksum.
+fn stream_block<T>(
+    reader: &mut impl Read,
+    parse: impl FnOnce(&mut dyn Read) -> Result<T>,
+) -> Result<(Header, T)> {
+    let header = Header::decode_from(reader).map_err(read_error)?;
+    let mut data = Hashing(reader.take(header.data_length.into()), Xxh3Default::new());
+    let parsed = parse(&mut data)?;
+    io::copy(&mut data, &mut io::sink()).map_err(read_error)?;
+    if data.1.digest128() != header.checksum.into_u128() {
+        return Err(Error::damaged("a block of the index fails its checksum"));
+    }
+    Ok((header, parsed))
+}
+
+fn digest(header: &Header) -> u32 {
+    header.checksum.into_u128() as u32
 }

@@ -10,7 +10,7 @@ use std::num::NonZeroU64;
 use itertools::Itertools;
 use lsm_tree::table::block::decoder::ParsedItem;
 use lsm_tree::table::filter::block::FilterBlock;
-use lsm_tree::table::{Block, BlockHandle, DataBlock, IndexBlock};
+use lsm_tree::table::{Block, BlockHandle, DataBlock};
 use lsm_tree::{CompressionType, InternalValue, SeqNo, Slice, Table, TableId};
 use rustix::fs::Advice;
 use rustix::io::ReadWriteFlags;
@@ -54,7 +54,7 @@ impl TableReader {
         let read = |handle| digests.check(handle, read_block(&file, handle)?);
         Ok(Self {
             filter: table.regions.filter.map(read).transpose()?.map(FilterBlock::new),
-            fences: Fences::new(&IndexBlock::new(read(table.regions.tli)?))?,
+            fences: digests.parse_checked(&file, table.regions.tli, Fences::read)?,
             is_in_memory: rustix::fs::fstatfs(&file).is_ok_and(|it| it.f_type == TMPFS_MAGIC),
             cache: cache.for_blocks(),
             table,

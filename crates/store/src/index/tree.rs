@@ -285,6 +285,7 @@ mod tests {
 
     use super::*;
     use crate::Options;
+    use crate::index::fences::Fences;
 
     struct Rig {
         folder: tempfile::TempDir,
@@ -347,6 +348,29 @@ mod tests {
         let compact_and_stop = || rig.compact().and(Err(std::io::Error::other("stopped").into()));
         assert!(rig.tree.merge(compact_and_stop).is_err());
         assert!(rig.reopen().is_ok());
+    }
+
+    /// The saved digests still vouch for the file, as they do after rot.
+    #[test]
+    fn a_list_of_blocks_that_has_changed_is_damage() {
+        let [rig, other] = ["row", "longer row"].map(Rig::with_one_table);
+        let table = rig.tree.tree.current_version().iter_tables().next().unwrap().clone();
+        let (list, right) = (table.regions.tli, fs::read(rig.table()).unwrap());
+        let digests = digests::Digests::of(&table, &fs::File::open(rig.table()).unwrap()).unwrap();
+        let read = |bytes: &[u8]| {
+            fs::write(rig.table(), bytes).unwrap();
+            digests.parse_checked(&fs::File::open(rig.table()).unwrap(), list, Fences::read)
+        };
+        assert!(read(&right).is_ok());
+        let (start, size) = (*list.offset() as usize, list.size() as usize);
+        for at in start..start + size {
+            let mut wrong = right.clone();
+            wrong[at] ^= 0x81;
+            assert!(matches!(read(&wrong), Err(Error::Damaged(_))), "byte {at}");
+        }
+        let others = other.tree.tree.current_version().iter_tables().next().unwrap().regions.tli;
+        let others = &fs::read(other.table()).unwrap()[*others.offset() as usize..][..size];
+        assert!(matches!(read(&[&right[..start], others].concat()), Err(Error::Damaged(_))));
     }
 
     /// A pipe has the table's name until the merge opens it, and brings it the other table.

@@ -163,6 +163,7 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - SL3, PC3, PC4, K6, [overload-on-slow-links](overload-on-slow-links.md): an overload of slow links or disks saved almost nothing. Fixed.
 - [a-scrub-that-starved-writes](a-scrub-that-starved-writes.md): on a slow disk the scrub took three quarters of the rate. Fixed.
 - [slow-disks-in-turns](slow-disks-in-turns.md): equally slow disks worked in turns, and saved 60%. Fixed.
+- [a-real-disk-under-a-staged-one](a-real-disk-under-a-staged-one.md): a test of slow disks also measured the disk that other tests share. Replaced.
 - SL3, [a-window-that-swung](a-window-that-swung.md): on slow disks the window swung sixfold, and left them idle. Fixed.
 - SL3, [large-writes-on-slow-links](large-writes-on-slow-links.md): writes of 1 MiB were sent twice, and refused late. Fixed.
 - SL4, CS2, [a-leader-short-of-votes](a-leader-short-of-votes.md): a leader that could commit nothing held on. Fixed.

@@ -75,7 +75,9 @@ func (o overload) run(t *testing.T) {
 			case err == nil:
 				saved++
 			case !errors.Is(err, rpctypes.ErrTooManyRequests):
-				failed++
+				if failed++; failed <= 10 {
+					t.Logf("a put that was sent at %.1f s failed after %.1f s: %v", sent.Sub(began).Seconds(), time.Since(sent).Seconds(), err)
+				}
 			case time.Since(sent) > time.Second:
 				refusedLate++
 			default:
@@ -113,11 +115,15 @@ func (o overload) start(t *testing.T) (clients []*clientv3.Client) {
 	trigger := filepath.Join(c.Dir, "slow")
 	if o.slowDisks != nil {
 		nodes, library := o.slowDisks(c), compileSlowDisk(t)
-		nodes.Kill()
+		// The real disk's time would be added to the staged one's, and other tests can stall it for seconds.
+		c.Nodes.Kill()
+		for _, node := range c.Nodes {
+			must(mountOver(t, node, 8<<10))
+		}
 		for _, node := range nodes {
 			node.Env = append(node.Env, "LD_PRELOAD="+library, "SLOW_DISK_WHILE="+trigger)
 		}
-		must(nodes.Start())
+		must(c.Nodes.Start())
 		must(c.AwaitHealthy())
 	}
 	for i := range 30 {

@@ -22,3 +22,8 @@ The last row looks like the failure. We have no trace of the disk from that run 
 Without [the window's damping](a-window-that-swung.md) it passed twice, at 82 and 83%. It had seldom caught that, which has a unit test.
 
 **Cost.** These cases now need the right to mount, as the tests of small disks do.
+
+## The same where the links are staged
+
+`TestAnOverloadOfLargeWritesSavesMostOfWhatItCould` must save 19 writes. They go one at a time, so each waits for two syncs of the real disk while the link is idle.
+Beside other tests it saved 18 to 24, and failed once in 48 runs. Side by side, it saved 19 to 22 on the shared disk and 22 to 26 in memory. So all of these cases now have their folders in memory.

@@ -113,19 +113,19 @@ func (o overload) start(t *testing.T) (clients []*clientv3.Client) {
 	}
 	c := cluster.ForTest(t, cluster.Options{Sharing: o.sharing, WAN: true, Tuning: map[string]any{"scrub_bytes_per_second": o.scrub}})
 	trigger := filepath.Join(c.Dir, "slow")
+	// The real disk's time would be added to the staged bottleneck's, and other tests can stall it for seconds.
+	c.Nodes.Kill()
+	for _, node := range c.Nodes {
+		must(mountOver(t, node, 8<<10))
+	}
 	if o.slowDisks != nil {
-		nodes, library := o.slowDisks(c), compileSlowDisk(t)
-		// The real disk's time would be added to the staged one's, and other tests can stall it for seconds.
-		c.Nodes.Kill()
-		for _, node := range c.Nodes {
-			must(mountOver(t, node, 8<<10))
-		}
-		for _, node := range nodes {
+		library := compileSlowDisk(t)
+		for _, node := range o.slowDisks(c) {
 			node.Env = append(node.Env, "LD_PRELOAD="+library, "SLOW_DISK_WHILE="+trigger)
 		}
-		must(c.Nodes.Start())
-		must(c.AwaitHealthy())
 	}
+	must(c.Nodes.Start())
+	must(c.AwaitHealthy())
 	for i := range 30 {
 		client, err := c.Client(c.Keepers()[i%3])
 		must(err)

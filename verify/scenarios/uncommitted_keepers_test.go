@@ -113,6 +113,26 @@ func TestWaitingForASiteKeyHandsOutNoEdit(t *testing.T) {
 	}
 }
 
+// These commands apply pending edits only if they have something of their own to commit.
+func TestACommandWithNothingToCommitSaysThatItLeavesEditsOut(t *testing.T) {
+	t.Parallel()
+	const warning = "does NOT apply the edits"
+	d := deploy(t, deploymentOptions{})
+	if said := d.must("site-key", "remove"); strings.Contains(said, warning) {
+		t.Error("without an edit:", said)
+	}
+	d.edit(func(text string) string { return text + "\n# An edit.\n" })
+	if said := d.must("site-key", "remove"); !strings.Contains(said, warning) {
+		t.Error("with an edit:", said)
+	}
+	if said := d.must("redeal"); strings.Contains(said, warning) {
+		t.Error("where it is applied:", said)
+	}
+	if said := d.must("site-key", "wait"); strings.Contains(said, warning) {
+		t.Error("once it has been applied:", said)
+	}
+}
+
 // One site returns when the other's new keepers have started.
 func TestNewKeepersFindOneWhoseReplacementWasCancelled(t *testing.T) {
 	t.Parallel()

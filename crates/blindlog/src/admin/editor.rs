@@ -78,6 +78,21 @@ impl Editor {
         &self.committed
     }
 
+    pub fn has_edits(&self) -> bool {
+        self.file.text() != self.committed.text
+    }
+
+    /// For a command that would have applied them, but finds nothing of its own to commit.
+    pub fn warning_of_edits(&self) -> Option<String> {
+        self.has_edits().then(|| {
+            format!(
+                "This has nothing to commit, so it does NOT apply the edits in {:?}. They do \
+                 nothing until you run `blindlog apply`.",
+                self.file.path()
+            )
+        })
+    }
+
     /// A copy to edit, and then to [commit](Self::commit).
     pub fn draft(&self) -> Result<ClusterFile> {
         ClusterFile::new(self.file.text(), self.file.path().to_owned())

@@ -25,10 +25,14 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     // A pass that has been asked for is then in every shard's log.
-    Editor::begin(&args.config, args.timeout.get()).await?.census().await?;
+    let editor = Editor::begin(&args.config, args.timeout.get()).await?;
+    editor.census().await?;
+    let unapplied = editor.warning_of_edits();
+    drop(editor);
     let leaders = await_leaders(&args.config, |_, _| Ok(None)).await?;
     let mut ends = if leaders.iter().any(is_redealing) {
         say("A pass is under way already, so this waits for that one.");
+        unapplied.into_iter().for_each(say);
         vec![Slot::default(); leaders.len()]
     } else {
         request(&args).await?

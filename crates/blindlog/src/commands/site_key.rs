@@ -69,12 +69,13 @@ pub async fn run(command: Command) -> Result<()> {
         draft.name_site_key(wanted);
         editor.commit(draft).await?;
         say("The change goes on if you interrupt this; `blindlog site-key wait` watches it again.");
-    } else if matches!(command, Command::Change(_))
-        || editor.cluster().text() == editor.committed().text
-    {
+    } else {
+        editor.warning_of_edits().into_iter().for_each(say);
         // An earlier try may have ended before every keeper's bundle had the key. A command that
         // only watches must not hand out edits that nobody has applied.
-        bundle::refresh_existing(editor.cluster())?;
+        if matches!(command, Command::Change(_)) || !editor.has_edits() {
+            bundle::refresh_existing(editor.cluster())?;
+        }
     }
     let cluster = editor.cluster().clone();
     // Under the lock, so that a key which a later command makes is not taken for a former one.

@@ -209,13 +209,15 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - W1, [resumed-one-past-created](resumed-one-past-created.md): so did those of Python's `etcd3aio` and Node's `etcd3`. Fixed.
 - H3, [a-denial-that-needed-shard-0](a-denial-that-needed-shard-0.md): one denied watch silenced a client's watches on healthy shards. Fixed.
 - W3, [a-progress-request-in-an-outage](a-progress-request-in-an-outage.md): it was never answered. Fixed.
+- W3, [progress-after-a-branch](progress-after-a-branch.md): a watch that had come to span shards was told of progress. Fixed.
+- [edits-that-a-command-left-out](edits-that-a-command-left-out.md): `site-key` and `redeal` could succeed without applying them, and not say so. Fixed.
 - [member-ids-after-a-removal](member-ids-after-a-removal.md): once a keeper had left, tools named the wrong leader. Fixed.
 - W2, [resumed-at-a-compacted-delete](resumed-at-a-compacted-delete.md): a restart ends a watch from now on as compacted. Open.
 - W1, [a-late-created-in-python](a-late-created-in-python.md): a Python watch got another patient's events. Partly open.
 - W1, [a-cancelled-asyncio-task](a-cancelled-asyncio-task.md): so did one of `aetcd`, with no fault at all. Partly open, as that one is.
 - W2, [calls-that-jetcd-leaves-behind](calls-that-jetcd-leaves-behind.md): a Java client that had closed 512 watches got no more. Fixed.
 - W2, [watchers-that-all-come-to-one-keeper](watchers-that-all-come-to-one-keeper.md): beyond 2,974 of one name, their watches ended for good. Fixed.
-- CL13, [redeal-and-a-short-history](redeal-and-a-short-history.md): a watch at a standby was cancelled though it kept up. Fixed.
+- CL13, [redeal-and-a-short-history](redeal-and-a-short-history.md): a watch at a standby was cancelled though it kept up. Fixed. Open at a keeper that is no member of the shard, when the leader changes.
 - CL12, [raw-http2-and-tls](raw-http2-and-tls.md): raw frames held up other clients, and took a keeper to gigabytes. Fixed.
 - CL12, [resets-that-go-on](resets-that-go-on.md): the allocator did not use freed memory again, and h2 kept streams that had been reset. Fixed.
 - ST5, CL6, [descriptors](descriptors.md): data, or strangers, used up a node's descriptors and ended it. Fixed.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -292,5 +293,85 @@ func TestAWatchThatKeepsUpOutlivesARedeal(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		_, err := c.Command("redeal")
 		must(t, err)
+	}
+}
+
+// No answer can be true once a key below the prefix has been written, since the watch will never have it.
+// The keeper is frozen meanwhile, so that its watches are still behind when it has just caught up.
+func TestAWatchThatHasComeToSpanShardsIsToldOfNoProgress(t *testing.T) {
+	const watches = 8
+	c := cluster.ForTest(t, cluster.Options{Shards: 2})
+	identity, err := c.TLS("client")
+	must(t, err)
+	keeper := c.Keepers()[2]
+	client := connect(t, c, c.Keepers()[0])
+	for round := range 3 {
+		call := callAs(t, "go", identity, keeper)
+		for watch := range watches {
+			_, err := createWatch(call, prefixWatch(fmt.Sprint(round, "/", watch, "/")))
+			must(t, err)
+		}
+		cluster.Nodes{keeper}.Freeze()
+		putAll := func(suffix, value string) {
+			var puts sync.WaitGroup
+			for watch := range watches {
+				puts.Go(func() {
+					// The frozen keeper may have led a shard.
+					for ctx := patiently(t); ; time.Sleep(50 * time.Millisecond) {
+						if _, err := client.Put(ctx, fmt.Sprint(round, "/", watch, suffix), value); err == nil {
+							return
+						} else if ctx.Err() != nil {
+							t.Error(err)
+							return
+						}
+					}
+				})
+			}
+			puts.Wait()
+		}
+		putAll("-beside/a", strings.Repeat("v", 512<<10))
+		putAll("/below/a", "")
+		must(t, call.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}))
+		cluster.Nodes{keeper}.Thaw()
+		for range watches {
+			told, err := call.Recv()
+			if status.Code(err) == codes.Unavailable {
+				break // It was frozen for long enough to send its clients elsewhere.
+			}
+			must(t, err)
+			if !strings.Contains(told.CancelReason, "the watch spans shards") {
+				t.Fatalf("in round %d, a watch was told %v", round, told)
+			}
+		}
+	}
+}
+
+// The watch is on a key that nobody writes, and its own keeper keeps running.
+func TestAForwardedWatchThatKeepsUpOutlivesAChangeOfLeader(t *testing.T) {
+	c := cluster.ForTest(t, cluster.Options{SpareKeeper: true})
+	leader, err := c.Leader()
+	must(t, err)
+	ctx, stop := context.WithCancel(t.Context())
+	var all sync.WaitGroup
+	defer all.Wait()
+	defer stop()
+	client := connect(t, c, c.Named("keeper-spare"))
+	events := client.Watch(ctx, "quiet", clientv3.WithCreatedNotify())
+	<-events
+	for range 4 {
+		all.Go(func() {
+			for ctx.Err() == nil {
+				if put, err := client.Put(ctx, "busy", ""); err == nil {
+					_, _ = client.Compact(ctx, put.Header.Revision)
+				}
+			}
+		})
+	}
+	time.Sleep(1500 * time.Millisecond)
+	leader.Stop(syscall.SIGTERM)
+	select {
+	case told := <-events:
+		t.Error("it was told:", told.Err())
+	case <-time.After(3 * time.Second):
 	}
 }

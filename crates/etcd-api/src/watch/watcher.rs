@@ -115,7 +115,15 @@ impl Watcher {
         // A request counts as seen only once it has a goal, since the shard may fail to give one.
         let mut requests = self.progress_requests.clone();
         if requests.borrow_and_update().has_changed() {
-            self.progress_goal = Some(revision(&source.begin(&self.watch).await?));
+            let begun = source.begin(&self.watch).await?;
+            // A refusal names no revision, and a tail that is behind would still give pages. A watch
+            // that is only compacted has its goal, and the tail may have all that it needs.
+            if !begun.cancel_reason.is_empty() {
+                source.confirm_rights().await?;
+                let last = self.call.check_rights(&self.watch).map_or_else(cancelled, |()| begun);
+                return Ok(Some(WatchResponse { watch_id: self.watch.watch_id, ..last }));
+            }
+            self.progress_goal = Some(revision(&begun));
             self.progress_requests = requests.clone();
         }
         let nudge = async { _ = requests.changed().await };

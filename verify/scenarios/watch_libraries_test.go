@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -217,6 +218,38 @@ func giveUpAndWatchAnother(t *testing.T, c *cluster.Cluster, call pb.Watch_Watch
 	}
 	if status.Code(err) != codes.Unavailable {
 		t.Error("the call ended with", err)
+	}
+}
+
+// Both requests were queued while it was connecting, and a busy thread holds up the second.
+func TestAPythonWatchThatWasGivenUpWhileConnectingIsNotTakenForTheNext(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	identity, err := c.TLS("client")
+	must(t, err)
+	began := time.Now()
+	_, err = createWatch(callAs(t, pythonAgent, identity, c.Keepers()[0]), prefixWatch("patient/1/"))
+	must(t, err)
+	// A request that comes before `created` ends the call, as the tests above show.
+	if took := time.Since(began); took < 250*time.Millisecond {
+		t.Errorf("the second request had only %v to arrive", took)
+	}
+}
+
+// The package has one table of ids for all its calls, so cancelling an old watch must not hit a new one.
+func TestPythonWatchesOfSeparateCallsHaveSeparateIds(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	identity, err := c.TLS("client")
+	must(t, err)
+	used := map[int64]bool{}
+	for _, keeper := range slices.Concat(c.Keepers(), c.Keepers()) {
+		created, err := createWatch(callAs(t, pythonAgent, identity, keeper), prefixWatch("patient/1/"))
+		must(t, err)
+		if used[created.WatchId] {
+			t.Fatal("two calls had a watch with the id", created.WatchId)
+		}
+		used[created.WatchId] = true
 	}
 }
 

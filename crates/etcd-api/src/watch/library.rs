@@ -51,6 +51,15 @@ impl Library {
         self == Self::Python
     }
 
+    /// Python's etcd3 has one table of ids for all its calls. If a new call used an id again, to
+    /// cancel the old watch would end the new one in silence.
+    pub fn first_watch_id(self) -> i64 {
+        match self {
+            Self::Python => rand::random_range(0..1 << 52),
+            _ => 0,
+        }
+    }
+
     /// An error if the call must end with its requests. jetcd has a call for each watch, and closes it
     /// just so. It cancels the watch first only if it has had `created`.
     ///

@@ -7,9 +7,11 @@ Likewise three acceptors lost their disks one at a time, and then refused all pu
 
 **Cause.** A node read its tuning once, from the later of its `cluster.toml` and the configuration saved in its folder. Nodes never rewrite that file, so with an empty or restored folder the tuning was as old as the machine.
 
-**Fix.** The leader takes `history_age` and `history_bytes` from the latest configuration that it knows, each time that it uses them (`Records::following`).
+**Fix.** The leader takes `history_age` and `history_bytes` from any configuration that is committed after the one that it started with, each time that it uses them (`Identity::tuning`).
 Every node follows a quota that grows (`Account::raise_quota`). One that shrinks still waits for a restart, since only a log that is being opened sets aside the room [to get back under it](a-quota-below-what-is-stored.md).
 
 **Tests.** `TestKeepersThatStartEmptyKeepTheCommittedHistory` and `TestNodesThatStartEmptyTakeTheCommittedQuota`.
+
+**What the fix broke.** At first it also followed the node's file. A tester showed that an edit that was never applied then erased history at once. `TestAnEditThatIsNotAppliedErasesNoHistory` shows that it no longer does.
 
 **Cost.** A shorter history now takes effect with `apply`, and not at the next restart. For the other knobs, a node that started empty is like one that has not been restarted since they changed.

@@ -48,6 +48,20 @@ func TestKeepersThatStartEmptyKeepTheCommittedHistory(t *testing.T) {
 	d.check(err)
 }
 
+func TestAnEditThatIsNotAppliedErasesNoHistory(t *testing.T) {
+	t.Parallel()
+	d := deploy(t, deploymentOptions{tuning: `history_age = "1h"`})
+	for range 3 {
+		d.check(d.ledger(1).writeAll(d.client(d.admin), time.Minute))
+	}
+	for _, name := range allKeepers {
+		d.editFile(d.folder(name, "cluster.toml"), func(text string) string { return strings.Replace(text, `"1h"`, `"1s"`, 1) })
+	}
+	time.Sleep(4 * time.Second) // for the sweep
+	_, err := d.client(d.admin).Get(patiently(t), "any", clientv3.WithRev(2))
+	d.check(err)
+}
+
 func TestNodesThatStartEmptyTakeTheCommittedQuota(t *testing.T) {
 	t.Parallel()
 	d := deployAndRetune(t, `quota_bytes = "100KiB"`, `quota_bytes = "1GiB"`)

@@ -25,6 +25,8 @@ use crate::{Error, Result, pki};
 #[derive(Clone)]
 pub struct Identity {
     pub(crate) node: Node,
+    /// See [`View::latest`].
+    at_start: Arc<Cluster>,
     pub(crate) view: SharedView,
     pub(crate) keyring: Keyring,
     shared: Arc<Shared>,
@@ -46,8 +48,8 @@ impl Identity {
     pub fn load(file: &Cluster, name: &str) -> Result<Self> {
         let node = file.node(name).ok_or_else(|| Error::UnknownNode(name.to_owned()))?;
         let view = SharedView::follow(file, name);
-        let shared = Arc::default();
-        Ok(Self { keyring: Keyring::follow(&view, node)?, node: node.clone(), view, shared })
+        let (keyring, at_start) = (Keyring::follow(&view, node)?, view.now().latest().clone());
+        Ok(Self { keyring, node: node.clone(), at_start, view, shared: Arc::default() })
     }
 
     /// Where a new link runs. Links may use as many threads as the first caller's runtime has.
@@ -98,9 +100,12 @@ impl Identity {
         self.view().latest().clone()
     }
 
-    /// This node's, in [`Self::cluster`].
+    /// This node's: what it started with, until a later version is committed. An edit of its file
+    /// does not count, since it may never be applied.
     pub fn tuning(&self) -> Tuning {
-        let cluster = self.cluster();
+        let view = self.view();
+        let later = view.committed().filter(|it| it.version > self.at_start.version);
+        let cluster = later.unwrap_or(&self.at_start);
         cluster.tuning_of(cluster.node(&self.node.name).unwrap_or(&self.node))
     }
 

@@ -120,7 +120,7 @@ async fn prepare_keeper(
     let records = move |identity: &net::Identity| {
         // One keeper erases history for all, and may have started empty beside an old file.
         let identity = identity.clone();
-        let retention = move || Retention::from(&identity.view().latest().tuning);
+        let retention = move || Retention::from(&identity.tuning());
         Records::following(retention).with_branches(has_branches).with_shard_key(shard_key.clone())
     };
     keeper_server::prepare(cluster, &node.name, records).await

@@ -215,6 +215,8 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - W2, [resumed-at-a-compacted-delete](resumed-at-a-compacted-delete.md): a restart ends a watch from now on as compacted. Open.
 - W1, [a-late-created-in-python](a-late-created-in-python.md): a Python watch got another patient's events. Partly open.
 - W1, [a-cancelled-asyncio-task](a-cancelled-asyncio-task.md): so did one of `aetcd`, with no fault at all. Partly open, as that one is.
+- W1, [a-timeout-while-connecting](a-timeout-while-connecting.md): so did one of `etcd3` that timed out on a new connection. Narrowed.
+- W1, [a-watch-id-used-again](a-watch-id-used-again.md): cancelling an old Python watch ended a new one in silence. Fixed.
 - W2, [calls-that-jetcd-leaves-behind](calls-that-jetcd-leaves-behind.md): a Java client that had closed 512 watches got no more. Fixed.
 - W2, [watchers-that-all-come-to-one-keeper](watchers-that-all-come-to-one-keeper.md): beyond 2,974 of one name, their watches ended for good. Fixed.
 - CL13, [redeal-and-a-short-history](redeal-and-a-short-history.md): a watch at a standby was cancelled though it kept up. Fixed. Open at a keeper that is no member of the shard, when the leader changes.
@@ -238,6 +240,7 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - OP4, [trust-withdrawn-from-silent-nodes](trust-withdrawn-from-silent-nodes.md): trust was withdrawn from nodes that were only out of reach. Fixed.
 - OP8, [a-retired-site-key-demanded](a-retired-site-key-demanded.md): an empty keeper demanded a site key that had been destroyed. Fixed.
 - L7, M2, [the-tuning-of-the-first-day](the-tuning-of-the-first-day.md): a keeper that started empty erased history that the cluster was set to keep. Fixed.
+- D10, [revisions-that-a-later-leader-reused](revisions-that-a-later-leader-reused.md): `recover` from old copies vouched for too much. Fixed.
 - [five-lost-disks-and-a-leader-that-resigns](five-lost-disks-and-a-leader-that-resigns.md): the runbook gave false hope beyond the budget. The runbook is corrected.
 - OP9, [new-keepers-at-a-new-site](new-keepers-at-a-new-site.md): `fetch` and `apply` sent the operator to each other. Fixed.
 - [bundles-that-could-not-work](bundles-that-could-not-work.md): an unfit CA was taken, and a missing site key went unmentioned. Fixed.

@@ -307,6 +307,7 @@ fn two_lying_folders_are_named_and_change_nothing_that_is_salvaged() {
     plant(&site, &Lie::Contents(show_a_later_commit_without_its_opening));
     let report = recover(&site, &site.successor(), &[3, 4, 5]).unwrap();
     assert!(report.contains("ACKNOWLEDGED WRITES MAY BE MISSING"), "{report}");
+    assert!(report.contains("given those numbers to other writes"), "{report}");
 
     plant(&site, &Lie::Contents(keep_displaced_slots));
     let report = recover(&site, &site.successor(), &[3, 4, 5]).unwrap();

@@ -298,7 +298,9 @@ fn verdict(salvaged: &Salvaged, remains: &Remains, lost: &Cluster) -> String {
     if committed_revision < revision {
         lines.push(format!(
             "Revisions {} to {revision} are intact and included, but their clients may never have \
-             been told that they were saved.",
+             been told that they were saved. If these folders are old copies, a later leader may \
+             have given those numbers to other writes, which are then missing. So clients that \
+             hold a revision after {committed_revision} must read their records again.",
             committed_revision + 1
         ));
     }
@@ -309,11 +311,13 @@ fn verdict(salvaged: &Salvaged, remains: &Remains, lost: &Cluster) -> String {
              few shares of the first. Another acceptor's folder may recover them.",
             batches(remains.committed() - end)
         ));
-    } else if remains.committed() > committed_end {
+    }
+    let doubted_end = remains.committed().min(end);
+    if doubted_end > committed_end {
         lines.push(format!(
             "ACKNOWLEDGED WRITES MAY BE MISSING: a later leader committed {}, and these folders \
              do not show whether those are the ones salvaged. Another acceptor's folder may.",
-            batches(remains.committed() - committed_end)
+            batches(doubted_end - committed_end)
         ));
     }
     if salvaged.is_cut_at_value {

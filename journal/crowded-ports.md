@@ -24,3 +24,10 @@ A caller of the monitor port that hung up ended the survey, so that each caller 
 
 **What no node can do.** Tell callers at one address apart before it has signed for them, or a stranger with thousands of addresses from thousands of clinics.
 The [threat model](../docs/threat-model.md#bounds-on-peers-and-strangers) says what holds then.
+
+## A full port dropped callers while its line was moving
+
+On a crowded machine `TestAFloodOfHandshakesKeepsNoNewConnectionOut` failed 7 runs of 12, with one to three of its 20 connections reset.
+A full port took new callers at its pace on top of those that replaced finished ones, and each evicted the oldest, which was next in line.
+Now both kinds count towards the pace. Side by side, the unchanged test then failed 5 runs of 18, with one reset in each.
+So this is rarer and not gone: the honest caller has the stranger's address, and the oldest still goes when the line stands still for a millisecond or two. The test has not failed on cores of its own in a whole check.

@@ -171,6 +171,9 @@ async fn accept<F: Future<Output = ()> + Send + 'static>(
         };
         if room.occupants() == places {
             complain(format_args!("has {places} unknown callers, and drops some for new ones"));
+        }
+        // A place that came free by itself counts too, so nobody is evicted while the line moves.
+        if room.occupants() + 1 >= places {
             pace.note_accepted(&listener);
         }
         let visit = Visit { from, occupant: Arc::new(room.enter(Source::of(from), places)) };
@@ -211,6 +214,7 @@ impl Pace {
             false => Duration::ZERO,
         };
         // Timers are late by a millisecond or two, which is made up for.
-        self.next = self.next.max(Instant::now() - 2 * ACCEPT_INTERVAL_MAX) + interval;
+        let now = Instant::now();
+        self.next = self.next.clamp(now - 2 * ACCEPT_INTERVAL_MAX, now) + interval;
     }
 }

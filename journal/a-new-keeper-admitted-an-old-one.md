@@ -16,6 +16,9 @@ own successor has not called.
 **Tests.** `ANewKeeperShutsOutOneThatWasTakenForDead` and `ANewKeeperThatServesShutsOutOneThatWasTakenForDead` fail without the fix. `ARunningNewKeeperHearsOfACancellationFromAcceptors` and
 `AKeeperThatStartsAfterACancellationJoinsTheKeepersThatWereKept` fail if the acceptors are not asked. The mutants are `admit-the-dead` and `cancelled-by-two`.
 
+**What the fix broke.** A tester removed such a keeper instead of committing its successor, and later added the name again. The other new keepers shut that one out for good, and some puts failed.
+A commit that has any of a file's replacements now ends those whose old keeper it does not list (`View::is_overruled`). The test is `a_commit_that_has_one_replacement_has_the_last_word_on_the_others`.
+
 **Cost.** One more kind of hello, and a handshake with each acceptor every second until `apply`. If old keepers have come back and lead, a new one that is started beside them serves nobody until their
 successors have started too, or their replacements are cancelled. A cancellation reaches it about a second late, and only if it knows three running acceptors of one shard.
 

@@ -185,9 +185,19 @@ impl View {
                 && (self.directory.configuration())
                     .is_none_or(|it| it.next_generation(&node.name) <= node.generation)
                 && !self.is_abandoned(&node.name, node.generation)
+                && !self.is_overruled(node)
         };
         let open = self.file.keepers().filter(is_open).map(|it| (it.name.clone(), it.generation));
         open.filter(|it| !self.cancelled.contains(it))
+    }
+
+    /// A commit that has one of the file's replacements is later than them all. It has the last word
+    /// on a keeper that it does not leave as it was, such as one that was removed instead.
+    fn is_overruled(&self, node: &Node) -> bool {
+        let committed = |it: &Node| Some(self.committed()?.node(&it.name)?.generation);
+        let mut replaced = self.file.keepers().filter(|it| it.former_generation.is_some());
+        committed(node) != node.former_generation
+            && replaced.any(|it| committed(it) >= Some(it.generation))
     }
 
     /// Whether a commit has given up this generation, as after `replace --cancel`.

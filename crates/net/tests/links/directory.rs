@@ -113,6 +113,26 @@ async fn a_keeper_shuts_out_one_that_its_file_takes_for_dead_until_that_is_cance
 }
 
 #[tokio::test]
+async fn a_commit_that_has_one_replacement_has_the_last_word_on_the_others() {
+    let fixture = Fixture::new();
+    let give = |text: &str, name: &str, lines: &str| {
+        text.replace(&format!("name = \"{name}\"\n"), &format!("name = \"{name}\"\n{lines}\n"))
+    };
+    let machine = fixture.copy(|text| {
+        let dead = "generation = 9\nformer_generation = 0";
+        give(&give(&text, "keeper-a2", dead), "keeper-b1", dead)
+    });
+    for (a2, b1, is_admitted) in [(1, 0, false), (0, 9, false), (1, 9, true)] {
+        let known = committed(&fixture, |text| {
+            let text = give(text, "keeper-a2", &format!("generation = {a2}"));
+            give(&text, "keeper-b1", &format!("generation = {b1}"))
+        });
+        let view = net::load_view(&machine.cluster, "keeper-a1").merged(&known).unwrap();
+        assert_eq!(view.check_peer_keeper("keeper-a2", a2).is_ok(), is_admitted, "{a2}, {b1}");
+    }
+}
+
+#[tokio::test]
 async fn only_three_acceptors_convince_a_keeper_of_a_cancellation() {
     let fixture = Fixture::new();
     let machine = fixture.copy(|text| take_keeper_for_dead(&text));

@@ -227,8 +227,15 @@ func TestAPythonWatchThatWasGivenUpWhileConnectingIsNotTakenForTheNext(t *testin
 	c := cluster.ForTest(t, cluster.Options{})
 	identity, err := c.TLS("client")
 	must(t, err)
+	connection, err := grpc.NewClient(c.Keepers()[0].Client, grpc.WithUserAgent(pythonAgent), grpc.WithTransportCredentials(credentials.NewTLS(identity)))
+	must(t, err)
+	defer connection.Close()
+	connection.Connect()
+	time.Sleep(time.Second) // as if the link stalled just after the handshake
 	began := time.Now()
-	_, err = createWatch(callAs(t, pythonAgent, identity, c.Keepers()[0]), prefixWatch("patient/1/"))
+	call, err := pb.NewWatchClient(connection).Watch(patiently(t))
+	must(t, err)
+	_, err = createWatch(call, prefixWatch("patient/1/"))
 	must(t, err)
 	// A request that comes before `created` ends the call, as the tests above show.
 	if took := time.Since(began); took < 250*time.Millisecond {

@@ -57,9 +57,14 @@ func TestAnEditThatIsNotAppliedErasesNoHistory(t *testing.T) {
 	for _, name := range allKeepers {
 		d.editFile(d.folder(name, "cluster.toml"), func(text string) string { return strings.Replace(text, `"1h"`, `"1s"`, 1) })
 	}
-	time.Sleep(4 * time.Second) // for the sweep
-	_, err := d.client(d.admin).Get(patiently(t), "any", clientv3.WithRev(2))
-	d.check(err)
+	for range 2 {
+		time.Sleep(4 * time.Second) // for the sweep
+		_, err := d.client(d.admin).Get(patiently(t), "any", clientv3.WithRev(2))
+		d.check(err)
+		d.kill(allKeepers...)
+		d.start(allKeepers...)
+		d.awaitHealthy()
+	}
 }
 
 func TestNodesThatStartEmptyTakeTheCommittedQuota(t *testing.T) {

@@ -118,12 +118,19 @@ async fn prepare_keeper(
 ) -> Result<(keeper_server::Host, impl Future<Output = Result<()>>)> {
     let has_branches = cluster.partitioning.has_branches();
     let records = move |identity: &net::Identity| {
-        // One keeper erases history for all, and may have started empty beside an old file.
         let identity = identity.clone();
-        let retention = move || Retention::from(&identity.tuning());
+        let retention = move || retention(&identity);
         Records::following(retention).with_branches(has_branches).with_shard_key(shard_key.clone())
     };
     keeper_server::prepare(cluster, &node.name, records).await
+}
+
+/// One keeper erases history for all. It may have started beside an old file, or one with an edit
+/// that is never applied, so it keeps at least what is committed.
+fn retention(identity: &net::Identity) -> Retention {
+    let own = Retention::from(&identity.tuning());
+    let committed = Retention::from(&identity.view().committed_or_file().tuning);
+    Retention { age: own.age.max(committed.age), bytes: own.bytes.max(committed.bytes) }
 }
 
 /// Clients come back as soon as the port opens, and until it has caught up and has its links they

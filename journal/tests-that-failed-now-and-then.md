@@ -67,3 +67,9 @@ and the leader has forgotten the range. On a crowded machine the first took 5.6 
 ## Two deployments at one address
 
 Not seen to fail. Each deployment drew one of 50,000 networks at random, and all use the same ports. Each now claims its network, as a cluster claims its ports.
+
+## The campaign's `values-soak/0`
+
+It failed with `-seed 41`: a deleted tracer was still in a file of values at all three keepers after 90 s. The tracer is there to show that a pass over the headers has ended.
+In that round every body is a value, and this one lay among live values, in a file that [need never be compacted](../docs/threat-model.md). The headers of its slots had long been trimmed.
+So the check was wrong. Where the tracer is a value, it now requires instead that every segment of that moment has gone. Other rounds are unchanged.

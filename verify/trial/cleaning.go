@@ -6,7 +6,9 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -69,18 +71,51 @@ func (t *Trial) AwaitFullPass(keepers cluster.Nodes) {
 func (t *Trial) trace(keepers cluster.Nodes, key string) {
 	tracer := rand.Text()
 	t.Put(keepers[0], key, tracer)
+	var isValue bool
 	t.Eventually(func() error {
-		if len(keepers.FilesHolding([]byte(tracer))) == 0 {
+		paths := keepers.FilesHolding([]byte(tracer))
+		if len(paths) == 0 {
 			t.Put(keepers[0], key, tracer)
 			return fmt.Errorf("a saved value is in no file of %v, so its absence would prove nothing", keepers)
 		}
+		isValue = filepath.Ext(paths[0]) == ".values"
 		return nil
 	})
 	t.Insist(func(ctx context.Context) error {
 		_, err := t.ClientOf(keepers[0]).Delete(ctx, key)
 		return err
 	})
-	t.AwaitErased(keepers[0], keepers, []byte(tracer))
+	if isValue {
+		// A dead value among live ones may stay for good, so it tells nothing of the pass.
+		t.awaitNewSegments(keepers)
+	} else {
+		t.AwaitErased(keepers[0], keepers, []byte(tracer))
+	}
+}
+
+// awaitNewSegments makes garbage until the keepers have none of the segments that they have now.
+func (t *Trial) awaitNewSegments(keepers cluster.Nodes) {
+	segments := func() (names []string) {
+		for _, keeper := range keepers {
+			for _, file := range keeper.Files() {
+				if filepath.Ext(file.Path) == ".segment" {
+					// The rest of its name changes when it is sealed.
+					firstSlot, _, _ := strings.Cut(filepath.Base(file.Path), "-")
+					names = append(names, filepath.Join(filepath.Dir(file.Path), firstSlot))
+				}
+			}
+		}
+		return names
+	}
+	old := segments()
+	t.Require(len(old) > 0, "the keepers have no segments, so their absence would prove nothing")
+	t.Eventually(func() error {
+		if left := slices.DeleteFunc(segments(), func(name string) bool { return !slices.Contains(old, name) }); len(left) > 0 {
+			t.Churn(keepers[0], 1<<20)
+			return fmt.Errorf("segments that cleaning should have erased are still there: %v", left)
+		}
+		return nil
+	})
 }
 
 // AwaitErased makes garbage through a keeper until the bytes are in none of the nodes' files.

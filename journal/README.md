@@ -241,6 +241,7 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - OP8, [a-retired-site-key-demanded](a-retired-site-key-demanded.md): an empty keeper demanded a site key that had been destroyed. Fixed.
 - L7, M2, [the-tuning-of-the-first-day](the-tuning-of-the-first-day.md): a keeper that started empty erased history that the cluster was set to keep. Fixed.
 - D10, [revisions-that-a-later-leader-reused](revisions-that-a-later-leader-reused.md): `recover` from old copies vouched for too much. Fixed.
+- [a-deleted-working-directory](a-deleted-working-directory.md): it ended all three keepers at once. Fixed.
 - [five-lost-disks-and-a-leader-that-resigns](five-lost-disks-and-a-leader-that-resigns.md): the runbook gave false hope beyond the budget. The runbook is corrected.
 - OP9, [new-keepers-at-a-new-site](new-keepers-at-a-new-site.md): `fetch` and `apply` sent the operator to each other. Fixed.
 - [bundles-that-could-not-work](bundles-that-could-not-work.md): an unfit CA was taken, and a missing site key went unmentioned. Fixed.

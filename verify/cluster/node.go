@@ -24,6 +24,8 @@ type Node struct {
 	Env  []string // added to the environment from its next start on
 	Plot string   // if set, a lying acceptor that follows this plot runs in its place
 
+	WorkingDirectory string // from its next start on; by default, this process's
+
 	machine string   // in a pool, where it has a folder and a copy of the certificates to itself
 	twin    *Node    // the other machine for this role, zone and share
 	public  string   // where the switchboard answers for it
@@ -83,7 +85,7 @@ func (n *Node) start() error {
 	if n.Plot != "" {
 		serve = exec.Command(LiarBinary(), "--config", n.config(), "--node", n.Name, "--plot", n.Plot)
 	}
-	serve.Env = append(os.Environ(), n.Env...)
+	serve.Dir, serve.Env = n.WorkingDirectory, append(os.Environ(), n.Env...)
 	serve.Stdout, serve.Stderr = log, log
 	serve.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := serve.Start(); err != nil {

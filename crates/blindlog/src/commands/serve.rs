@@ -40,7 +40,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let cluster = Cluster::load(&args.config)?;
+    let cluster = Cluster::load(&std::path::absolute(&args.config)?)?;
+    // The index's library panics if the working directory has been deleted.
+    std::env::set_current_dir("/")?;
     let node = find_node(&cluster, &args.node)?.clone();
     // Before the folder is stamped with a charter that lacks it.
     cluster.public_key()?;

@@ -73,3 +73,8 @@ Not seen to fail. Each deployment drew one of 50,000 networks at random, and all
 It failed with `-seed 41`: a deleted tracer was still in a file of values at all three keepers after 90 s. The tracer is there to show that a pass over the headers has ended.
 In that round every body is a value, and this one lay among live values, in a file that [need never be compacted](../docs/threat-model.md). The headers of its slots had long been trimmed.
 So the check was wrong. Where the tracer is a value, it now requires instead that every segment of that moment has gone. Other rounds are unchanged.
+
+## Seed 81014240, with moves
+
+The simulator's operator turned back to a dead keeper just as the step that removed it was being committed. That made it a new move onto a dead machine, which rightly waits, while the log serves.
+The story means to start that keeper if the move has ended, but looked only before its proposal. It now looks after each step too. A keeper that is still seated stays dead, as before.

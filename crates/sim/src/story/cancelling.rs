@@ -82,7 +82,14 @@ impl Story {
             self.world.start(instead);
         }
         self.world.replace(newcomer, instead);
-        self.settle();
+        while !self.world.is_settled() {
+            // The move may yet end, by a step that was already on its way.
+            if !self.world.cx.is_seated(instead) && self.world.condemned.contains(&instead) {
+                self.world.condemned.retain(|&it| it != instead);
+                self.world.start(instead);
+            }
+            self.require_a_step();
+        }
         self.require_service("giving up a move");
     }
 

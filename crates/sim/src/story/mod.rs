@@ -167,16 +167,20 @@ impl Story {
         self.settle();
     }
 
-    /// Each member that is replaced may take as long as any recovery.
     fn settle(&mut self) {
         while !self.world.is_settled() {
-            let before = self.world.seated();
-            self.require("the change to go on", |world| {
-                world.give_up_on_lying_newcomers();
-                world.repeat_the_proposal();
-                world.is_settled() || world.seated() != before
-            });
+            self.require_a_step();
         }
+    }
+
+    /// Each member that is replaced may take as long as any recovery.
+    fn require_a_step(&mut self) {
+        let before = self.world.seated();
+        self.require("the change to go on", |world| {
+            world.give_up_on_lying_newcomers();
+            world.repeat_the_proposal();
+            world.is_settled() || world.seated() != before
+        });
     }
 
     /// If the acceptors in doubt fit in the budget, they may stay down, with others to fill it.

@@ -153,3 +153,21 @@ Each was judged by a tester who had not written it, mostly by reading.
 | 488e8c4, f5d6106, 7ecfbe4, 72f110c, e49882b, 089a2a2 | The scripts' keeper gains an assertion, a mutant removes only its own rule, another is renamed, and helpers are shared. | As strict, or stricter. One helper let a Python call end with any error, and now requires UNAVAILABLE. No test has the asyncio agent. |
 | 1563b765 | That helper requires UNAVAILABLE. | Stricter, by an independent reading. |
 | 68c4ed4e, 85ba269d, c2c718f1, 9fc5b35b, e52a144c | Tests are added, some of which share their setup with older ones, and tests name the new versions. | As strict as what they replaced, by the same reading. |
+
+## The last fixes
+
+An independent check read each change, and ran what reading could not settle.
+
+| commit | what changed | verdict |
+|---|---|---|
+| a1df4171 | `LongKeysAreNotAllHeldInMemory` counts a start only if no keeper wrote a table in it, compares the largest keeper with the smallest, and gains a second limit. | The old form mixed up what leading and merging take with what long keys take. The load and the first limit are the same, and it fails by far with the old fences. It no longer judges a start that repeats a merge, which takes 250 to 315 MiB. It caught the list that was read whole in two runs of three. |
+| cbe5530f | The overloads of staged disks keep their folders in memory. | The old form also measured a disk that other tests share. Loads and limits are the same. Without two runs at a time it fails five times of six, where the old form failed three of three, and a unit test holds that rule too. |
+| cbe5530f | That test passes without the window's damping, where the old form failed twice on a crowded disk. | No loss. The whole program failed there in the same two ways, and on a quiet disk the undamped window saved 69 to 84%, against a limit of 70. A unit test demands the damped sizes exactly. No test on real processes holds that rule, and no mutant. |
+| faeda710 | So do the overloads of staged links. | As strict. With its folders in memory, the program from before the fix for large writes failed four runs of four, on both counts. These six cases no longer touch a real disk, and are skipped without the right to mount. |
+| 34420d2f | In `DeletingAnEmptiedRangeUnseatsNobody` the delete beside the merges gets 90 s, not 10. Three more get 10 s each, once the merges have ended. | The old form said that it timed an idle cluster, and did not wait for one. Any refusal or change of leader still fails it, and those were the bug. The time beside merges is held more loosely, and no promise covers it. Judged by reading and from its author's runs. |
+| 4d2e1ffb | `StatusNamesTheNodesThatHaveNoFreeInodes` takes the empty files away and restarts the nodes. `ReadsGoOnWithNoFreeInodes` loses its mark as an open bug. | As strict. Puts no longer close a shard, so the old form could not get there. The assertion is the same, and in both forms the keepers were blaming a slow link when it was made. |
+| a90753ca | The short run of the fuzz targets takes them side by side. | As strict. The seeds, counts and limits are the same, and memory and time are counted for each thread. Judged by reading. |
+| 34420d2f, a1df4171, fc6f42ed, 1e3263a9 | A deployment claims its addresses, a mutant and two rigs follow the code, and a test loses its mark as an open bug. | As strict. The mutant removes the same rule. |
+| 7209d1ae, 98785027, 96f30061, a3198c09, 16fe69f0, 9bb373df, 525bdacb, 05462b68, c466f461 | Only new tests, a mutant and one more assertion. | Nothing older changed. The test of a read at a standby that catches up also accepts a timeout, so on a very slow machine it may show nothing. |
+| 3b807763 | Where the tracer of a full pass is a value, the trial waits until every segment of that moment has gone, and no longer for the tracer's bytes. | The old check was wrong: the threat model says that a dead value may stay for good. The new one demands the whole pass, in the same time. Only the round in which every body is a value is affected. Judged by reading. |
+| 9afefd1e, 5dc95f5f | The test of an edit that is not applied reads again after a restart. That of a Python client that is connecting pauses after its handshake. | Stricter, by reading. Both keep their assertions. |

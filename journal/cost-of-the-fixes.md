@@ -55,3 +55,19 @@ Restart time was not measured. Each bug's own entry has its costs in memory, spa
 
 - The costs at 1,000 and 10,000 writes/s are about what they were at 472a224.
 - **Offered 20,000 writes/s, the new build saved a seventh to a third fewer than the old, and refused the rest.** Its writes that succeeded had a p99 of 1.1 to 1.4 s. The cause was not looked for.
+
+## What the round cost in the end
+
+0acf3d4 against a338fa8, by the same command, in turn and three times each. No answer was wrong. No later commit touches the path of a request.
+
+| | | 0acf3d4 | a338fa8 |
+|---|---|--:|--:|
+| 1,000 writes/s | a write's median, ms | 27.6; 27.2; 27.7 | 29.5; 29.3; 29.5 |
+| | p99, ms | 36; 54; 55 | 39; 41; 40 |
+| 10,000 writes/s | median, ms | 38.6; 33.8; 34.0 | 38.9; 37.4; 38.3 |
+| | p99, ms | 57; 42; 41 | 50; 47; 47 |
+| | CPU for a request, µs | 234; 232; 233 | 262; 260; 260 |
+| 20,000 writes/s offered | saved each second | 14,384; 16,328; 20,022 | 6,846; 17,384; 14,638 |
+
+- A write takes about 2 ms longer at a light load, and a request 12% more CPU at 10,000 writes/s.
+- **Offered 20,000 writes/s, the new build refused some in every run, and in its worst saved only 6,846.** The old one carried them in one run of three. The cause was not looked for, and nothing was tuned.

@@ -8,6 +8,8 @@
 
 **Fix.** `serve` makes its file's path absolute, and then moves to `/`.
 
-**Test.** `TestKeepersOutliveTheirWorkingDirectory`.
+**What the fix broke.** An independent check gave `--config ../cluster.toml`. The absolute path kept the `..`, so deleting that directory stopped the keepers at once. A relative path's folder is now resolved.
 
-**Cost.** A node's messages name its files by absolute paths.
+**Tests.** `TestKeepersOutliveTheirWorkingDirectory` and `a_path_does_not_pass_through_the_working_directory`.
+
+**Cost.** A node's messages name its files by absolute paths. A keeper stops if its folder is renamed while it runs, even if it was given a relative path.

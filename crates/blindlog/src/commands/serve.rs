@@ -4,7 +4,7 @@
 //! SIGTERM and SIGINT are gentler only to clients: a keeper first transfers leadership, and answers them.
 
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -40,7 +40,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let cluster = Cluster::load(&std::path::absolute(&args.config)?)?;
+    let cluster = Cluster::load(&absolute(&args.config)?)?;
     // The index's library panics if the working directory has been deleted.
     std::env::set_current_dir("/")?;
     let node = find_node(&cluster, &args.node)?.clone();
@@ -55,6 +55,14 @@ pub fn run(args: Args) -> Result<()> {
     let threads = threads.min(std::thread::available_parallelism()?.get());
     open_files::plan(net::load_view(&cluster, &node.name).latest(), &node, threads)?;
     crate::process::run_on(threads, play_role(cluster, &node, threads))
+}
+
+/// It does not pass through the working directory by `..`. The file itself is not resolved, since the
+/// node's folders lie beside its name, even if that is a link.
+fn absolute(file: &Path) -> Result<PathBuf> {
+    let whole = std::path::absolute(file)?;
+    let resolved = || Some(whole.parent()?.canonicalize().ok()?.join(whole.file_name()?));
+    Ok(file.is_relative().then(resolved).flatten().unwrap_or(whole))
 }
 
 async fn play_role(cluster: Cluster, node: &Node, threads: usize) -> Result<()> {
@@ -141,5 +149,16 @@ async fn await_readiness(host: &keeper_server::Host) {
     let began = Instant::now();
     while !host.is_ready() && began.elapsed() < CATCHING_UP_MAX {
         tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_path_does_not_pass_through_the_working_directory() {
+        let above = std::env::current_dir().unwrap().parent().unwrap().join("cluster.toml");
+        assert_eq!(absolute(Path::new("../cluster.toml")).unwrap(), above);
     }
 }

@@ -274,7 +274,7 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - A17, [a-quota-below-what-is-stored](a-quota-below-what-is-stored.md): it stopped reads and deletes. Fixed.
 - A17, [a-full-leader-and-an-heir-as-full](a-full-leader-and-an-heir-as-full.md): a leader that served reads gave way to one that could not. Fixed.
 - A17, [reads-on-disks-that-others-filled](reads-on-disks-that-others-filled.md): a restart then stopped reads. Partly open.
-- A17, O3, [disks-without-inodes](disks-without-inodes.md): reads stopped, and `status` gave a wrong cause and too many spares. Fixed.
+- A17, O3, [disks-without-inodes](disks-without-inodes.md): reads stopped, and `status` gave a wrong cause and too many spares. Fixed, but for many restarts.
 - [a-read-of-a-later-state](a-read-of-a-later-state.md): a standby that was catching up failed a read for a missing value. Fixed.
 
 How the fixes were checked:
@@ -285,6 +285,8 @@ How the fixes were checked:
 - [promise-check-1](promise-check-1.md): an independent check of every promise.
 - [promise-check-2](promise-check-2.md): the same before and after the last fixes, and which promises are still broken.
 - [promise-check-3](promise-check-3.md): the same at 3c5498c, with more wipes, stale keepers and cancellations, and which promises are still broken.
+- [promise-check-4](promise-check-4.md): the same after the last fixes.
+- [the-last-long-runs](the-last-long-runs.md): the campaign, seeds and mutants, and what was not run.
 - [second-look-at-the-follow-ups](second-look-at-the-follow-ups.md): an independent reading of the fixes that the first attempts to break them led to.
 - [seeds-after-the-fixes](seeds-after-the-fixes.md): the simulator on all the fixes together.
 - [cost-of-the-fixes](cost-of-the-fixes.md): latency and CPU against 0acf3d4.

@@ -18,7 +18,7 @@ We left the merge as it is. Smaller tables for long keys would take eight times 
 
 **Tests.** `TestLongKeysAreNotAllHeldInMemory` has the same load and limit. It now counts a start only if no keeper wrote a table in it, and otherwise starts them again, up to three times.
 It compares the largest of three keepers with keys to the smallest with values. The two smallest may differ by half as much.
-It failed in both runs without this fix (90 and 80 MiB, and 72 and 71 between the smallest), and with fences that keep whole keys, as in ST4 (225 MiB).
+It failed in two runs of three without this fix (90 and 80 MiB, and 72 and 71 between the smallest), and with fences that keep whole keys, as in ST4 (225 MiB).
 
 `the_list_is_read_as_the_library_writes_it` checks the parser. `a_list_of_blocks_that_has_changed_is_damage` catches the mutant `unchecked-list-of-blocks`.
 

@@ -35,7 +35,7 @@ Shards no longer close under the puts of `TestStatusNamesTheNodesThatHaveNoFreeI
 
 The limits of [a disk that something else has filled](reads-on-disks-that-others-filled.md#what-is-still-open) hold here too, since those last writes are charged to the ballast. A tester of the fix showed the first two of these, and the rest is by reading:
 
-- Each restart takes one or two of the 64 files for each shard. Once they are spent, a restarted node cannot open its shard until there are inodes. With eight shards, that was the ninth restart.
+- Each restart takes one or two of the 64 files for each shard. Once they are spent, a restarted node cannot open its shard until there are inodes. With eight shards, that was the ninth restart. `TestReadsGoOnThroughManyRestartsWithNoFreeInodes` is expected to fail.
 - Each restart also leaves a small segment, which is not cleaned while the log is small. On a disk with 72 inodes over the threshold, eight restarts left an emptied store refusing puts, and 32 left it refusing deletes. That is a cost of the fix: free some inodes.
 - Nor can a keeper whose index was making a new tree at the moment when the last inode went, as with the last byte.
 - A user's disk quota, which `statvfs` does not show, is not counted.

@@ -142,5 +142,5 @@ did not check that recovery finds every slot. Both searches that they replaced a
 **`crowd-backups/1` fails on a starved machine**, and did so again here. The slow way to the backup makes the leader call for a test of the links. A standby then takes over
 only if three acceptors answer the leader late or hear it with gaps. The script slows none of those links, and heartbeats have a connection of their own, so by reading the delay is
 the machine's. In the same run the lead also moved three times for a slow disk. The script goes on asking for writes through the old leader, which must now forward
-them at 256 KiB/s, and so it runs out of time before it crashes anything. That has yet to be confirmed by a run on a quiet machine.
+them at 256 KiB/s, and so it runs out of time before it crashes anything. On a less crowded machine it has [since passed](the-last-long-runs.md).
 `TestALoneLeaderIsLostWithTwoAcceptors` stages the same crash without the crowd, and runs in `./check`.

@@ -93,6 +93,29 @@ func TestStatusNamesTheNodesThatHaveNoFreeInodes(t *testing.T) {
 	}
 }
 
+// Each restart spends some of the files that a node has set aside. These have all but two behind them.
+func TestReadsGoOnThroughManyRestartsWithNoFreeInodes(t *testing.T) {
+	withoutInodes(t, "keepers", func(t *trial.Trial, victims cluster.Nodes) {
+		t.Inflict(trial.Kill, victims)
+		for _, node := range victims {
+			files, _ := filepath.Glob(filepath.Join(node.Data(), "inodes", "*"))
+			for _, file := range files[min(2, len(files)):] {
+				t.Must(os.Rename(file, filepath.Join(node.Data(), "spent-"+filepath.Base(file))))
+			}
+		}
+		for range 8 {
+			t.Revive(victims)
+			ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+			defer cancel()
+			for err := errors.New("not asked"); err != nil; time.Sleep(100 * time.Millisecond) {
+				_, err = t.ClientOf(victims[0]).Get(ctx, "absent")
+				t.Require(ctx.Err() == nil, "no read was answered for 10 s after a restart")
+			}
+			t.Inflict(trial.Kill, victims)
+		}
+	})
+}
+
 // withoutInodes puts records until one fails because too many nodes of a role have no free inodes.
 // It skips the test without the right to mount.
 func withoutInodes(t *testing.T, role string, check func(*trial.Trial, cluster.Nodes)) {

@@ -171,3 +171,4 @@ An independent check read each change, and ran what reading could not settle.
 | 7209d1ae, 98785027, 96f30061, a3198c09, 16fe69f0, 9bb373df, 525bdacb, 05462b68, c466f461 | Only new tests, a mutant and one more assertion. | Nothing older changed. The test of a read at a standby that catches up also accepts a timeout, so on a very slow machine it may show nothing. |
 | 3b807763 | Where the tracer of a full pass is a value, the trial waits until every segment of that moment has gone, and no longer for the tracer's bytes. | The old check was wrong: the threat model says that a dead value may stay for good. The new one demands the whole pass, in the same time. Only the round in which every body is a value is affected. Judged by reading. |
 | 9afefd1e, 5dc95f5f | The test of an edit that is not applied reads again after a restart. That of a Python client that is connecting pauses after its handshake. | Stricter, by reading. Both keep their assertions. |
+| 4c1b61d5 | The simulator's operator starts a dead keeper whose move ends just as it turns back. | The story was wrong. The change also excused a leader that dropped that keeper after it had applied the cancellation. It has since been narrowed as that reading asked. |

@@ -77,4 +77,4 @@ So the check was wrong. Where the tracer is a value, it now requires instead tha
 ## Seed 81014240, with moves
 
 The simulator's operator turned back to a dead keeper just as the step that removed it was being committed. That made it a new move onto a dead machine, which rightly waits, while the log serves.
-The story means to start that keeper if the move has ended, but looked only before its proposal. It now looks after each step too. A keeper that is still seated stays dead, as before.
+The story means to start that keeper if the move has ended, but looked only before its proposal. It now also starts one whose removal was signed before that proposal was applied. Any other stays dead, as before.

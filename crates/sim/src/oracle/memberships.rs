@@ -15,6 +15,8 @@ use crate::scenario::Scenario;
 pub struct Memberships {
     /// The latest version of the configuration that any keeper has applied.
     pub applied: usize,
+    /// What `applied` was when a step without each keeper was last signed.
+    pub dropped_under: BTreeMap<MemberId, usize>,
     configurations: Vec<Desired>,
     /// The founders come first, with no ballot.
     signed: BTreeMap<Rank, Membership>,
@@ -45,6 +47,7 @@ impl Memberships {
             scenario.acceptors().map(|id| (Node::Acceptor(id).member(), BTreeSet::new()));
         Self {
             applied: 0,
+            dropped_under: BTreeMap::new(),
             configurations: vec![first],
             signed: [(Rank::default(), scenario.founders())].into(),
             established: BTreeMap::new(),
@@ -114,6 +117,9 @@ impl Memberships {
             if let Some((version, slot)) = last.settled.filter(|it| it.0 == next.clean_since) {
                 let floor = self.clean_from.entry(version).or_insert(slot);
                 *floor = slot.min(*floor);
+            }
+            for (_, keeper) in last.places().filter(|(_, it)| next.place_of(&it.name).is_none()) {
+                self.dropped_under.insert(keeper.id, self.applied);
             }
             describe(last, next);
         }

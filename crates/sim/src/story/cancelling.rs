@@ -84,7 +84,10 @@ impl Story {
         self.world.replace(newcomer, instead);
         while !self.world.is_settled() {
             // The move may yet end, by a step that was already on its way.
-            if !self.world.cx.is_seated(instead) && self.world.condemned.contains(&instead) {
+            let cx = &self.world.cx;
+            let dropped_under = cx.oracle.memberships.dropped_under.get(&instead.id());
+            let was_early = dropped_under.is_some_and(|&it| it < cx.pool.configurations.len() - 1);
+            if was_early && !cx.is_seated(instead) && self.world.condemned.contains(&instead) {
                 self.world.condemned.retain(|&it| it != instead);
                 self.world.start(instead);
             }

@@ -15,6 +15,6 @@ Every node follows a quota that grows (`Account::raise_quota`). One that shrinks
 **What the fix broke.** At first it also followed the node's file. A tester showed that an edit that was never applied then erased history at once. `TestAnEditThatIsNotAppliedErasesNoHistory` shows that it no longer does.
 Another tester showed that it still did after a restart, as it always had. A keeper now keeps at least the history that is committed, whatever its file says.
 
-**Cost.** A shorter history now takes effect with `apply`, and not at the next restart. For the other knobs, a node that started empty is like one that has not been restarted since they changed.
+**Cost.** A shorter history now takes effect with `apply`, and not at the next restart. That holds under `dev` too, so one test and the measuring scripts, which only edited the file, now apply it. For the other knobs, a node that started empty is like one that has not been restarted since they changed.
 
 **Seen only by reading.** A new leader that had heard the configuration from no node could sweep once before it reads that from its log. Some 125 rounds of emptying or restoring all keepers did not show it.

@@ -48,6 +48,8 @@ class Blindlog:
             for log in folder.glob("run/*.log"):
                 log.unlink()
             self.start()
+            if any(key.startswith("history_") for key in keys):  # only a commit shortens it
+                subprocess.run([args.servers or args.binary, "apply", "--config", self.config], check=True, stdout=subprocess.DEVNULL)
         self.pids = {file.stem: int(file.read_text()) for file in folder.glob("run/*.pid")}
         # Not --config, which today's `bench` may be unable to read if the servers are older.
         endpoints = [node["client"] for node in tomllib.loads(self.config.read_text())["node"] if "client" in node]

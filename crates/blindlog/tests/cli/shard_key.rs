@@ -41,6 +41,9 @@ fn a_keeper_needs_the_shard_key_and_recover_finds_it_in_a_trimmed_log() {
     let config = lost.config().replace("[tuning]", small).replace("\"128MiB\"", "\"64KiB\"");
     fs::write(lost.path("cluster.toml"), &config).unwrap();
     let mut dev = lost.dev("");
+    // Only this shortens the history.
+    lost.run("apply").unwrap();
+    let config = lost.config();
     for patient in 0..PATIENTS {
         lost.etcdctl(&format!("put patient/{patient}/allergy nuts")).unwrap();
     }

@@ -8,7 +8,7 @@
 
 **Fix.** `serve` makes its file's path absolute, and then moves to `/`.
 
-**What the fix broke.** An independent check gave `--config ../cluster.toml`. The absolute path kept the `..`, so deleting that directory stopped the keepers at once. A relative path's folder is now resolved.
+**What the fix broke.** An independent check gave `--config ../cluster.toml`. The absolute path kept the `..`, so deleting that directory stopped the keepers at once. The folder of any path with `..` is now resolved.
 
 **Tests.** `TestKeepersOutliveTheirWorkingDirectory` and `a_path_does_not_pass_through_the_working_directory`.
 

@@ -172,3 +172,5 @@ An independent check read each change, and ran what reading could not settle.
 | 3b807763 | Where the tracer of a full pass is a value, the trial waits until every segment of that moment has gone, and no longer for the tracer's bytes. | The old check was wrong: the threat model says that a dead value may stay for good. The new one demands the whole pass, in the same time. Only the round in which every body is a value is affected. Judged by reading. |
 | 9afefd1e, 5dc95f5f | The test of an edit that is not applied reads again after a restart. That of a Python client that is connecting pauses after its handshake. | Stricter, by reading. Both keep their assertions. |
 | 4c1b61d5 | The simulator's operator starts a dead keeper whose move ends just as it turns back. | The story was wrong. The change also excused a leader that dropped that keeper after it had applied the cancellation. It has since been narrowed as that reading asked. |
+| 9ece5b3d | That narrowing. | As strict as before 4c1b61d5, by reading, unless a further proposal follows the cancellation. |
+| 68d94d5c | The test of `recover` from a trimmed log applies its shorter history, where it had only edited the file. | It failed because 9afefd1e changed that behaviour on purpose. The runbook had said both that an edit does nothing until `apply`, and that a node reads its tuning at its start. Every assertion remains, but this test no longer recovers from an edited file. |

@@ -4,7 +4,7 @@
 //! SIGTERM and SIGINT are gentler only to clients: a keeper first transfers leadership, and answers them.
 
 use std::num::NonZeroUsize;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -62,7 +62,8 @@ pub fn run(args: Args) -> Result<()> {
 fn absolute(file: &Path) -> Result<PathBuf> {
     let whole = std::path::absolute(file)?;
     let resolved = || Some(whole.parent()?.canonicalize().ok()?.join(whole.file_name()?));
-    Ok(file.is_relative().then(resolved).flatten().unwrap_or(whole))
+    let climbs = whole.components().any(|it| it == Component::ParentDir);
+    Ok(climbs.then(resolved).flatten().unwrap_or(whole))
 }
 
 async fn play_role(cluster: Cluster, node: &Node, threads: usize) -> Result<()> {
@@ -158,7 +159,9 @@ mod tests {
 
     #[test]
     fn a_path_does_not_pass_through_the_working_directory() {
-        let above = std::env::current_dir().unwrap().parent().unwrap().join("cluster.toml");
-        assert_eq!(absolute(Path::new("../cluster.toml")).unwrap(), above);
+        let (here, file) = (std::env::current_dir().unwrap(), Path::new("../cluster.toml"));
+        let above = here.parent().unwrap().join("cluster.toml");
+        assert_eq!(absolute(file).unwrap(), above);
+        assert_eq!(absolute(&here.join(file)).unwrap(), above);
     }
 }

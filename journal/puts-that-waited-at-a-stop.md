@@ -6,7 +6,7 @@
 
 **Cause.** They waited in the keeper's own queues until it [closed their connection](a-stop-within-five-seconds.md), after 3.5 s.
 
-**Fix.** Two seconds after the signal, the keeper refuses each call that is still arriving, and each write that still waits for its turn (`Closing::unless_late`). The error is UNAVAILABLE, with the text
+**Fix.** Two seconds after the signal ([now one](an-import-beside-a-link-test.md)), the keeper refuses each call that is still arriving, and each write that still waits for its turn (`Closing::unless_late`). The error is UNAVAILABLE, with the text
 `there is no connection available`. Go's client takes that as proof that a write was not sent, and sends it to another keeper. A refused stream would not do: gRPC keeps only 256 KiB of a call for sending again.
 
 **Test.** `TestStoppingAStandbyLeavesNoPutOfAnImportInDoubt`. It also checks that no put is applied twice.

@@ -12,8 +12,9 @@ use tonic::Status;
 use crate::errors;
 
 /// All count from the request to stop, so that however long it took to hand over the lead, and
-/// whatever clients do, the process has ended within five seconds.
-const WAITS_END: Duration = Duration::from_millis(2000);
+/// whatever clients do, the process has ended within five seconds. A write that has begun
+/// may wait a quarter of `request_timeout` at the leader, and is given as long again to commit.
+const WAITS_END: Duration = Duration::from_millis(1000);
 const CALLS_END: Duration = Duration::from_millis(3500);
 const CONNECTIONS_END: Duration = Duration::from_millis(3750);
 
@@ -72,5 +73,28 @@ impl Closing {
 
     async fn until(&self, stage: Stage) {
         _ = self.0.subscribe().wait_for(|&now| now >= stage).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+    use std::pin::pin;
+
+    use config::Tuning;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_last_write_to_begin_has_time_to_wait_at_the_leader_and_to_commit() {
+        let closing = Closing::default();
+        let time_left = async {
+            closing.unless_late(pin!(pending::<Result<(), _>>()), || false).await.unwrap_err();
+            let turned_away_at = Instant::now();
+            closing.until_over().await;
+            turned_away_at.elapsed()
+        };
+        let ((), time_left) = tokio::join!(closing.run(Instant::now()), time_left);
+        assert!(time_left >= Tuning::default().request_timeout / 2, "{time_left:?}");
     }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use etcd_proto::RangeRequest;
+use keeper::Refusal;
 use keeper_server::await_configuration;
 use keeper_server::{Command, Outdated};
 use paxos::ShardId;
@@ -76,11 +77,7 @@ impl Api {
             Ok(shard) => {
                 meter.route(shard.0, meters::Kind::Write);
                 let has_begun = AtomicBool::new(false);
-                let write = pin!(self.write(shard, request, permit, quota));
-                let write = pin!(async {
-                    has_begun.store(true, Relaxed);
-                    write.await
-                });
+                let write = pin!(self.write(shard, request, permit, quota, &has_begun));
                 let index = usize::from(shard.0);
                 let write = pin!(self.quota.writes[index].pass(&quota.load, bytes, write));
                 let write = pin!(self.quota.bulk[index].pass(&quota.free_place, bytes, write));
@@ -104,7 +101,9 @@ impl Api {
         mut request: Request,
         mut permit: Permit<'_>,
         quota: &ConnectionQuota,
+        has_begun: &AtomicBool,
     ) -> Outcome<Answer> {
+        has_begun.store(true, Relaxed);
         let mut is_unmarked = match self.unmarked_puts(&request) {
             Ok(is_unmarked) => is_unmarked,
             Err(rejection) => return Ok(Err(rejection)),
@@ -126,7 +125,19 @@ impl Api {
             });
             // It is seldom needed again, and so is not kept in memory twice.
             drop(request);
-            let written = self.host.execute(shard, &command).await.map_err(errors::refused)?;
+            let written = loop {
+                let written = self.host.execute(shard, &command).await;
+                let slow_start = &quota.slow_starts[usize::from(shard.0)];
+                if matches!(written, Err(Refusal::Busy))
+                    && let Some(pause) = slow_start.retry(command.body().len()).map(Box::pin)
+                {
+                    has_begun.store(false, Relaxed);
+                    pause.await;
+                    has_begun.store(true, Relaxed);
+                } else {
+                    break written.map_err(errors::refused)?;
+                }
+            };
             let to_mark = written.as_ref().ok().and_then(|reply| records::puts_to_mark(reply));
             let outcome = match written {
                 Ok(_) if to_mark.is_some() => None,

@@ -4,12 +4,15 @@
 //! more than that there at once, before any delay could show. So it gets room for what was lately
 //! answered and a little more, which doubles with each round trip. The rest waits here.
 //! In an outage nothing is answered, so after any other failure all are let in, until one succeeds.
+//!
+//! If the log slows down for a moment, even that much may be refused. It was let in here, and refusing
+//! it sheds no load while more waits behind it. So for a short while it is sent again, and none is added.
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::Instant;
+use tokio::time::{Instant, Sleep, sleep};
 use tonic::Status;
 
 use crate::errors;
@@ -18,6 +21,15 @@ use crate::quota::SMALL_BYTES_MAX;
 const BYTES_AT_FIRST: usize = 2 << 20;
 /// For about this long an answer makes room, and so this long a queue can grow.
 const MEMORY: Duration = Duration::from_millis(300);
+
+/// Refused writes are sent again at this interval, for so long after the first refusal.
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const RETRY_TIME: Duration = Duration::from_millis(2500);
+/// An overload is over after so many answers in a row, or so long without a refusal.
+const ANSWERS_TO_RECOVER: usize = 3;
+const OVERLOAD_GAP: Duration = Duration::from_secs(5);
+/// For so long after a write was held back, its connection counts as an import.
+const IMPORT_GAP: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct SlowStart {
@@ -34,6 +46,14 @@ struct Load {
     answered_bytes: f64,
     faded_at: Option<Instant>,
     is_failing: bool,
+    held_back_at: Option<Instant>,
+    overload: Option<Overload>,
+}
+
+struct Overload {
+    began_at: Instant,
+    refused_at: Instant,
+    answers_since: usize,
 }
 
 struct Inside<'a>(&'a SlowStart, usize);
@@ -52,13 +72,17 @@ impl SlowStart {
         let outcome = write.await;
         let mut load = self.load.lock();
         match &outcome {
-            Ok(_) => {
-                *load.fade() += bytes as f64;
-                load.is_failing = false;
-            }
+            Ok(_) => load.note_answer(bytes),
             Err(error) => load.is_failing |= !errors::is_busy(error),
         }
         outcome
+    }
+
+    /// The log has refused a write that is inside, as too much. Returns the wait before sending it again, if it should be.
+    pub fn retry(&self, bytes: usize) -> Option<Sleep> {
+        let mut load = (bytes > SMALL_BYTES_MAX).then(|| self.load.lock())?;
+        load.note_refusal();
+        load.is_retrying().then(|| sleep(RETRY_INTERVAL))
     }
 
     async fn enter(&self, bytes: usize) -> Inside<'_> {
@@ -72,10 +96,33 @@ impl SlowStart {
 
 impl Load {
     fn admit(&mut self, bytes: usize) -> bool {
-        let room = BYTES_AT_FIRST + *self.fade() as usize;
+        let room = if self.is_retrying() { 1 } else { BYTES_AT_FIRST + *self.fade() as usize };
         let has_room = self.bytes < room || self.is_failing;
-        self.bytes += if has_room { bytes } else { 0 };
+        match has_room {
+            true => self.bytes += bytes,
+            false => self.held_back_at = Some(Instant::now()),
+        }
         has_room
+    }
+
+    fn note_answer(&mut self, bytes: usize) {
+        *self.fade() += bytes as f64;
+        self.is_failing = false;
+        self.overload.iter_mut().for_each(|it| it.answers_since += 1);
+        self.overload.take_if(|it| it.answers_since >= ANSWERS_TO_RECOVER);
+    }
+
+    fn note_refusal(&mut self) {
+        let now = Instant::now();
+        let lasting = self.overload.take().filter(|it| now - it.refused_at <= OVERLOAD_GAP);
+        let is_import = self.held_back_at.is_some_and(|at| now - at <= IMPORT_GAP);
+        let began_at = lasting.map(|it| it.began_at).or(is_import.then_some(now));
+        self.overload =
+            began_at.map(|began_at| Overload { began_at, refused_at: now, answers_since: 0 });
+    }
+
+    fn is_retrying(&self) -> bool {
+        self.overload.as_ref().is_some_and(|it| it.began_at.elapsed() < RETRY_TIME)
     }
 
     fn fade(&mut self) -> &mut f64 {
@@ -127,5 +174,22 @@ mod tests {
         tokio::time::sleep(2000 * MS).await;
         let (longest, took) = import(&slow_start, 150 * MS).await;
         assert!(longest < 800 * MS && took < 15_100 * MS, "{longest:?}, {took:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_an_import_is_sent_again_and_only_at_the_start_of_an_overload() {
+        let slow_start = SlowStart::default();
+        let is_sent_again = || slow_start.retry(1 << 20).is_some();
+        assert!(!is_sent_again());
+        for _ in 0..2 {
+            import(&slow_start, 2 * MS).await;
+            assert!(slow_start.retry(8 << 10).is_none());
+            for second in 0..20 {
+                assert_eq!(is_sent_again(), second < 3, "at {second} s");
+                sleep(1000 * MS).await;
+            }
+        }
+        sleep(OVERLOAD_GAP).await;
+        assert!(!is_sent_again());
     }
 }

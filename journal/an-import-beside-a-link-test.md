@@ -1,0 +1,21 @@
+# A slow second failed puts of an import (A15)
+
+**How it showed.** `TestStoppingAStandbyFailsNoPutOfAnImport` failed once in `./check`, and in 5 of 162 runs of its own.
+Four times, dozens of puts got `too many requests`. Once, a put ended with its connection, and its outcome was unknown.
+
+**Who found it.** `./check`.
+
+**Cause.** The import fills the leader's link, so after two seconds the keepers test their links. For about a second that leaves a third of the usual rate. A busy disk does the same.
+
+- [Slow start](an-import-that-began-too-fast.md) had let in about twelve writes at the earlier rate, and the last waited at the leader for over 1.25 s. One refusal marks an overload, so those behind it were refused on arrival.
+- A stopping keeper began writes for 2 s, and closed its connections after 3.5 s. A write that waits 1.25 s at the leader cannot commit in what is left.
+
+**Fix.**
+
+- If a connection has lately had a large write held back, a refused one is sent again every 0.2 s, and no more are let in beside it (`etcd-api/slow_start.rs`).
+  A refused write has had no effect, so none is applied twice. That lasts for 2.5 s. It begins anew only after three answers in a row or 5 s without a refusal, so lasting overload is refused as before.
+- A stopping keeper [sends waiting writes elsewhere](puts-that-waited-at-a-stop.md) after 1 s, and with them those that wait to be sent again (`etcd-api/closing.rs`).
+
+**Tests.** `TestABriefCapFailsNoPutOfAnImport` failed 9 runs of 9 before, and passed 40 of 40 after. `slow_start.rs` tests when the retries end, and `closing.rs` the time that is left to a write. The test that first showed it is unchanged.
+
+**Cost.** When a real overload begins, an import hears of it 2.5 s later. At a stop, a call that is still arriving after 1 s is refused, where it had 2 s.

@@ -5,6 +5,7 @@ use records::{Failure, Rejection};
 use tonic::{Code, Status};
 
 const BUSY: &str = "etcdserver: too many requests";
+const TIMED_OUT: &str = "etcdserver: request timed out";
 const LACKS_VALUE: &str = "blindlog: this keeper cannot read its store: \
                            a value is missing here, and is being fetched again";
 
@@ -35,7 +36,11 @@ pub fn not_begun() -> Status {
 
 /// A write may have taken effect, or may yet.
 pub fn unknown_outcome() -> Status {
-    Status::unavailable("etcdserver: request timed out")
+    Status::unavailable(TIMED_OUT)
+}
+
+pub fn is_unknown_outcome(status: &Status) -> bool {
+    status.message() == TIMED_OUT
 }
 
 pub fn permission_denied() -> Status {

@@ -16,7 +16,8 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use etcd_proto::ResponseHeader;
 use h2::{Reason, SendStream};
 use http::header::{CONTENT_TYPE, HeaderMap, HeaderValue};
-use prost::Message;
+use prost::encoding::{WireType, encode_varint};
+use prost::{Message, decode_length_delimiter, length_delimiter_len};
 use tokio::time::timeout;
 use tonic::Status;
 
@@ -160,10 +161,10 @@ impl Outgoing {
     pub async fn send(
         &mut self,
         header: &ResponseHeader,
-        response: Bytes,
+        mut response: Bytes,
         may_stall: impl Fn() -> bool,
     ) -> Option<()> {
-        self.queue(front(header, &response), Bytes::new())?;
+        self.queue(front(header, &mut response), Bytes::new())?;
         self.pace(response, may_stall).await
     }
 
@@ -234,7 +235,7 @@ pub async fn respond(
     tables: &Arc<Tables>,
 ) {
     let Some(mut outgoing) = Outgoing::begin(to, tables) else { return };
-    let front = front(header, &response);
+    let front = front(header, &mut response);
     if outgoing.queue(front, response.split_to(response.len().min(UNPACED_BYTES_MAX))).is_some()
         && outgoing.pace(response, || progress.is_recent()).await.is_some()
     {
@@ -277,13 +278,22 @@ async fn next_frame(stream: &mut Inflow, receiving: &Progress) -> Result<Bytes, 
     }
 }
 
-/// `header` is field 1 of every etcd response. Protobuf merges a field that occurs twice, so it
-/// goes in front, and `response` may have a header of its own with the revision.
-fn front(header: &ResponseHeader, response: &Bytes) -> Bytes {
-    let length = prost::encoding::message::encoded_len(1, header) + response.len();
-    let mut front = Vec::with_capacity(PREFIX_BYTES + length - response.len());
+/// `header` is field 1 of every etcd response. `response` may begin with a header of its own, with the
+/// revision. Not every client merges a field that occurs twice, so that one's tag and length are taken
+/// off, and its contents become the end of ours.
+fn front(header: &ResponseHeader, response: &mut Bytes) -> Bytes {
+    const TAG: u8 = 1 << 3 | WireType::LengthDelimited as u8;
+    let mut header_bytes = header.encoded_len();
+    if response.first() == Some(&TAG) {
+        response.advance(1);
+        header_bytes += decode_length_delimiter(&mut *response).unwrap_or_default();
+    }
+    let added = 1 + length_delimiter_len(header_bytes) + header.encoded_len();
+    let mut front = Vec::with_capacity(PREFIX_BYTES + added);
     front.put_u8(0);
-    front.put_u32(u32::try_from(length).expect("responses are bounded"));
-    prost::encoding::message::encode(1, header, &mut front);
+    front.put_u32(u32::try_from(added + response.len()).expect("responses are bounded"));
+    front.put_u8(TAG);
+    encode_varint(header_bytes as u64, &mut front);
+    header.encode_raw(&mut front);
     front.into()
 }

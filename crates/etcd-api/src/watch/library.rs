@@ -1,5 +1,5 @@
-//! Some stock clients would miss events in silence if they were answered just as etcd answers, and
-//! one would leave calls behind.
+//! Some stock clients would miss events in silence if they were answered just as etcd answers. One
+//! would leave calls behind, and one would send a write twice.
 
 use etcd_proto::{WatchCreateRequest, WatchResponse};
 use http::HeaderMap;
@@ -42,6 +42,26 @@ impl Library {
             SHARD_IS_STUCK => Err(errors::refused(Refusal::NoLeader)),
             TOO_MANY => Err(errors::busy()),
             reason => Err(Status::failed_precondition(reason)),
+        }
+    }
+
+    /// An error if the call must end. After a refusal, Node's etcd3 asks for no other watch in that call.
+    /// In a new one it asks for all but the refused one.
+    pub fn check_after_refusal(self) -> Result<(), Status> {
+        match self {
+            Self::Node => Err(Status::unavailable(
+                "blindlog: a watch was refused; ask for the others in a new call",
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    /// How a write's `error` is told. Node's etcd3 sends a write again after UNAVAILABLE, and after
+    /// every other code that could stand for an unknown outcome.
+    pub fn error_of_write(self, error: Status) -> Status {
+        match self == Self::Node && errors::is_unknown_outcome(&error) {
+            true => Status::failed_precondition(error.message()),
+            false => error,
         }
     }
 

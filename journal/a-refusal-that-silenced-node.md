@@ -1,0 +1,14 @@
+# One refused watch silenced a Node client's others (W1)
+
+**How it showed.** With npm's `etcd3` 1.1.2, a watch that spans shards was refused. The client's next watch then got no event and no error. If the refusal came while it was resuming its watches, those behind it were never resumed.
+
+**Who found it.** A tester of the clients.
+
+**Cause.** That library asks for one watch at a time. After a refusal it reports the error, but never goes on to the next in that call. etcd refuses only a watch that is denied or malformed, and we have more reasons.
+
+**Fix.** With `grpc-node` in the user agent, the keeper sends the refusal and then ends the call with UNAVAILABLE (`Library::check_after_refusal`). The client drops that watch, and resumes the others in a new call.
+Ending the call without the refusal would go round for ever, since the same watch would be asked for first.
+
+**Test.** `TestARefusedNodeWatchHoldsUpNoOther`.
+
+**Cost.** Each refusal has that client's other watches disconnect and resume. A Node program that speaks gRPC by itself must do the same.

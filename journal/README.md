@@ -211,6 +211,7 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - W1, [a-refusal-that-silenced-node](a-refusal-that-silenced-node.md): after one refused watch, a Node client asked for no other. Fixed.
 - L6, [a-header-in-two-parts](a-header-in-two-parts.md): Node saw 0 for the ids in a header. Fixed.
 - L3, [writes-that-node-sends-again](writes-that-node-sends-again.md): that client repeats a write whose outcome is unknown. Fixed for a timeout, and open for a broken connection.
+- H2, [marks-that-recover-lost](marks-that-recover-lost.md): a range passed over a key whose mark was not salvaged. Fixed.
 - H3, [a-denial-that-needed-shard-0](a-denial-that-needed-shard-0.md): one denied watch silenced a client's watches on healthy shards. Fixed.
 - W3, [a-progress-request-in-an-outage](a-progress-request-in-an-outage.md): it was never answered. Fixed.
 - W3, [progress-after-a-branch](progress-after-a-branch.md): a watch that had come to span shards was told of progress. Fixed.

@@ -102,6 +102,16 @@ pub(crate) fn mark(command: &[u8], tx: &mut Transaction) -> Result<(), store::Er
     Ok(())
 }
 
+pub fn is_marked(view: &impl View, partition: &[u8]) -> Result<bool, store::Error> {
+    Ok(view.get(&mark_branch(partition))?.is_some())
+}
+
+/// Every key that a range or a watch could still show, deleted ones too, in order.
+pub fn keys_with_history(view: &impl View) -> impl Iterator<Item = Result<Bytes, store::Error>> {
+    static FIRST: Bytes = Bytes::new();
+    Latest::scan(view, &FIRST, &[0]).map(|found| Ok(found?.0))
+}
+
 /// Rejects the range from `key` to `end` if it starts in a branch.
 pub fn check_range(view: &impl View, key: &[u8], end: &[u8]) -> Result<(), Failure> {
     if end.is_empty() {
@@ -109,7 +119,7 @@ pub fn check_range(view: &impl View, key: &[u8], end: &[u8]) -> Result<(), Failu
     }
     let partition = partition_of(key);
     // No key below a longer partition than this can have been written.
-    if partition.len() < crate::KEY_BYTES_MAX && view.get(&mark_branch(partition))?.is_some() {
+    if partition.len() < crate::KEY_BYTES_MAX && is_marked(view, partition)? {
         return Err(Rejection::SpansShards.into());
     }
     Ok(())

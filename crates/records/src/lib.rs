@@ -30,7 +30,8 @@ use prost::Message;
 use store::{KEY_WORK, Lack, Meter, Metered, Progress, StateMachine, Transaction, View};
 
 pub use branch::{
-    SEPARATORS_MAX, check_range, find_below, guard, is_found_below, mark_branch, puts_to_mark,
+    SEPARATORS_MAX, check_range, find_below, guard, is_found_below, is_marked, keys_with_history,
+    mark_branch, puts_to_mark,
 };
 pub use lost::{LostVersion, lost_versions};
 pub use merge::Merge;

@@ -240,3 +240,36 @@ fn three_providers_folders_bring_back_every_shard_with_or_without_a_site_key() {
         assert!(report.contains("No client may read anything yet"), "{report}");
     }
 }
+
+#[test]
+fn no_range_passes_over_a_key_whose_mark_was_in_an_older_copy_of_another_shard() {
+    let (lost, patients) = (Site::new(), 0..32);
+    let first_shard = |acceptor: u8| lost.path(&format!("data/acceptor-{acceptor}/shard-0"));
+    let copy = |acceptor: u8| lost.path(&format!("copy-{acceptor}"));
+    let mut dev = lost.dev("--shards 2");
+    patients.clone().for_each(|n| drop(lost.etcdctl(&format!("put {n}/name x")).unwrap()));
+    dev.stop(Signal::TERM);
+    for acceptor in 1..=7 {
+        let mut cp = std::process::Command::new("cp");
+        assert!(
+            cp.arg("-r").args([first_shard(acceptor), copy(acceptor)]).status().unwrap().success()
+        );
+    }
+    let mut dev = lost.dev("");
+    patients.clone().for_each(|n| drop(lost.etcdctl(&format!("put {n}/notes/1 x")).unwrap()));
+    dev.stop(Signal::TERM);
+    for acceptor in 1..=7 {
+        fs::remove_dir_all(first_shard(acceptor)).unwrap();
+        fs::rename(copy(acceptor), first_shard(acceptor)).unwrap();
+    }
+
+    let new = lost.successor();
+    recover(&lost, &new, &[1, 2, 3, 4, 5, 6, 7]).unwrap();
+    let _dev = new.dev("");
+    let has_notes = |n: &u8| !new.etcdctl(&format!("get {n}/notes/1")).unwrap().trim().is_empty();
+    let salvaged = Vec::from_iter(patients.filter(has_notes));
+    assert!(!salvaged.is_empty());
+    for n in salvaged {
+        assert_refused(new.etcdctl(&format!("get {n}/ --prefix")), "shards");
+    }
+}

@@ -8,6 +8,7 @@ use std::fs::OpenOptions;
 use std::io::{BufWriter, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use etcd_proto::DeleteRangeRequest;
@@ -61,7 +62,8 @@ impl Losses {
         let lost = records::lost_versions(&snapshot)
             .filter(|it| it.as_ref().map_or(true, |it| it.is_current));
         let delete = |key| Request::DeleteRange(DeleteRangeRequest { key, ..Default::default() });
-        store.execute_and_compact(lost.map(|lost| Ok(delete(lost?.key).encode())))?;
+        let no_history = records::Retention { age: Duration::ZERO, bytes: 0 };
+        store.execute(lost.map(|lost| Ok(delete(lost?.key).encode())), no_history)?;
         ensure!(store.reader().is_whole(), "some values are lost that belong to no record");
         Ok(())
     }

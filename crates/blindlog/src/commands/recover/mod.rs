@@ -5,6 +5,7 @@
 //! then the values that live at their end. That keeper then catches up the empty acceptors like
 //! any others.
 
+mod branches;
 mod complaints;
 mod folders;
 mod fragments;
@@ -26,9 +27,10 @@ use dealing::{Rekeying, ShardKey, SiteKey};
 use indicatif::ProgressBar;
 use keeper_server::site_key::KeyFiles;
 use membership::Configuration;
-use paxos::{ClusterId, KeyCheck, Slot};
+use paxos::{ClusterId, DealingId, KeyCheck, Slot};
 use store::Folder;
 
+use self::branches::Branches;
 use self::complaints::Complaints;
 use self::folders::NamedFolder;
 use self::losses::Losses;
@@ -127,11 +129,11 @@ fn recover(args: Args, complaints: &mut Complaints) -> Result<()> {
     }
     let cluster = file.parse()?;
     let (mut ends, mut verdicts, mut shard_key) = (Vec::new(), Vec::new(), None);
-    let mut configurations = Vec::new();
+    let (mut configurations, mut branches) = (Vec::new(), Branches::default());
     let (list, mut lost_records) = (args.into.join(losses::LIST_FILE), 0);
     for (shard, remains) in cluster.shards().iter().zip(&shards) {
         let label = if shards.len() > 1 { format!("Shard {}: ", shard.id) } else { String::new() };
-        let (salvaged, end) = salvage(remains, &cluster, shard, &list, complaints)
+        let (salvaged, end) = salvage(remains, &cluster, shard, &list, &mut branches, complaints)
             .with_context(|| format!("shard {}", shard.id))?;
         verdicts.push(label + &verdict(&salvaged, remains, &lost));
         ends.push(end);
@@ -157,10 +159,11 @@ fn recover(args: Args, complaints: &mut Complaints) -> Result<()> {
             latest.version
         ));
     }
-    file::set(&mut file.document, "inherited_slots", file::slots(&ends)?);
     file::set(&mut file.document, "version", 0);
     net::pki::create(&cluster)?;
     file.create_keys(shard_key)?;
+    let ends = mark_branches(&branches, &ends, &file.parse()?)?;
+    file::set(&mut file.document, "inherited_slots", file::slots(&ends)?);
     let keepers =
         BTreeSet::from_iter(cluster.shards().iter().map(|shard| shard.keepers[0].as_str()));
     for keeper in &keepers {
@@ -185,7 +188,7 @@ fn wanted_site_key(
     let folder = cluster.path().with_file_name("trial");
     let cluster = &Cluster::parse(cluster.text(), folder.join("cluster.toml"))?;
     let (shard, list) = (&cluster.shards()[0], folder.join(losses::LIST_FILE));
-    let (salvaged, _) = salvage(first, cluster, shard, &list, complaints)
+    let (salvaged, _) = salvage(first, cluster, shard, &list, &mut Branches::default(), complaints)
         .with_context(|| format!("shard {}", shard.id))?;
     fs::remove_dir_all(&folder).with_context(|| folder.display().to_string())?;
     Ok(salvaged.configuration.and_then(|it| it.cluster(cluster.path()).site_key_check))
@@ -211,27 +214,54 @@ fn explain_start(cluster: &Cluster, into: &Path, keepers: BTreeSet<&str>) {
     }
 }
 
-/// Also returns the end of the new log. Lost records are added to the file `list`.
+/// Takes the end and the dealing of each new log, and returns where they end now.
+fn mark_branches(
+    branches: &Branches,
+    logs: &[(Slot, DealingId)],
+    cluster: &Cluster,
+) -> Result<Vec<Slot>> {
+    let mark = |(shard, &(end, dealing)): (&Shard, &(Slot, DealingId))| {
+        if !cluster.partitioning.has_branches() {
+            return Ok(end);
+        }
+        let folder = lock_new_folder(cluster, shard)?;
+        let mut store = NewStore::reopen(dealing, cluster, shard.id, &folder)?;
+        branches.mark_in(&mut store, shard.id, cluster)?;
+        store.finish()
+    };
+    cluster.shards().iter().zip(logs).map(mark).collect()
+}
+
+fn lock_new_folder(cluster: &Cluster, shard: &Shard) -> Result<Folder> {
+    let path = cluster.shard_dir(&shard.keepers[0], shard.id);
+    Folder::lock(&path, store::Options::new(cluster.id, shard.id, &cluster.tuning))
+        .with_context(|| format!("cannot create {}", path.display()))
+}
+
+/// Also returns the end and the dealing of the new log. Lost records are added to the file `list`.
 fn salvage(
     remains: &Remains,
     cluster: &Cluster,
     shard: &Shard,
     list: &Path,
+    branches: &mut Branches,
     complaints: &mut Complaints,
-) -> Result<(Salvaged, Slot)> {
-    let path = cluster.shard_dir(&shard.keepers[0], shard.id);
-    let folder = Folder::lock(&path, store::Options::new(cluster.id, shard.id, &cluster.tuning))
-        .with_context(|| format!("cannot create {}", path.display()))?;
+) -> Result<(Salvaged, (Slot, DealingId))> {
+    let folder = lock_new_folder(cluster, shard)?;
     let rekeying = Rekeying::random(&mut rand::rng());
     for start in remains.trim_points() {
-        let mut store = NewStore::start_at(start, cluster, shard.id, &folder, &rekeying)?;
-        let Some(mut salvaged) = replay(remains, &mut store, complaints)? else { continue };
+        let mut store = NewStore::start_at(start, cluster, shard.id, &folder)?;
+        let Some(mut salvaged) = replay(remains, &mut store, &rekeying, complaints)? else {
+            continue;
+        };
         let mut fragments = remains.fragments();
-        store.fetch_values(&mut fragments)?;
+        store.fetch_values(&mut fragments, &rekeying)?;
         fragments.complain(complaints);
         salvaged.losses = Losses::list(&store, list)?;
         salvaged.losses.remove_from(&mut store)?;
-        return Ok((salvaged, store.finish()?));
+        branches.add_above_keys_of(&store, cluster)?;
+        let dealing = store.dealing();
+        return Ok((salvaged, (store.finish()?, dealing)));
     }
     bail!(
         "these folders do not hold the whole state as of any moment: too many of them are damaged, \
@@ -243,6 +273,7 @@ fn salvage(
 fn replay(
     remains: &Remains,
     store: &mut NewStore,
+    rekeying: &Rekeying,
     complaints: &mut Complaints,
 ) -> Result<Option<Salvaged>> {
     let reader = store.reader().clone();
@@ -260,7 +291,7 @@ fn replay(
                 break;
             }
         }
-        store.inherit(entry)?;
+        store.inherit(entry, rekeying)?;
         if is_committed {
             committed_end = reader.applied();
             committed_revision = records::revision(&reader.snapshot())?;

@@ -28,34 +28,52 @@ pub struct NewStore<'a> {
     folder: &'a Folder,
     store: Store,
     dealing: DealingId,
-    rekeying: &'a Rekeying,
 }
 
 impl<'a> NewStore<'a> {
-    /// `rekeying` must stay the same for one folder, which keeps its values when it starts over.
     pub fn start_at(
         start: Slot,
         cluster: &'a Cluster,
         shard: ShardId,
         folder: &'a Folder,
-        rekeying: &'a Rekeying,
     ) -> Result<Self> {
         let (store, dealing) = (folder.start_over(start)?, DealingId(rand::random()));
-        Ok(Self { cluster, shard, folder, store, dealing, rekeying })
+        Ok(Self { cluster, shard, folder, store, dealing })
+    }
+
+    /// Goes on from where [`finish`](Self::finish) left it.
+    pub fn reopen(
+        dealing: DealingId,
+        cluster: &'a Cluster,
+        shard: ShardId,
+        folder: &'a Folder,
+    ) -> Result<Self> {
+        let mut store = Self { cluster, shard, folder, store: folder.open()?, dealing };
+        store.settle()?;
+        Ok(store)
+    }
+
+    pub fn dealing(&self) -> DealingId {
+        self.dealing
     }
 
     pub fn reader(&self) -> &Reader {
         &self.store.reader
     }
 
-    /// Takes the lost cluster's next entry.
-    pub fn inherit(&mut self, mut entry: Entry) -> Result<()> {
-        store::rekey_values(&mut entry, self.rekeying)?;
+    /// Takes the lost cluster's next entry. `rekeying` must stay the same for one folder, which keeps
+    /// its values when it starts over.
+    pub fn inherit(&mut self, mut entry: Entry, rekeying: &Rekeying) -> Result<()> {
+        store::rekey_values(&mut entry, rekeying)?;
         self.append(Proposal { batch: entry.batch, values: entry.values })
     }
 
     /// Gets every live value that `fragments` can rebuild. The others stay missing.
-    pub fn fetch_values(&mut self, fragments: &mut FragmentPass) -> Result<()> {
+    pub fn fetch_values(
+        &mut self,
+        fragments: &mut FragmentPass,
+        rekeying: &Rekeying,
+    ) -> Result<()> {
         self.settle()?;
         let (reader, mut from) = (self.reader().clone(), Address::default());
         let progress = ProgressBar::new(reader.usage().live_bytes);
@@ -69,10 +87,10 @@ impl<'a> NewStore<'a> {
                 let step = std::iter::from_fn(|| {
                     let value = (bytes < STEP_BYTES).then(|| found.next())??;
                     bytes += value.len as usize + paxos::Fragment::OVERHEAD_BYTES;
-                    Some(ValueRef { key: self.rekeying.switch(value.address, &value.key), ..value })
+                    Some(ValueRef { key: rekeying.switch(value.address, &value.key), ..value })
                 });
                 let mut values = fragments.rebuild(&Vec::from_iter(step));
-                values.iter_mut().for_each(|it| it.key = self.rekeying.switch(it.address, &it.key));
+                values.iter_mut().for_each(|it| it.key = rekeying.switch(it.address, &it.key));
                 reader.supply(values);
                 self.store.settle()?;
                 progress.inc(bytes as u64);
@@ -82,13 +100,13 @@ impl<'a> NewStore<'a> {
         Ok(())
     }
 
-    /// Executes `commands` as a leader would that keeps no history.
-    pub fn execute_and_compact(
+    /// Executes `commands` as a leader would that keeps so much history.
+    pub fn execute(
         &mut self,
         mut commands: impl Iterator<Item = Result<Bytes>>,
+        retention: Retention,
     ) -> Result<()> {
-        let records =
-            Records::new(Retention { age: Duration::ZERO, bytes: 0 }).with_branches(false);
+        let records = Records::new(retention).with_branches(false);
         let options = Options::new(self.cluster.id, self.shard, &self.cluster.tuning);
         let rng = StdRng::from_rng(&mut rand::rng());
         let mut executor = Executor::new(self.reader().clone(), Arc::new(records), options, rng);

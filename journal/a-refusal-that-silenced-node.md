@@ -9,6 +9,9 @@
 **Fix.** With `grpc-node` in the user agent, the keeper sends the refusal and then ends the call with UNAVAILABLE (`Library::check_after_refusal`). The client drops that watch, and resumes the others in a new call.
 Ending the call without the refusal would go round for ever, since the same watch would be asked for first.
 
-**Test.** `TestARefusedNodeWatchHoldsUpNoOther`.
+At first the call ended at once. A tester of the fix then had a program ask again and again for a watch on a stuck shard. Each call ended before the resumed watches had sent a page, and one on a healthy shard got no event.
+So the call now ends a second after the refusal.
 
-**Cost.** Each refusal has that client's other watches disconnect and resume. A Node program that speaks gRPC by itself must do the same.
+**Tests.** `TestARefusedNodeWatchHoldsUpNoOther` and `TestOneRefusalAfterAnotherStarvesNoNodeWatch`.
+
+**Cost.** Each refusal has that client's other watches disconnect and resume, and its next watch wait a second. If one of them is on a stuck shard, those after it wait 3 s more each time. A Node program that speaks gRPC by itself must do the same.

@@ -12,10 +12,15 @@ Four times, dozens of puts got `too many requests`. Once, a put ended with its c
 
 **Fix.**
 
-- If a connection has lately had a large write held back, a refused one is sent again every 0.2 s, and no more are let in beside it (`etcd-api/slow_start.rs`).
-  A refused write has had no effect, so none is applied twice. That lasts for 2.5 s. It begins anew only after three answers in a row or 5 s without a refusal, so lasting overload is refused as before.
+- If a connection has lately had a large write held back, a refused one is sent again every 0.2 s, and the others go in single file (`etcd-api/slow_start.rs`).
+  A refused write has had no effect, so none is applied twice. That lasts for 2.5 s, and begins anew only after 8 MiB or 30 s without a refusal.
+  It is done only for a call with no deadline, or with over 12 s left.
 - A stopping keeper [sends waiting writes elsewhere](puts-that-waited-at-a-stop.md) after 1 s, and with them those that wait to be sent again (`etcd-api/closing.rs`).
 
-**Tests.** `TestABriefCapFailsNoPutOfAnImport` failed 9 runs of 9 before, and passed 40 of 40 after. `slow_start.rs` tests when the retries end, and `closing.rs` the time that is left to a write. The test that first showed it is unchanged.
+**Two tries that failed.** The first sent writes again whatever their deadline, and began anew after three answers. A tester of the fix found that this made [a lasting overload on one connection](an-overload-on-one-connection.md) worse:
+puts grew old at the keeper, and dozens timed out that had been refused before. The second went by the rate at which the connection was answered. It still saved less there, and failed a third of the imports.
+From the keeper, an import and an overload look alike. What differs is how long the caller will wait.
 
-**Cost.** When a real overload begins, an import hears of it 2.5 s later. At a stop, a call that is still arriving after 1 s is refused, where it had 2 s.
+**Tests.** `TestABriefCapFailsNoPutOfAnImport` failed 9 runs of 9 before, and passed 56 of 56 after. `slow_start.rs` tests when the retries end, and `closing.rs` the time that is left to a write. The test that first showed it is unchanged.
+
+**Cost.** When a real overload begins, an import with a long deadline hears of it up to 5 s later. One with a short deadline is refused in a slow second, as before. At a stop, a call that is still arriving after 1 s is refused, where it had 2 s.

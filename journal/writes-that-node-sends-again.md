@@ -17,4 +17,4 @@
 When a connection breaks, the error is the client's own, and the write is still sent again. No server can cure that. etcd's requests carry no id, so the second is byte for byte what a program would send that meant to write twice.
 `TestANodeWriteWhoseKeeperDiesIsAppliedOnce` shows it, and is expected to fail. Turn the retries off, with `faultHandling: { global: noop }` (`noop` is cockatiel's).
 
-By its source, Python's `etcd3aio` retries in the same way. That was not run. It shares its user agent with `aetcd`, which goes by etcd's codes, so it gets no other code.
+An independent check saw Python's `etcd3aio` apply a put twice too, after a broken connection and after a timeout. `rpc_max_attempts=1` cures both. It shares its user agent with `aetcd`, which goes by etcd's codes, so it gets no other code.

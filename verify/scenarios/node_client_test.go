@@ -37,6 +37,32 @@ func TestARefusedNodeWatchHoldsUpNoOther(t *testing.T) {
 	}
 }
 
+// The client resumes its watches in a new call, and at once asks for one more that is refused.
+func TestOneRefusalAfterAnotherStarvesNoNodeWatch(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	leader, err := c.Leader()
+	must(t, err)
+	identity, err := c.TLS("client")
+	must(t, err)
+	put, err := connect(t, c, leader).Put(patiently(t), "a", "x")
+	must(t, err)
+	resumed := &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: put.Header.Revision}
+	empty := &pb.WatchCreateRequest{Key: []byte("b"), RangeEnd: []byte("a")}
+	for range 5 {
+		call := callAs(t, nodeAgent, identity, leader)
+		for _, watch := range []*pb.WatchCreateRequest{resumed, empty} {
+			must(t, call.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: watch}}))
+		}
+		for told, err := call.Recv(); err == nil; told, err = call.Recv() {
+			if len(told.Events) > 0 {
+				return
+			}
+		}
+	}
+	t.Error("five calls ended before the resumed watch had its event")
+}
+
 // lastHeader decodes as protobufjs does: a field that comes twice replaces the first.
 type lastHeader struct{}
 

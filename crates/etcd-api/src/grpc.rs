@@ -1,6 +1,6 @@
 //! A gRPC call on an HTTP/2 stream: length-prefixed messages each way, then a status.
 //!
-//! This stands in for a gRPC framework's server, for three reasons. Nothing here reads
+//! This stands in for a gRPC framework's server, for three reasons. Nothing here enforces
 //! `grpc-timeout`, so no write is answered with a code that makes clients resend it. Memory is
 //! granted from a message's prefix, before the message is let in. And a response that arrives
 //! encoded leaves without being decoded.
@@ -18,7 +18,7 @@ use h2::{Reason, SendStream};
 use http::header::{CONTENT_TYPE, HeaderMap, HeaderValue};
 use prost::encoding::{WireType, encode_varint};
 use prost::{Message, decode_length_delimiter, length_delimiter_len};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tonic::Status;
 
 use crate::cork::Progress;
@@ -135,6 +135,22 @@ impl Requests {
             }
         }
     }
+}
+
+/// When the client will give up on a call that has just arrived, if it says so.
+pub fn deadline(headers: &HeaderMap) -> Option<Instant> {
+    let text = headers.get("grpc-timeout")?.to_str().ok()?;
+    let (count, unit) = text.split_at_checked(text.len().checked_sub(1)?)?;
+    let unit = match unit {
+        "H" => Duration::from_secs(3600),
+        "M" => Duration::from_secs(60),
+        "S" => Duration::from_secs(1),
+        "m" => Duration::from_millis(1),
+        "u" => Duration::from_micros(1),
+        "n" => Duration::from_nanos(1),
+        _ => return None,
+    };
+    Instant::now().checked_add(unit.checked_mul(count.parse().ok()?)?)
 }
 
 pub fn decode<M: Message + Default>(message: Bytes) -> Result<M, Status> {
@@ -296,4 +312,20 @@ fn front(header: &ResponseHeader, response: &mut Bytes) -> Bytes {
     encode_varint(header_bytes as u64, &mut front);
     header.encode_raw(&mut front);
     front.into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_deadline_is_read_in_its_unit_and_nonsense_is_no_deadline() {
+        let left = |text| {
+            let mut headers = HeaderMap::new();
+            headers.insert("grpc-timeout", HeaderValue::from_static(text));
+            deadline(&headers).map(|at| (at - Instant::now()).as_millis())
+        };
+        assert_eq!(["5000000u", "5000m", "5S"].map(left), [Some(5000); 3]);
+        assert_eq!(["", "S", "5", "-5S", "99999999999H"].map(left), [None; 5]);
+    }
 }

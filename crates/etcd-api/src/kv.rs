@@ -12,6 +12,7 @@ use keeper_server::{Command, Outdated};
 use paxos::ShardId;
 use records::{Budget, Failure, Rejection, Request, ResponseLimit};
 use store::{Progress, Reader, Snapshot};
+use tokio::time::Instant;
 use tonic::Status;
 
 use crate::answer::{Answer, LONG_READ, Outcome, ReadGuard, SHORT_READ, SMALL_READ};
@@ -31,17 +32,19 @@ impl Api {
         request: Request,
         permit: Permit<'_>,
         quota: &ConnectionQuota,
+        deadline: Option<Instant>,
         meter: &mut meters::Request,
     ) -> Result<Answer, Status> {
         request.validate().map_err(errors::rejected)?;
         match request {
             // Boxed, here and below, so that every call's task need not have room for what is rare.
             Request::Range(range) if range.serializable => {
-                Box::pin(self.serializable(range, permit, quota, meter)).await
+                Box::pin(self.serializable(range, permit, quota, deadline, meter)).await
             }
-            request => {
-                self.in_one_shard(request, permit, quota, meter).await?.map_err(errors::rejected)
-            }
+            request => self
+                .in_one_shard(request, permit, quota, deadline, meter)
+                .await?
+                .map_err(errors::rejected),
         }
     }
 
@@ -50,10 +53,11 @@ impl Api {
         range: RangeRequest,
         permit: Permit<'_>,
         quota: &ConnectionQuota,
+        deadline: Option<Instant>,
         meter: &mut meters::Request,
     ) -> Result<Answer, Status> {
         let atomic = Request::Range(RangeRequest { serializable: false, ..range.clone() });
-        match self.in_one_shard(atomic, permit, quota, meter).await? {
+        match self.in_one_shard(atomic, permit, quota, deadline, meter).await? {
             Err(Rejection::SpansShards) => self.scatter(range, quota).await,
             outcome => outcome.map_err(errors::rejected),
         }
@@ -64,6 +68,7 @@ impl Api {
         request: Request,
         permit: Permit<'_>,
         quota: &ConnectionQuota,
+        deadline: Option<Instant>,
         meter: &mut meters::Request,
     ) -> Outcome<Answer> {
         let bytes = request.encoded_len();
@@ -77,7 +82,7 @@ impl Api {
             Ok(shard) => {
                 meter.route(shard.0, meters::Kind::Write);
                 let has_begun = AtomicBool::new(false);
-                let write = pin!(self.write(shard, request, permit, quota, &has_begun));
+                let write = pin!(self.write(shard, request, permit, quota, deadline, &has_begun));
                 let index = usize::from(shard.0);
                 let write = pin!(self.quota.writes[index].pass(&quota.load, bytes, write));
                 let write = pin!(self.quota.bulk[index].pass(&quota.free_place, bytes, write));
@@ -101,6 +106,7 @@ impl Api {
         mut request: Request,
         mut permit: Permit<'_>,
         quota: &ConnectionQuota,
+        deadline: Option<Instant>,
         has_begun: &AtomicBool,
     ) -> Outcome<Answer> {
         has_begun.store(true, Relaxed);
@@ -129,7 +135,8 @@ impl Api {
                 let written = self.host.execute(shard, &command).await;
                 let slow_start = &quota.slow_starts[usize::from(shard.0)];
                 if matches!(written, Err(Refusal::Busy))
-                    && let Some(pause) = slow_start.retry(command.body().len()).map(Box::pin)
+                    && let Some(pause) =
+                        slow_start.retry(command.body().len(), deadline).map(Box::pin)
                 {
                     has_begun.store(false, Relaxed);
                     pause.await;

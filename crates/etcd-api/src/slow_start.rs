@@ -6,7 +6,8 @@
 //! In an outage nothing is answered, so after any other failure all are let in, until one succeeds.
 //!
 //! If the log slows down for a moment, even that much may be refused. It was let in here, and refusing
-//! it sheds no load while more waits behind it. So for a short while it is sent again, and none is added.
+//! it sheds no load while more waits behind it. So for a short while it is sent again, and the rest
+//! go in single file. But only if its caller has time to spare: one with a short deadline is better off told.
 
 use std::time::Duration;
 
@@ -25,9 +26,14 @@ const MEMORY: Duration = Duration::from_millis(300);
 /// Refused writes are sent again at this interval, for so long after the first refusal.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_TIME: Duration = Duration::from_millis(2500);
-/// An overload is over after so many answers in a row, or so long without a refusal.
-const ANSWERS_TO_RECOVER: usize = 3;
-const OVERLOAD_GAP: Duration = Duration::from_secs(5);
+/// What must be left of a call's deadline: enough for it, and for those that it holds up.
+const TIME_TO_SPARE: Duration = Duration::from_secs(12);
+/// For so long after one of those refusals, the log may refuse any burst.
+const SINGLE_FILE_TIME: Duration = Duration::from_millis(2500);
+/// An overload is over once so much is answered without a refusal, or after so long. A link that
+/// is too slow for [`BYTES_AT_FIRST`] does not carry that much in single file.
+const BYTES_TO_RECOVER: usize = 8 << 20;
+const OVERLOAD_GAP: Duration = Duration::from_secs(30);
 /// For so long after a write was held back, its connection counts as an import.
 const IMPORT_GAP: Duration = Duration::from_secs(5);
 
@@ -48,12 +54,13 @@ struct Load {
     is_failing: bool,
     held_back_at: Option<Instant>,
     overload: Option<Overload>,
+    retried_at: Option<Instant>,
 }
 
 struct Overload {
     began_at: Instant,
     refused_at: Instant,
-    answers_since: usize,
+    answered_bytes: usize,
 }
 
 struct Inside<'a>(&'a SlowStart, usize);
@@ -79,10 +86,12 @@ impl SlowStart {
     }
 
     /// The log has refused a write that is inside, as too much. Returns the wait before sending it again, if it should be.
-    pub fn retry(&self, bytes: usize) -> Option<Sleep> {
+    pub fn retry(&self, bytes: usize, deadline: Option<Instant>) -> Option<Sleep> {
         let mut load = (bytes > SMALL_BYTES_MAX).then(|| self.load.lock())?;
-        load.note_refusal();
-        load.is_retrying().then(|| sleep(RETRY_INTERVAL))
+        let now = Instant::now();
+        let is_retried = load.note_refusal() && deadline.is_none_or(|at| at > now + TIME_TO_SPARE);
+        load.retried_at = is_retried.then_some(now);
+        is_retried.then(|| sleep(RETRY_INTERVAL))
     }
 
     async fn enter(&self, bytes: usize) -> Inside<'_> {
@@ -96,7 +105,8 @@ impl SlowStart {
 
 impl Load {
     fn admit(&mut self, bytes: usize) -> bool {
-        let room = if self.is_retrying() { 1 } else { BYTES_AT_FIRST + *self.fade() as usize };
+        let is_single_file = self.retried_at.is_some_and(|at| at.elapsed() < SINGLE_FILE_TIME);
+        let room = if is_single_file { 1 } else { BYTES_AT_FIRST + *self.fade() as usize };
         let has_room = self.bytes < room || self.is_failing;
         match has_room {
             true => self.bytes += bytes,
@@ -108,21 +118,19 @@ impl Load {
     fn note_answer(&mut self, bytes: usize) {
         *self.fade() += bytes as f64;
         self.is_failing = false;
-        self.overload.iter_mut().for_each(|it| it.answers_since += 1);
-        self.overload.take_if(|it| it.answers_since >= ANSWERS_TO_RECOVER);
+        self.overload.iter_mut().for_each(|it| it.answered_bytes += bytes);
+        self.overload.take_if(|it| it.answered_bytes >= BYTES_TO_RECOVER);
     }
 
-    fn note_refusal(&mut self) {
+    /// Returns whether this is an import, at the start of an overload.
+    fn note_refusal(&mut self) -> bool {
         let now = Instant::now();
         let lasting = self.overload.take().filter(|it| now - it.refused_at <= OVERLOAD_GAP);
         let is_import = self.held_back_at.is_some_and(|at| now - at <= IMPORT_GAP);
         let began_at = lasting.map(|it| it.began_at).or(is_import.then_some(now));
         self.overload =
-            began_at.map(|began_at| Overload { began_at, refused_at: now, answers_since: 0 });
-    }
-
-    fn is_retrying(&self) -> bool {
-        self.overload.as_ref().is_some_and(|it| it.began_at.elapsed() < RETRY_TIME)
+            began_at.map(|began_at| Overload { began_at, refused_at: now, answered_bytes: 0 });
+        began_at.is_some_and(|at| now - at < RETRY_TIME)
     }
 
     fn fade(&mut self) -> &mut f64 {
@@ -177,13 +185,14 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn only_an_import_is_sent_again_and_only_at_the_start_of_an_overload() {
+    async fn only_a_patient_import_is_sent_again_and_only_at_the_start_of_an_overload() {
         let slow_start = SlowStart::default();
-        let is_sent_again = || slow_start.retry(1 << 20).is_some();
+        let is_sent_again = || slow_start.retry(1 << 20, None).is_some();
         assert!(!is_sent_again());
         for _ in 0..2 {
             import(&slow_start, 2 * MS).await;
-            assert!(slow_start.retry(8 << 10).is_none());
+            assert!(slow_start.retry(8 << 10, None).is_none());
+            assert!(slow_start.retry(1 << 20, Some(Instant::now() + 10_000 * MS)).is_none());
             for second in 0..20 {
                 assert_eq!(is_sent_again(), second < 3, "at {second} s");
                 sleep(1000 * MS).await;

@@ -1,14 +1,21 @@
 //! Some stock clients would miss events in silence if they were answered just as etcd answers. One
 //! would leave calls behind, and one would send a write twice.
 
+use std::time::Duration;
+
 use etcd_proto::{WatchCreateRequest, WatchResponse};
 use http::HeaderMap;
 use http::header::USER_AGENT;
 use keeper::Refusal;
+use tokio::time::sleep;
 use tonic::Status;
 
 use super::{PERMISSION_DENIED, SHARD_IS_STUCK, TOO_MANY};
 use crate::errors;
+
+/// For a call's other watches, before a refusal ends it. With one refusal after another, they would
+/// otherwise never send a page.
+const TIME_TO_CATCH_UP: Duration = Duration::from_secs(1);
 
 /// The language of a call's gRPC library.
 #[derive(Clone, Copy, PartialEq)]
@@ -47,13 +54,12 @@ impl Library {
 
     /// An error if the call must end. After a refusal, Node's etcd3 asks for no other watch in that call.
     /// In a new one it asks for all but the refused one.
-    pub fn check_after_refusal(self) -> Result<(), Status> {
-        match self {
-            Self::Node => Err(Status::unavailable(
-                "blindlog: a watch was refused; ask for the others in a new call",
-            )),
-            _ => Ok(()),
+    pub async fn check_after_refusal(self) -> Result<(), Status> {
+        if self != Self::Node {
+            return Ok(());
         }
+        sleep(TIME_TO_CATCH_UP).await;
+        Err(Status::unavailable("blindlog: a watch was refused; ask for the others in a new call"))
     }
 
     /// How a write's `error` is told. Node's etcd3 sends a write again after UNAVAILABLE, and after

@@ -1,0 +1,12 @@
+# An overload of large writes on one connection (A12, open)
+
+**How it showed.** One stock client offered twice what links of 50 Mbit/s carry, with a deadline of 5 s. With puts of 256 KiB, 62 to 91% of the possible were saved, where the aim is 70%.
+With puts of 100 KiB, 59% were saved in one run, and 126 puts timed out. The test with 30 connections passes.
+
+**Who found it.** A tester of [another fix](an-import-beside-a-link-test.md), as a control. It was so before that fix too.
+
+**Cause.** By reading, not by a trace: a connection's large writes wait their turn in [slow start](an-import-that-began-too-fast.md), which takes them for an import, and refuses none. So some reach the log only near their deadline.
+
+**Not fixed.** No fix was tried. Refusing those that wait would also refuse an import, unless their deadlines were weighed.
+
+**Test.** `TestAnOverloadOfLargeWritesOnOneConnectionIsRefused` fails in about a quarter of its runs, and is expected to.

@@ -177,6 +177,8 @@ The README's [known issues](../README.md#known-issues) say what is left of those
 - K28, [a-feed-that-fits](a-feed-that-fits.md): a standby was sent more than its disk bound had room for. Fixed.
 - [a-refill-that-filled-the-disk](a-refill-that-filled-the-disk.md): a standby with slow reads fetched values until a write failed. Fixed.
 - [a-cramped-leader-that-is-cut-off](a-cramped-leader-that-is-cut-off.md): a leader with no room kept the lead from keepers that it could not hear. Fixed.
+- A7, [a-full-leader-that-is-cut-off](a-full-leader-that-is-cut-off.md): so did one that was only low on space. Partly open.
+- A7, [a-hung-leader-beside-a-hung-standby](a-hung-leader-beside-a-hung-standby.md): so did a hung one that heard only a hung standby. Fixed.
 - [a-stop-in-a-doubted-merge](a-stop-in-a-doubted-merge.md): after a `chmod`, an orderly stop during a merge cost a refill. Fixed, unless the two meet in one merge.
 - [acceptors-and-the-disk-bound](acceptors-and-the-disk-bound.md): an acceptor with slow reads passed its disk bound. Fixed.
 - [reads-that-wait](reads-that-wait.md): reads that waited for room stopped the writes at the disk bound. Fixed.

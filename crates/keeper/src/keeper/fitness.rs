@@ -9,8 +9,9 @@
 //! An unfit leader gives way to a better keeper that it hears, and else stays. For the keepers that
 //! it cannot hear it leaves *gaps*, in which the acceptors report no leader. A fit keeper campaigns
 //! in the first gap. An unfit one that has had its turn waits longer than a gap, so the lead does
-//! not go round. A cramped leader's gaps are long enough for those too, and only a cramped keeper
-//! waits longer still. Nothing here bears on safety.
+//! not go round. A cramped or hung leader's gaps are long enough for those too, and only a cramped
+//! or hung keeper waits longer still. A leader that is only low on space leaves short gaps, which
+//! only a fit keeper with room takes. Nothing here bears on safety.
 
 use std::time::Duration;
 
@@ -28,9 +29,13 @@ const GRACE: u32 = 2;
 const GAP: u32 = 3;
 /// Longer than a gap, even by a clock that runs twice as fast.
 const DEFERENCE: u32 = 7;
-/// The same two for a cramped keeper. Each outlasts the one before, by such a clock too.
+/// The same two for a cramped or hung keeper. Each outlasts the one before, by such a clock too.
 const CRAMPED_GAP: u32 = 19;
 const CRAMPED_DEFERENCE: u32 = 39;
+/// In quarters of a timeout. The first keeper in turn campaigns after 4, which is within a short
+/// gap. With the deference the first two do after 9 and 11, which is within a `GAP` only.
+const SHORT_GAP_QUARTERS: u32 = 6;
+const SHORT_DEFERENCE_QUARTERS: u32 = 5;
 /// Only a leader can see that an acceptor takes writes again, so a finding must expire.
 const MEMORY: u32 = 30;
 
@@ -60,8 +65,13 @@ impl Keeper {
             .is_some_and(|term| term.is_recovering() || !is_whole || self.fitness.is_cramped);
         let serves = self.term.as_ref().is_some_and(|term| term.lead().serving);
         let leader = self.peers.leaders_heartbeat(now).filter(|it| !it.lacks_votes);
+        let leads_apart = self.term.is_some() && !self.hears_all_keepers(now);
+        let is_hung = leads_apart && self.health.vitals().is_hung;
+        let is_low = leads_apart && self.log.reader().usage().low_on_space;
 
         let own = &mut self.fitness;
+        own.hung_since = is_hung.then(|| own.hung_since.unwrap_or(now));
+        own.low_since = is_low.then(|| own.low_since.unwrap_or(now));
         own.behind_since = is_behind.then(|| own.behind_since.unwrap_or(now));
         let wanted_bytes = self.term.as_ref().map(Term::wanted_value_bytes).filter(|&it| it > 0);
         own.wanted_bytes = if is_whole { 0 } else { wanted_bytes.unwrap_or(own.wanted_bytes) };
@@ -132,22 +142,34 @@ impl Keeper {
         let defers = self.heir_with_votes(now).or(self.heir_with_data(now)).is_some()
             || sits_out_gaps
             || self.is_lone_newcomer(now);
-        let is_last = sits_out_gaps && self.fitness.is_cramped;
+        let is_last = sits_out_gaps && self.is_cramped_or_hung();
         let timeouts = if is_last { CRAMPED_DEFERENCE } else { DEFERENCE };
-        self.settings.tuning.election_timeout * timeouts * u32::from(defers)
+        let timeout = self.settings.tuning.election_timeout;
+        if defers {
+            timeout * timeouts
+        } else {
+            timeout * SHORT_DEFERENCE_QUARTERS / 4 * u32::from(self.sits_out_short_gaps(now))
+        }
     }
 
     /// Whether the acceptors should for now report no leader, to the keepers that it cannot hear.
     pub(super) fn leaves_a_gap(&self, now: Duration) -> bool {
-        let Fitness { behind_since, short_since, is_cramped, .. } = self.fitness;
+        let Fitness { behind_since, short_since, hung_since, low_since, is_cramped, .. } =
+            self.fitness;
+        let (timeout, stall) =
+            (self.settings.tuning.election_timeout, self.settings.timing().stall);
         let lacking_since = behind_since.filter(|_| is_cramped || !self.log.reader().is_whole());
-        let Some(since) = lacking_since.or(short_since) else { return false };
-        let Some(overdue) = (now - since).checked_sub(self.settings.timing().stall) else {
-            return false;
+        // A disk counts as hung only after a stall, so that is not waited for again.
+        let unfit_from = hung_since.or(lacking_since.or(short_since).map(|since| since + stall));
+        let (from, gap) = match (unfit_from, low_since) {
+            (Some(from), _) if self.is_cramped_or_hung() => (from, timeout * CRAMPED_GAP),
+            (Some(from), _) => (from, timeout * GAP),
+            (None, Some(since)) => (since + stall, timeout * SHORT_GAP_QUARTERS / 4),
+            (None, None) => return false,
         };
-        let timeouts = overdue.as_nanos() / self.settings.tuning.election_timeout.as_nanos();
-        let gap = u128::from(if is_cramped { CRAMPED_GAP } else { GAP });
-        timeouts % (gap + 1) < gap && !self.hears_all_keepers(now)
+        let Some(overdue) = now.checked_sub(from) else { return false };
+        overdue.as_nanos() % (gap + timeout).as_nanos() < gap.as_nanos()
+            && !self.hears_all_keepers(now)
     }
 
     /// Its disk has hung and it hears nobody to give way to, though there may be somebody.
@@ -159,6 +181,19 @@ impl Keeper {
 
     pub(super) fn hears_all_keepers(&self, now: Duration) -> bool {
         self.peers.alive(now).count() == self.members.membership().places().count()
+    }
+
+    fn is_cramped_or_hung(&self) -> bool {
+        self.fitness.is_cramped || self.health.vitals().is_hung
+    }
+
+    /// It would do no better than a leader that is low on space. Short gaps begin only a stall
+    /// after a cut, so a leader that was heard since then has failed, and is replaced at once.
+    fn sits_out_short_gaps(&self, now: Duration) -> bool {
+        let would_do_better = self.is_fit() && self.health.vitals().has_room;
+        !would_do_better
+            && !self.hears_all_keepers(now)
+            && self.peers.unserved_for(now).is_none_or(|it| it > self.settings.timing().stall)
     }
 
     /// If it led, it could not be told that its move is cancelled, nor find a successor.

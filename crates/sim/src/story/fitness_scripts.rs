@@ -10,6 +10,7 @@ use super::Story;
 use super::scripts::{MS, acceptor, calm};
 use super::value_scripts::value_files;
 use crate::context::Node;
+use crate::network::Cut;
 use crate::oracle::Operation;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -112,6 +113,115 @@ fn a_hung_leader_that_hears_no_keeper_is_replaced() {
     let (mut story, [leader, ..]) = with_an_archive();
     story.hang(leader);
     story.require_service_beside(leader, &story.keepers_but(leader));
+}
+
+/// They still hear it, and so take no gap.
+#[test]
+fn a_hung_leader_that_is_heard_but_hears_no_keeper_is_replaced() {
+    let (mut story, [leader, ..]) = with_an_archive();
+    for node in story.keepers_but(leader) {
+        story.world.cx.cut(node, Node::Keeper(leader), Cut { until: NEVER, holds: false });
+    }
+    story.hang(leader);
+    story.require_service_beside(leader, &[]);
+}
+
+#[test]
+fn a_hung_leader_that_hears_only_a_hung_standby_is_replaced() {
+    let (mut story, [leader, hung, sound]) = with_an_archive();
+    let ballot = story.last_ballot();
+    story.cut_off(sound);
+    story.hang_syncs(&[leader, hung]);
+    story.wait(10 * SECOND);
+    assert_eq!((story.leader(), story.last_ballot()), (sound, ballot + 1));
+    story.require_service_beside(leader, &[]);
+}
+
+#[test]
+fn the_lead_does_not_go_round_when_every_disk_hangs() {
+    for (is_dead, elections_max) in [(true, 0), (false, 3)] {
+        let (mut story, keepers) = with_an_archive();
+        let first = story.last_ballot();
+        story.hang_syncs(&keepers);
+        story.kill_or_cut_off(keepers[2], is_dead);
+        story.wait(30 * SECOND);
+        let ballot = story.last_ballot();
+        assert!(ballot <= first + elections_max, "{is_dead}");
+        story.wait(60 * SECOND);
+        assert_eq!(story.last_ballot(), ballot, "{is_dead}");
+    }
+}
+
+#[test]
+fn a_leader_that_is_low_on_space_is_replaced_by_a_keeper_that_it_cannot_hear() {
+    let (mut story, [leader, low, roomy]) = with_an_archive();
+    let ballot = story.last_ballot();
+    story.cut_off(roomy);
+    [leader, low].into_iter().for_each(|id| story.leave_little_room(Node::Keeper(id)));
+    story.wait(7 * SECOND);
+    assert_eq!(story.leader(), roomy);
+    story.wait(30 * SECOND);
+    assert_eq!(story.last_ballot(), ballot + 1);
+    story.require_service_beside(leader, &[]);
+}
+
+#[test]
+fn the_lead_stays_and_serves_when_every_keeper_is_low_on_space() {
+    for is_dead in [true, false] {
+        let (mut story, keepers @ [leader, _, lost]) = with_an_archive();
+        let ballot = story.last_ballot();
+        keepers.into_iter().for_each(|id| story.leave_little_room(Node::Keeper(id)));
+        story.wait(10 * SECOND);
+        story.kill_or_cut_off(lost, is_dead);
+        for _ in 0..100 {
+            let since = story.world.cx.now;
+            story.world.call(usize::from(leader.0), false);
+            story.wait(300 * MS);
+            assert!(story.world.keepers[usize::from(leader.0)].served[1] >= since, "{is_dead}");
+        }
+        assert_eq!(story.last_ballot(), ballot, "{is_dead}");
+    }
+}
+
+#[test]
+fn keepers_that_are_low_on_space_replace_a_dead_leader_at_once() {
+    let (mut story, keepers @ [leader, ..]) = with_an_archive();
+    keepers.into_iter().for_each(|id| story.leave_little_room(Node::Keeper(id)));
+    story.wait(10 * SECOND);
+    story.crash_for_good(&[Node::Keeper(leader)]);
+    story.wait(1200 * MS);
+    assert_ne!(story.leader(), leader);
+}
+
+/// The leader serves reads, and the other would not until it is refilled.
+#[test]
+fn a_keeper_in_mid_refill_takes_no_gap_of_a_leader_that_is_low_on_space() {
+    let (mut story, [leader, refilled, other]) = with_an_archive();
+    let ballot = story.last_ballot();
+    story.crash_for_good(&[Node::Keeper(other)]);
+    story.refill_for_ever(refilled);
+    story.wait(3 * SECOND);
+    story.cut_off(refilled);
+    story.leave_little_room(Node::Keeper(leader));
+    story.wait(30 * SECOND);
+    assert_eq!(story.last_ballot(), ballot);
+}
+
+#[test]
+fn a_keeper_that_is_low_on_space_takes_the_gap_of_an_unfit_leader() {
+    let (mut story, [leader, refilled, other]) = with_an_archive();
+    [leader, other].into_iter().for_each(|id| story.leave_little_room(Node::Keeper(id)));
+    story.refill_for_ever(refilled);
+    story.wait(3 * SECOND);
+    let whole = story.keepers_but(refilled);
+    story.crash_for_good(&whole);
+    story.wait(10 * SECOND);
+    assert_eq!(story.leader(), refilled);
+    story.cut_off(refilled);
+    story.world.condemned.clear();
+    whole.into_iter().for_each(|node| story.world.start(node));
+    story.wait(10 * SECOND);
+    assert_ne!(story.leader(), refilled);
 }
 
 #[test]
@@ -275,6 +385,28 @@ impl Story {
 
     fn is_counting(&self, keeper: KeeperId) -> bool {
         self.world.keepers[usize::from(keeper.0)].snapshot().unwrap().live().is_none()
+    }
+
+    /// From the other keepers only.
+    fn cut_off(&mut self, keeper: KeeperId) {
+        self.part_until(Node::Keeper(keeper), &self.keepers_but(keeper), NEVER);
+    }
+
+    fn kill_or_cut_off(&mut self, keeper: KeeperId, is_dead: bool) {
+        if is_dead {
+            self.crash_for_good(&[Node::Keeper(keeper)]);
+        } else {
+            self.cut_off(keeper);
+        }
+    }
+
+    /// The put gives each of them something to sync.
+    fn hang_syncs(&mut self, keepers: &[KeeperId]) {
+        for &id in keepers {
+            self.world.machine(Node::Keeper(id)).0.slow_disk.lane = Some((Lane::Flusher, NEVER));
+        }
+        self.put(0);
+        self.wait(100 * MS);
     }
 
     fn hang(&mut self, keeper: KeeperId) {

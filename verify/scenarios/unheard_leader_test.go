@@ -1,0 +1,89 @@
+// The sites' keepers lose each other, and the leading site's disks fail. The other site reaches every
+// acceptor, and must lead.
+
+package scenarios
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"blindlog/verify/cluster"
+	"blindlog/verify/load"
+	"blindlog/verify/separated"
+	"blindlog/verify/trial"
+)
+
+// Site-a's storage hangs, under both its keepers.
+func TestAHungLeaderThatHearsOnlyAHungStandbyIsReplaced(t *testing.T) {
+	t.Parallel()
+	library := compileSlowDisk(t)
+	run(t, trial.Options{Load: load.Light}, func(t *trial.Trial) {
+		here, there := t.Zones("site-a").Keepers(), t.Zones("site-b").Keepers()
+		preloadSlowDisk(t, library, here)
+		for t.Leader().Zone != "site-a" {
+			t.ReplaceLeader()
+		}
+		t.ExpectService(t.Keepers())
+		t.Sever(here, there)
+		defer slowDisk{sync: never}.inflict(t, here)()
+		time.Sleep(time.Second)
+		unfitRequireService(t, there)
+	})
+}
+
+// As in a log of full size, the trim point stays far behind the keepers that are cut off.
+func TestAFullLeaderThatHearsNoStandbyIsReplaced(t *testing.T) {
+	unheardFullLeader(t, map[string]any{"history_bytes": "1GiB", "log_bytes_floor": "1GiB"}, func(*trial.Trial, *cluster.Node) {})
+}
+
+// They must start over, and are then unfit.
+func TestAFullLeaderIsReplacedByAnUnheardKeeperBehindTheTrimPoint(t *testing.T) {
+	unheardFullLeader(t, nil, separated.AwaitTrim)
+}
+
+// Site-b's keeper uses up its quota. Both keepers at site-a have room.
+func unheardFullLeader(t *testing.T, tuning map[string]any, afterTheCut func(*trial.Trial, *cluster.Node)) {
+	t.Parallel()
+	run(t, trial.Options{Load: load.Light, Tuning: tuning}, func(t *trial.Trial) {
+		here, there := t.Zones("site-b").Keepers(), t.Zones("site-a").Keepers()
+		unfitSetQuota(t, here, "64MiB")
+		unheardLead(t, here, there)
+		afterTheCut(t, here[0])
+		for number, value := 0, string(make([]byte, 1<<20)); ; number++ {
+			t.Require(number < 100, "the quota is never used up")
+			ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+			_, err := t.ClientOf(here[0]).Put(ctx, fmt.Sprint(t.Partitions[0], "archive/", number), value)
+			cancel()
+			if err != nil && strings.Contains(err.Error(), "database space exceeded") {
+				break
+			}
+		}
+		unfitRequireService(t, there)
+		unfitSetQuota(t, here, "1TiB")
+	})
+}
+
+// Each sync of site-b's keeper takes 0.4 s.
+func TestACrawlingLeaderThatHearsNoStandbyIsReplaced(t *testing.T) {
+	t.Parallel()
+	library := compileSlowDisk(t)
+	run(t, trial.Options{Load: load.Light}, func(t *trial.Trial) {
+		here, there := t.Zones("site-b").Keepers(), t.Zones("site-a").Keepers()
+		preloadSlowDisk(t, library, here)
+		unheardLead(t, here, there)
+		defer slowDisk{sync: 400 * time.Millisecond}.inflict(t, here)()
+		time.Sleep(time.Second)
+		unfitRequireService(t, there)
+	})
+}
+
+// unheardLead has the keeper `here` lead, and cuts it off from those `there`.
+func unheardLead(t *trial.Trial, here, there cluster.Nodes) {
+	t.Inflict(trial.Kill, there)
+	t.ExpectService(here)
+	t.Restore()
+	t.Sever(here, there)
+}

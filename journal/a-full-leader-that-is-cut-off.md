@@ -10,10 +10,14 @@
 Any other waits 0.9 s longer than usual. That outlasts these gaps, so the lead stays if every disk is full. It does not outlast those of an unfit leader, which a full keeper should replace.
 The longer wait does not apply for 3.5 s after a leader was heard, so an ordinary failover is as quick as before.
 
-**Tests.** `TestAFullLeaderThatHearsNoStandbyIsReplaced` on real processes. In the simulator, `a_leader_that_is_low_on_space_is_replaced_by_a_keeper_that_it_cannot_hear` and the
-four tests after it, with the mutants `no-gaps-while-low`, `low-takes-a-short-gap`, `low-defers-to-the-dead` and `low-takes-no-gap`.
+A tester of the fix gave the keepers with room too few acceptors, or links of 128 KiB/s. They took one gap after another and could not serve, and each try stopped reads.
+So a keeper whose campaign was in vain takes no short gap until it knows of a term that has served.
 
-**Cost.** A keeper that is unfit or has little room, misses another keeper and has heard no leader for 3.5 s campaigns 0.9 s later.
+**Tests.** `TestAFullLeaderThatHearsNoStandbyIsReplaced` on real processes. In the simulator, `a_leader_that_is_low_on_space_is_replaced_by_a_keeper_that_it_cannot_hear` and the
+five tests after it, with the mutants `no-gaps-while-low`, `low-takes-a-short-gap`, `short-gaps-again-and-again`, `low-defers-to-the-dead` and `low-takes-no-gap`.
+
+**Cost.** Each such keeper still has one try. That stops reads and deletes for a second or two, and over those slow links it did for up to 14 s. Before, they went on, and puts were refused for good.
+A keeper that is unfit, has little room or has tried in vain, misses another keeper and has heard no leader for 3.5 s campaigns 0.9 s later.
 While a leader is low and a keeper is away, a standby that misses the leader's heartbeats for 0.35 s may campaign, where it took 0.7 s.
 
 ## What is still open
@@ -24,5 +28,5 @@ Gaps for mere slowness would pass the lead back and forth under overload. `TestA
 
 A keeper beyond the cut may have fallen behind the trim point. It campaigns once, finds that it must start over, and the full leader is back after 0.7 s. It is then unfit, and takes no short gap.
 So puts stay refused until the cut or the shortage ends. Letting it lead would stop reads and deletes for the whole refill, which takes hours at full size.
-The test as first written met this in one run of two, since scenarios clean a tiny log eagerly. It is now two tests: one in which the log is not trimmed, and
+The test as first written meets this in about two runs of three, since the shortage itself starts cleaning. So the bug is only partly fixed. It is now two tests: one in which the log is not trimmed, and
 `TestAFullLeaderIsReplacedByAnUnheardKeeperBehindTheTrimPoint`, in which it is, and which is expected to fail.

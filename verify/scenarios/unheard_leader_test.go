@@ -34,9 +34,10 @@ func TestAHungLeaderThatHearsOnlyAHungStandbyIsReplaced(t *testing.T) {
 	})
 }
 
-// As in a log of full size, the trim point stays far behind the keepers that are cut off.
+// The trim point stays behind the keepers that are cut off. A leader that is low on space cleans whatever
+// the floor, but not for less than a quarter of a segment.
 func TestAFullLeaderThatHearsNoStandbyIsReplaced(t *testing.T) {
-	unheardFullLeader(t, map[string]any{"history_bytes": "1GiB", "log_bytes_floor": "1GiB"}, func(*trial.Trial, *cluster.Node) {})
+	unheardFullLeader(t, map[string]any{"history_bytes": "1GiB", "log_bytes_floor": "1GiB", "segment_bytes": "128MiB"}, func(*trial.Trial, *cluster.Node) {})
 }
 
 // They must start over, and are then unfit.

@@ -11,7 +11,7 @@
 //! in the first gap. An unfit one that has had its turn waits longer than a gap, so the lead does
 //! not go round. A cramped or hung leader's gaps are long enough for those too, and only a cramped
 //! or hung keeper waits longer still. A leader that is only low on space leaves short gaps, which
-//! only a fit keeper with room takes. Nothing here bears on safety.
+//! only a fit keeper with room takes, and only once. Nothing here bears on safety.
 
 use std::time::Duration;
 
@@ -68,8 +68,10 @@ impl Keeper {
         let leads_apart = self.term.is_some() && !self.hears_all_keepers(now);
         let is_hung = leads_apart && self.health.vitals().is_hung;
         let is_low = leads_apart && self.log.reader().usage().low_on_space;
+        let is_served = serves || leader.and_then(|it| it.lead).is_some_and(|it| it.serving);
 
         let own = &mut self.fitness;
+        own.has_tried_in_vain = !is_served && (own.has_tried_in_vain || leads_apart);
         own.hung_since = is_hung.then(|| own.hung_since.unwrap_or(now));
         own.low_since = is_low.then(|| own.low_since.unwrap_or(now));
         own.behind_since = is_behind.then(|| own.behind_since.unwrap_or(now));
@@ -191,7 +193,7 @@ impl Keeper {
     /// after a cut, so a leader that was heard since then has failed, and is replaced at once.
     fn sits_out_short_gaps(&self, now: Duration) -> bool {
         let would_do_better = self.is_fit() && self.health.vitals().has_room;
-        !would_do_better
+        (!would_do_better || self.fitness.has_tried_in_vain)
             && !self.hears_all_keepers(now)
             && self.peers.unserved_for(now).is_none_or(|it| it > self.settings.timing().stall)
     }

@@ -165,6 +165,23 @@ fn a_leader_that_is_low_on_space_is_replaced_by_a_keeper_that_it_cannot_hear() {
     story.require_service_beside(leader, &[]);
 }
 
+/// It reaches four acceptors that work, and one that hangs. Each try stops reads for a moment.
+#[test]
+fn a_keeper_that_cannot_serve_takes_one_gap_of_a_leader_that_is_low_on_space() {
+    let (mut story, [leader, other, roomy]) = with_an_archive();
+    let ballot = story.last_ballot();
+    story.crash_for_good(&[Node::Keeper(other)]);
+    let host = &mut story.world.acceptors[4];
+    host.machine.disk_stalled_until = NEVER;
+    story.world.cx.oracle.accusations.hangs(host.id);
+    story.cut_off(roomy);
+    story.part_until(Node::Keeper(roomy), &[acceptor(6), acceptor(7)], NEVER);
+    story.leave_little_room(Node::Keeper(leader));
+    story.wait(120 * SECOND);
+    assert_eq!(story.leader(), leader);
+    assert!(story.last_ballot() <= ballot + 2, "{} elections", story.last_ballot() - ballot);
+}
+
 #[test]
 fn the_lead_stays_and_serves_when_every_keeper_is_low_on_space() {
     for is_dead in [true, false] {

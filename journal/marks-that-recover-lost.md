@@ -10,4 +10,6 @@
 
 **Test.** `no_range_passes_over_a_key_whose_mark_was_in_an_older_copy_of_another_shard`, in `blindlog/tests/cli/recover.rs`.
 
+An independent check repeated the recipe, also with a site key, and recovered the new cluster once more. It found nothing, but was short. A trial with three shards and trimmed logs passed too.
+
 **Cost.** For such a cluster only, `recover` reads all keys once more, and holds the names of the branches in memory.

@@ -11,12 +11,13 @@ Any other waits 0.9 s longer than usual. That outlasts these gaps, so the lead s
 The longer wait does not apply for 3.5 s after a leader was heard, so an ordinary failover is as quick as before.
 
 A tester of the fix gave the keepers with room too few acceptors, or links of 128 KiB/s. They took one gap after another and could not serve, and each try stopped reads.
-So a keeper whose campaign was in vain takes no short gap until it knows of a term that has served.
+So a keeper whose campaign was in vain takes no short gap for 126 s, or for as long as it has been failing, unless it learns of a term that has served.
+At first that pause had no end. An independent reading found that one try which failed for a passing reason then barred a keeper for the whole cut.
 
 **Tests.** `TestAFullLeaderThatHearsNoStandbyIsReplaced` on real processes. In the simulator, `a_leader_that_is_low_on_space_is_replaced_by_a_keeper_that_it_cannot_hear` and the
-five tests after it, with the mutants `no-gaps-while-low`, `low-takes-a-short-gap`, `short-gaps-again-and-again`, `low-defers-to-the-dead` and `low-takes-no-gap`.
+six tests after it, with the mutants `no-gaps-while-low`, `low-takes-a-short-gap`, `short-gaps-again-and-again`, `one-short-gap-for-good`, `low-defers-to-the-dead` and `low-takes-no-gap`.
 
-**Cost.** Each such keeper still has one try. That stops reads and deletes for a second or two, and over those slow links it did for up to 14 s. Before, they went on, and puts were refused for good.
+**Cost.** Each such keeper still tries, ever more seldom. A try stops reads and deletes for a second or two, and over those slow links it did for up to 14 s. Before, they went on, and puts were refused for good.
 A keeper that is unfit, has little room or has tried in vain, misses another keeper and has heard no leader for 3.5 s campaigns 0.9 s later.
 While a leader is low and a keeper is away, a standby that misses the leader's heartbeats for 0.35 s may campaign, where it took 0.7 s.
 

@@ -11,7 +11,7 @@
 //! in the first gap. An unfit one that has had its turn waits longer than a gap, so the lead does
 //! not go round. A cramped or hung leader's gaps are long enough for those too, and only a cramped
 //! or hung keeper waits longer still. A leader that is only low on space leaves short gaps, which
-//! only a fit keeper with room takes, and only once. Nothing here bears on safety.
+//! only a fit keeper with room takes, and seldom if it fails. Nothing here bears on safety.
 
 use std::time::Duration;
 
@@ -36,6 +36,8 @@ const CRAMPED_DEFERENCE: u32 = 39;
 /// gap. With the deference the first two do after 9 and 11, which is within a `GAP` only.
 const SHORT_GAP_QUARTERS: u32 = 6;
 const SHORT_DEFERENCE_QUARTERS: u32 = 5;
+/// Each try at a short gap stops reads for a moment, so this doubles while they fail.
+const PAUSE_AFTER_A_VAIN_TRY: u32 = 180;
 /// Only a leader can see that an acceptor takes writes again, so a finding must expire.
 const MEMORY: u32 = 30;
 
@@ -71,7 +73,11 @@ impl Keeper {
         let is_served = serves || leader.and_then(|it| it.lead).is_some_and(|it| it.serving);
 
         let own = &mut self.fitness;
-        own.has_tried_in_vain = !is_served && (own.has_tried_in_vain || leads_apart);
+        if is_served {
+            own.vain_tries = None;
+        } else if leads_apart {
+            own.vain_tries.get_or_insert((now, now)).1 = now;
+        }
         own.hung_since = is_hung.then(|| own.hung_since.unwrap_or(now));
         own.low_since = is_low.then(|| own.low_since.unwrap_or(now));
         own.behind_since = is_behind.then(|| own.behind_since.unwrap_or(now));
@@ -193,7 +199,9 @@ impl Keeper {
     /// after a cut, so a leader that was heard since then has failed, and is replaced at once.
     fn sits_out_short_gaps(&self, now: Duration) -> bool {
         let would_do_better = self.is_fit() && self.health.vitals().has_room;
-        (!would_do_better || self.fitness.has_tried_in_vain)
+        let least = self.settings.tuning.election_timeout * PAUSE_AFTER_A_VAIN_TRY;
+        let is_pausing = |(first, last)| now - last < least.max(last - first);
+        (!would_do_better || self.fitness.vain_tries.is_some_and(is_pausing))
             && !self.hears_all_keepers(now)
             && self.peers.unserved_for(now).is_none_or(|it| it > self.settings.timing().stall)
     }

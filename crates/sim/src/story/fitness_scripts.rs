@@ -183,6 +183,24 @@ fn a_keeper_that_cannot_serve_takes_one_gap_of_a_leader_that_is_low_on_space() {
 }
 
 #[test]
+fn a_keeper_that_has_tried_in_vain_takes_a_later_gap() {
+    let (mut story, [leader, other, roomy]) = with_an_archive();
+    let ballot = story.last_ballot();
+    story.crash_for_good(&[Node::Keeper(other)]);
+    let host = &mut story.world.acceptors[4];
+    host.machine.disk_stalled_until = NEVER;
+    story.world.cx.oracle.accusations.hangs(host.id);
+    story.cut_off(roomy);
+    let healed_at = story.world.cx.now + 20 * SECOND;
+    story.part_until(Node::Keeper(roomy), &[acceptor(6), acceptor(7)], healed_at);
+    story.leave_little_room(Node::Keeper(leader));
+    story.wait(20 * SECOND);
+    assert_eq!((story.leader(), story.last_ballot()), (leader, ballot + 2));
+    story.wait(130 * SECOND);
+    assert_eq!(story.leader(), roomy);
+}
+
+#[test]
 fn the_lead_stays_and_serves_when_every_keeper_is_low_on_space() {
     for is_dead in [true, false] {
         let (mut story, keepers @ [leader, _, lost]) = with_an_archive();

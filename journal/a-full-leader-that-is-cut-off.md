@@ -12,7 +12,7 @@ The longer wait does not apply for 3.5 s after a leader was heard, so an ordinar
 
 A tester of the fix gave the keepers with room too few acceptors, or links of 128 KiB/s. They took one gap after another and could not serve, and each try stopped reads.
 So a keeper whose campaign was in vain takes no short gap for 126 s, or for as long as it has been failing, unless it learns of a term that has served.
-At first that pause had no end. An independent reading found that one try which failed for a passing reason then barred a keeper for the whole cut.
+At first that pause had no end. An independent reading found that one try which failed for a passing reason then barred a keeper for the whole cut. With the end, that recipe passes on real processes.
 
 **Tests.** `TestAFullLeaderThatHearsNoStandbyIsReplaced` on real processes. In the simulator, `a_leader_that_is_low_on_space_is_replaced_by_a_keeper_that_it_cannot_hear` and the
 six tests after it, with the mutants `no-gaps-while-low`, `low-takes-a-short-gap`, `short-gaps-again-and-again`, `one-short-gap-for-good`, `low-defers-to-the-dead` and `low-takes-no-gap`.

@@ -15,3 +15,4 @@ So the call now ends a second after the refusal.
 **Tests.** `TestARefusedNodeWatchHoldsUpNoOther` and `TestOneRefusalAfterAnotherStarvesNoNodeWatch`.
 
 **Cost.** Each refusal has that client's other watches disconnect and resume, and its next watch wait a second. If one of them is on a stuck shard, those after it wait 3 s more each time. A Node program that speaks gRPC by itself must do the same.
+With the real library and a stuck shard, an independent check saw every event arrive, at most 5.1 s late. A new watch behind ten refused ones waited up to 21 s.

@@ -24,3 +24,7 @@ From the keeper, an import and an overload look alike. What differs is how long 
 **Tests.** `TestABriefCapFailsNoPutOfAnImport` failed 9 runs of 9 before, and passed 56 of 56 after. `slow_start.rs` tests when the retries end, and `closing.rs` the time that is left to a write. The test that first showed it is unchanged.
 
 **Cost.** When a real overload begins, an import with a long deadline hears of it up to 5 s later. One with a short deadline is refused in a slow second, as before. At a stop, a call that is still arriving after 1 s is refused, where it had 2 s.
+
+**The last try, checked.** An independent check ran 26 overloads on one connection with it and 26 without. No put was lost, applied twice or applied after a refusal, and most settings saved as much as before.
+Two did worse, in small samples and for no known cause. With a deadline of 6 s through a standby, 21 puts timed out in six runs, against 2 in five. With deadlines of 5 s and 30 s mixed, a sixth fewer were saved.
+Under capped links, a write that has begun can still outlast a stop, and then has an unknown outcome.

@@ -31,3 +31,6 @@ A keeper beyond the cut may have fallen behind the trim point. It campaigns once
 So puts stay refused until the cut or the shortage ends. Letting it lead would stop reads and deletes for the whole refill, which takes hours at full size.
 The test as first written meets this in about two runs of three, since the shortage itself starts cleaning. So the bug is only partly fixed. It is now two tests: one in which the log is not trimmed, and
 `TestAFullLeaderIsReplacedByAnUnheardKeeperBehindTheTrimPoint`, in which it is, and which is expected to fail.
+
+Behind a cut, the change of leader takes about 5 s where 3 are promised, and after a try in vain it waits out the pause above. A shorter pause would stop reads more often when the keeper still cannot serve.
+`TestAFullLeaderIsReplacedByAnUnheardKeeperThatHasTriedInVain` shows that, and is expected to fail.

@@ -88,7 +88,7 @@ To see one, run `go run ./isolated -v -only NAME` in `verify/`, with the name of
 | L11, and so D3 | Beyond the budget, a disk that is restored beside two wiped ones. [No fix can cover that](a-refill-on-a-guess.md#what-no-fix-can-cover). |
 | L9 | L9: `keys_only` over shards, sorted by large values. |
 | S7 | OP2 |
-| A7, and so A6 | A7: a leader that is cut off from the better keepers stays if its disk crawls. So does one that is low on space, if they must be refilled, or have campaigned in vain as above. |
+| A7, and so A6 | A7: a leader that is cut off from the better keepers stays if its disk crawls. So does one that is low on space, if they must be refilled, and for two minutes or more if they have campaigned in vain. |
 | A11 | PC5, on a crowded machine |
 | A12 | A12: a lasting overload of large writes on one connection, over slow links. |
 | A17 | A17: disks whose last bytes or inodes something else takes, and many restarts without inodes. |

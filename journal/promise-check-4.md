@@ -24,6 +24,9 @@ Four more scenarios ran beside it, with seeds 16300 and 16301 and both sharing m
 **What broke A7.** Since 0f445505, a keeper whose campaign was in vain [takes no gap of a full leader](a-full-leader-that-is-cut-off.md) until it hears of a term that has served. Behind a cut it never does.
 So puts stayed refused for the 30 s and 60 s that were waited, though both standbys had room and reached every acceptor. Once they were restarted, they served within 2 s. Nothing was lost.
 
+**After this check** that pause was given an end, which is the last change to the program. Its author then ran the same command with seed 16500: 67 held, none broken and 7 not checked, in 68 runs with 1,298,880 requests.
+The scenario above passed once, with 110 s more to wait. Nobody else has tried to break that change.
+
 ## The first run, at f467125
 
 **No write was lost and no answer was wrong, in 93 runs with 1.8 million recorded requests.** These runs broke no promise.

@@ -25,7 +25,7 @@ The second command was stopped before its rounds about values and crowds, which 
 ## Seeds
 
 At a338fa8, 39,000 new seeds passed, about a quarter each with liars, moves, both and neither. They began at 80,000,000 and 81,000,000.
-After the last change to `keeper`, 19,400 more passed, from 90,000,000 on.
+Before the very last change to `keeper`, 19,400 more passed, from 90,000,000 on.
 Of the first, one more [failed](tests-that-failed-now-and-then.md#seed-81014240-with-moves), by a fault of the simulator's operator. **The planned million was not run**: it takes about a hundred core-hours.
 
 ## Mutants

@@ -78,3 +78,11 @@ So the check was wrong. Where the tracer is a value, it now requires instead tha
 
 The simulator's operator turned back to a dead keeper just as the step that removed it was being committed. That made it a new move onto a dead machine, which rightly waits, while the log serves.
 The story means to start that keeper if the move has ended, but looked only before its proposal. It now also starts one whose removal was signed before that proposal was applied. Any other stays dead, as before.
+
+## `ASalvagedLogIsNotBegunTwice`
+
+It failed once in `./check`: the salvaged log was begun again. It waits for a keeper's note before it kills every node, but took any file in `begun/` for that note.
+A temporary file is there for as long as the note's sync takes, so on a busy disk the kill could come first. The run kept no logs, so this cause is from reading.
+It now waits for the note's own name, and demands the same. It then passed 32 runs of 32.
+
+The window itself is real, and beyond the budget. It takes the loss of every keeper that has run and of five acceptors' disks, within about a sync of a salvaged log's first commit.

@@ -40,7 +40,8 @@ func TestASalvagedLogIsNotBegunTwice(t *testing.T) {
 	d.start(all...)
 	d.check(records.writeAll(d.client(d.admin), cluster.Patience))
 	if !d.within(cluster.Patience, func() bool {
-		notes, _ := os.ReadDir(d.folder("keeper-1", "begun"))
+		// Not the temporary file, which is there while the note is still being written.
+		notes, _ := filepath.Glob(d.folder("keeper-1", "begun", "*.shard-0"))
 		return len(notes) > 0
 	}) {
 		t.Fatal("keeper-1 made no note")

@@ -48,7 +48,7 @@ measure this. And congestion is judged against the quickest round trips since th
 
 ## What is left
 
-*Superseded: the first item was mended in [lossy-links](lossy-links.md), and [the-backlog-of-a-cut](the-backlog-of-a-cut.md#what-is-left) says what is left today.*
+*Superseded: the first item was mended in [lossy-links](lossy-links.md), and [the-backlog-of-a-cut](bugs/the-backlog-of-a-cut.md#what-is-left) says what is left today.*
 
 [The results](../docs/separate-machines.md#results) keep the promise after a 30 s partition and a capped disk. These miss it:
 

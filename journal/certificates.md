@@ -28,7 +28,7 @@ the library's default key is P-384. The threat model had said P-256 all along. N
 A list of certificates' fingerprints would not hold: anyone can negate half of an ECDSA signature,
 and have a valid certificate with another fingerprint. A CRL needs the authority's key at each
 revocation, which an outside CA keeps. So `cluster.toml` lists hashes of public keys.
-*Superseded in part: `cert revoke` now goes by [series of certificates](revocation-from-any-folder.md).*
+*Superseded in part: `cert revoke` now goes by [series of certificates](bugs/revocation-from-any-folder.md).*
 
 ## Someone else's authority
 

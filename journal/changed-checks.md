@@ -92,7 +92,7 @@ Each change was judged by someone who had not written it, mostly by reading.
 
 | commit | what changed | now |
 |---|---|---|
-| e38e33a | Two tests of a filling disk admitted the acceptor first, and so hid [a fault](reads-on-disks-that-others-filled.md#the-last-room-was-spent-without-a-bound). | Both are as they were, and pass. |
+| e38e33a | Two tests of a filling disk admitted the acceptor first, and so hid [a fault](bugs/reads-on-disks-that-others-filled.md#the-last-room-was-spent-without-a-bound). | Both are as they were, and pass. |
 | 64fb754 | The mutant `fetch-beyond-the-room` removed two safeguards at once. | It is two mutants, each with its story (9aa40af). |
 
 **The rest are as strict, or stricter.**
@@ -174,4 +174,4 @@ An independent check read each change, and ran what reading could not settle.
 | 4c1b61d5 | The simulator's operator starts a dead keeper whose move ends just as it turns back. | The story was wrong. The change also excused a leader that dropped that keeper after it had applied the cancellation. It has since been narrowed as that reading asked. |
 | 9ece5b3d | That narrowing. | As strict as before 4c1b61d5, by reading, unless a further proposal follows the cancellation. |
 | 68d94d5c | The test of `recover` from a trimmed log applies its shorter history, where it had only edited the file. | It failed because 9afefd1e changed that behaviour on purpose. The runbook had said both that an edit does nothing until `apply`, and that a node reads its tuning at its start. Every assertion remains, but this test no longer recovers from an edited file. |
-| a5e1c166 | A tester's test of a full leader behind a cut became two, and the one in which the log is trimmed is expected to fail. | Each half is stricter, and the pair is a weaker gate: the first form was not wrong, and still fails on the [open part of the bug](a-full-leader-that-is-cut-off.md#what-is-still-open). The half that must pass failed one run of 30, because its log was trimmed after all. It now has the segments of 128 MiB that this check asked for, with which it passed 28 of 28, and still failed without the fix. |
+| a5e1c166 | A tester's test of a full leader behind a cut became two, and the one in which the log is trimmed is expected to fail. | Each half is stricter, and the pair is a weaker gate: the first form was not wrong, and still fails on the [open part of the bug](bugs/a-full-leader-that-is-cut-off.md#what-is-still-open). The half that must pass failed one run of 30, because its log was trimmed after all. It now has the segments of 128 MiB that this check asked for, with which it passed 28 of 28, and still failed without the fix. |

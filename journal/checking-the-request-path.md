@@ -1,7 +1,7 @@
 # Checking the request path
 
-*What this entry leaves open was taken up later: [slow standbys](stranded-slot.md), [the old table](a-former-table-hid-synced-values.md), [starting over twice](starting-over-twice.md),
-[uncounted connections](a-clients-watches-filled-memory.md) and [the missing tests](checks-put-back.md) are fixed. `soak/4`, with four faults, [can still stall](stranded-slot.md#what-still-stalls).*
+*What this entry leaves open was taken up later: [slow standbys](stranded-slot.md), [the old table](bugs/a-former-table-hid-synced-values.md), [starting over twice](bugs/starting-over-twice.md),
+[uncounted connections](bugs/a-clients-watches-filled-memory.md) and [the missing tests](checks-put-back.md) are fixed. `soak/4`, with four faults, [can still stall](stranded-slot.md#what-still-stalls).*
 
 An independent check of [writes that are sent again](../docs/architecture.md#a-failover), [the cache](cache.md) and [the write path](write-path.md).
 [verify/PROMISES.md](../verify/PROMISES.md#the-request-path) lists the promises.
@@ -63,7 +63,7 @@ The million, the moves and the shards were not run again, and of the mutants onl
 
 ## Seen in the code, and not tried
 
-- A write that has stepped aside is refused after a quarter of `request_timeout`, even while its rehearsal runs. On a very slow disk a large one may need a second try. (A costly one [now has half](a-rehearsal-that-ran-out-of-time.md).)
+- A write that has stepped aside is refused after a quarter of `request_timeout`, even while its rehearsal runs. On a very slow disk a large one may need a second try. (A costly one [now has half](bugs/a-rehearsal-that-ran-out-of-time.md).)
 - Memory is bounded for each connection, but the connections of a client with rights are not counted.
 - A keeper with no seat in a shard sends no write again, so its clients get an unknown outcome when the keeper that it forwards to dies.
 

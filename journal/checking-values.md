@@ -38,6 +38,6 @@ started over twice, which is not. See [the later check](checking-the-request-pat
 - Scattered rot is still repaired at one range, and a lost file at 1 MiB, for each round: ten a second when nobody reads. For an acceptor that has lost
   most of its files, wiping it is quicker.
 - Releases also go at one statement a round, which is 655,000 addresses a second without reads. 40,000 deaths a second need 640,000. With a
-  longer `election_timeout` and no reads, acceptors should hear late and hold more garbage. This is from the code, and was not tried. *[Since fixed](releases-at-the-peak.md).*
+  longer `election_timeout` and no reads, acceptors should hear late and hold more garbage. This is from the code, and was not tried. *[Since fixed](bugs/releases-at-the-peak.md).*
 - A leader that has just started can backfill nobody until it has counted its index. That was not timed with a large one.
 - Archives here are 14 to 100 MB, in files of 512 KiB, on one machine, with folders in memory. No power was cut.

@@ -20,4 +20,4 @@ one read of a retained log. And the rest of K41: an acceptor on half a link with
 In the first full check with `-timed`, five kinds of slow leader were replaced in 1.6 to 2.4 s. On a lossy link it took 3.1 s. By its log the new leader led after 1.7 s. Whether the rest went into
 its first write, or into the test's own `status` over the lossy links, was not found out. So that became an open bug (A8), with a test of its own that was expected to fail at times.
 In 24 more runs, two at a time, the longest were 3.3 s on a lossy link, 3.2 s on a delayed one (one miss), and just under 3 s with a capped disk.
-At first the mark excused all six cases, which an independent check found too loose. The [links](a-new-leader-and-slow-standbys.md) and the [disk](one-slow-sync-at-the-heir.md) have since been fixed, and all six are held to 3 s.
+At first the mark excused all six cases, which an independent check found too loose. The [links](bugs/a-new-leader-and-slow-standbys.md) and the [disk](bugs/one-slow-sync-at-the-heir.md) have since been fixed, and all six are held to 3 s.

@@ -53,7 +53,7 @@ before, limited by how fast the test could send them, and to about 500 after.
 
 ## What is left
 
-*Superseded: clients now [take turns in the queue](one-request-stops-all-keepers.md), and a keeper's room and connections are [shared by name](a-clients-watches-filled-memory.md).*
+*Superseded: clients now [take turns in the queue](bugs/one-request-stops-all-keepers.md), and a keeper's room and connections are [shared by name](bugs/a-clients-watches-filled-memory.md).*
 
 With the floods kept up for 8 s, the leader peaked at 846 MiB, or 1,708 with `shamir`, whose shares
 are three times the size. Transactions of 145,000 nested operations took it to 453 MiB.

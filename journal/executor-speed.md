@@ -2,7 +2,7 @@
 
 One thread executes every write, and at 27 µs each it could not reach 40,000 a second.
 
-Figures are µs of thread CPU time for each Put, from the `throughput` example in `crates/records`:
+Figures are µs of thread CPU time for each Put, from the `throughput` example in `crates/storage/records`:
 120 commands a run, history at its limit, cleaning on, the folder in memory, and glibc told to keep
 freed memory. The 32-core VM was shared, and the same run varies by 30%. Before is a0f0efe, after is
 573f41f, run side by side.

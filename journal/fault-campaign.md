@@ -115,7 +115,7 @@ the floor to 4 MiB, and against twice the live bytes alone, folders did overshoo
   alive. A keeper holds trimmed log for 3.5 s for such a follower (`Followers::grace`), and the
   segments did shrink within seconds. The folder stayed large for up to a minute, probably because
   those files went on circulating as spares. They now expire, but the peak is **not fixed**, and at 40,000 writes a second
-  3.5 s of log is over 1 GB. *Since fixed, by [a head start in memory](head-start.md) and [a ceiling](slow-reads-and-the-disk-bound.md).*
+  3.5 s of log is over 1 GB. *Since fixed, by [a head start in memory](head-start.md) and [a ceiling](bugs/slow-reads-and-the-disk-bound.md).*
 - An acceptor's reached 2.1 times, with `shamir`.
 
 ## Two earlier changes to tests, checked by someone else

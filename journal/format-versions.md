@@ -25,7 +25,7 @@ a version number must not stop a node that could have mended itself.
 So each data folder has one stamp, which `serve` and `recover` check before they open anything. It
 is an empty file, and its *name* holds the version, as a segment's does: rot cannot change it, and a
 full disk has room for it. A folder without one was stamped at first, and is
-[now refused if it holds data](a-folder-without-its-stamp.md).
+[now refused if it holds data](bugs/a-folder-without-its-stamp.md).
 
 Rows travel between keepers and through shares, where there is no folder, so they fall under the
 batch's version. A test pins their bytes, as `golden.txt` does for shares. Nothing pins the messages

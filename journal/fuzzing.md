@@ -1,7 +1,7 @@
 # Fuzzing what comes after decoding
 
 Most decoding is serde's, and no decoder as such failed. Every panic came from *using* a number
-that had decoded well. So each target in `crates/fuzz-targets` carries on: `replies` runs a real
+that had decoded well. So each target in `crates/testing/fuzz-targets` carries on: `replies` runs a real
 keeper and seven real acceptors through an election, a recovery and a write, with one acceptor's
 replies taken from the input. Targets repair checksums first, as an attacker would, and a counting
 allocator bounds memory at 3 MiB plus 256 bytes for each byte of input.

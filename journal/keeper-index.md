@@ -12,7 +12,7 @@ Recent writes live in memory, and reach the index as sorted checkpoints. That
 leaves an engine two things to do: add a sorted run atomically, and read a frozen view. Two were
 built behind the same trait. `fjall` was not measured: it is `lsm-tree` plus a journal.
 
-`throughput --keys 4000000 --puts 1000000 --value-bytes 16` (an example then in `crates/store`; 8 million
+`throughput --keys 4000000 --puts 1000000 --value-bytes 16` (an example then in `crates/storage/store`; 8 million
 rows), one run each, on a 32-core VM with a load average between 40 and 125. Trust the byte
 counts; the times are rough, and the B-tree's second half ran as the load fell.
 

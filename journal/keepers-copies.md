@@ -1,6 +1,6 @@
 # A standby and a disk have each batch before its shares leave
 
-*Superseded in part by [the `secured` watermark](stranded-slot.md), which covers a leader that goes on alone. The backup now [syncs at once](a-copy-in-memory.md).*
+*Superseded in part by [the `secured` watermark](stranded-slot.md), which covers a leader that goes on alone. The backup now [syncs at once](bugs/a-copy-in-memory.md).*
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Tests that had been loosened
 
-*What this entry leaves open was taken up later: [the stall beside slow standbys](stranded-slot.md), [overload on slow links](overload-on-slow-links.md),
-[the unexplained failure](the-watch-test-that-failed-once.md) and [the checks that were still to be put back](checks-put-back.md).*
+*What this entry leaves open was taken up later: [the stall beside slow standbys](stranded-slot.md), [overload on slow links](bugs/overload-on-slow-links.md),
+[the unexplained failure](bugs/the-watch-test-that-failed-once.md) and [the checks that were still to be put back](checks-put-back.md).*
 
 An independent check found three places where a test or a promise had been made to fit a failure. We
 put each back in a commit of its own, and read every removed line in the history of `verify/` and of the

@@ -52,7 +52,7 @@ replace a lossy leader, a standby must carry about six times what that gets thro
 
 ## What is left
 
-*The slow return of the usual latency was taken up again in [the-backlog-of-a-cut](the-backlog-of-a-cut.md) and [clients-held-to-an-old-cap](clients-held-to-an-old-cap.md).*
+*The slow return of the usual latency was taken up again in [the-backlog-of-a-cut](bugs/the-backlog-of-a-cut.md) and [clients-held-to-an-old-cap](bugs/clients-held-to-an-old-cap.md).*
 
 - **With all three at 120 Mbit/s there was one ordinary election** in 20 s. Five acceptors had not heard the leader for 700 ms.
 - **After a cap on all three, the latency took 2.5 to 6 s** in three runs of seven, and 6 s in the one run before these changes. In the worst, the catch-up throttle (which now ends at once; not measured again)

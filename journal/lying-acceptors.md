@@ -7,7 +7,7 @@ the adversary that tests it.
 
 ## One liar for three drivers
 
-`crates/liar` stands between the keepers and an honest acceptor. It knows 34 lies, keeps what it and
+`crates/testing/liar` stands between the keepers and an honest acceptor. It knows 34 lies, keeps what it and
 its accomplice were sent in any shard, and has no key. The simulator, the fuzzer and
 `blindlog-liar`, which takes the place of one acceptor's process, all use it. The product links none
 of it: a hook in the acceptor's server would have been less code, but would have shipped.
@@ -27,7 +27,7 @@ ambush that cuts a leader off as it commits on three honest votes and two false 
 | Empty shares, while an accomplice holds up recovery | 2.0 GB in 1.5 s | A keeper passed the test's limit of 512 MiB within 5 s |
 | Outbidding every leader | No leader in 42 s; the same with false probes | No write in 90 s |
 
-The tests are `crates/sim/src/story/liars.rs` and `verify/scenarios/liars_test.go`. They stop at the
+The tests are `crates/testing/sim/src/story/liars.rs` and `verify/scenarios/liars_test.go`. They stop at the
 first harm, so they show less than the outside checks did: neither the empty answers nor the shard
 that `recover` cannot salvage.
 

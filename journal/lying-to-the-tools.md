@@ -5,7 +5,7 @@ answers too, and believed all of it.
 
 ## `recover`
 
-We planted 18 kinds of lie in two of seven folders (`crates/blindlog/tests/cli/lying_folders.rs`), and ran
+We planted 18 kinds of lie in two of seven folders (`crates/tools/blindlog/tests/cli/lying_folders.rs`), and ran
 the old code, with just the changes needed to read the new hard state.
 
 | outcome | lies |

@@ -120,11 +120,11 @@ keep running, and some never hear. Faults aim at the moment when a step is signe
 plot restores a keeper and lets it reach only the acceptors that know least. A liar may be an old holder
 or a newcomer, and hides, replays or forges openings.
 
-The [oracle](../crates/sim/src/oracle/memberships.rs) counts quorums in its own way, by machine and by
+The [oracle](../crates/testing/sim/src/oracle/memberships.rs) counts quorums in its own way, by machine and by
 opening. It requires that a step follows only an established one, that each term begins from the last
 established membership or a later one, that no leader brings back a holder that had left before its
 recovery, and that `clean_since` is true. After the storm the shard must serve with any two acceptors
-down, and then finish the change. [Scripts](../crates/sim/src/story/moves.rs) replay the failures of the
+down, and then finish the change. [Scripts](../crates/testing/sim/src/story/moves.rs) replay the failures of the
 old design, and crash every pair of machines at every step.
 
 ### What it found

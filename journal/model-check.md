@@ -4,7 +4,7 @@
 
 Recovery and admission go wrong only in rare interleavings of two leaders and a restored disk. A
 separate specification would check a description of the protocol, and we had just found three bugs
-by reading the code, none of them in the design. So `crates/model` gives `stateright` the real
+by reading the code, none of them in the design. So `crates/testing/model` gives `stateright` the real
 `Leader` and `Acceptor`. The difficulty is that they remember too much for a search to end.
 
 ## What made it finite, then small

@@ -18,8 +18,8 @@ The first tester's scenarios are not in the repository. With the same load and c
 
 | promise | at 1e98ae8 | at 34d83ab |
 |---|---|---|
-| L11, [CS5](five-empty-acceptors.md) | Beside five wiped acceptors a keeper dropped acknowledged writes in 5 runs of 5, and beside seven in 1 of 5. | It waited, in all 10. |
-| L11, [CS6](wiped-disks-that-were-half-refilled.md) | A deposed leader forked the log once three wiped acceptors had restarted, in 3 of 3. | It waited, in all 5. |
+| L11, [CS5](bugs/five-empty-acceptors.md) | Beside five wiped acceptors a keeper dropped acknowledged writes in 5 runs of 5, and beside seven in 1 of 5. | It waited, in all 10. |
+| L11, [CS6](bugs/wiped-disks-that-were-half-refilled.md) | A deposed leader forked the log once three wiped acceptors had restarted, in 3 of 3. | It waited, in all 5. |
 | D3 (PV6), D5 (OP9), T4 (CL12) | The project's test of each failed. | Each passed, in one run. |
 | A11 (PC5) | The usual latency took 6.0 s to return after a partition. | It took 0.5 s, and 1.0 s after all keepers were capped. |
 | O7 | `upkeep` had 13 of 4,340 requests refused. Six reruns on quieter cores had none, and the cause was not found. | None failed. |

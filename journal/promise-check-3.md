@@ -43,9 +43,9 @@ duelling leaders, a far standby at its bound, liars on empty folders, passing sh
 
 | promise | what was seen | since |
 |---|---|---|
-| A5 | After a stall, a third to a half of each burst was refused for 30 s and more. | [Fixed](refusals-that-fed-themselves.md), and it held at 3c5498c. |
-| L7 | After a long shortage of space, an acceptor's restart erased fresh history, in 3 runs of 4. | [Fixed](a-passing-shortage.md). The recipe was not repeated here. |
-| A17, O3 | With no free inodes reads stopped, in 4 runs of 4, and `status` named a wrong cause. | [`status` was fixed after 3c5498c, and the reads are open](disks-without-inodes.md). |
+| A5 | After a stall, a third to a half of each burst was refused for 30 s and more. | [Fixed](bugs/refusals-that-fed-themselves.md), and it held at 3c5498c. |
+| L7 | After a long shortage of space, an acceptor's restart erased fresh history, in 3 runs of 4. | [Fixed](bugs/a-passing-shortage.md). The recipe was not repeated here. |
+| A17, O3 | With no free inodes reads stopped, in 4 runs of 4, and `status` named a wrong cause. | [`status` was fixed after 3c5498c, and the reads are open](bugs/disks-without-inodes.md). |
 | A8 | On saturated cores, a leader that lost 10% of its packets stayed for 15 s, in 3 trials of 3. Run again on quieter cores, it went in 1.9 s. | The cause was not found. At 3c5498c it took 1.8 s. |
 | S1 | Once, two acceptors had up to 2.4% of the sampled bytes in common, where the harness allows 2%. It passed when run again. | Probably a false alarm: in another run, the common pieces that were looked at were signed watermarks. At 3c5498c the most was 0.3%. |
 
@@ -55,7 +55,7 @@ That tester also counted D3, L9, L11, W2, W5, S7 and O1 as broken, by the known 
 ## Still broken
 
 `held` means only that these scenarios did not break a promise. The [known issues](../README.md#known-issues) need other recipes, and their tests were not run here.
-*Since then, [O1](a-new-keeper-admitted-an-old-one.md) and [the disks without inodes](disks-without-inodes.md) have been fixed.*
+*Since then, [O1](bugs/a-new-keeper-admitted-an-old-one.md) and [the disks without inodes](bugs/disks-without-inodes.md) have been fixed.*
 
 | promise | broken by |
 |---|---|
@@ -68,8 +68,8 @@ That tester also counted D3, L9, L11, W2, W5, S7 and O1 as broken, by the known 
 | W2 | W2 |
 | W5 | W5 |
 | What operations.md says of `history_age`. L7 asks only that history lasts. | OP11 |
-| L11, and so D3 | Beyond the budget, a disk that is restored beside two wiped ones. [No fix can cover that](a-refill-on-a-guess.md#what-no-fix-can-cover). |
-| O5 | Other testers found that 63ed9be and 3c5498c have the same version numbers but differ in their messages, so a mix of the two is not refused. The numbers were [raised afterwards](folders-of-the-same-stamp.md#a-fourth-time). |
+| L11, and so D3 | Beyond the budget, a disk that is restored beside two wiped ones. [No fix can cover that](bugs/a-refill-on-a-guess.md#what-no-fix-can-cover). |
+| O5 | Other testers found that 63ed9be and 3c5498c have the same version numbers but differ in their messages, so a mix of the two is not refused. The numbers were [raised afterwards](bugs/folders-of-the-same-stamp.md#a-fourth-time). |
 
 ## Not checked
 

@@ -21,7 +21,7 @@ Four more scenarios ran beside it, with seeds 16300 and 16301 and both sharing m
 | Cuts and bad disks | Random cuts between keepers, with hung and full disks and crashes, on one shard and on three. | 4 | none |
 | Imports | Puts of 400 KB with deadlines of 25 s, half of them with Node's user agent, meet caps, stops, crashes and hung disks. Only the history and the recovery were judged. | 4 | none |
 
-**What broke A7.** Since 0f445505, a keeper whose campaign was in vain [takes no gap of a full leader](a-full-leader-that-is-cut-off.md) until it hears of a term that has served. Behind a cut it never does.
+**What broke A7.** Since 0f445505, a keeper whose campaign was in vain [takes no gap of a full leader](bugs/a-full-leader-that-is-cut-off.md) until it hears of a term that has served. Behind a cut it never does.
 So puts stayed refused for the 30 s and 60 s that were waited, though both standbys had room and reached every acceptor. Once they were restarted, they served within 2 s. Nothing was lost.
 
 **After this check** that pause was given an end, which is the last change to the program. Its author then ran the same command with seed 16500: 67 held, none broken and 7 not checked, in 68 runs with 1,298,880 requests.
@@ -69,7 +69,7 @@ Two more runs of "Taken for dead" ended early and are not counted: the script ha
 
 ### Found by hand
 
-[The fix for a deleted working directory](a-deleted-working-directory.md) left one case open at f467125, and made it worse. Start each node like this, and then remove `sub`:
+[The fix for a deleted working directory](bugs/a-deleted-working-directory.md) left one case open at f467125, and made it worse. Start each node like this, and then remove `sub`:
 
     mkdir sub && cd sub
     blindlog serve --config ../cluster.toml --node NAME
@@ -88,7 +88,7 @@ To see one, run `go run ./isolated -v -only NAME` in `verify/`, with the name of
 |---|---|
 | W1 | W1: Python's clients can give one watch's events to another. The harness has only Go's. |
 | L3 | L3: Node's `etcd3` and Python's `etcd3aio` send a write again, so it can be applied twice. |
-| L11, and so D3 | Beyond the budget, a disk that is restored beside two wiped ones. [No fix can cover that](a-refill-on-a-guess.md#what-no-fix-can-cover). |
+| L11, and so D3 | Beyond the budget, a disk that is restored beside two wiped ones. [No fix can cover that](bugs/a-refill-on-a-guess.md#what-no-fix-can-cover). |
 | L9 | L9: `keys_only` over shards, sorted by large values. |
 | S7 | OP2 |
 | A7, and so A6 | A7: a leader that is cut off from the better keepers stays if its disk crawls. So does one that is low on space, if they must be refilled, and for two minutes or more if they have campaigned in vain. |

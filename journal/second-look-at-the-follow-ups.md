@@ -20,10 +20,10 @@ would have said "failed as expected" and deleted the logs. Now a trial labels wh
 ## What is left, by reading only
 
 - **Budgets on a critical disk are for each shard, and the reserve is the machine's.** What clients and the sweep may write in a pass grows with the shards on a disk, so
-  [the margin that was worked out](keepers-filled-by-their-index.md#an-independent-attempt-to-break-it) holds for one. All are still held near the end of the room.
-  The least reserve does not grow with the shards either, and its eighth may be less than the 2 MiB that one command may write. [Since fixed](one-reserve-for-many-shards.md).
-- `cert retire-authorities` is refused while a shard has no serving leader and a keeper of it is down. Its advice to stop the node did not help then, and [has been changed](trust-withdrawn-from-silent-nodes.md#the-way-out-of-a-refusal-in-an-outage).
-- An acceptor forgets at a restart the rot that it had found and that was not yet repaired. Since the scrub now goes on where it was, only the next pass finds it again. [Since fixed](rot-forgotten-at-a-restart.md).
+  [the margin that was worked out](bugs/keepers-filled-by-their-index.md#an-independent-attempt-to-break-it) holds for one. All are still held near the end of the room.
+  The least reserve does not grow with the shards either, and its eighth may be less than the 2 MiB that one command may write. [Since fixed](bugs/one-reserve-for-many-shards.md).
+- `cert retire-authorities` is refused while a shard has no serving leader and a keeper of it is down. Its advice to stop the node did not help then, and [has been changed](bugs/trust-withdrawn-from-silent-nodes.md#the-way-out-of-a-refusal-in-an-outage).
+- An acceptor forgets at a restart the rot that it had found and that was not yet repaired. Since the scrub now goes on where it was, only the next pass finds it again. [Since fixed](bugs/rot-forgotten-at-a-restart.md).
 - The runner still excuses any other failure that a marked scenario reports, also one in its setup, or a broken promise in the round that `TestLatencyIsAsUsualSoonAfterHealing` runs.
   A scenario that cannot mount a disk or make a namespace is reported as not run, and a marked one that passes is reported too, but neither fails the command.
 

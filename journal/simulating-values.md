@@ -10,12 +10,12 @@ and its few keys were overwritten before anyone needed an old value.
 
 - **Four seeds in five have values:** all, most or half of their records, in files of 600 to 6,000 bytes. Two in three also write an archive
   that nothing overwrites after the storm.
-- **[The oracle](../crates/sim/src/oracle/values.rs) follows each value** from its fragments to its death. It works out the deaths from the rows, not from what the headers say has died.
+- **[The oracle](../crates/testing/sim/src/oracle/values.rs) follows each value** from its fragments to its death. It works out the deaths from the rows, not from what the headers say has died.
   No release may drop a live value, keep a dead one, or outrun its commit point. No backfill may leave one out.
 - **It reads the disks.** At some commits, a quorum must have fragments of all live values that would outlast a power cut at that instant. A store that opens as whole must have
   every value, those of its history too. After the storm the files must come within their bound, and a redeal must leave no older value alive.
 - **New faults:** full disks, lost files, forced passes, and strikes in mid-compaction, in mid-backfill and at a release.
-  [One plot](../crates/sim/src/nemesis/marooning.rs) leaves a leader and a few acceptors with values that lose, while the others put their own at the same addresses and trim the headers.
+  [One plot](../crates/testing/sim/src/nemesis/marooning.rs) leaves a leader and a few acceptors with values that lose, while the others put their own at the same addresses and trim the headers.
   Liars withhold, forge and discard fragments, and claim false gaps.
 
 ## What it found

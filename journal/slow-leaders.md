@@ -79,6 +79,6 @@ have stories now.
 - A leader that still writes 32 MiB/s to its disk, or 8 MiB/s to each acceptor, is taken to be
   overloaded, however much faster a standby would be. The same goes for a link that adds under 100 ms.
 - Slow reads that only the executor meets, and that never hold one run up for 1.4 s, move nothing.
-- One command that takes the executor over 1.4 s on any machine moves the lead once each time it is sent. *Since then a request has [a budget of work](one-request-stops-all-keepers.md).*
+- One command that takes the executor over 1.4 s on any machine moves the lead once each time it is sent. *Since then a request has [a budget of work](bugs/one-request-stops-all-keepers.md).*
 - A capped link on an idle standby cannot be seen. It may win an election, and then gives way.
 - A liar that pretends to catch up raises the leader's apparent rate, and so can spare a slow link its test.

@@ -34,7 +34,7 @@ that no crash, repair or truncation has taken one back.
 - While the other site has no standby that keeps up, a write takes two rounds, and the second costs each acceptor a write of its hard state.
   At 200 requests a second the median write went from 30 to 55 ms with `keeper-b1` down, and from 35 to 37 ms with all up. That is one run each against
   0acf3d4, on a very busy machine: `scripts/measure --wan --rates 200 --down keeper-b1 -- --duration 10s`. The cost at high rates was not measured.
-- The folder's stamp became v5, the hard state's version 3, and the peer protocol 8 ([since raised again](folders-of-the-same-stamp.md)). Older folders and peers are refused.
+- The folder's stamp became v5, the hard state's version 3, and the peer protocol 8 ([since raised again](bugs/folders-of-the-same-stamp.md)). Older folders and peers are refused.
 - Beyond the budget, a keeper's uncommitted copy no longer saves a slot whose watermarks are all lost.
 - The model has up to 85 times the states. Two searches in the tests now take six or seven minutes of CPU each: seven acceptors with two
   liars, and one liar over three terms.
@@ -99,7 +99,7 @@ Nothing was broken, with the flags as [above](#the-model). The model has the new
 | `--terms 3 --restarts 2 --lone-terms 3 --walks 20000` | the same |
 | *seven* `--terms 3 --restarts 3 --walks 1500` | the same |
 
-`--cold --liars 1` was stopped unfinished after 200 s on two cores. [Later searches](displaced-shares.md#the-model) went further.
+`--cold --liars 1` was stopped unfinished after 200 s on two cores. [Later searches](bugs/displaced-shares.md#the-model) went further.
 
 ## What still stalls
 
@@ -110,9 +110,9 @@ acceptor that is down or withholds its answer. Any of the missing machines ends 
 |---|---|---|
 | The leader, its backup and an acceptor are down (K3) | three | It waits, in both modes, and goes on when the backup is back |
 | All crash, and the leader and an acceptor stay away | two, afterwards | No stall, in both modes. The processes were killed, so they kept what they had not synced |
-| The backup restarts, and then the leader and an acceptor crash | two | [Fixed](a-copy-in-memory.md) |
+| The backup restarts, and then the leader and an acceptor crash | two | [Fixed](bugs/a-copy-in-memory.md) |
 | A new leader takes a slot from a copy and restarts as it opens, with the old leader and then an acceptor away | two | No stall: `TestANewLeaderRestartsAsItOpensWhileTheOldOneIsAway` |
-| One term drops a slot, and a later one recovers it with no standby in reach and is lost | two, if that keeper also led the first term | No. [Fixed](displaced-shares.md), and staged in the simulator |
+| One term drops a slot, and a later one recovers it with no standby in reach and is lost | two, if that keeper also led the first term | No. [Fixed](bugs/displaced-shares.md), and staged in the simulator |
 
 The last takes three terms in a row that end within a round trip of one slot's messages, with the standbys out of reach in the first and the third.
 

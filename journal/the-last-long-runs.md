@@ -18,7 +18,7 @@ All on one crowded machine of 32 cores, so they say nothing of times. **No run l
 At cb5532b, rounds failed for two causes. Each passed with its seed once that was put right, which is the later build's rows.
 
 - `values-soak/0` had [a wrong check](tests-that-failed-now-and-then.md#the-campaigns-values-soak0).
-- The campaign's working directory was deleted while it ran. That [ended the keepers](a-deleted-working-directory.md) of three rounds, which was a bug, and kept all later rounds from starting.
+- The campaign's working directory was deleted while it ran. That [ended the keepers](bugs/a-deleted-working-directory.md) of three rounds, which was a bug, and kept all later rounds from starting.
 
 The second command was stopped before its rounds about values and crowds, which do not depend on `-shards`.
 

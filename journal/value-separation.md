@@ -88,6 +88,6 @@ Choosing what to compact still looks at every file, on the compactor's own threa
 
 ## What cutting the power at every step found
 
-`crates/acceptor/tests/storage/fragment_crashes.rs` replays random histories once for each change that they make to the disk. Twice, fragments were dropped before the gap that
+`crates/server/acceptor/tests/storage/fragment_crashes.rs` replays random histories once for each change that they make to the disk. Twice, fragments were dropped before the gap that
 disowns them was durable, which left an acceptor that claimed every trimmed value and had none: in retiring, and in opening after a killed process, if the power then failed too.
 Reading the code had suggested the first. Only the test found the second.

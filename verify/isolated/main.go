@@ -1,4 +1,4 @@
-// Isolated runs the scenarios of list/tests.toml, each in its own process and on its own cores.
+// Isolated runs the scenarios of list/*.toml, each in its own process and on its own cores.
 // They saturate a machine, measure its memory, mount disks, or show a bug that is still open.
 //
 //	go run ./isolated

@@ -73,7 +73,7 @@ func ownPuts(r *record) []sighting {
 	return []sighting{{key: a.next(-2), writer: writer, writtenAt: 3}, {key: a.next(-1), writer: writer, writtenAt: 3}}
 }
 
-// crates/bench/src/record.rs has the same example.
+// crates/tools/bench/src/record.rs has the same example.
 func TestRecordsAreThoseOfBenchAndShowDamage(t *testing.T) {
 	k := keyOf(12, 3)
 	value := k.appendValue(nil, 77, 21)

@@ -1,4 +1,4 @@
-// Keys, and values that prove themselves, in the format of crates/bench/src/record.rs.
+// Keys, and values that prove themselves, in the format of crates/tools/bench/src/record.rs.
 
 package main
 

@@ -1,4 +1,4 @@
-// Acceptors that lie. The plots are named in crates/liar/src/plot.rs.
+// Acceptors that lie. The plots are named in crates/testing/liar/src/plot.rs.
 
 package trial
 

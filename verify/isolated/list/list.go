@@ -1,34 +1,53 @@
 // Package list names the scenarios that run in a stage of their own, and the open bugs that they show.
+// There is one file for each area. `go run ./isolated` runs them, and a plain `go test ./scenarios` leaves them out.
 package list
 
 import (
-	"bytes"
-	_ "embed"
+	"embed"
+	"fmt"
+	"io/fs"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 )
 
-//go:embed tests.toml
-var text []byte
+//go:embed *.toml
+var files embed.FS
 
-// Test is one row of tests.toml, which explains the fields.
+// Test is one row of a list.
 type Test struct {
-	Name         string
-	Cores        int
-	Seconds      int
-	OpenBug      string `toml:"open_bug"`
+	Name string
+	// How many cores it gets to itself.
+	Cores int
+	// About how long it takes. The longest start first.
+	Seconds int
+	// It is expected to fail until this bug, which the known issues describe, is fixed.
+	OpenBug string `toml:"open_bug"`
+	// It shows that bug only at times.
 	Intermittent bool
-	Timed        bool
+	// It is held to the promised times, if the machine has that many cores.
+	Timed bool
 }
 
-// Tests returns the rows in the file's order.
+// Tests returns the rows of all lists.
 func Tests() []Test {
-	var file struct{ Tests []Test }
-	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&file); err != nil {
+	var tests []Test
+	names, err := fs.Glob(files, "*.toml")
+	if err != nil {
 		panic(err)
 	}
-	return file.Tests
+	for _, name := range names {
+		text, err := files.Open(name)
+		if err != nil {
+			panic(err)
+		}
+		var file struct{ Tests []Test }
+		if err := toml.NewDecoder(text).DisallowUnknownFields().Decode(&file); err != nil {
+			panic(fmt.Errorf("%s: %w", name, err))
+		}
+		tests = append(tests, file.Tests...)
+	}
+	return tests
 }
 
 // Pattern matches the name of every listed test, in the form that `go test -skip` takes.

@@ -1,0 +1,148 @@
+//! The optional `[tuning]` table. No value here bears on safety.
+
+use std::time::Duration;
+
+use serde::Deserialize;
+
+use crate::units;
+
+const MIB: usize = 1 << 20;
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    /// How long the leader may be silent before another keeper stands for election.
+    #[serde(deserialize_with = "units::duration")]
+    pub election_timeout: Duration,
+    /// How long a request waits before its client is told that the outcome is unknown. While
+    /// answers take more than a fiftieth of this, a crowded keeper refuses requests.
+    #[serde(deserialize_with = "units::duration")]
+    pub request_timeout: Duration,
+    /// How long the leader gathers commands for one batch.
+    #[serde(deserialize_with = "units::delay")]
+    pub batch_interval: Duration,
+    #[serde(deserialize_with = "units::size")]
+    pub batch_bytes_max: usize,
+    /// 1 turns batching off.
+    #[serde(deserialize_with = "units::count")]
+    pub batch_commands_max: usize,
+    /// Slots that may be proposed and not yet committed.
+    #[serde(deserialize_with = "units::count")]
+    pub window_slots: usize,
+    /// Bytes of batches, and of their replies, that may be proposed and not yet committed.
+    #[serde(deserialize_with = "units::size")]
+    pub window_bytes: usize,
+    /// Bytes of commands that may wait for a slot before more are refused.
+    #[serde(deserialize_with = "units::size")]
+    pub queue_bytes: usize,
+    /// The pace at which a node that fell behind is sent old slots.
+    #[serde(deserialize_with = "units::size")]
+    pub catch_up_bytes_per_second: u64,
+    /// The pace at which `blindlog redeal` sends values again. It also paces any pass over headers
+    /// that was asked for.
+    #[serde(deserialize_with = "units::size")]
+    pub redeal_bytes_per_second: u64,
+    /// A value of this size or more is dealt by itself, and sent only once. A smaller one stays in
+    /// its slot's header, which hides its size, and is sent again with every pass over the headers.
+    #[serde(deserialize_with = "units::size")]
+    pub separate_value_bytes: usize,
+    /// The size of the files that hold values, and so the step in which space is freed. At most 1 GiB.
+    #[serde(deserialize_with = "units::file_size")]
+    pub segment_bytes: u64,
+    // With each connection capped at 50 MB/s, eight streams carried 398 MB/s. Off (1) because an
+    // uncapped link has little to gain, and a loss on any stream holds up all: on ten machines
+    // more than two were worse. Raise it if one connection cannot fill the link. See
+    // journal/links.md and journal/shards-on-machines.md.
+    /// TCP connections from a keeper to each acceptor, for networks that cap each one's speed.
+    /// Another keeper gets as many times more as it is sent more bytes.
+    #[serde(deserialize_with = "units::count")]
+    pub streams_per_link: u8,
+    /// A log may grow to this size however little of it is alive,
+    #[serde(deserialize_with = "units::size")]
+    pub log_bytes_floor: u64,
+    /// or to this many times its live records. Less room means more rewriting.
+    pub log_to_live_ratio: f64,
+    /// How many bytes of past revisions are kept, at most.
+    #[serde(deserialize_with = "units::size")]
+    pub history_bytes: u64,
+    /// How long a revision stays readable after the next one is written, at most.
+    #[serde(deserialize_with = "units::duration")]
+    pub history_age: Duration,
+    /// A keeper's memory for what was saved last, for records that are read often, and for its
+    /// index. All its shards share it.
+    #[serde(deserialize_with = "units::size", alias = "index_cache_bytes")]
+    pub cache_bytes: u64,
+    /// The pace at which a node reads its log over and over, to find rot.
+    #[serde(deserialize_with = "units::size")]
+    pub scrub_bytes_per_second: u64,
+    /// The pause between two such passes of an acceptor.
+    #[serde(deserialize_with = "units::duration")]
+    pub scrub_interval: Duration,
+    /// With less than this free on a disk, writes are refused; deletes and cleaning go on.
+    #[serde(deserialize_with = "units::size")]
+    pub reserve_bytes: u64,
+    // Gains a limit below the disk's size; there is nothing to measure. Off because
+    // `reserve_bytes` already guards a disk that the node has to itself. Set it if the disk is
+    // shared, or paid for by use. See journal/bugs/one-quota-for-a-machine.md.
+    /// The same happens once a node's logs together take more than this. A `[[node]]` may set its own.
+    #[serde(deserialize_with = "units::some_size")]
+    pub quota_bytes: Option<u64>,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            election_timeout: Duration::from_millis(700),
+            request_timeout: Duration::from_secs(5),
+            batch_interval: Duration::from_millis(3),
+            batch_bytes_max: MIB,
+            batch_commands_max: 4096,
+            window_slots: 4096,
+            window_bytes: 64 * MIB,
+            queue_bytes: 64 * MIB,
+            catch_up_bytes_per_second: 200 * MIB as u64,
+            redeal_bytes_per_second: 64 * MIB as u64,
+            separate_value_bytes: 1024,
+            segment_bytes: 64 * MIB as u64,
+            streams_per_link: 1,
+            log_bytes_floor: 2_000_000_000,
+            log_to_live_ratio: 2.0,
+            history_bytes: 4096 * MIB as u64,
+            history_age: Duration::from_hours(7 * 24),
+            cache_bytes: 1024 * MIB as u64,
+            scrub_bytes_per_second: 8 * MIB as u64,
+            scrub_interval: Duration::from_secs(30),
+            reserve_bytes: 1024 * MIB as u64,
+            quota_bytes: None,
+        }
+    }
+}
+
+impl Tuning {
+    /// The size of the log's files. Headers may be a fiftieth of the data, and get as little room.
+    pub fn header_segment_bytes(&self) -> u64 {
+        (self.segment_bytes / 8).max(self.segment_bytes.min(MIB as u64))
+    }
+
+    /// A node keeps an eighth of its reserve for what is in flight. If one batch or one step of
+    /// cleaning were larger, it could fill the disk for good. The cluster's `shards` divide that
+    /// eighth, and each part must fit the delete of one record, which writes up to 32 KiB of key twice.
+    pub(crate) fn reserve_bytes_min(&self, shards: usize) -> u64 {
+        let step_bytes = self.header_segment_bytes().max(self.batch_bytes_max as u64);
+        step_bytes.max(shards as u64 * (128 << 10)).saturating_mul(8)
+    }
+
+    /// The budgets above are a machine's. Each shard gets a fixed part, so that one that is stuck
+    /// cannot fill the others' room. The quota is shared, like the disk that it stands for.
+    pub(crate) fn divided_among(self, shards: usize) -> Self {
+        let part = |bytes: u64| bytes.div_ceil(shards as u64);
+        // Less than a few batches would stall the pipeline.
+        let buffer = |bytes: usize| (bytes / shards).max(bytes.min(4 * self.batch_bytes_max));
+        Self {
+            window_bytes: buffer(self.window_bytes),
+            queue_bytes: buffer(self.queue_bytes),
+            scrub_bytes_per_second: part(self.scrub_bytes_per_second),
+            ..self
+        }
+    }
+}

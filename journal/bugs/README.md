@@ -1,0 +1,173 @@
+# Single bugs
+
+These were found at 0acf3d4, or while they were fixed. Each is fixed, or open.
+The README's [known issues](../../README.md#known-issues) say what is left of those that are open or partly open.
+
+- RC1, [a-clients-bytes-replayed-as-an-entry](a-clients-bytes-replayed-as-an-entry.md): a client's bytes were replayed as a committed entry. Fixed.
+- RC2, [values-passed-on-unchecked](values-passed-on-unchecked.md): a client's bytes passed for other records' values. Fixed.
+- RC6, K20, [a-former-table-hid-synced-values](a-former-table-hid-synced-values.md): a recycled file's former table hid synced values. Fixed.
+- ST3, [misplaced-index-table](misplaced-index-table.md): one misplaced file on one keeper destroyed records everywhere, and an unreadable one ended a keeper at every start. Fixed.
+- PV1, [whose-folder-it-is](whose-folder-it-is.md): one provider's folders made `recover` salvage a forged record. Fixed.
+- OP2, [revocation-from-any-folder](revocation-from-any-folder.md): `cert revoke` succeeded, and the client went on reading. Partly open.
+- CL3, [watches-end-with-their-rights](watches-end-with-their-rights.md): a revoked client learned which keys were written. Fixed.
+- OP1, [a-configuration-too-large-to-fetch](a-configuration-too-large-to-fetch.md): a large configuration locked out every administrator. Fixed.
+- CS3, [scrub-under-load](scrub-under-load.md): the scrub never came round under load. Fixed.
+- [rot-forgotten-at-a-restart](rot-forgotten-at-a-restart.md): an acceptor forgot the rot that it had found. Fixed.
+- SL5, [asking-again-on-slow-links](asking-again-on-slow-links.md): timers asked again for what was still on its way. Fixed.
+- K4, [starting-over-twice](starting-over-twice.md): a wiped standby started over twice. Fixed.
+- CL9, [expired-certificates](expired-certificates.md): an expired certificate still wrote. Fixed.
+- OP7, [a-folder-of-the-wrong-role](a-folder-of-the-wrong-role.md): a keeper on an acceptor's folder denied every client. Fixed.
+- OP11, [clock-ahead](clock-ahead.md): a clock that was ahead stopped history from expiring. Partly open.
+- [clock-behind](clock-behind.md): after the fix of OP11, a clock that was behind erased fresh history. Fixed.
+- L7, [a-passing-shortage](a-passing-shortage.md): a moment without an acceptor that has room erased all history. Fixed.
+- L6, [sorted-over-shards](sorted-over-shards.md): a range over shards with a sort target and no order differed from etcd's. Fixed.
+- [the-example-on-a-full-disk](the-example-on-a-full-disk.md): the `appointments` example wrote past its quota. Fixed.
+- A5, [refusals-that-fed-themselves](refusals-that-fed-themselves.md): after the fix of SL3, small puts were refused for good. Fixed.
+- L10, [an-import-in-an-outage](an-import-in-an-outage.md): after the fix of A15, large puts went unanswered in an outage. Fixed.
+- L7, [dated-by-a-wrong-clock](dated-by-a-wrong-clock.md): what was written while the clock was behind expired early. Fixed.
+- OP12, [secrets-left-in-bundles-and-open-folders](secrets-left-in-bundles-and-open-folders.md): bundles kept the keepers' keys, and `recover` left its folder open. Fixed.
+- K21, [declaring-lost-beside-a-known-liar](declaring-lost-beside-a-known-liar.md): `declare-lost` was taken beside a known liar. Fixed.
+- [a-compressed-folder](a-compressed-folder.md): `recover` refused an honest folder on a file system that compresses. Fixed.
+- PV6, [a-second-life](a-second-life.md): a cluster that was wiped and started again believed statements of its first life. Fixed.
+  - [three-machines-two-numbers](three-machines-two-numbers.md): after that fix, one provider's three machines could still vouch for an earlier life. Fixed.
+  - [a-keeper-from-an-earlier-life](a-keeper-from-an-earlier-life.md): a keeper's folder of the first life still overwrote the log, and acceptors could side with it during a first start. Fixed.
+- K32, [the-watch-test-that-failed-once](the-watch-test-that-failed-once.md): a test of rights failed once. Two faults of the test are fixed, and no leak was found.
+- SL2, CS1, PC1, PC2, K1, K2, K5, [stranded-slot](../stranded-slot.md): a slot was stranded on two acceptors, also by [a copy in memory](a-copy-in-memory.md), and by [a term that was overruled](displaced-shares.md). Fixed.
+- K3, [stranded-slot](../stranded-slot.md#what-still-stalls): `soak/4` stalled with two keepers and two acceptors cut off. Not fixed: four faults are beyond the promises, and nothing is lost.
+- CS4, K15, [a-keeper-that-keeps-restarting](a-keeper-that-keeps-restarting.md): a keeper that had just started took the others' turn, and a repair held up catching up. Fixed. A gap still waits for the leader's census.
+- K27, [challenges-and-who-is-named](challenges-and-who-is-named.md): a discarder was not named, and a slow honest acceptor was. Fixed.
+- [an-honest-folder-called-a-liar](an-honest-folder-called-a-liar.md): `recover` named a folder that had only crashed. Fixed.
+- CS5, [five-empty-acceptors](five-empty-acceptors.md): beside them a keeper guessed, and dropped writes. Fixed.
+  - [a-wiped-latecomer](a-wiped-latecomer.md): it still did beside three, if one of them had joined late, or had cast only its first vote. Fixed.
+- CS6, [wiped-disks-that-were-half-refilled](wiped-disks-that-were-half-refilled.md): a deposed leader forked the log. Fixed.
+  - [a-refill-on-a-guess](a-refill-on-a-guess.md): it still could beside keepers that had restarted, and a refill that was cut short lost a write. So did one more wipe during a refill (L11). Fixed, but no fix can cover a restored disk beside two wipes.
+- [a-liar-from-another-shard](a-liar-from-another-shard.md): `declare-lost` overlooked it, and dropped a write. Fixed.
+- [too-many-terms](too-many-terms.md): an opening grew with every term, and a copy without its values could join a log. Fixed.
+- SL1, [a-leader-in-mid-refill](a-leader-in-mid-refill.md): a keeper in mid-refill took the lead. Fixed.
+- [a-leader-with-no-room-for-its-values](a-leader-with-no-room-for-its-values.md): it kept the lead for ever, beside keepers with room. Fixed.
+- [pages-of-values](pages-of-values.md): a keeper asked the wrong keeper for each page, and for more than its disk took. Fixed.
+- LG1, [a-long-search-for-values](a-long-search-for-values.md): new keepers passed the lead round for ever. Fixed.
+- SL3, PC3, PC4, K6, [overload-on-slow-links](overload-on-slow-links.md): an overload of slow links or disks saved almost nothing. Fixed.
+- [a-scrub-that-starved-writes](a-scrub-that-starved-writes.md): on a slow disk the scrub took three quarters of the rate. Fixed.
+- [slow-disks-in-turns](slow-disks-in-turns.md): equally slow disks worked in turns, and saved 60%. Fixed.
+- [a-real-disk-under-a-staged-one](a-real-disk-under-a-staged-one.md): a test of slow disks also measured the disk that other tests share. Replaced.
+- SL3, [a-window-that-swung](a-window-that-swung.md): on slow disks the window swung sixfold, and left them idle. Fixed.
+- SL3, [large-writes-on-slow-links](large-writes-on-slow-links.md): writes of 1 MiB were sent twice, and refused late. Fixed.
+- SL4, CS2, [a-leader-short-of-votes](a-leader-short-of-votes.md): a leader that could commit nothing held on. Fixed.
+- OP3, [spares-that-were-none](spares-that-were-none.md): `status` counted spares that were none. Fixed.
+- ST1, [deletes-on-full-acceptors](deletes-on-full-acceptors.md): deletes on full acceptors stopped the log. Fixed.
+- ST2, [keepers-filled-by-their-index](keepers-filled-by-their-index.md): keepers filled their disks with their own index. Fixed.
+- RC3, RC4, [moves-onto-full-disks](moves-onto-full-disks.md): a move took the room of the shards that were there. Fixed.
+- SL6, K28, [slow-reads-and-the-disk-bound](slow-reads-and-the-disk-bound.md): a keeper with slow reads, or an empty one to feed, passed its disk bound. Fixed, but for the next entry.
+- [one-reserve-for-many-shards](one-reserve-for-many-shards.md): each shard could spend a machine's whole reserve, and a leader rebuilt values onto a full disk. Fixed.
+- [what-the-ceiling-missed](what-the-ceiling-missed.md): a keeper still passed its disk bound by a few percent. Fixed, with the next entry.
+- K28, [a-feed-that-fits](a-feed-that-fits.md): a standby was sent more than its disk bound had room for. Fixed.
+- [a-refill-that-filled-the-disk](a-refill-that-filled-the-disk.md): a standby with slow reads fetched values until a write failed. Fixed.
+- [a-cramped-leader-that-is-cut-off](a-cramped-leader-that-is-cut-off.md): a leader with no room kept the lead from keepers that it could not hear. Fixed.
+- A7, [a-full-leader-that-is-cut-off](a-full-leader-that-is-cut-off.md): so did one that was only low on space. Partly open.
+- A7, [a-hung-leader-beside-a-hung-standby](a-hung-leader-beside-a-hung-standby.md): so did a hung one that heard only a hung standby. Fixed.
+- [a-stop-in-a-doubted-merge](a-stop-in-a-doubted-merge.md): after a `chmod`, an orderly stop during a merge cost a refill. Fixed, unless the two meet in one merge.
+- [acceptors-and-the-disk-bound](acceptors-and-the-disk-bound.md): an acceptor with slow reads passed its disk bound. Fixed.
+- [reads-that-wait](reads-that-wait.md): reads that waited for room stopped the writes at the disk bound. Fixed.
+- [deletes-and-a-small-reserve](deletes-and-a-small-reserve.md): with a small reserve, a delete could be told to retry for ever. Fixed.
+- [a-delete-that-waits-a-whole-pass](a-delete-that-waits-a-whole-pass.md): at the default reserve, a delete waited for over a minute. Fixed.
+- K31, [releases-at-the-peak](releases-at-the-peak.md): acceptors heard of deaths more slowly than the peak makes them. Fixed.
+- RC5, [one-quota-for-a-machine](one-quota-for-a-machine.md): one acceptor's second shard halved the others' quota. Fixed.
+- ST6, [scattered-deletes](scattered-deletes.md): scattered deletes freed nothing. Fixed.
+- ST7, OP10, [files-too-large-for-their-offsets](files-too-large-for-their-offsets.md): a `segment_bytes` of 4 GiB stopped the keepers. Fixed.
+- PV2, [long-certificate-chains](long-certificate-chains.md): a chain of certificates froze a node's links. Fixed.
+- PV3, [a-directory-from-an-acceptor](a-directory-from-an-acceptor.md): one frame took every keeper to gigabytes. Fixed.
+- PV4, [floods-from-acceptors](floods-from-acceptors.md): well-formed frames stopped the log, and [a flood of handshakes](crowded-ports.md) kept callers out. Fixed.
+- [three-hundred-connections](three-hundred-connections.md): under a limit of 1,024 open files, only half of the clinics got in. Fixed.
+- [connections-that-were-once-busy](connections-that-were-once-busy.md): each kept megabytes that nobody paid for. Fixed.
+- W5, [stalled-calls-on-one-connection](stalled-calls-on-one-connection.md): six watchers that read nothing silenced the others on their connection. Fixed, but some dozens still delay their large events.
+- A5, [a-watch-that-outlived-goaway](a-watch-that-outlived-goaway.md): it kept its old connection for ever, and clients were locked out. Fixed.
+- A15, [puts-that-waited-at-a-stop](puts-that-waited-at-a-stop.md): stopping a standby failed a quarter of an import. Fixed.
+- [a-distant-client](a-distant-client.md): a client with over 750 ms of round trip was asked to reconnect every few seconds. Fixed.
+- A15, [an-import-that-began-too-fast](an-import-that-began-too-fast.md): the first puts of an import waited too long, and were refused. Fixed.
+- A12, [an-overload-on-one-connection](an-overload-on-one-connection.md): large writes that wait their turn can time out. Open.
+- A15, [an-import-beside-a-link-test](an-import-beside-a-link-test.md): one slow second had an import refused, or cut a put short at a stop. Fixed. A caller with under 12 s left is still told of it as an overload.
+- L9, [responses-of-short-records](responses-of-short-records.md): responses of a ninth of the stated limits were refused. Partly open.
+- L9, [refused-for-dropped-records](refused-for-dropped-records.md): a descending range was refused for records that it would not return. Fixed.
+- A15, [a-port-that-opened-before-the-links](a-port-that-opened-before-the-links.md): a restarted keeper failed the puts that it should have forwarded. Fixed.
+  - [a-stop-before-the-port-opens](a-stop-before-the-port-opens.md): a keeper that was stopped in that wait, or while it opened a store, did not hand over. Fixed.
+- A15, [forwarded-puts-at-a-stop](forwarded-puts-at-a-stop.md): stopping a leader left puts on a slow link in doubt. Fixed.
+- W4, [watches-at-a-lone-keeper](watches-at-a-lone-keeper.md): a keeper that led one shard kept silent watches on the others. So did one that reached only its own zone. Fixed.
+- [stale-hand-made-openings](stale-hand-made-openings.md): a change of format left the tests' forged openings behind. Fixed.
+- H3, [a-watch-on-a-stuck-shard](a-watch-on-a-stuck-shard.md): it kept a stock client from watching any other shard. Fixed.
+- W1, [a-python-watch-that-was-dead](a-python-watch-that-was-dead.md): it was refused or cancelled, and its client heard nothing. Fixed.
+- W1, [jetcd-skipped-its-backlog](jetcd-skipped-its-backlog.md): a watch lost events in a rolling restart. Fixed.
+- W1, [resumed-one-past-created](resumed-one-past-created.md): so did those of Python's `etcd3aio` and Node's `etcd3`. Fixed.
+- W1, [a-refusal-that-silenced-node](a-refusal-that-silenced-node.md): after one refused watch, a Node client asked for no other. Fixed.
+- L6, [a-header-in-two-parts](a-header-in-two-parts.md): Node saw 0 for the ids in a header. Fixed.
+- L3, [writes-that-node-sends-again](writes-that-node-sends-again.md): that client repeats a write whose outcome is unknown. Fixed for a timeout, and open for a broken connection.
+- H2, [marks-that-recover-lost](marks-that-recover-lost.md): a range passed over a key whose mark was not salvaged. Fixed.
+- H3, [a-denial-that-needed-shard-0](a-denial-that-needed-shard-0.md): one denied watch silenced a client's watches on healthy shards. Fixed.
+- W3, [a-progress-request-in-an-outage](a-progress-request-in-an-outage.md): it was never answered. Fixed.
+- W3, [progress-after-a-branch](progress-after-a-branch.md): a watch that had come to span shards was told of progress. Fixed.
+- [edits-that-a-command-left-out](edits-that-a-command-left-out.md): `site-key` and `redeal` could succeed without applying them, and not say so. Fixed.
+- [member-ids-after-a-removal](member-ids-after-a-removal.md): once a keeper had left, tools named the wrong leader. Fixed.
+- W2, [resumed-at-a-compacted-delete](resumed-at-a-compacted-delete.md): a restart ends a watch from now on as compacted. Open.
+- W1, [a-late-created-in-python](a-late-created-in-python.md): a Python watch got another patient's events. Partly open.
+- W1, [a-cancelled-asyncio-task](a-cancelled-asyncio-task.md): so did one of `aetcd`, with no fault at all. Partly open, as that one is.
+- W1, [a-timeout-while-connecting](a-timeout-while-connecting.md): so did one of `etcd3` that timed out on a new connection. Narrowed.
+- W1, [a-watch-id-used-again](a-watch-id-used-again.md): cancelling an old Python watch ended a new one in silence. Fixed.
+- W2, [calls-that-jetcd-leaves-behind](calls-that-jetcd-leaves-behind.md): a Java client that had closed 512 watches got no more. Fixed.
+- W2, [watchers-that-all-come-to-one-keeper](watchers-that-all-come-to-one-keeper.md): beyond 2,974 of one name, their watches ended for good. Fixed.
+- CL13, [redeal-and-a-short-history](redeal-and-a-short-history.md): a watch at a standby was cancelled though it kept up. Fixed. Open at a keeper that is no member of the shard, when the leader changes.
+- CL12, [raw-http2-and-tls](raw-http2-and-tls.md): raw frames held up other clients, and took a keeper to gigabytes. Fixed.
+- CL12, [resets-that-go-on](resets-that-go-on.md): the allocator did not use freed memory again, and h2 kept streams that had been reset. Fixed.
+- ST5, CL6, [descriptors](descriptors.md): data, or strangers, used up a node's descriptors and ended it. Fixed.
+- PV5, [a-hard-state-that-grows](a-hard-state-that-grows.md): one folder took `recover` to gigabytes. Fixed.
+- ST4, [long-keys-in-memory](long-keys-in-memory.md): every long key stayed in memory. Fixed.
+- ST4, [a-list-that-was-read-whole](a-list-that-was-read-whole.md): opening a table of long keys took as much memory as its keys. Fixed.
+- CL2, [one-request-stops-all-keepers](one-request-stops-all-keepers.md): one request stopped all three keepers. Fixed.
+- LG2, [deleting-an-emptied-range](deleting-an-emptied-range.md): a delete over an emptied range unseated the leader. Fixed.
+- [a-rehearsal-that-ran-out-of-time](a-rehearsal-that-ran-out-of-time.md): on slow cores a large delete was refused each time. Fixed.
+- CL5, [lanes-for-long-reads](lanes-for-long-reads.md): four clients kept all the lanes for long reads. Fixed.
+- CL4, [slow-requests](slow-requests.md): a client without rights got everyone's reads refused. Fixed.
+- CL7, K29, [a-clients-watches-filled-memory](a-clients-watches-filled-memory.md): one client's watches and connections exhausted memory. Fixed.
+- CL11, [idle-watches-and-forwarded-reads](idle-watches-and-forwarded-reads.md): idle watches got others' forwarded reads refused. Fixed.
+- CL8, [costly-watches](costly-watches.md): a few hundred watches froze a keeper. Fixed.
+- CL10, [marks-of-a-put-that-is-not-done](marks-of-a-put-that-is-not-done.md): a put that was not done marked branches for good. Fixed.
+- CL1, [slow-client-links](slow-client-links.md): a client on a slow link never got its response. Fixed.
+- A15, [a-stop-within-five-seconds](a-stop-within-five-seconds.md): a slow client kept a keeper from stopping for two minutes. Fixed.
+- OP4, [trust-withdrawn-from-silent-nodes](trust-withdrawn-from-silent-nodes.md): trust was withdrawn from nodes that were only out of reach. Fixed.
+- OP8, [a-retired-site-key-demanded](a-retired-site-key-demanded.md): an empty keeper demanded a site key that had been destroyed. Fixed.
+- L7, M2, [the-tuning-of-the-first-day](the-tuning-of-the-first-day.md): a keeper that started empty erased history that the cluster was set to keep. Fixed.
+- D10, [revisions-that-a-later-leader-reused](revisions-that-a-later-leader-reused.md): `recover` from old copies vouched for too much. Fixed.
+- [a-deleted-working-directory](a-deleted-working-directory.md): it ended all three keepers at once. Fixed.
+- [five-lost-disks-and-a-leader-that-resigns](five-lost-disks-and-a-leader-that-resigns.md): the runbook gave false hope beyond the budget. The runbook is corrected.
+- OP9, [new-keepers-at-a-new-site](new-keepers-at-a-new-site.md): `fetch` and `apply` sent the operator to each other. Fixed.
+- [bundles-that-could-not-work](bundles-that-could-not-work.md): an unfit CA was taken, and a missing site key went unmentioned. Fixed.
+- [folders-of-the-same-stamp](folders-of-the-same-stamp.md): two builds had the same versions, and erased each other's folders. Fixed.
+- [a-folder-without-its-stamp](a-folder-without-its-stamp.md): an earlier format's folder was stamped as the present one. Fixed.
+- OP13, [keepers-that-were-taken-for-dead](keepers-that-were-taken-for-dead.md): they came back, and stopped the new site. Fixed.
+- OP14, [rights-after-a-salvage](rights-after-a-salvage.md): `recover` gave withdrawn rights back. Fixed.
+- [a-lost-folder-after-a-renewal](a-lost-folder-after-a-renewal.md): a new administrator's folder issued only revoked certificates. Fixed.
+- [back-to-a-destroyed-key](back-to-a-destroyed-key.md): one `apply` dealt the log under a key that was only in memory. Fixed.
+- [a-successor-below-its-predecessor](a-successor-below-its-predecessor.md): `replace` gave a keeper a lower generation than one that was not committed. Fixed.
+- [no-way-back-from-old-is-dead](no-way-back-from-old-is-dead.md): old keepers that returned could be neither asked nor kept. Fixed.
+- O1, [a-wrong-clock-and-a-cancelled-keeper](a-wrong-clock-and-a-cancelled-keeper.md): what an attempt to break the fixes of `replace` and of the site key's tools found. Fixed.
+- O1, [a-new-keeper-admitted-an-old-one](a-new-keeper-admitted-an-old-one.md): until `apply`, new keepers trusted one that was taken for dead. Fixed.
+- [a-replaced-keeper-that-kept-running](a-replaced-keeper-that-kept-running.md): one that missed the commit never stopped. Fixed.
+- [a-keeper-that-claimed-the-last-generation](a-keeper-that-claimed-the-last-generation.md): `replace` believed it. Fixed.
+- O1, [stopping-a-cancelled-acceptor](stopping-a-cancelled-acceptor.md): `replace --cancel` said to stop one that still voted. Fixed.
+- [a-temporary-file-among-the-certificates](a-temporary-file-among-the-certificates.md): one that a killed command left stopped later commands. Fixed.
+- O3, [an-operator-far-away](an-operator-far-away.md): at a round trip of 400 ms, `status` and `declare-lost` took every node for down. Fixed.
+- [recover-between-two-site-keys](recover-between-two-site-keys.md): with shards under different keys, `recover` kept the first shard's. Fixed.
+- [a-site-key-changed-in-passing](a-site-key-changed-in-passing.md): `replace` and `rebalance` committed the file's site key without a warning. Fixed.
+- [a-new-key-missing-from-a-bundle](a-new-key-missing-from-a-bundle.md): `site-key change` did not finish the bundles when it was run again. Fixed.
+- [a-diary-in-each-shard](a-diary-in-each-shard.md): the example now refuses several shards. Fixed.
+- [restarts-after-a-failed-sync](restarts-after-a-failed-sync.md): systemd restarts a node whose sync failed. No bug: it loses nothing, and the runbook now mentions it.
+- OP5, [a-move-that-could-not-be-cancelled](a-move-that-could-not-be-cancelled.md): a newcomer that never caught up never left. Fixed.
+- OP6, [draining-two-dead-keepers](draining-two-dead-keepers.md): a move waited for keepers that had no part in it. Fixed.
+- A8, [a-new-leader-and-slow-standbys](a-new-leader-and-slow-standbys.md): a leader on a lossy or late link was replaced only after 3.3 s. Fixed.
+- [one-slow-sync-at-the-heir](one-slow-sync-at-the-heir.md): it delayed the replacement of a leader with a slow disk. Fixed.
+- PC5, K7, [the-backlog-of-a-cut](the-backlog-of-a-cut.md): the usual latency took 3 to 8 s to return after a partition or a cap. Partly open.
+- PC5, [clients-held-to-an-old-cap](clients-held-to-an-old-cap.md): a keeper answered clients at the rate of a cap that was over. Fixed.
+- A17, [a-quota-below-what-is-stored](a-quota-below-what-is-stored.md): it stopped reads and deletes. Fixed.
+- A17, [a-full-leader-and-an-heir-as-full](a-full-leader-and-an-heir-as-full.md): a leader that served reads gave way to one that could not. Fixed.
+- A17, [reads-on-disks-that-others-filled](reads-on-disks-that-others-filled.md): a restart then stopped reads. Partly open.
+- A17, O3, [disks-without-inodes](disks-without-inodes.md): reads stopped, and `status` gave a wrong cause and too many spares. Fixed, but for many restarts.
+- [a-read-of-a-later-state](a-read-of-a-later-state.md): a standby that was catching up failed a read for a missing value. Fixed.

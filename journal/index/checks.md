@@ -1,0 +1,40 @@
+# Finding bugs
+
+- [bugs-the-review-found](../bugs-the-review-found.md): three ways to lose a committed slot, found by reading.
+- [bugs-the-simulator-found](../bugs-the-simulator-found.md): crashes, and clusters that stopped for good.
+- [simulator](../simulator.md): why random faults were not enough.
+- [lying-acceptors](../lying-acceptors.md): one adversary for the simulator, the fuzzer and real processes, and what it broke.
+- [simulating-moves](../simulating-moves.md): five holes in the old rules for moving a seat (superseded).
+- [simulating-values](../simulating-values.md): following each value to its death; eleven bugs, a million seeds, and four mutants that survived.
+- [model-check](../model-check.md): an exhaustive search of the real leader and acceptors, with liars and lost disks.
+- [full-acceptor](../full-acceptor.md): keeping a leader from resending to a full disk.
+- [secrecy-audit](../secrecy-audit.md): recording all that a provider is sent, and trying to read it.
+- [fuzzing](../fuzzing.md): what hostile bytes broke once they had decoded.
+- [power-loss](../power-loss.md): cutting the power of separate machines.
+- [fault-campaign](../fault-campaign.md): every fault under recorded load, and what failed.
+- [sharded-campaign](../sharded-campaign.md): the same with shards, and while they move.
+- [moves-campaign](../moves-campaign.md): every kind of fault at every step of a move.
+- [two-cores](../two-cores.md): tests that fail on a small machine, and the fault that we nearly hid.
+- [loosened-tests](../loosened-tests.md): giving tests their first limits back, and what then failed.
+- [mutants-against-the-check](../mutants-against-the-check.md): the mutants against the tests of `./check` alone; six needed a new test.
+- [changed-checks](../changed-checks.md): an independent check of each test, rule and mutant that the fixes changed.
+- [last-check](../last-check.md): all of it again on 48 machines, four failures, and tests that had been loosened.
+- [checking-p7](../checking-p7.md): an independent check; a lost site, and a declaration that outlived its outage.
+- [two-million-seeds](../two-million-seeds.md): the long runs with liars and moves, and the seven seeds that failed.
+- [checking-values](../checking-values.md): an independent check; six faults, in space, repair and catching up, and no wrong answer.
+- [checking-the-request-path](../checking-the-request-path.md): an independent check under thousands of calls; events sent twice, a stale table that hid a fragment, and what slow standbys cost.
+- [checking-membership](../checking-membership.md): an independent check; faults in combination, and one shard that can hold up another.
+
+## How the fixes of the bugs found at 0acf3d4 were checked
+
+- K38 to K42, [checks-put-back](../checks-put-back.md): checks that had been loosened, or were missing. Put back, but for four that it names.
+- [tests-that-failed-now-and-then](../tests-that-failed-now-and-then.md): their causes.
+- `TestARevocationOutlivesCleaningLiarsAndEveryKeeper` once ran out of time at a load average of 400, with its pass still moving. No bug was shown, and it has no entry.
+- [promise-check-1](../promise-check-1.md): an independent check of every promise.
+- [promise-check-2](../promise-check-2.md): the same before and after the last fixes, and which promises are still broken.
+- [promise-check-3](../promise-check-3.md): the same at 3c5498c, with more wipes, stale keepers and cancellations, and which promises are still broken.
+- [promise-check-4](../promise-check-4.md): the same after the last fixes.
+- [the-last-long-runs](../the-last-long-runs.md): the campaign, seeds and mutants, and what was not run.
+- [second-look-at-the-follow-ups](../second-look-at-the-follow-ups.md): an independent reading of the fixes that the first attempts to break them led to.
+- [seeds-after-the-fixes](../seeds-after-the-fixes.md): the simulator on all the fixes together.
+- [cost-of-the-fixes](../cost-of-the-fixes.md): latency and CPU against 0acf3d4.

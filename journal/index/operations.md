@@ -1,0 +1,6 @@
+# Running it
+
+- [seeing-it](../seeing-it.md): what metrics cost, what the status page showed, and how `inspect` reads a disk.
+- [lying-to-the-tools](../lying-to-the-tools.md): what `recover`, `status` and `cert` took on an acceptor's word, and `declare-lost`.
+- [tools-and-values](../tools-and-values.md): salvaging values, records that are beyond saving, and auditing what releases tell.
+- [rehearsal](../rehearsal.md): following the runbook as a newcomer, and where it misled.

@@ -1,0 +1,24 @@
+# Speed
+
+- [speed](../speed.md): the baseline, each bottleneck since, and what is left.
+- [cleaning-at-the-peak](../cleaning-at-the-peak.md): pacing by a forecast, the ten-minute run, and where a write's time goes.
+- [shared-disk](../shared-disk.md): what sets the tail, and a feed that was a core's work.
+- [pages](../pages.md): a ceiling that was not the disk's, and huge pages that stopped threads for 20 ms.
+- [giving-way](../giving-way.md): holding cleaning back for a burst (since removed), what that costs, and a wipe that was not to blame.
+- [side-by-side](../side-by-side.md): looking ahead for the executor, and cleaning on two threads.
+- [cold-data](../cold-data.md): read-ahead that nobody asked for, and an executor that waited for each value.
+- [cache](../cache.md): our own cache against the page cache, and commands that step aside for the disk.
+- [executor-speed](../executor-speed.md): the one thread that every write passes through.
+- [field-arithmetic](../field-arithmetic.md): which library multiplies the shares.
+- [links](../links.md): injected delay, a link's throughput, and striping.
+- [grpc-server](../grpc-server.md): why gRPC is served straight on HTTP/2.
+- [one-connection](../one-connection.md): 2,048 calls in bounded memory, and imports that give way.
+- [cpu](../cpu.md): which threads, and how often they wake.
+- [write-path](../write-path.md): threads that follow the load, a window that follows the link, and compaction in small pieces.
+- [overload](../overload.md): refusing early, and sparing the clients that ask for little.
+- [executor-memory](../executor-memory.md): small commands that write, return or read a great deal.
+- [allocator](../allocator.md): which memory allocator, measured on the whole cluster.
+- [failover](../failover.md): where the time goes with 50,000 slots in flight.
+- [real-traffic](../real-traffic.md): measuring a loaded store on a real disk, with two generators, and what limits each figure.
+- [benchmark-threads](../benchmark-threads.md): offering load without blurring its latency.
+- [benchmark-checking](../benchmark-checking.md): checking every answer without keeping a history.

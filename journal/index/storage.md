@@ -1,0 +1,18 @@
+# Storage
+
+- [segment-format](../segment-format.md): log files that a torn write cannot spoil.
+- [format-versions](../format-versions.md): telling a later format from damage.
+- [direct-io](../direct-io.md): direct against buffered writes, and preallocation.
+- [recycling-segments](../recycling-segments.md): reusing trimmed files instead of freeing them.
+- [keeper-index](../keeper-index.md): merge trees against a B-tree.
+- [uncommitted-suffix](../uncommitted-suffix.md): syncing a batch before it commits, without writing it twice.
+- [record-rows](../record-rows.md): how records and their history lie in the store.
+- [stale-rights](../stale-rights.md): what a keeper may say before it has heard of a revocation.
+- [watch](../watch.md): where watchers get their events, so that writes pay nothing.
+- [value-separation](../value-separation.md): sending each record once, and compacting on every node by itself.
+- [value-separation-measured](../value-separation-measured.md): its six targets against the running cluster, the size of a value, and which pacing still pays.
+- [whole-batches](../whole-batches.md): the rival to that, built and measured, and what each design leaks.
+- [cleaning](../cleaning.md): when to rewrite the log, and how fast.
+- [oldest-or-emptiest](../oldest-or-emptiest.md): which part of the log to clean first.
+- [head-start](../head-start.md): keeping trimmed log for a standby that starts over, in memory and not on disk.
+- [size](../size.md): memory and restart time as the data grows.

@@ -13,7 +13,7 @@ use crate::frame::{self, Frame};
 use crate::{Error, Result};
 
 /// Raised whenever the encoding of any message between nodes changes.
-const VERSION: u32 = 11;
+pub const PROTOCOL_VERSION: u32 = 12;
 /// It may propose the largest configuration.
 const HELLO_BYTES_MAX: usize = membership::CONFIGURATION_BYTES_MAX + (64 << 10);
 /// Any certificate can send a hello. This is room for a list of every client, and for some 3 MiB
@@ -88,7 +88,12 @@ pub async fn greet(
     let purpose = serde_json::json!(purpose);
     write(
         stream,
-        &Hello { version: VERSION, cluster: cluster.id, charter: cluster.charter(), purpose },
+        &Hello {
+            version: PROTOCOL_VERSION,
+            cluster: cluster.id,
+            charter: cluster.charter(),
+            purpose,
+        },
     )
     .await?;
     let bytes_max = match listener {
@@ -105,7 +110,7 @@ pub async fn hear(stream: &mut (impl AsyncRead + Unpin), cluster: &Cluster) -> R
         return Err(Error::TooLarge(json.len()));
     }
     let hello: Hello = serde_json::from_slice(&json).map_err(|_| wire::Malformed)?;
-    agree("protocol version", hello.version, VERSION)?;
+    agree("protocol version", hello.version, PROTOCOL_VERSION)?;
     agree("cluster id", hello.cluster, cluster.id)?;
     let charter = hello.charter.escape_debug().take(CHARTER_CHARS_MAX).collect();
     agree("charter", charter, cluster.charter())?;

@@ -48,7 +48,7 @@ pub use backoff::{limit_backoff, reset_on_close};
 pub use cert_identity::CertIdentity;
 pub use dial::{Event, ask_status, dial, request, streams_of_link};
 pub use error::{Error, Result};
-pub use hello::Topic;
+pub use hello::{PROTOCOL_VERSION, Topic};
 pub use identity::Identity;
 pub use keyring::Proof;
 pub use link::Socket;

@@ -51,9 +51,9 @@ pub(crate) fn note(cluster: &Cluster, node: &str, life: u64) -> Result<()> {
     let folder = cluster.data_dir(node);
     let path = folder.join(format!("{}.{life:016x}{EXTENSION}", cluster.id));
     let create = || {
-        fs::create_dir_all(&folder)?;
+        folders::create(&folder, folders::PRIVATE)?;
         File::create(&path)?;
-        File::open(&folder)?.sync_all()
+        folders::sync(&folder)
     };
     create().map_err(|problem| Error::file(&path, problem))
 }

@@ -175,7 +175,7 @@ fn checksum(cluster: &Cluster, role: Role, body: &[u8]) -> [u8; 8] {
 fn save(cluster: &Cluster, name: &str, directory: Directory) -> io::Result<()> {
     let path = directory_path(cluster, name);
     let (body, unfinished) = (wire::encode(directory).concat(), path.with_extension("new"));
-    fs::create_dir_all(path.parent().expect("it is in the data folder"))?;
+    folders::create(path.parent().expect("it is in the data folder"), folders::PRIVATE)?;
     // A keeper's holds the clients' prefixes.
     let mut file =
         OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&unfinished)?;

@@ -28,7 +28,7 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 /// Trusted keepers hold the records and speak etcd's API. Acceptors, which may run anywhere, each
 /// store one share of every write. To try it, run `blindlog dev`.
 #[derive(Parser)]
-#[command(version, after_help = "Logs go to stderr. Set RUST_LOG=debug for more of them.")]
+#[command(version = version(), after_help = "Logs go to stderr. Set RUST_LOG=debug for more of them.")]
 enum Command {
     /// Run a whole cluster on this machine, to try blindlog or to develop against it
     Dev(dev::Args),
@@ -64,6 +64,12 @@ enum Command {
     Inspect(inspect::Args),
     /// Offer load to a cluster, or to etcd, check every answer, and report latency
     Bench(Box<bench::Args>),
+}
+
+fn version() -> &'static str {
+    let (release, earlier) = (env!("CARGO_PKG_VERSION"), stamp::EARLIER_FORMATS.join(", "));
+    let (data, protocol) = (stamp::DATA_FORMAT, net::PROTOCOL_VERSION);
+    format!("{release} (data format {data}, also opens {earlier}; protocol {protocol})").leak()
 }
 
 fn main() -> ExitCode {

@@ -1,7 +1,7 @@
 //! Each data folder has a stamp: an empty file whose name says how all else in it is to be read.
 //!
 //! ```text
-//! v8.acceptor.ssms.3-of-7.quorums-5-5.shards-1.public-key-3d40...7ebc.stamp
+//! v9.acceptor.ssms.3-of-7.quorums-5-5.shards-1.public-key-3d40...7ebc.stamp
 //! ```
 //!
 //! A node takes bytes that it cannot decode for damage, and replaces them. So it must learn that a
@@ -10,7 +10,7 @@
 //! its stamp is refused too.
 
 use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -18,13 +18,17 @@ use config::{Cluster, Role};
 
 /// Raised whenever anything that a node stores changes its format: segments, hard state and shares,
 /// a keeper's entries, batches and rows, or its index, by a new release of that library too.
-const DATA_FORMAT: &str = "v8";
+pub const DATA_FORMAT: &str = "v9";
+/// The formats that this release opens too, each file by its own version. v8 is a8e91248's.
+pub const EARLIER_FORMATS: [&str; 1] = ["v8"];
 const EXTENSION: &str = ".stamp";
 
-/// Checks the folder, and stamps it if it holds no data yet.
+/// Checks the folder, and stamps it if it holds no data yet or has an earlier format. From then on
+/// the earlier release refuses it, so this must come before anything is written.
 pub fn claim(folder: &Path, cluster: &Cluster, role: Role) -> Result<()> {
     if check(folder, cluster, role)? {
-        return Ok(());
+        return raise(folder, cluster, role)
+            .with_context(|| format!("cannot write to {}", folder.display()));
     }
     check_names(folder)?;
     if let Some(writer) = roles_by_files(folder, cluster).find(|&it| it != role) {
@@ -36,7 +40,7 @@ pub fn claim(folder: &Path, cluster: &Cluster, role: Role) -> Result<()> {
          stamp back, or move the folder away. Only if this release wrote it, for this cluster, is \
          the stamp an empty file called {}",
         folder.display(),
-        name(cluster, role)
+        name(DATA_FORMAT, cluster, role)
     );
     create(folder, cluster, role)
 }
@@ -44,18 +48,28 @@ pub fn claim(folder: &Path, cluster: &Cluster, role: Role) -> Result<()> {
 /// Stamps a folder in which this process has written all that there is.
 pub fn create(folder: &Path, cluster: &Cluster, role: Role) -> Result<()> {
     let stamp = || {
-        fs::create_dir_all(folder)?;
-        File::create(folder.join(name(cluster, role)))?;
-        File::open(folder)?.sync_all()
+        folders::create(folder, folders::PRIVATE)?;
+        File::create(folder.join(name(DATA_FORMAT, cluster, role)))?;
+        folders::sync(folder)
     };
     stamp().with_context(|| format!("cannot write to {}", folder.display()))
 }
 
-fn name(cluster: &Cluster, role: Role) -> String {
-    format!("{DATA_FORMAT}.{role}.{}{EXTENSION}", cluster.charter())
+fn raise(folder: &Path, cluster: &Cluster, role: Role) -> io::Result<()> {
+    let stamp = |format| folder.join(name(format, cluster, role));
+    for earlier in EARLIER_FORMATS.into_iter().filter(|it| stamp(it).exists()) {
+        fs::rename(stamp(earlier), stamp(DATA_FORMAT))?;
+        tracing::info!("the data folder goes from format {earlier} to {DATA_FORMAT}");
+    }
+    // Also without a rename: the last start may have been killed between the two.
+    folders::sync(folder)
 }
 
-/// Fails if the folder's stamp is not ours. Returns whether it has one, and changes nothing.
+fn name(format: &str, cluster: &Cluster, role: Role) -> String {
+    format!("{format}.{role}.{}{EXTENSION}", cluster.charter())
+}
+
+/// Fails if the folder's stamp is not one that we read. Returns whether it has one, and changes nothing.
 pub fn check(folder: &Path, cluster: &Cluster, role: Role) -> Result<bool> {
     let (shown, charter) = (folder.display(), cluster.charter());
     let files = match fs::read_dir(folder) {
@@ -68,9 +82,10 @@ pub fn check(folder: &Path, cluster: &Cluster, role: Role) -> Result<bool> {
         let stamp = name.to_str().and_then(|name| name.strip_suffix(EXTENSION)?.split_once('.'));
         let Some((format, found)) = stamp else { continue };
         ensure!(
-            format == DATA_FORMAT,
-            "{shown} is in data format {format}, and this blindlog reads only {DATA_FORMAT}. \
-             Nothing was changed; run the release that wrote it"
+            format == DATA_FORMAT || EARLIER_FORMATS.contains(&format),
+            "{shown} is in data format {format}, and this blindlog reads only {} and \
+             {DATA_FORMAT}. Nothing was changed; run the release that wrote it",
+            EARLIER_FORMATS.join(", ")
         );
         let (writer, found) = found.split_once('.').unwrap_or((found, ""));
         check_role(folder, writer, role)?;

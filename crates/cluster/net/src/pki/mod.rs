@@ -10,7 +10,7 @@ mod requests;
 mod summary;
 mod trusted;
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, Permissions};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -145,14 +145,14 @@ pub fn write_whole(path: &Path, text: &str, mode: u32) -> Result<()> {
     let write = || -> std::io::Result<()> {
         let path = std::path::absolute(path)?;
         let folder = path.parent().unwrap_or(&path);
-        fs::create_dir_all(folder)?;
+        folders::create(folder, folders::ORDINARY)?;
         // Readable by the owner alone from the moment it exists.
         let mut file = tempfile::NamedTempFile::new_in(folder)?;
         file.write_all(text.as_bytes())?;
         file.as_file().set_permissions(Permissions::from_mode(mode))?;
         file.as_file().sync_all()?;
         file.persist(&path)?;
-        File::open(folder)?.sync_all()
+        folders::sync(folder)
     };
     write().map_err(|error| Error::file(path, error))
 }

@@ -18,7 +18,7 @@ pub fn trust_outside_authority(cluster: &Cluster, file: &Path) -> Result<()> {
         return Err(Error::file(file, "its first certificate is not a CA's"));
     }
     let requests = requests::folder(cluster);
-    std::fs::create_dir_all(&requests).map_err(|error| Error::file(&requests, error))?;
+    folders::create(&requests, folders::ORDINARY).map_err(|error| Error::file(&requests, error))?;
     add(cluster, certificate)?;
     let key = key_path(cluster, AUTHORITY);
     match std::fs::remove_file(&key) {

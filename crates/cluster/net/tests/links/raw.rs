@@ -18,8 +18,8 @@ use crate::fixture::Fixture;
 
 pub const ANY_NODE: &str = "node.blindlog.invalid";
 pub const STATUS: &str =
-    r#"{"version":11,"cluster":7,"charter":"ssms.3-of-7.quorums-5-5.shards-1","purpose":"status"}"#;
-pub const LINK: &str = r#"{"version":11,"cluster":7,"charter":"ssms.3-of-7.quorums-5-5.shards-1","purpose":{"link":{"link":5,"index":0,"count":1,"topic":{"shard":0}}}}"#;
+    r#"{"version":12,"cluster":7,"charter":"ssms.3-of-7.quorums-5-5.shards-1","purpose":"status"}"#;
+pub const LINK: &str = r#"{"version":12,"cluster":7,"charter":"ssms.3-of-7.quorums-5-5.shards-1","purpose":{"link":{"link":5,"index":0,"count":1,"topic":{"shard":0}}}}"#;
 
 type Stream = tokio_rustls::TlsStream<TcpStream>;
 

@@ -7,7 +7,7 @@ use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind};
 use std::num::NonZeroU64;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
@@ -41,7 +41,7 @@ impl RealDisk {
     /// Creates the folder if need be, and locks it against other processes.
     pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = path.as_ref();
-        create_folder(&std::path::absolute(path)?).map_err(|error| naming(path, error))?;
+        folders::create(path, folders::PRIVATE).map_err(|error| naming(path, error))?;
         let mut disk = Self::open_read_only(path)?;
         disk.folder.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => io::Error::new(
@@ -252,14 +252,6 @@ fn open_direct(path: &Path) -> io::Result<Option<fs::File>> {
         Err(error) if error.kind() == ErrorKind::InvalidInput => Ok(None),
         Err(error) => Err(naming(path, error)),
     }
-}
-
-/// Like `create_dir_all`, but a power loss cannot take the new folders away again.
-fn create_folder(path: &Path) -> io::Result<()> {
-    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
-    create_folder(parent)?;
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
-    wait_for(|| fs::File::open(parent))?.sync_all()
 }
 
 fn naming(path: &Path, error: io::Error) -> io::Error {

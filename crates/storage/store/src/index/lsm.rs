@@ -83,7 +83,7 @@ struct Worker<J> {
 
 impl LsmIndex {
     pub fn new(path: PathBuf, options: &Options) -> Result<Self> {
-        fs::create_dir_all(&path)?;
+        folders::create(&path, folders::PRIVATE)?;
         let common = Common {
             headroom: Headroom::new(&path, options),
             path,

@@ -3,8 +3,8 @@
 //! Bundles are copies of files in the administrator's folder, and are rewritten when those change.
 //! A key that somebody else put into one may be the only copy, and is never replaced or removed.
 
-use std::fs::{self, DirBuilder};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -21,7 +21,7 @@ pub fn path(cluster: &Cluster, holder: &str) -> PathBuf {
 /// Makes an administrator's folder, or closes an empty one to others.
 pub fn create_private_folder(path: &Path) -> Result<()> {
     let create = || {
-        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        folders::create(path, folders::PRIVATE)?;
         fs::set_permissions(path, fs::Permissions::from_mode(0o700))
     };
     create().with_context(|| format!("cannot make {} a private folder", path.display()))
@@ -89,7 +89,7 @@ fn keep_named_site_key(cluster: &Cluster, holder: &str) -> Result<()> {
 
 fn write(cluster: &Cluster, holder: &str) -> Result<()> {
     let folder = path(cluster, holder);
-    DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
+    folders::create(&folder, folders::PRIVATE)?;
     let role = cluster.node(holder).map(|node| node.role);
     let administers = cluster.client(holder).is_some_and(|client| client.admin);
     let (fits_role, copies) = (fits_role(cluster, holder)?, copies(cluster, holder));

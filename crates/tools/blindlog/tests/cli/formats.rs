@@ -22,7 +22,7 @@ fn a_folder_of_a_later_format_is_refused_and_not_taken_for_damaged() {
             // As unreadable as a later format may be.
             fs::write(&path, bytes.iter().map(|byte| !byte).collect::<Vec<u8>>()).unwrap();
             let name = path.file_name().unwrap().to_str().unwrap();
-            if let Some(rest) = name.strip_prefix("v8.").filter(|_| name.ends_with(".stamp")) {
+            if let Some(rest) = name.strip_prefix("v9.").filter(|_| name.ends_with(".stamp")) {
                 fs::rename(&path, folder.join(format!("v99.{rest}"))).unwrap();
             }
         }
@@ -58,7 +58,7 @@ fn a_folder_of_an_earlier_format_is_refused_even_if_it_has_lost_its_stamp() {
         let old = log.with_file_name(format!("0000000000000000-open.0.{extension}"));
         fs::write(old, "without a salt").unwrap();
         let stamp = paths.iter().find(|it| it.extension().is_some_and(|it| it == "stamp")).unwrap();
-        let old_stamp = stamp.to_str().unwrap().replace("/v8.", "/v4.");
+        let old_stamp = stamp.to_str().unwrap().replace("/v9.", "/v4.");
         let assert_left_alone = |reason| {
             let before = contents(&folder);
             assert_refused(site.run(&format!("serve --node {node}")), reason);

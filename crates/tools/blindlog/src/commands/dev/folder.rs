@@ -25,7 +25,8 @@ impl Folder {
     pub fn open(args: &Args) -> Result<Self> {
         let dir = std::path::absolute(&args.dir)?;
         let run = dir.join("run");
-        fs::create_dir_all(&run).with_context(|| format!("cannot create {}", run.display()))?;
+        folders::create(&run, folders::ORDINARY)
+            .with_context(|| format!("cannot create {}", run.display()))?;
         let lock = File::create(run.join("dev.lock"))?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => {

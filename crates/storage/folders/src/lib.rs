@@ -1,0 +1,61 @@
+//! Makes folders that a power cut cannot take away again.
+//!
+//! Syncing a file or a folder does not sync its entry in its parent (see fsync(2)). So all that is
+//! synced inside a new folder can be lost with it, unless each new entry is synced too.
+
+use std::fs::{DirBuilder, File};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+
+/// The mode of a folder that holds a node's data, or secrets.
+pub const PRIVATE: u32 = 0o700;
+/// The mode of any other folder, before the umask.
+pub const ORDINARY: u32 = 0o777;
+
+/// Like `create_dir_all`, but syncs the parent of each folder that it makes.
+pub fn create(path: &Path, mode: u32) -> io::Result<()> {
+    create_all(&std::path::absolute(path)?, mode)?.into_iter().try_for_each(sync)
+}
+
+/// Makes the folder's entries durable: those that were made, renamed or removed.
+pub fn sync(folder: &Path) -> io::Result<()> {
+    descriptors::wait_for(|| File::open(folder))?.sync_all()
+}
+
+/// Returns the folders that have a new entry.
+fn create_all(path: &Path, mode: u32) -> io::Result<Vec<&Path>> {
+    let missing = path.ancestors().take_while(|it| !it.is_dir());
+    let parents = missing.filter_map(Path::parent).collect();
+    DirBuilder::new().recursive(true).mode(mode).create(path)?;
+    Ok(parents)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    #[test]
+    fn the_parent_of_each_new_folder_is_to_be_synced() {
+        let root = tempfile::tempdir().unwrap();
+        let (root, path) = (root.path(), root.path().join("data/node"));
+        assert_eq!(create_all(&path, PRIVATE).unwrap(), [&root.join("data"), root]);
+        assert!(create_all(&path, PRIVATE).unwrap().is_empty());
+    }
+
+    #[test]
+    fn every_new_level_gets_the_mode_and_a_file_in_the_way_is_an_error() {
+        let root = tempfile::tempdir().unwrap();
+        for _ in 0..2 {
+            create(&root.path().join("a/b"), PRIVATE).unwrap();
+        }
+        for level in ["a", "a/b"] {
+            let mode = root.path().join(level).metadata().unwrap().permissions().mode();
+            assert_eq!(mode & 0o777, PRIVATE);
+        }
+        File::create(root.path().join("file")).unwrap();
+        assert!(create(&root.path().join("file/c"), PRIVATE).is_err());
+    }
+}

@@ -125,7 +125,7 @@ impl Keeper {
             liars: Liars::default(),
             lost_acceptors: LostAcceptors::default(),
             health: Monitor::new(&settings, now),
-            fitness: Fitness { has_had_its_turn: true, ..Fitness::default() },
+            fitness: Fitness::default(),
             promise_backoff: Backoff::default(),
             silence_backoff: Backoff::default(),
             unserved_since: None,

@@ -88,7 +88,7 @@ pub(super) struct Fitness {
     pub committed: Slot,
     /// The acceptors that then answered pings but took no writes, and when that was last seen.
     pub failing: (AcceptorSet, Duration),
-    /// It has not been fit since it last left a gap, or since it started.
+    /// It has not been fit since it last left a gap.
     pub has_had_its_turn: bool,
 }
 

@@ -40,6 +40,20 @@ fn a_keeper_in_mid_refill_is_no_heir_and_does_not_campaign() {
     assert_eq!((story.leader(), story.last_ballot()), (whole, ballot + 1));
 }
 
+/// It has not been fit since its start, and has left no gap for another keeper either.
+#[test]
+fn a_keeper_in_mid_refill_campaigns_at_once_when_the_others_die() {
+    let (mut story, [leader, refilled, other]) = with_an_archive();
+    story.refill_for_ever(refilled);
+    story.wait(3 * SECOND);
+    let ballot = story.last_ballot();
+    story.crash_for_good(&[leader, other].map(Node::Keeper));
+    story.wait(2 * SECOND);
+    assert_eq!((story.world.leader(), story.last_ballot()), (Some(refilled), ballot + 1));
+    story.world.cx.network.starved.clear();
+    story.require_service("the other keepers died");
+}
+
 #[test]
 fn a_keeper_that_lacks_a_few_values_goes_before_one_that_lacks_most() {
     let (mut story, [leader, refilled, damaged]) = with_an_archive();

@@ -74,3 +74,12 @@ func (b *portBlock) listen(config string) (net.Listener, error) {
 }
 
 func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
+
+// ReservePorts claims a block for a test that starts its nodes by itself.
+func ReservePorts() (first, count int, release func(), err error) {
+	block, err := reservePorts()
+	if err != nil {
+		return 0, 0, nil, err
+	}
+	return block.first, blockSize, block.release, nil
+}

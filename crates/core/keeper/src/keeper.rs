@@ -509,7 +509,7 @@ impl Keeper {
         self.subscription.poll(log, peers, settings, now, out);
         self.value_fetcher.poll(log, peers, settings, now, out);
         self.value_server.poll(log, peers, self.catch_up_rate.allowance(), now, out);
-        log.poll(now, out);
+        log.poll(&settings.machine, now, out);
         self.announce(now);
     }
 

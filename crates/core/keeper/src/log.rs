@@ -8,11 +8,12 @@
 //! Every entry goes to the disk as it is appended, so [`Log::synced`] may lie anywhere on this line.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use dealing::Entry;
 use paxos::{Chain, DealingId, Slot, Tag};
-use store::{Appender, Applier, Flusher, Maintainer, Reader, Snapshot, Store};
+use store::{Appender, Applier, Flusher, Maintainer, Reader, Snapshot, StateMachine, Store};
 
 use crate::job::{Finished, Lane, LogResult};
 use crate::messages::{MESSAGE_BYTES, Position, fill};
@@ -266,13 +267,13 @@ impl Log {
         }
     }
 
-    pub fn poll(&mut self, now: Duration, out: &mut Outbox) {
+    pub fn poll(&mut self, machine: &Arc<dyn StateMachine>, now: Duration, out: &mut Outbox) {
         self.flush(now, out);
-        self.apply(now, out);
+        self.apply(machine, now, out);
         self.maintain(now, out);
     }
 
-    fn apply(&mut self, now: Duration, out: &mut Outbox) {
+    fn apply(&mut self, machine: &Arc<dyn StateMachine>, now: Duration, out: &mut Outbox) {
         if self.applied == self.committed.end() {
             self.applied_at = now;
         } else if self.reader.usage().unwritten_bytes < UNWRITTEN_BYTES_MAX
@@ -280,8 +281,12 @@ impl Log {
         {
             let (reader, backlog) =
                 (self.reader.clone(), self.excerpt(self.applied, self.committed.end()));
+            let machine = machine.clone();
             out.run(Lane::Applier, move || {
                 applier.apply(backlog.load()?)?;
+                if reader.has_all_rows() {
+                    machine.follow(&reader.snapshot())?;
+                }
                 Ok(Finished::Log(LogResult::Applied { applier, chain: reader.chain() }))
             });
         }

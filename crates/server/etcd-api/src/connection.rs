@@ -27,12 +27,12 @@ use crate::cork::{Cork, Progress};
 use crate::grpc::{self, Incoming, Responder, decode};
 use crate::inflow::Inflow;
 use crate::keepalive::{self, Keepalive, Stalled};
+use crate::metadata::{Metadata, Terms};
 use crate::metering;
 use crate::quota::{CALL_WINDOW_BYTES, CONNECTION_CALLS, ConnectionQuota, client_id};
 use crate::receipt::{Pinger, Receipts};
 use crate::rights::{Caller, Need};
 use crate::tables::Tables;
-use crate::watch::Library;
 use crate::{Api, errors, operations, thread_share, turns, watch};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -271,7 +271,7 @@ impl Connection {
         let Self { api, caller, quota, .. } = &**self;
         let method = Method::at(call.uri().path())?;
         let is_txn = call.uri().path().ends_with("/Txn");
-        let (library, deadline) = (Library::of(call.headers()), grpc::deadline(call.headers()));
+        let metadata = Metadata::of(call.headers());
         let mut stream = Inflow::new(call.into_body());
         // Before a revoked client can take up memory.
         if !api.gate.admits(caller) {
@@ -294,13 +294,13 @@ impl Connection {
                 let (connection, mut moved) = (self.clone(), meter.take());
                 let call = async move {
                     let _operations = operations;
-                    (connection.kv(decode, message, library, deadline, &mut moved).await, moved)
+                    (connection.kv(decode, message, &metadata, &mut moved).await, moved)
                 };
                 let answer;
                 (answer, *meter) = Box::pin(api.large_calls.clone().run(Box::pin(call))).await;
                 answer
             }
-            Method::Kv(decode) => self.kv(decode, message, library, deadline, meter).await,
+            Method::Kv(decode) => self.kv(decode, message, &metadata, meter).await,
             // Boxed, so that every other call's task need not have room for it.
             Method::Cluster(question) => Box::pin(self.describe(question, message)).await,
         }
@@ -310,17 +310,28 @@ impl Connection {
         &self,
         decode: Decoder,
         message: Bytes,
-        library: Library,
-        deadline: Option<Instant>,
+        metadata: &Metadata,
         meter: &mut meters::Request,
     ) -> Result<Answer, Status> {
         let Self { api, caller, quota, .. } = self;
         let request = decode(message.clone())?;
         let permit = api.gate.check(caller, Need::Request(&request)).await?;
+        let (is_read, client) =
+            (request.is_read_only(), (caller.proof.cert.bearer.name(), quota.client));
+        let id = if is_read { Ok(None) } else { metadata.request_id(client, &request, &message) };
+        let id = id.map_err(errors::rejected)?;
         // Kept as it came: decoded, a nested transaction is thirty times the size.
-        let read = request.is_read_only().then_some(message);
-        let answer = api.kv(request, permit, quota, deadline, meter).await;
-        let Some(read) = read else { return answer.map_err(|it| library.error_of_write(it)) };
+        let read = is_read.then_some(message);
+        let terms = Terms { deadline: metadata.deadline, id: id.as_ref() };
+        let answer = api.kv(request, permit, quota, terms, meter).await;
+        let Some(read) = read else {
+            // With an id, a library may send it again as often as it likes.
+            return if id.is_some() {
+                answer
+            } else {
+                answer.map_err(|it| metadata.library.error_of_write(it))
+            };
+        };
         if api.gate.is_outdated(permit) {
             api.gate.check_again(caller, Need::Request(&decode(read)?))?;
         }

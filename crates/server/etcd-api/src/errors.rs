@@ -52,9 +52,13 @@ pub fn rejected(rejection: Rejection) -> Status {
     let code = match rejection {
         EmptyKey | KeyNotFound | ValueProvided | LeaseProvided | InvalidSort
         | TooManyOperations | DuplicateKey | RequestTooLarge | KeyTooLong | KeyTooDeep
-        | SpansShards | CompactsShards => Code::InvalidArgument,
+        | SpansShards | CompactsShards | InvalidId | IdReused => Code::InvalidArgument,
         Compacted | FutureRevision => Code::OutOfRange,
-        NoSpace | ResponseTooLarge | TooManyKeys | Unfinished => Code::ResourceExhausted,
+        NoSpace | ResponseTooLarge | TooManyKeys | Unfinished | TooManyIds => {
+            Code::ResourceExhausted
+        }
+        AnswerGone { .. } => Code::AlreadyExists,
+        IdTooOld => Code::FailedPrecondition,
         LeaseNotFound => Code::NotFound,
         Malformed => Code::Internal,
     };

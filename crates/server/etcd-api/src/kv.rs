@@ -12,11 +12,11 @@ use keeper_server::{Command, Outdated};
 use paxos::ShardId;
 use records::{Budget, Failure, Rejection, Request, ResponseLimit};
 use store::{Progress, Reader, Snapshot};
-use tokio::time::Instant;
 use tonic::Status;
 
 use crate::answer::{Answer, LONG_READ, Outcome, ReadGuard, SHORT_READ, SMALL_READ};
 use crate::answer::{is_cold, is_over_budget, sorted_out};
+use crate::metadata::Terms;
 use crate::pool::Grant;
 use crate::quota::ConnectionQuota;
 use crate::readers::off_thread;
@@ -32,17 +32,17 @@ impl Api {
         request: Request,
         permit: Permit<'_>,
         quota: &ConnectionQuota,
-        deadline: Option<Instant>,
+        terms: Terms<'_>,
         meter: &mut meters::Request,
     ) -> Result<Answer, Status> {
         request.validate().map_err(errors::rejected)?;
         match request {
             // Boxed, here and below, so that every call's task need not have room for what is rare.
             Request::Range(range) if range.serializable => {
-                Box::pin(self.serializable(range, permit, quota, deadline, meter)).await
+                Box::pin(self.serializable(range, permit, quota, terms, meter)).await
             }
             request => self
-                .in_one_shard(request, permit, quota, deadline, meter)
+                .in_one_shard(request, permit, quota, terms, meter)
                 .await?
                 .map_err(errors::rejected),
         }
@@ -53,11 +53,11 @@ impl Api {
         range: RangeRequest,
         permit: Permit<'_>,
         quota: &ConnectionQuota,
-        deadline: Option<Instant>,
+        terms: Terms<'_>,
         meter: &mut meters::Request,
     ) -> Result<Answer, Status> {
         let atomic = Request::Range(RangeRequest { serializable: false, ..range.clone() });
-        match self.in_one_shard(atomic, permit, quota, deadline, meter).await? {
+        match self.in_one_shard(atomic, permit, quota, terms, meter).await? {
             Err(Rejection::SpansShards) => self.scatter(range, quota).await,
             outcome => outcome.map_err(errors::rejected),
         }
@@ -68,7 +68,7 @@ impl Api {
         request: Request,
         permit: Permit<'_>,
         quota: &ConnectionQuota,
-        deadline: Option<Instant>,
+        terms: Terms<'_>,
         meter: &mut meters::Request,
     ) -> Outcome<Answer> {
         let bytes = request.encoded_len();
@@ -82,7 +82,7 @@ impl Api {
             Ok(shard) => {
                 meter.route(shard.0, meters::Kind::Write);
                 let has_begun = AtomicBool::new(false);
-                let write = pin!(self.write(shard, request, permit, quota, deadline, &has_begun));
+                let write = pin!(self.write(shard, request, permit, quota, terms, &has_begun));
                 let index = usize::from(shard.0);
                 let write = pin!(self.quota.writes[index].pass(&quota.load, bytes, write));
                 let write = pin!(self.quota.bulk[index].pass(&quota.free_place, bytes, write));
@@ -106,7 +106,7 @@ impl Api {
         mut request: Request,
         mut permit: Permit<'_>,
         quota: &ConnectionQuota,
-        deadline: Option<Instant>,
+        terms: Terms<'_>,
         has_begun: &AtomicBool,
     ) -> Outcome<Answer> {
         has_begun.store(true, Relaxed);
@@ -126,6 +126,7 @@ impl Api {
         let mut surveys = 0;
         loop {
             let command = Command::new(quota.client, permit.version, |body| {
+                terms.id.inspect(|id| id.encode(body));
                 records::guard(&is_unmarked, body);
                 request.encode_within(limit, body);
             });
@@ -136,7 +137,7 @@ impl Api {
                 let slow_start = &quota.slow_starts[usize::from(shard.0)];
                 if matches!(written, Err(Refusal::Busy))
                     && let Some(pause) =
-                        slow_start.retry(command.body().len(), deadline).map(Box::pin)
+                        slow_start.retry(command.body().len(), terms.deadline).map(Box::pin)
                 {
                     has_begun.store(false, Relaxed);
                     pause.await;

@@ -19,6 +19,7 @@ mod grpc;
 mod inflow;
 mod keepalive;
 mod kv;
+mod metadata;
 mod metering;
 mod operations;
 mod pool;

@@ -173,6 +173,10 @@ impl<M: StateMachine> StateMachine for Configured<M> {
         self.0.housekeep(transaction)
     }
 
+    fn follow(&self, committed: &store::Snapshot) -> Result<()> {
+        self.0.follow(committed)
+    }
+
     fn history_bytes(&self, transaction: &Transaction) -> Result<u64> {
         self.0.history_bytes(transaction)
     }

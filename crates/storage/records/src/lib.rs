@@ -10,6 +10,7 @@
 mod branch;
 mod choice;
 mod clock;
+mod ids;
 mod lost;
 mod merge;
 mod range;
@@ -33,6 +34,7 @@ pub use branch::{
     SEPARATORS_MAX, check_range, find_below, guard, is_found_below, is_marked, keys_with_history,
     mark_branch, puts_to_mark,
 };
+pub use ids::{ID_BYTES_MAX, IdLimits, RequestId};
 pub use lost::{LostVersion, lost_versions};
 pub use merge::Merge;
 pub use range::{Budget, names_a_revision};
@@ -42,6 +44,7 @@ pub use rows::KEY_BYTES_MAX;
 pub use shard_key::shard_key;
 pub use sweep::Retention;
 
+use ids::Ids;
 use range::Reading;
 use rows::{Counters, Latest};
 use sweep::Pace;
@@ -58,6 +61,7 @@ const READ_TXN_KEYS_MAX: usize = 16 << 20;
 pub struct Records {
     retention: Box<dyn Fn() -> Retention + Send + Sync>,
     pace: Pace,
+    ids: Ids,
     has_branches: bool,
     shard_key: Option<ShardKey>,
 }
@@ -70,7 +74,8 @@ impl Records {
     /// Asks for the retention each time that it is needed.
     pub fn following(retention: impl Fn() -> Retention + Send + Sync + 'static) -> Self {
         let retention = Box::new(retention);
-        Self { retention, pace: Pace::default(), has_branches: true, shard_key: None }
+        let ids = Ids::new(IdLimits::default());
+        Self { retention, pace: Pace::default(), ids, has_branches: true, shard_key: None }
     }
 
     /// In a cluster that never [marks a branch](mark_branch), commands need not look for one.
@@ -81,6 +86,14 @@ impl Records {
     /// Stores the key with the first record, where [`shard_key()`] finds it.
     pub fn with_shard_key(self, shard_key: Option<ShardKey>) -> Self {
         Self { shard_key, ..self }
+    }
+
+    pub fn with_id_limits(self, limits: IdLimits) -> Self {
+        Self { ids: Ids::new(limits), ..self }
+    }
+
+    fn execute_now(&self, command: Bytes, tx: &mut Transaction) -> Result<Bytes, store::Error> {
+        rejection::into_reply(self.try_execute(command, tx).inspect_err(|_| tx.discard()))
     }
 
     fn try_execute(&self, mut command: Bytes, tx: &mut Transaction) -> Result<Bytes, Failure> {
@@ -137,15 +150,11 @@ impl Records {
 
 impl StateMachine for Records {
     /// `command` comes from [`Request::encode`], and the reply goes to [`decode_reply`].
-    fn execute(&self, command: Bytes, tx: &mut Transaction) -> Result<Bytes, store::Error> {
-        match self.try_execute(command, tx) {
-            Ok(reply) => Ok(reply),
-            Err(Failure::Rejected(Rejection::NoSpace)) => Err(store::Error::Refused(Lack::Space)),
-            Err(Failure::Rejected(rejection)) => {
-                tx.discard();
-                Ok(rejection::reject(rejection))
-            }
-            Err(Failure::Fault(fault)) => Err(fault),
+    fn execute(&self, mut command: Bytes, tx: &mut Transaction) -> Result<Bytes, store::Error> {
+        match RequestId::take(&mut command) {
+            Ok(None) => self.execute_now(command, tx),
+            Ok(Some(id)) => self.ids.once(&id, command, tx, |it, tx| self.execute_now(it, tx)),
+            Err(rejection) => Ok(rejection::reject(rejection)),
         }
     }
 
@@ -167,10 +176,15 @@ impl StateMachine for Records {
     }
 
     fn housekeep(&self, tx: &mut Transaction) -> Result<(), store::Error> {
+        self.ids.housekeep(tx)?;
         let retention = (self.retention)();
         let date_seconds = clock::Clock::tick(tx, retention.age)?;
         let piece = self.pace.next_piece(self.history_bytes(tx)?, retention);
         piece.map_or(Ok(()), |piece| sweep::sweep(tx, retention, date_seconds, piece))
+    }
+
+    fn follow(&self, committed: &store::Snapshot) -> Result<(), store::Error> {
+        self.ids.follow(committed)
     }
 
     fn history_bytes(&self, tx: &Transaction) -> Result<u64, store::Error> {

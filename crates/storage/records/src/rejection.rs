@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{KEY_BYTES_MAX, SEPARATORS_MAX};
+use crate::{ID_BYTES_MAX, KEY_BYTES_MAX, SEPARATORS_MAX};
 
 /// The request changed nothing. Clients match the texts that start with `etcdserver` exactly.
+/// It is stored with request ids, by its place in this list, so a new one goes at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Rejection {
     #[error("etcdserver: key is not provided")]
@@ -56,6 +57,31 @@ pub enum Rejection {
         "blindlog: with shards and no partition_depth, a key may have at most {SEPARATORS_MAX} slashes"
     )]
     KeyTooDeep,
+    #[error("blindlog: a write may have one blindlog-request-id, of 1 to {ID_BYTES_MAX} bytes")]
+    InvalidId,
+    #[error("blindlog: this request id was already used for a different request")]
+    IdReused,
+    /// An earlier try was carried out.
+    #[error(
+        "blindlog: the request with this id was already carried out (revision {revision}, \
+         succeeded {succeeded}), but its answer was too large to keep, or has been compacted"
+    )]
+    AnswerGone { revision: i64, succeeded: bool },
+    #[error(
+        "blindlog: this request id is older than those that are remembered, so an earlier try may \
+         or may not have been carried out; if the id is new, check the client's clock"
+    )]
+    IdTooOld,
+    #[error("blindlog: too many request ids are being remembered; try again later")]
+    TooManyIds,
+}
+
+impl Rejection {
+    /// Whether the same request may get on in another try. Such an answer is not remembered.
+    pub fn is_lack(self) -> bool {
+        use Rejection::*;
+        matches!(self, NoSpace | ResponseTooLarge | TooManyKeys | Unfinished | TooManyIds)
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -101,6 +127,18 @@ pub(crate) fn accept_encoded(response: &[u8]) -> Bytes {
 
 pub(crate) fn reject(rejection: Rejection) -> Bytes {
     open_reply(Err(rejection), 0).into()
+}
+
+/// Whoever may have written must undo that if the reply is a rejection.
+pub(crate) fn into_reply(outcome: Result<Bytes, Failure>) -> Result<Bytes, store::Error> {
+    match outcome {
+        Ok(reply) => Ok(reply),
+        Err(Failure::Rejected(Rejection::NoSpace)) => {
+            Err(store::Error::Refused(store::Lack::Space))
+        }
+        Err(Failure::Rejected(rejection)) => Ok(reject(rejection)),
+        Err(Failure::Fault(fault)) => Err(fault),
+    }
 }
 
 fn open_reply(verdict: Verdict, response_bytes: usize) -> Vec<u8> {

@@ -123,6 +123,7 @@ impl Request {
 
     /// Keys and values are slices of `command`.
     pub fn decode(mut command: Bytes) -> Result<Self, Rejection> {
+        crate::RequestId::take(&mut command)?;
         crate::branch::take_guard(&mut command)?;
         ResponseLimit::of(&command)?;
         command.advance(1);
@@ -175,6 +176,11 @@ impl ResponseLimit {
             Self::Short => 256 << 10,
             Self::Full => WRITE_RESPONSE_BYTES_MAX,
         }
+    }
+
+    pub(crate) fn after_guard(mut command: Bytes) -> Result<Self, Rejection> {
+        crate::branch::take_guard(&mut command)?;
+        Self::of(&command)
     }
 
     pub(crate) fn of(command: &[u8]) -> Result<Self, Rejection> {

@@ -4,6 +4,7 @@
 //! |-------------|--------------|-----------|
 //! | `b` + partition |          |           |
 //! | `c`         | [`Counters`] |           |
+//! | `i`, and more | [request ids](crate::ids) | |
 //! | `k` + key   | [`Latest`]   |           |
 //! | `s`         | the shard key |          |
 //! | `t`         | [`Clock`](crate::clock::Clock) | |

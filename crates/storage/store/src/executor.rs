@@ -185,6 +185,7 @@ impl Executor {
         assert!(work.ids.is_empty() || work.ids.len() == work.commands.len());
         self.tx.refresh(work.committed, work.now, work.low_on_space);
         self.tx.since_last_run = work.since_last_run;
+        self.tx.tenure.get_or_insert_with(crate::Tenure::begin).begin_run(work.since_last_run);
         self.tx.drops_history = work.drops_history;
         self.passed_over.clear();
         self.work_done.clear();

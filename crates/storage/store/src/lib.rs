@@ -49,6 +49,7 @@ mod scrubber;
 mod snapshot;
 mod space;
 mod sparse;
+mod tenure;
 mod totals;
 mod transaction;
 mod value_files;
@@ -79,6 +80,7 @@ pub use row::{Footprint, Row};
 pub use segments::Account;
 pub use snapshot::{InMemory, Snapshot};
 pub use space::{IndexSize, room_to_join_bytes};
+pub use tenure::Tenure;
 pub use totals::{Pass, PassProgress};
 pub use transaction::{Proposal, Transaction};
 pub use value_search::{SEARCHED_VALUES_MAX, ValueSearch};
@@ -119,6 +121,12 @@ pub trait StateMachine: Send + Sync + 'static {
     /// A bounded piece of background work, offered with every batch and several times a second
     /// when idle.
     fn housekeep(&self, _tx: &mut Transaction) -> Result<()> {
+        Ok(())
+    }
+
+    /// Is shown the committed rows on every keeper, as they change, so that what it derives from
+    /// them is ready when that keeper comes to lead. No answer may rest on its being called.
+    fn follow(&self, _committed: &Snapshot) -> Result<()> {
         Ok(())
     }
 

@@ -60,6 +60,7 @@ pub struct Transaction {
     totals: Totals,
     now: SystemTime,
     pub(crate) since_last_run: Option<Duration>,
+    pub(crate) tenure: Option<crate::Tenure>,
     low_on_space: bool,
     pub(crate) drops_history: bool,
     pub(crate) is_held: bool,
@@ -189,6 +190,11 @@ impl Transaction {
         self.since_last_run
     }
 
+    /// Of the executor. None in a rehearsal, whose writes and reply are thrown away.
+    pub fn tenure(&self) -> Option<crate::Tenure> {
+        self.tenure
+    }
+
     /// Whether to reject commands that would make the map larger.
     pub fn low_on_space(&self) -> bool {
         self.low_on_space
@@ -270,6 +276,7 @@ impl Transaction {
             committed,
             now: SystemTime::UNIX_EPOCH,
             since_last_run: None,
+            tenure: None,
             low_on_space: false,
             drops_history: false,
             is_held: false,

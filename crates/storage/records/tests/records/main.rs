@@ -3,6 +3,7 @@
 mod branches;
 mod costs;
 mod history;
+mod ids;
 mod limits;
 mod model;
 mod rig;

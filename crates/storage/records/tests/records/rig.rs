@@ -13,7 +13,7 @@ use paxos::{ClusterId, DealingId, ShardId, Slot, Tag};
 use prost::Message;
 use records::{Budget, Failure, Records, Rejection, Request, Retention};
 use store::gc::Scanner;
-use store::{Executor, Folder, Options, Reader, Store, View, Work};
+use store::{Executor, Folder, Options, Reader, StateMachine, Store, View, Work};
 use tempfile::TempDir;
 
 pub const FOREVER: Retention = Retention { age: Duration::MAX, bytes: u64::MAX };
@@ -31,6 +31,7 @@ pub struct Rig {
     pub reader: Reader,
     /// The bytes of all batches so far.
     pub logged_bytes: usize,
+    machine: Arc<Records>,
     executor: Executor,
     gc_scanner: Scanner,
     store: Store,
@@ -50,12 +51,8 @@ impl Rig {
         let folder = TempDir::new().unwrap();
         let store = Folder::lock(folder.path(), options.clone()).unwrap().open().unwrap();
         let reader = store.reader.clone();
-        let executor = Executor::new(
-            reader.clone(),
-            Arc::new(Records::new(retention)),
-            options,
-            rand::make_rng(),
-        );
+        let machine = Arc::new(Records::new(retention));
+        let executor = Executor::new(reader.clone(), machine.clone(), options, rand::make_rng());
         Self {
             now: SystemTime::UNIX_EPOCH + Duration::from_secs(1_800_000_000),
             since_last_run: None,
@@ -63,6 +60,7 @@ impl Rig {
             room: Default::default(),
             is_first_try: false,
             gc_scanner: Scanner::new(&executor),
+            machine,
             executor,
             reader,
             logged_bytes: 0,
@@ -138,8 +136,23 @@ impl Rig {
 
     /// Loses what is not committed, and goes on as a new leader would.
     pub fn begin_term(&mut self, retention: Retention) {
+        self.lead_with(Records::new(retention));
+    }
+
+    pub fn lead_with(&mut self, machine: Records) {
+        self.machine = Arc::new(machine);
+        self.lead_again();
+    }
+
+    /// As a keeper does after it has applied something.
+    pub fn follow(&mut self) {
+        self.machine.follow(&self.reader.snapshot()).unwrap();
+    }
+
+    /// A new term in the same process.
+    pub fn lead_again(&mut self) {
         let options = Options::new(ClusterId(1), ShardId(0), &Tuning::default());
-        let machine = Arc::new(Records::new(retention));
+        let machine = self.machine.clone();
         self.executor = Executor::new(self.reader.clone(), machine, options, rand::make_rng());
         self.gc_scanner = Scanner::new(&self.executor);
         self.next_slot = self.reader.snapshot().applied();

@@ -1,0 +1,166 @@
+//! How request ids lie in the store's ordered map: some thirty to a row, in the order they came.
+//!
+//! | row key      | head                                   |
+//! |--------------|----------------------------------------|
+//! | `i`          | [`Ledger`], and the page that is open  |
+//! | `i` + number | a [`Page`] that is closed              |
+//!
+//! A page is its [`Dates`] and then its entries. None of it is a body, which a keeper might lack.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use store::{Error, Footprint, Row, Transaction};
+
+use super::id::Digest;
+use crate::rows::inconsistent;
+
+pub const LEDGER: &[u8] = b"i";
+
+/// Each write copies the open page, and each page costs every keeper a row and a delete.
+const PAGE_BYTES: usize = 1024;
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    /// The closed pages that are still kept.
+    pub first: u64,
+    pub end: u64,
+    /// Of their rows.
+    pub bytes: u64,
+    /// The latest time that a forgotten id carried.
+    pub forgotten_ms: u64,
+    /// Of the open page.
+    pub dates: Dates,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Dates {
+    /// How long leaders had taken writes when the page was last written.
+    pub served_ms: u64,
+    /// The latest time that one of its ids carries.
+    pub made_ms: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Entry<'a> {
+    pub digest: Digest,
+    pub request_hash: [u8; 8],
+    /// See [`super::answer`].
+    pub answer: &'a [u8],
+}
+
+/// A page's entries, not yet decoded.
+#[derive(Clone, Copy)]
+pub struct Page<'a>(&'a [u8]);
+
+impl Ledger {
+    pub fn decode(row: Option<&Row>) -> Result<(Self, Page<'_>), Error> {
+        row.map_or(Ok((Self::default(), Page(&[]))), split)
+    }
+
+    /// Saves it, with one more entry in its `open` page.
+    pub fn add(mut self, tx: &mut Transaction, open: Page, entry: &Entry) {
+        let head = join(&self, open, Some(entry));
+        if head.len() < PAGE_BYTES {
+            return tx.put(LEDGER, &head, Bytes::new());
+        }
+        self.close(tx, open, Some(entry));
+        self.save(tx);
+    }
+
+    /// It must be saved afterwards.
+    pub fn close(&mut self, tx: &mut Transaction, open: Page, last: Option<&Entry>) {
+        let head = join(&self.dates, open, last);
+        let footprint = tx.replace(&page_key(self.end), Footprint::default(), &head, Bytes::new());
+        self.bytes += footprint.bytes() as u64;
+        self.end += 1;
+        self.dates.made_ms = 0;
+    }
+
+    /// Deletes the first page if it was written at `served_ms` or before. It must be saved afterwards.
+    pub fn forget_first(&mut self, tx: &mut Transaction, served_ms: u64) -> Result<bool, Error> {
+        if self.first == self.end {
+            return Ok(false);
+        }
+        let key = page_key(self.first);
+        let row = tx.get_uncharged(&key)?.ok_or_else(inconsistent)?;
+        let (dates, _) = Page::decode(&row)?;
+        if dates.served_ms > served_ms {
+            return Ok(false);
+        }
+        let footprint = row.footprint(&key);
+        tx.remove(&key, footprint);
+        self.bytes = self.bytes.checked_sub(footprint.bytes() as u64).ok_or_else(inconsistent)?;
+        self.forgotten_ms = self.forgotten_ms.max(dates.made_ms);
+        self.first += 1;
+        Ok(true)
+    }
+
+    /// With an empty open page.
+    pub fn save(&self, tx: &mut Transaction) {
+        tx.put(LEDGER, &join(self, Page(&[]), None), Bytes::new());
+    }
+}
+
+impl<'a> Page<'a> {
+    pub fn decode(row: &'a Row) -> Result<(Dates, Self), Error> {
+        split(row)
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Visits the entries until `is_wanted` says yes.
+    pub fn find(
+        self,
+        mut is_wanted: impl FnMut(&Digest) -> bool,
+    ) -> Result<Option<Entry<'a>>, Error> {
+        let mut rest = self.0;
+        while let Some((digest, after)) = rest.split_first_chunk() {
+            let (&request_hash, after) = after.split_first_chunk().ok_or_else(inconsistent)?;
+            let answer;
+            (answer, rest) = postcard::take_from_bytes(after).map_err(|_| inconsistent())?;
+            if is_wanted(digest) {
+                return Ok(Some(Entry { digest: *digest, request_hash, answer }));
+            }
+        }
+        if rest.is_empty() { Ok(None) } else { Err(inconsistent()) }
+    }
+}
+
+pub fn page_key(number: u64) -> [u8; 9] {
+    let mut key = [LEDGER[0]; 9];
+    key[1..].copy_from_slice(&number.to_be_bytes());
+    key
+}
+
+fn split<'a, T: Deserialize<'a>>(row: &'a Row) -> Result<(T, Page<'a>), Error> {
+    let (front, entries) = postcard::take_from_bytes(row.head()).map_err(|_| inconsistent())?;
+    Ok((front, Page(entries)))
+}
+
+fn join(front: &impl Serialize, page: Page, last: Option<&Entry>) -> Vec<u8> {
+    let head = Vec::with_capacity(page.0.len() + 128);
+    let mut head = postcard::to_extend(front, head).expect("a Vec has room");
+    head.extend_from_slice(page.0);
+    match last {
+        Some(entry) => postcard::to_extend(entry, head).expect("a Vec has room"),
+        None => head,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// If this fails, the ids that earlier releases stored are misread.
+    #[test]
+    fn rows_are_spelled_as_those_already_on_disks() {
+        let dates = Dates { served_ms: 5, made_ms: 6 };
+        let ledger = Ledger { first: 1, end: 2, bytes: 3, forgotten_ms: 4, dates };
+        let entry = Entry { digest: [7; 16], request_hash: [8; 8], answer: &[9] };
+        let spelled = [&[1, 2, 3, 4, 5, 6][..], &[7; 16], &[8; 8], &[1, 9]].concat();
+        assert_eq!(join(&ledger, Page(&[]), Some(&entry)), spelled);
+        assert_eq!(page_key(1), *b"i\0\0\0\0\0\0\0\x01");
+    }
+}

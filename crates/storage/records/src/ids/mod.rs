@@ -1,0 +1,285 @@
+//! Applies a write that has a [`RequestId`] once, and gives every later try the first answer.
+//!
+//! The id and the [`answer`] go into the [`ledger`] with the write itself, so they are wherever the
+//! write is: on every keeper, after a restart, and in the shares. [`hints`] find an id there
+//! without a lookup. Every keeper keeps them up to date, so that a new leader has nothing to load.
+//!
+//! Ids age by the time for which leaders have taken writes, so neither a wrong clock nor an outage
+//! shortens their life. `journal/request-ids.md` has the designs that this was weighed against.
+
+mod answer;
+mod hints;
+mod id;
+mod ledger;
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::time::{Duration, UNIX_EPOCH};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use store::{Error, Lack, Row, Snapshot, Tenure, Transaction, View};
+
+pub use id::{ID_BYTES_MAX, RequestId};
+
+use crate::rejection::reject;
+use crate::rows::inconsistent;
+use crate::{Rejection, ResponseLimit};
+use hints::Hints;
+use ledger::{Entry, LEDGER, Ledger, Page, page_key};
+
+/// Some 2 ms of work, for a command or for an applier. Seldom is more than one page new.
+const PAGES_AT_ONCE: u64 = 512;
+/// Some 50 ms, for a leader that has only just started. Writes with ids wait until it has all.
+const PAGES_WHILE_LOADING: u64 = 16 << 10;
+/// With each batch. An idle leader makes thirty a second, which still frees 200,000 ids.
+const PAGES_FORGOTTEN_AT_ONCE: usize = 256;
+
+/// The last eighth of the room is shared out, so that no one client can keep the others from writing.
+const RESERVE_DIVISOR: u64 = 8;
+const RESERVE_SHARES: u64 = 64;
+
+#[derive(Clone, Copy, Debug)]
+pub struct IdLimits {
+    pub kept_for: Duration,
+    /// In one shard. A put takes 34 of them, and 12 to 20 bytes of memory.
+    pub bytes: u64,
+}
+
+impl Default for IdLimits {
+    /// A minute more than is promised, and room for 125,000 puts a second before the reserve.
+    fn default() -> Self {
+        Self { kept_for: Duration::from_mins(11), bytes: 3 << 30 }
+    }
+}
+
+pub(crate) struct Ids {
+    limits: IdLimits,
+    memory: Mutex<Memory>,
+}
+
+struct Memory {
+    hints: Hints,
+    /// The committed pages before this have their hints.
+    followed: u64,
+    leading: Option<Leading>,
+}
+
+/// What holds for one executor only.
+struct Leading {
+    tenure: u64,
+    /// The pages before this have their hints, as this executor sees them.
+    hinted: u64,
+    /// The ledger's time and the tenure's, at one moment.
+    began: (u64, Duration),
+    /// What each client has taken of the reserve, and since when.
+    reserve_taken: HashMap<u64, u64>,
+    reserve_since_ms: u64,
+}
+
+impl Ids {
+    pub fn new(limits: IdLimits) -> Self {
+        let memory = Memory { hints: Hints::new(), followed: 0, leading: None };
+        Self { limits, memory: Mutex::new(memory) }
+    }
+
+    /// Gives `command` to `execute`, unless that has been done before.
+    pub fn once(
+        &self,
+        id: &RequestId,
+        command: Bytes,
+        tx: &mut Transaction,
+        execute: impl FnOnce(Bytes, &mut Transaction) -> Result<Bytes, Error>,
+    ) -> Result<Bytes, Error> {
+        let row = tx.get_uncharged(LEDGER)?;
+        let (mut ledger, open) = Ledger::decode(row.as_ref())?;
+        // A rehearsal's answer counts for nothing.
+        if let Some(tenure) = tx.tenure() {
+            if !self.catch_up(&ledger, tenure, PAGES_AT_ONCE, tx)? {
+                return Err(Error::WouldBlock);
+            }
+            ledger.dates.served_ms = self.served_ms(&ledger, tenure);
+        }
+        if let Some(reply) = self.earlier_reply(id, &command, (&ledger, open), tx)? {
+            // Even a reply takes a slot, and the room that is left is the cleaning's.
+            return if tx.is_held() { Err(Error::Refused(Lack::Cleaning)) } else { Ok(reply) };
+        }
+        let made_ms = self.made_ms(id, tx);
+        if self.may_be_forgotten(made_ms, &ledger, tx) {
+            return Ok(reject(Rejection::IdTooOld));
+        }
+        let reply = execute(command, tx)?;
+        let Some(answer) = answer::to_keep(id, &reply) else { return Ok(reply) };
+        let entry = Entry { digest: id.digest, request_hash: id.request_hash, answer: &answer };
+        if !self.take_room(id, &entry, &ledger, tx) {
+            tx.discard();
+            return Ok(reject(Rejection::TooManyIds));
+        }
+        ledger.dates.made_ms = ledger.dates.made_ms.max(made_ms.unwrap_or(0));
+        ledger.add(tx, open, &entry);
+        Ok(reply)
+    }
+
+    /// Closes the open page, so that no later batch repeats it, and forgets the pages that are due.
+    pub fn housekeep(&self, tx: &mut Transaction) -> Result<(), Error> {
+        let (Some(tenure), Some(row)) = (tx.tenure(), tx.get_uncharged(LEDGER)?) else {
+            return Ok(());
+        };
+        let (mut ledger, open) = Ledger::decode(Some(&row))?;
+        self.catch_up(&ledger, tenure, PAGES_WHILE_LOADING, tx)?;
+        let before = (ledger.first, ledger.end);
+        ledger.dates.served_ms = self.served_ms(&ledger, tenure);
+        if !open.is_empty() {
+            ledger.close(tx, open, None);
+        }
+        if let Some(due_ms) = ledger.dates.served_ms.checked_sub(self.kept_ms()) {
+            for _ in 0..PAGES_FORGOTTEN_AT_ONCE {
+                if !ledger.forget_first(tx, due_ms)? {
+                    break;
+                }
+            }
+        }
+        if (ledger.first, ledger.end) != before {
+            ledger.save(tx);
+        }
+        Ok(())
+    }
+
+    /// Takes in some more of the committed pages.
+    pub fn follow(&self, committed: &Snapshot) -> Result<(), Error> {
+        let Some(row) = committed.get(LEDGER)? else { return Ok(()) };
+        let (ledger, _) = Ledger::decode(Some(&row))?;
+        let from = {
+            let mut memory = self.memory.lock();
+            memory.hints.forget_before(ledger.first, ledger.first == ledger.end);
+            memory.followed.max(ledger.first)
+        };
+        let to = ledger.end.min(from + PAGES_AT_ONCE);
+        self.add_hints(from..to, |key| committed.get(key))?;
+        let followed = &mut self.memory.lock().followed;
+        *followed = to.max(*followed);
+        Ok(())
+    }
+
+    /// Whether all pages have their hints now. Call it before the command writes: a page that is
+    /// undone afterwards would pass for the one that then takes its number.
+    fn catch_up(
+        &self,
+        ledger: &Ledger,
+        tenure: Tenure,
+        pages_max: u64,
+        tx: &Transaction,
+    ) -> Result<bool, Error> {
+        let from = {
+            let mut memory = self.memory.lock();
+            memory.followed.max(memory.leading(ledger, tenure).hinted).max(ledger.first)
+        };
+        let to = ledger.end.min(from + pages_max);
+        if from < to {
+            self.add_hints(from..to, |key| tx.get_uncharged(key))?;
+            self.memory.lock().leading(ledger, tenure).hinted = to;
+        }
+        Ok(to == ledger.end)
+    }
+
+    fn add_hints(
+        &self,
+        pages: Range<u64>,
+        get: impl Fn(&[u8]) -> Result<Option<Row>, Error>,
+    ) -> Result<(), Error> {
+        for number in pages {
+            let row = get(&page_key(number))?.ok_or_else(inconsistent)?;
+            let hints = &mut self.memory.lock().hints;
+            Page::decode(&row)?.1.find(|digest| {
+                hints.add(digest, number);
+                false
+            })?;
+        }
+        Ok(())
+    }
+
+    fn earlier_reply(
+        &self,
+        id: &RequestId,
+        command: &Bytes,
+        (ledger, open): (&Ledger, Page),
+        tx: &Transaction,
+    ) -> Result<Option<Bytes>, Error> {
+        let reply_in = |page: Page| {
+            let Some(entry) = page.find(|digest| *digest == id.digest)? else { return Ok(None) };
+            if entry.request_hash != id.request_hash {
+                return Ok(Some(reject(Rejection::IdReused)));
+            }
+            let repeat = || {
+                let response_bytes = ResponseLimit::after_guard(command.clone())?.bytes();
+                answer::repeat(id, Bytes::copy_from_slice(entry.answer), response_bytes, tx)
+            };
+            crate::rejection::into_reply(repeat()).map(Some)
+        };
+        let hinted = self.memory.lock().hints.pages(&id.digest, ledger.first);
+        for number in hinted.into_iter().filter(|&number| number < ledger.end) {
+            let row = tx.get_uncharged(&page_key(number))?.ok_or_else(inconsistent)?;
+            if let Some(reply) = reply_in(Page::decode(&row)?.1)? {
+                return Ok(Some(reply));
+            }
+        }
+        reply_in(open)
+    }
+
+    /// An id from far in the future counts as one without a time. Once forgotten, it would
+    /// otherwise make every other client's ids look old.
+    fn made_ms(&self, id: &RequestId, tx: &Transaction) -> Option<u64> {
+        id.made_at_ms.filter(|&made_ms| made_ms <= now_ms(tx) + self.kept_ms() / 2)
+    }
+
+    /// With right clocks, the first test implies the second. The second keeps fresh ids working
+    /// after all clocks were ahead for a while.
+    fn may_be_forgotten(&self, made_ms: Option<u64>, ledger: &Ledger, tx: &Transaction) -> bool {
+        made_ms.is_some_and(|it| it <= ledger.forgotten_ms && it + self.kept_ms() / 2 <= now_ms(tx))
+    }
+
+    fn take_room(&self, id: &RequestId, entry: &Entry, ledger: &Ledger, tx: &Transaction) -> bool {
+        let reserve = self.limits.bytes / RESERVE_DIVISOR;
+        let Some(tenure) = tx.tenure().filter(|_| ledger.bytes >= self.limits.bytes - reserve)
+        else {
+            return true;
+        };
+        let mut memory = self.memory.lock();
+        let (leading, served_ms) = (memory.leading(ledger, tenure), ledger.dates.served_ms);
+        if served_ms >= leading.reserve_since_ms + self.kept_ms() {
+            (leading.reserve_taken, leading.reserve_since_ms) = (HashMap::new(), served_ms);
+        }
+        let taken = leading.reserve_taken.entry(id.client).or_default();
+        let has_room = ledger.bytes < self.limits.bytes && *taken < reserve / RESERVE_SHARES;
+        if has_room {
+            *taken += postcard::experimental::serialized_size(entry).expect("it is plain") as u64;
+        }
+        has_room
+    }
+
+    fn served_ms(&self, ledger: &Ledger, tenure: Tenure) -> u64 {
+        let (ledgers_ms, served) = self.memory.lock().leading(ledger, tenure).began;
+        ledgers_ms + (tenure.served - served).as_millis() as u64
+    }
+
+    fn kept_ms(&self) -> u64 {
+        self.limits.kept_for.as_millis() as u64
+    }
+}
+
+impl Memory {
+    fn leading(&mut self, ledger: &Ledger, tenure: Tenure) -> &mut Leading {
+        self.leading.take_if(|leading| leading.tenure != tenure.number);
+        self.leading.get_or_insert_with(|| Leading {
+            tenure: tenure.number,
+            hinted: 0,
+            began: (ledger.dates.served_ms, tenure.served),
+            reserve_taken: HashMap::new(),
+            reserve_since_ms: ledger.dates.served_ms,
+        })
+    }
+}
+
+fn now_ms(tx: &Transaction) -> u64 {
+    tx.now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}

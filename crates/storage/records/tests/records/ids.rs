@@ -1,0 +1,298 @@
+//! Writes with request ids: once only, with the first answer, and what happens past each limit.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use bytes::Bytes;
+use etcd_proto::compare::{CompareTarget, TargetUnion};
+use etcd_proto::*;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use records::{IdLimits, Records, Rejection, Request, RequestId, ResponseLimit};
+use store::{ClientId, View};
+
+use crate::rig::*;
+
+const MINUTE: Duration = Duration::from_mins(1);
+
+fn command(client: u64, id: &str, request: &Request, limit: ResponseLimit) -> Bytes {
+    let (name, mut command) = (format!("clinic-{client}"), Vec::new());
+    let id = RequestId::new((&name, ClientId(client)), id.as_bytes(), request, &request.encode());
+    id.unwrap().encode(&mut command);
+    request.encode_within(limit, &mut command);
+    command.into()
+}
+
+fn with_id(id: impl ToString, request: &Request) -> Bytes {
+    command(0, &id.to_string(), request, ResponseLimit::Full)
+}
+
+fn put_returning(key: &str, value: impl Into<Bytes>) -> Request {
+    let (key, value) = (bytes(key), value.into());
+    Request::Put(PutRequest { key, value, prev_kv: true, ..Default::default() })
+}
+
+fn delete_returning(key: &str, range_end: &str) -> Request {
+    let (key, range_end) = (bytes(key), bytes(range_end));
+    Request::DeleteRange(DeleteRangeRequest { key, range_end, prev_kv: true })
+}
+
+/// Puts `key` if it is absent, and otherwise reads it.
+fn create(key: &str) -> Request {
+    let target_union = Some(TargetUnion::Version(0));
+    let (key, target) = (bytes(key), CompareTarget::Version.into());
+    Request::Txn(TxnRequest {
+        compare: vec![Compare { key: key.clone(), target, target_union, ..Default::default() }],
+        success: vec![operation(put(str::from_utf8(&key).unwrap(), "new"))],
+        failure: vec![operation(Request::Range(RangeRequest { key, ..Default::default() }))],
+    })
+}
+
+impl Rig {
+    fn send(&mut self, command: Bytes) -> Outcome {
+        let outcome = self.execute(vec![command]).remove(0);
+        self.commit();
+        outcome
+    }
+
+    /// The leader runs all that while.
+    fn serve_for(&mut self, time: Duration) {
+        self.since_last_run = Some(Duration::from_secs(1));
+        for _ in 0..time.as_secs() {
+            self.now += Duration::from_secs(1);
+            self.execute(Vec::new());
+            self.commit();
+        }
+        self.since_last_run = None;
+    }
+
+    fn uuid_v7(&self, serial: u8) -> String {
+        let made_ms = self.now.duration_since(UNIX_EPOCH).unwrap().as_millis();
+        format!("{:08x}-{:04x}-7000-8000-0000000000{serial:02x}", made_ms >> 16, made_ms as u16)
+    }
+}
+
+#[test]
+fn every_try_gets_the_first_answer_whatever_commits_and_whoever_leads() {
+    for seed in 0..8 {
+        let (mut rig, mut dice) = (Rig::new(FOREVER), StdRng::seed_from_u64(seed));
+        // It executes only the first try of each, and knows nothing of ids.
+        let mut twin = Rig::new(FOREVER);
+        let mut committed: Vec<(usize, Request, Outcome)> = Vec::new();
+        let mut in_flight: Vec<(usize, Request, Outcome)> = Vec::new();
+        for round in 0..120 {
+            let mut tries = Vec::new();
+            for at in 0..dice.random_range(1..80) {
+                let key = dice.random_range('a'..='f').to_string();
+                let other = Request::Range(RangeRequest { keys_only: at % 2 == 0, ..everything() });
+                let request = match dice.random_range(0..6) {
+                    0 => put_returning(&key, vec![at as u8; at * at]),
+                    1 => delete_returning(&key, "e"),
+                    2 => create(&key),
+                    3 => txn([put(&key, "1"), txn([other]), put_returning("z", bytes(round))]),
+                    _ => put(key, bytes(round)),
+                };
+                tries.push((round * 100 + at, request));
+                let known = committed.iter().chain(&in_flight).map(|it| (it.0, &it.1));
+                let known = Vec::from_iter(known.chain(tries.iter().map(|it| (it.0, &it.1))));
+                let back = 1 << dice.random_range(0..12);
+                let (id, request) =
+                    known[known.len() - 1 - dice.random_range(0..back) % known.len()];
+                tries.push((id, request.clone()));
+            }
+            let outcomes = rig.execute(tries.iter().map(|(id, it)| with_id(id, it)).collect());
+            assert_eq!(outcomes.len(), tries.len());
+            for ((id, request), outcome) in tries.into_iter().zip(outcomes) {
+                match committed.iter().chain(&in_flight).find(|it| it.0 == id) {
+                    Some((.., first)) => assert_eq!(outcome, *first, "seed {seed}"),
+                    None => in_flight.push((id, request, outcome)),
+                }
+            }
+            match dice.random_range(0..8) {
+                0 => rig.begin_term(FOREVER),
+                1 | 2 => rig.lead_again(),
+                3 | 4 => continue,
+                follows => {
+                    rig.commit();
+                    if follows == 5 {
+                        rig.follow();
+                    }
+                    for (id, request, outcome) in in_flight.drain(..) {
+                        assert_eq!(twin.write(request.clone()), outcome, "seed {seed}");
+                        committed.push((id, request, outcome));
+                    }
+                }
+            }
+            in_flight.clear();
+        }
+        assert_eq!(rig.revision(), twin.revision());
+        rig.rows();
+    }
+}
+
+#[test]
+fn an_id_is_one_clients_and_names_one_request() {
+    let (mut rig, request) = (Rig::new(FOREVER), put("a", "1"));
+    let first = rig.send(with_id("x", &request));
+    assert_eq!(rig.send(with_id("x", &put("a", "2"))), Err(Rejection::IdReused));
+    assert_eq!(rig.send(with_id("x", &request)), first);
+    assert_eq!(rig.revision(), 2);
+    assert!(rig.send(command(1, "x", &request, ResponseLimit::Full)).is_ok());
+    assert_eq!(rig.revision(), 3);
+
+    // A put and a delete can be the same bytes.
+    let encoded = |request: Request| {
+        let mut command = Vec::new();
+        RequestId::new(("a", ClientId(0)), b"y", &request, b"same").unwrap().encode(&mut command);
+        request.encode_within(ResponseLimit::Full, &mut command);
+        Bytes::from(command)
+    };
+    assert!(rig.send(encoded(put("a", "b"))).is_ok());
+    assert_eq!(rig.send(encoded(delete("a", "b"))), Err(Rejection::IdReused));
+
+    let is_valid =
+        |bytes| RequestId::new(("a", ClientId(0)), &vec![b'x'; bytes], &request, b"").is_ok();
+    assert_eq!([0, 1, 64, 65].map(is_valid), [false, true, true, false]);
+}
+
+#[test]
+fn a_failed_comparison_and_a_rejection_stand_but_a_lack_does_not() {
+    let mut rig = Rig::new(FOREVER);
+    let touch = PutRequest { key: bytes("b"), ignore_value: true, ..Default::default() };
+    let touch = with_id("touch", &Request::Put(touch));
+    rig.write(put("a", vec![7; 40 << 10])).unwrap();
+    let failed = rig.send(with_id("create", &create("a")));
+    assert_eq!(rig.send(touch.clone()), Err(Rejection::KeyNotFound));
+    rig.write_all([delete("a", ""), put("b", vec![7; 40 << 10])]);
+    assert_eq!(rig.send(with_id("create", &create("a"))), failed);
+    assert_eq!(rig.send(touch), Err(Rejection::KeyNotFound));
+
+    let swap = |limit| command(0, "swap", &put_returning("b", "2"), limit);
+    assert_eq!(rig.send(swap(ResponseLimit::Tiny)), Err(Rejection::ResponseTooLarge));
+    let first = rig.send(swap(ResponseLimit::Full));
+    assert!(first.is_ok());
+    assert_eq!(rig.send(swap(ResponseLimit::Tiny)), Err(Rejection::ResponseTooLarge));
+    rig.low_on_space = true;
+    assert_eq!(rig.send(with_id("late", &put("c", "3"))), Err(Rejection::NoSpace));
+    let unreturned = rig.send(with_id("delete", &delete("b", "")));
+    assert_eq!(rig.send(with_id("delete", &delete("b", ""))), unreturned);
+    rig.low_on_space = false;
+    assert!(rig.send(with_id("late", &put("c", "3"))).is_ok());
+}
+
+#[test]
+fn an_answer_shows_no_record_that_a_range_could_not() {
+    let mut rig = Rig::new(FOREVER);
+    rig.write_all([put("patient-1", "secret"), put("patient-2", "present")]);
+    let (erase, read) =
+        (with_id(1, &delete_returning("patient-1", "")), with_id(2, &create("patient-2")));
+    rig.send(erase.clone()).unwrap();
+    let first = rig.send(read.clone());
+    // The sweep has not yet had a turn.
+    let outcomes = rig.execute(vec![compact(4).encode(), erase.clone(), read.clone()]);
+    let gone = Err(Rejection::AnswerGone { revision: 4, succeeded: true });
+    assert_eq!(outcomes[1..], [gone.clone(), first]);
+    rig.settle();
+    assert_eq!(rig.send(erase), gone);
+    let snapshot = rig.reader.snapshot();
+    for (key, row) in snapshot.scan(&[], None).map(Result::unwrap) {
+        let stored = [&key, row.head(), &snapshot.body(&row).unwrap()].concat();
+        let stored = String::from_utf8_lossy(&stored);
+        assert!(!stored.contains("patient-1") && !stored.contains("secret"));
+    }
+    rig.write_all([put("patient-2", "changed"), compact(5)]);
+    assert_eq!(rig.send(read), Err(Rejection::AnswerGone { revision: 4, succeeded: false }));
+}
+
+#[test]
+fn an_answer_that_is_too_large_to_keep_is_given_once_and_then_summed_up() {
+    let mut rig = Rig::new(FOREVER);
+    rig.write_all((0..2000).map(|key| put(format!("a{key}"), "1")));
+    rig.write_all((0..5).map(|key| put(format!("b{key}"), vec![7; 1 << 20])));
+    for (revision, (from, to)) in (2007..).zip([("a", "b"), ("b", "c")]) {
+        let command = with_id(from, &delete_returning(from, to));
+        assert!(rig.send(command.clone()).is_ok());
+        assert_eq!(rig.send(command), Err(Rejection::AnswerGone { revision, succeeded: true }));
+    }
+}
+
+#[test]
+fn ids_last_for_ten_minutes_of_service_whatever_the_clock_does_and_then_leave_no_rows() {
+    let (mut rig, command) = (Rig::new(FOREVER), with_id("x", &put("a", "1")));
+    rig.serve_for(5 * MINUTE);
+    rig.send(with_id("early", &put("a", "0"))).unwrap();
+    rig.serve_for(5 * MINUTE);
+    let first = rig.send(command.clone());
+    rig.serve_for(5 * MINUTE);
+    // An outage, and then a leader whose clock is a day ahead.
+    rig.since_last_run = Some(60 * MINUTE);
+    rig.execute(Vec::new());
+    rig.now += 24 * 60 * MINUTE;
+    rig.serve_for(2 * MINUTE);
+    rig.begin_term(FOREVER);
+    rig.serve_for(3 * MINUTE);
+    assert_eq!(rig.send(command), first);
+    rig.serve_for(3 * MINUTE);
+    assert_eq!(rig.reader.snapshot().scan(b"i", Some(b"j")).count(), 1);
+    rig.rows();
+}
+
+#[test]
+fn a_uuid_v7_is_never_applied_again_and_no_wrong_clock_shuts_others_out() {
+    let (mut rig, request) = (Rig::new(FOREVER), put("a", "1"));
+    let (old, start) = (with_id(rig.uuid_v7(0), &request), rig.now);
+    rig.send(old.clone()).unwrap();
+    rig.now += 60 * MINUTE;
+    let ahead = with_id(rig.uuid_v7(1), &request);
+    rig.now = start + MINUTE;
+    let slow = with_id(rig.uuid_v7(2), &request);
+    assert_eq!(rig.send(ahead.clone()), rig.send(ahead));
+    rig.serve_for(12 * MINUTE);
+    assert_eq!(rig.send(old), Err(Rejection::IdTooOld));
+    assert!(rig.send(slow).is_ok());
+    assert_eq!(rig.revision(), 4);
+
+    // All clocks are a day ahead for a while.
+    rig.now += 24 * 60 * MINUTE;
+    rig.send(with_id(rig.uuid_v7(3), &request)).unwrap();
+    rig.serve_for(12 * MINUTE);
+    rig.now = start + 30 * MINUTE;
+    assert!(rig.send(with_id(rig.uuid_v7(4), &request)).is_ok());
+}
+
+#[test]
+fn a_store_that_is_full_of_ids_refuses_new_ones_first_of_whoever_filled_it() {
+    let (mut rig, request) = (Rig::new(FOREVER), put("a", "1"));
+    let limits = IdLimits { bytes: 64 << 10, ..IdLimits::default() };
+    rig.lead_with(Records::new(FOREVER).with_id_limits(limits));
+    let mut send = |client, id: usize| {
+        rig.send(command(client, &id.to_string(), &request, ResponseLimit::Full))
+    };
+    let first = send(0, 0);
+    let taken = (1..2000).take_while(|&id| send(0, id).is_ok()).count() + 1;
+    assert_eq!((send(0, taken), send(0, 0)), (Err(Rejection::TooManyIds), first));
+    let others = (1..2000).take_while(|&client| send(client, 0).is_ok()).count();
+    assert!((64..1000).contains(&others));
+    assert_eq!(rig.revision() as usize, 1 + taken + others);
+    assert!(rig.write(request.clone()).is_ok());
+    rig.serve_for(12 * MINUTE);
+    assert!(rig.send(with_id(taken, &request)).is_ok());
+}
+
+#[test]
+fn a_leader_that_has_just_started_executes_no_id_until_it_knows_them_all() {
+    let (mut rig, request) = (Rig::new(FOREVER), put("a", "1"));
+    for thousand in 0..20 {
+        rig.execute((0..1000).map(|id| with_id(thousand * 1000 + id, &request)).collect());
+        rig.commit();
+    }
+    let last = rig.send(with_id(19_999, &request));
+    rig.begin_term(FOREVER);
+    assert_eq!(rig.execute(vec![with_id(19_999, &request)]), []);
+    assert_eq!(rig.send(with_id(19_999, &request)), last);
+
+    // A standby has followed the log, and has nothing to wait for.
+    rig.begin_term(FOREVER);
+    (0..2).for_each(|_| rig.follow());
+    assert_eq!(rig.send(with_id(19_999, &request)), last);
+    assert_eq!(rig.revision(), 20_001);
+}

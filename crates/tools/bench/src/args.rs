@@ -95,6 +95,11 @@ pub struct Args {
     /// Watch this many patients, spread evenly over the ranks, and check every put that they get
     #[arg(long, value_name = "N", default_value_t = 0, help_heading = "What")]
     pub(crate) watchers: u64,
+    // Off because etcd's stock clients send none, and the figures are to compare with theirs. Turn it
+    // on to measure what ids cost. See journal/request-ids.md.
+    /// Give every write a blindlog-request-id, a UUIDv7. Each is still sent only once
+    #[arg(long, help_heading = "What")]
+    pub(crate) request_ids: bool,
     /// Keys are PREFIX/<patient>/<record>; runs that overlap in time need a prefix each
     #[arg(long, default_value = "patient", help_heading = "What")]
     pub(crate) prefix: String,

@@ -10,6 +10,7 @@ use http::Uri;
 use http::uri::PathAndQuery;
 use prost::Message;
 use tonic::{Code, Status};
+use uuid::Uuid;
 
 use crate::operation::Failure;
 
@@ -49,9 +50,10 @@ impl Connection {
     pub async fn call<Response: Message + Default>(
         &self,
         method: &'static str,
+        id: Option<Uuid>,
         request: impl Message,
     ) -> Result<Response, Error> {
-        let (response, _) = self.send(method, request, true)?;
+        let (response, _) = self.send(method, id, request, true)?;
 
         // A server that is stopping says which calls it never took.
         let was_turned_away = |error: &h2::Error| {
@@ -77,7 +79,7 @@ impl Connection {
         method: &'static str,
         request: impl Message,
     ) -> Result<Responses, Error> {
-        let (response, upload) = self.send(method, request, false)?;
+        let (response, upload) = self.send(method, None, request, false)?;
         Ok(Responses {
             download: response.await?.into_body(),
             received: BytesMut::new(),
@@ -88,16 +90,21 @@ impl Connection {
     fn send(
         &self,
         method: &'static str,
+        id: Option<Uuid>,
         request: impl Message,
         is_last: bool,
     ) -> Result<(ResponseFuture, SendStream<Bytes>), Error> {
         let mut uri = self.origin.clone().into_parts();
         uri.path_and_query = Some(PathAndQuery::from_static(method));
-        let head = http::Request::post(uri)
+        let mut head = http::Request::post(uri)
             .header("content-type", const { http::HeaderValue::from_static("application/grpc") })
             .header("te", const { http::HeaderValue::from_static("trailers") })
             .body(())
             .expect("the origin is a whole URI");
+        if let Some(id) = id {
+            let id = id.to_string().try_into().expect("a UUID is ASCII");
+            head.headers_mut().insert("blindlog-request-id", id);
+        }
         let (response, mut upload) =
             self.sender.clone().send_request(head, false).map_err(Error::NotSent)?;
         // This fails if the server has answered already; the response then says why.

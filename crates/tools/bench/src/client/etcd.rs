@@ -9,6 +9,8 @@ use etcd_proto::{
     Compare, DeleteRangeRequest, DeleteRangeResponse, KeyValue, PutRequest, PutResponse,
     RangeRequest, RangeResponse, RequestOp, ResponseHeader, ResponseOp, TxnRequest, TxnResponse,
 };
+use prost::Message;
+use uuid::Uuid;
 
 use super::call::{self, Connection};
 use crate::operation::{Answer, Failure, Operation, Outcome, Revision, Version};
@@ -28,7 +30,7 @@ struct Seen {
 /// Asks for the empty key, which a server that is running rejects at once, quorum or not.
 /// HTTP/2 pings would not do: etcd hangs up on clients that send them often.
 pub async fn probe(connection: &Connection) -> Result<(), call::Error> {
-    match connection.call::<RangeResponse>(RANGE, RangeRequest::default()).await {
+    match connection.call::<RangeResponse>(RANGE, None, RangeRequest::default()).await {
         Ok(_) | Err(call::Error::Status(_)) => Ok(()),
         Err(error) => Err(error),
     }
@@ -38,6 +40,7 @@ pub struct Exchange<'a> {
     pub connection: &'a Connection,
     pub prefix: &'a str,
     pub id: OperationId,
+    pub sends_ids: bool,
 }
 
 impl Exchange<'_> {
@@ -59,7 +62,7 @@ impl Exchange<'_> {
     }
 
     async fn range(&self, request: RangeRequest, keys: impl Iterator<Item = Key>) -> Outcome {
-        let response: RangeResponse = self.connection.call(RANGE, request).await?;
+        let response: RangeResponse = self.connection.call(RANGE, None, request).await?;
         answer(response.header, false, self.verify(keys, &response.kvs, response.count)?)
     }
 
@@ -67,7 +70,7 @@ impl Exchange<'_> {
         let [key, range_end] = [from, to].map(|it| format!("{}/{it:016x}", self.prefix).into());
         let request = RangeRequest { key, range_end, limit: limit.into(), ..Default::default() };
         let RangeResponse { header, kvs, more, count } =
-            self.connection.call(RANGE, request).await?;
+            self.connection.call(RANGE, None, request).await?;
         if kvs.len() as i64 != count.min(limit.into()) || more != (count > limit.into()) {
             return Err(Failure::Garbled(format!("a scan of {count} records gave {}", kvs.len())));
         }
@@ -84,7 +87,7 @@ impl Exchange<'_> {
     }
 
     async fn put(&self, key: Key, bytes: usize) -> Outcome {
-        let response: PutResponse = self.connection.call(PUT, self.put_request(key, bytes)).await?;
+        let response: PutResponse = self.write(PUT, self.put_request(key, bytes)).await?;
         answer(response.header, true, Seen::default())
     }
 
@@ -100,7 +103,7 @@ impl Exchange<'_> {
             success: vec![step(Request::RequestPut(self.put_request(key, bytes)))],
             failure: vec![step(Request::RequestRange(self.get_request(key)))],
         };
-        let response: TxnResponse = self.connection.call(TXN, request).await?;
+        let response: TxnResponse = self.write(TXN, request).await?;
         if response.succeeded {
             return answer(response.header, true, Seen::default());
         }
@@ -117,7 +120,7 @@ impl Exchange<'_> {
         let gets = read.map(|key| Request::RequestRange(self.get_request(key)));
         let success = puts.map(Request::RequestPut).chain(gets).map(step).collect();
         let request = TxnRequest { success, ..Default::default() };
-        let response: TxnResponse = self.connection.call(TXN, request).await?;
+        let response: TxnResponse = self.write(TXN, request).await?;
         if !response.succeeded {
             return Err(Failure::Garbled("a transaction with no compare was said to fail".into()));
         }
@@ -142,7 +145,7 @@ impl Exchange<'_> {
             Request::RequestPut(self.put_request(first.sibling(1), bytes)),
         ];
         let request = TxnRequest { success: steps.map(step).into(), ..Default::default() };
-        let response: TxnResponse = self.connection.call(TXN, request).await?;
+        let response: TxnResponse = self.write(TXN, request).await?;
         let mut steps = response.responses.iter().filter_map(|step| step.response.as_ref());
         match (steps.next(), steps.next()) {
             (Some(Response::ResponseRange(range)), Some(Response::ResponseDeleteRange(delete)))
@@ -157,9 +160,17 @@ impl Exchange<'_> {
     async fn delete(&self, key: Key) -> Outcome {
         let request =
             DeleteRangeRequest { key: key.name(self.prefix), prev_kv: true, ..Default::default() };
-        let response: DeleteRangeResponse = self.connection.call(DELETE_RANGE, request).await?;
+        let response: DeleteRangeResponse = self.write(DELETE_RANGE, request).await?;
         let seen = self.verify([key].into_iter(), &response.prev_kvs, response.deleted)?;
         answer(response.header, response.deleted > 0, seen)
+    }
+
+    async fn write<Response: Message + Default>(
+        &self,
+        method: &'static str,
+        request: impl Message,
+    ) -> Result<Response, call::Error> {
+        self.connection.call(method, self.sends_ids.then(Uuid::now_v7), request).await
     }
 
     fn put_request(&self, key: Key, bytes: usize) -> PutRequest {

@@ -21,12 +21,14 @@ pub struct Client {
     pool: Pool,
     prefix: String,
     timeout: Duration,
+    sends_ids: bool,
 }
 
 impl Client {
     pub async fn connect(args: &Args) -> anyhow::Result<Arc<Self>> {
         let pool = Pool::open(endpoint::from_args(args)?, args).await?;
-        Ok(Arc::new(Self { pool, prefix: args.prefix.clone(), timeout: args.timeout }))
+        let (prefix, sends_ids) = (args.prefix.clone(), args.request_ids);
+        Ok(Arc::new(Self { pool, prefix, timeout: args.timeout, sends_ids }))
     }
 
     /// Returns once the store has said that the watch exists.
@@ -42,7 +44,8 @@ impl Client {
         let connection = timeout_at(deadline, self.pool.connection(id))
             .await
             .map_err(|_| Failure::Refused("not sent: no endpoint answers".into()))?;
-        let exchange = etcd::Exchange { connection: &connection, prefix: &self.prefix, id };
+        let (connection, prefix, sends_ids) = (&*connection, &*self.prefix, self.sends_ids);
+        let exchange = etcd::Exchange { connection, prefix, id, sends_ids };
         timeout_at(deadline, exchange.perform(operation))
             .await
             .map_err(|_| Failure::Unknown("timed out".into()))?

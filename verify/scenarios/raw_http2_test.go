@@ -43,9 +43,10 @@ func h2Text(text string) []byte {
 	return append(binary.AppendUvarint([]byte{127}, uint64(len(text)-127)), text...)
 }
 
-// h2Call opens a stream: POST, https, the path, and `more` fields.
+// h2Call opens a stream: POST, https, the path, gRPC's content-type and te, and `more` fields.
 func h2Call(stream uint32, flags byte, method string, more ...byte) []byte {
-	return h2Frame(h2Headers, flags, stream, slices.Concat([]byte{0x83, 0x87, 4}, h2Text("/etcdserverpb."+method), more)...)
+	grpc := slices.Concat([]byte{0x0f, 0x10}, h2Text("application/grpc"), []byte{0}, h2Text("te"), h2Text("trailers"))
+	return h2Frame(h2Headers, flags, stream, slices.Concat([]byte{0x83, 0x87, 4}, h2Text("/etcdserverpb."+method), grpc, more)...)
 }
 
 // h2Attack gives what a connection sends after its preface, piece by piece. `stream` gives a new id.

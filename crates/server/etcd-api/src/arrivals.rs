@@ -14,6 +14,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 use tokio_rustls::server::TlsStream;
 
+use crate::not_grpc::{self, Fault};
 use crate::rights::Caller;
 use crate::{Api, connection};
 
@@ -26,6 +27,8 @@ const RULES: PortRules = PortRules {
 };
 /// TLS asks for 4 KiB at a time, which would be two system calls for each record.
 const READ_BUFFER_BYTES: usize = 32 << 10;
+/// How much is read of a request that comes without TLS, and so from anyone.
+const STRANGER_BYTES_MAX: u64 = 32 << 10;
 /// However many descriptors there are, since each takes some 150 KiB even when idle.
 const CONNECTIONS_MAX: usize = 8192;
 /// The clients' share falls as the index grows, or if the limit is lowered.
@@ -102,6 +105,12 @@ async fn admit(
     visit: Visit,
 ) -> anyhow::Result<Arrival> {
     tcp.set_nodelay(true)?;
+    let mut first_bytes = [0; 16];
+    let count = tcp.peek(&mut first_bytes).await?;
+    if not_grpc::is_http1(&first_bytes[..count]) {
+        Fault::NoTls.answer_http1(tcp, STRANGER_BYTES_MAX).await?;
+        anyhow::bail!("it speaks HTTP without TLS");
+    }
     let (identity, address) = (api.host.identity(), visit.from);
     let began = Instant::now();
     let tls = net::accept_tls(identity.client_port_tls(), tcp, visit, READ_BUFFER_BYTES).await;

@@ -15,11 +15,12 @@ use h2::RecvStream;
 use parking_lot::MutexGuard;
 use reactors::Place;
 use records::Request::{Compact, DeleteRange, Put, Range, Txn};
+use tokio::io::AsyncBufReadExt;
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::server::TlsStream;
-use tonic::Status;
+use tonic::{Code, Status};
 
 use crate::answer::Answer;
 use crate::backlog::Backlog;
@@ -29,6 +30,7 @@ use crate::inflow::Inflow;
 use crate::keepalive::{self, Keepalive, Stalled};
 use crate::metadata::{Metadata, Terms};
 use crate::metering;
+use crate::not_grpc::{self, Fault};
 use crate::quota::{CALL_WINDOW_BYTES, CONNECTION_CALLS, ConnectionQuota, client_id};
 use crate::receipt::{Pinger, Receipts};
 use crate::rights::{Caller, Need};
@@ -78,10 +80,15 @@ enum Question {
 pub async fn serve(
     api: Arc<Api>,
     place: Place,
-    tls: TlsStream<net::Socket>,
+    mut tls: TlsStream<net::Socket>,
     caller: Caller,
     round_trip: Duration,
 ) -> anyhow::Result<()> {
+    let first_bytes =
+        timeout(HANDSHAKE_TIMEOUT, tls.fill_buf()).await.context("no handshake")??;
+    if not_grpc::is_http1(first_bytes) {
+        return Ok(Fault::Version.answer_http1(tls, grpc::MESSAGE_BYTES_MAX as u64).await?);
+    }
     net::limit_backoff(&tls.get_ref().0, keepalive::VANISHED)?;
     net::limit_backlog(&tls.get_ref().0, BACKLOG_BYTES_MAX)?;
     let (sending, receiving) = (Progress::default(), Progress::default());
@@ -224,7 +231,17 @@ impl Connection {
     ) {
         drop(unstarted);
         let _entry = self.tables.entry();
-        if call.uri().path() == "/etcdserverpb.Watch/Watch" {
+        let is_watch = call.uri().path() == "/etcdserverpb.Watch/Watch";
+        let reads_status = Fault::reads_status(&call);
+        let unknown = (!reads_status && !is_watch).then(|| Method::at(call.uri().path()).err());
+        let unknown = unknown.flatten();
+        if let Some(fault) = Fault::of(&call).or(unknown.as_ref().map(|_| Fault::Path)) {
+            let room = self.quota.call(0).filter(|_| call.method() != http::Method::HEAD);
+            fault.answer(to, unknown, room, &self.tables);
+            let Some(_room) = self.quota.call(header_bytes(&call)) else { return };
+            return Box::pin(not_grpc::drain(Inflow::new(call.into_body()))).await;
+        }
+        if is_watch {
             // Here, so that calls which are reset at once cannot pile up for another thread.
             let Some(room) = self.quota.watch_call() else {
                 // With any other code, a stock client would end its watches for good.
@@ -258,6 +275,10 @@ impl Connection {
                 let header = self.api.header(answer.shard);
                 let response = answer.into_response(room);
                 grpc::respond(to, &header, response, &self.sending, &self.tables).await;
+            }
+            // Its message could not be read. To gRPC, HTTP's 400 is INTERNAL too.
+            Err(status) if !reads_status && status.code() == Code::Internal => {
+                Fault::Body.answer(to, Some(status), Some(room), &self.tables);
             }
             Err(status) => grpc::fail(to, status),
         }

@@ -30,7 +30,7 @@ use crate::turns::Transfer;
 /// A flag for compression, and the message's length.
 const PREFIX_BYTES: usize = 5;
 /// As in etcd: a little above the largest write, so that one just over it gets the better error.
-const MESSAGE_BYTES_MAX: usize = 2 << 20;
+pub const MESSAGE_BYTES_MAX: usize = 2 << 20;
 /// Room for two keys. No memory is granted for these, so they must be small.
 const STREAMED_BYTES_MAX: usize = 80 << 10;
 /// A shorter piece of a message is copied, or it would keep a buffer of many times its size.
@@ -269,6 +269,9 @@ pub fn fail(mut to: Responder, status: Status) {
 /// Gives the length of the message that follows.
 fn take_prefix(arrived: &mut impl Buf, length_max: usize) -> Result<usize, Status> {
     let (flag, length) = (arrived.get_u8(), arrived.get_u32() as usize);
+    if flag > 1 {
+        return Err(Status::internal("grpc: the request does not begin with a message's prefix"));
+    }
     if flag != 0 {
         return Err(Status::unimplemented("blindlog: compressed requests are not supported"));
     }

@@ -21,6 +21,7 @@ mod keepalive;
 mod kv;
 mod metadata;
 mod metering;
+mod not_grpc;
 mod operations;
 mod pool;
 mod quota;

@@ -8,7 +8,7 @@ use descriptors::Use;
 use hyper::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
-use hyper::{Response, StatusCode};
+use hyper::{Method, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use net::{Port, PortRules, Visit};
 use tokio::net::TcpStream;
@@ -26,6 +26,9 @@ const RULES: PortRules = PortRules {
 /// A browser sends all the cookies that it has for the host.
 const REQUEST_BYTES_MAX: usize = 32 << 10;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+const ONLY_READS: &str = "This port takes only GET, and saves nothing. Records go to a keeper's \
+                          `client` address, by gRPC.\n";
 
 pub const TEXT: &str = "text/plain; charset=utf-8";
 
@@ -60,7 +63,13 @@ async fn converse(tcp: TcpStream, visit: Visit, monitor: Arc<Monitor>) {
     let service = service_fn(|request| {
         visit.note_answer();
         let (monitor, uri) = (monitor.clone(), request.uri().clone());
-        async move { Ok::<_, Infallible>(monitor.answer(uri.path()).await) }
+        let only_reads = [Method::GET, Method::HEAD].contains(request.method());
+        async move {
+            Ok::<_, Infallible>(match only_reads {
+                true => monitor.answer(uri.path()).await,
+                false => reply(StatusCode::METHOD_NOT_ALLOWED, TEXT, ONLY_READS),
+            })
+        }
     });
     let mut http = http1::Builder::new();
     http.keep_alive(false).max_buf_size(REQUEST_BYTES_MAX);

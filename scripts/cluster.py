@@ -49,7 +49,10 @@ class Blindlog:
                 log.unlink()
             self.start()
             if any(key.startswith("history_") for key in keys):  # only a commit shortens it
-                subprocess.run([args.servers or args.binary, "apply", "--config", self.config], check=True, stdout=subprocess.DEVNULL)
+                servers = args.servers or args.binary
+                usage = subprocess.run([servers, "apply", "--help"], check=True, capture_output=True, text=True).stdout
+                consent = ["--yes"] if "--yes" in usage else []  # a release that is compared with may lack it
+                subprocess.run([servers, "apply", *consent, "--config", self.config], check=True, stdout=subprocess.DEVNULL)
         self.pids = {file.stem: int(file.read_text()) for file in folder.glob("run/*.pid")}
         # Not --config, which today's `bench` may be unable to read if the servers are older.
         endpoints = [node["client"] for node in tomllib.loads(self.config.read_text())["node"] if "client" in node]

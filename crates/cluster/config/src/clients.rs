@@ -31,8 +31,30 @@ pub struct Client {
 
 /// All keys that begin with one of some prefixes, as spans that are in order and do not touch.
 #[derive(Clone, Default, Deserialize)]
-#[serde(from = "Vec<String>")]
-pub struct Prefixes(Vec<Span>);
+#[serde(from = "Vec<Prefix>")]
+pub struct Prefixes {
+    spans: Vec<Span>,
+    patterns: Vec<Pattern>,
+}
+
+/// One member of `read` or `write`.
+#[derive(Deserialize, Serialize)]
+#[serde(untagged, deny_unknown_fields, expecting = r#"write a prefix of keys, such as "patient/""#)]
+pub enum Prefix {
+    Plain(String),
+    /// For one that would look like a [`Pattern`].
+    Literal {
+        literal: String,
+    },
+}
+
+/// A prefix that seems to have a wildcard, a placeholder or several prefixes in it.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Pattern {
+    prefix: String,
+    /// What gives it away. Unlike the prefix, this may be logged.
+    pub sign: &'static str,
+}
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct Span {
@@ -76,28 +98,34 @@ pub fn is_without_rights(text: &str) -> bool {
 impl Client {
     /// What a file without any `[[client]]` means.
     pub(crate) fn administrator_alone() -> Vec<Self> {
-        let all = Prefixes::from(vec![String::new()]);
+        let all = Prefixes::from(vec![Prefix::Plain(String::new())]);
         vec![Self { name: ADMINISTRATOR.into(), read: all.clone(), write: all, admin: true }]
     }
 }
 
 impl Prefixes {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.spans.is_empty()
+    }
+
+    pub(crate) fn patterns(&self) -> &[Pattern] {
+        &self.patterns
     }
 
     /// `range_end` is as in etcd: empty for `key` alone, and a zero byte for no end.
     pub fn cover(&self, key: &[u8], range_end: &[u8]) -> bool {
-        let begun = self.0.partition_point(|span| span.start[..] <= *key);
-        self.0[..begun].last().is_some_and(|Span { end, .. }| {
+        let begun = self.spans.partition_point(|span| span.start[..] <= *key);
+        self.spans[..begun].last().is_some_and(|Span { end, .. }| {
             end == NO_END || *key < end[..] && range_end != [0] && *range_end <= end[..]
         })
     }
 }
 
-impl From<Vec<String>> for Prefixes {
-    fn from(prefixes: Vec<String>) -> Self {
-        let mut spans: Vec<_> = prefixes.into_iter().map(Span::of_prefix).collect();
+impl From<Vec<Prefix>> for Prefixes {
+    fn from(prefixes: Vec<Prefix>) -> Self {
+        let patterns = prefixes.iter().filter_map(Pattern::of).collect();
+        let span = |(Prefix::Plain(it) | Prefix::Literal { literal: it })| Span::of_prefix(it);
+        let mut spans: Vec<_> = prefixes.into_iter().map(span).collect();
         spans.sort();
         spans.dedup_by(|next, merged| {
             let touches = next.start <= merged.end;
@@ -106,7 +134,39 @@ impl From<Vec<String>> for Prefixes {
             }
             touches
         });
-        Self(spans)
+        Self { spans, patterns }
+    }
+}
+
+impl Pattern {
+    fn of(prefix: &Prefix) -> Option<Self> {
+        let Prefix::Plain(it) = prefix else { return None };
+        let encloses = |open, close| it.split_once(open).is_some_and(|(_, it)| it.contains(close));
+        let signs = [
+            ("`*`", it.contains('*')),
+            ("`?`", it.contains('?')),
+            ("`{...}`", encloses('{', '}')),
+            ("`<...>`", encloses('<', '>')),
+            ("`[...]`", encloses('[', ']')),
+            ("`/:`", it.contains("/:")),
+            ("`/+/`", it.contains("/+/")),
+            ("`^`", it.starts_with('^')),
+            ("`$`", it.ends_with('$') || it.contains("/$")),
+            ("`%`", it.ends_with('%') || it.contains("/%/")),
+            ("`#`", it.ends_with("/#")),
+            ("`...`", it.ends_with("...")),
+            ("`|`", it.contains("/|")),
+            ("a comma", it.contains("/,") || it.contains(", ")),
+            ("a space at one end", it.trim() != it),
+        ];
+        let (sign, _) = signs.into_iter().find(|&(_, is_there)| is_there)?;
+        Some(Self { prefix: it.clone(), sign })
+    }
+}
+
+impl fmt::Debug for Pattern {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "a prefix with {}", self.sign)
     }
 }
 
@@ -124,7 +184,7 @@ impl Span {
 /// Prefixes are parts of keys, which are as secret as values.
 impl fmt::Debug for Prefixes {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} spans", self.0.len())
+        write!(f, "{} spans", self.spans.len())
     }
 }
 
@@ -167,7 +227,8 @@ mod tests {
         const BYTES: &[u8] = b"\0abc\xff";
         let (bounds, keys) = (words(BYTES, 2), words(b"\0abcd\xff", 3));
         for prefixes in ["", "a", "aa", "ab", "b", "bb", "c"].into_iter().powerset() {
-            let rights = Prefixes::from(prefixes.iter().map(|&p| p.to_owned()).collect_vec());
+            let rights =
+                Prefixes::from(prefixes.iter().map(|&p| Prefix::Plain(p.into())).collect_vec());
             let is_granted = |key: &Vec<u8>| prefixes.iter().any(|p| key.starts_with(p.as_bytes()));
             for start in &bounds {
                 assert_eq!(rights.cover(start, b""), is_granted(start));

@@ -11,7 +11,7 @@ use paxos::{ClusterId, KeyCheck, Quorums, ShardId, Sharing, Slot};
 use crate::layout::{FORMAT, Layout, Preamble, Wan};
 use crate::lines::{Finding, locate};
 use crate::{Client, KeyId, Node, Partitioning, PublicKey, Role, Shard, Tuning, Zone};
-use crate::{FoundersSignature, Revocation, clients, rules};
+use crate::{FoundersSignature, Revocation, Violation, clients, earlier, rules};
 
 #[derive(Clone, Debug)]
 pub struct Cluster {
@@ -31,10 +31,13 @@ pub struct Cluster {
     pub revoked_keys: BTreeSet<KeyId>,
     /// By subject.
     pub revocations: BTreeMap<String, Revocation>,
+    /// Hosts that every keeper's certificate names, besides its own.
+    pub shared_names: Vec<String>,
     pub(crate) public_key: Option<PublicKey>,
     pub(crate) founders: Option<FoundersSignature>,
     clients: BTreeMap<String, Client>,
     inherited_slots: Vec<Slot>,
+    slips: Vec<Violation>,
     quorums: Quorums,
     zones: Vec<Zone>,
     nodes: Vec<Node>,
@@ -50,7 +53,7 @@ pub enum Error {
     Unreadable { path: PathBuf, cause: io::Error },
     #[error("{path}: {cause}")]
     Malformed { path: PathBuf, cause: Box<toml::de::Error> },
-    #[error("{path} has format = {found}, and this blindlog reads only format {FORMAT}")]
+    #[error("{path} has format = {found}, and this blindlog reads only formats 2 and {FORMAT}")]
     Format { path: PathBuf, found: u32 },
     #[error(
         "{path} has no public_key. If that line was lost, put it back from another node's copy. \
@@ -73,18 +76,19 @@ impl Cluster {
     /// Reads `text` as if it were the file at `path`.
     pub fn parse(text: &str, path: impl Into<PathBuf>) -> Result<Self, Error> {
         let path = path.into();
-        if let Ok(Preamble { format: Some(found) }) = toml::from_str(text)
-            && found != FORMAT
-        {
-            return Err(Error::Format { path, found });
-        }
-        let mut layout: Layout = match toml::from_str(text) {
+        let preamble = toml::from_str::<Preamble>(text).ok();
+        let (readable, is_earlier) = match preamble.and_then(|it| it.format) {
+            Some(FORMAT) => (text.into(), false),
+            Some(earlier::FORMAT) | None => (earlier::with_present_names(text), true),
+            Some(found) => return Err(Error::Format { path, found }),
+        };
+        let mut layout: Layout = match toml::from_str(&readable) {
             Ok(layout) => layout,
             Err(cause) => return Err(Error::Malformed { path, cause: Box::new(cause) }),
         };
         (0..=u16::MAX).zip(&mut layout.shards).for_each(|(id, shard)| shard.id = ShardId(id));
-        let quorums = match rules::check(&layout) {
-            Ok(quorums) => quorums,
+        let (quorums, slips) = match rules::check(&layout, text, is_earlier) {
+            Ok(checked) => checked,
             Err(violations) => {
                 return Err(Error::Refused { path, findings: locate(violations, text) });
             }
@@ -108,6 +112,8 @@ impl Cluster {
             },
             tuning: layout.tuning,
             inherited_slots: layout.inherited_slots,
+            shared_names: layout.shared_names.into_iter().map(|it| it.0).collect(),
+            slips,
             quorums,
             zones: layout.zones,
             nodes: layout.nodes,
@@ -123,6 +129,16 @@ impl Cluster {
 
     pub fn quorums(&self) -> Quorums {
         self.quorums
+    }
+
+    /// The rules that it breaks, and is excused from because it is of an earlier format.
+    pub fn slips(&self) -> &[Violation] {
+        &self.slips
+    }
+
+    /// The untrusted zones that do not say who runs them.
+    pub(crate) fn unnamed_providers(&self) -> impl Iterator<Item = &str> {
+        self.zones.iter().filter(|it| !it.trusted && it.provider.is_none()).map(|it| &*it.name)
     }
 
     /// A file without one is only a layout: it can be planned, but no node runs from it.

@@ -9,16 +9,16 @@ use paxos::{AcceptorId, ClusterId, KeyCheck, Member, Sharing, Slot};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
-use crate::{Client, FoundersSignature, KeyId, Revocation, Shard, Tuning, units};
+use crate::{Client, FoundersSignature, KeyId, Revocation, Shard, Spelling, Tuning, units};
 
 /// Raised whenever a file could be misread by an earlier release. A new key needs no such thing,
-/// since one that is unknown is refused.
-pub const FORMAT: u32 = 2;
+/// since one that is unknown is refused. A new rule does, so that stored files go on opening.
+pub const FORMAT: u32 = 3;
 
 /// All that a file of any format has in common.
 #[derive(Deserialize)]
 pub struct Preamble {
-    /// This release's, unless given.
+    /// The earliest, unless given.
     pub format: Option<u32>,
 }
 
@@ -49,6 +49,8 @@ pub struct Layout {
     pub partition_depth: Option<NonZeroUsize>,
     #[serde(default, deserialize_with = "units::slots")]
     pub inherited_slots: Vec<Slot>,
+    #[serde(default)]
+    pub shared_names: Vec<units::HostName>,
     pub quorums: QuorumSizes,
     #[serde(rename = "zone")]
     pub zones: Vec<Zone>,
@@ -88,7 +90,7 @@ pub struct Zone {
     #[serde(deserialize_with = "units::name")]
     pub name: String,
     pub trusted: bool,
-    provider: Option<String>,
+    pub(crate) provider: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -115,7 +117,7 @@ pub struct Node {
     #[serde(default, deserialize_with = "units::some_address")]
     listen: Option<String>,
     #[serde(default, deserialize_with = "units::some_address")]
-    client_listen: Option<String>,
+    pub(crate) client_listen: Option<String>,
     /// Every acceptor has one, for all its shards, and no keeper.
     pub share: Option<AcceptorId>,
     /// Counts the node's replacements. Each generation has certificates of its own.
@@ -162,6 +164,10 @@ impl Zone {
     /// Who runs the zone. Unless the file says otherwise, someone who runs no other.
     pub fn provider(&self) -> &str {
         self.provider.as_deref().unwrap_or(&self.name)
+    }
+
+    pub(crate) fn is_run_by(&self, provider: &str, spelling: Spelling) -> bool {
+        spelling.company(self.provider()) == spelling.company(provider)
     }
 }
 

@@ -5,10 +5,12 @@
 //! shares to read a record, and that the crashes the quorums tolerate leave a keeper alive.
 //! Whether one file may follow another is for the `membership` crate to say.
 
+mod change;
 mod clients;
 mod cluster;
 mod description;
 mod dev;
+mod earlier;
 mod founders;
 mod layout;
 mod lines;
@@ -18,9 +20,11 @@ mod plan;
 mod revocations;
 mod rules;
 mod shard;
+mod spelling;
 mod tuning;
 mod units;
 
+pub use change::Change;
 pub use clients::{ADMINISTRATOR, Client, KeyId, WITHOUT_RIGHTS, is_without_rights};
 pub use cluster::{Cluster, Error, shard_folder, with_version};
 pub use description::{EXAMPLE_DESCRIPTION, lay_out};
@@ -33,4 +37,5 @@ pub use plan::{Load, Plan};
 pub use revocations::{Revocation, node_subject};
 pub use rules::{SHARDS_MAX, Violation};
 pub use shard::{Move, Shard};
-pub use tuning::Tuning;
+pub use spelling::Spelling;
+pub use tuning::{HISTORY_BYTES_MIN, Tuning};

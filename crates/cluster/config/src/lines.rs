@@ -7,7 +7,7 @@ use itertools::Itertools;
 use serde::Deserialize;
 use toml::{Spanned, Value};
 
-use crate::Violation;
+use crate::{Spelling, Violation};
 
 /// A broken rule, and where to repair it. Something that is missing may have no line.
 #[derive(Debug)]
@@ -28,6 +28,7 @@ struct Tables {
     #[serde(default)]
     shard: Vec<Table>,
     wan: Option<Table>,
+    tuning: Option<Table>,
     inherited_slots: Option<Spanned<Value>>,
 }
 
@@ -54,7 +55,9 @@ impl Tables {
             let key = |zone: &Table| {
                 if zone.get_ref().contains_key("provider") { "provider" } else { "name" }
             };
-            self.zone.iter().filter(|zone| has(zone, key(zone), provider)).collect_vec()
+            let company = |it: &str| Spelling::Canonical.company(it);
+            let of = |zone: &Table| zone.get_ref().get(key(zone))?.get_ref().as_str().map(company);
+            self.zone.iter().filter(|zone| of(zone) == Some(company(provider))).collect_vec()
         };
         match violation {
             Arithmetic(_) | ShareUnheld(_) => at([&self.quorums], &[]),
@@ -86,19 +89,23 @@ impl Tables {
             SharedMachine { nodes, .. } => {
                 nodes.iter().flat_map(|node| named(node, &["machine", "address"])).collect()
             }
+            Unmeant { owner, key, .. } if owner == "[tuning]" => at(&self.tuning, &[key]),
+            Unmeant { owner, key, .. } => at(all().filter(|it| has(it, "name", owner)), &[key]),
+            Pattern { client, key, .. } => named(client, std::slice::from_ref(key)),
+            NoProvider(zone) => named(zone, &["provider"]),
             NoAdministrator => at(self.client.first(), &[]),
             BadTable { shard, .. } => at(self.shard.get(usize::from(shard.0)), &[]),
             InheritedSlots { .. } => {
                 self.inherited_slots.iter().map(|it| it.span().start).collect()
             }
-            TooManyKeepers(_) | TooManyShards(_) => Vec::new(),
+            TooManyKeepers(_) | TooManyShards(_) | NoCompany(_) => Vec::new(),
         }
     }
 }
 
 fn has(table: &Table, key: &str, wanted: &str) -> bool {
     table.get_ref().get(key).is_some_and(|value| match value.get_ref() {
-        Value::String(text) => text.eq_ignore_ascii_case(wanted),
+        Value::String(text) => Spelling::Canonical.address(text).eq_ignore_ascii_case(wanted),
         other => other.as_integer().is_some_and(|number| wanted.parse() == Ok(number)),
     })
 }

@@ -8,6 +8,9 @@ use crate::units;
 
 const MIB: usize = 1 << 20;
 
+/// What history may take by default, however few the records.
+pub const HISTORY_BYTES_MIN: u64 = 4 << 30;
+
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
@@ -62,15 +65,16 @@ pub struct Tuning {
     pub log_bytes_floor: u64,
     /// or to this many times its live records. Less room means more rewriting.
     pub log_to_live_ratio: f64,
-    /// How many bytes of past revisions are kept, at most.
-    #[serde(deserialize_with = "units::size")]
-    pub history_bytes: u64,
+    /// How many bytes of past revisions are kept, at most. Unless given, a quarter of the live
+    /// bytes, and at least [`HISTORY_BYTES_MIN`].
+    #[serde(deserialize_with = "units::some_size")]
+    pub history_bytes: Option<u64>,
     /// How long a revision stays readable after the next one is written, at most.
     #[serde(deserialize_with = "units::duration")]
     pub history_age: Duration,
     /// A keeper's memory for what was saved last, for records that are read often, and for its
     /// index. All its shards share it.
-    #[serde(deserialize_with = "units::size", alias = "index_cache_bytes")]
+    #[serde(deserialize_with = "units::size")]
     pub cache_bytes: u64,
     /// The pace at which a node reads its log over and over, to find rot.
     #[serde(deserialize_with = "units::size")]
@@ -107,7 +111,7 @@ impl Default for Tuning {
             streams_per_link: 1,
             log_bytes_floor: 2_000_000_000,
             log_to_live_ratio: 2.0,
-            history_bytes: 4096 * MIB as u64,
+            history_bytes: None,
             history_age: Duration::from_hours(7 * 24),
             cache_bytes: 1024 * MIB as u64,
             scrub_bytes_per_second: 8 * MIB as u64,

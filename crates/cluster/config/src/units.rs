@@ -107,6 +107,21 @@ pub fn some_address<'de, D: Deserializer<'de>>(input: D) -> Result<Option<String
     address(input).map(Some)
 }
 
+/// A name or an IP address, without a port.
+#[derive(serde::Deserialize, serde::Serialize)]
+#[serde(try_from = "String")]
+pub struct HostName(pub String);
+
+impl TryFrom<String> for HostName {
+    type Error = &'static str;
+
+    fn try_from(host: String) -> Result<Self, Self::Error> {
+        let address = format!("{host}:1").to_ascii_lowercase();
+        let host = host_of(&address).map(|host| Self(host.into()));
+        host.ok_or(r#"write a host without a port, such as "records.example.net""#)
+    }
+}
+
 /// The host of a well-formed "host:port", without the brackets of an IPv6 address.
 pub fn host_of(address: &str) -> Option<&str> {
     let (host, port) = address.rsplit_once(':')?;

@@ -39,7 +39,7 @@ fn with_shards_a_provider_may_have_many_hosts_and_still_two_numbers() {
     // Six hosts share provider-b's two numbers, and the sites' two acceptors each have all shards.
     let plan = Plan::new(&cluster, Load::default()).to_string();
     for line in [
-        "provider-b has seen 2 of the shares",
+        "Stratus has seen 2 of the shares",
         "Without provider-b it keeps running.",
         "The link to provider-b carries 226.5 MB/s",
         "The busiest acceptor, with 6 shards, receives 113.2 MB/s",
@@ -55,16 +55,19 @@ fn with_shards_a_provider_may_have_many_hosts_and_still_two_numbers() {
 #[test]
 fn a_mistake_is_reported_at_its_line_of_the_description() {
     let three_at_b = [("\"b1.", "\"c1.example.net\", \"b1."), ("[\"c1.example.net\"]", "[]")];
-    let one_company =
-        [("name = \"provider-c\"", "name = \"provider-c\"\ncompany = \"provider-b\"")];
+    let one_company = [("Cirrus", "STRATUS, Inc.")];
     for (edits, culprits, advice) in [
-        (&three_at_b[..], &["b1.example"][..], "provider-b is untrusted and could read records"),
+        (&three_at_b[..], &["b1.example"][..], "Stratus is untrusted and could read records"),
         (&one_company, &["b1.example", "c1.example"], "could read records"),
         (&[(", \"10.1.0.12\"", "")], &["10.1.0.11", "10.2.0.11"], "too few keepers"),
         (&[("10.2.0.21", "10.2.0.11:99")], &["10.2.0.11\"", "10.2.0.11:99"], "share the machine"),
         (&[("nat = true", "keepers = [\"k\"]")], &["[\"k\"]"], "keeper-4 holds readable records"),
         (&[("\"pharmacy\"", "\"keeper-1\"")], &["10.1.0.11", "keeper-1"], "would clash"),
         (&[("b2.example.net", "b2 example")], &["b2 example"], "write a host"),
+        (&[("company = \"Cirrus\"", "")], &["provider-c"], "which company runs it"),
+        (&[("Cirrus", " ")], &["provider-c"], "which company runs it"),
+        (&[("c1.example.net", "B1.example.net.")], &["b1.example", "B1.example"], "the machine"),
+        (&[("prescription/\"]", "patient/*/x/\"]")], &["pharmacy"], "a `read` right with `*`"),
         (&[("# shards = 12", "shards = 99999")], &[], "use at most 1024"),
         (
             &[("# shards", "shards"), ("keepers = [", "#"), ("keepers = [", "#")],

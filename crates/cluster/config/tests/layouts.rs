@@ -194,8 +194,8 @@ fn every_node_needs_its_own_machine() {
     let unsaid =
         [("machine = \"pretend-acceptor-3\"", ""), ("machine = \"pretend-acceptor-4\"", "")];
     assert_refused(&unsaid, &["acceptor-3 and acceptor-4 share the machine 127.0.0.1"]);
-    let apart = parse(&edited(&[unsaid[0], unsaid[1], ("127.0.0.1:4015", "[::1]:4015")]));
-    assert_eq!(apart.node("acceptor-3").unwrap().machine(), "::1");
+    let apart = parse(&edited(&[unsaid[0], unsaid[1], ("127.0.0.1:4015", "[2001:db8::1]:4015")]));
+    assert_eq!(apart.node("acceptor-3").unwrap().machine(), "2001:db8::1");
 }
 
 #[test]

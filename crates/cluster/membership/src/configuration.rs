@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use config::{Cluster, Node, Role};
+use config::{Change, Cluster, Node, Role, Spelling};
 use paxos::{AcceptorId, Member, Membership, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -85,6 +85,8 @@ impl Configuration {
         }
         let old = self.cluster(new.path());
         check_fixed(&old, &new)?;
+        let change = Change { old: &old, new: &new };
+        change.check().map_err(|error| Refusal::Layout(error.to_string()))?;
         if old.site_key_check.is_some() && !new.has_site_key_line {
             return Err(Refusal::SiteKeyLineMissing);
         }
@@ -99,7 +101,11 @@ impl Configuration {
         }
         let clean_since = |shard| memberships.get(shard).map_or(0, |it| it.clean_since);
         next.record(&new, old.shards().iter().map(|it| clean_since(&it.id)).min().unwrap_or(0));
-        next.history.check(new.quorums().threshold())?;
+        let threshold = new.quorums().threshold();
+        // A cluster that passed only by its spelling must be able to move its shares apart.
+        let was_sound = self.history.check(threshold, Spelling::Canonical).is_ok();
+        let spelling = if was_sound { Spelling::Canonical } else { Spelling::AsWritten };
+        next.history.check(threshold, spelling)?;
         self.check_growth(&next, &old, &new)?;
         Ok(next)
     }

@@ -10,7 +10,7 @@
 
 use std::collections::BTreeMap;
 
-use config::{Cluster, Zone};
+use config::{Cluster, Spelling, Zone};
 use itertools::Itertools;
 use paxos::{AcceptorId, Member};
 use serde::{Deserialize, Serialize};
@@ -77,10 +77,12 @@ impl History {
         self.placements = all.unique().collect();
     }
 
-    pub fn check(&self, threshold: usize) -> Result<(), Refusal> {
+    pub fn check(&self, threshold: usize, spelling: Spelling) -> Result<(), Refusal> {
         let untrusted = self.placements.iter().filter(|it| !it.is_trusted);
         for provider in untrusted.map(|it| &it.provider).unique() {
-            let there = self.placements.iter().filter(|it| it.provider == *provider);
+            let company = spelling.company(provider);
+            let there =
+                self.placements.iter().filter(|it| spelling.company(&it.provider) == company);
             let shares = BTreeMap::from_iter(there.map(|it| (it.share, it.describe())));
             if shares.len() >= threshold {
                 let shares = shares.iter().map(|(share, at)| format!("share {share} ({at})"));
@@ -88,10 +90,15 @@ impl History {
                 return Err(Refusal::ProviderCanRead { provider, threshold, shares });
             }
         }
-        for (first, second) in self.placements.iter().tuple_combinations() {
+        let spelled =
+            Vec::from_iter(self.placements.iter().map(|it| {
+                (it, [spelling.host(&it.machine), spelling.address(&it.acceptor.address)])
+            }));
+        for (&(first, ref places), &(second, ref others)) in spelled.iter().tuple_combinations() {
             if first.share != second.share
                 && !(first.is_trusted && second.is_trusted)
-                && let Some(machine) = first.machine_shared_with(second)
+                && let Some((machine, _)) =
+                    places.iter().zip(others).find(|(one, other)| one == other)
             {
                 let [first, second] = [first, second].map(|it| (it.share, it.describe()));
                 return Err(Refusal::MachineHasTwo { machine: machine.to_owned(), first, second });
@@ -110,14 +117,6 @@ impl Placement {
     fn run_by(&self, zone: &Zone) -> Self {
         let (provider, is_trusted) = (zone.provider().to_owned(), zone.trusted);
         Self { zone: zone.name.clone(), provider, is_trusted, ..self.clone() }
-    }
-
-    fn machine_shared_with(&self, other: &Self) -> Option<&str> {
-        if self.machine == other.machine {
-            Some(&self.machine)
-        } else {
-            (self.acceptor.address == other.acceptor.address).then_some(&self.acceptor.address)
-        }
     }
 
     fn describe(&self) -> String {

@@ -103,19 +103,19 @@ fn what_shares_depend_on_is_fixed_and_the_layout_must_be_sound() {
     assert_refused(log.substitute("0000000000000001", "0000000000000002"), "the id is fixed");
     assert_refused(log.substitute("= \"ssms\"", "= \"shamir\""), "the sharing is fixed");
     assert_refused(log.substitute("accept = 5", "accept = 6"), "[quorums] is fixed");
-    assert_refused(log.substitute("format = 2", "format = 2\npartition_depth = 2"), "is fixed");
+    assert_refused(log.substitute("format = 3", "format = 3\npartition_depth = 2"), "is fixed");
     assert_refused(log.edit(&[("keeper-a1", "zone", "'provider-c'")]), "readable records");
-    assert_refused(log.substitute("format = 2", "format = 1"), "reads only format 2");
+    assert_refused(log.substitute("format = 3", "format = 1"), "reads only formats 2 and 3");
 }
 
 #[test]
 fn a_revocation_is_final() {
     let log = &mut Log::new();
-    log.substitute("format = 2", "format = 2\nrevoked_keys = ['00000000000000aa']").unwrap();
+    log.substitute("format = 3", "format = 3\nrevoked_keys = ['00000000000000aa']").unwrap();
     assert_refused(log.substitute("00aa", "00bb"), "00000000000000aa was revoked");
 
     let line = "revocations.ward = { below_series = 2, except_key = '00000000000000cc' }";
-    log.substitute("format = 2", &format!("format = 2\n{line}")).unwrap();
+    log.substitute("format = 3", &format!("format = 3\n{line}")).unwrap();
     for (old, new) in [(line, ""), ("series = 2", "series = 1"), ("00cc", "00dd")] {
         assert_refused(log.substitute(old, new), "certificates of ward were revoked");
     }
@@ -135,8 +135,8 @@ fn a_full_configuration_can_only_revoke_replace_and_shrink() {
     pad(log, 600_000 - (bytes - bytes_max).div_ceil(2)).unwrap();
     assert_refused(pad(log, 0), "may take 1048576");
 
-    let revocation = "format = 2\nrevocations.ward = { below_series = 1 }";
-    log.substitute("format = 2", revocation).unwrap();
+    let revocation = "format = 3\nrevocations.ward = { below_series = 1 }";
+    log.substitute("format = 3", revocation).unwrap();
     log.replace("acceptor-5", "provider-b").unwrap();
     assert_refused(pad(log, 0), "fewer and shorter prefixes");
     let padded = format!("below_series = 2 }} # {}", "x".repeat(1000));
@@ -292,4 +292,12 @@ fn a_directory_only_moves_forward() {
     }
     assert_eq!(directory.version(), Some(1));
     assert_eq!(directory.membership(ShardId(1)).unwrap().version, 4);
+}
+
+#[test]
+fn a_machine_that_had_one_share_gets_no_other_under_another_spelling() {
+    let mut log = Log::new();
+    log.edit(&[("acceptor-5", "machine", "'b1.example.net'")]).unwrap();
+    log.replace("acceptor-5", "provider-b").unwrap();
+    assert_refused(log.edit(&[("acceptor-6", "machine", "'B1.example.net.'")]), "must not get");
 }

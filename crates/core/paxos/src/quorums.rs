@@ -11,7 +11,7 @@ pub struct Quorums {
     accept: usize,
 }
 
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum QuorumError {
     #[error("a threshold of {0} lets a single acceptor read records; it must be at least 2")]
     ThresholdTooLow(usize),

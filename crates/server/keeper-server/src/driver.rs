@@ -186,6 +186,7 @@ impl Driver {
     fn take_in(&mut self, mail: Mail, now: Duration) {
         let input = match mail {
             Mail::Wake => return,
+            Mail::Look(answer) => return drop(answer.send(self.reader.clone())),
             Mail::Retire(farewell) => {
                 self.retirement.get_or_insert_default().farewells.push(farewell);
                 Input::Retire

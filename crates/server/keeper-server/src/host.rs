@@ -44,6 +44,8 @@ struct Shared {
     probes: Confirmations,
     /// The last in each shard that no keeper here has seen, and when.
     refusals: Mutex<BTreeMap<ShardId, (Trouble, Instant)>>,
+    /// What the embedder last said of each shard's history.
+    histories: Mutex<BTreeMap<ShardId, serde_json::Value>>,
     site_keys: watch::Sender<site_key::Held>,
     is_retired: AtomicBool,
     stop: watch::Sender<Option<String>>,
@@ -86,6 +88,7 @@ pub async fn prepare<M: StateMachine>(
         confirmations: Confirmations::default(),
         probes: Confirmations::default(),
         refusals: Mutex::default(),
+        histories: Mutex::default(),
         site_keys: watch::Sender::new(site_key::Held::load(&cluster)),
         is_retired: AtomicBool::new(false),
         stop: watch::Sender::new(None),
@@ -239,6 +242,11 @@ impl Host {
         self.0.shards.read().clone()
     }
 
+    /// For [`Host::status`] to pass on.
+    pub fn note_history(&self, shard: ShardId, history: serde_json::Value) {
+        self.0.histories.lock().insert(shard, history);
+    }
+
     /// Whether it has caught up in its own shards, and can forward the calls of all others.
     pub fn is_ready(&self) -> bool {
         self.identity().view().file().shards().iter().all(|shard| match self.keeper(shard.id) {
@@ -304,6 +312,7 @@ impl Host {
             refusing.extend(status.refusing.map(|trouble| (id, trouble)));
             let mut status = serde_json::json!(status);
             status["configuration_version"] = keeper.applied.borrow().configuration.into();
+            status["history"] = self.0.histories.lock().get(&id).cloned().into();
             shards.insert(id, status);
         }
         serde_json::json!({

@@ -88,6 +88,13 @@ impl Handle {
         Ok(snapshot)
     }
 
+    /// This keeper's own store, for figures. Nothing confirms that it is up to date.
+    pub async fn look(&self) -> Option<Reader> {
+        let (answer, answered) = oneshot::channel();
+        _ = self.mailbox.send(Mail::Look(answer));
+        answered.await.ok()
+    }
+
     /// Begins to pass leadership on, unnoticed by clients. See [`Input::TransferLeadership`].
     pub fn transfer_leadership(&self, to: Option<KeeperId>) {
         self.deliver(Input::TransferLeadership(to));

@@ -33,6 +33,8 @@ pub(crate) enum Mail {
     Wake,
     /// Answered once the keeper may be stopped.
     Retire(oneshot::Sender<()>),
+    /// Asks for the store as it is, which may be out of date.
+    Look(oneshot::Sender<store::Reader>),
     Input(Input),
     /// Holds its place in a [`ReplyQuota`] until it is taken in.
     Reply {
@@ -136,7 +138,7 @@ fn must_wait(mail: &Mail) -> bool {
                 | Input::DeclareLost { .. }
                 | Input::WithdrawDeclaration
         ),
-        Mail::Wake | Mail::Reply { .. } | Mail::FromKeeper(..) => false,
+        Mail::Wake | Mail::Look(_) | Mail::Reply { .. } | Mail::FromKeeper(..) => false,
     }
 }
 

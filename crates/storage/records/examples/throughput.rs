@@ -161,7 +161,7 @@ impl Leader<'_> {
 
 fn main() -> Result<()> {
     let args = Args::parse();
-    let (history_bytes, cache_bytes) = (128 << 20, args.cache_bytes);
+    let (history_bytes, cache_bytes) = (Some(128 << 20), args.cache_bytes);
     let tuning = Tuning { history_bytes, cache_bytes, ..Tuning::default() };
     let options = Options::new(ClusterId::default(), ShardId::default(), &tuning);
     load(&args, &options, Retention::from(&tuning))?;

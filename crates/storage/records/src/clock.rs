@@ -12,7 +12,7 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
-use store::{Error, Transaction};
+use store::{Error, Row, Transaction, View};
 
 use crate::rows::{CLOCK, Counters, Stamp, Version, encode, inconsistent};
 
@@ -63,6 +63,12 @@ impl Clock {
         }
     }
 
+    /// What the leader's clock would have read at `date`, had it always been set as it is now.
+    pub fn reading_at(view: &impl View, date: u64) -> Result<u64, Error> {
+        let offset = Self::decode(view.get(CLOCK)?)?.map_or(0, |clock| clock.offset);
+        Ok(date.saturating_add_signed(-offset))
+    }
+
     fn advance(mut self, tx: &mut Transaction, age: Duration) -> Result<u64, Error> {
         let now = seconds(tx.now());
         let is_due = now >= self.reading + self.step.min(step(age));
@@ -105,7 +111,10 @@ impl Clock {
     }
 
     fn load(tx: &Transaction) -> Result<Option<Self>, Error> {
-        let row = tx.get_uncharged(CLOCK)?;
+        Self::decode(tx.get_uncharged(CLOCK)?)
+    }
+
+    fn decode(row: Option<Row>) -> Result<Option<Self>, Error> {
         row.map(|row| postcard::from_bytes(row.head()).map_err(|_| inconsistent())).transpose()
     }
 

@@ -10,6 +10,7 @@
 mod branch;
 mod choice;
 mod clock;
+mod history;
 mod ids;
 mod lost;
 mod merge;
@@ -34,6 +35,7 @@ pub use branch::{
     SEPARATORS_MAX, check_range, find_below, guard, is_found_below, is_marked, keys_with_history,
     mark_branch, puts_to_mark,
 };
+pub use history::History;
 pub use ids::{ID_BYTES_MAX, IdLimits, RequestId};
 pub use lost::{LostVersion, lost_versions};
 pub use merge::Merge;
@@ -177,7 +179,7 @@ impl StateMachine for Records {
 
     fn housekeep(&self, tx: &mut Transaction) -> Result<(), store::Error> {
         self.ids.housekeep(tx)?;
-        let retention = (self.retention)();
+        let retention = (self.retention)().at(tx.live_bytes());
         let date_seconds = clock::Clock::tick(tx, retention.age)?;
         let piece = self.pace.next_piece(self.history_bytes(tx)?, retention);
         piece.map_or(Ok(()), |piece| sweep::sweep(tx, retention, date_seconds, piece))

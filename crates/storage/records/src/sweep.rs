@@ -23,6 +23,8 @@ const PIECE_WHEN_IDLE: usize = 2048;
 const PIECE_MAX: usize = 32_768;
 /// Bounds a piece when keys are long.
 const PIECE_KEY_BYTES_MAX: usize = 4 << 20;
+/// By default history may take this part of the live bytes, which include it.
+const LIVE_DIVISOR: u64 = 4;
 
 /// How much history is kept if no client compacts it sooner.
 #[derive(Clone, Copy, Debug)]
@@ -31,11 +33,28 @@ pub struct Retention {
     pub age: Duration,
     /// The most that overwritten and deleted records may take.
     pub bytes: u64,
+    /// Whether they may take a part of the live bytes instead, once that is more.
+    pub grows: bool,
+}
+
+impl Retention {
+    /// Keeps all that either keeps.
+    pub fn or(self, other: Self) -> Self {
+        let (age, bytes) = (self.age.max(other.age), self.bytes.max(other.bytes));
+        Self { age, bytes, grows: self.grows || other.grows }
+    }
+
+    /// What it comes to in a store of this size.
+    pub(crate) fn at(self, live_bytes: u64) -> Self {
+        let part = if self.grows { live_bytes / LIVE_DIVISOR } else { 0 };
+        Self { bytes: self.bytes.max(part), ..self }
+    }
 }
 
 impl From<&Tuning> for Retention {
     fn from(tuning: &Tuning) -> Self {
-        Self { age: tuning.history_age, bytes: tuning.history_bytes }
+        let bytes = tuning.history_bytes.unwrap_or(config::HISTORY_BYTES_MIN);
+        Self { age: tuning.history_age, bytes, grows: tuning.history_bytes.is_none() }
     }
 }
 

@@ -216,6 +216,11 @@ impl Transaction {
         self.command_bytes <= self.fitting_bytes
     }
 
+    /// What all rows and their values take, as of the last batch.
+    pub fn live_bytes(&self) -> u64 {
+        self.totals.live_bytes + self.totals.value_bytes
+    }
+
     /// Costs no lookup.
     pub fn configuration_version(&self) -> Option<u64> {
         self.totals.configuration_version(self.committed.shared.options.cluster)

@@ -248,7 +248,7 @@ pub fn entries_with_values() -> Vec<Entry> {
 }
 
 fn records() -> Arc<dyn StateMachine> {
-    Arc::new(Records::new(Retention { age: Duration::MAX, bytes: u64::MAX }))
+    Arc::new(Records::new(Retention { age: Duration::MAX, bytes: u64::MAX, grows: false }))
 }
 
 pub fn put(key: &'static str) -> Request {

@@ -13,8 +13,10 @@ use serde::de::Error as _;
 use serde::{Deserialize, Deserializer};
 use toml::Spanned;
 
+use crate::clients::Prefix;
 use crate::layout::QuorumSizes;
-use crate::{Cluster, Error, units};
+use crate::lines::{Finding, line_at};
+use crate::{Cluster, Error, Spelling, Violation, units};
 
 pub const EXAMPLE_DESCRIPTION: &str = include_str!("example.toml");
 
@@ -32,6 +34,8 @@ struct Description {
     // too small. See journal/shards-on-machines.md.
     shards: Option<NonZeroUsize>,
     partition_depth: Option<NonZeroUsize>,
+    #[serde(default)]
+    shared_names: Vec<units::HostName>,
     #[serde(default)]
     ports: Ports,
     #[serde(rename = "site")]
@@ -55,7 +59,7 @@ struct Ports {
 #[serde(deny_unknown_fields)]
 struct Place {
     name: Spanned<Name>,
-    company: Option<Name>,
+    company: Option<String>,
     #[serde(default)]
     keepers: Vec<Spanned<Host>>,
     #[serde(default)]
@@ -73,9 +77,9 @@ struct Place {
 struct Application {
     name: Spanned<Name>,
     #[serde(default)]
-    read: Vec<String>,
+    read: Vec<Prefix>,
     #[serde(default)]
-    write: Vec<String>,
+    write: Vec<Prefix>,
     #[serde(default)]
     admin: bool,
 }
@@ -101,6 +105,14 @@ pub fn lay_out(path: &Path, id: ClusterId) -> Result<String, Error> {
         fs::read_to_string(path).map_err(|cause| Error::Unreadable { path: path.into(), cause })?;
     let malformed = |cause| Error::Malformed { path: path.into(), cause: Box::new(cause) };
     let description: Description = toml::from_str(&source).map_err(malformed)?;
+    let unnamed = description.providers.iter().filter(|it| it.company.is_none());
+    let findings = Vec::from_iter(unnamed.map(|it| Finding {
+        violation: Violation::NoCompany(it.name().into()),
+        lines: [line_at(&source, it.name.span().start)].into(),
+    }));
+    if !findings.is_empty() {
+        return Err(Error::Refused { path: path.into(), findings });
+    }
     let shares =
         numbers::assign(&description).map_err(|it| malformed(toml::de::Error::custom(it)))?;
     let written = writer::write(&description, id, &shares);
@@ -131,8 +143,8 @@ impl Place {
         &self.name.get_ref().0
     }
 
-    fn company(&self) -> &str {
-        self.company.as_ref().map_or(self.name(), |company| &company.0)
+    fn company(&self) -> String {
+        Spelling::Canonical.company(self.company.as_deref().unwrap_or(self.name()))
     }
 }
 

@@ -9,6 +9,7 @@ use paxos::{ClusterId, Sharing};
 use toml::{Spanned, Value};
 
 use super::{Application, Description, Host, Place, Ports, QUORUMS};
+use crate::clients::Prefix;
 use crate::layout::QuorumSizes;
 use crate::lines::line_at;
 use crate::{ADMINISTRATOR, Role};
@@ -43,11 +44,15 @@ pub fn write(description: &Description, id: ClusterId, shares: &[Vec<usize>]) ->
             "# Keys that agree up to this many \"/\" are in one shard.\npartition_depth = {depth}\n"
         )
     });
+    let shared_names = (!description.shared_names.is_empty()).then(|| {
+        let names = Value::try_from(&description.shared_names).expect("it is TOML");
+        format!("# Every keeper's certificate names these too.\nshared_names = {names}\n")
+    });
     let head = format!(
         include_str!("head.toml"),
         id = id,
         sharing = description.sharing.unwrap_or(Sharing::Ssms),
-        depth = depth.unwrap_or_default(),
+        options = depth.into_iter().chain(shared_names).join(""),
         acceptors = acceptors,
         threshold = threshold,
         prepare = prepare,
@@ -57,7 +62,7 @@ pub fn write(description: &Description, id: ClusterId, shares: &[Vec<usize>]) ->
     let mut file = Written { text: head + ABOUT_ZONES, origins: BTreeMap::new() };
     for (place, is_trusted) in description.places() {
         let mut table = format!("[[zone]]\nname = {:?}\ntrusted = {is_trusted}\n", place.name());
-        table.extend(place.company.iter().map(|company| format!("provider = {:?}\n", company.0)));
+        table.extend(place.company.iter().map(|it| format!("provider = {}\n", Value::from(&**it))));
         file.add(Some(place.name.span()), &table);
     }
 
@@ -77,7 +82,8 @@ pub fn write(description: &Description, id: ClusterId, shares: &[Vec<usize>]) ->
 
     file.text += ABOUT_CLIENTS;
     if !description.clients.iter().any(|client| client.name.get_ref().0 == ADMINISTRATOR) {
-        file.add(None, &client(ADMINISTRATOR, &[String::new()], &[String::new()], true));
+        let all = [Prefix::Plain(String::new())];
+        file.add(None, &client(ADMINISTRATOR, &all, &all, true));
     }
     for Application { name, read, write, admin } in &description.clients {
         file.add(Some(name.span()), &client(&name.get_ref().0, read, write, *admin));
@@ -140,8 +146,9 @@ fn node(
     )
 }
 
-fn client(name: &str, read: &[String], write: &[String], is_admin: bool) -> String {
-    let [read, write] = [read, write].map(|prefixes| Value::from(prefixes.to_vec()));
+fn client(name: &str, read: &[Prefix], write: &[Prefix], is_admin: bool) -> String {
+    let [read, write] =
+        [read, write].map(|prefixes| Value::try_from(prefixes).expect("it is TOML"));
     let admin = if is_admin { "admin = true\n" } else { "" };
     format!("[[client]]\nname = {name:?}\nread = {read}\nwrite = {write}\n{admin}")
 }

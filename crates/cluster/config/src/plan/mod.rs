@@ -9,7 +9,7 @@ use itertools::Itertools;
 
 pub use cost::Load;
 
-use crate::{Cluster, Node, Role, Zone, rules};
+use crate::{Cluster, Node, Role, Spelling, Zone, rules};
 
 const NAMES_SHOWN: usize = 6;
 /// Many small providers make more coalitions than anyone would read, or wait for.
@@ -90,7 +90,10 @@ impl<'a> Plan<'a> {
         }
         let zones = self.cluster.zones();
         for provider in zones.iter().map(Zone::provider).unique() {
-            let own = zones.iter().filter(|zone| zone.provider() == provider).collect_vec();
+            let own = zones
+                .iter()
+                .filter(|zone| zone.is_run_by(provider, Spelling::Canonical))
+                .collect_vec();
             for zone in own.iter().filter(|_| own.len() > 1) {
                 writeln!(f, "  Without {} {}.", zone.name, self.outcome_without(&[zone]))?;
             }
@@ -132,7 +135,11 @@ impl<'a> Plan<'a> {
 
     fn secrecy(&self, f: &mut Formatter) -> fmt::Result {
         let threshold = self.cluster.quorums().threshold();
-        let providers = rules::shares_seen_by_untrusted(self.cluster.zones(), self.cluster.nodes());
+        let providers = rules::shares_seen_by_untrusted(
+            self.cluster.zones(),
+            self.cluster.nodes(),
+            Spelling::Canonical,
+        );
         writeln!(f, "\nSecrecy")?;
         if self.cluster.site_key_check.is_some() {
             writeln!(

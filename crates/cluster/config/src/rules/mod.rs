@@ -1,5 +1,6 @@
 //! The rules that a layout must keep.
 
+mod slips;
 mod tables;
 mod violation;
 
@@ -9,7 +10,7 @@ use itertools::Itertools;
 use paxos::{AcceptorId, Quorums};
 
 use crate::layout::{Layout, QuorumSizes};
-use crate::{Node, Role, Zone};
+use crate::{Node, Role, Spelling, Zone};
 pub use violation::Violation;
 
 /// As many as a `KeeperId` can tell apart.
@@ -21,27 +22,45 @@ pub const SHARDS_MAX: usize = 1024;
 /// A node's certificate is filed under its name, beside these.
 const RESERVED_NAMES: [&str; 2] = ["ca", "client"];
 
-/// Reports all that is wrong at once, so that a file can be fixed in one pass.
-pub fn check(layout: &Layout) -> Result<Quorums, Vec<Violation>> {
+/// Reports all that is wrong at once, so that a file can be fixed in one pass. A file of an earlier
+/// format need keep only the rules of its time. What else it breaks comes with the quorums.
+pub fn check(
+    layout: &Layout,
+    text: &str,
+    is_earlier: bool,
+) -> Result<(Quorums, Vec<Violation>), Vec<Violation>> {
     let QuorumSizes { acceptors, threshold, prepare, accept } = layout.quorums;
     let quorums = Quorums::new(acceptors.into(), threshold.into(), prepare.into(), accept.into())
         .map_err(|error| vec![Violation::Arithmetic(error)])?;
+    let mut found = violations(layout, quorums, Spelling::Canonical);
+    slips::find(layout, text, &mut found);
+    let is_excused = || is_earlier && violations(layout, quorums, Spelling::AsWritten).is_empty();
+    if found.is_empty() || is_excused() { Ok((quorums, found)) } else { Err(found) }
+}
+
+fn violations(layout: &Layout, quorums: Quorums, spelling: Spelling) -> Vec<Violation> {
     let mut found = Vec::new();
-    names_are_distinct(layout, &mut found);
+    names_are_distinct(layout, spelling, &mut found);
     zones_are_declared(layout, &mut found);
     keys_fit_roles(layout, &mut found);
     shares_are_one_to_n(layout, &mut found);
-    providers_are_blind(layout, &mut found);
+    providers_are_blind(layout, spelling, &mut found);
     keepers_are_trusted_and_enough(layout, quorums, &mut found);
-    machines_are_apart(layout, &mut found);
+    machines_are_apart(layout, spelling, &mut found);
     clients_are_distinct_and_one_administers(layout, &mut found);
     tables::shards_are_complete(layout, quorums, &mut found);
-    if found.is_empty() { Ok(quorums) } else { Err(found) }
+    found
 }
 
-fn names_are_distinct(layout: &Layout, found: &mut Vec<Violation>) {
+fn names_are_distinct(layout: &Layout, spelling: Spelling, found: &mut Vec<Violation>) {
     let Layout { zones, nodes, wan, .. } = layout;
-    let addresses = nodes.iter().flat_map(|node| node.client.iter().chain([&node.address]));
+    // Keepers that listen elsewhere may share what clients dial: it is a load balancer's.
+    let clients = |is_own: bool| {
+        let keepers = nodes.iter().filter(move |node| node.client_listen.is_none() == is_own);
+        keepers.flat_map(|node| &node.client).map(|address| spelling.address(address))
+    };
+    let addresses = nodes.iter().map(|node| spelling.address(&node.address));
+    let addresses = addresses.chain(clients(true)).chain(clients(false).unique());
     let links = wan.links.iter().map(|link| {
         let [one, other] = &link.between;
         format!("{} and {}", one.min(other), one.max(other))
@@ -103,10 +122,10 @@ fn shares_are_one_to_n(layout: &Layout, found: &mut Vec<Violation>) {
 }
 
 /// A zone has one provider, so this covers each untrusted zone too.
-fn providers_are_blind(layout: &Layout, found: &mut Vec<Violation>) {
+fn providers_are_blind(layout: &Layout, spelling: Spelling, found: &mut Vec<Violation>) {
     let threshold = layout.quorums.threshold;
-    for (provider, seen) in shares_seen_by_untrusted(&layout.zones, &layout.nodes) {
-        if layout.zones.iter().any(|zone| zone.trusted && zone.provider() == provider) {
+    for (provider, seen) in shares_seen_by_untrusted(&layout.zones, &layout.nodes, spelling) {
+        if layout.zones.iter().any(|zone| zone.trusted && zone.is_run_by(provider, spelling)) {
             found.push(Violation::MixedTrust { provider: provider.into() });
         }
         if seen.len() >= threshold.into() {
@@ -116,14 +135,16 @@ fn providers_are_blind(layout: &Layout, found: &mut Vec<Violation>) {
     }
 }
 
-/// For each untrusted provider, every share number that it holds, and where.
+/// For each untrusted provider, as its first zone spells it, every share number that it holds, and where.
 pub fn shares_seen_by_untrusted<'a>(
     zones: &'a [Zone],
     nodes: &[Node],
+    spelling: Spelling,
 ) -> BTreeMap<&'a str, BTreeMap<AcceptorId, String>> {
-    let mut providers = BTreeMap::<_, BTreeMap<_, _>>::new();
+    let mut providers = BTreeMap::<&str, BTreeMap<_, _>>::new();
     for zone in zones.iter().filter(|zone| !zone.trusted) {
-        let seen = providers.entry(zone.provider()).or_default();
+        let known = providers.keys().copied().find(|it| zone.is_run_by(it, spelling));
+        let seen = providers.entry(known.unwrap_or(zone.provider())).or_default();
         for node in nodes.iter().filter(|node| node.zone == zone.name) {
             seen.extend(node.share.map(|share| (share, format!("{} in {}", node.name, zone.name))));
         }
@@ -150,13 +171,13 @@ fn keepers_are_trusted_and_enough(layout: &Layout, quorums: Quorums, found: &mut
 
 /// Failures are budgeted by node. Were the leader's machine also an acceptor's, losing "the
 /// leader and two acceptors" would take three of a write's five shares.
-fn machines_are_apart(layout: &Layout, found: &mut Vec<Violation>) {
+fn machines_are_apart(layout: &Layout, spelling: Spelling, found: &mut Vec<Violation>) {
     let mut machines = BTreeMap::<_, Vec<_>>::new();
     for node in &layout.nodes {
-        machines.entry(node.machine()).or_default().push(node.name.clone());
+        machines.entry(spelling.host(node.machine())).or_default().push(node.name.clone());
     }
     for (machine, nodes) in machines.into_iter().filter(|(_, nodes)| nodes.len() > 1) {
-        found.push(Violation::SharedMachine { machine: machine.into(), nodes });
+        found.push(Violation::SharedMachine { machine, nodes });
     }
 }
 

@@ -4,8 +4,9 @@ use paxos::{AcceptorId, QuorumError, ShardId};
 
 use super::{KEEPERS_MAX, SHARDS_MAX};
 use crate::Role;
+use crate::clients::Pattern;
 
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Violation {
     #[error("[quorums]: {0}")]
     Arithmetic(QuorumError),
@@ -49,6 +50,21 @@ pub enum Violation {
     SharedMachine { machine: String, nodes: Vec<String> },
     #[error("no client could ask for status or change this file; give one `admin = true`")]
     NoAdministrator,
+    #[error("{owner} has {key} = {value}: {problem}")]
+    Unmeant { owner: String, key: String, value: String, problem: String },
+    #[error(
+        "{client} has a `{key}` right with {}, but a right is one plain prefix, and every character \
+         in it stands for itself. End the prefix before that, or if keys really are spelled so, \
+         write {{ literal = \"...\" }}", pattern.sign
+    )]
+    Pattern { client: String, key: &'static str, pattern: Pattern },
+    #[error("the zone {0} does not say which company runs it; add `provider = \"...\"`")]
+    NoProvider(String),
+    #[error(
+        "the provider {0} does not say which company runs it, so one company could pass for \
+         several; add `company = \"...\"`"
+    )]
+    NoCompany(String),
     #[error("too many shards: {0}; use at most {SHARDS_MAX}")]
     TooManyShards(usize),
     #[error("shard {shard} {problem}")]

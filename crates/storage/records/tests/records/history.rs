@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use etcd_proto::{RangeRequest, RangeResponse};
 use prost::Message;
-use records::{Rejection, Request, Retention};
+use records::{History, Rejection, Request, Retention};
 use store::{Row, Scan, Snapshot, View};
 
 use crate::rig::*;
@@ -215,6 +215,38 @@ fn history_stays_at_its_size_under_full_batches() {
     }
     assert_eq!(rig.value_at("7", rig.revision() - 5100), Err(Rejection::Compacted));
     assert!(rig.value_at("7", rig.revision() - 4900).unwrap().is_some());
+}
+
+#[test]
+fn by_default_history_may_take_a_quarter_of_the_live_bytes_and_at_least_4_gib() {
+    let default = Retention::from(&config::Tuning::default());
+    assert_eq!(default.bytes, 4 << 30);
+    let given = config::Tuning { history_bytes: Some(50_000), ..Default::default() };
+    let scaled = Retention { bytes: 50_000, ..default };
+    // 3 MB of records, so a quarter of all is 1 MB.
+    for (retention, expected) in [(scaled, 950_000..1_150_000), ((&given).into(), 40_000..60_000)] {
+        let mut rig = Rig::new(retention);
+        (0..12).for_each(|_| rig.write_all((0..300).map(|n| put(n, vec![0; 10_000]))));
+        rig.settle();
+        let bytes = rig.history().bytes;
+        assert!(expected.contains(&bytes), "{bytes}");
+    }
+}
+
+#[test]
+fn history_says_which_revision_is_the_oldest_and_since_when() {
+    let mut rig = Rig::new(FOREVER);
+    assert_eq!((rig.history().oldest_revision, rig.history().since), (1, None));
+    rig.write_all([put("a", "1")]);
+    let first = rig.history().since.unwrap();
+    rig.now += 10 * MINUTE;
+    rig.write_all([put("a", "2"), put("a", "3")]);
+    assert_eq!(rig.history().since, Some(first));
+    rig.write(compact(2)).unwrap();
+    rig.settle();
+    let History { oldest_revision, revision, since, .. } = rig.history();
+    assert_eq!((oldest_revision, revision, since), (2, 4, Some(first + 600)));
+    assert_eq!(rig.value_at("a", 2).unwrap().unwrap(), "1");
 }
 
 #[test]

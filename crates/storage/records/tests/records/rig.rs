@@ -16,7 +16,7 @@ use store::gc::Scanner;
 use store::{Executor, Folder, Options, Reader, StateMachine, Store, View, Work};
 use tempfile::TempDir;
 
-pub const FOREVER: Retention = Retention { age: Duration::MAX, bytes: u64::MAX };
+pub const FOREVER: Retention = Retention { age: Duration::MAX, bytes: u64::MAX, grows: false };
 pub const UNLIMITED: Budget = Budget { keys: usize::MAX, response_bytes: usize::MAX };
 
 pub type Outcome = Result<Bytes, Rejection>;
@@ -202,6 +202,10 @@ impl Rig {
 
     pub fn revision(&self) -> i64 {
         records::revision(&self.reader.snapshot()).unwrap()
+    }
+
+    pub fn history(&self) -> records::History {
+        records::History::of(&self.reader.snapshot()).unwrap()
     }
 
     /// Also checks that every write stated truly what it replaced.

@@ -47,7 +47,7 @@ fn one_that_always_reports_damage_counts_as_faulty() {
 #[test]
 fn shares_that_are_trimmed_during_a_challenge_are_not_held_against_anyone() {
     let mut story = with_values(|scenario| {
-        (scenario.store.log_bytes_floor, scenario.tuning.history_bytes) = (0, 0);
+        (scenario.store.log_bytes_floor, scenario.tuning.history_bytes) = (0, Some(0));
         scenario.workload.pause_max = 20 * MS;
     });
     story.world.acceptors[2].machine.slow_disk.per_fetch = 2500 * MS;
@@ -57,7 +57,7 @@ fn shares_that_are_trimmed_during_a_challenge_are_not_held_against_anyone() {
 #[test]
 fn one_that_never_answers_is_named_however_quickly_the_log_turns_over_until_it_does() {
     let mut story = with_values(|scenario| {
-        (scenario.store.log_bytes_floor, scenario.tuning.history_bytes) = (0, 0);
+        (scenario.store.log_bytes_floor, scenario.tuning.history_bytes) = (0, Some(0));
         (scenario.store.separate_value_bytes, scenario.workload.pause_max) = (1 << 20, 20 * MS);
     });
     story.world.cx.oracle.accusations.hangs(THIRD);

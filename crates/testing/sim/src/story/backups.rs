@@ -204,7 +204,7 @@ fn a_leader_keeps_the_only_copy_until_its_own_chain_is_accepted() {
 #[test]
 fn a_standby_that_is_catching_up_keeps_its_copy_while_it_starts_over() {
     let small = Tuning { segment_bytes: 600, log_bytes_floor: 0, ..Tuning::default() };
-    let mut story = calm(Tuning { history_bytes: 0, ..small }, |scenario| {
+    let mut story = calm(Tuning { history_bytes: Some(0), ..small }, |scenario| {
         scenario.keepers = 2;
         scenario.workload.pause_max = 4 * MS;
     });

@@ -27,7 +27,7 @@ fn a_trim_point_that_is_still_in_flight_is_not_passed_on() {
     let tuning = Tuning {
         segment_bytes: 2000,
         log_bytes_floor: 40_000,
-        history_bytes: 0,
+        history_bytes: Some(0),
         ..Tuning::default()
     };
     let mut story = busy(tuning);

@@ -398,8 +398,12 @@ fn moved_to((from, to): (Node, Node), version: u64) -> Story {
 
 /// No operator declares anything lost.
 fn pool() -> Story {
-    let tuning =
-        Tuning { segment_bytes: 600, log_bytes_floor: 0, history_bytes: 0, ..Tuning::default() };
+    let tuning = Tuning {
+        segment_bytes: 600,
+        log_bytes_floor: 0,
+        history_bytes: Some(0),
+        ..Tuning::default()
+    };
     let mut story = calm(tuning, |scenario| scenario.seating = Seating::Moving);
     story.world.is_operator_away = true;
     story.require_service("the first start");

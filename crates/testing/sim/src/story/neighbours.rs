@@ -12,8 +12,12 @@ use crate::scenario::{CLUSTER, SHARD};
 /// Every Prepare of a campaign goes astray, and so does every answer.
 #[test]
 fn a_promise_from_another_shard_is_not_believed() {
-    let tuning =
-        Tuning { segment_bytes: 600, log_bytes_floor: 0, history_bytes: 0, ..Tuning::default() };
+    let tuning = Tuning {
+        segment_bytes: 600,
+        log_bytes_floor: 0,
+        history_bytes: Some(0),
+        ..Tuning::default()
+    };
     let mut neighbour = calm(tuning.clone(), |scenario| {
         *scenario = scenario.neighbour();
         scenario.workload.pause_max = 4 * MS;

@@ -53,7 +53,7 @@ fn a_backlog_larger_than_the_leaders_queue_is_not_refused() {
 #[test]
 fn a_write_whose_receipt_was_trimmed_unread_is_not_sent_again() {
     let small = Tuning { segment_bytes: 600, log_bytes_floor: 0, ..Tuning::default() };
-    let (mut story, [leader, other, deaf]) = settled(Tuning { history_bytes: 0, ..small });
+    let (mut story, [leader, other, deaf]) = settled(Tuning { history_bytes: Some(0), ..small });
     let cut = Cut { until: story.world.cx.now + 1500 * MS, holds: false };
     for from in [leader, other] {
         story.world.cx.cut(Node::Keeper(from), Node::Keeper(deaf), cut);

@@ -50,8 +50,12 @@ fn five_wiped_acceptors_are_refilled_only_if_every_keeper_has_stayed_up() {
 
 #[test]
 fn a_keeper_that_starts_over_is_not_outrun_by_the_trim_point() {
-    let tuning =
-        Tuning { segment_bytes: 600, log_bytes_floor: 0, history_bytes: 0, ..Tuning::default() };
+    let tuning = Tuning {
+        segment_bytes: 600,
+        log_bytes_floor: 0,
+        history_bytes: Some(0),
+        ..Tuning::default()
+    };
     let mut story = calm(tuning, |scenario| scenario.workload.pause_max = 4 * MS);
     story.require_service("the first start");
     story.wait(200 * MS);
@@ -99,7 +103,7 @@ fn jump_the_leaders_clock(prepare: fn(&mut Story, Node)) {
 /// Also returns the only standby, which is down, and far behind the trim point.
 fn outrun_a_standby(window_bytes: usize) -> (Story, usize, Node) {
     let small = Tuning { segment_bytes: 600, log_bytes_floor: 0, ..Tuning::default() };
-    let tuning = Tuning { window_bytes, history_bytes: 0, ..small };
+    let tuning = Tuning { window_bytes, history_bytes: Some(0), ..small };
     let mut story = calm(tuning, |scenario| {
         scenario.keepers = 2;
         scenario.workload.pause_max = 4 * MS;
@@ -130,7 +134,7 @@ fn the_feeder_of_a_keeper_that_starts_over_keeps_its_disk_bound() {
     let tuning = Tuning {
         segment_bytes: 2000,
         log_bytes_floor: BOUND,
-        history_bytes: 0,
+        history_bytes: Some(0),
         ..Tuning::default()
     };
     let mut story = calm(tuning, |scenario| scenario.workload.pause_max = 4 * MS);
@@ -252,8 +256,12 @@ fn a_feed_whose_end_was_lost_is_made_good_without_another_write() {
 
 #[test]
 fn a_keeper_that_starts_over_still_answers_its_clients_writes() {
-    let tuning =
-        Tuning { segment_bytes: 600, log_bytes_floor: 0, history_bytes: 0, ..Tuning::default() };
+    let tuning = Tuning {
+        segment_bytes: 600,
+        log_bytes_floor: 0,
+        history_bytes: Some(0),
+        ..Tuning::default()
+    };
     let mut story = calm(tuning, |scenario| scenario.workload.pause_max = 4 * MS);
     story.require_service("the first start");
     let standby = KeeperId((story.leader().0 + 1) % 3);
@@ -413,7 +421,7 @@ fn a_keeper_that_is_far_behind_refuses_reads_at_once() {
 fn a_standby_that_is_low_on_space_gets_the_log_cleaned_and_stops_no_write() {
     let tuning = Tuning {
         segment_bytes: 2000,
-        history_bytes: 0,
+        history_bytes: Some(0),
         reserve_bytes: 1 << 30,
         ..Tuning::default()
     };
@@ -455,7 +463,7 @@ fn trim_while_a_keeper_is_down() -> (Story, Node, Slot) {
     let tuning = Tuning {
         segment_bytes: 600,
         log_bytes_floor: 60_000,
-        history_bytes: 0,
+        history_bytes: Some(0),
         ..Tuning::default()
     };
     let mut story = calm(tuning, |scenario| scenario.workload.pause_max = 10 * MS);

@@ -173,7 +173,7 @@ fn count_copies(keepers: usize, slow: Uplink, prepare: fn(&mut Story) -> Node) -
 /// Also returns a standby that is down, and far behind a trim point that keeps moving.
 fn outrun(keepers: usize) -> (Story, Node) {
     let small = Tuning { segment_bytes: 600, log_bytes_floor: 0, ..Tuning::default() };
-    let mut story = calm(Tuning { history_bytes: 0, ..small }, |scenario| {
+    let mut story = calm(Tuning { history_bytes: Some(0), ..small }, |scenario| {
         scenario.keepers = keepers;
         scenario.workload.pause_max = 4 * MS;
     });

@@ -81,7 +81,7 @@ fn an_acceptor_that_discards_only_old_fragments_is_named() {
 /// Seed 54547 with liars. Nobody is challenged for values in its gap.
 #[test]
 fn a_gap_that_was_once_claimed_to_be_endless_does_not_excuse_an_acceptor() {
-    let mut story = with_values(|scenario| scenario.tuning.history_bytes = 0);
+    let mut story = with_values(|scenario| scenario.tuning.history_bytes = Some(0));
     story.world.acceptors[2].corrupt(&Loot::default(), &mut story.world.cx);
     story.world.acceptors[2].follow(Plot::always(&[Lie::FalseGap]));
     (0..20).for_each(|_| story.put(0));
@@ -94,7 +94,7 @@ fn a_gap_that_was_once_claimed_to_be_endless_does_not_excuse_an_acceptor() {
 /// Seed 62560 with liars. Few challenges for a random value would meet one that it lacks.
 #[test]
 fn an_acceptor_that_discards_only_new_fragments_is_named_beside_an_archive() {
-    let mut story = with_values(|scenario| scenario.tuning.history_bytes = 0);
+    let mut story = with_values(|scenario| scenario.tuning.history_bytes = Some(0));
     (2..120).for_each(|key| story.put(key));
     story.world.acceptors[2].corrupt(&Loot::default(), &mut story.world.cx);
     story.world.acceptors[2].follow(Plot::always(&[Lie::DiscardFragments]));
@@ -111,7 +111,7 @@ fn an_acceptor_that_discards_only_new_fragments_is_named_beside_an_archive() {
 fn values_that_die_during_a_challenge_are_not_held_against_anyone() {
     let mut story = with_values(|scenario| {
         scenario.workload.pause_max = 10 * MS;
-        scenario.tuning.history_bytes = 0;
+        scenario.tuning.history_bytes = Some(0);
     });
     story.world.acceptors[2].machine.slow_disk.per_fetch = 600 * MS;
     story.wait(20_000 * MS);
@@ -137,7 +137,7 @@ fn a_lost_file_is_replaced_although_a_release_was_lost_and_nothing_dies() {
 #[test]
 fn files_in_which_one_value_lives_on_are_compacted() {
     let mut story = with_values(|scenario| {
-        (scenario.store.log_bytes_floor, scenario.tuning.history_bytes) = (0, 0);
+        (scenario.store.log_bytes_floor, scenario.tuning.history_bytes) = (0, Some(0));
     });
     for cold in 1..40 {
         story.put(cold);
@@ -149,7 +149,7 @@ fn files_in_which_one_value_lives_on_are_compacted() {
 #[test]
 fn a_release_that_waits_while_an_acceptor_retires_finds_no_damage() {
     let mut story = with_values(|scenario| {
-        (scenario.seating, scenario.tuning.history_bytes) = (Seating::Moving, 0);
+        (scenario.seating, scenario.tuning.history_bytes) = (Seating::Moving, Some(0));
     });
     (0..4).for_each(|key| story.put(key));
     story.world.acceptors[2].machine.disk_stalled_until = story.world.cx.now + 3000 * MS;
@@ -261,7 +261,7 @@ fn wait_for_a_slow_pass_with_few_events_left(pacing: Duration) {
 /// The oracle looks for every value of a store that opens as whole.
 #[test]
 fn a_keeper_that_has_just_dropped_values_still_knows_that_they_died() {
-    let mut story = with_values(|scenario| scenario.tuning.history_bytes = 0);
+    let mut story = with_values(|scenario| scenario.tuning.history_bytes = Some(0));
     (0..8).for_each(|key| story.put(key));
     story.wait(2000 * MS);
     // The mark moves now, and is not due again for a while.
@@ -376,7 +376,7 @@ fn a_standby_on_a_link_far_slower_than_the_load_does_not_start_over() {
 
 fn outrun_a_standbys_link(per_byte: Duration) {
     let mut story = with_values(|scenario| {
-        (scenario.store.log_bytes_floor, scenario.tuning.history_bytes) = (2_000_000, 0);
+        (scenario.store.log_bytes_floor, scenario.tuning.history_bytes) = (2_000_000, Some(0));
         scenario.workload.pause_max = 10 * MS;
         // With more jitter, one short feed would overtake another, as on no real connection.
         scenario.latency = Duration::from_micros(1);

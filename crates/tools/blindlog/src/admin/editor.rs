@@ -8,12 +8,13 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use config::{Cluster, Role};
+use config::{Change, Cluster, Role};
 use keeper_server::admin;
-use membership::{Configuration, Refusal};
+use membership::{Configuration, Proposal, Refusal};
 use net::pki;
 
 use crate::admin::bundle;
+use crate::admin::consent::Consent;
 use crate::admin::file::{ClusterFile, FORMER_GENERATION};
 use crate::health::census::Census;
 use crate::output::say;
@@ -34,6 +35,7 @@ pub struct Editor {
     file: Cluster,
     committed: Configuration,
     patience: Duration,
+    consent: Consent,
     _lock: File,
 }
 
@@ -46,7 +48,7 @@ impl Timeout {
 impl Editor {
     /// Fails unless the file was made from the latest version. Without a quorum, the error is an
     /// [`admin::Error::Unavailable`].
-    pub async fn begin(config: &Path, patience: Duration) -> Result<Self> {
+    pub async fn begin(config: &Path, patience: Duration, consent: Consent) -> Result<Self> {
         let _lock = lock(config)?;
         let mut file = Cluster::load(config)?;
         bundle::check(&file)?;
@@ -67,7 +69,7 @@ impl Editor {
                 "An interrupted command had committed version {current}; it is now saved."
             ));
         }
-        Ok(Self { file, committed, patience, _lock })
+        Ok(Self { file, committed, patience, consent, _lock })
     }
 
     pub fn cluster(&self) -> &Cluster {
@@ -98,14 +100,41 @@ impl Editor {
         ClusterFile::new(self.file.text(), self.file.path().to_owned())
     }
 
-    /// Returns once shard 0 has `draft`, and it is saved. See [`Self::await_shards`] for the rest.
-    pub async fn commit(&mut self, mut draft: ClusterFile) -> Result<()> {
-        let (edited, path) = (draft.parse().context("nothing was changed")?, self.file.path());
-        self.revoke_removed(&mut draft, &edited).await?;
+    /// Fails unless the administrator agrees to any harm that the edits in the file could do.
+    pub fn confirm_edits(&mut self) -> Result<()> {
+        let committed = self.committed.cluster(self.file.path());
+        let change = Change { old: &committed, new: &self.file };
+        change.check().context("nothing was changed")?;
+        self.consent.obtain(&change.dangers())
+    }
+
+    /// Checks the file as the leader would, and commits nothing.
+    pub async fn rehearse(&self) -> Result<()> {
+        let mut draft = self.draft()?;
+        self.complete(&mut draft).await?;
+        let census = Census::of_keepers(&self.file).await;
+        let shards = self.file.shards().iter();
+        let memberships = shards.map(|it| (it.id, census.membership(it.id).clone())).collect();
+        let proposal = Proposal { text: draft.document.to_string(), origin: 0, nonce: 0 };
+        self.committed.change(&proposal, &memberships).context("it would be refused")?;
+        Ok(())
+    }
+
+    /// Adds what follows from the edits, and returns the draft as it was before.
+    async fn complete(&self, draft: &mut ClusterFile) -> Result<Cluster> {
+        let edited = draft.parse().context("nothing was changed")?;
+        self.revoke_removed(draft, &edited).await?;
         // This makes their replacements final.
         for node in edited.nodes().iter().filter(|it| it.former_generation.is_some()) {
             draft.entry("node", &node.name)?.remove(FORMER_GENERATION);
         }
+        Ok(edited)
+    }
+
+    /// Returns once shard 0 has `draft`, and it is saved. See [`Self::await_shards`] for the rest.
+    pub async fn commit(&mut self, mut draft: ClusterFile) -> Result<()> {
+        self.confirm_edits()?;
+        let (edited, path) = (self.complete(&mut draft).await?, self.file.path());
         ensure!(
             fs::read_to_string(path)? == self.file.text(),
             "{path:?} was edited while this command ran; run it again"

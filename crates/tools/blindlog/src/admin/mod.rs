@@ -1,6 +1,7 @@
 //! The administrator's folder: its `cluster.toml`, changes to that, certificates and bundles.
 
 pub mod bundle;
+pub mod consent;
 pub mod editor;
 pub mod file;
 pub mod issuer;

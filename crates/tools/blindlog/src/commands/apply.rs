@@ -3,15 +3,23 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use config::Change;
 
+use crate::admin::consent::Consent;
 use crate::admin::editor::{Editor, Timeout};
 use crate::admin::room::RoomCheck;
+use crate::output::say;
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The edited cluster.toml, with an administrator's certificate in pki/ beside it
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// Only show what would change, and check it
+    #[arg(long)]
+    dry_run: bool,
+    #[command(flatten)]
+    consent: Consent,
     #[command(flatten)]
     timeout: Timeout,
     #[command(flatten)]
@@ -19,8 +27,21 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let mut editor = Editor::begin(&args.config, args.timeout.get()).await?;
+    let mut editor = Editor::begin(&args.config, args.timeout.get(), args.consent).await?;
+    let committed = editor.committed().cluster(&args.config);
+    let change = Change { old: &committed, new: editor.cluster() };
+    let (version, lines, dangers) = (committed.version, change.lines(), change.dangers());
+    match lines.is_empty() {
+        true => say(format!("No setting differs from version {version}.")),
+        false => say(format!("Changes from version {version}:\n  {}", lines.join("\n  "))),
+    }
     args.room.run(&editor, editor.cluster().shards()).await?;
+    if args.dry_run {
+        editor.rehearse().await?;
+        dangers.iter().for_each(|danger| say(format!("Needs a confirmation: {danger}")));
+        say("This was a dry run, so nothing was changed.");
+        return Ok(());
+    }
     editor.commit(editor.draft()?).await?;
     editor.await_shards().await
 }

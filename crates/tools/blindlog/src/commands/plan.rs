@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use config::{Cluster, Load, Plan};
 
@@ -32,5 +32,8 @@ pub fn run(args: Args) -> Result<()> {
         live_bytes: args.live_size.map_or(Load::default().live_bytes, |size| size.0),
     };
     say(Plan::new(&cluster, load).to_string().trim_end());
+    // A file of an earlier format loads with these, since a cluster may be running on it.
+    let slips = String::from_iter(cluster.slips().iter().map(|slip| format!("\n  - {slip}")));
+    ensure!(slips.is_empty(), "{} needs correcting:{slips}", args.config.display());
     Ok(())
 }

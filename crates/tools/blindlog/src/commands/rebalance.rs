@@ -13,6 +13,7 @@ use anyhow::{Result, bail, ensure};
 use config::{Cluster, Move, Shard};
 use paxos::ShardId;
 
+use crate::admin::consent::Consent;
 use crate::admin::editor::Editor;
 use crate::admin::file::ClusterFile;
 use crate::admin::room::RoomCheck;
@@ -46,6 +47,8 @@ pub struct Args {
     cancel: bool,
     #[command(flatten)]
     room: RoomCheck,
+    #[command(flatten)]
+    consent: Consent,
 }
 
 /// For each shard, the moves that are not committed yet, in order.
@@ -58,7 +61,7 @@ pub async fn run(args: Args) -> Result<()> {
         announce(&queues);
         return Ok(());
     }
-    let mut editor = Editor::begin(&args.config, PATIENCE).await?;
+    let mut editor = Editor::begin(&args.config, PATIENCE, args.consent).await?;
     if args.cancel {
         cancel(&mut editor).await?;
         carry_out(&mut editor, Queues::new(), &args).await?;

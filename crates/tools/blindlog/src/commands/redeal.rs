@@ -9,6 +9,7 @@ use anyhow::Result;
 use paxos::Slot;
 use store::Pass;
 
+use crate::admin::consent::Consent;
 use crate::admin::editor::{Editor, Timeout};
 use crate::admin::file;
 use crate::admin::progress::await_leaders;
@@ -21,11 +22,13 @@ pub struct Args {
     config: PathBuf,
     #[command(flatten)]
     timeout: Timeout,
+    #[command(flatten)]
+    consent: Consent,
 }
 
 pub async fn run(args: Args) -> Result<()> {
     // A pass that has been asked for is then in every shard's log.
-    let editor = Editor::begin(&args.config, args.timeout.get()).await?;
+    let editor = Editor::begin(&args.config, args.timeout.get(), args.consent).await?;
     editor.census().await?;
     let unapplied = editor.warning_of_edits();
     drop(editor);
@@ -55,7 +58,7 @@ async fn request(args: &Args) -> Result<Vec<Slot>> {
         Ok((!is_still).then(|| format!("first {}", survey.describe_move())))
     });
     let ends = leaders.await?.iter().map(|leader| leader.applied).collect();
-    let mut editor = Editor::begin(&args.config, args.timeout.get()).await?;
+    let mut editor = Editor::begin(&args.config, args.timeout.get(), args.consent).await?;
     let mut draft = editor.draft()?;
     file::set(&mut draft.document, "redeals", i64::from(editor.cluster().redeals.wrapping_add(1)));
     editor.commit(draft).await?;

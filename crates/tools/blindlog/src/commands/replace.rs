@@ -13,6 +13,7 @@ use keeper_server::admin;
 use net::pki;
 
 use crate::admin::bundle;
+use crate::admin::consent::Consent;
 use crate::admin::editor::{self, Editor, Timeout};
 use crate::admin::file::{self, ClusterFile, PLACEMENT};
 use crate::admin::issuer::Issuer;
@@ -59,6 +60,8 @@ pub struct Args {
     machine: Option<String>,
     #[command(flatten)]
     timeout: Timeout,
+    #[command(flatten)]
+    consent: Consent,
     // Gains a replacement when no leader can commit one; there is nothing to measure. Off because
     // it shuts the old keeper out on the operator's word alone. Turn it on when that machine is
     // gone for good, as after losing both sites. See journal/bugs/new-keepers-at-a-new-site.md.
@@ -80,7 +83,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let may_go_alone = args.old_is_dead && role == Role::Keeper;
     let patience = args.timeout.get().min(if may_go_alone { SEARCH_MAX } else { Duration::MAX });
-    let mut editor = match Editor::begin(&args.config, patience).await {
+    let mut editor = match Editor::begin(&args.config, patience, args.consent).await {
         Err(error) if matches!(error.downcast_ref(), Some(admin::Error::Unavailable(_))) => {
             return match may_go_alone {
                 true => replace_uncommitted(&args, &issuer).await,

@@ -51,6 +51,9 @@ pub fn run(args: Args) -> Result<()> {
         Role::Acceptor => 1,
     });
     tracing::info!("{} of cluster {} is starting on {}", node.name, cluster.id, node.address);
+    for slip in cluster.slips() {
+        tracing::warn!("{}: {slip}", cluster.path().display());
+    }
     crate::stamp::claim(&cluster.data_dir(&node.name), &cluster, node.role)?;
     let threads = threads.min(std::thread::available_parallelism()?.get());
     open_files::plan(net::load_view(&cluster, &node.name).latest(), &node, threads)?;
@@ -89,6 +92,7 @@ async fn play_role(cluster: Cluster, node: &Node, threads: usize) -> Result<()> 
                     return Ok(());
                 }
             }
+            tokio::spawn(crate::health::history::follow(keeper.clone()));
             let mut retired = std::pin::pin!(async {
                 stop_request.await;
                 let asked_at = tokio::time::Instant::now();
@@ -141,7 +145,7 @@ async fn prepare_keeper(
 fn retention(identity: &net::Identity) -> Retention {
     let own = Retention::from(&identity.tuning());
     let committed = Retention::from(&identity.view().committed_or_file().tuning);
-    Retention { age: own.age.max(committed.age), bytes: own.bytes.max(committed.bytes) }
+    own.or(committed)
 }
 
 /// Clients come back as soon as the port opens, and until it has caught up and has its links they

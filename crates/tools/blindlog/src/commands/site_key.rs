@@ -12,6 +12,7 @@ use keeper_server::site_key::{self, KeyFiles};
 use paxos::{KeyCheck, SiteKeys};
 
 use crate::admin::bundle;
+use crate::admin::consent::Consent;
 use crate::admin::editor::{Editor, Timeout};
 use crate::admin::issuer::warn_of_missing_site_key;
 use crate::admin::progress::await_leaders;
@@ -37,6 +38,8 @@ pub struct Args {
     config: PathBuf,
     #[command(flatten)]
     timeout: Timeout,
+    #[command(flatten)]
+    consent: Consent,
 }
 
 pub async fn run(command: Command) -> Result<()> {
@@ -44,7 +47,7 @@ pub async fn run(command: Command) -> Result<()> {
     | Command::Remove(args)
     | Command::Cancel(args)
     | Command::Wait(args)) = &command;
-    let mut editor = Editor::begin(&args.config, args.timeout.get()).await?;
+    let mut editor = Editor::begin(&args.config, args.timeout.get(), args.consent).await?;
     let committed = editor.committed().cluster(&args.config).site_key_check;
     let census = editor.census().await?;
     let shards = editor.cluster().shards().iter();
@@ -56,7 +59,10 @@ pub async fn run(command: Command) -> Result<()> {
             say("A change is under way already, so this waits for that one.");
             committed
         }
-        Command::Change(_) => Some(create(editor.cluster())?),
+        Command::Change(_) => {
+            editor.confirm_edits()?;
+            Some(create(editor.cluster())?)
+        }
         Command::Remove(_) => None,
         Command::Cancel(_) => {
             let waiting = in_use.iter().map(|keys| keys.target()).find(|&key| key != committed);

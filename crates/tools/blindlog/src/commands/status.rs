@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 use crate::admin::file::ClusterFile;
 use crate::commands::declare_lost;
 use crate::health::census::{Answer, Census};
+use crate::health::history;
 use crate::health::overview::Overview;
 use crate::health::report::{NodeReport, Report, ShardReport};
 use crate::health::survey::{State, Survey};
@@ -115,8 +116,14 @@ fn show(census: &Census, file: Option<FileState>, as_json: bool) -> Result<()> {
     say(table(["NODE", "ZONE", "STATE", "SLOTS BEHIND", "LOG", ""], rows));
     if report.shards.len() > 1 {
         let rows = overview.shards.iter().zip(&report.shards).map(shard_row);
-        say(format!("\n{}", table(["SHARD", "LEADER", "SLOTS", "RECORDS", "SPARE", ""], rows)));
+        say(format!(
+            "\n{}",
+            table(["SHARD", "LEADER", "SLOTS", "RECORDS", "HISTORY", "SPARE", ""], rows)
+        ));
     } else {
+        if let Some(history) = &report.shards[0].history {
+            say(format!("\nHistory reaches back {}.", history::describe(history)));
+        }
         report.shards[0].under_way().for_each(|work| say(format!("\nUnder way: {work}.")));
     }
     say(format!("\n{}", report.verdict));
@@ -190,7 +197,7 @@ fn node_row(overview: &Overview, node: &NodeReport, answer: &Answer) -> [String;
     ]
 }
 
-fn shard_row((survey, shard): (&Survey, &ShardReport)) -> [String; 6] {
+fn shard_row((survey, shard): (&Survey, &ShardReport)) -> [String; 7] {
     let moving = shard.under_way();
     let unsound = [State::Down, State::CatchingUp].into_iter().filter_map(|state| {
         let nodes = shard.nodes.iter().filter(|it| it.state == state);
@@ -208,6 +215,7 @@ fn shard_row((survey, shard): (&Survey, &ShardReport)) -> [String; 6] {
         shard.leader.clone().unwrap_or_default(),
         of_leader(|it| format!("{}..{}", it.trim, it.committed)).unwrap_or_default(),
         of_leader(|it| ByteSize(it.live_bytes).to_string()).unwrap_or_default(),
+        shard.history.as_ref().map(history::describe).unwrap_or_default(),
         shard.failures_to_spare.map(|spare| spare.to_string()).unwrap_or_default(),
         remarks.join("; "),
     ]

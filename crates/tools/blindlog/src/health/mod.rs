@@ -6,6 +6,7 @@
 //! ```
 
 pub mod census;
+pub mod history;
 pub mod moves;
 pub mod overview;
 pub mod passes;

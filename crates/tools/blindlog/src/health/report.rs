@@ -71,6 +71,7 @@ pub struct ShardReport {
     /// How far it has come with dealing its records afresh.
     pub pass: Option<String>,
     pub site_key_change: Option<String>,
+    pub history: Option<records::History>,
     /// Its members. During a replacement, two have the same name.
     pub nodes: Vec<MemberReport>,
 }
@@ -170,6 +171,7 @@ impl ShardReport {
             moves: moving.is_some().then(|| survey.describe_move()),
             moving,
             pass: survey.describe_pass(),
+            history: survey.history(),
             site_key_change: survey.describe_key_change(),
             nodes: survey.nodes.iter().map(member).collect(),
         }

@@ -88,6 +88,13 @@ impl<'a> Survey<'a> {
         claimants.max_by_key(|(_, status)| status.ballot)
     }
 
+    /// As the leader says.
+    pub fn history(&self) -> Option<records::History> {
+        let (leader, _) = self.leader()?;
+        let answer = self.census.answers.iter().find(|it| it.node == *leader)?;
+        serde_json::from_value(answer.about(self.shard.id)?["history"].clone()).ok()
+    }
+
     /// The leader, if it can commit writes.
     pub fn serving_leader(&self) -> Option<(&'a Node, &keeper::Status)> {
         self.leader().filter(|(_, status)| status.waiting_for.is_none())

@@ -9,6 +9,7 @@ use paxos::{Member, ShardId};
 use prometheus::proto::MetricFamily;
 use prometheus::{GaugeVec, Opts, Registry};
 
+use crate::health::history;
 use crate::health::report::Report;
 
 /// Each name follows `blindlog_`.
@@ -18,6 +19,9 @@ const HELP: &[(&str, &str)] = &[
     // Of the whole cluster, as one keeper sees it.
     ("serving", "Whether the shard can commit a write, and has lately refused none."),
     ("failures_to_spare", "How many more machines the shard can lose. 0 if it is not serving."),
+    ("history_seconds", "How far back in time the shard's revisions can be read."),
+    ("history_oldest_revision", "The first revision that can be read."),
+    ("history_bytes", "What overwritten and deleted records take."),
     // Of this node's own shards.
     ("caught_up", "Whether this node leads, stands by or votes, and is not catching up."),
     ("ballot", "The latest leader's ballot. It rises with each election."),
@@ -83,7 +87,14 @@ impl Gauges {
             let to_spare = shard.failures_to_spare.filter(|_| shard.serving).unwrap_or(0);
             let values =
                 [("serving", shard.serving.into()), ("failures_to_spare", to_spare as u64)];
-            self.set(&[("shard", &shard.id.to_string())], values);
+            let history = shard.history.iter().flat_map(|it| {
+                [
+                    ("history_seconds", history::reach(it).as_secs()),
+                    ("history_oldest_revision", it.oldest_revision as u64),
+                    ("history_bytes", it.bytes),
+                ]
+            });
+            self.set(&[("shard", &shard.id.to_string())], values.into_iter().chain(history));
         }
     }
 

@@ -129,8 +129,8 @@ fn a_folder_of_the_other_role_is_refused_and_left_as_it_is() {
 #[test]
 fn a_configuration_of_a_later_format_says_so_before_any_other_complaint() {
     let site = Site::new();
-    site.configure(|text| text.replace("format = 2", "format = 3\nnovelty = true"));
-    assert_refused(site.run("serve --node keeper-a1"), "has format = 3");
+    site.configure(|text| text.replace("format = 3", "format = 4\nnovelty = true"));
+    assert_refused(site.run("serve --node keeper-a1"), "has format = 4");
     assert!(!site.path("data").exists());
 }
 

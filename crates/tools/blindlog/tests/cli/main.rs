@@ -18,3 +18,4 @@ mod replace;
 mod shard_key;
 mod signing_key;
 mod site_key;
+mod slips;

@@ -42,7 +42,7 @@ fn a_keeper_needs_the_shard_key_and_recover_finds_it_in_a_trimmed_log() {
     fs::write(lost.path("cluster.toml"), &config).unwrap();
     let mut dev = lost.dev("");
     // Only this shortens the history.
-    lost.run("apply").unwrap();
+    lost.run("apply --yes").unwrap();
     let config = lost.config();
     for patient in 0..PATIENTS {
         lost.etcdctl(&format!("put patient/{patient}/allergy nuts")).unwrap();

@@ -15,6 +15,7 @@ use keeper_server::admin;
 use net::pki::{self, Authority};
 
 use crate::admin::bundle;
+use crate::admin::consent::Consent;
 use crate::admin::editor::Timeout;
 use crate::admin::issuer::{Issuer, hand_out};
 use crate::health::census::Census;
@@ -48,6 +49,8 @@ pub enum Command {
         earlier: bool,
         #[command(flatten)]
         timeout: Timeout,
+        #[command(flatten)]
+        consent: Consent,
     },
     /// Let a new authority do the issuing. Earlier ones stay trusted until `retire-authorities`
     NewAuthority {
@@ -131,14 +134,14 @@ pub async fn run(command: Command) -> Result<()> {
             names.iter().try_for_each(|name| hand_out(&cluster, &[name]))?;
             Ok(outcome?)
         }
-        Command::Revoke { holders, earlier, timeout } => {
+        Command::Revoke { holders, earlier, timeout, consent } => {
             let cluster = holders.folder.load()?;
             let mut names = holders.of(&cluster)?;
             let is_shut_out =
                 |name| pki::identity_of(&cluster, name).is_ok_and(|it| it.is_revoked(&cluster));
             // It has no certificate to spare.
             names.retain(|name| !(holders.all && earlier && is_shut_out(name)));
-            revoke::certificates(&cluster, &names, earlier, timeout.get()).await
+            revoke::certificates(&cluster, &names, earlier, timeout.get(), consent).await
         }
         Command::NewAuthority { folder, source } => {
             let cluster = folder.load()?;

@@ -14,6 +14,7 @@ use net::pki::{self, Summary};
 
 use super::list;
 use crate::admin::bundle;
+use crate::admin::consent::Consent;
 use crate::admin::editor::Editor;
 use crate::health::census::Census;
 use crate::health::survey::Survey;
@@ -31,9 +32,10 @@ pub async fn certificates(
     holders: &[&str],
     spare_latest: bool,
     patience: Duration,
+    consent: Consent,
 ) -> Result<()> {
     ensure!(!holders.is_empty(), "name the clients or nodes whose certificates to revoke");
-    let mut editor = Editor::begin(cluster.path(), patience).await?;
+    let mut editor = Editor::begin(cluster.path(), patience, consent).await?;
     let cluster = &editor.cluster().clone();
     let census = await_answers(cluster, |name| spare_latest && holders.contains(&name)).await;
     let in_use = list::in_use(&census);
@@ -87,6 +89,7 @@ pub async fn certificates(
         !own.is_revoked(&file.parse()?),
         "nothing was revoked, since that would lock this folder out; issue anew, then --earlier"
     );
+    editor.confirm_edits()?;
     doomed.iter().for_each(|it| say(format!("Revoking {it}.")));
     editor.commit(file).await?;
     editor.await_shards().await?;

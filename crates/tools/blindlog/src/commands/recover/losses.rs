@@ -62,7 +62,7 @@ impl Losses {
         let lost = records::lost_versions(&snapshot)
             .filter(|it| it.as_ref().map_or(true, |it| it.is_current));
         let delete = |key| Request::DeleteRange(DeleteRangeRequest { key, ..Default::default() });
-        let no_history = records::Retention { age: Duration::ZERO, bytes: 0 };
+        let no_history = records::Retention { age: Duration::ZERO, bytes: 0, grows: false };
         store.execute(lost.map(|lost| Ok(delete(lost?.key).encode())), no_history)?;
         ensure!(store.reader().is_whole(), "some values are lost that belong to no record");
         Ok(())

@@ -1,0 +1,81 @@
+//! One spelling for each host, address and company, so that one cannot pass for several.
+
+use std::net::{IpAddr, Ipv4Addr};
+
+use crate::units;
+
+const LEGAL_FORMS: [&str; 14] = [
+    "ab",
+    "ag",
+    "bv",
+    "co",
+    "corp",
+    "corporation",
+    "gmbh",
+    "inc",
+    "limited",
+    "llc",
+    "ltd",
+    "plc",
+    "sa",
+    "sas",
+];
+
+/// How names are compared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Spelling {
+    /// What files of format 2 were checked by. They must go on opening.
+    AsWritten,
+    Canonical,
+}
+
+impl Spelling {
+    /// Also for the name of a `machine`, which may be a host's.
+    pub fn host(self, host: &str) -> String {
+        if self == Self::AsWritten {
+            return host.to_owned();
+        }
+        let host = host.trim().trim_matches(['[', ']']).trim_end_matches('.').to_lowercase();
+        match host.parse::<IpAddr>().map(|ip| ip.to_canonical()) {
+            Ok(ip) if ip.is_unspecified() || ip.is_ipv6() && ip.is_loopback() => {
+                Ipv4Addr::LOCALHOST.to_string()
+            }
+            Ok(ip) => ip.to_string(),
+            Err(_) if host == "localhost" => Ipv4Addr::LOCALHOST.to_string(),
+            Err(_) => host,
+        }
+    }
+
+    pub fn address(self, address: &str) -> String {
+        let port = address.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
+        match units::host_of(address).map(|host| self.host(host)).zip(port) {
+            _ if self == Self::AsWritten => address.to_owned(),
+            Some((host, port)) if host.contains(':') => format!("[{host}]:{port}"),
+            Some((host, port)) => format!("{host}:{port}"),
+            None => address.to_owned(),
+        }
+    }
+
+    /// Leaves out case, punctuation, spaces and a legal form such as "Inc.".
+    pub fn company(self, company: &str) -> String {
+        if self == Self::AsWritten {
+            return company.to_owned();
+        }
+        let company = company.to_lowercase().replace('.', "");
+        let words = company.split(|it: char| !it.is_alphanumeric()).filter(|it| !it.is_empty());
+        let mut words = Vec::from_iter(words);
+        while matches!(words[..], [_, .., last] if LEGAL_FORMS.contains(&last)) {
+            words.pop();
+        }
+        words.concat()
+    }
+}
+
+/// Resolvers read "10.1", "012.0.0.1" and "0xa000001" as IPv4 addresses, and not all of them alike.
+pub fn is_odd_address(host: &str) -> bool {
+    let is_number = |label: &str| match label.strip_prefix("0x") {
+        Some(digits) => digits.bytes().all(|it| it.is_ascii_hexdigit()),
+        None => label.bytes().all(|it| it.is_ascii_digit()),
+    };
+    host.split('.').all(is_number) && host.parse::<Ipv4Addr>().is_err()
+}

@@ -1,0 +1,30 @@
+//! How far back a store's [`History`] reaches.
+
+use serde::{Deserialize, Serialize};
+use store::{Error, View};
+
+use crate::clock::Clock;
+use crate::rows::{Counters, Stamp, Version};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    /// The first revision that can be read,
+    pub oldest_revision: i64,
+    /// and the last.
+    pub revision: i64,
+    /// When the oldest was followed by the next, in seconds since 1970. Every change from then on
+    /// can be undone. `None` if it is the only one.
+    pub since: Option<u64>,
+    /// What overwritten and deleted records take.
+    pub bytes: u64,
+}
+
+impl History {
+    pub fn of(view: &impl View) -> Result<Self, Error> {
+        let Counters { revision, compacted, history_bytes: bytes, .. } = Counters::load(view)?;
+        let oldest_revision = compacted.max(1);
+        let next = Version::load(view, Stamp { revision: oldest_revision + 1, change: 0 })?;
+        let since = next.map(|it| Clock::reading_at(view, it.written_at_seconds)).transpose()?;
+        Ok(Self { oldest_revision, revision, since, bytes })
+    }
+}

@@ -10,7 +10,6 @@ use membership::View;
 use paxos::{Member, Sharing};
 use reactors::Place;
 use rustls::ClientConfig;
-use rustls::pki_types::ServerName;
 use serde_json::Value;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -22,6 +21,7 @@ use crate::allowance::Allowance;
 use crate::cert_identity::CertIdentity;
 use crate::hello::{self, Part, Purpose, Topic};
 use crate::link::{self, End, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Stream};
+use crate::node_verifier::no_name;
 use crate::outbox::Outbox;
 use crate::tls::Credentials;
 use crate::{Error, Identity, Peer, Result, Sender, hedge, lives, pki, silence};
@@ -233,8 +233,7 @@ async fn call(
     let handshake = async {
         let socket = link::socket(hedge::connect(peer.address.as_str()).await?)?;
         silence::note_answer();
-        let host = ServerName::try_from(pki::ANY_NODE).expect("a valid host name");
-        let mut stream = TlsConnector::from(tls).connect(host, socket).await?;
+        let mut stream = TlsConnector::from(tls).connect(no_name(), socket).await?;
         let (_, session) = stream.get_mut();
         session.set_buffer_limit(Some(SOCKET_CALL_BYTES));
         CertIdentity::of_peer(session)?.expect(view, role, peer)?;

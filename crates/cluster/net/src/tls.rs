@@ -4,11 +4,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use config::{Cluster, Role};
+use rustls::client::Resumption;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerifier};
-use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
@@ -17,6 +17,7 @@ use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, Distinguishe
 use rustls::{RootCertStore, ServerConfig, SignatureScheme, SupportedProtocolVersion};
 
 use crate::cert_identity::{Bearer, CertIdentity};
+use crate::node_verifier::{NodeVerifier, no_name};
 use crate::pki::Summary;
 use crate::short_chains::ShortChains;
 use crate::{Error, Result, pki};
@@ -75,7 +76,7 @@ impl Credentials {
             .dangerous()
             .with_custom_certificate_verifier(self.trust.of_servers.clone())
             .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(self.certified.clone())));
-        // All nodes share one host name, so a session would be offered to the wrong one.
+        // Nodes are dialled without a host name, so a session would be offered to the wrong one.
         config.resumption = Resumption::disabled();
         Ok(Arc::new(config))
     }
@@ -93,7 +94,8 @@ impl Credentials {
         // A resumed session would skip the verifier.
         (config.session_storage, config.send_tls13_tickets) =
             (Arc::new(NoServerSessionStorage {}), 0);
-        config.alpn_protocols = vec![b"h2".to_vec()];
+        // HTTP/1.1 only so that its callers can be told why they are refused.
+        config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
         Ok(Arc::new(config))
     }
 
@@ -120,9 +122,10 @@ impl Trust {
         let mut roots = RootCertStore::empty();
         authorities.iter().try_for_each(|authority| roots.add(authority.clone()))?;
         let (roots, provider) = (Arc::new(roots), Arc::new(provider()));
-        let servers = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
+        let algorithms = provider.signature_verification_algorithms;
+        let servers = NodeVerifier { roots: roots.clone(), algorithms };
         let clients = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
-        let of_servers = Arc::new(ShortChains(servers.build().expect(BUILDS)));
+        let of_servers = Arc::new(ShortChains(Arc::new(servers)));
         let of_clients = Arc::new(ShortChains(clients.build().expect(BUILDS)));
         Ok(Self { provider, of_servers, of_clients })
     }
@@ -135,8 +138,7 @@ impl Trust {
             Bearer::Client { .. } => None,
         });
         if role.is_some() {
-            let host = ServerName::try_from(pki::ANY_NODE).expect("a valid host name");
-            self.of_servers.verify_server_cert(own, rest, &host, &[], time)?;
+            self.of_servers.verify_server_cert(own, rest, &no_name(), &[], time)?;
         }
         if role != Some(Role::Acceptor) {
             self.of_clients.verify_client_cert(own, rest, time)?;

@@ -30,7 +30,6 @@ pub use trusted::{retire_earlier_authorities, trust_outside_authority};
 use crate::cert_identity::{CertIdentity, key_id};
 use crate::{Error, Result};
 
-pub(crate) use profile::ANY_NODE;
 pub(crate) use summary::parse;
 
 pub const AUTHORITY: &str = "ca";

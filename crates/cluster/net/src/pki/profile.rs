@@ -3,11 +3,11 @@
 //! | holder | may call | may answer as |
 //! |---|---|---|
 //! | client | yes | nothing |
-//! | keeper | yes | a node, and its client host |
+//! | keeper | yes | a node, its client host, and the `shared_names` |
 //! | acceptor | no | a node |
 //!
-//! Stock clients check only the host name, so an acceptor's certificate names no real host: with
-//! one, it could pose as a keeper and be sent records in the clear.
+//! Stock clients check only the host name, so an acceptor's certificate names no host at all: with
+//! one, it could pose as a keeper and be sent records in the clear. Nodes check only identities.
 
 use config::{Cluster, Role};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
@@ -18,18 +18,18 @@ use rcgen::{
 use crate::cert_identity::Bearer;
 use crate::{Error, Result};
 
-/// The host name in every node's certificate. Nodes tell each other apart by identity.
-pub const ANY_NODE: &str = "node.blindlog.invalid";
 /// The names by which a machine knows itself.
 pub const LOOPBACK: [&str; 3] = ["localhost", "127.0.0.1", "::1"];
 
 pub fn of(cluster: &Cluster, holder: &str) -> Result<CertificateParams> {
     let (bearer, uses, hosts) = match (cluster.node(holder), cluster.client(holder)) {
         (Some(node), _) => {
-            let mut hosts = vec![ANY_NODE];
-            match node.client_host() {
-                Some(host) if LOOPBACK.contains(&host) => hosts.extend(LOOPBACK),
-                host => hosts.extend(host),
+            let mut hosts = match node.client_host() {
+                Some(host) if LOOPBACK.contains(&host) => LOOPBACK.to_vec(),
+                host => Vec::from_iter(host),
+            };
+            if node.role == Role::Keeper {
+                hosts.extend(cluster.shared_names.iter().map(String::as_str));
             }
             let uses = match node.role {
                 Role::Keeper => vec![ServerAuth, ClientAuth],
@@ -40,7 +40,12 @@ pub fn of(cluster: &Cluster, holder: &str) -> Result<CertificateParams> {
         (_, Some(_)) => (Bearer::Client { name: holder.to_owned() }, vec![ClientAuth], Vec::new()),
         _ => return Err(Error::UnknownClient(holder.to_owned())),
     };
-    let mut params = named(holder, &hosts)?;
+    // If a certificate names no host, many clients take its common name for one.
+    let common_name = match bearer.role() {
+        Some(Role::Acceptor) => format!("{holder} (no host)"),
+        _ => holder.to_owned(),
+    };
+    let mut params = named(&common_name, &hosts)?;
     params.subject_alt_names.push(SanType::URI(bearer.to_uri(cluster).try_into()?));
     params.is_ca = IsCa::ExplicitNoCa;
     params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
@@ -54,7 +59,8 @@ pub fn new_key() -> Result<KeyPair> {
 }
 
 pub fn named(name: &str, hosts: &[&str]) -> Result<CertificateParams> {
-    let mut params = CertificateParams::new(Vec::from_iter(hosts.iter().map(|&it| it.into())))?;
+    let hosts = hosts.iter().map(|host| host.trim_end_matches('.').into());
+    let mut params = CertificateParams::new(Vec::from_iter(hosts))?;
     params.distinguished_name = DistinguishedName::new();
     params.distinguished_name.push(DnType::CommonName, name);
     Ok(params)

@@ -9,7 +9,7 @@ use config::{Cluster, Role};
 use rcgen::KeyPair;
 use x509_parser::extensions::GeneralName;
 
-use super::{ANY_NODE, AUTHORITY, certificate_path, profile, read_certificates};
+use super::{AUTHORITY, certificate_path, profile, read_certificates};
 use super::{save, summary, write_whole};
 use crate::cert_identity::CertIdentity;
 use crate::tls::Credentials;
@@ -36,8 +36,7 @@ pub fn accept(cluster: &Cluster, signed: &Path) -> Result<String> {
     })?;
     cert.check(cluster).map_err(|error| Error::file(signed, error))?;
     let holder = cert.bearer.name();
-    let is_keeper = cluster.node(holder).is_some_and(|node| node.role == Role::Keeper);
-    if !is_keeper && names_a_real_host(&chain[0])? {
+    if cert.bearer.role() != Some(Role::Keeper) && names_a_host(&chain[0])? {
         let problem =
             "it names a host, so clients could take it for a keeper's; have that left out";
         return Err(Error::file(signed, problem));
@@ -62,11 +61,14 @@ fn paths(cluster: &Cluster, holder: &str) -> [PathBuf; 2] {
     [folder.join(format!("{holder}.csr")), folder.join(format!("{holder}-key.pem"))]
 }
 
-fn names_a_real_host(certificate: &rustls::pki_types::CertificateDer) -> Result<bool> {
+fn names_a_host(certificate: &rustls::pki_types::CertificateDer) -> Result<bool> {
     let parsed = summary::parse(certificate)?;
     let names = parsed.subject_alternative_name().ok().flatten();
-    Ok(names.iter().flat_map(|names| &names.value.general_names).any(|name| match name {
-        GeneralName::DNSName(host) => *host != ANY_NODE,
-        other => matches!(other, GeneralName::IPAddress(_)),
-    }))
+    let mut names = names.iter().flat_map(|names| &names.value.general_names);
+    // Only a certificate that may answer calls is a danger by its common name.
+    let uses = parsed.extended_key_usage().ok().flatten();
+    let may_answer = uses.is_none_or(|it| it.value.server_auth || it.value.any);
+    let mut common_names = parsed.subject().iter_common_name();
+    Ok(names.any(|name| matches!(name, GeneralName::DNSName(_) | GeneralName::IPAddress(_)))
+        || may_answer && common_names.any(|it| !it.as_str().is_ok_and(|it| it.contains(' '))))
 }

@@ -16,6 +16,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::fixture::Fixture;
 
+/// In every node's certificate of release 0.1.0. To [`connect`], it means any node at all.
 pub const ANY_NODE: &str = "node.blindlog.invalid";
 pub const STATUS: &str =
     r#"{"version":12,"cluster":7,"charter":"ssms.3-of-7.quorums-5-5.shards-1","purpose":"status"}"#;
@@ -37,11 +38,19 @@ pub async fn connect(
     let mut roots = RootCertStore::empty();
     roots.add_parsable_certificates(credentials(fixture, "ca").0);
     let (chain, key) = credentials(fixture, holder);
-    let config = ClientConfig::builder_with_provider(default_provider().into())
-        .with_protocol_versions(&[version])
-        .unwrap()
-        .with_root_certificates(roots)
-        .with_client_auth_cert(chain, key);
+    let builder = ClientConfig::builder_with_provider(default_provider().into());
+    let builder = builder.with_protocol_versions(&[version]).unwrap();
+    let algorithms = default_provider().signature_verification_algorithms;
+    let builder = match host {
+        ANY_NODE => {
+            builder.dangerous().with_custom_certificate_verifier(Arc::new(net::NodeVerifier {
+                roots: roots.into(),
+                algorithms,
+            }))
+        }
+        _ => builder.with_root_certificates(roots),
+    };
+    let config = builder.with_client_auth_cert(chain, key);
     let connector = TlsConnector::from(Arc::new(config.unwrap()));
     let tcp = TcpStream::connect(address).await?;
     Ok(connector.connect(host.to_owned().try_into().unwrap(), tcp).await?.into())

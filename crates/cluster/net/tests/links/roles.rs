@@ -131,3 +131,22 @@ fn keys_are_private_and_an_authority_is_never_overwritten() {
     }
     assert!(pki::create(&fixture.cluster).is_err());
 }
+
+#[test]
+fn keepers_may_share_a_name_and_an_acceptor_has_none_that_a_client_could_check() {
+    let fixture = Fixture::new();
+    let shared = fixture.copy(|it| it.replace("\nid =", "\nshared_names = ['lb.test']\nid ="));
+    let names = |holder| {
+        let cluster = &shared.cluster;
+        pki::Authority::load(cluster).unwrap().issue(cluster, holder, pki::LIFETIME).unwrap();
+        let chain = pki::read_certificates(&pki::certificate_path(cluster, holder)).unwrap();
+        let (_, parsed) = x509_parser::parse_x509_certificate(&chain[0]).unwrap();
+        let names = &parsed.subject_alternative_name().unwrap().unwrap().value.general_names;
+        let hosts = names.iter().map(|it| it.to_string()).filter(|it| !it.starts_with("URI"));
+        (parsed.subject().to_string(), Vec::from_iter(hosts))
+    };
+    assert_eq!(names("acceptor-3"), ("CN=acceptor-3 (no host)".into(), vec![]));
+    let (_, hosts) = names("keeper-a1");
+    assert!(hosts.contains(&"DNSName(lb.test)".into()), "{hosts:?}");
+    assert!(!hosts.concat().contains(raw::ANY_NODE), "{hosts:?}");
+}

@@ -35,11 +35,13 @@ pub async fn call_as(
 ) -> io::Result<TlsStream<TcpStream>> {
     let builder = ClientConfig::builder_with_provider(default_provider().into());
     let builder = builder.with_safe_default_protocol_versions().unwrap();
-    let builder = builder.with_root_certificates(roots(cluster));
+    let algorithms = default_provider().signature_verification_algorithms;
+    let any_node = net::NodeVerifier { roots: roots(cluster).into(), algorithms };
+    let builder = builder.dangerous().with_custom_certificate_verifier(Arc::new(any_node));
     let config = builder.with_client_auth_cert(chain(cluster, holder), key(cluster, holder));
     let socket = TcpStream::connect(address).await?;
     socket.set_nodelay(true)?;
-    let host = "node.blindlog.invalid".try_into().unwrap();
+    let host = "any.invalid".try_into().unwrap();
     TlsConnector::from(Arc::new(config.unwrap())).connect(host, socket).await
 }
 

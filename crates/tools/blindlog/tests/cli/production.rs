@@ -312,7 +312,7 @@ fn a_ca_whose_certificates_nodes_would_refuse_is_not_taken() {
     let before = authority();
     for flaw in [
         "-subj /DC=org/DC=hospital/CN=issuing",
-        "-subj /CN=issuing -addext 'nameConstraints=critical,permitted;DNS:hospital.example'",
+        "-subj /CN=issuing -addext 'nameConstraints=critical,permitted;IP:192.0.2.0/255.255.255.0'",
     ] {
         let make = "openssl req -x509 -newkey rsa:2048 -nodes -keyout ca.key -out ca.pem";
         shell(&site, &format!("{make} {flaw}"));

@@ -2,6 +2,7 @@
 // failures beyond them, and a random soak, all under recorded load.
 //
 //	go run ./campaign -soak 1000 -parallel 4
+//	go run ./campaign -ids -parallel 4
 //	go run ./campaign -shards 4 -parallel 4
 //	go run ./campaign -steps 1000 -only ^steps -parallel 4
 package main
@@ -38,6 +39,7 @@ func main() {
 	// because each round then needs far more of the machine. Turn it on after a change to flow
 	// control or catching up. See journal/fault-campaign.md.
 	heavy := flag.Bool("heavy", false, "300 clients that never pause, instead of about 1,000 requests a second")
+	ids := flag.Bool("ids", false, "give every write a request id, and send it again until it is answered")
 	parallel := flag.Int("parallel", 1, "clusters at a time")
 	shards := flag.Int("shards", 1, "logs in each cluster; more than one adds the rounds that move them")
 	cache := flag.String("cache", "", "the keepers' cache_bytes. With 64KiB nearly every read is of the disk, and writes step aside")
@@ -69,6 +71,7 @@ func main() {
 		sharing := []string{"ssms", "shamir"}[(*seed+uint64(number))%2]
 		options := r.layout
 		options.Sharing, options.Load, options.Seed = sharing, cmp.Or(options.Load, weight), *seed<<16+uint64(number)
+		options.Load.IDs = *ids
 		if *cache != "" {
 			options.Tuning = map[string]any{"cache_bytes": *cache}
 			maps.Copy(options.Tuning, r.layout.Tuning)
@@ -84,7 +87,7 @@ func main() {
 			fmt.Printf("%6.0fs  %-22s %-6s %3d faults %8d requests  ",
 				time.Since(began).Seconds(), r.name(), sharing, report.Faults, report.Requests)
 			if err != nil {
-				fmt.Printf("FAILED (again: -seed %d -soak %d -steps %d -shards %d -heavy=%t -cache=%s -only '^%s$')\n%v\n", *seed, *soakFaults, *stepFaults, *shards, *heavy, *cache, r.name(), err)
+				fmt.Printf("FAILED (again: -seed %d -soak %d -steps %d -shards %d -heavy=%t -ids=%t -cache=%s -only '^%s$')\n%v\n", *seed, *soakFaults, *stepFaults, *shards, *heavy, *ids, *cache, r.name(), err)
 			} else {
 				fmt.Println("ok")
 			}

@@ -41,6 +41,8 @@ type Options struct {
 	// Room for this many requests is made at the start. Growing a long record stalls the clients.
 	Expected int
 	Seed     uint64
+	// With IDs, each write has a request id, and is sent again until it is answered.
+	IDs bool
 }
 
 // Light is about a thousand requests a second. Heavy is whatever 300 clients can get.
@@ -58,6 +60,9 @@ type Load struct {
 	values  atomic.Uint64
 	folders atomic.Int64
 
+	ids        bool
+	unanswered atomic.Int64
+
 	mutex      sync.Mutex
 	operations []history.Operation
 	lastError  []error // by server
@@ -72,7 +77,7 @@ type team struct {
 // Start begins sending. A client counts as one server, however many it reaches.
 func Start(servers []clientv3.KV, options Options) *Load {
 	ctx, stop := context.WithCancel(context.Background())
-	l := &Load{servers: servers, began: time.Now(), stop: stop, lastError: make([]error, len(servers))}
+	l := &Load{servers: servers, began: time.Now(), stop: stop, ids: options.IDs, lastError: make([]error, len(servers))}
 	l.operations = make([]history.Operation, 0, options.Expected)
 	for number := range options.Teams {
 		t := &team{folder: l.newFolder()}
@@ -223,10 +228,8 @@ func (t *team) learn(request history.Request, answer history.Answer) {
 }
 
 func (l *Load) record(ctx context.Context, server int, request history.Request) history.Answer {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	sent := l.Now()
-	answer, err := send(ctx, l.servers[server], request)
+	server, answer, err := l.send(ctx, server, request)
 	operation := history.Operation{Server: server, Sent: sent, Returned: l.Now(), Request: request, Answer: answer}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -235,6 +238,17 @@ func (l *Load) record(ctx context.Context, server int, request history.Request) 
 		l.lastError[server] = err
 	}
 	return answer
+}
+
+// send also returns the server that had the last word.
+func (l *Load) send(ctx context.Context, server int, request history.Request) (int, history.Answer, error) {
+	if l.ids && request.Writes() {
+		return l.resend(ctx, server, request)
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	answer, err := send(ctx, l.servers[server], request)
+	return server, answer, err
 }
 
 // insist sends requests until one is answered.

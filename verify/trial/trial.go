@@ -178,6 +178,7 @@ func (t *Trial) play(shards int, script func(*Trial)) (failure error) {
 	}
 	t.Restore()
 	t.Load.Stop()
+	t.Require(t.Load.Unanswered() == 0, "%d writes with ids were left without an outcome", t.Load.Unanswered())
 	t.ReadBack(t.Keepers())
 	t.Must(t.Watchers.AwaitCaughtUp(cluster.Patience, t.indexes(t.keepers.Except(t.Nodes...))...))
 	return nil

@@ -121,6 +121,29 @@ func TestKillsDuringTheFirstStart(t *testing.T) {
 	})
 }
 
+// The steps of CHANGELOG.md for 0.2.0 that follow the start: a file of format 3, and new certificates.
+func TestTheChangelogsStepsWork(t *testing.T) {
+	c := unpack(t, "testdata/a8e91248/odd-settings.tar.xz")
+	c.serve(Nodes...)
+	if c.Administer("plan") == nil {
+		t.Error("`plan` did not point out the odd settings")
+	}
+	c.must(Shell(`sed -i -E -e 's/^format = 2/format = 3/; s/index_cache_bytes/cache_bytes/; s/6000m/100h/; s|, "p/\*/"||' \
+		-e 's/^name = "(provider-.)"$/&\nprovider = "\1"/' "$1"`, c.Config()))
+	c.must(c.Administer("plan"))
+	c.must(c.Administer("apply"))
+	c.must(c.Administer(append([]string{"cert", "issue"}, Nodes...)...))
+	c.must(c.HandOut(Nodes...))
+	time.Sleep(2 * time.Second) // a node takes new files within a second
+	c.must(c.Administer(append([]string{"cert", "revoke", "--earlier"}, Nodes...)...))
+	c.write()
+	c.End(syscall.SIGTERM, Nodes...)
+	c.serve(Nodes...)
+	c.check(Keepers...)
+	c.checkRights()
+	c.checkNothingWasDiscarded(Nodes...)
+}
+
 // The other tests would pass with nodes that threw their folders away, but for this check.
 func TestDiscardedDataIsNoticed(t *testing.T) {
 	c := unpack(t, "testdata/a8e91248/stopped.tar.xz")

@@ -76,6 +76,13 @@ var recipes = []recipe{
 		m.read()
 		m.flood(func() { m.End(syscall.SIGKILL, upgrade.Nodes...) })
 	}},
+	// Later releases refuse these in a new file.
+	{name: "odd-settings", tuning: "index_cache_bytes = \"64MiB\"\nhistory_age = \"6000m\"\n", end: func(m *maker) {
+		m.edit(m.Config(), `read = \["p/0/"\]`, `read = ["p/0/", "p/*/"]`)
+		must(m.Administer("apply"))
+		m.read()
+		m.End(syscall.SIGTERM, upgrade.Nodes...)
+	}},
 	{name: "mid-pass", tuning: smallFiles + "redeal_bytes_per_second = \"16KiB\"\n", siteKey: true, churn: 400, end: func(m *maker) {
 		m.read()
 		m.beginPass()

@@ -1,0 +1,51 @@
+// Writes with request ids, which are sent again until they are answered.
+
+package load
+
+import (
+	"context"
+	"crypto/rand"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"blindlog/verify/history"
+)
+
+const (
+	// A try is given up soon, so that the next often overtakes it.
+	tryTimeout = 2 * time.Second
+	pauseMax   = time.Second
+	// Once the load is stopped, its last writes have this long to be answered.
+	lastWritesPatience = time.Minute
+)
+
+// resend tries one server after another, and returns the last that it tried. The history gets one
+// operation for all the tries, so a write that is applied twice breaks it.
+func (l *Load) resend(stopped context.Context, server int, request history.Request) (int, history.Answer, error) {
+	ctx, giveUp := context.WithCancel(metadata.AppendToOutgoingContext(context.Background(), "blindlog-request-id", rand.Text()))
+	defer giveUp()
+	defer context.AfterFunc(stopped, func() { time.AfterFunc(lastWritesPatience, giveUp) })()
+	for pause := pauseAfterFailure; ; pause = min(2*pause, pauseMax) {
+		try, cancel := context.WithTimeout(ctx, tryTimeout)
+		answer, err := send(try, l.servers[server], request)
+		cancel()
+		switch {
+		case err == nil:
+			return server, answer, nil
+		case status.Code(err) == codes.AlreadyExists:
+			// It was done, but the records in its answer have left the history. The search finds its place.
+			return server, history.Answer{Outcome: history.Unknown}, err
+		case ctx.Err() != nil:
+			l.unanswered.Add(1)
+			return server, history.Answer{Outcome: history.Unknown}, err
+		}
+		time.Sleep(pause)
+		server = (server + 1) % len(l.servers)
+	}
+}
+
+// Unanswered is how many writes with ids were left without an outcome. It is complete only after Stop.
+func (l *Load) Unanswered() int { return int(l.unanswered.Load()) }

@@ -1,0 +1,49 @@
+package main
+
+// Scenarios that begin with an earlier release, and go on with today's on its folders.
+
+import "syscall"
+
+// upgraded has the earlier release save records under load. One node of each kind then falls
+// behind, all stop, and today's program starts on what is left, only to crash again at once.
+func upgraded(script func(*run)) func(*run) {
+	return func(r *run) {
+		r.load.inserts.Store(300)
+		sleep(15)
+		r.load.inserts.Store(30)
+		r.crash(r.keepers().any(), r.acceptors().any())
+		sleep(3 + 5*random.Float64())
+		if random.IntN(4) == 0 {
+			r.signal(syscall.SIGTERM, r.all()...)
+			await(10, 0.05, func() bool { return len(r.all().running()) == 0 })
+		}
+		say("all are %s, and upgraded", r.crash(r.all()...))
+		r.program = options.binary
+		for range 3 {
+			r.start(r.all()...)
+			sleep(random.Float64() * random.Float64())
+			r.crash(r.all().pick(1 + random.IntN(10))...)
+		}
+		r.start(r.all()...)
+		if !r.mustServe("O10", r.keepers(), "after the upgrade") {
+			panic(abandoned{})
+		}
+		r.mustGiveBack("O10", r.keepers(), "after the upgrade")
+		r.settle()
+		script(r)
+	}
+}
+
+// Two acceptors are refilled by today's program. New keepers then have them, and three of the old five.
+func refillAndRebuild(r *run) {
+	acceptors := r.acceptors().pick(4)
+	r.wipe(acceptors[:2]...)
+	r.settle()
+	sleep(10)
+	resume := r.quiesce()
+	r.wipe(r.keepers()...)
+	r.kill(acceptors[2:]...)
+	r.start(r.keepers()...)
+	resume()
+	r.awaitOrDeclare("O10", "all keepers wiped, and two acceptors down")
+}

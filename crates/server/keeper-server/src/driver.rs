@@ -91,6 +91,7 @@ impl Driver {
     /// Returns an opening that does not give the keeper its place, unless the store fails first.
     pub fn run(mut self, inbox: &mut Inbox) -> anyhow::Result<Signed<Opening>> {
         let elections_won = meters::elections_won(self.settings.shard.0);
+        let busy = meters::Busy::new(self.settings.shard.0, "keeper");
         self.follow_store(false, Duration::ZERO)?;
         while !self.is_displaced {
             let wake_at =
@@ -127,6 +128,7 @@ impl Driver {
             self.carry_out(outputs, inbox)?;
             self.say_farewell_if_due(now);
             self.follow_store(is_status_due, now)?;
+            busy.add(self.started.elapsed() - now);
         }
         turn_away_during(inbox, self.jobs_running, Duration::ZERO, || ());
         Ok(self.keeper.opening().expect("it began with a place, so it has learned one").clone())

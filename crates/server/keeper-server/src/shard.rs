@@ -59,7 +59,7 @@ impl Running {
         let (publish, status) = watch::channel(Published::default());
         let (apply, applied) = watch::channel(Applied::default());
         let links = Links::listen(identity, listener, shard, mailbox.clone());
-        let workers = Workers::start(mailbox.clone())?;
+        let workers = Workers::start(shard.0, mailbox.clone())?;
         let handle = Handle { identity: identity.clone(), mailbox, requests, status, applied };
         let outlets = (identity.clone(), publish, apply);
         let driver = Driver::new(settings, folder, store, links, workers, outlets);

@@ -14,12 +14,14 @@ pub(crate) struct Workers {
 }
 
 impl Workers {
-    pub fn start(mailbox: mpsc::Sender<Mail>) -> std::io::Result<Self> {
+    pub fn start(shard: u16, mailbox: mpsc::Sender<Mail>) -> std::io::Result<Self> {
         let mut lanes = HashMap::new();
         for lane in [Lane::Executor, Lane::Applier, Lane::Flusher, Lane::Maintainer] {
             let ((sender, jobs), mailbox) = (mpsc::channel(), mailbox.clone());
-            let thread = std::thread::Builder::new().name(format!("{lane:?}").to_lowercase());
-            thread.spawn(move || jobs.iter().for_each(|job| finish(job, &mailbox)))?;
+            let name = format!("{lane:?}").to_lowercase();
+            let busy = meters::Busy::new(shard, &name);
+            let work = move || jobs.iter().for_each(|job| busy.during(|| finish(job, &mailbox)));
+            std::thread::Builder::new().name(name).spawn(work)?;
             lanes.insert(lane, sender);
         }
         Ok(Self { lanes, pool: tokio::runtime::Handle::current(), mailbox })

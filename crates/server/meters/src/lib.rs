@@ -3,6 +3,8 @@
 //!
 //! Labels are shard numbers and words from the source code, so nothing of a record can get in.
 
+mod stages;
+
 use std::sync::LazyLock;
 use std::time::Instant;
 
@@ -11,6 +13,8 @@ use prometheus::{Histogram, HistogramVec, IntCounter, IntCounterVec, exponential
 use prometheus::{IntGauge, IntGaugeVec, register_int_counter, register_int_gauge_vec};
 use prometheus::{register_histogram, register_histogram_vec, register_int_counter_vec};
 use serde::{Deserialize, Serialize};
+
+pub use stages::{Awaited, Busy, LeaderWaits};
 
 /// In seconds, and finest where a write across a WAN is expected to fall.
 pub const LATENCY_BOUNDS: [f64; 20] = [

@@ -9,6 +9,7 @@
 
 use std::time::{Duration, SystemTime};
 
+use meters::{Awaited, LeaderWaits};
 use paxos::{Ballot, KeeperId, Leader, Slot};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -75,6 +76,7 @@ pub(super) struct Proposer {
     shortage: Shortage,
     throttle: CatchUpThrottle,
     replies: Replies,
+    waits: LeaderWaits,
 }
 
 impl Proposer {
@@ -105,6 +107,7 @@ impl Proposer {
             shortage: Shortage::default(),
             throttle: CatchUpThrottle::new(cx.settings.timing().stall, cx.now),
             replies: Replies::default(),
+            waits: LeaderWaits::new(cx.settings.shard.0, cx.now),
         }
     }
 
@@ -200,11 +203,14 @@ impl Proposer {
         // Without a quorum, executing would only turn a clean refusal into an unknown outcome.
         if leader.has_quorum() && !self.closed {
             self.scan_for_gc(leader.ballot(), cx);
-            self.execute(leader, wall_clock, cx);
+            let awaited = self.execute(leader, wall_clock, cx);
+            self.waits.note(awaited, cx.now);
             self.prefetch(leader.ballot(), cx);
             let has_costly =
                 || self.queue.warmed().chain(&self.executing).any(|it| it.stage == Stage::Costly);
             self.cold.start_jobs(leader.ballot(), has_costly, cx);
+        } else {
+            self.waits.note(Awaited::Quorum, cx.now);
         }
     }
 
@@ -309,19 +315,23 @@ impl Proposer {
         }
     }
 
-    fn execute(&mut self, leader: &Leader, wall_clock: SystemTime, cx: &mut Context) {
+    /// Starts a run if one is due, and says what the next one waits for.
+    fn execute(&mut self, leader: &Leader, wall_clock: SystemTime, cx: &mut Context) -> Awaited {
         self.window.observe_sync(cx.log.synced(), cx.now);
         let tuning = &cx.settings.tuning;
-        let Some(executor) = &self.executor else { return };
+        let Some(executor) = &self.executor else { return Awaited::Executor };
         let (slots_free, bytes_free) = self.window.room(cx.log, self.replies.bytes(), cx.settings);
+        if slots_free == 0 || bytes_free == 0 {
+            return Awaited::Window;
+        }
         // Without room a run only refuses commands, and is not rationed.
         let room = Ration::room(leader, cx);
         let bytes_free = match room.bytes {
             0 => bytes_free,
             _ => bytes_free.min(self.ration.bytes_left(room, cx)),
         };
-        if slots_free == 0 || bytes_free == 0 {
-            return;
+        if bytes_free == 0 {
+            return Awaited::Space;
         }
         let (committed, silence) = (cx.log.committed().end(), cx.settings.timing().silence);
         let standbys = cx.peers.heard_within(silence, cx.now).map(|(it, _)| it.committed);
@@ -354,7 +364,12 @@ impl Proposer {
             HOUSEKEEPING_INTERVAL
         };
         if !cx.out.is_due(turn.at.max(self.executed_at + pause), cx.now) {
-            return;
+            return match () {
+                () if self.queue.is_empty() => Awaited::Clients,
+                () if admissible == 0 => Awaited::Cleaning,
+                () if turn.at > cx.now => Awaited::Laggard,
+                () => Awaited::Batch,
+            };
         }
 
         let bytes_max = bytes_free.min(MESSAGE_BYTES);
@@ -388,5 +403,6 @@ impl Proposer {
             let batches = executor.run(work)?;
             Ok(TermResult::Executed { executor, batches })
         });
+        if admissible == 0 { Awaited::Cleaning } else { Awaited::Executor }
     }
 }

@@ -3,18 +3,20 @@
 //!
 //! Labels are shard numbers and words from the source code, so nothing of a record can get in.
 
+mod slot_times;
 mod stages;
+mod traffic;
 
 use std::sync::LazyLock;
 use std::time::Instant;
 
-use prometheus::core::Collector;
 use prometheus::{Histogram, HistogramVec, IntCounter, IntCounterVec, exponential_buckets};
 use prometheus::{IntGauge, IntGaugeVec, register_int_counter, register_int_gauge_vec};
 use prometheus::{register_histogram, register_histogram_vec, register_int_counter_vec};
-use serde::{Deserialize, Serialize};
 
+pub use slot_times::{Frontiers, SlotTimes};
 pub use stages::{Awaited, Busy, LeaderWaits};
+pub use traffic::Traffic;
 
 /// In seconds, and finest where a write across a WAN is expected to fall.
 pub const LATENCY_BOUNDS: [f64; 20] = [
@@ -244,42 +246,4 @@ impl Outcome {
             Self::Abandoned => "abandoned",
         }
     }
-}
-
-/// A keeper's requests since it started, over all shards: what the status page draws.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Traffic {
-    /// How many took no longer than each of [`LATENCY_BOUNDS`], and then how many there were.
-    pub writes: Vec<u64>,
-    pub reads: Vec<u64>,
-    /// Through no fault of their own.
-    pub failed: u64,
-}
-
-impl Traffic {
-    pub fn so_far() -> Self {
-        let latencies = |kind: Kind| {
-            let mut totals = vec![0; LATENCY_BOUNDS.len() + 1];
-            for series in labelled(&*REQUEST_SECONDS, &[kind.label()]) {
-                let histogram = series.get_histogram();
-                let counts = histogram.get_bucket().iter().map(|bucket| bucket.cumulative_count());
-                let counts = counts.chain([histogram.get_sample_count()]);
-                totals.iter_mut().zip(counts).for_each(|(total, count)| *total += count);
-            }
-            totals
-        };
-        let failures =
-            [Outcome::Busy, Outcome::Unavailable, Outcome::Abandoned].map(Outcome::label);
-        let failed = labelled(&*REQUESTS, &failures).map(|it| it.get_counter().get_value() as u64);
-        Self { writes: latencies(Kind::Write), reads: latencies(Kind::Read), failed: failed.sum() }
-    }
-}
-
-/// The series that have a label with one of these values.
-fn labelled(
-    family: &impl Collector,
-    values: &[&str],
-) -> impl Iterator<Item = prometheus::proto::Metric> {
-    let series = family.collect().into_iter().flat_map(|mut family| family.take_metric());
-    series.filter(|it| it.get_label().iter().any(|label| values.contains(&label.value())))
 }

@@ -7,7 +7,7 @@ use prometheus::{Counter, CounterVec, register_counter_vec};
 
 use crate::UNIQUE;
 
-static WAIT_SECONDS: LazyLock<CounterVec> = LazyLock::new(|| {
+pub(crate) static WAIT_SECONDS: LazyLock<CounterVec> = LazyLock::new(|| {
     let help = "This keeper's time as leader, by what kept it from executing more writes.";
     register_counter_vec!("blindlog_leader_wait_seconds_total", help, &["shard", "reason"])
         .expect(UNIQUE)

@@ -27,6 +27,7 @@ mod write_queue;
 use std::time::{Duration, SystemTime};
 
 use dealing::{Entry, Rebuilt, Seed};
+use meters::{Frontiers, SlotTimes};
 use paxos::leader::{Recovery, Shortfall};
 use paxos::{
     AcceptorId, AcceptorSet, Ballot, KeeperId, Leader, Membership, Opening, Reply, Request, Round,
@@ -69,6 +70,7 @@ pub(crate) struct Term {
     held_back: Vec<(AcceptorId, Request)>,
     /// The keepers' incarnations, and the first round after they were heard of until that is confirmed.
     keepers: (Vec<Option<u64>>, Option<Round>),
+    slot_times: SlotTimes,
 }
 
 enum Stage {
@@ -123,6 +125,7 @@ impl Term {
             backups: None,
             held_back: Vec::new(),
             keepers: Default::default(),
+            slot_times: SlotTimes::new(settings.shard.0),
         }
     }
 
@@ -328,6 +331,13 @@ impl Term {
             backups.poll(&self.leader, cx);
             self.leader.back_up(backups.secured());
             new_shares = self.replicator.poll(&mut self.leader, backups.released(), cx);
+            let frontiers = Frontiers {
+                synced: cx.log.synced().0,
+                released: backups.released().0,
+                committed: self.leader.committed().0,
+                applied: cx.log.applied().0,
+            };
+            self.slot_times.advance(frontiers, cx.now);
         }
         if matches!(self.stage, Stage::Settling)
             && cx.log.applied() == cx.log.end()
@@ -473,6 +483,7 @@ impl Term {
             let seed = Seed::random(cx.rng).under(self.leader.membership().site_keys.current);
             let entry = Entry { tag, seed, batch, values };
             self.leader.extend(&tag);
+            self.slot_times.propose(slot.0, cx.now);
             cx.log.append(entry.clone());
             entries.push(entry);
         }

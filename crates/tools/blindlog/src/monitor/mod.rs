@@ -27,11 +27,12 @@ use crate::health::report::Report;
 /// A little less than the page's second, so that each of its polls gets a new one.
 const SURVEY_LIFE: Duration = Duration::from_millis(900);
 
-const PAGE: [(&str, &str, &str); 5] = [
+const PAGE: [(&str, &str, &str); 6] = [
     ("/", "text/html", include_str!("page/index.html")),
     ("/page.css", "text/css", include_str!("page/page.css")),
     ("/page.js", "text/javascript", include_str!("page/page.js")),
     ("/charts.js", "text/javascript", include_str!("page/charts.js")),
+    ("/stages.js", "text/javascript", include_str!("page/stages.js")),
     ("/element.js", "text/javascript", include_str!("page/element.js")),
 ];
 

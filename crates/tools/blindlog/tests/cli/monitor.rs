@@ -54,6 +54,11 @@ fn metrics_and_readiness_follow_the_cluster_and_show_no_record() {
     ] {
         assert_eq!(total(&site, series), 1.0, "{series}");
     }
+    for stage in ["synced", "released", "committed", "applied"] {
+        let series = format!(r#"slot_stage_seconds_count{{shard="0",stage="{stage}"}}"#);
+        eventually(&series, || total(&site, &series) >= 2.0);
+    }
+    assert!(total(&site, r#"leader_wait_seconds_total{reason="clients""#) > 0.0);
     assert!(total(&site, "elections_won_total") >= 1.0);
     eventually("two to spare at each keeper", || total(&site, "failures_to_spare") == 6.0);
 

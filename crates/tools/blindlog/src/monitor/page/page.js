@@ -2,6 +2,7 @@
 
 import { drawCharts } from "./charts.js";
 import { element } from "./element.js";
+import { showStages } from "./stages.js";
 
 const POLL_MS = 1000;
 const PATIENCE_MS = 4000;
@@ -54,6 +55,7 @@ function show(survey) {
   find("#zones").replaceChildren(...zones.map((zone) => zoneCard(zone, survey)));
   showShards(shards);
   drawCharts(survey);
+  showStages(survey);
   shownAt = new Date();
 }
 

@@ -23,7 +23,7 @@ At 8e7dc05 nothing was left `not judged`. In the logs of the whole runs, a store
 | A12 (SL3) | `overload-acceptors` | 40 puts/s all get through. Of 160 a second, 38 did, and more timed out than were saved. |
 
 **Not checked:** S8, S9, S10, T4, H3, O5 and O9. And `held` means only that these scenarios did not break a promise. The other
-[known issues](../README.md#known-issues) need recipes that the harness lacks, so the promises that they break are still broken.
+[known issues](../docs/known-issues.md) need recipes that the harness lacks, so the promises that they break are still broken.
 
 ## Repeated after the last fixes to revocation, bundles and `declare-lost`
 

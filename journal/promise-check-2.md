@@ -26,7 +26,7 @@ The first tester's scenarios are not in the repository. With the same load and c
 
 ## Still broken at 34d83ab
 
-`held` means only that these scenarios did not break a promise. The [known issues](../README.md#known-issues) need other recipes, and their tests were not run here.
+`held` means only that these scenarios did not break a promise. The [known issues](../docs/known-issues.md) need other recipes, and their tests were not run here.
 
 | promise | broken by |
 |---|---|

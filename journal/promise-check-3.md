@@ -54,7 +54,7 @@ That tester also counted D3, L9, L11, W2, W5, S7 and O1 as broken, by the known 
 
 ## Still broken
 
-`held` means only that these scenarios did not break a promise. The [known issues](../README.md#known-issues) need other recipes, and their tests were not run here.
+`held` means only that these scenarios did not break a promise. The [known issues](../docs/known-issues.md) need other recipes, and their tests were not run here.
 *Since then, [O1](bugs/a-new-keeper-admitted-an-old-one.md) and [the disks without inodes](bugs/disks-without-inodes.md) have been fixed.*
 
 | promise | broken by |

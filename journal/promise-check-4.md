@@ -81,7 +81,7 @@ The first has since been fixed, and its author saw the same trial pass. The repe
 
 ## Still broken
 
-`held` means only that these scenarios did not break a promise. The [known issues](../README.md#known-issues) need other recipes, and their tests were not run here.
+`held` means only that these scenarios did not break a promise. The [known issues](../docs/known-issues.md) need other recipes, and their tests were not run here.
 To see one, run `go run ./isolated -v -only NAME` in `verify/`, with the name of its test.
 
 | promise | broken by |

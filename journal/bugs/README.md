@@ -1,7 +1,7 @@
 # Single bugs
 
 These were found at 0acf3d4, or while they were fixed. Each is fixed, or open.
-The README's [known issues](../../README.md#known-issues) say what is left of those that are open or partly open.
+The README's [known issues](../../docs/known-issues.md) say what is left of those that are open or partly open.
 
 - RC1, [a-clients-bytes-replayed-as-an-entry](a-clients-bytes-replayed-as-an-entry.md): a client's bytes were replayed as a committed entry. Fixed.
 - RC2, [values-passed-on-unchecked](values-passed-on-unchecked.md): a client's bytes passed for other records' values. Fixed.

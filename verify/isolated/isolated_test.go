@@ -58,14 +58,13 @@ func TestEveryTestRunsAndNoCoreIsShared(t *testing.T) {
 	}
 }
 
-func TestTheReadmeNamesEveryOpenBug(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
+func TestTheKnownIssuesNameEveryOpenBug(t *testing.T) {
+	page, err := os.ReadFile("../../docs/known-issues.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, knownIssues, _ := strings.Cut(string(readme), "\n## Known issues\n")
 	for _, test := range list.Tests() {
-		if test.OpenBug != "" && !strings.Contains(knownIssues, "| "+test.OpenBug+" |") {
+		if test.OpenBug != "" && !strings.Contains(string(page), "| "+test.OpenBug+" |") {
 			t.Errorf("the known issues lack %s, which %s shows", test.OpenBug, test.Name)
 		}
 	}

@@ -10,7 +10,7 @@ use paxos::{AcceptorId, KeyCheck, Quorums, Share, Sharing, SiteKeys, Tag};
 use crate::entry::SEED_BYTES;
 use crate::keys::{Keys, SEAL_BYTES};
 use crate::polynomial::{Point, interpolate};
-use crate::{Entry, Seed, SiteKey};
+use crate::{Entry, Sealer, Seed, SiteKey};
 
 /// Follows the batch, with as many zeros as fill the last stripe. There are at most 255 stripes.
 const PADDING: [u8; 255] = {
@@ -83,7 +83,7 @@ impl Dealer {
         self.missing_site_key(accepted).map_or_else(|| Ok(Self { accepted, ..self.clone() }), Err)
     }
 
-    /// Every acceptor's share, by acceptor index. No share keeps another's memory alive.
+    /// Every acceptor's share, by acceptor index. No share's body keeps another's memory alive.
     pub fn deal(&self, entry: &Entry) -> Vec<Share> {
         self.deal_to(entry, &Vec::from_iter(self.quorums.acceptor_ids()))
     }
@@ -92,6 +92,11 @@ impl Dealer {
     pub fn deal_one(&self, entry: &Entry, number: AcceptorId) -> Share {
         assert!(self.is_share_number(number), "there is no acceptor {number}");
         self.deal_to(entry, &[number]).remove(0)
+    }
+
+    /// It deals only values that were sealed by this.
+    pub fn sealer(&self) -> Sealer {
+        Sealer::new(self.sharing, self.quorums)
     }
 
     /// How many times larger a batch is than a share of it, give or take a few bytes.
@@ -112,10 +117,7 @@ impl Dealer {
 
     /// The anchors that hold the batch, a stripe each.
     pub(crate) fn stripes(&self) -> RangeInclusive<u8> {
-        match self.sharing {
-            Sharing::Shamir => 0..=0,
-            Sharing::Ssms => 1..=self.threshold(),
-        }
+        self.sealer().stripes()
     }
 
     /// The stripes, and after them as many anchors of noise as make t.

@@ -46,6 +46,7 @@ impl Entry {
     pub fn has_own_values(&self) -> bool {
         self.values.is_sorted_by(|a, b| a.address < b.address)
             && self.values.iter().all(|it| it.address.slot == self.tag.slot)
+            && self.values.iter().all(|it| it.body.fingerprint().is_some())
     }
 
     /// About what its batch and values take in memory or in a message.

@@ -1,30 +1,28 @@
 //! A [`Value`] is a large body that is sealed and split by itself, so that it can outlive its slot.
 //!
-//! It is padded to a size class, and then shared like a batch (see the crate's description), with
-//! two differences. Its key is random and is not shared: it travels in the slot's batch, so the
-//! fragments are of no use once the last header that names them is gone. And the nonce holds the
-//! mode and t besides x, since the key is not derived from them.
+//! It is shared like a batch (see the crate's description), with the stripes of its [`Sealed`] form
+//! as anchors. So with `ssms` the first t fragments are slices of that. Its key is not shared: it
+//! travels in the slot's batch, so the fragments are of no use once the last header that names them
+//! is gone.
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use aws_lc_rs::aead::Aad;
 use aws_lc_rs::hmac;
 use bytes::Bytes;
 use paxos::{AcceptorId, Address, Fragment};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
-use zeroize::ZeroizeOnDrop;
 
 use crate::keys::SEAL_BYTES;
-use crate::polynomial::{Point, interpolate};
+use crate::polynomial::{Point, add_up, interpolate, weights};
 use crate::rebuild::{SUBSETS_MAX, subsets};
-use crate::{Dealer, Plaintext};
+use crate::{Dealer, Sealed, ValueKey};
 
 /// Cheap to clone. Lacks `Debug` on purpose.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Value {
     pub address: Address,
-    pub key: ValueKey,
     #[serde(skip)]
-    pub body: Plaintext,
+    pub body: Sealed,
 }
 
 /// All that a header says about a value, which is all that it takes to rebuild it.
@@ -34,10 +32,6 @@ pub struct ValueRef {
     pub key: ValueKey,
     pub len: u32,
 }
-
-/// Draw one for each value: two values under one key would reveal their difference.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ZeroizeOnDrop)]
-pub struct ValueKey([u8; ValueKey::BYTES]);
 
 pub struct RebuiltValue {
     pub value: Value,
@@ -57,39 +51,24 @@ impl Rekeying {
     /// The new key for an old one, and the old for a new. So no table of keys is needed.
     pub fn switch(&self, address: Address, key: &ValueKey) -> ValueKey {
         let place = [address.slot.0, address.index.into()].map(u64::to_be_bytes);
-        let (pad, mut key) = (hmac::sign(&self.0, place.as_flattened()), key.clone());
-        key.0.iter_mut().zip(pad.as_ref()).for_each(|(byte, pad)| *byte ^= pad);
-        key
+        let pad = hmac::sign(&self.0, place.as_flattened());
+        ValueKey::from_bytes(&std::array::from_fn(|at| key.expose()[at] ^ pad.as_ref()[at]))
     }
 }
 
-impl ValueKey {
-    pub const BYTES: usize = 32;
-
-    pub fn random(rng: &mut impl CryptoRng) -> Self {
-        let mut key = Self([0; Self::BYTES]);
-        rng.fill_bytes(&mut key.0);
-        key
-    }
-
-    pub fn from_bytes(bytes: &[u8; Self::BYTES]) -> Self {
-        Self(*bytes)
-    }
-
-    /// The only way to the bytes: each caller is a place to review.
-    pub fn expose(&self) -> &[u8; Self::BYTES] {
-        &self.0
-    }
-
-    fn cipher(&self) -> LessSafeKey {
-        LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &self.0).expect("256 bits"))
-    }
+/// One share number's fragments, while they are made.
+struct Output {
+    x: u8,
+    /// Those of the anchors. None if `x` is a stripe, whose fragments need no work.
+    weights: Option<Vec<u8>>,
+    /// The fragments, end to end.
+    made: Vec<u8>,
 }
 
 impl Value {
     /// About what it takes in memory, in a message or on a disk.
     pub fn weight(&self) -> usize {
-        self.body.len() + ValueKey::BYTES + Fragment::OVERHEAD_BYTES
+        self.body.0.len() + Fragment::OVERHEAD_BYTES
     }
 }
 
@@ -100,44 +79,47 @@ impl wire::Message for Value {
 }
 
 impl Dealer {
-    /// For each of `numbers`, its fragment of each value: the same bytes every time. The fragments
-    /// of one number share their memory.
+    /// For each of `numbers`, its fragment of each value: the same bytes every time. A fragment
+    /// shares its memory with its value, or with the others of its number.
     pub fn deal_values(&self, values: &[Value], numbers: &[AcceptorId]) -> Vec<Vec<Fragment>> {
         if values.is_empty() {
             return vec![Vec::new(); numbers.len()];
         }
         let length = |value: &Value| self.fragment_bytes(value.body.len());
         let total = values.iter().map(length).sum();
-        let is_anchor = |number: &AcceptorId| self.anchors().contains(&number.0);
-        let is_needed =
-            |x: &u8| numbers.contains(&AcceptorId(*x)) || !numbers.iter().all(is_anchor);
-        let mut anchors = Vec::from_iter(
-            self.anchors().filter(is_needed).map(|x| (x, Vec::with_capacity(total))),
-        );
+        let output = |&number: &AcceptorId| {
+            assert!(self.is_share_number(number), "there is no acceptor {number}");
+            let (x, is_stripe) = (number.0, self.stripes().contains(&number.0));
+            let weights = (!is_stripe).then(|| weights(self.anchors(), x));
+            Output { x, weights, made: Vec::with_capacity(if is_stripe { 0 } else { total }) }
+        };
+        let mut outputs = Vec::from_iter(numbers.iter().map(output));
+
+        // A value at a time, so that it is read from memory only once.
+        let mut noise = Vec::new();
         for value in values {
-            let cipher = value.key.cipher();
-            for (x, sealed) in &mut anchors {
-                self.seal_stripe(&cipher, *x, value.body.expose(), sealed);
+            let anchors = self.anchors_of(&value.body, &mut noise);
+            for Output { weights, made, .. } in &mut outputs {
+                weights.iter().for_each(|weights| add_up(weights, anchors.clone(), made));
             }
         }
 
-        let anchors = Vec::from_iter(anchors.into_iter().map(|(x, it)| (x, Bytes::from(it))));
-        let points: Vec<Point> = anchors.iter().map(|(x, sealed)| (*x, &sealed[..])).collect();
-        let fragments_of = |&number: &AcceptorId| {
-            assert!(self.is_share_number(number), "there is no acceptor {number}");
-            let anchor = anchors.iter().find(|(x, _)| *x == number.0);
-            let mut all = anchor.map_or_else(
-                || {
-                    let mut all = Vec::with_capacity(total);
-                    interpolate(&points, number.0, &mut all);
-                    all.into()
-                },
-                |(_, sealed)| sealed.clone(),
-            );
-            let cut = |it: &Value| Fragment { address: it.address, body: all.split_to(length(it)) };
+        let fragments_of = |Output { x, weights, made }| {
+            let mut made = Bytes::from(made);
+            let cut = |value: &Value| {
+                let (sealed, length) = (&value.body.0, length(value));
+                let body = match weights {
+                    Some(_) => made.split_to(length),
+                    None => {
+                        let end = sealed.len() - usize::from(self.threshold() - x) * length;
+                        sealed.slice(end - length..end)
+                    }
+                };
+                Fragment { address: value.address, body }
+            };
             values.iter().map(cut).collect()
         };
-        numbers.iter().map(fragments_of).collect()
+        outputs.into_iter().map(fragments_of).collect()
     }
 
     /// Takes the ascending fragments of any number of acceptors, of which any may be forged. The
@@ -157,20 +139,17 @@ impl Dealer {
                 points.push((number.0, body));
             }
         }
-        let cipher = wanted.key.cipher();
         let mut tries =
             subsets(points.len(), self.quorums.threshold()).take(SUBSETS_MAX).enumerate();
-        let (failures, mut body) = tries.find_map(|(failures, subset)| {
+        let (failures, body) = tries.find_map(|(failures, subset)| {
             let subset = Vec::from_iter(subset.iter().map(|&index| points[index]));
             let is_repeated = |at: usize| subset[..at].iter().any(|it| it.0 == subset[at].0);
             if (0..subset.len()).any(is_repeated) {
                 return None;
             }
-            Some((failures, self.open_stripes(&cipher, &subset)?))
+            Some((failures, self.combine_stripes(wanted, &subset)?))
         })?;
-        body.truncate(wanted.len as usize);
-        let value =
-            Value { address: wanted.address, key: wanted.key.clone(), body: Plaintext::new(body) };
+        let value = Value { address: wanted.address, body };
 
         let suspects = &points[..if failures > 0 { points.len() } else { 0 }];
         let numbers = Vec::from_iter(suspects.iter().map(|&(x, _)| AcceptorId(x)));
@@ -181,46 +160,40 @@ impl Dealer {
 
     /// The length of each fragment of a value of `value_bytes`.
     pub fn fragment_bytes(&self, value_bytes: usize) -> usize {
-        size_class(value_bytes).div_ceil(self.stripes().len()) + SEAL_BYTES
+        self.sealer().fragment_bytes(value_bytes)
     }
 
-    /// Appends the anchor `x`: a stripe of the padded body, or else zeros, sealed.
-    fn seal_stripe(&self, cipher: &LessSafeKey, x: u8, body: &[u8], out: &mut Vec<u8>) {
-        let (start, stripe_bytes) = (out.len(), self.fragment_bytes(body.len()) - SEAL_BYTES);
-        let stripe = self.stripes().position(|stripe| stripe == x);
-        out.extend_from_slice(
-            stripe.and_then(|it| body.chunks(stripe_bytes).nth(it)).unwrap_or(&[]),
-        );
-        out.resize(start + stripe_bytes, 0);
-        let seal =
-            cipher.seal_in_place_separate_tag(self.nonce(x), Aad::empty(), &mut out[start..]);
-        out.extend_from_slice(seal.expect("GCM takes up to 64 GiB").as_ref());
-    }
-
-    fn open_stripes(&self, cipher: &LessSafeKey, points: &[Point]) -> Option<Vec<u8>> {
-        let mut body = Vec::with_capacity(points[0].1.len() * self.stripes().len());
-        for x in self.stripes() {
-            let start = body.len();
-            interpolate(points, x, &mut body);
-            cipher.open_in_place(self.nonce(x), Aad::empty(), &mut body[start..]).ok()?;
-            body.truncate(body.len() - SEAL_BYTES);
+    /// The stripes of `sealed`, and with `shamir` the anchors of sealed zeros, which it makes in `noise`.
+    fn anchors_of<'a>(
+        &self,
+        sealed: &'a Sealed,
+        noise: &'a mut Vec<u8>,
+    ) -> impl Iterator<Item = &'a [u8]> + Clone + use<'a> {
+        let parts = sealed.parts().filter(|parts| parts.sealer == self.sealer());
+        let parts = parts.expect("a value is sealed for its cluster's sharing");
+        let length = parts.stripes.len() / self.stripes().len();
+        noise.clear();
+        if let Some(key) = parts.key {
+            let cipher = ValueKey::from_bytes(key).cipher();
+            for x in self.anchors().skip(1) {
+                let (start, nonce) = (noise.len(), parts.sealer.nonce(x));
+                noise.resize(start + length - SEAL_BYTES, 0);
+                let seal =
+                    cipher.seal_in_place_separate_tag(nonce, Aad::empty(), &mut noise[start..]);
+                noise.extend_from_slice(seal.expect("GCM takes up to 64 GiB").as_ref());
+            }
         }
-        Some(body)
+        parts.stripes.chunks(length).chain(noise.chunks(length))
     }
 
-    fn nonce(&self, x: u8) -> Nonce {
-        let mut bytes = [0; NONCE_LEN];
-        bytes[..3].copy_from_slice(&[self.stripes().len() as u8, self.threshold(), x]);
-        Nonce::assume_unique_for_key(bytes)
+    /// None unless the stripes through `points` open under the key of `wanted`.
+    fn combine_stripes(&self, wanted: &ValueRef, points: &[Point]) -> Option<Sealed> {
+        let (sealer, len) = (self.sealer(), wanted.len as usize);
+        let mut sealed = Vec::with_capacity(sealer.sealed_bytes(len));
+        sealer.put_prefix(&wanted.key, len, &mut sealed);
+        self.stripes().for_each(|x| interpolate(points, x, &mut sealed));
+        Some(Sealed(sealed.into())).filter(|sealed| sealed.open(&wanted.key).is_some())
     }
-}
-
-/// Padmé (Nikitin and others, PETS 2019): the length is rounded up to a number with about as many
-/// significant bits as its exponent has. From 256 bytes to 64 KiB there are 16 classes to each
-/// doubling, which costs 3% on average.
-pub fn size_class(bytes: usize) -> usize {
-    let exponent = bytes.max(2).ilog2();
-    bytes.max(1).next_multiple_of(1 << (exponent - exponent.ilog2() - 1))
 }
 
 #[cfg(test)]
@@ -233,8 +206,8 @@ mod tests {
     fn deal(sharing: Sharing, len: usize) -> (Dealer, Value, ValueRef, Vec<Fragment>) {
         let dealer = Dealer::new(sharing, Quorums::new(7, 3, 5, 5).unwrap());
         let (address, key) = (Address::default(), ValueKey::random(&mut rand::rng()));
-        let body = Plaintext::new(Vec::from_iter((0..len).map(|at| at as u8 | 1)));
-        let value = Value { address, key: key.clone(), body };
+        let body = Vec::from_iter((0..len).map(|at| at as u8 | 1));
+        let value = Value { address, body: dealer.sealer().seal(&key, &body) };
         let numbers = Vec::from_iter((1..=7).map(AcceptorId));
         let dealt = dealer.deal_values(&[value.clone(), value.clone()], &numbers);
         let dealt = dealt.into_iter().map(|fragments| fragments[1].clone()).collect();
@@ -253,7 +226,7 @@ mod tests {
             let (dealer, value, wanted, dealt) = deal(sharing, len);
             for numbers in (1..=7).combinations(3) {
                 let rebuilt = dealer.rebuild_value(&wanted, &pick(&dealt, &numbers)).unwrap();
-                assert!(rebuilt.value.body.expose() == value.body.expose());
+                assert!(rebuilt.value.body == value.body);
             }
             for (x, body) in (1..).zip(&dealt) {
                 let alone = dealer.deal_values(std::slice::from_ref(&value), &[AcceptorId(x)]);
@@ -276,10 +249,5 @@ mod tests {
         let impostor = (AcceptorId(3), &dealt[1..2]);
         let sources = [&[impostor][..], &pick(&dealt, &[1, 3, 6])].concat();
         assert!(dealer.rebuild_value(&wanted, &sources).is_some());
-    }
-
-    #[test]
-    fn sizes_fall_into_classes() {
-        assert_eq!([1025, 7937, 8192, 8193].map(size_class), [1088, 8192, 8192, 8704]);
     }
 }

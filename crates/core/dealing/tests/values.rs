@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use aws_lc_rs::digest::{SHA256, digest};
-use dealing::{Dealer, Plaintext, Value, ValueKey, ValueRef};
+use dealing::{Dealer, Value, ValueKey, ValueRef};
 use itertools::Itertools;
 use paxos::{AcceptorId, Address, Fragment, Quorums, Sharing};
 
@@ -11,9 +11,9 @@ const KEY: [u8; 32] = *b"0123456789ABCDEFGHIJKLMNOPQRSTUV";
 
 fn deal(sharing: Sharing, n: usize, t: usize, body: &[u8]) -> (Dealer, Vec<Fragment>) {
     let dealer = Dealer::new(sharing, Quorums::new(n, t, n, t).unwrap());
-    let (key, body) = (ValueKey::from_bytes(&KEY), Plaintext::new(body.to_vec()));
+    let body = dealer.sealer().seal(&ValueKey::from_bytes(&KEY), body);
     let numbers = (0..n).map(AcceptorId::from_index).collect_vec();
-    let dealt = dealer.deal_values(&[Value { address: Address::default(), key, body }], &numbers);
+    let dealt = dealer.deal_values(&[Value { address: Address::default(), body }], &numbers);
     (dealer, dealt.concat())
 }
 
@@ -35,7 +35,8 @@ fn the_format_is_the_one_already_on_disks() {
         let last = (n - t..n).map(|at| (AcceptorId::from_index(at), &fragments[at..=at]));
         let rebuilt =
             dealer.rebuild_value(&ValueRef { address, key, len: len as u32 }, &last.collect_vec());
-        assert!(*rebuilt.unwrap().value.body.expose() == body, "{vector}");
+        let opened = rebuilt.unwrap().value.body.open(&ValueKey::from_bytes(&KEY));
+        assert!(opened.unwrap() == body, "{vector}");
     }
 }
 

@@ -147,12 +147,16 @@ impl ShardManager {
             dealer: self.factory.host.site_keys().borrow().dealer.clone(),
             signing_key: self.factory.signing_key.clone(),
             machine: (self.factory.machine)(),
-            store: store::Options { shards, ..store::Options::new(cluster.id, shard, &tuning) }
-                .among(
-                    cluster.tenants_of(node),
-                    self.factory.cache.clone(),
-                    self.factory.account.clone(),
-                ),
+            store: store::Options {
+                shards,
+                sealer: dealing::Sealer::new(cluster.sharing, cluster.quorums()),
+                ..store::Options::new(cluster.id, shard, &tuning)
+            }
+            .among(
+                cluster.tenants_of(node),
+                self.factory.cache.clone(),
+                self.factory.account.clone(),
+            ),
             tuning,
         }
     }

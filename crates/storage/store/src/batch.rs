@@ -12,15 +12,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dealing::{Entry, Plaintext, Rekeying, Value, ValueKey, ValueRef};
+use dealing::{Entry, Plaintext, Rekeying, Sealer, Value, ValueKey, ValueRef};
 use paxos::{Address, Addresses, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::entries::ENTRY_OVERHEAD_BYTES;
 use crate::receipts::{self, Receipt};
-use crate::row::{Body, Place, fingerprint};
+use crate::row::{Body, Place};
 use crate::totals::Totals;
-use crate::{COMMAND_BYTES_MAX, Error, Result, Row, View};
+use crate::{COMMAND_BYTES_MAX, Error, Payload, Result, Row, View};
 
 /// Also raised when the state machine spells its rows in a new way. Batches outlive the folder of
 /// any one keeper, and a row that is misread would pass for damage, or for a record.
@@ -82,17 +82,13 @@ impl Batch<'_> {
     /// The first of `values` that it does not create as the header of `slot`.
     pub fn stranger_among(&self, slot: Slot, values: &[Value]) -> Option<Address> {
         let created = if values.is_empty() { Vec::new() } else { self.created(slot) };
-        let mut values = values.iter().map(|it| (it.address, fingerprint(it.key.expose())));
-        values.find(|value| created.binary_search(value).is_err()).map(|(address, _)| address)
-    }
-}
-
-impl Put<'_> {
-    /// `batch` is the one that it was decoded from.
-    pub fn value(&self, batch: &[u8]) -> Option<ValueRef> {
-        let address = self.place.value?;
-        let key = batch[self.place.offset as usize..].first_chunk().expect("it was parsed");
-        Some(ValueRef { address, key: ValueKey::from_bytes(key), len: self.place.len })
+        let is_created = |value: &Value| {
+            value
+                .body
+                .fingerprint()
+                .is_some_and(|it| created.binary_search(&(value.address, it)).is_ok())
+        };
+        values.iter().find(|value| !is_created(value)).map(|value| value.address)
     }
 }
 
@@ -125,41 +121,45 @@ pub fn created_values(entry: &Entry) -> Result<Vec<ValueRef>> {
 
 /// Each key that `entry` writes, and the value that its row then refers to, new or old.
 pub fn references(entry: &Entry) -> Result<impl Iterator<Item = (&[u8], Option<ValueRef>)>> {
-    let batch = entry.batch.expose();
-    let writes = decode(entry.tag.slot, batch)?.writes.into_iter();
-    Ok(writes.map(|write| (write.key, write.put.and_then(|put| put.value(batch)))))
+    let writes = decode(entry.tag.slot, entry.batch.expose())?.writes.into_iter();
+    Ok(writes.map(|write| (write.key, write.put.and_then(|put| put.place.value_ref()))))
 }
 
 pub(crate) fn referred_values(entry: &Entry) -> Result<Vec<ValueRef>> {
     Ok(references(entry)?.filter_map(|(_, value)| value).collect())
 }
 
-/// Switches the key of every value that `entry` refers to or comes with.
-pub fn rekey_values(entry: &mut Entry, rekeying: &Rekeying) -> Result<()> {
+/// Switches the key of every value that `entry` refers to, and has `sealer` seal those that it comes
+/// with under their new keys.
+pub fn rekey_values(entry: &mut Entry, rekeying: &Rekeying, sealer: Sealer) -> Result<()> {
     let (old, mut new) = (entry.batch.expose(), entry.batch.expose().to_vec());
+    let mut values = Vec::new();
     for put in decode(entry.tag.slot, old)?.writes.into_iter().filter_map(|write| write.put) {
-        if let Some(ValueRef { address, key, .. }) = put.value(old) {
-            new[put.place.offset as usize..][..ValueKey::BYTES]
-                .copy_from_slice(rekeying.switch(address, &key).expose());
+        let Some(ValueRef { address, key, .. }) = put.place.value_ref() else { continue };
+        let new_key = rekeying.switch(address, &key);
+        new[put.place.offset as usize..][..ValueKey::BYTES].copy_from_slice(new_key.expose());
+        if let Some(value) = entry.value(address) {
+            let opened = Payload::Sealed(key, value.body.clone()).open()?;
+            values.push(Value { address, body: sealer.seal(&new_key, &opened) });
         }
     }
-    entry.batch = Plaintext::new(new);
-    for value in Arc::make_mut(&mut entry.values) {
-        value.key = rekeying.switch(value.address, &value.key);
-    }
+    values.sort_unstable_by_key(|value| value.address);
+    (entry.batch, entry.values) = (Plaintext::new(new), Arc::new(values));
     Ok(())
 }
 
 /// A key, with the head and the body of its new row unless it was deleted. A value that does not
 /// come with the entry is left out.
-pub type Written<'a> = (&'a [u8], Option<(&'a [u8], Option<Bytes>)>);
+pub type Written<'a> = (&'a [u8], Option<(&'a [u8], Option<Payload>)>);
 
 /// What `entry` writes, in the order of the keys. That includes the old rows that cleaning moves.
 pub fn writes(entry: &Entry) -> Result<impl Iterator<Item = Written<'_>>> {
     let writes = decode(entry.tag.slot, entry.batch.expose())?.writes.into_iter();
-    let body = |place: Place| match place.value {
-        Some(address) => entry.value(address).map(|value| value.body.expose().clone()),
-        None => Some(entry.batch.expose().slice(place.span())),
+    let body = |place: Place| match place.value_ref() {
+        Some(it) => {
+            entry.value(it.address).map(|value| Payload::Sealed(it.key, value.body.clone()))
+        }
+        None => Some(entry.batch.expose().slice(place.span()).into()),
     };
     Ok(writes.map(move |Write { key, put }| (key, put.map(|put| (put.head, body(put.place))))))
 }
@@ -247,11 +247,15 @@ fn parse(slot: Slot, bytes: &[u8]) -> Option<Batch<'_>> {
         if let Some((head_len, body_len, value)) = put_lens {
             let head = rest.split_off(..head_len)?;
             let (offset, len) = ((bytes.len() - rest.len()) as u32, body_len.try_into().ok()?);
+            let mut key = None;
             let check = match value {
                 Some(address) if address.slot > slot || body_len > COMMAND_BYTES_MAX => {
                     return None;
                 }
-                Some(_) => fingerprint(rest.split_off(..ValueKey::BYTES)?.try_into().ok()?),
+                Some(_) => {
+                    key = Some(rest.split_off(..ValueKey::BYTES)?.try_into().ok()?);
+                    ValueKey::from_bytes(key.as_ref()?).fingerprint()
+                }
                 None => {
                     rest.split_off(..body_len)?;
                     rest.split_off(..checksum_bytes(body_len))?
@@ -259,7 +263,7 @@ fn parse(slot: Slot, bytes: &[u8]) -> Option<Batch<'_>> {
                         .map_or(0, u32::from_le_bytes)
                 }
             };
-            put = Some(Put { head, place: Place { slot, offset, len, check, value } });
+            put = Some(Put { head, place: Place { slot, offset, len, check, value, key } });
         }
         writes.push(Write { key, put });
     }

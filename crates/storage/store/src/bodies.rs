@@ -1,5 +1,7 @@
 //! [`Bodies`] finds what committed rows hold: in the log's tail, in the cache, or on the disk.
+//! Values are sealed in all three, and are opened on the reader's thread.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -8,7 +10,7 @@ use crate::cache::BodyCache;
 use crate::entries::Entries;
 use crate::record::PREFIX_BYTES;
 use crate::row::Place;
-use crate::{Error, Result, Wait};
+use crate::{Error, Payload, Result, Wait};
 
 /// A read of more than this, which no single record is, is a scan. It leaves no trace in the cache.
 const CACHED_READ_BYTES_MAX: u64 = 2 << 20;
@@ -32,14 +34,42 @@ impl Bodies<'_> {
     /// `places` must all be applied.
     pub fn read(self, places: &[Place], wait: Wait) -> Result<Vec<Bytes>> {
         let bytes: u64 = places.iter().map(|place| u64::from(place.len)).sum();
-        self.gather(places, wait, bytes <= CACHED_READ_BYTES_MAX)
+        self.open(places, wait, bytes <= CACHED_READ_BYTES_MAX)
     }
 
     /// For a body that is not likely to be read again.
     pub fn read_once(self, place: Place) -> Result<Bytes> {
-        Ok(self.gather(&[place], Wait::ForDisk, false)?.remove(0))
+        Ok(self.open(&[place], Wait::ForDisk, false)?.remove(0))
     }
 
+    /// The same places, each with its value's key. Only rows of format v8 take any reading.
+    pub fn with_keys(
+        self,
+        places: &[Place],
+        wait: Wait,
+        should_cache: bool,
+    ) -> Result<Cow<'_, [Place]>> {
+        let absent = Vec::from_iter(places.iter().filter_map(Place::of_absent_key));
+        if absent.is_empty() {
+            return Ok(places.into());
+        }
+        let (keys, mut places) = (self.gather(&absent, wait, should_cache)?, places.to_vec());
+        for (place, key) in places.iter_mut().filter(|it| it.of_absent_key().is_some()).zip(keys) {
+            place.key = key.first_chunk().copied();
+        }
+        Ok(places.into())
+    }
+
+    fn open(self, places: &[Place], wait: Wait, should_cache: bool) -> Result<Vec<Bytes>> {
+        let places = self.with_keys(places, wait, should_cache)?;
+        let open = |(place, stored): (&Place, Bytes)| {
+            let opened = place.payload(stored).and_then(|it| Payload::open(&it).ok());
+            opened.ok_or_else(|| self.entries.values.disown(place.value.expect("it is a value")))
+        };
+        places.iter().zip(self.gather(&places, wait, should_cache)?).map(open).collect()
+    }
+
+    /// The bodies as they are stored.
     fn gather(self, places: &[Place], wait: Wait, should_cache: bool) -> Result<Vec<Bytes>> {
         let (mut bodies, mut cold, mut recent) = (Vec::with_capacity(places.len()), Vec::new(), 0);
         let look_up = if should_cache { BodyCache::get } else { BodyCache::peek };
@@ -98,7 +128,7 @@ impl Bodies<'_> {
     }
 
     fn read_values(self, cold: &[Cold], bodies: &mut [Bytes]) -> Result<()> {
-        let wanted = cold.iter().filter_map(|(place, _)| Some((place.value?, place.check)));
+        let wanted = cold.iter().filter_map(|(place, _)| place.value);
         let values = self.entries.values.get_all(&Vec::from_iter(wanted))?;
         cold.iter().zip(values).for_each(|((_, position), value)| bodies[*position] = value);
         Ok(())

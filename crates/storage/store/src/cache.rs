@@ -194,7 +194,7 @@ mod tests {
     use super::*;
 
     fn place(slot: u64) -> Place {
-        Place { slot: Slot(slot), offset: 0, len: 0, check: 0, value: None }
+        Place { slot: Slot(slot), offset: 0, len: 0, check: 0, value: None, key: None }
     }
 
     #[test]

@@ -198,7 +198,7 @@ impl Entries {
         record::read(&self.log, slots.start, end, bytes_max)?.map(|it| Ok(it?.entry)).collect()
     }
 
-    /// `place` must be applied. None if its body has left memory, and lies on the disk.
+    /// The body as it is stored. `place` must be applied. None if it has left memory, and lies on the disk.
     pub fn recent_body(&self, place: &Place) -> Result<Option<Bytes>> {
         if place.len == 0 {
             return Ok(Some(Bytes::new()));
@@ -212,7 +212,7 @@ impl Entries {
             return Ok(Some(entry.batch.expose().slice(place.span())));
         };
         match entry.value(address) {
-            Some(value) => Ok(Some(value.body.expose().clone())),
+            Some(value) => Ok(Some(value.body.as_bytes().clone())),
             // Until then the files may hold the value of a dealing that lost.
             None if slot >= tail.synced => Err(Error::Missing),
             None => Ok(None),

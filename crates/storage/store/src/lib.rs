@@ -10,8 +10,8 @@
 //!
 //! Only the leader runs a [`StateMachine`]. Its [`Executor`] turns what that writes into batches
 //! of rows, so every other keeper needs nothing but an [`Applier`]. A small body lies inside its
-//! batch. A large one is a *value*: it lies in files of its own, and the batch holds its address
-//! and its key. The [`Index`] says where each is. [`gc`] frees the space of both kinds.
+//! batch. A large one is a *value*: it lies sealed in files of its own, and the batch and the
+//! index hold its address and its key. The [`Index`] says where each is. [`gc`] frees the space of both kinds.
 //!
 //! The log may end in entries that are not committed yet. They are written like any other, and can
 //! be truncated; no reader, checkpoint or trim rests on them.
@@ -39,6 +39,7 @@ mod merge;
 mod meter;
 mod options;
 mod pass_budget;
+mod payload;
 mod prefetcher;
 mod reader;
 mod receipts;
@@ -72,6 +73,7 @@ pub use index::Index;
 pub use maintainer::Maintainer;
 pub use meter::{KEY_WORK, Meter, Metered, Progress};
 pub use options::Options;
+pub use payload::Payload;
 pub use prefetcher::{PrefetchJob, Prefetched, Prefetcher};
 pub use reader::{Reader, Usage};
 pub use receipts::{CommandId, Receipt};

@@ -255,7 +255,7 @@ mod tests {
         for slot in (0..2000).map(Slot) {
             let keys = (0..rng.random_range(0..200)).map(|_| rng.random::<u16>().to_be_bytes());
             let keys: Vec<_> = keys.sorted().dedup().collect();
-            let place = Place { slot, offset: 0, len: 0, check: 0, value: None };
+            let place = Place { slot, offset: 0, len: 0, check: 0, value: None, key: None };
             let write = |key| Write {
                 key,
                 put: rng.random_bool(0.7).then_some(Put { head: &[7; 40], place }),

@@ -1,6 +1,7 @@
 //! The store's knobs. None bears on what it answers, and keepers need not agree on them.
 
 use config::Tuning;
+use dealing::Sealer;
 use paxos::{ClusterId, ShardId};
 
 use crate::{Account, Cache};
@@ -16,6 +17,8 @@ pub struct Options {
     /// A folder of another cluster or shard is refused.
     pub cluster: ClusterId,
     pub shard: ShardId,
+    /// It must be that of the cluster's dealers.
+    pub sealer: Sealer,
     pub batch_bytes_max: usize,
     pub batch_commands_max: usize,
     pub separate_value_bytes: usize,
@@ -60,6 +63,7 @@ impl Options {
         Self {
             cluster,
             shard,
+            sealer: Sealer::default(),
             batch_bytes_max: tuning.batch_bytes_max,
             batch_commands_max: tuning.batch_commands_max,
             separate_value_bytes: tuning.separate_value_bytes.max(1),

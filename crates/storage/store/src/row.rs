@@ -7,10 +7,11 @@ use std::ops::{Deref, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dealing::{ValueKey, ValueRef};
+use dealing::{Sealed, ValueKey, ValueRef};
 use paxos::{Address, Slot};
 use serde::{Deserialize, Serialize};
 
+use crate::Payload;
 use crate::batch::write_bytes;
 
 /// Lacks `Debug` on purpose.
@@ -25,21 +26,39 @@ pub(crate) enum Body {
     /// A small body that is not yet in a batch.
     InMemory(Bytes),
     /// A value whose row is not yet in a batch. With its bytes, unless an earlier slot created it.
-    Separate(Arc<ValueRef>, Option<Bytes>),
+    Separate(Arc<ValueRef>, Option<Sealed>),
     Logged(Place),
 }
 
 /// Which batch wrote a row, and where its body lies.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(crate) struct Place {
     pub slot: Slot,
     /// In the batch: of a small body, or of a value's key.
     pub offset: u32,
     pub len: u32,
-    /// Lets the body be read without the batch: its checksum, or the [`fingerprint`] of its key.
-    #[serde(with = "postcard::fixint::le")]
+    /// The checksum of what lies at `offset`. For a key, that is its fingerprint.
     pub check: u32,
     pub value: Option<Address>,
+    /// The value's. A row that format v8 wrote has none, until cleaning writes it again.
+    pub key: Option<[u8; ValueKey::BYTES]>,
+}
+
+/// A [`Place`] as the index keeps it. The key follows it, if it has one.
+#[derive(Serialize, Deserialize)]
+struct PackedPlace {
+    slot: Slot,
+    offset: u32,
+    len: u32,
+    check: [u8; 4],
+    kind: PackedKind,
+}
+
+#[derive(Serialize, Deserialize)]
+enum PackedKind {
+    Small,
+    ValueWithoutKey(Address),
+    Value(Address),
 }
 
 /// What replacing a row frees. The default is that of a key without a row.
@@ -89,25 +108,29 @@ impl Row {
         }
     }
 
-    /// The address of its value, if it has one, and the [`fingerprint`] of that value's key.
+    /// The address of its value, if it has one, and the fingerprint of that value's key.
     pub(crate) fn fingerprinted(&self) -> Option<(Address, u32)> {
         match &self.body {
             Body::InMemory(_) => None,
-            Body::Separate(value, _) => Some((value.address, fingerprint(value.key.expose()))),
+            Body::Separate(value, _) => Some((value.address, value.key.fingerprint())),
             Body::Logged(place) => Some((place.value?, place.check)),
         }
     }
 
     /// Its body, if the row carries that, or else where it lies.
-    pub(crate) fn body_or_place(&self) -> Result<&Bytes, Place> {
+    pub(crate) fn body_or_place(&self) -> Result<Payload, Place> {
         match &self.body {
-            Body::InMemory(bytes) | Body::Separate(_, Some(bytes)) => Ok(bytes),
+            Body::InMemory(bytes) => Ok(bytes.clone().into()),
+            Body::Separate(value, Some(sealed)) => {
+                Ok(Payload::Sealed(value.key.clone(), sealed.clone()))
+            }
             Body::Separate(value, None) => Err(Place {
                 slot: value.address.slot,
                 offset: 0,
                 len: value.len,
-                check: fingerprint(value.key.expose()),
+                check: value.key.fingerprint(),
                 value: Some(value.address),
+                key: Some(*value.key.expose()),
             }),
             Body::Logged(place) => Err(*place),
         }
@@ -127,7 +150,18 @@ impl Row {
         if packed.is_empty() {
             return Ok(None);
         }
-        let (place, head) = postcard::take_from_bytes(packed)?;
+        let (PackedPlace { slot, offset, len, check, kind }, rest) =
+            postcard::take_from_bytes(packed)?;
+        let (value, key, head) = match kind {
+            PackedKind::Small => (None, None, rest),
+            PackedKind::ValueWithoutKey(address) => (Some(address), None, rest),
+            PackedKind::Value(address) => {
+                let parts = rest.split_first_chunk();
+                let (key, head) = parts.ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
+                (Some(address), Some(*key), head)
+            }
+        };
+        let place = Place { slot, offset, len, check: u32::from_le_bytes(check), value, key };
         Ok(Some(Self { head: head.into(), body: Body::Logged(place) }))
     }
 
@@ -142,18 +176,48 @@ impl Row {
 }
 
 impl Place {
-    pub const PACKED_BYTES_MAX: usize = 10 + 5 + 5 + 4 + (1 + 10 + 5);
+    pub const PACKED_BYTES_MAX: usize = 10 + 5 + 5 + 4 + (1 + 10 + 5) + ValueKey::BYTES;
 
     /// Appends the row as the index keeps it.
     pub fn pack(&self, head: &[u8], to: &mut Vec<u8>) {
-        let mut place = [0; Self::PACKED_BYTES_MAX];
-        to.extend_from_slice(postcard::to_slice(self, &mut place).expect("a place fits"));
+        let Self { slot, offset, len, check, value, key } = *self;
+        let kind = if key.is_some() { PackedKind::Value } else { PackedKind::ValueWithoutKey };
+        let kind = value.map_or(PackedKind::Small, kind);
+        let place = PackedPlace { slot, offset, len, check: check.to_le_bytes(), kind };
+        let mut packed = [0; Self::PACKED_BYTES_MAX];
+        to.extend_from_slice(postcard::to_slice(&place, &mut packed).expect("a place fits"));
+        key.iter().for_each(|key| to.extend_from_slice(key));
         to.extend_from_slice(head);
     }
 
     /// The slot that the body came with.
     pub fn origin(&self) -> Slot {
         self.value.map_or(self.slot, |address| address.slot)
+    }
+
+    /// For a value whose row lacks its key: where that lies, as if it were a small body.
+    pub fn of_absent_key(&self) -> Option<Self> {
+        let is_absent = self.value.is_some() && self.key.is_none();
+        is_absent.then_some(Self { len: ValueKey::BYTES as u32, value: None, ..*self })
+    }
+
+    /// None too if the key is [absent](Self::of_absent_key).
+    pub fn value_ref(&self) -> Option<ValueRef> {
+        Some(ValueRef {
+            address: self.value?,
+            key: ValueKey::from_bytes(&self.key?),
+            len: self.len,
+        })
+    }
+
+    /// Takes the body as it is stored. None if that is not a value of this length and fingerprint.
+    pub fn payload(&self, stored: Bytes) -> Option<Payload> {
+        let Some(value) = self.value_ref() else {
+            return self.value.is_none().then(|| stored.into());
+        };
+        let is_own =
+            |it: &Sealed| (it.fingerprint(), it.len()) == (Some(self.check), self.len as usize);
+        Some(Payload::Sealed(value.key, Sealed::parse(stored).filter(is_own)?))
     }
 
     pub fn span(&self) -> Range<usize> {
@@ -165,11 +229,6 @@ impl Footprint {
     pub fn bytes(self) -> usize {
         self.header_bytes + self.value.map_or(0, |(_, len)| len as usize)
     }
-}
-
-/// Tells a value from one that a losing dealing had at the same address.
-pub(crate) fn fingerprint(key: &[u8; ValueKey::BYTES]) -> u32 {
-    crc32fast::hash(key)
 }
 
 impl From<&[u8]> for Short {

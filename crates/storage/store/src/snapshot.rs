@@ -163,6 +163,13 @@ impl Snapshot {
         Ok((values, end.slot))
     }
 
+    /// The values of those of its own `rows` that have one, in the same order.
+    pub fn value_refs(&self, rows: &[Row]) -> Result<Vec<ValueRef>> {
+        let places = places_of(rows);
+        let places = self.shared.bodies().with_keys(&places, Wait::ForDisk, false);
+        Ok(self.shared.watch(places)?.iter().filter_map(Place::value_ref).collect())
+    }
+
     /// Whether the row with this footprint has a value that is [missing](crate::Reader::missing).
     pub fn is_missing(&self, footprint: Footprint) -> bool {
         footprint.value.is_some_and(|(it, _)| self.shared.requests.lock().missing.contains(it))

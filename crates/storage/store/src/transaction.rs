@@ -20,7 +20,7 @@ use crate::meter::{LOOKUP_WORK, Meter, Progress, work_of};
 use crate::row::{Body, Footprint, Place, Short};
 use crate::sparse::{SparseRanges, Surveyed};
 use crate::totals::Totals;
-use crate::{Error, Pass, Prefetched, Result, Row, Scan, Snapshot, View, Wait};
+use crate::{Error, Pass, Payload, Prefetched, Result, Row, Scan, Snapshot, View, Wait};
 
 /// Batches in flight are soon forgotten, so merging their runs pays only if there are more.
 const UNMERGED_BATCHES_MAX: usize = 32;
@@ -116,7 +116,7 @@ impl Transaction {
     /// The state machine must see to it that no key is longer than [`KEY_BYTES_MAX`], or begins
     /// with the byte 0xff.
     pub fn put(&mut self, key: &[u8], head: &[u8], body: Bytes) {
-        let row = self.new_row(head, body);
+        let row = self.new_row(head, body.into());
         self.write(key, Some(row), None);
     }
 
@@ -127,7 +127,7 @@ impl Transaction {
     /// Like `put`, for a caller that knows what the key holds now, which spares a lookup.
     /// `old` must be a footprint of this very key: it names the value that the write frees.
     pub fn replace(&mut self, key: &[u8], old: Footprint, head: &[u8], body: Bytes) -> Footprint {
-        let row = self.new_row(head, body);
+        let row = self.new_row(head, body.into());
         let footprint = row.footprint(key);
         self.write(key, Some(row), Some(old));
         footprint
@@ -354,7 +354,7 @@ impl Transaction {
         }
         let replaced = Some(row.footprint(&key));
         match is_redealt.then(|| self.old_body(&row)) {
-            Some(Ok(body)) => row = self.new_row(&row.head.clone(), body),
+            Some(Ok(body)) => row = self.new_row(&row.head.clone(), body.into()),
             // It is left to the next lap.
             None | Some(Err(Error::Missing)) => {}
             Some(Err(error)) => return Err(error),
@@ -424,37 +424,46 @@ impl Transaction {
 
     fn old_body(&self, row: &Row) -> Result<Bytes> {
         let bodies = self.committed.shared.bodies();
-        row.body_or_place().cloned().or_else(|place| bodies.read_once(place))
+        row.body_or_place().map_or_else(|place| bodies.read_once(place), |body| body.open())
     }
 
     /// The body, if it is in the open batch or one in flight, or else where it lies.
-    fn uncommitted_body(&self, row: &Row) -> Result<Bytes, Place> {
+    fn uncommitted_body(&self, row: &Row) -> Result<Payload, Place> {
         let place = match row.body_or_place() {
-            Ok(body) => return Ok(body.clone()),
+            Ok(body) => return Ok(body),
             Err(place) if place.origin() < self.committed.applied() => return Err(place),
             Err(place) => place,
         };
         let Proposal { batch, values } =
             &self.in_flight[self.in_flight.len() - (self.slot - place.origin()) as usize];
-        Ok(match place.value {
-            Some(address) => {
-                values[values.partition_point(|it| it.address < address)].body.expose().clone()
+        Ok(match place.value_ref() {
+            Some(ValueRef { address, key, .. }) => {
+                let value = &values[values.partition_point(|it| it.address < address)];
+                Payload::Sealed(key, value.body.clone())
             }
-            None => batch.expose().slice(place.span()),
+            None => batch.expose().slice(place.span()).into(),
         })
     }
 
-    /// A large body becomes a value.
-    fn new_row(&mut self, head: &[u8], body: Bytes) -> Row {
-        let is_large = body.len() >= self.committed.shared.options.separate_value_bytes
-            && self.next_index < VALUES_PER_BATCH_MAX;
-        let Some(rng) = self.rng.as_mut().filter(|_| is_large) else {
-            return Row::in_memory(head, body);
+    /// A sealed or large body becomes a value.
+    fn new_row(&mut self, head: &[u8], body: Payload) -> Row {
+        let options = &self.committed.shared.options;
+        let (key, sealed) = match (body, &mut self.rng) {
+            (body, _) if self.next_index >= VALUES_PER_BATCH_MAX => {
+                return Row::in_memory(head, body.open().expect("a keeper sealed it"));
+            }
+            (Payload::Sealed(key, sealed), _) => (key, sealed),
+            (Payload::Plain(body), Some(rng)) if body.len() >= options.separate_value_bytes => {
+                let key = ValueKey::random(rng);
+                let sealed = options.sealer.seal(&key, &body);
+                (key, sealed)
+            }
+            (Payload::Plain(body), _) => return Row::in_memory(head, body),
         };
         let address = Address { slot: self.slot, index: self.next_index };
         self.next_index += 1;
-        let value = ValueRef { address, key: ValueKey::random(rng), len: body.len() as u32 };
-        Row { head: head.into(), body: Body::Separate(Arc::new(value), Some(body)) }
+        let value = ValueRef { address, key, len: sealed.len() as u32 };
+        Row { head: head.into(), body: Body::Separate(Arc::new(value), Some(sealed)) }
     }
 
     fn write(&mut self, key: &[u8], row: Option<Row>, replaced: Option<Footprint>) {
@@ -498,7 +507,8 @@ impl View for Transaction {
         let bodies = Vec::from_iter(rows.iter().map(|row| self.uncommitted_body(row)));
         let places = Vec::from_iter(bodies.iter().filter_map(|body| body.as_ref().err().copied()));
         let mut committed = self.committed.bodies_at(&places, self.wait)?.into_iter();
-        Ok(bodies.into_iter().filter_map(|body| body.ok().or_else(|| committed.next())).collect())
+        let open = |body: Result<Payload, Place>| body.ok().map(|it| it.open());
+        bodies.into_iter().filter_map(|it| open(it).or_else(|| committed.next().map(Ok))).collect()
     }
 }
 
@@ -526,19 +536,15 @@ fn weight(key: &[u8], row: Option<&Row>) -> usize {
     write_bytes(key, row) + created.map_or(0, Row::body_len)
 }
 
-/// Ascending. They are copied together, since each may keep a far larger request in memory.
+/// Ascending.
 fn created_values<'a>(rows: impl Iterator<Item = &'a Row>) -> Vec<Value> {
     let created = rows.filter_map(|row| match &row.body {
-        Body::Separate(value, Some(body)) => Some((value, &body[..])),
+        Body::Separate(value, Some(body)) => {
+            Some(Value { address: value.address, body: body.clone() })
+        }
         _ => None,
     });
     let mut created = Vec::from_iter(created);
-    created.sort_unstable_by_key(|(value, _)| value.address);
-    let mut bodies = Bytes::from(Vec::from_iter(created.iter().map(|(_, body)| *body)).concat());
-    let values = created.into_iter().map(|(value, body)| Value {
-        address: value.address,
-        key: value.key.clone(),
-        body: Plaintext::new(bodies.split_to(body.len())),
-    });
-    values.collect()
+    created.sort_unstable_by_key(|value| value.address);
+    created
 }

@@ -1,4 +1,4 @@
-//! [`ValueFiles`] are where a keeper's values lie, each after its key.
+//! [`ValueFiles`] are where a keeper's values lie, [sealed](Sealed).
 //!
 //! They outlast the log and the index when the store starts over. So they carry a [`Mark`] of
 //! their own, which says how much of them is committed. It is the name of an empty file.
@@ -7,14 +7,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dealing::{Entry, Plaintext, Value, ValueKey, ValueRef};
+use dealing::{Entry, Sealed, Sealer, Value, ValueKey, ValueRef};
 use parking_lot::Mutex;
 use paxos::{Address, Slot};
 use segments::Disk;
 use values::{Appender, Page, Values};
 
 use crate::gc::Live;
-use crate::row::fingerprint;
 use crate::{Error, Options, Result, created_values};
 
 const COMPLETE: &str = ".values-complete";
@@ -26,6 +25,7 @@ const REPORTED_MAX: usize = 1 << 16;
 pub(crate) struct ValueFiles {
     pub files: Values,
     disk: Arc<dyn Disk>,
+    sealer: Sealer,
     /// None until there is a file for it.
     mark: Mutex<Option<Mark>>,
     /// Values that were looked for in vain.
@@ -64,7 +64,7 @@ impl ValueFiles {
         marks.sort_by_key(|mark| (mark.end, mark.is_complete));
         marks.iter().skip(1).try_for_each(|mark| disk.remove(&mark.name()))?;
         let mark = Mutex::new(marks.first().copied());
-        Ok(Self { files, disk, mark, not_found: Mutex::default() })
+        Ok(Self { files, disk, sealer: options.sealer, mark, not_found: Mutex::default() })
     }
 
     pub fn mark(&self) -> Mark {
@@ -111,19 +111,18 @@ impl ValueFiles {
         Ok(entry.values.len() == created.len())
     }
 
-    /// The bodies of the values with these ascending addresses, whose keys have these fingerprints.
-    pub fn get_all(&self, wanted: &[(Address, u32)]) -> Result<Vec<Bytes>> {
-        let mut addresses = Vec::from_iter(wanted.iter().map(|&(address, _)| address));
+    /// The sealed values with these ascending addresses. Opening one shows whether it is the right one.
+    pub fn get_all(&self, wanted: &[Address]) -> Result<Vec<Bytes>> {
+        let mut addresses = wanted.to_vec();
         addresses.dedup();
         let found = self.files.get_all(&addresses)?;
-        let body = |&(address, check): &(Address, u32)| {
+        let body = |&address: &Address| {
             let Ok(position) = found.binary_search_by_key(&address, |(it, _)| *it) else {
                 self.report([address]);
                 return Err(Error::Missing);
             };
-            let value = decode(found[position].clone());
-            let value = value.filter(|it| fingerprint(it.key.expose()) == check);
-            Ok(value.ok_or_else(|| self.disown(address))?.body.expose().clone())
+            let sealed = decode(found[position].1.clone(), self.sealer);
+            Ok(sealed.ok_or_else(|| self.disown(address))?.as_bytes().clone())
         };
         wanted.iter().map(body).collect()
     }
@@ -152,7 +151,7 @@ impl ValueFiles {
         wanted: impl FnMut(Address) -> bool,
         bytes_max: usize,
     ) -> Result<(Vec<Value>, Address)> {
-        Ok(decode_page(self.files.read(range, wanted, bytes_max)?))
+        Ok(self.decode_page(self.files.read(range, wanted, bytes_max)?))
     }
 
     pub fn read_listed(
@@ -160,20 +159,19 @@ impl ValueFiles {
         addresses: &[Address],
         bytes_max: usize,
     ) -> Result<(Vec<Value>, Address)> {
-        Ok(decode_page(self.files.read_listed(addresses, bytes_max)?))
+        Ok(self.decode_page(self.files.read_listed(addresses, bytes_max)?))
     }
 
     /// See [`Values::scrub`]. It also checks the keys, and returns where to go on from.
     pub fn scrub(&self, from: Address, bytes_max: usize, live: &Live) -> Result<Address> {
-        let (found, end) = decode_page(self.files.scrub(from, bytes_max)?);
+        let (found, end) = self.decode_page(self.files.scrub(from, bytes_max)?);
         self.check_keys(&found, live).map(|()| end)
     }
 
     /// Fails if `live` lists one of the `found` values with another key.
     pub fn check_keys(&self, found: &[Value], live: &Live) -> Result<()> {
-        let is_stranger = |value: &&Value| {
-            live.fingerprint(value.address).is_some_and(|it| it != fingerprint(value.key.expose()))
-        };
+        let is_stranger =
+            |value: &&Value| live.fingerprint(value.address).is_some() && !live.vouches_for(value);
         found.iter().find(is_stranger).map_or(Ok(()), |it| Err(self.disown(it.address)))
     }
 
@@ -200,6 +198,12 @@ impl ValueFiles {
         addresses.dedup();
         self.report(addresses.split_off(addresses.partition_point(|it| it.slot < end)));
         addresses
+    }
+
+    fn decode_page(&self, page: Page) -> (Vec<Value>, Address) {
+        let value =
+            |(address, payload)| Some(Value { address, body: decode(payload, self.sealer)? });
+        (page.values.into_iter().filter_map(value).collect(), page.end)
     }
 
     fn report(&self, addresses: impl IntoIterator<Item = Address>) {
@@ -230,8 +234,8 @@ impl ValueFiles {
 
 /// Durably appends `values`.
 pub(crate) fn write<'a>(values: impl Iterator<Item = &'a Value>, to: &mut Appender) -> Result<()> {
-    for Value { address, key, body } in values {
-        to.append(*address, &[key.expose(), body.expose()])?;
+    for Value { address, body } in values {
+        to.append(*address, &[body.as_bytes()])?;
     }
     Ok(to.sync()?)
 }
@@ -244,14 +248,15 @@ pub(crate) fn is_own(name: &str) -> bool {
 /// `references` are ascending.
 fn is_among(value: &Value, references: &[ValueRef]) -> bool {
     let position = references.binary_search_by_key(&value.address, |it| it.address);
-    position.is_ok_and(|at| references[at].key == value.key)
+    position.is_ok_and(|at| Some(references[at].key.fingerprint()) == value.body.fingerprint())
 }
 
-fn decode((address, payload): (Address, Bytes)) -> Option<Value> {
-    let key = ValueKey::from_bytes(payload.first_chunk()?);
-    Some(Value { address, key, body: Plaintext::new(payload.slice(ValueKey::BYTES..)) })
+fn decode(payload: Bytes, sealer: Sealer) -> Option<Sealed> {
+    Sealed::parse(payload.clone()).or_else(|| seal_v8(&payload, sealer))
 }
 
-fn decode_page(page: Page) -> (Vec<Value>, Address) {
-    (page.values.into_iter().filter_map(decode).collect(), page.end)
+/// Format v8 stored a value in the clear, after its key. Sealing it gives what was dealt then.
+fn seal_v8(payload: &[u8], sealer: Sealer) -> Option<Sealed> {
+    let (key, value) = payload.split_first_chunk()?;
+    Some(sealer.seal(&ValueKey::from_bytes(key), value))
 }

@@ -55,9 +55,16 @@ pub fn entry(slot: u64, dealing: u64, previous: u64, batch: &[u8]) -> Entry {
 }
 
 pub fn value(slot: u64, index: u32) -> Value {
-    let key = ValueKey::random(&mut StdRng::seed_from_u64(slot ^ (u64::from(index) << 32)));
-    let body = Plaintext::new("allergic to penicillin");
-    Value { address: Address { slot: Slot(slot), index }, key, body }
+    value_for(&dealer(), slot, index)
+}
+
+pub fn value_for(dealer: &Dealer, slot: u64, index: u32) -> Value {
+    let body = dealer.sealer().seal(&value_key(slot, index), b"allergic to penicillin");
+    Value { address: Address { slot: Slot(slot), index }, body }
+}
+
+pub fn value_key(slot: u64, index: u32) -> ValueKey {
+    ValueKey::random(&mut StdRng::seed_from_u64(slot ^ (u64::from(index) << 32)))
 }
 
 pub fn right_checksums(shares: &mut [Share]) {

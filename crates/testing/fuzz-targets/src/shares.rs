@@ -40,8 +40,11 @@ pub const FRAGMENTS: Target = Target {
             CLUSTER.quorums().acceptor_ids().zip(decoded).collect();
         let sources = Vec::from_iter(sent.iter().map(|(number, it)| (*number, &it[..])));
         let value = fixture::value(5, 1);
-        let wanted =
-            ValueRef { address: value.address, key: value.key, len: value.body.len() as u32 };
+        let wanted = ValueRef {
+            address: value.address,
+            key: fixture::value_key(5, 1),
+            len: value.body.len() as u32,
+        };
         let outcomes = dealers().map(|dealer| {
             let (rebuilt, dealt) = (dealer.rebuild_value(&wanted, &sources), fragments(&dealer));
             let is_honest = |number: &AcceptorId| sent[number.index()].1 == dealt[number.index()];
@@ -49,7 +52,7 @@ pub const FRAGMENTS: Target = Target {
             assert!(rebuilt.is_some() || honest < CLUSTER.quorums().threshold());
             rebuilt.inspect(|rebuilt| {
                 assert!(
-                    rebuilt.value.body.expose() == value.body.expose(),
+                    rebuilt.value.body == fixture::value_for(&dealer, 5, 1).body,
                     "a wrong value was rebuilt"
                 );
                 assert!(!rebuilt.forged.iter().any(is_honest));
@@ -61,7 +64,7 @@ pub const FRAGMENTS: Target = Target {
 
 fn fragments(dealer: &Dealer) -> Vec<Vec<Fragment>> {
     let numbers = Vec::from_iter(CLUSTER.quorums().acceptor_ids());
-    dealer.deal_values(&[fixture::value(5, 0), fixture::value(5, 1)], &numbers)
+    dealer.deal_values(&[0, 1].map(|index| fixture::value_for(dealer, 5, index)), &numbers)
 }
 
 fn dealers() -> [Dealer; 2] {

@@ -144,6 +144,14 @@ impl Scenario {
         Self { shard, store: store::Options { shard, ..self.store.clone() }, ..self.clone() }
     }
 
+    /// Stories set `sharing` and `quorums` without touching `store`.
+    pub fn store_options(&self) -> store::Options {
+        store::Options {
+            sealer: dealing::Sealer::new(self.sharing, self.quorums),
+            ..self.store.clone()
+        }
+    }
+
     /// How many machines can be keepers, and how many acceptors. The founders come first. Every
     /// share number has a spare, and the first two have another.
     pub fn machines(&self) -> (usize, usize) {

@@ -15,7 +15,7 @@ use etcd_proto::watch_create_request::FilterType;
 use etcd_proto::{Event, KeyValue, WatchCreateRequest, WatchResponse};
 use itertools::Itertools;
 use prost::Message;
-use store::{Error, Meter, Metered, View};
+use store::{Error, Meter, Metered, Payload, View};
 
 use crate::response::{self, EVENTS, header, key_value};
 use crate::rows::{Counters, Facts, Latest, Record, Stamp, Version};
@@ -39,12 +39,12 @@ pub struct Change {
     /// `None` for a delete.
     facts: Option<Facts>,
     previous: Option<Stamp>,
-    /// `None` if it is still to be read.
-    value: Option<Bytes>,
+    /// `None` if it is still to be read. It is opened only for a watch that it concerns.
+    value: Option<Payload>,
 }
 
 impl Change {
-    fn new(stamp: Stamp, version: Version, value: Option<Bytes>) -> Self {
+    fn new(stamp: Stamp, version: Version, value: Option<Payload>) -> Self {
         Self {
             previous: version.earlier.newest(),
             key: version.key,
@@ -66,7 +66,8 @@ impl Change {
         let Self { key, stamp, .. } = self;
         let (kind, kv) = match self.facts.map(|facts| Record { stamp: *stamp, facts }) {
             Some(record) => {
-                let value = self.value.clone().map_or_else(|| record.value(view), Ok)?;
+                let value =
+                    self.value.as_ref().map_or_else(|| record.value(view), Payload::open)?;
                 (EventType::Put, key_value(key.clone(), &record, value))
             }
             None => (

@@ -13,7 +13,6 @@ use super::address_set::AddressSet;
 use super::census::Census;
 use super::live::{Live, Releaser, release_batch_bytes};
 use crate::reader::Shared;
-use crate::row::fingerprint;
 use crate::snapshot::{Pin, State};
 use crate::totals::Totals;
 use crate::{Result, Snapshot, batch, value_files};
@@ -325,7 +324,7 @@ impl Inventory {
         let bytes: usize = values.iter().map(Value::weight).sum();
         values.retain(|value| self.missing.contains(value.address));
         let count = values.len();
-        values.retain(|it| self.live.fingerprint(it.address) == Some(fingerprint(it.key.expose())));
+        values.retain(|it| self.live.vouches_for(it));
         if values.len() < count {
             tracing::warn!("some values that were supplied are another log's, and stay missing");
         }

@@ -66,7 +66,7 @@ fn read(pin: &Snapshot, from: Slot, bytes_max: usize) -> Result<Vec<Chunk>> {
         let rows = VecDeque::from_iter(puts.map(|(key, put)| OldRow {
             slot,
             key: key.into(),
-            row: match put.value(contents) {
+            row: match put.place.value_ref() {
                 Some(value) => Row::referring(put.head, value),
                 None => Row::in_memory(put.head, contents.slice(put.place.span())),
             },

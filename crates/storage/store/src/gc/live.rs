@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use dealing::Value;
 use paxos::{Address, Addresses, Slot};
 
 use super::address_set::AddressSet;
@@ -94,6 +95,11 @@ impl Live {
     /// None unless it lists the value.
     pub(crate) fn fingerprint(&self, address: Address) -> Option<u32> {
         self.set.note(address)
+    }
+
+    /// Whether it lists `value`, with the same key.
+    pub(crate) fn vouches_for(&self, value: &Value) -> bool {
+        self.fingerprint(value.address).is_some_and(|it| Some(it) == value.body.fingerprint())
     }
 
     /// The statement that begins at `from`, and whether it is the last.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ::values::Values;
-use dealing::{Plaintext, Value, ValueKey};
+use dealing::{Value, ValueKey};
 use paxos::{Address, Slot};
 use store::{Error, Folder, Result, Store};
 
@@ -26,7 +26,7 @@ fn leader() -> (Rig, [Address; 2]) {
 
 fn false_value(address: Address) -> Value {
     let key = ValueKey::from_bytes(&[7; ValueKey::BYTES]);
-    Value { address, key, body: Plaintext::new(b"of another history".to_vec()) }
+    Value { address, body: scaled().sealer.seal(&key, b"of another history") }
 }
 
 /// A standby that has just been opened, and has not yet counted its values.
@@ -38,9 +38,8 @@ fn standby_with_a_false_value(leader: &Rig, address: Address) -> (Folder, Store)
         standby.maintainer.tick(Duration::from_secs(1));
         standby.settle().unwrap();
     }
-    let Value { key, body, .. } = false_value(address);
     let mut appender = Values::open(disk, scaled().value_files()).unwrap().appender();
-    appender.append(address, &[key.expose(), body.expose()]).unwrap();
+    appender.append(address, &[false_value(address).body.as_bytes()]).unwrap();
     appender.close().unwrap();
     let standby = folder.open().unwrap();
     (folder, standby)

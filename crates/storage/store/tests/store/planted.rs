@@ -72,7 +72,7 @@ fn a_clients_bytes_never_pass_for_another_value() {
 
     let is_true = |value: &&dealing::Value| {
         let written = leader.log[value.address.slot.0 as usize].value(value.address);
-        written.is_some_and(|it| it.body.expose() == value.body.expose())
+        written.is_some_and(|it| it.body == value.body)
     };
     let count_false = |values: Vec<_>| values.len() - values.iter().filter(is_true).count();
     let for_keepers = standby.reader.values(&missing, usize::MAX);

@@ -123,7 +123,7 @@ impl KeeperHost {
         if std::mem::take(&mut self.has_unread_rot) {
             cx.oracle.votes.keeper_forgot();
         }
-        let options = cx.scenario.store.clone();
+        let options = cx.scenario.store_options();
         let folder = Folder::new(self.machine.disk.clone(), self.index.clone(), options);
         match folder.open() {
             Ok(store) => self.run(bootstrap, folder, store, cx),
@@ -235,7 +235,7 @@ impl KeeperHost {
     /// As if it had been told to start over at `slot`, whether or not the log was trimmed there.
     #[cfg(test)]
     pub fn empty_at(&mut self, slot: Slot, cx: &Context) {
-        let options = cx.scenario.store.clone();
+        let options = cx.scenario.store_options();
         let folder = Folder::new(self.machine.disk.clone(), self.index.clone(), options);
         folder.start_over(slot).expect("the disk works");
     }
@@ -319,7 +319,7 @@ impl KeeperHost {
             signing_key: Arc::new(TestKey(CLUSTER.0)),
             machine: cx.oracle.history.state_machine((&scenario.tuning).into()),
             tuning: scenario.tuning.clone(),
-            store: scenario.store.clone(),
+            store: scenario.store_options(),
         };
         let (reader, rng) = (store.reader.clone(), StdRng::seed_from_u64(cx.dice.random()));
         tracing::debug!("starts with {}..{}", reader.chain().start(), reader.applied());

@@ -63,7 +63,7 @@ impl Values {
         let files = files.expect("reads work");
         self.of(Slot(0)..end).filter(|(_, life)| life.outlives(as_of)).all(|(address, life)| {
             let stored = files.get(address).expect("reads work").unwrap_or_default();
-            stored == [&life.reference.key.expose()[..], &life.body].concat()
+            stored == life.body.as_bytes()
         })
     }
 

@@ -4,8 +4,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use bytes::Bytes;
-use dealing::{Dealer, Entry, ValueRef};
+use dealing::{Dealer, Entry, Sealed};
 use paxos::messages::{Backfill, Release};
 use paxos::{AcceptorId, Address, Addresses, DealingId, Fragment, Share, Slot};
 
@@ -23,8 +22,7 @@ pub struct Values {
 }
 
 pub struct Life {
-    pub reference: ValueRef,
-    pub body: Bytes,
+    pub body: Sealed,
     /// By share number.
     pub fragments: Vec<Fragment>,
     pub died: Option<Slot>,
@@ -105,9 +103,9 @@ impl Values {
             assert!(is_new, "P4: a row of slot {slot} takes over the value {address}");
             let rebuilt = dealer.rebuild_value(&reference, &sources);
             let value = rebuilt.expect("P1: a committed value has too few fragments").value;
-            let body = value.body.expose().clone();
+            let body = value.body.clone();
             let fragments = dealer.deal_values(&[value], numbers).concat();
-            self.committed.insert(address, Life { reference, body, fragments, died: None });
+            self.committed.insert(address, Life { body, fragments, died: None });
         }
         self.log.push(entry.tag.dealing);
         for (number, fragments) in sources {

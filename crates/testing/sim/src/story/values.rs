@@ -64,7 +64,7 @@ impl Story {
                 values.fit_their_bound(
                     &*host.machine.disk,
                     live_bytes,
-                    |it| it.body.len(),
+                    |it| it.body.as_bytes().len(),
                     scenario,
                 )
             }) && world.seated_acceptors().filter(|host| !host.has_plot()).all(|host| {

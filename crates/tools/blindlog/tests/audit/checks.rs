@@ -19,6 +19,7 @@ use paxos::{KeyCheck, Request, Share, SiteKeys, Tag};
 
 use crate::stage::{CLIENT_PREFIX, Stage};
 use crate::tap::Recording;
+use crate::values::opened_values;
 use crate::values::{self, Heap, referred_values};
 
 pub type Check = fn(&Evidence) -> Result<()>;
@@ -288,8 +289,8 @@ pub fn the_same_record_gives_unrelated_shares(evidence: &Evidence) -> Result<()>
 
     entries.retain(|(entry, _)| holds(entry, &evidence.twin));
     ensure!(entries.len() >= 2, "the record was not dealt twice");
-    let twins = entries.iter().flat_map(|(entry, _)| entry.values.iter());
-    let twins = twins.filter(|it| it.body.expose() == &evidence.twin).map(|it| it.address);
+    let twins = entries.iter().flat_map(|(entry, _)| opened_values(entry));
+    let twins = twins.filter(|(_, it)| it == evidence.twin.as_bytes()).map(|(it, _)| it.address);
     let twins: HashSet<_> = twins.collect();
     let is_large = evidence.twin.len() >= evidence.cluster.tuning.separate_value_bytes;
     ensure!(!is_large || twins.len() >= 2, "the record did not become two values");
@@ -304,8 +305,8 @@ pub fn the_same_record_gives_unrelated_shares(evidence: &Evidence) -> Result<()>
 }
 
 pub fn holds(entry: &Entry, text: &str) -> bool {
-    let mut parts = entry.values.iter().map(|value| &value.body).chain([&entry.batch]);
-    parts.any(|part| memchr::memmem::find(part.expose(), text.as_bytes()).is_some())
+    let has_it = |part: &[u8]| memchr::memmem::find(part, text.as_bytes()).is_some();
+    has_it(entry.batch.expose()) || opened_values(entry).iter().any(|(_, value)| has_it(value))
 }
 
 pub fn seed_of(entry: &Entry) -> Vec<u8> {

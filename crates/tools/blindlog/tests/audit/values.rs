@@ -49,6 +49,16 @@ pub fn referred_values(entry: &Entry) -> Vec<ValueRef> {
     store::references(entry).into_iter().flatten().filter_map(|(_, value)| value).collect()
 }
 
+/// The values that `entry` comes with.
+pub fn opened_values(entry: &Entry) -> Vec<(ValueRef, Vec<u8>)> {
+    let open = |it: ValueRef| {
+        let opened =
+            entry.value(it.address)?.body.open(&it.key).expect("it was rebuilt under this key");
+        Some((it, opened))
+    };
+    referred_values(entry).into_iter().filter_map(open).collect()
+}
+
 /// Every value that a header names, as far as all the providers together can tell.
 pub fn references(evidence: &Evidence) -> Vec<ValueRef> {
     let entries = evidence.pool_headers(&evidence.recordings);
@@ -74,7 +84,7 @@ pub fn only_its_own_fragments(evidence: &Evidence) -> Result<()> {
                 let Some(created) = created.get(&tag) else { continue };
                 let own = created.iter().find(|it| it.address == address);
                 ensure!(own.is_some(), "{name} got {fragment:?}, of no value of its slot");
-                candidates.retain(|value| own.is_some_and(|it| it.key == value.key));
+                candidates.retain(|value| own.is_some_and(|it| value.body.open(&it.key).is_some()));
                 if candidates.is_empty() {
                     continue;
                 }
@@ -138,24 +148,25 @@ pub fn no_key_seals_two_values(evidence: &Evidence) -> Result<()> {
 pub fn each_leak_is_caught(clean: &Evidence) {
     let entries = clean.pool(&clean.recordings);
     let created = |(entry, _): &(Entry, _)| {
-        let is_twin =
-            |it: &&Value| it.address.slot == entry.tag.slot && it.body.expose() == &clean.twin;
-        Some((entry.clone(), entry.values.iter().find(is_twin)?.clone()))
+        let twin = opened_values(entry).into_iter().find(|(_, it)| it == clean.twin.as_bytes());
+        Some((entry.clone(), twin?))
     };
-    let (entry, value) = entries.iter().find_map(created).unwrap();
-    let (number, plain) = (clean.recordings[0].number, value.body.expose());
+    let (entry, (reference, plain)) = entries.iter().find_map(created).unwrap();
+    let (number, value) =
+        (clean.recordings[0].number, entry.value(reference.address).unwrap().clone());
     let deal = |value: &Value, number| {
         clean.dealer.deal_values(std::slice::from_ref(value), &[number]).remove(0).remove(0).body
     };
     let (own, other) = (deal(&value, number), deal(&value, AcceptorId(1)));
     let with_end = |end: &[u8]| Bytes::from([&own[..own.len() - end.len()], end].concat());
-    let rekeyed = Value { key: ValueKey::random(&mut rand::rng()), ..value.clone() };
+    let body = clean.dealer.sealer().seal(&ValueKey::random(&mut rand::rng()), &plain);
+    let rekeyed = Value { body, ..value };
 
     let leaks: [(Check, &str, Bytes); 7] = [
         (only_its_own_fragments, "another's fragment", other),
         (only_its_own_fragments, "a second version of a fragment", deal(&rekeyed, number)),
         (no_secret_appears, "15 bytes of a value in a fragment", with_end(&plain[1001..1016])),
-        (no_secret_appears, "a value's key in a fragment", with_end(value.key.expose())),
+        (no_secret_appears, "a value's key in a fragment", with_end(reference.key.expose())),
         (fragments_look_random, "a key stream that is used twice", with_end(&[1])),
         (fragments_look_random, "a value under a weak cipher", weakly_sealed(4 << 20)),
         (sizes_fall_in_classes, "a value that is not padded", own.slice(..own.len() - 5)),
@@ -184,7 +195,7 @@ pub fn each_leak_is_caught(clean: &Evidence) {
     assert!(!missed, "the audit missed an old value that was backfilled under a third number");
 
     let mut evidence = clean.clone();
-    let again = moved_to_another_address(&entry, &value);
+    let again = moved_to_another_address(&entry, &reference);
     for share in clean.dealer.deal(&again).into_iter().take(3) {
         send_request(&mut evidence, 0, Request::Repair(any_session(), vec![share]));
     }
@@ -205,7 +216,7 @@ fn weakly_sealed(length: usize) -> Bytes {
 }
 
 /// A header that names the key of `value` at another address. That is the number before the row's key.
-fn moved_to_another_address(entry: &Entry, value: &Value) -> Entry {
+fn moved_to_another_address(entry: &Entry, value: &ValueRef) -> Entry {
     let tag = Tag { slot: Slot(1 << 40), ..entry.tag };
     let edits = (0..entry.batch.len()).map(|at| {
         let mut batch = entry.batch.expose().to_vec();

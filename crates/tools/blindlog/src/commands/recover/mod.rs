@@ -234,7 +234,7 @@ fn mark_branches(
 
 fn lock_new_folder(cluster: &Cluster, shard: &Shard) -> Result<Folder> {
     let path = cluster.shard_dir(&shard.keepers[0], shard.id);
-    Folder::lock(&path, store::Options::new(cluster.id, shard.id, &cluster.tuning))
+    Folder::lock(&path, new_store::options(cluster, shard.id))
         .with_context(|| format!("cannot create {}", path.display()))
 }
 

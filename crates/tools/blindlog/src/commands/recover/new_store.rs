@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use config::Cluster;
-use dealing::{Entry, Rekeying, Seed, ValueRef};
+use dealing::{Entry, Rekeying, Sealer, Seed, ValueRef};
 use indicatif::ProgressBar;
 use paxos::{Address, DealingId, ShardId, Slot, Tag};
 use rand::SeedableRng;
@@ -28,6 +28,14 @@ pub struct NewStore<'a> {
     folder: &'a Folder,
     store: Store,
     dealing: DealingId,
+}
+
+pub fn options(cluster: &Cluster, shard: ShardId) -> Options {
+    Options { sealer: sealer(cluster), ..Options::new(cluster.id, shard, &cluster.tuning) }
+}
+
+fn sealer(cluster: &Cluster) -> Sealer {
+    Sealer::new(cluster.sharing, cluster.quorums())
 }
 
 impl<'a> NewStore<'a> {
@@ -64,7 +72,7 @@ impl<'a> NewStore<'a> {
     /// Takes the lost cluster's next entry. `rekeying` must stay the same for one folder, which keeps
     /// its values when it starts over.
     pub fn inherit(&mut self, mut entry: Entry, rekeying: &Rekeying) -> Result<()> {
-        store::rekey_values(&mut entry, rekeying)?;
+        store::rekey_values(&mut entry, rekeying, sealer(self.cluster))?;
         self.append(Proposal { batch: entry.batch, values: entry.values })
     }
 
@@ -89,8 +97,14 @@ impl<'a> NewStore<'a> {
                     bytes += value.len as usize + paxos::Fragment::OVERHEAD_BYTES;
                     Some(ValueRef { key: rekeying.switch(value.address, &value.key), ..value })
                 });
-                let mut values = fragments.rebuild(&Vec::from_iter(step));
-                values.iter_mut().for_each(|it| it.key = rekeying.switch(it.address, &it.key));
+                let wanted = Vec::from_iter(step);
+                let mut values = fragments.rebuild(&wanted);
+                for value in &mut values {
+                    let old = &wanted[wanted.partition_point(|it| it.address < value.address)].key;
+                    let opened = value.body.open(old).expect("it was rebuilt under this key");
+                    let new = rekeying.switch(value.address, old);
+                    value.body = sealer(self.cluster).seal(&new, &opened);
+                }
                 reader.supply(values);
                 self.store.settle()?;
                 progress.inc(bytes as u64);
@@ -107,7 +121,7 @@ impl<'a> NewStore<'a> {
         retention: Retention,
     ) -> Result<()> {
         let records = Records::new(retention).with_branches(false);
-        let options = Options::new(self.cluster.id, self.shard, &self.cluster.tuning);
+        let options = options(self.cluster, self.shard);
         let rng = StdRng::from_rng(&mut rand::rng());
         let mut executor = Executor::new(self.reader().clone(), Arc::new(records), options, rng);
         let mut queue = Vec::new();

@@ -92,9 +92,10 @@ impl Scanner {
         let bytes_max = (self.read_bytes / 2).max(self.gc_job_bytes);
         let is_due = |chunk: &mut Chunk| !self.is_executor_busy && chunk.slots.end <= self.end;
         let mut chunk = self.ready.pop_front_if(is_due)?;
-        while chunk.bytes < bytes_max
-            && chunk.rows.len() < CHUNK_ROWS_MAX
-            && let Some(next) = self.ready.pop_front_if(is_due)
+        // A chunk frees nothing until all of it is written, so on a full disk it must not overshoot.
+        while chunk.rows.len() < CHUNK_ROWS_MAX
+            && let Some(next) =
+                self.ready.pop_front_if(|it| is_due(it) && chunk.bytes + it.bytes <= bytes_max)
         {
             chunk.extend(next);
         }

@@ -169,6 +169,10 @@ impl<M: StateMachine> StateMachine for Configured<M> {
         self.0.prepare(&Vec::from_iter(theirs.map(|it| it.slice(HEADER_BYTES..))), transaction)
     }
 
+    fn derive(&self) -> Option<store::Derive> {
+        self.0.derive()
+    }
+
     fn housekeep(&self, transaction: &mut Transaction) -> Result<()> {
         self.0.housekeep(transaction)
     }

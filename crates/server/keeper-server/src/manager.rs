@@ -135,6 +135,7 @@ impl ShardManager {
             (view.latest(), self.shard, self.factory.host.identity().node());
         let node = cluster.node(&own.name).unwrap_or(own);
         let (tuning, shards) = (cluster.tuning_of(node), cluster.shards().len() as u64);
+        let machine = (self.factory.machine)();
         Settings {
             name: node.name.clone(),
             id,
@@ -146,10 +147,10 @@ impl ShardManager {
             quorums: cluster.quorums(),
             dealer: self.factory.host.site_keys().borrow().dealer.clone(),
             signing_key: self.factory.signing_key.clone(),
-            machine: (self.factory.machine)(),
             store: store::Options {
                 shards,
                 sealer: dealing::Sealer::new(cluster.sharing, cluster.quorums()),
+                derive: machine.derive(),
                 ..store::Options::new(cluster.id, shard, &tuning)
             }
             .among(
@@ -157,6 +158,7 @@ impl ShardManager {
                 self.factory.cache.clone(),
                 self.factory.account.clone(),
             ),
+            machine,
             tuning,
         }
     }

@@ -10,6 +10,7 @@
 mod branch;
 mod choice;
 mod clock;
+mod counts;
 mod lost;
 mod merge;
 mod range;
@@ -33,6 +34,7 @@ pub use branch::{
     SEPARATORS_MAX, check_range, find_below, guard, is_found_below, is_marked, keys_with_history,
     mark_branch, puts_to_mark,
 };
+pub use counts::derive;
 pub use lost::{LostVersion, lost_versions};
 pub use merge::Merge;
 pub use range::{Budget, names_a_revision};
@@ -175,6 +177,10 @@ impl StateMachine for Records {
 
     fn history_bytes(&self, tx: &Transaction) -> Result<u64, store::Error> {
         Ok(Counters::load(tx)?.history_bytes)
+    }
+
+    fn derive(&self) -> Option<store::Derive> {
+        Some(derive)
     }
 }
 

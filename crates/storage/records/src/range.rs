@@ -8,8 +8,9 @@ use etcd_proto::{DeleteRangeResponse, KeyValue, RangeRequest, RangeResponse};
 use store::View;
 
 use crate::choice::{Choice, limit, needs_values};
+use crate::counts::Counter;
 use crate::response::{self, KVS, PREV_KVS, header, key_value, record_bytes};
-use crate::rows::{Counters, Latest, Record};
+use crate::rows::{Counters, Latest, Record, open_end, successor};
 use crate::{Failure, Rejection};
 
 /// Each takes some 300 bytes while its value is read.
@@ -18,6 +19,9 @@ const RECORDS_READ_AT_ONCE: usize = 64 << 10;
 const VALUE_BYTES_READ_AT_ONCE: usize = 32 << 20;
 /// A request with no more room than this is tried again with more, which takes less work than passes.
 const FIRST_TRY_BYTES_MAX: usize = 4 << 20;
+
+/// A full page goes on over this many records before it has the rest counted, which takes a new scan.
+const RECORDS_COUNTED_IN_PASSING: usize = 32;
 
 /// What one request may still spend.
 #[derive(Clone, Copy, Debug)]
@@ -36,7 +40,7 @@ pub struct Reading<'a, V> {
     pub sort_bytes: usize,
 }
 
-/// How many records a range has, and how many of them pass its filters.
+/// How many records a range has, and how many of them pass its filters, or at least more than its limit.
 struct Found {
     count: i64,
     admitted: usize,
@@ -125,21 +129,58 @@ impl<V: View> Reading<'_, V> {
             SortOrder::None if !is_filtered(request) => limit.saturating_add(1),
             _ => usize::MAX,
         };
-        let (mut count, mut admitted) = (0, 0);
-        for found in Latest::scan(self.view, &request.key, &request.range_end) {
-            let (key, latest) = found?;
-            let Some(record) = latest.record_at(self.view, revision)? else { continue };
-            count += 1;
+        let mut found = Found { count: 0, admitted: 0 };
+        let mut admit = |key: &Bytes, record: Record, found: &mut Found| {
+            found.count += 1;
             if passes_filters(&record, request) {
-                admitted += 1;
-                if admitted <= considered_max {
+                found.admitted += 1;
+                if found.admitted <= considered_max {
                     let value =
                         needs_values(request).then(|| record.value(self.view)).transpose()?;
-                    visit(&key, record, &value.unwrap_or_default())?;
+                    visit(key, record, &value.unwrap_or_default())?;
                 }
             }
+            Ok::<_, Failure>(())
+        };
+        if request.range_end.is_empty() {
+            if let Some(latest) = Latest::load(self.view, &request.key)?
+                && let Some(record) = latest.record_at(self.view, revision)?
+            {
+                admit(&request.key, record, &mut found)?;
+            }
+            return Ok(found);
         }
-        Ok(Found { count, admitted })
+
+        let counter = Counter::new(self.view, &self.counters, revision);
+        let (mut from, to) = (request.key.clone(), open_end(&request.range_end));
+        if request.count_only {
+            return Ok(Found { count: counter.count(from, to)?, admitted: 0 });
+        }
+        if is_last_keys(request) {
+            let start = counter.start_of_last(limit.saturating_add(1), &from, to)?;
+            found.count =
+                counter.count(std::mem::replace(&mut from, start.clone()), Some(&start))?;
+        }
+        let mut rows = counter.rows(from, to);
+        while let Some((key, latest)) = rows.next()? {
+            if found.admitted <= considered_max {
+                if let Some(record) = latest.record_at(self.view, revision)? {
+                    rows.note_record();
+                    admit(&key, record, &mut found)?;
+                }
+                continue;
+            }
+            found.count += i64::from(latest.exists_at(self.view, revision)?);
+            let mut last = key;
+            for _ in 0..RECORDS_COUNTED_IN_PASSING {
+                let Some((key, latest)) = rows.next()? else { return Ok(found) };
+                found.count += i64::from(latest.exists_at(self.view, revision)?);
+                last = key;
+            }
+            found.count += counter.count(successor(&last), to)?;
+            break;
+        }
+        Ok(found)
     }
 
     fn encode(
@@ -229,6 +270,14 @@ impl Found {
 
 fn is_in_order(request: &RangeRequest) -> bool {
     request.sort_target() == SortTarget::Key && request.sort_order() != SortOrder::Descend
+}
+
+/// Whether it asks for so many keys from the end of its range.
+fn is_last_keys(request: &RangeRequest) -> bool {
+    request.sort_target() == SortTarget::Key
+        && request.sort_order() == SortOrder::Descend
+        && request.limit > 0
+        && !is_filtered(request)
 }
 
 /// Whether it asks for a past revision, or filters by revisions.

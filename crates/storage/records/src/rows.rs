@@ -17,7 +17,7 @@ use bytes::{Buf, Bytes};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use store::{Error, Footprint, Row, Transaction, View};
+use store::{Error, Footprint, Head, Row, Transaction, View};
 
 /// Keys live in the index, which cannot hold long ones.
 pub const KEY_BYTES_MAX: usize = 32 << 10;
@@ -48,7 +48,7 @@ pub struct Counters {
 }
 
 /// Names a version: its revision, and its place among that revision's changes.
-#[derive(Clone, Copy, Default, PartialEq, PartialOrd, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Stamp {
     pub revision: i64,
     pub change: u32,
@@ -101,6 +101,61 @@ pub struct Trail(SmallVec<[Stamp; 4]>);
 pub struct Record {
     pub stamp: Stamp,
     pub facts: Facts,
+}
+
+/// What a write to the map says about the keys that there are.
+pub enum Write<'a> {
+    /// The revision after the batch.
+    Revision(i64),
+    /// It may be an old one, which cleaning has moved.
+    Version { stamp: Stamp, key: &'a [u8], effect: Effect },
+    /// The last trace of a deleted key is gone.
+    Forgotten(&'a [u8]),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Effect {
+    /// Creates a key that has no row.
+    Insert,
+    /// Creates a key whose delete is still in the history.
+    Recreate,
+    Overwrite,
+    Delete,
+}
+
+impl<'a> Write<'a> {
+    /// It runs on the applier, so it decodes only the first fields of a head.
+    pub fn of((row_key, head): Head<'a>) -> Option<Self> {
+        match (row_key.split_first()?, head) {
+            ((&LATEST, key), None) => Some(Self::Forgotten(key)),
+            ((&VERSION, _), Some(head)) => {
+                let (key, facts, links): (_, Option<Facts>, usize) =
+                    postcard::from_bytes(head).ok()?;
+                let effect = match (facts.map(|facts| facts.version), links) {
+                    (None, _) => Effect::Delete,
+                    (Some(1), 0) => Effect::Insert,
+                    (Some(1), _) => Effect::Recreate,
+                    _ => Effect::Overwrite,
+                };
+                Some(Self::Version { stamp: Stamp::from_row_key(row_key)?, key, effect })
+            }
+            (_, Some(head)) if row_key == COUNTERS => {
+                postcard::from_bytes(head).ok().map(Self::Revision)
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Effect {
+    /// What it adds to the number of records.
+    pub fn gain(self) -> i64 {
+        match self {
+            Self::Insert | Self::Recreate => 1,
+            Self::Overwrite => 0,
+            Self::Delete => -1,
+        }
+    }
 }
 
 impl Counters {
@@ -176,18 +231,27 @@ impl Latest {
         key: &Bytes,
         range_end: &[u8],
     ) -> impl Iterator<Item = Result<(Bytes, Self), Error>> + 'a {
-        let start = latest_key(key);
-        let (one, end) = match range_end {
+        let (one, many) = match range_end {
             [] => (Self::load(view, key).transpose(), None),
-            [0] => (None, Some(Buffer::from_slice(&[LATEST + 1]))),
-            end => (None, Some(latest_key(end)).filter(|end| start < *end)),
+            end => (None, Some(Self::between(view, key, open_end(end)))),
         };
         let one = one.map(|latest| Ok((key.clone(), latest?)));
-        let many = end.map(|end| view.scan(&start, Some(&end)));
-        one.into_iter().chain(many.into_iter().flatten().map(|found| {
+        one.into_iter().chain(many.into_iter().flatten())
+    }
+
+    /// From `from` up to but not including `to`, in the order of their keys.
+    pub fn between<'a, V: View>(
+        view: &'a V,
+        from: &[u8],
+        to: Option<&[u8]>,
+    ) -> impl Iterator<Item = Result<(Bytes, Self), Error>> + use<'a, V> {
+        let (start, end) =
+            (latest_key(from), to.map_or(Buffer::from_slice(&[LATEST + 1]), latest_key));
+        let rows = (start < end).then(|| view.scan(&start, Some(&end)));
+        rows.into_iter().flatten().map(|found| {
             let (row_key, row) = found?;
             Ok((row_key.slice(1..), Self::decode(&row_key, &row)?))
-        }))
+        })
     }
 
     /// The revision of the key's first change after `revision`. Every version after that must
@@ -227,15 +291,36 @@ impl Latest {
 
     /// `revision` must not be compacted. Then every version after it is still there, and so is
     /// the last one up to it, unless that is a delete.
-    pub fn record_at(self, view: &impl View, revision: i64) -> Result<Option<Record>, Error> {
-        if self.trail.furthest_after(revision).is_none() {
-            return Ok(self.record());
+    pub fn record_at(&self, view: &impl View, revision: i64) -> Result<Option<Record>, Error> {
+        let version = self.version_at(view, revision)?;
+        Ok(version.and_then(|(stamp, facts)| Some(Record { stamp, facts: facts? })))
+    }
+
+    /// Like [`Self::record_at`], without lookups if the key has only been overwritten since.
+    pub fn exists_at(&self, view: &impl View, revision: i64) -> Result<bool, Error> {
+        Ok(self.facts.is_some_and(|facts| facts.create_revision <= revision)
+            || self.record_at(view, revision)?.is_some())
+    }
+
+    /// The last put or delete up to `revision`, unless that is a delete which has been swept.
+    pub fn version_at(
+        &self,
+        view: &impl View,
+        revision: i64,
+    ) -> Result<Option<(Stamp, Option<Facts>)>, Error> {
+        let Some(later) = self.trail.furthest_after(revision) else {
+            return Ok(self.trail.newest().map(|stamp| (stamp, self.facts)));
+        };
+        let was_never_deleted = |facts: Facts| facts.version.cast_unsigned() == self.writes;
+        if self.facts.is_some_and(|it| it.create_revision > revision && was_never_deleted(it)) {
+            return Ok(None);
         }
-        let mut trail = self.trail;
+        let mut trail = Version::links(view, later)?;
         while let Some(later) = trail.furthest_after(revision) {
             trail = Version::links(view, later)?;
         }
-        trail.newest().map_or(Ok(None), |stamp| Record::load(view, stamp))
+        let Some(stamp) = trail.newest() else { return Ok(None) };
+        Ok(Version::load(view, stamp)?.map(|version| (stamp, version.facts)))
     }
 
     fn decode(row_key: &[u8], row: &Row) -> Result<Self, Error> {
@@ -270,6 +355,11 @@ impl Version {
             let stamp = Stamp::from_row_key(&row_key).ok_or_else(inconsistent)?;
             Ok((stamp, row.footprint(&row_key), decode(&row)?))
         })
+    }
+
+    /// What it adds to the number of records.
+    pub fn gain(&self) -> i64 {
+        self.facts.map_or(-1, |facts| i64::from(facts.version == 1))
     }
 
     /// `stamp` must be new.
@@ -307,6 +397,16 @@ impl Record {
     fn row(&self, view: &impl View) -> Result<Row, Error> {
         view.get(&self.stamp.row_key())?.ok_or_else(inconsistent)
     }
+}
+
+/// etcd spells "no end" as a zero byte.
+pub fn open_end(range_end: &[u8]) -> Option<&[u8]> {
+    (range_end != [0]).then_some(range_end)
+}
+
+/// The least key after `key`.
+pub fn successor(key: &[u8]) -> Bytes {
+    [key, &[0]].concat().into()
 }
 
 /// A bound longer than any key is cut short, which leaves it between the same two keys.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use config::Tuning;
 use store::{Error, Footprint, Transaction};
 
+use crate::counts::Counts;
 use crate::rows::{Counters, Latest, Stamp, Version};
 
 /// A piece passes twice the versions written since the last one, so the sweep gains on any load,
@@ -21,6 +22,8 @@ const OVERSHOOT_DIVISOR: u64 = 32;
 /// Without writes, pieces come only some thirty times a second. A write may arrive during one.
 const PIECE_WHEN_IDLE: usize = 2048;
 const PIECE_MAX: usize = 32_768;
+/// A jump over inserts starts a new scan, which costs as much as passing this many versions.
+const JUMP_VERSIONS: usize = 32;
 /// Bounds a piece when keys are long.
 const PIECE_KEY_BYTES_MAX: usize = 4 << 20;
 
@@ -81,21 +84,41 @@ pub fn sweep(
     let logged = Counters::before_batch(tx)?.revision;
 
     let mut passed = Vec::new();
-    let mut key_bytes = 0;
-    for found in Version::scan(tx, counters.swept).take(piece) {
-        let (stamp, footprint, version) = found?;
-        let is_due = stamp.revision <= counters.compacted
-            || counters.history_bytes > bytes_max
-            || version.written_at_seconds < expiry;
-        if !is_due || stamp.revision > logged || key_bytes > PIECE_KEY_BYTES_MAX {
-            break;
+    let (mut key_bytes, mut left) = (0, piece);
+    let is_due = |counters: &Counters, stamp: Stamp, version: &Version| {
+        stamp.revision <= logged
+            && (stamp.revision <= counters.compacted
+                || counters.history_bytes > bytes_max
+                || version.written_at_seconds < expiry)
+    };
+    let mut inserts = Counts::of(tx).and_then(|counts| counts.inserts_from(counters.swept));
+    let mut versions = Version::scan(tx, counters.swept);
+    while left > 0
+        && key_bytes <= PIECE_KEY_BYTES_MAX
+        && let Some(mut found) = versions.next().transpose()?
+        && is_due(&counters, found.0, &found.2)
+    {
+        left -= 1;
+        // Inserts make nothing obsolete, so a run of them is passed at once if its last one is due.
+        if let Some((_, last)) = inserts.take_if(|(first, _)| *first <= found.0) {
+            let mut rest = Version::scan(tx, last);
+            if let Some(landing) = rest.next().transpose()?
+                && landing.0 == last
+                && is_due(&counters, last, &landing.2)
+            {
+                (found, versions) = (landing, rest);
+            }
+            inserts = Counts::of(tx).and_then(|counts| counts.inserts_from(last.next()));
+            left = left.saturating_sub(JUMP_VERSIONS);
         }
+        let (stamp, footprint, version) = found;
         counters.compacted = counters.compacted.max(stamp.revision);
         counters.swept = stamp.next();
         counters.history_bytes -= version.obsoleted_bytes();
         key_bytes += version.key.len();
         passed.push((stamp, footprint, version));
     }
+    drop(versions);
     if passed.is_empty() {
         return Ok(());
     }

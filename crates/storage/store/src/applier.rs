@@ -57,6 +57,10 @@ pub(crate) fn apply(state: &mut State, entry: &Entry) -> Result<()> {
     }
     state.replay_cost +=
         batch::entry_bytes(entry.batch.len()) + ROW_REPLAY_COST * (1 + batch.writes.len() as u64);
+    if let Some(derived) = &state.derived {
+        let writes = batch.writes.iter();
+        derived.follow(&mut writes.map(|it| (it.key, it.put.as_ref().map(|put| put.head))));
+    }
     state.recent.add(tag.slot, &batch.writes);
     state.recent.merge_small();
     Ok(())

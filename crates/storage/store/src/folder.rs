@@ -151,7 +151,8 @@ impl Folder {
     ) -> Result<Store> {
         let commit_file = CommitFile::find(&*self.disk)?;
         let values = ValueFiles::open(self.disk.clone(), &self.options)?;
-        let Replayed { state, uncommitted } = replay(checkpoint, &log, &values, commit_file)?;
+        let Replayed { state, uncommitted } =
+            replay(checkpoint, &log, &values, commit_file, &self.options)?;
         let appender = values.files.appender();
         let entries = Entries::new(log.reader(), values, state.mark.chain.end(), uncommitted);
         let shared = Arc::new(Shared::new(

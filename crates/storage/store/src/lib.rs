@@ -26,6 +26,7 @@ mod batch;
 mod bodies;
 mod cache;
 mod commit_file;
+mod derived;
 mod entries;
 mod error;
 mod executor;
@@ -65,6 +66,7 @@ pub use batch::{
     Written, created_values, has_all_values, references, rekey_values, trim_point, writes,
 };
 pub use cache::{Cache, EXPIRY_INTERVAL};
+pub use derived::{Derive, Derived, Head};
 pub use error::{Error, Result};
 pub use executor::{COMMAND_BYTES_MAX, Executed, Executor, Lack, Reply, TooLarge, Work};
 pub use flusher::Flusher;
@@ -128,6 +130,11 @@ pub trait StateMachine: Send + Sync + 'static {
     fn history_bytes(&self, _tx: &Transaction) -> Result<u64> {
         Ok(0)
     }
+
+    /// For [`Options::derive`].
+    fn derive(&self) -> Option<Derive> {
+        None
+    }
 }
 
 /// One state of the ordered map.
@@ -147,6 +154,16 @@ pub trait View {
 
     fn body(&self, row: &Row) -> Result<Bytes> {
         Ok(self.bodies(std::slice::from_ref(row))?.remove(0))
+    }
+
+    /// It covers committed rows only, and may have gone on beyond this view.
+    fn derived(&self) -> Option<&dyn Derived> {
+        None
+    }
+
+    /// Counts work other than reading rows, if the view has a [`Meter`].
+    fn charge(&self, _work: u64) -> Result<()> {
+        Ok(())
     }
 }
 

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use bytes::Bytes;
 use paxos::Slot;
 use segments::{Claim, Disk, Log, Reclaimer};
 
@@ -22,7 +23,7 @@ use crate::reader::Shared;
 use crate::scrubber::Scrubber;
 use crate::snapshot::State;
 use crate::space::Space;
-use crate::{EXPIRY_INTERVAL, Error, Result, trim_point, value_files};
+use crate::{Derived, EXPIRY_INTERVAL, Error, Reader, Result, Snapshot, trim_point, value_files};
 
 /// Opening the store reads again the values that were written since their mark was last moved.
 const MARK_INTERVAL: Duration = Duration::from_millis(500);
@@ -42,7 +43,7 @@ pub struct Maintainer {
     /// The end of the checkpoint that is on its way, or was saved last.
     saving_to: Slot,
     /// That checkpoint, while it waits for its entries to be synced.
-    unsynced_mark: Option<Mark>,
+    unsynced_mark: Option<(Mark, Bytes)>,
     commit_file: Option<CommitFile>,
     /// The trim point that opening the store again would find, whatever is truncated.
     recorded_trim: Slot,
@@ -107,6 +108,7 @@ impl Maintainer {
                 || self.collector.has_work(self.durable_end(&state))
                 || self.checkpoint_is_due(&state)
                 || state.recent.large_merge_is_due()
+                || state.ready_derived().is_some_and(Derived::has_work)
                 || self.scrubber.has_work())
     }
 
@@ -137,6 +139,7 @@ impl Maintainer {
         self.trim()?;
         self.merge_recent()?;
         self.expire_recent();
+        self.derive()?;
         self.scrub()?;
         self.watch_space()
     }
@@ -180,11 +183,15 @@ impl Maintainer {
                 Ok(())
             })?;
             self.saving_to = state.mark.chain.end();
-            self.unsynced_mark = Some(state.mark.clone());
+            let snapshot = Snapshot { state: state.clone(), shared: self.shared.clone() };
+            let derived = state.ready_derived().map(|it| it.save(&snapshot)).transpose()?;
+            self.unsynced_mark = Some((state.mark.clone(), derived.unwrap_or_default()));
         }
         let synced = self.shared.entries.synced();
-        if let Some(mark) = self.unsynced_mark.take_if(|mark| mark.chain.end() <= synced) {
-            self.index.save(self.shared.state().saving.clone(), mark);
+        if let Some((mark, derived)) =
+            self.unsynced_mark.take_if(|(mark, _)| mark.chain.end() <= synced)
+        {
+            self.index.save(self.shared.state().saving.clone(), mark, derived);
         }
         Ok(())
     }
@@ -228,6 +235,11 @@ impl Maintainer {
             Ok(())
         };
         self.shared.update(adopt).map(drop)
+    }
+
+    fn derive(&self) -> Result<()> {
+        let store = Reader { shared: self.shared.clone() };
+        self.shared.state().ready_derived().map_or(Ok(()), |derived| derived.work(&store))
     }
 
     fn expire_recent(&mut self) {

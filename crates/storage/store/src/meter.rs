@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 
 use crate::merge::{Change, KeyRange, Layer};
-use crate::{Error, Result, Row, Scan, View};
+use crate::{Derived, Error, Result, Row, Scan, View};
 
 pub const KEY_WORK: u64 = 1024;
 /// For each row that a layer yields, even if it is deleted or a newer layer hides it.
@@ -161,6 +161,14 @@ impl<V: View> View for Metered<'_, V> {
     fn bodies(&self, rows: &[Row]) -> Result<Vec<Bytes>> {
         self.meter.charge_bodies(rows)?;
         self.view.bodies(rows)
+    }
+
+    fn derived(&self) -> Option<&dyn Derived> {
+        self.view.derived()
+    }
+
+    fn charge(&self, work: u64) -> Result<()> {
+        self.meter.charge(work).and_then(|()| self.view.charge(work))
     }
 }
 

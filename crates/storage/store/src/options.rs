@@ -4,7 +4,7 @@ use config::Tuning;
 use dealing::Sealer;
 use paxos::{ClusterId, ShardId};
 
-use crate::{Account, Cache};
+use crate::{Account, Cache, Derive};
 
 const MIB: u64 = 1 << 20;
 
@@ -35,6 +35,9 @@ pub struct Options {
     pub terms_max: usize,
     /// Some tens of milliseconds' worth.
     pub census_step_rows: usize,
+    pub derive: Option<Derive>,
+    /// A count of a range visits up to this many rows at either end of it.
+    pub counted_rows_max: usize,
     /// How much of the log one job of garbage collection reads, at least.
     pub gc_job_bytes: usize,
     /// How fast cleaning goes on top of the pace that clients set.
@@ -75,6 +78,8 @@ impl Options {
             log_to_live_ratio: tuning.log_to_live_ratio,
             terms_max: 4096,
             census_step_rows: 1 << 16,
+            derive: None,
+            counted_rows_max: (tuning.segment_bytes >> 13).clamp(8, 8192) as usize,
             // Clients wait behind a chunk, in the executor and on every disk.
             gc_job_bytes: (tuning.segment_bytes / 16).clamp(4096, 3 * MIB / 4) as usize,
             idle_cleaning_bytes_per_second: 64 * MIB,

@@ -57,7 +57,7 @@ pub(crate) struct Shared {
     pub maintenance: Mutex<()>,
     state: Mutex<Arc<State>>,
     /// Held from reading a state to publishing its successor.
-    turn: Mutex<()>,
+    pub turn: Mutex<()>,
     /// Those of the states that may still be in use, oldest first.
     pins: Mutex<VecDeque<Weak<Pin>>>,
     fault: OnceLock<Error>,

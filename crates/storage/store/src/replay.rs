@@ -31,6 +31,7 @@ pub(crate) fn replay(
     log: &Log,
     values: &ValueFiles,
     commit_file: Option<CommitFile>,
+    options: &crate::Options,
 ) -> Result<Replayed> {
     let (start, end) = (Slot(log.span().start), Slot(log.span().end));
     let mark = checkpoint.mark().clone();
@@ -51,7 +52,10 @@ pub(crate) fn replay(
     }
 
     let (recent, saving) = (Memtable::default(), Memtable::default());
+    let derived =
+        options.derive.map(|derive| Ok::<_, Error>(derive(options, &checkpoint.derived()?)));
     let state = State {
+        derived: derived.transpose()?,
         recent,
         saving,
         checkpoint,

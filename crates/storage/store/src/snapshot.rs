@@ -15,7 +15,7 @@ use crate::memtable::Memtable;
 use crate::merge::{KeyRange, Layer, merge_rows};
 use crate::reader::Shared;
 use crate::row::{Body, Place};
-use crate::{Error, Footprint, Meter, Reader, Result, Row, Scan, View, Wait};
+use crate::{Derived, Error, Footprint, Meter, Reader, Result, Row, Scan, View, Wait};
 
 /// Cheap to take and to clone. While it lives, the segments and values that it may read stay on disk.
 #[derive(Clone)]
@@ -35,6 +35,7 @@ pub(crate) struct State {
     pub saving: Memtable,
     pub checkpoint: Arc<dyn Checkpoint>,
     pub mark: Mark,
+    pub derived: Option<Arc<dyn Derived>>,
     /// What it would take to replay `recent`, in bytes of log or their worth in rows.
     pub replay_cost: u64,
     pub pin: Arc<Pin>,
@@ -57,6 +58,11 @@ pub(crate) struct Pin {
 impl State {
     pub fn has_all_rows(&self) -> bool {
         self.mark.totals.trim >= self.mark.chain.start()
+    }
+
+    /// Nothing can be worked out from a part of the rows.
+    pub fn ready_derived(&self) -> Option<&dyn Derived> {
+        self.derived.as_deref().filter(|_| self.has_all_rows())
     }
 
     pub fn note_lack(&mut self, slot: Slot) {
@@ -301,9 +307,17 @@ impl View for Snapshot {
     fn bodies(&self, rows: &[Row]) -> Result<Vec<Bytes>> {
         self.bodies_at(&places_of(rows), Wait::ForDisk)
     }
+
+    fn derived(&self) -> Option<&dyn Derived> {
+        self.state.derived.as_deref()
+    }
 }
 
 impl View for InMemory<'_> {
+    fn derived(&self) -> Option<&dyn Derived> {
+        self.0.derived()
+    }
+
     fn get(&self, key: &[u8]) -> Result<Option<Row>> {
         self.0.row(key, Wait::Never)
     }

@@ -486,6 +486,14 @@ impl Transaction {
 }
 
 impl View for Transaction {
+    fn derived(&self) -> Option<&dyn crate::Derived> {
+        self.committed.derived()
+    }
+
+    fn charge(&self, work: u64) -> Result<()> {
+        self.meter.charge(work)
+    }
+
     fn get(&self, key: &[u8]) -> Result<Option<Row>> {
         self.meter.charge_lookup(key, self.get_uncharged(key)?)
     }

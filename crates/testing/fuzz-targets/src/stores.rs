@@ -59,7 +59,7 @@ pub const KEEPER_FOLDER: Target = Target {
         static USED: LazyLock<Arc<MemoryIndex>> = LazyLock::new(|| Store::used().index);
         let (pieces, index) = (split(input), Arc::new(USED.fork()));
         let Ok(mark) = postcard::from_bytes(&pieces[0]) else { return false };
-        index.save(Default::default(), mark);
+        index.save(Default::default(), mark, Default::default());
         Store::open(disk_with_log(&pieces[1..]), index, store_options())
             .and_then(Store::exercise)
             .is_ok()

@@ -99,6 +99,7 @@ impl Scenario {
         let store = store::Options {
             gc_job_bytes,
             checkpoint_bytes,
+            derive: Some(records::derive),
             recent_bytes: dice.pick(&[0, 1000, 100_000]),
             // Room for none, a few or most of the values. All keepers and shards share it.
             cache: store::Cache::new(checkpoint_bytes / 2),

@@ -2,6 +2,7 @@
 
 mod branches;
 mod costs;
+mod counts;
 mod history;
 mod limits;
 mod model;

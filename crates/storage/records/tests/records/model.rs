@@ -19,7 +19,7 @@ use crate::rig::*;
 
 type Map = BTreeMap<Bytes, KeyValue>;
 
-struct Model {
+pub struct Model {
     /// By revision.
     past: Vec<Map>,
     compacted: i64,
@@ -29,11 +29,11 @@ struct Model {
 }
 
 impl Model {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self { past: vec![Map::new(); 2], compacted: -1, map: Map::new(), is_changed: false }
     }
 
-    fn revision(&self) -> i64 {
+    pub fn revision(&self) -> i64 {
         self.past.len() as i64 - 1
     }
 
@@ -42,7 +42,7 @@ impl Model {
         Some(ResponseHeader { revision, ..Default::default() })
     }
 
-    fn answer(&mut self, request: &Request) -> Outcome {
+    pub fn answer(&mut self, request: &Request) -> Outcome {
         (self.map, self.is_changed) = (self.past.last().unwrap().clone(), false);
         let response = match request {
             Request::Range(range) => self.range(range)?.encode_to_vec(),
@@ -79,6 +79,7 @@ impl Model {
                 SortTarget::Value => a.value.cmp(&b.value),
             }
         });
+        kvs.truncate(if range.count_only { 0 } else { usize::MAX });
         let more = range.limit > 0 && kvs.drain(kvs.len().min(range.limit as usize)..).len() > 0;
         Ok(RangeResponse { header: self.header(), kvs, more, count })
     }

@@ -47,7 +47,20 @@ impl Rig {
     pub fn tuned(retention: Retention, tuning: Tuning) -> Self {
         let tuning = Tuning { reserve_bytes: 1, ..tuning };
         let options = Options::new(ClusterId(1), ShardId(0), &tuning);
-        let folder = TempDir::new().unwrap();
+        let options = Options { derive: Some(records::derive), ..options };
+        Self::in_folder(TempDir::new().unwrap(), retention, options)
+    }
+
+    /// Saves what is committed, and opens the store again.
+    pub fn restart(mut self, retention: Retention, options: Options) -> Self {
+        self.commit();
+        self.save();
+        let folder = std::mem::replace(&mut self._folder, TempDir::new().unwrap());
+        drop(self);
+        Self::in_folder(folder, retention, options)
+    }
+
+    pub fn in_folder(folder: TempDir, retention: Retention, options: Options) -> Self {
         let store = Folder::lock(folder.path(), options.clone()).unwrap().open().unwrap();
         let reader = store.reader.clone();
         let executor = Executor::new(
@@ -64,11 +77,11 @@ impl Rig {
             is_first_try: false,
             gc_scanner: Scanner::new(&executor),
             executor,
+            next_slot: reader.applied(),
             reader,
             logged_bytes: 0,
             store,
             in_flight: VecDeque::new(),
-            next_slot: Slot(0),
             _folder: folder,
         }
     }
@@ -148,6 +161,19 @@ impl Rig {
 
     pub fn save(&mut self) {
         self.store.settle().unwrap();
+    }
+
+    /// Waits for the index's thread. The options must ask for a checkpoint after every batch.
+    pub fn await_checkpoint(&mut self) {
+        while self.reader.checkpointed() < self.reader.applied() {
+            self.save();
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+
+    /// One turn of the maintainer.
+    pub fn maintain(&mut self) {
+        self.store.maintainer.work().unwrap();
     }
 
     pub fn write(&mut self, request: Request) -> Outcome {

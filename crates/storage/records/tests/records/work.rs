@@ -53,8 +53,12 @@ fn scans_deleted_rows_versions_and_long_keys_are_all_charged() {
     };
     let first = write_each();
     (0..510).for_each(|_| _ = write_each());
-    assert!(is_refused(&rig, count("old", "p", first)));
-    assert!(!is_refused(&rig, count("old", "p", 0)));
+    let keys = |revision| {
+        let (key, range_end) = (bytes("old"), bytes("p"));
+        Request::Range(RangeRequest { key, range_end, revision, keys_only: true, ..everything() })
+    };
+    assert!(is_refused(&rig, keys(first)));
+    assert!(!is_refused(&rig, keys(0)));
 }
 
 #[test]

@@ -15,6 +15,7 @@ use std::sync::mpsc::{self, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::headroom::Headroom;
@@ -34,7 +35,7 @@ const UNMERGED_RUNS_LIMIT: usize = 240;
 const TABLE_BYTES_MIN: u64 = 64 << 10;
 
 pub struct LsmIndex {
-    saver: Mutex<Option<Worker<(Memtable, Mark)>>>,
+    saver: Mutex<Option<Worker<(Memtable, Mark, Bytes)>>>,
     common: Arc<Common>,
 }
 
@@ -114,8 +115,9 @@ impl LsmIndex {
             common: common.clone(),
         };
         *common.freer.lock() = Some(Worker::spawn("index-free", common.clone(), |_, _| Ok(()))?);
-        let worker = Worker::spawn("index-save", common, move |(memtable, mark), stop| {
-            saver.save(memtable, mark, stop)
+        let worker = Worker::spawn("index-save", common, move |job, stop| {
+            let (memtable, mark, derived): (_, _, Bytes) = job;
+            saver.save(memtable, mark, &derived, stop)
         })?;
         *self.saver.lock() = Some(worker);
         Ok(tables)
@@ -168,11 +170,11 @@ impl Index for LsmIndex {
     fn create(&self, mark: Mark) -> Result<Arc<dyn Checkpoint>> {
         let label =
             Label { young_since: mark.chain.end(), id: rand::random(), old_tree: None, mark };
-        self.start(self.common.plant(&label)?, None)
+        self.start(self.common.plant(&label, &[])?, None)
     }
 
-    fn save(&self, memtable: Memtable, mark: Mark) {
-        self.saver.lock().as_ref().expect("the index is open").send((memtable, mark));
+    fn save(&self, memtable: Memtable, mark: Mark, derived: Bytes) {
+        self.saver.lock().as_ref().expect("the index is open").send((memtable, mark, derived));
     }
 
     fn latest(&self) -> Result<Arc<dyn Checkpoint>> {
@@ -181,21 +183,28 @@ impl Index for LsmIndex {
 }
 
 impl Saver {
-    fn save(&mut self, memtable: Memtable, mark: Mark, stop: &AtomicBool) -> Result<()> {
+    fn save(
+        &mut self,
+        memtable: Memtable,
+        mark: Mark,
+        derived: &[u8],
+        stop: &AtomicBool,
+    ) -> Result<()> {
         while self.must_wait_for_merges() && !stop.load(Ordering::Relaxed) {
             self.common.latest.lock().clone()?;
             thread::sleep(Duration::from_millis(10));
         }
         // A table lists its blocks by their keys, so it holds a long key twice.
-        if !self.common.headroom.wait_for(|| 2 * memtable.bytes() + TABLE_BYTES_MIN, stop) {
+        let bytes = 2 * (memtable.bytes() + derived.len() as u64) + TABLE_BYTES_MIN;
+        if !self.common.headroom.wait_for(|| bytes, stop) {
             return Ok(());
         }
         self.label.mark = mark;
         let beneath = self.old.as_ref().map(|old| old.tree.runs());
-        self.young.tree.add(&memtable, &self.label, &beneath.unwrap_or_default())?;
+        self.young.tree.add(&memtable, &self.label, derived, &beneath.unwrap_or_default())?;
         self.last_memtable = memtable;
         if self.label.mark.chain.start() > self.label.young_since {
-            return self.grow_old();
+            return self.grow_old(derived);
         }
         self.young.merger.send(Merge::WhatIsDue);
         self.common.publish()
@@ -208,11 +217,11 @@ impl Saver {
         runs >= UNMERGED_RUNS_LIMIT || runs >= UNMERGED_RUNS_MAX && can_merge()
     }
 
-    fn grow_old(&mut self) -> Result<()> {
+    fn grow_old(&mut self, derived: &[u8]) -> Result<()> {
         self.label.young_since = self.label.mark.chain.end();
         self.label.old_tree = Some((self.young.tree.number, self.label.id));
         self.label.id = rand::random();
-        let tree = self.common.plant(&self.label)?;
+        let tree = self.common.plant(&self.label, derived)?;
         let trees = vec![tree.clone(), self.young.tree.clone()];
         *self.common.trees.lock() = trees.clone();
         self.common.publish()?;
@@ -266,13 +275,13 @@ impl Common {
         Tree::open(&self.path, number, self.cache.clone(), self.headroom.clone())
     }
 
-    /// Makes a tree that holds nothing but its label.
-    fn plant(&self, label: &Label) -> Result<Tree> {
+    /// Makes a tree without rows.
+    fn plant(&self, label: &Label, derived: &[u8]) -> Result<Tree> {
         let tree = self.open(self.next_number.fetch_add(1, Ordering::Relaxed))?;
         if !tree.runs().is_empty() {
             return Err(Error::damaged("a tree has been copied into the index"));
         }
-        tree.add(&Memtable::default(), label, &[])?;
+        tree.add(&Memtable::default(), label, derived, &[])?;
         File::open(&self.path)?.sync_all()?;
         Ok(tree)
     }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use paxos::Slot;
 
@@ -19,6 +20,7 @@ pub struct MemoryIndex {
 struct Saved {
     rows: imbl::OrdMap<Short, Row>,
     mark: Mark,
+    derived: Bytes,
 }
 
 impl MemoryIndex {
@@ -43,11 +45,11 @@ impl Index for MemoryIndex {
     }
 
     fn create(&self, mark: Mark) -> Result<Arc<dyn Checkpoint>> {
-        self.save(Memtable::default(), mark);
+        self.save(Memtable::default(), mark, Bytes::new());
         self.latest()
     }
 
-    fn save(&self, memtable: Memtable, mark: Mark) {
+    fn save(&self, memtable: Memtable, mark: Mark, derived: Bytes) {
         let mut last = self.last.lock();
         let mut rows = last.as_ref().map(|saved| saved.rows.clone()).unwrap_or_default();
         for change in memtable.layer((&[], None)) {
@@ -56,7 +58,7 @@ impl Index for MemoryIndex {
                 (key, None) => rows.remove(&key),
             };
         }
-        *last = Some(Arc::new(Saved { rows, mark }));
+        *last = Some(Arc::new(Saved { rows, mark, derived }));
     }
 
     fn latest(&self) -> Result<Arc<dyn Checkpoint>> {
@@ -71,6 +73,10 @@ impl Checkpoint for Saved {
 
     fn forgotten_below(&self) -> Slot {
         self.mark.chain.end()
+    }
+
+    fn derived(&self) -> Result<Bytes> {
+        Ok(self.derived.clone())
     }
 
     fn size(&self) -> crate::IndexSize {

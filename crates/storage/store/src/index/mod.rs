@@ -17,6 +17,7 @@ mod tree;
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use paxos::{Chain, ClusterId, ShardId, Slot, Tag};
 use serde::{Deserialize, Serialize};
 
@@ -40,7 +41,7 @@ pub trait Index: Send + Sync {
     fn create(&self, mark: Mark) -> Result<Arc<dyn Checkpoint>>;
 
     /// Begins the next checkpoint, which is the last one plus `memtable`. Does not wait for it.
-    fn save(&self, memtable: Memtable, mark: Mark);
+    fn save(&self, memtable: Memtable, mark: Mark, derived: Bytes);
 
     /// The last durable checkpoint. It may be a tidier copy of one that was returned before.
     fn latest(&self) -> Result<Arc<dyn Checkpoint>>;
@@ -53,6 +54,9 @@ pub trait Checkpoint: Send + Sync {
     /// The index keeps no trace of rows that were deleted below this slot. Saving a checkpoint
     /// whose trim point lies higher moves it up to that checkpoint's end.
     fn forgotten_below(&self) -> Slot;
+
+    /// What was saved for [`Derived`](crate::Derived).
+    fn derived(&self) -> Result<Bytes>;
 
     fn size(&self) -> IndexSize;
 

@@ -7,6 +7,7 @@ use std::io::{self, ErrorKind};
 use std::mem;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use itertools::Itertools;
 use lsm_tree::table::filter::standard_bloom::Builder as Bloom;
 use lsm_tree::{InternalValue, Slice};
@@ -27,6 +28,11 @@ pub const LABEL_KEY: &[u8] = &[ROW + 1];
 
 /// Saved as [`DELETED`] with every run, so a tree that lacks it has forgotten all its deletes.
 pub const CANARY_KEY: &[u8] = &[ROW + 2];
+
+/// The two parts of [`Checkpoint::derived`]. The first fills the block that holds the label and the
+/// last rows, so that reading those does not read megabytes.
+pub const DERIVED_KEYS: [&[u8]; 2] = [&[ROW + 3], &[ROW + 4]];
+pub const DERIVED_FIRST_BYTES: usize = 4096;
 
 /// The value of a deleted row that the old tree still holds. The library's own tombstones will
 /// not do for those: a tree drops them at its lowest level, not knowing what lies beneath.
@@ -86,6 +92,14 @@ impl Checkpoint for Tables {
 
     fn forgotten_below(&self) -> Slot {
         self.label.young_since
+    }
+
+    fn derived(&self) -> Result<Bytes> {
+        let mut whole = Vec::new();
+        for key in DERIVED_KEYS {
+            whole.extend(find(&self.runs, key, Wait::ForDisk)?.iter().flat_map(|it| &*it.value));
+        }
+        Ok(whole.into())
     }
 
     fn size(&self) -> IndexSize {

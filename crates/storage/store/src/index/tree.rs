@@ -16,7 +16,8 @@ use super::headroom::Headroom;
 use super::inputs::{Inputs, Omissions, Readers};
 use super::table::TableReader;
 use super::tables::{
-    CANARY_KEY, DELETED, LABEL_KEY, Label, Run, encode_key, find, is_device_fault, read_error,
+    CANARY_KEY, DELETED, DERIVED_FIRST_BYTES, DERIVED_KEYS, LABEL_KEY, Label, Run, encode_key,
+    find, is_device_fault, read_error,
 };
 use super::{Memtable, digests};
 use crate::{Cache, Error, Result, Wait};
@@ -129,7 +130,13 @@ impl Tree {
     }
 
     /// Adds one run, durably, and all or nothing. `beneath` is the old tree, if any.
-    pub fn add(&self, memtable: &Memtable, label: &Label, beneath: &[Run]) -> Result<()> {
+    pub fn add(
+        &self,
+        memtable: &Memtable,
+        label: &Label,
+        derived: &[u8],
+        beneath: &[Run],
+    ) -> Result<()> {
         let _adding = self.adding.lock();
         let mut run = self.tree.ingestion()?;
         for (key, row) in memtable.packed() {
@@ -142,6 +149,9 @@ impl Tree {
         }
         run.write(LABEL_KEY, postcard::to_stdvec(label).expect("a Vec has room"))?;
         run.write(CANARY_KEY, DELETED)?;
+        let (first, rest) = derived.split_at(derived.len().min(DERIVED_FIRST_BYTES));
+        run.write(DERIVED_KEYS[0], first)?;
+        run.write(DERIVED_KEYS[1], rest)?;
         let mut readers = self.inputs.readers.lock();
         run.finish()?;
         self.refresh(&mut readers)

@@ -247,9 +247,9 @@ impl Index for Forgetful {
         self.index.create(mark)
     }
 
-    fn save(&self, memtable: Memtable, mark: Mark) {
+    fn save(&self, memtable: Memtable, mark: Mark, derived: bytes::Bytes) {
         let forgets = self.forgets.swap(false, Ordering::Relaxed);
-        self.index.save(if forgets { Memtable::default() } else { memtable }, mark);
+        self.index.save(if forgets { Memtable::default() } else { memtable }, mark, derived);
     }
 
     fn latest(&self) -> Result<Arc<dyn Checkpoint>> {

@@ -1,0 +1,245 @@
+//! [`Buckets`] divide the keys at fences, a few thousand rows apart, and keep a [`Timeline`] of each part.
+//!
+//! The applier only adds changes. Fences move on the maintainer's thread alone.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Included, Unbounded};
+
+use bytes::Bytes;
+
+use super::timeline::Timeline;
+
+/// A timeline holds this many changes for each row that a bucket may have. More come only from keys that
+/// are created and deleted over and over, and then the bucket is scanned for its older revisions.
+const CHANGES_PER_ROW_MAX: usize = 4;
+/// The applier waits while so many buckets are added up: a tenth of a millisecond at most.
+pub const BUCKETS_AT_ONCE: usize = 256;
+
+pub struct Buckets {
+    /// By the least key that each may hold. The first fence is empty, and any other is a key with a row.
+    by_fence: BTreeMap<Bytes, Bucket>,
+    pub rows_max: usize,
+    /// The fences of buckets that are too large, or lack counts that their rows could give.
+    due: BTreeSet<Bytes>,
+    /// Fences whose rows are gone. They must go too, so that a deleted key leaves no trace.
+    stale: BTreeSet<Bytes>,
+}
+
+#[derive(Clone, Default)]
+pub struct Bucket {
+    /// Deleted keys that have history included. An estimate, which only says when to split.
+    pub rows: usize,
+    /// None until it has been counted.
+    pub timeline: Option<Timeline>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Change {
+    /// A record was created or deleted.
+    Record {
+        revision: i64,
+        gain: i64,
+        adds_row: bool,
+    },
+    RowGone,
+}
+
+/// What is known of the keys from some key up to `end`, which is None after the last bucket.
+pub struct Stretch {
+    pub end: Option<Bytes>,
+    /// None if they must be scanned.
+    pub count: Option<i64>,
+    pub buckets: usize,
+}
+
+/// A fence, its bucket's rows, its count and the revision since which that has held.
+pub type Saved<'a> = (&'a [u8], usize, Option<(i64, i64)>);
+
+impl Buckets {
+    pub fn new(rows_max: usize, saved: &[Saved]) -> Self {
+        let (by_fence, due, stale) = Default::default();
+        let mut buckets = Self { by_fence, rows_max, due, stale };
+        if saved.is_empty() {
+            buckets.insert(Bytes::new(), Bucket::default());
+        }
+        for &(fence, rows, point) in saved {
+            let timeline = point.map(|(since, count)| Timeline::new(since, count, []));
+            buckets.insert(Bytes::copy_from_slice(fence), Bucket { rows, timeline });
+        }
+        buckets
+    }
+
+    /// Some buckets from the fence `from` on, as they stood at `revision`, and the fence after them.
+    pub fn save(&self, from: &[u8], revision: i64, to: &mut Vec<u8>) -> Option<Bytes> {
+        let mut buckets = self.by_fence.range::<[u8], _>((Included(from), Unbounded));
+        for (fence, bucket) in buckets.by_ref().take(BUCKETS_AT_ONCE) {
+            let point = bucket.timeline.as_ref().and_then(|it| it.point_at(revision));
+            let saved: Saved = (fence, bucket.rows, point);
+            postcard::to_io(&saved, &mut *to).expect("a Vec has room");
+        }
+        buckets.next().map(|(fence, _)| fence.clone())
+    }
+
+    pub fn apply(&mut self, key: &[u8], change: Change) {
+        let mut up_to_key = self.by_fence.range_mut::<[u8], _>((Unbounded, Included(key)));
+        let (fence, bucket) = up_to_key.next_back().expect("the first fence is empty");
+        bucket.apply(change, self.rows_max);
+        match change {
+            Change::RowGone if fence == key && !key.is_empty() => {
+                _ = self.stale.insert(fence.clone())
+            }
+            Change::Record { adds_row: true, .. } if bucket.rows == self.rows_max + 1 => {
+                self.due.insert(fence.clone());
+            }
+            _ => {}
+        }
+    }
+
+    /// Adds up whole buckets from `from` on, no further than `to`, while `is_wanted` takes their counts.
+    pub fn stretch(
+        &self,
+        (from, to): (&[u8], Option<&[u8]>),
+        revision: i64,
+        is_wanted: impl Fn(i64) -> bool,
+    ) -> Stretch {
+        let (first_fence, mut bucket) = self.holding(from);
+        let mut later = self.by_fence.range::<[u8], _>((Excluded(from), Unbounded));
+        let (mut sum, mut summed_to, mut buckets) = (0, None, 0);
+        loop {
+            let next = later.next();
+            let end = next.map(|(fence, _)| fence);
+            let is_whole = (buckets > 0 || first_fence == from) && ends_by(end, to);
+            let count =
+                bucket.count_at(revision).filter(|&it| (is_whole || it == 0) && is_wanted(it));
+            match count {
+                None if buckets == 0 => return Stretch { end: end.cloned(), count, buckets: 1 },
+                None => break,
+                Some(count) => (sum, summed_to, buckets) = (sum + count, end, buckets + 1),
+            }
+            match next {
+                Some((_, next)) if buckets < BUCKETS_AT_ONCE && ends_by(end, to) => bucket = next,
+                _ => break,
+            }
+        }
+        Stretch { end: summed_to.cloned(), count: Some(sum), buckets }
+    }
+
+    /// Goes back from `to` over some buckets, until they are known to hold `wanted` records. Returns
+    /// the fence that it reached, and how many records at least lie between that and `to`.
+    pub fn reach_back(&self, to: Option<&[u8]>, revision: i64, wanted: i64) -> (Bytes, i64) {
+        let earlier = self.by_fence.range::<[u8], _>((Unbounded, to.map_or(Unbounded, Excluded)));
+        let mut is_whole = to.is_none_or(|to| self.by_fence.contains_key(to));
+        let (mut reached, mut sum) = (None, 0);
+        for (fence, bucket) in earlier.rev().take(BUCKETS_AT_ONCE) {
+            sum += bucket.count_at(revision).filter(|_| is_whole).unwrap_or(0);
+            (reached, is_whole) = (Some(fence), true);
+            if sum >= wanted {
+                break;
+            }
+        }
+        (reached.cloned().unwrap_or_default(), sum)
+    }
+
+    pub fn has_work(&self) -> bool {
+        !(self.due.is_empty() && self.stale.is_empty())
+    }
+
+    pub fn first_due(&self) -> Option<Bytes> {
+        self.due.first().cloned()
+    }
+
+    /// The fence of the bucket that holds `key`, that bucket, and the next fence.
+    pub fn around(&self, key: &[u8]) -> (Bytes, &Bucket, Option<Bytes>) {
+        let (fence, bucket) = self.holding(key);
+        let next = self.by_fence.range::<[u8], _>((Excluded(key), Unbounded)).next();
+        (fence.clone(), bucket, next.map(|(fence, _)| fence.clone()))
+    }
+
+    /// Puts `counted` in place of the bucket at `fence`, or of its keys below `cut`. Returns false if
+    /// the bucket had a count at `revision` that `counted` contradicts.
+    pub fn replace(
+        &mut self,
+        fence: Bytes,
+        cut: Option<Bytes>,
+        counted: Bucket,
+        revision: i64,
+    ) -> bool {
+        let old = self.remove(&fence);
+        let agrees = cut.is_some()
+            || old.count_at(revision).zip(counted.count_at(revision)).is_none_or(|(a, b)| a == b);
+        if let Some(cut) = cut {
+            let timeline = old.timeline.as_ref().zip(counted.timeline.as_ref());
+            if timeline.is_some_and(|(old, counted)| old.since() > counted.since()) {
+                self.due.insert(cut.clone());
+            }
+            let timeline = timeline.map(|(old, counted)| old.plus(-1, counted));
+            self.insert(cut, Bucket { rows: old.rows.saturating_sub(counted.rows), timeline });
+        }
+        self.insert(fence, counted);
+        agrees
+    }
+
+    /// Joins one bucket whose fence is stale to the one before. Returns false if there is none.
+    pub fn drop_stale_fence(&mut self) -> bool {
+        let Some(stale) = self.stale.pop_first() else { return false };
+        let is_due = self.due.contains(&stale);
+        let (later, fence) = (self.remove(&stale), self.holding(&stale).0.clone());
+        let earlier = self.by_fence.remove(&fence).expect("it holds the key");
+        let timeline = earlier.timeline.zip(later.timeline).map(|(a, b)| a.plus(1, &b));
+        self.due.extend(is_due.then(|| fence.clone()));
+        self.insert(fence, Bucket { rows: earlier.rows + later.rows, timeline });
+        true
+    }
+
+    /// Has some buckets from `from` on forget the revisions before `revision`. Returns where to go on.
+    pub fn forget_before(&mut self, revision: i64, from: &[u8]) -> Bytes {
+        let mut buckets = self.by_fence.range_mut::<[u8], _>((Included(from), Unbounded));
+        let timelines = buckets.by_ref().take(BUCKETS_AT_ONCE).flat_map(|(_, it)| &mut it.timeline);
+        timelines.for_each(|timeline| timeline.forget_before(revision));
+        buckets.next().map(|(fence, _)| fence.clone()).unwrap_or_default()
+    }
+
+    fn holding(&self, key: &[u8]) -> (&Bytes, &Bucket) {
+        let mut up_to_key = self.by_fence.range::<[u8], _>((Unbounded, Included(key)));
+        up_to_key.next_back().expect("the first fence is empty")
+    }
+
+    fn insert(&mut self, fence: Bytes, mut bucket: Bucket) {
+        if bucket.rows > self.rows_max || bucket.timeline.is_none() {
+            self.due.insert(fence.clone());
+        }
+        bucket.limit_changes(self.rows_max);
+        self.by_fence.insert(fence, bucket);
+    }
+
+    fn remove(&mut self, fence: &[u8]) -> Bucket {
+        self.due.remove(fence);
+        self.by_fence.remove(fence).expect("only the caller moves fences")
+    }
+}
+
+impl Bucket {
+    pub fn apply(&mut self, change: Change, rows_max: usize) {
+        match change {
+            Change::Record { revision, gain, adds_row } => {
+                self.rows += usize::from(adds_row);
+                self.timeline.iter_mut().for_each(|timeline| timeline.push(revision, gain));
+                self.limit_changes(rows_max);
+            }
+            Change::RowGone => self.rows = self.rows.saturating_sub(1),
+        }
+    }
+
+    fn limit_changes(&mut self, rows_max: usize) {
+        self.timeline.iter_mut().for_each(|it| it.limit_to(CHANGES_PER_ROW_MAX * rows_max));
+    }
+
+    fn count_at(&self, revision: i64) -> Option<i64> {
+        self.timeline.as_ref()?.count_at(revision)
+    }
+}
+
+/// None stands for no end.
+pub fn ends_by(end: Option<&Bytes>, to: Option<&[u8]>) -> bool {
+    to.is_none_or(|to| end.is_some_and(|end| **end <= *to))
+}

@@ -1,0 +1,232 @@
+//! [`Counts`] tell how many records any range has at any revision, without visiting them.
+//!
+//! Each keeper derives its own from the batches that it applies, so they cost the log and the executor
+//! nothing. A checkpoint saves each bucket's present count. After a start the maintainer counts every
+//! bucket again, which checks that and brings back its past. A store without saved counts starts
+//! with one bucket of which nothing is known, and the same step cuts buckets off that.
+
+mod buckets;
+mod counter;
+mod inserts;
+mod recount;
+mod timeline;
+
+use std::any::Any;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+use store::{Derived, Error, Head, KEY_WORK, Options, Reader, Snapshot, View};
+
+use crate::rows::{Counters, Effect, Stamp, Write};
+use buckets::{Buckets, Change, Saved};
+pub use counter::Counter;
+use inserts::InsertRuns;
+use recount::{Recount, recount};
+
+/// Opens what is saved. Anything else is ignored, and counted again.
+const FORMAT: u8 = 1;
+/// One turn of the maintainer does the work of about this many full buckets.
+const BUCKETS_PER_TURN: u64 = 8;
+/// A run of inserts is noted once it is this part of a full bucket.
+const INSERT_RUN_DIVISOR: usize = 8;
+
+pub struct Counts {
+    state: Mutex<State>,
+}
+
+struct State {
+    /// Of the last batch that was followed. None until that is known, and then nothing is counted either.
+    revision: Option<i64>,
+    buckets: Buckets,
+    inserts: InsertRuns,
+    /// The buckets from this fence on have not been counted since the start.
+    unchecked_from: Option<Bytes>,
+    /// The bucket that is being counted.
+    recounting: Option<Recounting>,
+    /// The next bucket to forget what has been compacted.
+    forget_from: Bytes,
+}
+
+struct Recounting {
+    from: Bytes,
+    to: Option<Bytes>,
+    /// Since it began.
+    changes: Vec<(Bytes, Change)>,
+}
+
+/// For [`Options::derive`].
+pub fn derive(options: &Options, saved: &[u8]) -> Arc<dyn Derived> {
+    let (revision, inserts, buckets) = parse(saved).unwrap_or_default();
+    let state = State {
+        revision,
+        buckets: Buckets::new(options.counted_rows_max, &buckets),
+        inserts: InsertRuns::new(options.counted_rows_max / INSERT_RUN_DIVISOR, inserts),
+        unchecked_from: revision.map(|_| Bytes::new()),
+        recounting: None,
+        forget_from: Bytes::new(),
+    };
+    Arc::new(Counts { state: Mutex::new(state) })
+}
+
+type Parsed<'a> = (Option<i64>, Vec<(Stamp, Stamp)>, Vec<Saved<'a>>);
+
+fn parse(saved: &[u8]) -> Option<Parsed<'_>> {
+    let ((revision, inserts), mut rest) =
+        postcard::take_from_bytes(saved.strip_prefix(&[FORMAT])?).ok()?;
+    let mut buckets = Vec::<Saved>::new();
+    while !rest.is_empty() {
+        let bucket;
+        (bucket, rest) = postcard::take_from_bytes(rest).ok()?;
+        buckets.push(bucket);
+    }
+    buckets.first()?.0.is_empty().then_some((Some(revision), inserts, buckets))
+}
+
+impl Counts {
+    pub fn of(view: &impl View) -> Option<&Self> {
+        (view.derived()? as &dyn Any).downcast_ref()
+    }
+
+    /// The first and the last version of the next long run of inserts that ends at `from` or later.
+    pub fn inserts_from(&self, from: Stamp) -> Option<(Stamp, Stamp)> {
+        self.state.lock().inserts.from(from).next()
+    }
+
+    fn revision(&self) -> Option<i64> {
+        self.state.lock().revision
+    }
+
+    fn drop_stale_fences(&self) {
+        loop {
+            let mut state = self.state.lock();
+            if !state.buckets.drop_stale_fence() {
+                return;
+            }
+            MutexGuard::unlock_fair(state);
+        }
+    }
+
+    /// Counts one bucket or its first part, if any is due. Returns the work that it took.
+    fn recount_next(&self, store: &Reader) -> Result<Option<u64>, Error> {
+        let mut state = self.state.lock();
+        let Some(key) = state.buckets.first_due().or(state.unchecked_from.clone()) else {
+            return Ok(None);
+        };
+        let (from, bucket, to) = state.buckets.around(&key);
+        let is_split = bucket.timeline.is_none() || bucket.rows > state.buckets.rows_max;
+        let rows_max = state.buckets.rows_max / if is_split { 2 } else { 1 };
+        state.recounting =
+            Some(Recounting { from: from.clone(), to: to.clone(), changes: Vec::new() });
+        drop(state);
+
+        let counted = recount(&store.followed_snapshot(), &from, to.as_deref(), rows_max)?;
+        let work = counted.work;
+        self.state.lock().finish_recount(counted);
+        Ok(Some(work))
+    }
+}
+
+impl Derived for Counts {
+    fn follow(&self, writes: &mut dyn Iterator<Item = Head<'_>>) {
+        let mut state = self.state.lock();
+        let before = state.revision;
+        for write in writes.filter_map(Write::of) {
+            match write {
+                Write::Revision(revision) => state.revision = before.max(Some(revision)),
+                Write::Forgotten(key) => state.change(key, Change::RowGone),
+                // An older one is a row that cleaning has moved.
+                Write::Version { stamp, key, effect } if Some(stamp.revision) > before => {
+                    if before.is_some() {
+                        state.inserts.note(stamp, effect.gain() > 0);
+                    }
+                    if effect != Effect::Overwrite {
+                        let (gain, adds_row) = (effect.gain(), effect == Effect::Insert);
+                        state.change(
+                            key,
+                            Change::Record { revision: stamp.revision, gain, adds_row },
+                        );
+                    }
+                }
+                Write::Version { .. } => {}
+            }
+        }
+    }
+
+    fn save(&self, checkpoint: &Snapshot) -> Result<Bytes, Error> {
+        self.drop_stale_fences();
+        let revision = Counters::load(checkpoint)?.revision;
+        let inserts = self.state.lock().inserts.up_to(revision);
+        let mut saved = postcard::to_stdvec(&(FORMAT, revision, inserts)).expect("a Vec has room");
+        let mut next = Some(Bytes::new());
+        while let Some(from) = next {
+            let state = self.state.lock();
+            next = state.buckets.save(&from, revision, &mut saved);
+            MutexGuard::unlock_fair(state);
+        }
+        Ok(saved.into())
+    }
+
+    fn has_work(&self) -> bool {
+        let state = self.state.lock();
+        state.buckets.has_work() || state.unchecked_from.is_some()
+    }
+
+    fn work(&self, store: &Reader) -> Result<(), Error> {
+        let Counters { compacted, swept, .. } = Counters::load(&store.snapshot())?;
+        let mut work_left = {
+            let state = &mut *self.state.lock();
+            state.forget_from = state.buckets.forget_before(compacted, &state.forget_from);
+            state.inserts.forget_before(swept);
+            BUCKETS_PER_TURN * KEY_WORK * state.buckets.rows_max as u64
+        };
+        self.drop_stale_fences();
+        while work_left > 0
+            && let Some(work) = self.recount_next(store)?
+        {
+            work_left = work_left.saturating_sub(work);
+        }
+        Ok(())
+    }
+}
+
+impl State {
+    fn change(&mut self, key: &[u8], change: Change) {
+        self.buckets.apply(key, change);
+        if let Some(Recounting { from, to, changes }) = &mut self.recounting
+            && *key >= **from
+            && to.as_ref().is_none_or(|to| *key < **to)
+        {
+            changes.push((Bytes::copy_from_slice(key), change));
+        }
+    }
+
+    fn finish_recount(&mut self, Recount { mut bucket, cut, revision, .. }: Recount) {
+        let Recounting { from, to, changes } = self.recounting.take().expect("it was begun");
+        let mut is_cut_gone = false;
+        for (key, change) in changes {
+            match change {
+                Change::Record { revision: at, .. } if at <= revision => {}
+                Change::RowGone if cut.as_ref() == Some(&key) => is_cut_gone = true,
+                _ if cut.as_ref().is_none_or(|cut| key < cut) => {
+                    bucket.apply(change, self.buckets.rows_max)
+                }
+                _ => {}
+            }
+        }
+        self.revision = self.revision.max(Some(revision));
+        let end = cut.clone().or(to);
+        if let Some(unchecked) = &self.unchecked_from
+            && *unchecked >= from
+            && end.as_ref().is_none_or(|end| unchecked < end)
+        {
+            self.unchecked_from = end;
+        }
+        if !self.buckets.replace(from, cut.clone(), bucket, revision) {
+            tracing::error!("a count of records was wrong, and has been corrected");
+        }
+        if let Some(cut) = cut.filter(|_| is_cut_gone) {
+            self.buckets.apply(&cut, Change::RowGone);
+        }
+    }
+}

@@ -1,0 +1,251 @@
+//! Counts are exact whatever state their buckets are in, and spare the work that they should.
+
+use bytes::Bytes;
+use config::Tuning;
+use etcd_proto::range_request::SortOrder;
+use etcd_proto::{DeleteRangeRequest, RangeRequest, RangeResponse};
+use paxos::{ClusterId, ShardId};
+use prost::Message;
+use rand::prelude::*;
+use records::{Budget, Rejection, Request};
+use store::Options;
+use tempfile::TempDir;
+
+use crate::model::Model;
+use crate::rig::*;
+
+const KEYS: u32 = 700;
+
+fn options(counted_rows_max: usize) -> Options {
+    let tuning = Tuning {
+        segment_bytes: 64 << 10,
+        log_bytes_floor: 1,
+        reserve_bytes: 1,
+        ..Tuning::default()
+    };
+    let options = Options::new(ClusterId(1), ShardId(0), &tuning);
+    Options {
+        derive: Some(records::derive),
+        counted_rows_max,
+        checkpoint_bytes: 100_000,
+        ..options
+    }
+}
+
+fn open(options: Options) -> Rig {
+    Rig::in_folder(TempDir::new().unwrap(), FOREVER, options)
+}
+
+struct Generator {
+    rng: StdRng,
+    revision: i64,
+}
+
+impl Generator {
+    /// A few keys are created and deleted over and over, and some are the start of others.
+    fn key(&mut self) -> Bytes {
+        let keys = *[3, KEYS, KEYS, KEYS].choose(&mut self.rng).unwrap();
+        match self.rng.random_range(0..keys) {
+            0 => bytes("\0"),
+            number => bytes(number),
+        }
+    }
+
+    fn past_revision(&mut self) -> i64 {
+        let reach = *[3, 60, 2000].choose(&mut self.rng).unwrap();
+        (self.revision - self.rng.random_range(0..reach)).max(1)
+    }
+
+    fn range(&mut self) -> Request {
+        Request::Range(RangeRequest {
+            key: self.key(),
+            range_end: if self.rng.random_bool(0.3) { bytes("\0") } else { self.key() },
+            limit: *[1, 2, 5, 40].choose(&mut self.rng).unwrap(),
+            revision: if self.rng.random() { self.past_revision() } else { 0 },
+            min_mod_revision: if self.rng.random_bool(0.1) { self.past_revision() } else { 0 },
+            sort_order: self.rng.random_range(0..3),
+            count_only: self.rng.random_bool(0.2),
+            ..Default::default()
+        })
+    }
+
+    fn operation(&mut self) -> Request {
+        let key = self.key();
+        match self.rng.random_range(0..200) {
+            0..20 => self.range(),
+            20 => {
+                let range_end = [&key[..key.len() - 1], b"~"].concat().into();
+                Request::DeleteRange(DeleteRangeRequest { key, range_end, prev_kv: true })
+            }
+            21..70 => Request::DeleteRange(DeleteRangeRequest {
+                key,
+                prev_kv: true,
+                ..Default::default()
+            }),
+            _ => Request::Put(etcd_proto::PutRequest { key, prev_kv: true, ..Default::default() }),
+        }
+    }
+
+    fn command(&mut self, compactions: f64) -> Request {
+        if self.rng.random_bool(compactions) {
+            compact(self.past_revision())
+        } else if self.rng.random_bool(0.3) {
+            txn((0..6).map(|_| self.operation()))
+        } else {
+            self.operation()
+        }
+    }
+}
+
+/// Some openings keep no counts, like those of a release that had none.
+#[test]
+fn answers_match_the_model_through_splits_compaction_cleaning_and_restarts() {
+    let seeds = std::env::var("SEEDS").map_or(4, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        let (rows_max, compactions) =
+            ([4, 40][seed as usize % 2], [0.01, 0.001][seed as usize / 2 % 2]);
+        let (mut rig, mut model) = (open(options(rows_max)), Model::new());
+        let mut random = Generator { rng: StdRng::seed_from_u64(seed), revision: 1 };
+        for round in 0..500 {
+            let commands = Vec::from_iter((0..round % 12).map(|_| random.command(compactions)));
+            let outcomes = rig.execute(commands.iter().map(Request::encode).collect());
+            let expected = Vec::from_iter(commands.iter().map(|command| model.answer(command)));
+            assert!(outcomes == expected, "seed {seed}, round {round}");
+            random.revision = model.revision();
+            match random.rng.random_range(0..100) {
+                0..40 => continue,
+                40..70 => rig.maintain(),
+                70..75 => rig.save(),
+                75 => rig = rig.restart(FOREVER, Options { derive: None, ..options(rows_max) }),
+                76..80 => rig = rig.restart(FOREVER, options(rows_max)),
+                _ => {}
+            }
+            rig.commit();
+            for read in (0..10).map(|_| random.range()) {
+                assert!(
+                    rig.read(&read, UNLIMITED) == model.answer(&read),
+                    "seed {seed}, round {round}"
+                );
+            }
+        }
+        assert!(rig.reader.chain().start().0 > 0, "the log was never trimmed");
+    }
+}
+
+/// The maintainer splits buckets while the applier adds to them, and old snapshots are read meanwhile.
+#[test]
+fn counts_are_exact_while_the_maintainer_runs_beside_writes() {
+    let mut rig = open(options(16));
+    let (reader, done) = (rig.reader.clone(), std::sync::atomic::AtomicBool::new(false));
+    let key = |n: u32| n.wrapping_mul(2_654_435_761);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !done.load(std::sync::atomic::Ordering::Relaxed) {
+                store::View::derived(&reader.snapshot()).unwrap().work(&reader).unwrap();
+            }
+        });
+        let writing = scope.spawn(|| {
+            for round in 1..600 {
+                let before = rig.reader.snapshot();
+                let puts = (0..20).map(|n| put(key(20 * round + n), ""));
+                let deletes = (0..10).map(|n| delete(key(20 * round - 20 + n), ""));
+                rig.write_all([txn(puts.chain(deletes)), compact(round.into())]);
+                let count = Request::Range(RangeRequest { count_only: true, ..everything() });
+                for (view, round) in [(before, round - 1), (rig.reader.snapshot(), round)] {
+                    let found =
+                        RangeResponse::decode(records::read(&view, &count, UNLIMITED).unwrap());
+                    assert_eq!(found.unwrap().count, i64::from(10 * round + 10 * round.min(1)));
+                }
+            }
+        });
+        let outcome = writing.join();
+        done.store(true, std::sync::atomic::Ordering::Relaxed);
+        outcome.unwrap();
+    });
+}
+
+const LOADED: i64 = 40_000;
+/// A twentieth of what a scan would take.
+const PAGE: Budget = Budget { keys: 2000, response_bytes: usize::MAX };
+
+/// Revision `n + 1` has the first `100 * n` keys.
+fn loaded(options: Options, order: impl Fn(i64) -> i64) -> Rig {
+    let mut rig = open(options);
+    for first in (0..LOADED).step_by(100) {
+        rig.write_all([txn((first..first + 100).map(|n| put(format!("{:05}", order(n)), "")))]);
+        rig.maintain();
+    }
+    rig.save();
+    rig
+}
+
+fn page(rig: &Rig, revision: i64, order: SortOrder) -> Result<(i64, Bytes), Rejection> {
+    let range = RangeRequest { limit: 3, revision, sort_order: order.into(), ..everything() };
+    let response = RangeResponse::decode(rig.read(&Request::Range(range), PAGE)?).unwrap();
+    assert!(response.more && response.kvs.len() == 3);
+    Ok((response.count, response.kvs[0].key.clone()))
+}
+
+#[test]
+fn a_page_visits_few_keys_at_any_revision_and_from_either_end() {
+    let rig = loaded(options(256), |n| LOADED - 1 - n);
+    assert_eq!(page(&rig, 0, SortOrder::None), Ok((LOADED, bytes("00000"))));
+    assert_eq!(page(&rig, 0, SortOrder::Descend), Ok((LOADED, bytes("39999"))));
+    assert_eq!(page(&rig, 11, SortOrder::None), Ok((1000, bytes("39000"))));
+
+    let rig = loaded(options(256), |n| n * 7919 % LOADED);
+    assert_eq!(page(&rig, 201, SortOrder::None), Ok((LOADED / 2, bytes("00000"))));
+}
+
+#[test]
+fn a_page_in_a_transaction_visits_few_keys_and_counts_what_is_not_committed() {
+    let mut rig = loaded(options(256), |n| n);
+    rig.is_first_try = true;
+    rig.execute(vec![delete("00010", "00020").encode()]);
+    let range = Request::Range(RangeRequest { limit: 1, ..everything() });
+    let reply = rig.write(txn([put("new", ""), range])).unwrap();
+    let response = etcd_proto::TxnResponse::decode(reply).unwrap().responses.pop().unwrap();
+    let Some(etcd_proto::response_op::Response::ResponseRange(range)) = response.response else {
+        panic!("it is a range")
+    };
+    assert_eq!(range.count, LOADED - 9);
+}
+
+#[test]
+fn saved_counts_serve_at_once_after_a_start_and_missing_ones_are_built() {
+    let eager = || Options { checkpoint_bytes: 1, ..options(256) };
+    let mut rig = loaded(Options { derive: None, ..eager() }, |n| n).restart(FOREVER, eager());
+    assert_eq!(page(&rig, 0, SortOrder::None), Err(Rejection::TooManyKeys));
+    rig.save();
+    assert_eq!(page(&rig, 201, SortOrder::None), Ok((LOADED / 2, bytes("00000"))));
+
+    rig.write_all([put("new", "")]);
+    rig.await_checkpoint();
+    let rig = rig.restart(FOREVER, eager());
+    assert_eq!(page(&rig, 0, SortOrder::None), Ok((LOADED + 1, bytes("00000"))));
+}
+
+#[test]
+fn the_saved_counts_keep_no_deleted_key() {
+    let mut rig = open(options(4));
+    rig.write_all((0..200).map(|n| put(format!("secret-{n}"), "")));
+    rig.save();
+    let saved_secrets = |rig: &Rig| {
+        let snapshot = rig.reader.snapshot();
+        let saved = store::View::derived(&snapshot).unwrap().save(&snapshot).unwrap();
+        saved.windows(6).filter(|it| it == b"secret").count()
+    };
+    assert!(saved_secrets(&rig) > 20);
+    rig.write_all([delete("s", "t"), compact(202)]);
+    rig.settle();
+    assert_eq!(saved_secrets(&rig), 0);
+}
+
+#[test]
+fn the_sweep_jumps_over_an_import_to_free_what_was_deleted() {
+    let mut rig = loaded(options(256), |n| n);
+    rig.write_all([delete("00000", "00100"), compact(LOADED / 100 + 2)]);
+    rig.execute(Vec::new());
+    rig.commit();
+    assert_eq!(rig.rows() as i64, 2 + 2 * (LOADED - 100), "with the counters and the clock");
+}

@@ -151,7 +151,11 @@ impl Sealer {
 impl Sealed {
     /// Checks the form, and not the authenticators.
     pub fn parse(bytes: Bytes) -> Option<Self> {
-        Some(Self(bytes)).filter(|sealed| sealed.parts().is_some())
+        Self::is_well_formed(&bytes).then_some(Self(bytes))
+    }
+
+    pub fn is_well_formed(bytes: &[u8]) -> bool {
+        Parts::of(bytes).is_some()
     }
 
     pub fn as_bytes(&self) -> &Bytes {
@@ -199,16 +203,22 @@ impl Sealed {
     }
 
     pub(crate) fn parts(&self) -> Option<Parts<'_>> {
-        let (prefix, rest) = self.0.split_first_chunk::<PREFIX_BYTES>()?;
+        Parts::of(&self.0)
+    }
+}
+
+impl<'a> Parts<'a> {
+    fn of(bytes: &'a [u8]) -> Option<Self> {
+        let (prefix, rest) = bytes.split_first_chunk::<PREFIX_BYTES>()?;
         let mut fields = prefix.strip_prefix(MAGIC)?;
         let (last_stripe, threshold) = (fields.get_u8(), fields.get_u8());
         let sharing = if last_stripe == 0 { Sharing::Shamir } else { Sharing::Ssms };
         let sealer = Sealer { sharing, threshold };
         let (len, fingerprint) = (fields.get_u32_le() as usize, fields.get_u32_le());
         let is_whole =
-            last_stripe == *sealer.stripes().end() && self.0.len() == sealer.sealed_bytes(len);
+            last_stripe == *sealer.stripes().end() && bytes.len() == sealer.sealed_bytes(len);
         let (key, stripes) = is_whole.then(|| rest.split_at(sealer.key_bytes()))?;
-        Some(Parts { sealer, len, fingerprint, key: key.try_into().ok(), stripes })
+        Some(Self { sealer, len, fingerprint, key: key.try_into().ok(), stripes })
     }
 }
 

@@ -202,6 +202,10 @@ impl Executor {
             tracing::info!("the log has slots of too many terms, and will be cleaned");
             self.tx.begin_pass(crate::Pass::Headers);
         }
+        if self.reader.shared.old_rows.need_pass(&self.tx.totals()) {
+            tracing::info!("the index has rows of format v8, which will be written again");
+            self.tx.begin_pass(crate::Pass::Headers);
+        }
         let run = Run {
             now: work.now,
             before,

@@ -53,6 +53,7 @@ mod space;
 mod sparse;
 mod totals;
 mod transaction;
+mod v8;
 mod value_files;
 mod value_search;
 mod warmer;

@@ -92,6 +92,7 @@ impl Maintainer {
     /// Says that time has passed, which paces the scrub and the watch on free space.
     pub fn tick(&mut self, elapsed: Duration) {
         self.scrubber.earn(elapsed, self.shared.options.scrub_bytes_per_second);
+        self.collector.tick(elapsed);
         self.rested += elapsed;
         self.since_mark += elapsed;
         self.since_expiry += elapsed;

@@ -47,6 +47,7 @@ pub(crate) struct Shared {
     pub entries: Entries,
     /// Whether the index was empty at this opening, and so owes nothing to what the disk held.
     pub is_index_new: bool,
+    pub old_rows: crate::v8::OldRows,
     cache: BodyCache,
     pub space: Mutex<Space>,
     pub ceiling: Mutex<Ceiling>,
@@ -227,6 +228,7 @@ impl Shared {
             disk,
             entries,
             is_index_new,
+            old_rows: Default::default(),
             space: Mutex::default(),
             ceiling: Mutex::new(Ceiling::new()),
             awaits_space: AtomicBool::new(false),

@@ -7,14 +7,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dealing::{Entry, Sealed, Sealer, Value, ValueKey, ValueRef};
+use dealing::{Entry, Sealed, Sealer, Value, ValueRef};
 use parking_lot::Mutex;
 use paxos::{Address, Slot};
 use segments::Disk;
-use values::{Appender, Page, Values};
+use values::{Appender, Compactor, Page, Values};
 
 use crate::gc::Live;
-use crate::{Error, Options, Result, created_values};
+use crate::{Error, Options, Result, created_values, v8};
 
 const COMPLETE: &str = ".values-complete";
 const INCOMPLETE: &str = ".values-incomplete";
@@ -65,6 +65,11 @@ impl ValueFiles {
         marks.iter().skip(1).try_for_each(|mark| disk.remove(&mark.name()))?;
         let mark = Mutex::new(marks.first().copied());
         Ok(Self { files, disk, sealer: options.sealer, mark, not_found: Mutex::default() })
+    }
+
+    pub fn compactor(&self) -> Compactor {
+        let sealer = self.sealer;
+        self.files.compactor().converting(Box::new(move |payload| v8::sealed(payload, sealer)))
     }
 
     pub fn mark(&self) -> Mark {
@@ -252,11 +257,6 @@ fn is_among(value: &Value, references: &[ValueRef]) -> bool {
 }
 
 fn decode(payload: Bytes, sealer: Sealer) -> Option<Sealed> {
-    Sealed::parse(payload.clone()).or_else(|| seal_v8(&payload, sealer))
-}
-
-/// Format v8 stored a value in the clear, after its key. Sealing it gives what was dealt then.
-fn seal_v8(payload: &[u8], sealer: Sealer) -> Option<Sealed> {
-    let (key, value) = payload.split_first_chunk()?;
-    Some(sealer.seal(&ValueKey::from_bytes(key), value))
+    Sealed::parse(payload.clone())
+        .or_else(|| Sealed::parse(v8::sealed(&payload, sealer).into_owned().into()))
 }

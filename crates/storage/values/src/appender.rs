@@ -85,7 +85,7 @@ impl Appender {
     pub(crate) fn begin(&mut self, first: Slot, end: End, expected_bytes: u64) -> Result<()> {
         let shared = &self.values.0;
         let (serial, salt) = (shared.take_serial(), Salt::draw(&*shared.folder.disk)?);
-        let name = Name { first, end, serial, salt };
+        let name = Name { first, end, serial, salt, is_old: false };
         let handle = shared.folder.disk.create(&name.to_string(), expected_bytes)?;
         match &mut self.writer {
             Some(writer) => writer.switch_to(handle),

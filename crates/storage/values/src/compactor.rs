@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering;
 use paxos::{Address, Slot};
 use segments::{Error, Result, WriteBuffer};
 
+use crate::conversion::{Conversion, Convert};
 use crate::file::{Located, ValueFile};
 use crate::name::End;
 use crate::{Appender, Values};
@@ -48,6 +49,7 @@ pub struct Compactor {
     /// Whether there may be something to compact that there was not at the last look.
     has_news: bool,
     running: Option<Compaction>,
+    conversion: Option<Conversion>,
 }
 
 struct Compaction {
@@ -75,11 +77,22 @@ impl Values {
             garbage_bytes_max: u64::MAX,
             has_news: false,
             running: None,
+            conversion: None,
         }
     }
 }
 
 impl Compactor {
+    /// Has it pass all that it copies through `convert`, and rewrite the files of version 2.
+    pub fn converting(self, convert: Convert) -> Self {
+        Self { conversion: Some(Conversion::new(convert)), ..self }
+    }
+
+    /// Lets it rewrite about so many more bytes of such files, when no compaction is due.
+    pub fn allow_conversion(&mut self, bytes: u64) {
+        self.has_news |= self.conversion.as_mut().is_some_and(|it| it.earn(bytes));
+    }
+
     /// Of the values in `range`, only the ascending `live` ones are needed, now or ever again.
     /// Returns those of them that are absent.
     pub fn release(&mut self, range: Range<Address>, live: &[Address]) -> Result<Vec<Address>> {
@@ -142,11 +155,19 @@ impl Compactor {
         };
         let sizes = Vec::from_iter(files.iter().map(size));
         let garbage_bytes = sizes.iter().map(|size| size.bytes - size.live_bytes).sum();
-        let Some(chosen) = self.choose(&sizes, garbage_bytes)? else {
+        let mut chosen = self.choose(&sizes, garbage_bytes)?;
+        // Writers must not wait for garbage that no compaction would free.
+        self.set_ceiling(if chosen.is_some() { garbage_bytes } else { 0 });
+        if let Some(conversion) =
+            self.conversion.as_mut().filter(|it| chosen.is_none() && it.is_due())
+        {
+            let free_bytes = self.values.0.folder.disk.free_bytes()?;
+            chosen = conversion.choose(&files, free_bytes / 2).map(|at| at..at + 1);
+        }
+        let Some(chosen) = chosen else {
             self.rest();
             return Ok(());
         };
-        self.set_ceiling(garbage_bytes);
         let sources = Vec::from_iter(files[chosen].iter().map(|file| (file.clone(), file.end())));
         let mut survivors = Vec::new();
         for (file, _) in &sources {
@@ -280,7 +301,8 @@ impl Compactor {
             if let Some(payload) = payload
                 && copied.replace(copy.cell.address) != Some(copy.cell.address)
             {
-                self.output.put(copy.cell.address, &[payload])?;
+                let converted = self.conversion.as_ref().map(|it| (it.convert)(payload));
+                self.output.put(copy.cell.address, &[converted.as_deref().unwrap_or(payload)])?;
                 meters::COMPACTED_BYTES.inc_by(copy.cell.stored_bytes());
             }
         }

@@ -160,7 +160,9 @@ impl ValueFile {
             None => {
                 (state.name, _) = (None, folder.handles.lock().pop(&self.id));
                 drop(state);
-                return Ok(unless_missing(folder.disk.retire(&old.to_string()))?);
+                // An old file may have records in the clear, which must not live on in a recycled one.
+                let delete = if old.is_old { Disk::remove } else { Disk::retire };
+                return Ok(unless_missing(delete(&*folder.disk, &old.to_string()))?);
             }
         }
         (state.name, state.end) = (new, end);

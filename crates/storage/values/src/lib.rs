@@ -4,10 +4,10 @@
 //! address never changes, unless it is truncated first, so any intact copy will do.
 //!
 //! ```text
-//! 0000-0600.7.SALT.v2.values      frame | frame | ... | table     survivors of a compaction
-//! 0600-0900.2.SALT.v2.values      frame | frame | padding | frame | ... | table
-//! 0900-open.8.SALT.v2.values      an `Appender` is adding to it
-//! 0600-partial.9.SALT.v2.values   the `Compactor` is writing it
+//! 0000-0600.7.SALT.v3.values      frame | frame | ... | table     survivors of a compaction
+//! 0600-0900.2.SALT.v3.values      frame | frame | padding | frame | ... | table
+//! 0900-open.8.SALT.v3.values      an `Appender` is adding to it
+//! 0600-partial.9.SALT.v3.values   the `Compactor` is writing it
 //! ```
 //!
 //! Each file holds ascending addresses, and its name gives their slots. So opening reads no closed
@@ -29,12 +29,14 @@
 //! | Crash while truncating | Some files reach too far | The owner truncates again |
 //! | A recycled or foreign file's frames | Their MACs are for another file | They count as absent |
 //! | A payload that looks like a frame or a table | Its author did not know the [salt](segments::Salt) | It is passed over |
-//! | A file of another format version | Its name | [`Error::Foreign`]; changes nothing |
+//! | A file of version 2 | Its name | It is read as it is; see [`Compactor::converting`] |
+//! | A file of any other format version | Its name | [`Error::Foreign`]; changes nothing |
 
 mod appender;
 mod carve;
 mod catalog;
 mod compactor;
+mod conversion;
 mod file;
 mod format;
 mod name;
@@ -44,6 +46,7 @@ pub use appender::Appender;
 pub use carve::{Piece, PieceKind, carve, is_owned_by};
 pub use catalog::{Options, Values};
 pub use compactor::Compactor;
+pub use conversion::Convert;
 pub use name::{check_name, is_value_file};
 pub use reader::Page;
 pub use segments::{Error, Result};

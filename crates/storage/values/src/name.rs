@@ -8,7 +8,9 @@ use segments::{Error, Result, Salt};
 use crate::format::FileId;
 
 const EXTENSION: &str = ".values";
-const VERSION: &str = "v2";
+const VERSION: &str = "v3";
+/// It has the same frames and table, but a keeper's payloads are not sealed.
+const OLD_VERSION: &str = "v2";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Name {
@@ -17,6 +19,8 @@ pub(crate) struct Name {
     /// Rises with each new file, and may come round again after a restart.
     pub serial: u64,
     pub salt: Salt,
+    /// Whether it is of [`OLD_VERSION`].
+    pub is_old: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,7 +53,7 @@ impl Name {
             end => End::At(slot(end)?),
         };
         let serial = serial.parse().ok().filter(|&serial| serial < 1 << 62)?;
-        Some(Self { first: slot(first)?, end, serial, salt })
+        Some(Self { first: slot(first)?, end, serial, salt, is_old: parts.next()? == OLD_VERSION })
             .filter(|name| name.to_string() == text)
     }
 
@@ -66,6 +70,7 @@ impl fmt::Display for Name {
             End::Open => f.write_str("open")?,
             End::Partial => f.write_str("partial")?,
         }
-        write!(f, ".{}.{}.{VERSION}{EXTENSION}", self.serial, self.salt.to_hex())
+        let version = if self.is_old { OLD_VERSION } else { VERSION };
+        write!(f, ".{}.{}.{version}{EXTENSION}", self.serial, self.salt.to_hex())
     }
 }

@@ -36,6 +36,7 @@ impl Census {
                 return Err(Error::damaged("the index has a row that the log does not"));
             }
             self.sum.replace(Footprint::default(), row.footprint(&key));
+            self.snapshot.shared.old_rows.note(&row);
             addresses.extend(row.fingerprinted());
         }
         addresses.sort_unstable();

@@ -5,6 +5,7 @@
 //! [`Census`] finds out, beside all other work. From there on, each header says what it changes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use dealing::Value;
 use paxos::{Address, Addresses, Slot};
@@ -15,7 +16,7 @@ use super::live::{Live, Releaser, release_batch_bytes};
 use crate::reader::Shared;
 use crate::snapshot::{Pin, State};
 use crate::totals::Totals;
-use crate::{Result, Snapshot, batch, value_files};
+use crate::{Result, Snapshot, batch, v8, value_files};
 
 /// Some tens of milliseconds.
 const FOLLOW_STEP_BYTES: usize = 16 << 20;
@@ -76,7 +77,7 @@ impl Collector {
         Self {
             stage: Stage::Waiting { kept_below: Some(shared.state().mark.chain.start()) },
             old_values: files.appender(),
-            compactor: files.compactor(),
+            compactor: shared.entries.values.compactor(),
             releaser: Releaser::default(),
             released_to: Slot(0),
             shared,
@@ -156,6 +157,14 @@ impl Collector {
             shared.ceiling.lock().collected_bytes = Some(live.dead_value_bytes);
         }
         Ok(())
+    }
+
+    /// Old files are rewritten only once the values have been counted, and while there is room.
+    pub fn tick(&mut self, elapsed: Duration) {
+        if matches!(self.stage, Stage::Following(_)) && !self.shared.is_low_on_space() {
+            self.compactor
+                .allow_conversion((v8::CONVERSION_BYTES_PER_SECOND * elapsed.as_secs_f64()) as u64);
+        }
     }
 
     /// The scrub cannot see a file that has gone altogether. A release does.

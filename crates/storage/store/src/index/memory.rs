@@ -8,7 +8,7 @@ use paxos::Slot;
 
 use super::{Checkpoint, Index, Mark, Memtable};
 use crate::merge::{KeyRange, Layer, bounds};
-use crate::row::Short;
+use crate::row::{Body, Short};
 use crate::{Error, Result, Row, Wait};
 
 /// Holds nothing but its last checkpoint, so opening the store again is all that a crash takes.
@@ -26,6 +26,21 @@ struct Saved {
 impl MemoryIndex {
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// Leaves the rows as format v8 wrote them. Returns how many had a value's key.
+    pub fn drop_keys(&self) -> usize {
+        let (mut last, mut count) = (self.last.lock(), 0);
+        let Some(saved) = &mut *last else { return 0 };
+        let without_key = |(key, mut row): (Short, Row)| {
+            if let Body::Logged(place) = &mut row.body {
+                count += usize::from(place.key.take().is_some());
+            }
+            (key, row)
+        };
+        let rows = saved.rows.clone().into_iter().map(without_key).collect();
+        *saved = Arc::new(Saved { rows, mark: saved.mark.clone() });
+        count
     }
 
     /// A copy that goes its own way from here.

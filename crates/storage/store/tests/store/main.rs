@@ -12,4 +12,5 @@ mod planted;
 mod rig;
 mod script;
 mod uncommitted;
+mod v8;
 mod values;

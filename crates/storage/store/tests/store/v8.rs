@@ -1,0 +1,130 @@
+//! A folder of format v8 has its values in the clear, and no keys in its index.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ::values::{Values, is_value_file};
+use dealing::Sealer;
+use paxos::{Address, Quorums, Sharing, Slot};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use segments::{Disk, MemoryDisk};
+use store::index::MemoryIndex;
+use store::{Folder, Options, Store, View};
+
+use crate::rig::{Rig, in_memory};
+use crate::script::contents;
+use crate::values::{overwrite, scaled};
+
+const ROWS: usize = 100;
+
+/// A rig whose folder has been put back into the old form, and is not yet open again.
+fn written_by_v8(sharing: Sharing) -> (Rig, Arc<MemoryDisk>, Arc<MemoryIndex>) {
+    let sealer = Sealer::new(sharing, Quorums::new(7, 3, 5, 5).unwrap());
+    let options = Options { sealer, checkpoint_bytes: 1, ..scaled() };
+    let (folder, disk, index) = in_memory(&options);
+    let mut rig = Rig::new(folder, options);
+    overwrite(&mut rig, (0..ROWS).chain(20..40));
+    rig.idle();
+    rig.store = rig.folder.open().unwrap();
+
+    value_files(&disk).iter().for_each(|name| disk.remove(name).unwrap());
+    let mut appender = Values::open(disk.clone(), rig.options.value_files()).unwrap().appender();
+    for entry in &rig.log {
+        for it in store::created_values(entry).unwrap() {
+            let plain = entry.value(it.address).unwrap().body.open(&it.key).unwrap();
+            appender.append(it.address, &[it.key.expose(), &plain]).unwrap();
+        }
+    }
+    appender.sync().unwrap();
+    for name in value_files(&disk) {
+        disk.rename(&name, &name.replace(".v3.", ".v2.")).unwrap();
+    }
+    disk.sync_names().unwrap();
+    index.drop_keys();
+    (rig, disk, index)
+}
+
+fn value_files(disk: &MemoryDisk) -> Vec<String> {
+    disk.list().unwrap().into_iter().map(|it| it.0).filter(|name| is_value_file(name)).collect()
+}
+
+/// Whether any file has a piece of any record.
+fn shows_a_record(disk: &MemoryDisk, rig: &Rig) -> bool {
+    let pieces = Vec::from_iter(rig.log.iter().flat_map(|entry| {
+        let created = store::created_values(entry).unwrap().into_iter();
+        created.map(|it| entry.value(it.address).unwrap().body.open(&it.key).unwrap())
+    }));
+    let pieces = std::collections::HashSet::<_>::from_iter(pieces.iter().map(|it| &it[..32]));
+    disk.list().unwrap().iter().any(|(name, length)| {
+        let bytes = disk.open(name).unwrap().read_at(0, *length as usize).unwrap();
+        bytes.windows(32).any(|it| pieces.contains(it))
+    })
+}
+
+fn assert_whole(store: &Store, rig: &Rig) {
+    let snapshot = store.reader.snapshot();
+    assert!(store.reader.is_whole() && contents(&snapshot).unwrap() == rig.committed);
+    let rows = Vec::from_iter(snapshot.scan(&[], None).map(|row| row.unwrap().1));
+    let mut refs = snapshot.value_refs(&rows).unwrap();
+    refs.sort_by_key(|it| it.address);
+    let addresses: Vec<Address> = refs.iter().map(|it| it.address).collect();
+    let (sent, _) = store.reader.values(&addresses, usize::MAX).unwrap();
+    assert_eq!((refs.len(), sent.len()), (ROWS, ROWS));
+    for (wanted, sent) in refs.iter().zip(sent) {
+        let dealt = rig.log[wanted.address.slot.0 as usize].value(wanted.address).unwrap();
+        assert!(sent.body == dealt.body && sent.body.open(&wanted.key).is_some());
+    }
+}
+
+fn pass_time(store: &mut Store) -> store::Result<()> {
+    (0..5).try_for_each(|_| {
+        store.maintainer.tick(Duration::from_secs(1));
+        store.settle()
+    })
+}
+
+#[test]
+fn it_is_read_as_it_is_and_then_goes_away_by_itself() {
+    for sharing in [Sharing::Ssms, Sharing::Shamir] {
+        let (mut rig, disk, index) = written_by_v8(sharing);
+        rig.resume(rig.folder.open().unwrap());
+        assert!(contents(&rig.reader.snapshot()).unwrap() == rig.committed);
+        rig.settle();
+        assert_whole(&rig.store, &rig);
+        assert!(shows_a_record(&disk, &rig) && index.fork().drop_keys() == 0);
+
+        for _ in 0..10 {
+            rig.idle();
+        }
+        assert_whole(&rig.store, &rig);
+        assert!(!shows_a_record(&disk, &rig) && rig.reader.chain().start() > Slot(0));
+        assert!(value_files(&disk).iter().all(|name| name.contains(".v3.")));
+        assert_eq!(index.fork().drop_keys(), ROWS);
+    }
+}
+
+#[test]
+fn a_power_cut_at_any_step_of_the_conversion_loses_nothing() {
+    let (rig, disk, index) = written_by_v8(Sharing::Ssms);
+    let room_bytes = 3 * rig.options.value_file_bytes;
+    let used_bytes: u64 = disk.list().unwrap().iter().map(|it| it.1).sum();
+    for changes in 0.. {
+        let disk = Arc::new(disk.fork());
+        disk.set_capacity(used_bytes + room_bytes);
+        let folder = Folder::new(disk.clone(), Arc::new(index.fork()), rig.options.clone());
+        disk.cut_power_after(changes);
+        let has_finished = folder.open().and_then(|mut store| pass_time(&mut store)).is_ok();
+        disk.crash(&mut StdRng::seed_from_u64(changes.into()));
+
+        let mut store = folder.open().unwrap();
+        store.settle().unwrap();
+        assert_whole(&store, &rig);
+        pass_time(&mut store).unwrap();
+        assert_whole(&store, &rig);
+        assert!(value_files(&disk).iter().all(|name| name.contains(".v3.")));
+        if has_finished {
+            return assert!(changes > 20);
+        }
+    }
+}

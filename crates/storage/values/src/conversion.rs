@@ -1,0 +1,51 @@
+//! A [`Conversion`] has the compactor rewrite files of version 2, whose payloads the owner may now
+//! store in another form. It is an ordinary compaction of one file, and survives a crash like one.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use crate::file::ValueFile;
+
+/// Gives a payload in its present form. It is shown every payload that is copied, old or not.
+pub type Convert = Box<dyn Fn(&[u8]) -> Cow<[u8]> + Send>;
+
+pub(crate) struct Conversion {
+    pub convert: Convert,
+    /// Files are begun while this is above zero.
+    credit_bytes: i64,
+    /// No old file is ever made, so this stays true.
+    is_done: bool,
+}
+
+impl Conversion {
+    pub fn new(convert: Convert) -> Self {
+        Self { convert, credit_bytes: 0, is_done: false }
+    }
+
+    /// Returns whether a file is due.
+    pub fn earn(&mut self, bytes: u64) -> bool {
+        self.credit_bytes = self.credit_bytes.min(0).saturating_add_unsigned(bytes);
+        self.is_due()
+    }
+
+    /// The position of the next file to rewrite, among those with at most `live_bytes_max`.
+    pub fn choose(&mut self, files: &[Arc<ValueFile>], live_bytes_max: u64) -> Option<usize> {
+        let live_bytes_if_old = |file: &Arc<ValueFile>| {
+            let state = file.state.read();
+            state.name.filter(|name| name.is_old).map(|_| state.live_bytes)
+        };
+        let mut old = files
+            .iter()
+            .enumerate()
+            .filter_map(|(at, it)| Some((at, live_bytes_if_old(it)?)))
+            .peekable();
+        self.is_done = old.peek().is_none();
+        let (position, bytes) = old.find(|&(_, bytes)| bytes <= live_bytes_max)?;
+        self.credit_bytes -= bytes as i64;
+        Some(position)
+    }
+
+    pub fn is_due(&self) -> bool {
+        !self.is_done && self.credit_bytes > 0
+    }
+}

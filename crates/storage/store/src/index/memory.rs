@@ -39,7 +39,7 @@ impl MemoryIndex {
             (key, row)
         };
         let rows = saved.rows.clone().into_iter().map(without_key).collect();
-        *saved = Arc::new(Saved { rows, mark: saved.mark.clone() });
+        *saved = Arc::new(Saved { rows, mark: saved.mark.clone(), derived: saved.derived.clone() });
         count
     }
 

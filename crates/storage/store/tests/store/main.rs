@@ -4,6 +4,7 @@ mod bounds;
 mod cache;
 mod cleaning;
 mod damage;
+mod erasure;
 mod false_values;
 mod index;
 mod long_keys;

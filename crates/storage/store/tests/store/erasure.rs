@@ -1,0 +1,48 @@
+//! A value lies sealed on the disk, so it is erased once no file has its key.
+
+use std::collections::HashSet;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use store::{Folder, Options, Pass};
+
+use crate::index::{eager, save};
+use crate::rig::{Rig, files};
+use crate::script::{Step, delete, put};
+
+type Piece = [u8; 32];
+
+/// Those of `pieces` that some file in `folder` holds.
+fn found_in(folder: &Path, pieces: &HashSet<Piece>) -> HashSet<Piece> {
+    let contents = Vec::from_iter(files(folder).iter().flat_map(std::fs::read));
+    let windows = contents.iter().flat_map(|bytes| bytes.windows(size_of::<Piece>()));
+    windows.filter_map(|it| pieces.get(it).copied()).collect()
+}
+
+#[test]
+fn a_pass_over_headers_leaves_no_key_of_a_dead_value_in_any_file() {
+    let (path, options) =
+        (tempfile::tempdir().unwrap(), Options { separate_value_bytes: 1024, ..eager() });
+    let mut rig = Rig::new(Folder::lock(path.path(), options.clone()).unwrap(), options);
+    for first in (0..100).step_by(10) {
+        save(&mut rig, (first..first + 10).map(|row| put(row, 2000)).collect()).unwrap();
+    }
+    // Too few die for any file of values to be compacted.
+    save(&mut rig, vec![delete(7), delete(63), put(95, 2000)]).unwrap();
+    let created = Vec::from_iter(rig.log.iter().flat_map(|it| store::created_values(it).unwrap()));
+    let keys = HashSet::from_iter(created.iter().map(|it| *it.key.expose()));
+    assert_eq!(found_in(&path.path().join("index"), &keys).len(), 101);
+
+    let records = rig.committed.values().map(|(_, body)| *body.first_chunk().unwrap()).collect();
+    assert!(found_in(path.path(), &records).is_empty(), "a record is in the clear");
+
+    rig.write(vec![Step::BeginPass(Pass::Headers)]);
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while found_in(path.path(), &keys).len() > 98 {
+        assert!(Instant::now() < deadline, "a dead value's key is still there");
+        rig.idle();
+        rig.pass(Duration::from_secs(10));
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    rig.check();
+}

@@ -26,6 +26,10 @@ pub const LONG_REMOTE_READ: Budget = Budget { keys: usize::MAX, response_bytes: 
 pub const PART: Budget = with_one_more_record(LONG_READ);
 pub const REMOTE_PART: Budget = with_one_more_record(LONG_REMOTE_READ);
 
+/// For each response of a RangeStream. Most clients take up to 4 MiB, and reads of over 2 MiB leave
+/// the cache as it is.
+pub const CHUNK: Budget = Budget { keys: usize::MAX, response_bytes: 3 << 20 };
+
 /// An answer, or what is wrong with the request; or else what is wrong with the cluster.
 pub type Outcome<T> = Result<Result<T, Rejection>, Status>;
 

@@ -58,7 +58,7 @@ pub struct Connection {
     pub keepalive: Keepalive,
     pub receipts: Receipts,
     first_call_at: OnceLock<Instant>,
-    sending: Progress,
+    pub sending: Progress,
     receiving: Progress,
 }
 
@@ -241,6 +241,9 @@ impl Connection {
             meter.end(metering::outcome(&Err::<Answer, _>(refusal.clone())));
             return grpc::fail(to, refusal);
         };
+        if call.uri().path() == "/etcdserverpb.KV/RangeStream" {
+            return Box::pin(self.clone().stream_range(call, to, meter)).await;
+        }
         let answer = tokio::select! {
             biased;
             answer = self.answer(call, &mut meter) => Some(answer),
@@ -268,25 +271,11 @@ impl Connection {
         call: http::Request<RecvStream>,
         meter: &mut meters::Request,
     ) -> Result<Answer, Status> {
-        let Self { api, caller, quota, .. } = &**self;
+        let Self { api, quota, .. } = &**self;
         let method = Method::at(call.uri().path())?;
         let is_txn = call.uri().path().ends_with("/Txn");
         let (library, deadline) = (Library::of(call.headers()), grpc::deadline(call.headers()));
-        let mut stream = Inflow::new(call.into_body());
-        // Before a revoked client can take up memory.
-        if !api.gate.admits(caller) {
-            let _unread = quota.unread(CALL_WINDOW_BYTES)?;
-            stream.gather_during(api.gate.check(caller, Need::Admission)).await?;
-        }
-        let (message, _memory) = {
-            let arrival = std::pin::pin!(async {
-                let mut incoming = Incoming::begin(stream, &self.receiving).await?;
-                let memory = quota.memory(incoming.length(), incoming.held_bytes_max());
-                let memory = incoming.stream.gather_during(memory).await?;
-                Ok((incoming.finish(&self.receiving).await?, memory))
-            });
-            api.closing.unless_late(arrival, || false).await?
-        };
+        let (message, _memory) = self.receive(call.into_body()).await?;
         let count = if is_txn { operations::count(&message) } else { 0 };
         let operations = quota.operations(count).await?;
         match method {
@@ -304,6 +293,24 @@ impl Connection {
             // Boxed, so that every other call's task need not have room for it.
             Method::Cluster(question) => Box::pin(self.describe(question, message)).await,
         }
+    }
+
+    /// A call's one message, and the room that it takes.
+    pub async fn receive(&self, body: RecvStream) -> Result<(Bytes, impl Sized), Status> {
+        let Self { api, caller, quota, .. } = self;
+        let mut stream = Inflow::new(body);
+        // Before a revoked client can take up memory.
+        if !api.gate.admits(caller) {
+            let _unread = quota.unread(CALL_WINDOW_BYTES)?;
+            stream.gather_during(api.gate.check(caller, Need::Admission)).await?;
+        }
+        let arrival = std::pin::pin!(async {
+            let mut incoming = Incoming::begin(stream, &self.receiving).await?;
+            let memory = quota.memory(incoming.length(), incoming.held_bytes_max());
+            let memory = incoming.stream.gather_during(memory).await?;
+            Ok((incoming.finish(&self.receiving).await?, memory))
+        });
+        api.closing.unless_late(arrival, || false).await
     }
 
     async fn kv(

@@ -78,7 +78,7 @@ pub fn lacks_value(status: &Status) -> bool {
 
 pub fn unsupported(what: &str) -> Status {
     Status::unimplemented(format!(
-        "blindlog does not support {what:.200}; it supports KV (Range, Put, DeleteRange, Txn, Compact), \
-         Watch, Status, MemberList and listing alarms"
+        "blindlog does not support {what:.200}; it supports KV (Range, RangeStream, Put, DeleteRange, \
+         Txn, Compact), Watch, Status, MemberList and listing alarms"
     ))
 }

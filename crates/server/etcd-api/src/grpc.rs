@@ -29,6 +29,8 @@ use crate::turns::Transfer;
 
 /// A flag for compression, and the message's length.
 const PREFIX_BYTES: usize = 5;
+/// Opens field 1 of a message, if that is a message too.
+const TAG: u8 = 1 << 3 | WireType::LengthDelimited as u8;
 /// As in etcd: a little above the largest write, so that one just over it gets the better error.
 const MESSAGE_BYTES_MAX: usize = 2 << 20;
 /// Room for two keys. No memory is granted for these, so they must be small.
@@ -184,6 +186,19 @@ impl Outgoing {
         self.pace(response, may_stall).await
     }
 
+    /// Like [`Self::send`], for a response that goes in field 1 of the message, with or without a header.
+    pub async fn send_nested(
+        &mut self,
+        header: Option<&ResponseHeader>,
+        mut response: Bytes,
+        may_stall: impl Fn() -> bool,
+    ) -> Option<()> {
+        let inner =
+            header.map_or(Bytes::new(), |it| front(it, &mut response).slice(PREFIX_BYTES..));
+        self.queue(field_one(inner.len() + response.len(), 0, 0).into(), inner)?;
+        self.pace(response, may_stall).await
+    }
+
     pub async fn abandoned(&mut self) {
         _ = poll_fn(|context| self.stream.poll_reset(context)).await;
     }
@@ -298,20 +313,27 @@ async fn next_frame(stream: &mut Inflow, receiving: &Progress) -> Result<Bytes, 
 /// revision. Not every client merges a field that occurs twice, so that one's tag and length are taken
 /// off, and its contents become the end of ours.
 fn front(header: &ResponseHeader, response: &mut Bytes) -> Bytes {
-    const TAG: u8 = 1 << 3 | WireType::LengthDelimited as u8;
     let mut header_bytes = header.encoded_len();
     if response.first() == Some(&TAG) {
         response.advance(1);
         header_bytes += decode_length_delimiter(&mut *response).unwrap_or_default();
     }
-    let added = 1 + length_delimiter_len(header_bytes) + header.encoded_len();
-    let mut front = Vec::with_capacity(PREFIX_BYTES + added);
-    front.put_u8(0);
-    front.put_u32(u32::try_from(added + response.len()).expect("responses are bounded"));
-    front.put_u8(TAG);
-    encode_varint(header_bytes as u64, &mut front);
+    let later_bytes = (header.encoded_len() + response.len()).saturating_sub(header_bytes);
+    let mut front = field_one(header_bytes, later_bytes, header.encoded_len());
     header.encode_raw(&mut front);
     front.into()
+}
+
+/// What precedes the contents of field 1 in a message, with room for `spare_bytes` more.
+fn field_one(field_bytes: usize, later_bytes: usize, spare_bytes: usize) -> Vec<u8> {
+    let opening_bytes = 1 + length_delimiter_len(field_bytes);
+    let message_bytes = opening_bytes + field_bytes + later_bytes;
+    let mut front = Vec::with_capacity(PREFIX_BYTES + opening_bytes + spare_bytes);
+    front.put_u8(0);
+    front.put_u32(u32::try_from(message_bytes).expect("responses are bounded"));
+    front.put_u8(TAG);
+    encode_varint(field_bytes as u64, &mut front);
+    front
 }
 
 #[cfg(test)]

@@ -23,6 +23,7 @@ mod metering;
 mod operations;
 mod pool;
 mod quota;
+mod range_stream;
 mod readers;
 mod receipt;
 mod remote;

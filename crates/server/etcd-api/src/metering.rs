@@ -7,6 +7,7 @@ use tonic::{Code, Status};
 pub fn method(path: &str) -> &'static str {
     match path.strip_prefix("/etcdserverpb.KV/") {
         Some("Range") => "range",
+        Some("RangeStream") => "range_stream",
         Some("Put") => "put",
         Some("DeleteRange") => "delete",
         Some("Txn") => "txn",

@@ -110,6 +110,7 @@ pub struct KeeperQuota {
     cold_reads: Pool,
     short_reads: Pool,
     long_reads: Pool,
+    chunks: Pool,
     pub cold_threads: Pool,
     pub short_threads: Pool,
     /// For other keepers' long reads, whose responses they have set room aside for.
@@ -144,6 +145,8 @@ pub struct ConnectionQuota {
     pub cold_reads: Room,
     pub short_reads: Room,
     pub long_reads: Room,
+    /// Of ranges that are streamed, two for each.
+    pub chunks: Room,
 }
 
 /// A certificate that is not admitted, such as a revoked one, takes nothing from those of its name that are.
@@ -179,6 +182,7 @@ impl KeeperQuota {
             cold_reads: Pool::new(CLIENT_SMALL_READ_BYTES),
             short_reads: Pool::new(CLIENT_RESPONSE_BYTES),
             long_reads: Pool::new(CLIENT_LONG_READ_BYTES),
+            chunks: Pool::new(CLIENT_RESPONSE_BYTES),
             cold_threads: Pool::new(CLIENT_COLD_THREADS),
             short_threads: Pool::new(CLIENT_SHORT_THREADS),
             long_threads: Pool::new(CLIENT_LONG_THREADS),
@@ -216,6 +220,7 @@ impl ConnectionQuota {
             cold_reads: keeper.cold_reads.room_up_to(client, CONNECTION_SMALL_READ_BYTES),
             short_reads: responses(&keeper.short_reads),
             long_reads: keeper.long_reads.room_up_to(client, CONNECTION_LONG_READ_BYTES),
+            chunks: responses(&keeper.chunks),
         }
     }
 

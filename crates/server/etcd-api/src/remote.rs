@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use store::ClientId;
 use tonic::Status;
 
-use crate::answer::{Answer, Outcome, REMOTE_PART, ReadGuard, SMALL_READ};
+use crate::answer::{Answer, CHUNK, Outcome, REMOTE_PART, ReadGuard, SMALL_READ};
 use crate::answer::{LONG_READ, LONG_REMOTE_READ, SHORT_READ, SMALL_REMOTE_READ, TINY_REMOTE_READ};
 use crate::answer::{is_cold, is_over_budget, sorted_out};
 use crate::quota::ConnectionQuota;
@@ -48,6 +48,8 @@ pub enum Size {
     Long,
     /// Not in turn, but for [`records::read_part`].
     Part,
+    /// For [`records::read_chunk`].
+    Chunk,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -144,12 +146,18 @@ impl Api {
             Size::Short => (&self.quota.short_threads, SHORT_READ),
             Size::Long => (&self.quota.long_threads, LONG_REMOTE_READ),
             Size::Part => (&self.quota.long_threads, REMOTE_PART),
+            Size::Chunk => (&self.quota.short_threads, CHUNK),
         };
-        let response_bytes = budget.response_bytes.min(SMALL_READ.response_bytes);
-        let found =
-            records::read(&snapshot.in_memory(), &request, Budget { response_bytes, ..SMALL_READ });
-        if !is_cold(&found) && !is_over_budget(&found) {
-            return sorted_out(found);
+        if !matches!(size, Size::Chunk) {
+            let response_bytes = budget.response_bytes.min(SMALL_READ.response_bytes);
+            let found = records::read(
+                &snapshot.in_memory(),
+                &request,
+                Budget { response_bytes, ..SMALL_READ },
+            );
+            if !is_cold(&found) && !is_over_budget(&found) {
+                return sorted_out(found);
+            }
         }
         let store = snapshot.into_reader();
         let thread = threads.room(client).take(1).await?;
@@ -160,6 +168,7 @@ impl Api {
             let _thread = thread;
             match size {
                 Size::Part => records::read_part(&snapshot, &request, budget, progress),
+                Size::Chunk => records::read_chunk(&snapshot, &request, budget, progress),
                 _ => records::read_until_cancelled(&snapshot, &request, budget, progress),
             }
         });

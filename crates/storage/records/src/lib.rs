@@ -9,6 +9,7 @@
 
 mod branch;
 mod choice;
+mod chunk;
 mod clock;
 mod counts;
 mod lost;
@@ -34,10 +35,11 @@ pub use branch::{
     SEPARATORS_MAX, check_range, find_below, guard, is_found_below, is_marked, keys_with_history,
     mark_branch, puts_to_mark,
 };
+pub use chunk::{Chunk, last_chunk, read_chunk};
 pub use counts::derive;
 pub use lost::{LostVersion, lost_versions};
 pub use merge::Merge;
-pub use range::{Budget, names_a_revision};
+pub use range::{Budget, is_filtered, is_in_order, names_a_revision};
 pub use rejection::{Failure, Rejection, decode_reply};
 pub use request::{Request, ResponseLimit, Span, WRITE_RESPONSE_BYTES_MAX};
 pub use rows::KEY_BYTES_MAX;

@@ -119,8 +119,7 @@ impl<V: View> Reading<'_, V> {
         request: &RangeRequest,
         mut visit: impl FnMut(&Bytes, Record, &[u8]) -> Result<(), Rejection>,
     ) -> Result<Found, Failure> {
-        let revision = if request.revision > 0 { request.revision } else { self.counters.revision };
-        self.check_revision(revision)?;
+        let revision = self.revision_of(request)?;
         let limit = limit(request);
         let considered_max = match request.sort_order() {
             _ if request.count_only => 0,
@@ -207,6 +206,12 @@ impl<V: View> Reading<'_, V> {
         response::open(&before, records_bytes)
     }
 
+    /// The revision that `request` reads.
+    pub fn revision_of(&self, request: &RangeRequest) -> Result<i64, Rejection> {
+        let revision = if request.revision > 0 { request.revision } else { self.counters.revision };
+        self.check_revision(revision).map(|()| revision)
+    }
+
     pub fn check_revision(&self, revision: i64) -> Result<(), Rejection> {
         if revision > self.counters.revision {
             Err(Rejection::FutureRevision)
@@ -236,7 +241,7 @@ impl<V: View> Reading<'_, V> {
         Ok(encoded.into())
     }
 
-    fn append_whole(
+    pub fn append_whole(
         &self,
         encoded: &mut Vec<u8>,
         field: u8,
@@ -268,7 +273,8 @@ impl Found {
     }
 }
 
-fn is_in_order(request: &RangeRequest) -> bool {
+/// Whether it asks for the order of the keys.
+pub fn is_in_order(request: &RangeRequest) -> bool {
     request.sort_target() == SortTarget::Key && request.sort_order() != SortOrder::Descend
 }
 
@@ -291,7 +297,8 @@ fn passes_filters(record: &Record, request: &RangeRequest) -> bool {
     bounds.all(|((min, max), revision)| min <= revision && (max == 0 || revision <= max))
 }
 
-fn is_filtered(request: &RangeRequest) -> bool {
+/// Whether it filters by revisions.
+pub fn is_filtered(request: &RangeRequest) -> bool {
     filters(request) != [(0, 0); 2]
 }
 

@@ -117,6 +117,12 @@ type Reply<T> = Result<Response<T>, Status>;
 
 #[tonic::async_trait]
 impl Kv for Store {
+    type RangeStreamStream = tonic::codegen::BoxStream<etcd_proto::RangeStreamResponse>;
+
+    async fn range_stream(&self, _: Request<RangeRequest>) -> Reply<Self::RangeStreamStream> {
+        Err(Status::unimplemented("the benchmark does not stream"))
+    }
+
     async fn range(&self, request: Request<RangeRequest>) -> Reply<RangeResponse> {
         Ok(self.enter().await.read(request.into_inner()).into())
     }

@@ -1,0 +1,303 @@
+//! etcd 3.7's RangeStream: a range of any size, at one revision, in chunks.
+//!
+//! Only the first chunk of a shard waits for a confirmed read. Each later one comes from a fresh
+//! snapshot, at the first one's revision, so a slow client keeps no garbage on the disk. As in etcd,
+//! the stream fails if that revision is compacted. One chunk is read while the one before is sent.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::pin::pin;
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes};
+use etcd_proto::{RangeRequest, RangeResponse};
+use futures_util::future::{Either, select};
+use h2::RecvStream;
+use paxos::ShardId;
+use records::{Chunk, Rejection, Request};
+use store::Reader;
+use tonic::Status;
+
+use crate::answer::{CHUNK, LONG_READ, Outcome, ReadGuard, sorted_out};
+use crate::connection::Connection;
+use crate::grpc::{self, Outgoing, Responder, decode};
+use crate::pool::Grant;
+use crate::quota::ConnectionQuota;
+use crate::remote::{Question, Size};
+use crate::rights::Need;
+use crate::{Api, errors, metering};
+
+/// Where a stream has got to in one shard.
+struct Cursor {
+    shard: ShardId,
+    /// For the next chunk.
+    range: RangeRequest,
+    /// The store that a read was confirmed in, if this keeper has one.
+    store: Option<Reader>,
+    /// What is yet to be sent of the last chunk. Its revision is the first chunk's.
+    chunk: Chunk,
+}
+
+/// The responses of one call.
+struct Stream<'a> {
+    api: &'a Api,
+    quota: &'a ConnectionQuota,
+    range: &'a RangeRequest,
+    /// One, or one for each shard.
+    cursors: Vec<Cursor>,
+    sent: i64,
+    /// For the chunks that wait to be merged.
+    _room: Option<Grant>,
+}
+
+/// An encoded `RangeResponse`. The last one has the shard that its header is to name.
+struct Response(Bytes, Option<ShardId>);
+
+impl Connection {
+    pub async fn stream_range(
+        self: Arc<Self>,
+        call: http::Request<RecvStream>,
+        to: Responder,
+        mut meter: meters::Request,
+    ) {
+        let Some(mut outgoing) = Outgoing::begin(to, &self.tables) else { return };
+        let streamed = {
+            let streaming = pin!(self.try_stream_range(call, &mut outgoing, &mut meter));
+            self.api.closing.unless_late(streaming, || false).await
+        };
+        if let Some(ended) = streamed.transpose() {
+            meter.end(metering::outcome(&ended));
+            outgoing.end(ended.err().unwrap_or_else(|| Status::ok("")));
+        }
+    }
+
+    /// None if the client has gone or stalled.
+    async fn try_stream_range(
+        &self,
+        call: http::Request<RecvStream>,
+        outgoing: &mut Outgoing,
+        meter: &mut meters::Request,
+    ) -> Result<Option<()>, Status> {
+        let Self { api, caller, quota, .. } = self;
+        let (message, _memory) = self.receive(call.into_body()).await?;
+        let range: RangeRequest = decode(message)?;
+        let request = Request::Range(range.clone());
+        let need = Need::Request(&request);
+        let permit = api.gate.check(caller, need).await?;
+        check(&request, &range)?;
+        let may_stall = || self.sending.is_recent() || !quota.chunks.is_wanted();
+
+        let mut stream =
+            Stream { api, quota, range: &range, cursors: Vec::new(), sent: 0, _room: None };
+        let first = async {
+            if range.count_only || range.range_end.is_empty() {
+                let answer = api.kv(request.clone(), permit, quota, None, meter).await?;
+                let shard = answer.shard;
+                return Ok(Response(answer.into_response(quota.calls.empty_grant()), Some(shard)));
+            }
+            stream.open().await?;
+            stream.next().await
+        };
+        let mut response = tokio::select! {
+            first = first => first?,
+            () = outgoing.abandoned() => return Ok(None),
+        };
+        loop {
+            api.gate.check_again(caller, need)?;
+            let Response(encoded, last) = response;
+            if let Some(shard) = last {
+                return Ok(outgoing
+                    .send_nested(Some(&api.header(shard)), encoded, may_stall)
+                    .await);
+            }
+            let mut next = pin!(stream.next());
+            let early = {
+                let sending = pin!(outgoing.send_nested(None, encoded, may_stall));
+                match select(sending, next.as_mut()).await {
+                    Either::Left((sent, _)) => sent.map(|()| None),
+                    Either::Right((next, sending)) => sending.await.map(|()| Some(next)),
+                }
+            };
+            response = match early {
+                None => return Ok(None),
+                Some(Some(next)) => next?,
+                Some(None) => tokio::select! {
+                    next = next => next?,
+                    () = outgoing.abandoned() => return Ok(None),
+                },
+            };
+        }
+    }
+}
+
+/// With etcd's errors.
+fn check(request: &Request, range: &RangeRequest) -> Result<(), Status> {
+    request.validate().map_err(errors::rejected)?;
+    if !records::is_in_order(range) {
+        return Err(Status::unimplemented("RangeStream does not support custom sort orders"));
+    }
+    if records::is_filtered(range) {
+        return Err(Status::unimplemented("RangeStream does not support revision filters"));
+    }
+    Ok(())
+}
+
+impl Stream<'_> {
+    /// Reads the first chunk of each shard. As with Range, only a `serializable` one may span shards.
+    async fn open(&mut self) -> Result<(), Status> {
+        let atomic = RangeRequest { serializable: false, ..self.range.clone() };
+        let opened = match self.api.shard_of(&Request::Range(atomic.clone())) {
+            Ok(shard) => self.add_cursor(shard, atomic).await?,
+            Err(rejection) => Err(rejection),
+        };
+        if opened != Err(Rejection::SpansShards)
+            || !self.range.serializable
+            || self.range.revision > 0
+        {
+            return opened.map_err(errors::rejected);
+        }
+        let shards = self.api.cluster.shards();
+        let bytes = (shards.len() * CHUNK.response_bytes).min(LONG_READ.response_bytes);
+        self._room = Some(self.quota.scatters.take(bytes).await?);
+        for shard in shards {
+            self.add_cursor(shard.id, self.range.clone()).await?.map_err(errors::rejected)?;
+        }
+        Ok(())
+    }
+
+    async fn add_cursor(&mut self, shard: ShardId, range: RangeRequest) -> Outcome<()> {
+        let mut cursor = Cursor { shard, range, store: None, chunk: Chunk::default() };
+        let read = cursor.advance(self.api, self.quota, self._room.is_some()).await?;
+        Ok(read.map(|()| self.cursors.push(cursor)))
+    }
+
+    async fn next(&mut self) -> Result<Response, Status> {
+        let (is_merged, left) = (self._room.is_some(), self.left());
+        for cursor in self.cursors.iter_mut().filter(|cursor| cursor.is_drained()) {
+            cursor.range.limit = left;
+            cursor.advance(self.api, self.quota, is_merged).await?.map_err(errors::rejected)?;
+        }
+        let kvs = match &mut self.cursors[..] {
+            [Cursor { chunk, .. }] => {
+                self.sent += std::mem::take(&mut chunk.records) as i64;
+                std::mem::take(&mut chunk.kvs)
+            }
+            _ => {
+                let room = self.quota.chunks.wait(CHUNK.response_bytes).await;
+                holding(self.merge().map_err(errors::rejected)?, room)
+            }
+        };
+        let more = self.cursors.iter().any(|it| it.chunk.records > 0 || it.chunk.next.is_some());
+        if more && self.left() > 0 {
+            return Ok(Response(kvs, None));
+        }
+        let count = if more { self.count().await? } else { self.sent };
+        let (shard, revision) = match &self.cursors[..] {
+            [cursor] => (cursor.shard, cursor.chunk.revision),
+            _ => (ShardId(0), 0),
+        };
+        // The copy takes over the room of the original.
+        let last = records::last_chunk(&kvs, revision, more, count);
+        Ok(Response(grpc::holding(last, kvs), Some(shard)))
+    }
+
+    /// Takes records in the order of their keys, until a chunk is full or a shard must be read again.
+    fn merge(&mut self) -> Result<Bytes, Rejection> {
+        let (mut merged, mut firsts) = (Vec::new(), BinaryHeap::new());
+        for (index, cursor) in self.cursors.iter().enumerate().filter(|it| it.1.chunk.records > 0) {
+            firsts.push(Reverse((cursor.chunk.first()?, index)));
+        }
+        while let Some(Reverse(((_, bytes), index))) = firsts.pop()
+            && self.left() > 0
+            && (merged.is_empty() || merged.len() + bytes <= CHUNK.response_bytes)
+        {
+            let chunk = &mut self.cursors[index].chunk;
+            merged.extend_from_slice(&chunk.kvs[..bytes]);
+            chunk.kvs.advance(bytes);
+            chunk.records -= 1;
+            self.sent += 1;
+            if chunk.records > 0 {
+                firsts.push(Reverse((chunk.first()?, index)));
+            } else if chunk.next.is_some() {
+                break;
+            }
+        }
+        Ok(merged.into())
+    }
+
+    /// Of the whole range, at the revision that each shard was read at.
+    async fn count(&self) -> Result<i64, Status> {
+        let mut count = 0;
+        for Cursor { shard, range, .. } in &self.cursors {
+            let range =
+                RangeRequest { key: self.range.key.clone(), count_only: true, ..range.clone() };
+            let answer = self.api.read(*shard, Request::Range(range), self.quota).await?;
+            count += decode::<RangeResponse>(answer.map_err(errors::rejected)?.response)?.count;
+        }
+        Ok(count)
+    }
+
+    /// How many more records the limit allows.
+    fn left(&self) -> i64 {
+        if self.range.limit > 0 { self.range.limit - self.sent } else { i64::MAX }
+    }
+}
+
+impl Cursor {
+    fn is_drained(&self) -> bool {
+        self.chunk.records == 0 && self.chunk.next.is_some()
+    }
+
+    /// Reads the next chunk. It keeps room until it is sent, unless the stream `has_room` for it.
+    async fn advance(&mut self, api: &Api, quota: &ConnectionQuota, has_room: bool) -> Outcome<()> {
+        let room = quota.chunks.wait(CHUNK.response_bytes).await;
+        let mut read = self.read(api, quota).await;
+        // The keeper has started over, or is catching up. A new confirmation waits for it, or leaves it out.
+        if read.is_err() && self.store.take().is_some() {
+            read = self.read(api, quota).await;
+        }
+        let chunk = read?.and_then(|it| Chunk::open(if has_room { it } else { holding(it, room) }));
+        Ok(chunk.map(|chunk| {
+            let revision =
+                if self.chunk.next.is_none() { chunk.revision } else { self.chunk.revision };
+            if self.range.revision <= 0 {
+                self.range.revision = revision;
+            }
+            // The first chunk has shown that the range lay in this shard at that revision.
+            self.range.serializable = true;
+            self.range.key = chunk.next.clone().unwrap_or_default();
+            self.chunk = Chunk { revision, ..chunk };
+        }))
+    }
+
+    async fn read(&mut self, api: &Api, quota: &ConnectionQuota) -> Outcome<Bytes> {
+        let request = Request::Range(self.range.clone());
+        let store = match (&self.store, self.shard) {
+            (Some(store), _) => store,
+            (None, shard) => match api.host.read(shard).await {
+                Some(snapshot) => {
+                    self.store.insert(snapshot.map_err(errors::refused)?.into_reader())
+                }
+                None => {
+                    let question = Question::Read { size: Size::Chunk, request: request.encode() };
+                    return api.ask(shard, quota.client, question).await;
+                }
+            },
+        };
+        let thread = api.quota.short_threads.room(quota.client).wait(1).await;
+        let (snapshot, guard) = (api.snapshot_of(store).await?, ReadGuard::new());
+        let progress = Some(guard.progress());
+        let read = api.readers.run(move || {
+            let _thread = thread;
+            records::read_chunk(&snapshot, &request, CHUNK, progress)
+        });
+        sorted_out(read.await)
+    }
+}
+
+/// The chunk keeps room of its own size for as long as any of it is in memory.
+fn holding(chunk: Bytes, mut room: Grant) -> Bytes {
+    let excess = room.shrink_to(chunk.len());
+    room.overdraw(excess);
+    grpc::holding(chunk, room)
+}

@@ -63,7 +63,9 @@ pub fn is_own_file(path: &Path) -> bool {
     hard_state_file::NAMES.iter().any(|name| path.ends_with(name))
         || path.ends_with(net::DIRECTORY_FILE)
         || path.ends_with(segments::BALLAST_FILE)
-        || path.extension().is_some_and(|it| it == "segment" || it == "values" || it == "spare")
+        || path
+            .extension()
+            .is_some_and(|it| it == "segment" || it == "values" || it == "journal" || it == "spare")
 }
 
 fn fragment_exhibits(bytes: &Bytes) -> impl Iterator<Item = (usize, Exhibit)> {

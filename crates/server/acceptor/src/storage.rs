@@ -42,7 +42,7 @@ pub struct Storage {
     opened_bytes: u64,
     hard_state_file: HardStateFile,
     log: Log,
-    /// Shares that join the log once their fragments are synced.
+    /// Shares that join the log at the next sync.
     unwritten: Vec<Vec<Bytes>>,
     /// What those take, with their fragments.
     unsynced_bytes: u64,
@@ -225,12 +225,12 @@ impl Storage {
         Ok(())
     }
 
-    /// A share that is found after a crash is a vote, so its fragments must be there before it.
+    /// A share that is found after a crash is a vote, so its fragments must be there with it.
     fn sync(&mut self) -> Result<()> {
         self.unsynced_bytes = 0;
-        self.new_fragments.sync()?;
-        self.unwritten.drain(..).try_for_each(|entry| self.log.append(&entry))?;
-        Ok(self.log.sync()?)
+        self.new_fragments.commit(&mut self.log, &self.unwritten)?;
+        self.unwritten.clear();
+        Ok(())
     }
 
     fn truncate_fragments(&mut self, from: Slot) -> Result<()> {

@@ -7,6 +7,7 @@ mod real;
 mod spares;
 
 use std::io;
+use std::ops::{DerefMut, Range};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -14,7 +15,8 @@ use std::time::Instant;
 pub use memory::MemoryDisk;
 pub use real::RealDisk;
 
-pub type WriteBuffer = Box<dyn AsMut<[u8]> + Send>;
+pub type WriteBuffer = Box<dyn DerefMut<Target = [u8]> + Send>;
+pub type Job = Box<dyn FnOnce() + Send>;
 
 /// A crash may undo any creation, renaming or removal since the last [`Disk::sync_names`].
 pub trait Disk: Send + Sync {
@@ -66,6 +68,11 @@ pub trait Disk: Send + Sync {
 
     fn sync_names(&self) -> io::Result<()>;
 
+    /// Runs `job` side by side with the caller. A simulated disk runs it first.
+    fn start(&self, job: Job) {
+        job();
+    }
+
     /// The time, for one who measures this disk. A simulated disk has none.
     fn now(&self) -> Option<Instant> {
         None
@@ -97,6 +104,16 @@ pub trait File: Send + Sync {
 
     /// Writes whole blocks, fastest from memory that is aligned like them.
     fn write_at(&self, offset: u64, blocks: &[u8]) -> io::Result<()>;
+
+    /// Like [`File::write_at`], but it need not wait for the device.
+    fn write_cached(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
+        self.write_at(offset, blocks)
+    }
+
+    /// Adds whole blocks of zeros, and takes their space from the disk. `place` begins at its end.
+    fn extend(&self, place: Range<u64>) -> io::Result<()> {
+        self.write_at(place.start, &vec![0; (place.end - place.start) as usize])
+    }
 
     fn shorten(&self, length: u64) -> io::Result<()>;
 

@@ -3,13 +3,15 @@
 //! Acceptors keep shares in it and keepers keep batches; it understands neither. It trusts the
 //! [`Disk`] to keep what a successful sync covered *most* of the time, and checks every read.
 //!
-//! No entry in the log is ever overwritten, and every write starts on a fresh block, so a torn write cannot
-//! reach an entry that was synced before it. A file's name says which entries it is good for:
+//! No entry in the log is ever changed. After a sync of the tail, the next write starts on a fresh block,
+//! so a torn write can only reach entries that the journal has too (see [`Log::commit`]). A file's name
+//! says which entries it is good for:
 //!
 //! ```text
 //! 0000-0600.1.SALT.v2.segment    entry | entry | padding | entry | ... | offset table
 //! 0217-0218.3.SALT.v2.segment    a second copy of entry 217, written by `repair`
 //! 0600-open.2.SALT.v2.segment    the tail: the only file that grows, and the only one read on opening
+//! SALT.v1.journal                copies of what the tail and a [`Companion`] got since their last sync
 //! ```
 //!
 //! Every header and table carries a MAC under its file's random [`Salt`].
@@ -18,6 +20,11 @@
 //!
 //! | What happened | How it shows | What the log does |
 //! |---|---|---|
+//! | The tail or its companion lost what the journal has | Their bytes differ from a record's | Writes those blocks again, before all else |
+//! | Torn record in the journal | A MAC or a checksum fails | Neither file gets its bytes |
+//! | The last record is whole, but not the values that were synced beside it | Their checksum fails | The same |
+//! | A record of a file that has since been sealed, truncated or deleted | No file has that name | Passes over it |
+//! | Damaged or missing journal | Nothing, unless the power failed too | Then as for damage in the tail |
 //! | Torn tail | A bad entry, and no later one says that it had been synced | Ends before it |
 //! | Flipped bit among the entries of the very last sync | The same: the two cannot be told apart | Ends before it |
 //! | Flipped bit earlier in the tail | A bad entry, but a later one says that it had been synced | That entry alone is [`Error::Damaged`] |
@@ -48,6 +55,7 @@ mod catalog;
 mod disk;
 mod frame;
 mod inodes;
+mod journal;
 mod log;
 mod name;
 mod reader;
@@ -69,6 +77,7 @@ pub use carve::{Piece, PieceKind, carve};
 #[cfg(feature = "sim")]
 pub use disk::MemoryDisk;
 pub use disk::{Disk, File, RealDisk, WriteBuffer};
+pub use journal::{Companion, as_replayed, is_journal, replay};
 pub use log::{Log, Options};
 pub use name::check_name;
 pub use reader::{Found, Reader};

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::catalog::{Segment, Tail};
-use crate::frame::{self, PAYLOAD_BYTES_MAX};
+use crate::frame::{self, HEADER_BYTES, PAYLOAD_BYTES_MAX};
+use crate::journal::{self, Companion, Journal, Sizes};
 use crate::name::Name;
 use crate::recover::Recovered;
 use crate::seal::{add_table, settle, write_copy};
@@ -30,24 +31,37 @@ pub struct Log {
     span: Range<u64>,
     damage_in_tail: Vec<Range<u64>>,
     stopped: bool,
+    /// Made when it is first of use.
+    journal: Option<Journal>,
+    sizes: Sizes,
+    /// Whether the journal may hold entries that have been trimmed or truncated.
+    is_journal_stale: bool,
+    /// Whether the tail may go on with a recycled file's bytes.
+    tail_has_past: bool,
 }
 
 impl Log {
     /// Recovers the log, reading only its tail. All that it then holds is durable.
     pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
+        journal::replay(&*disk)?;
+        let segment_bytes = options.segment_bytes.min(PAYLOAD_BYTES_MAX as u64);
         let mut recovered = Recovered::read_durably(&*disk)?;
         let (tail, file) = recovered.repair(&*disk)?;
         recovered.catalog.next_serial = tail.serial + 1;
         let span = recovered.catalog.span.clone();
         Ok(Self {
             writer: FileWriter::new(&*disk, file)?,
+            sizes: Sizes::new(segment_bytes, disk.block_bytes()),
             reader: Reader { disk, catalog: Arc::new(Mutex::new(recovered.catalog)) },
-            segment_bytes: options.segment_bytes.min(PAYLOAD_BYTES_MAX as u64),
+            segment_bytes,
             tail,
             unsynced: Vec::new(),
             span,
             damage_in_tail: recovered.damaged,
             stopped: false,
+            journal: None,
+            is_journal_stale: false,
+            tail_has_past: false,
         })
     }
 
@@ -75,10 +89,55 @@ impl Log {
             if u64::from(log.writer.offset()) >= log.segment_bytes {
                 log.roll()?;
             }
-            let (offset, number) = (log.writer.offset(), log.span().end);
-            log.writer.put(&frame::header(log.tail.spot(offset), number, log.span.end, pieces))?;
-            pieces.iter().try_for_each(|piece| log.writer.put(piece.as_ref()))?;
-            log.unsynced.push(offset..log.writer.offset());
+            log.put(pieces)
+        })
+    }
+
+    /// Appends and syncs `entries`, along with all that has been put into `companion`. No crash
+    /// leaves an entry without those bytes. Most calls wait for the disk once, and pad neither file.
+    ///
+    /// Each call must be given the same companion, until that has been synced by itself. Call it after
+    /// a trim or a truncation too, with no entries if need be: it erases the journal's copies.
+    pub fn commit<Piece: AsRef<[u8]>>(
+        &mut self,
+        entries: &[impl AsRef<[Piece]>],
+        companion: Option<Companion>,
+    ) -> Result<()> {
+        self.change(|log| {
+            let pieces = entries.iter().flat_map(|entry| entry.as_ref());
+            let bytes =
+                entries.len() * HEADER_BYTES + pieces.map(|it| it.as_ref().len()).sum::<usize>();
+            let has_values =
+                companion.as_ref().is_some_and(|it| !it.writer.uncommitted().is_empty());
+            if bytes == 0 && !has_values && !log.is_journal_stale {
+                return if log.unsynced.is_empty() { Ok(()) } else { log.sync_tail() };
+            }
+            // Entries alone take one sync in any case, so only few are worth writing twice.
+            let bytes_max = log.sizes.copied_bytes_max * if has_values { 4 } else { 1 };
+            let is_few = (1..=bytes_max).contains(&bytes);
+            if is_few && log.fits_journal(bytes, companion.as_ref()) {
+                entries.iter().try_for_each(|entry| log.put(entry.as_ref()))?;
+                let (journal, name) =
+                    (log.journal.as_mut().expect("they fit"), log.tail.to_string());
+                journal.commit(&*log.reader.disk, (&name, &mut log.writer), companion)?;
+                log.show_unsynced();
+                return Ok(());
+            }
+
+            companion.map(|it| it.writer.sync()).transpose()?;
+            entries.iter().try_for_each(|entry| log.append(entry.as_ref()))?;
+            let disk = log.reader.disk.clone();
+            let has_room = log.sizes.has_room_on(&*disk)?;
+            let is_reserved =
+                is_few && has_room && log.sizes.reserve(&mut log.writer, log.segment_bytes)?;
+            log.sync_tail()?;
+            log.journal.iter_mut().for_each(Journal::rewind);
+            if std::mem::take(&mut log.is_journal_stale) || !has_room {
+                log.journal.take().map(|journal| journal.erase(&*disk)).transpose()?;
+            }
+            if is_reserved && log.journal.is_none() {
+                log.journal = Journal::create(&*disk, log.sizes, log.span.end)?;
+            }
             Ok(())
         })
     }
@@ -95,6 +154,7 @@ impl Log {
             if from >= log.span().end {
                 return Ok(());
             }
+            log.is_journal_stale = log.journal.is_some();
             log.move_tail(from)?;
             // Holding the lock keeps readers from missing a file between its two names.
             let mut catalog = log.reader.catalog.lock();
@@ -127,6 +187,7 @@ impl Log {
                 log.sync_tail()?;
             }
             log.set_start(below);
+            log.is_journal_stale |= log.journal.as_ref().is_some_and(|it| it.first_entry < below);
             Ok(())
         })
     }
@@ -164,8 +225,8 @@ impl Log {
             if log.tail.first < log.span.start {
                 log.roll()?;
             }
-            if log.writer.file().length()? > log.writer.offset().into() {
-                log.writer.file().shorten(log.writer.offset().into())?;
+            if std::mem::take(&mut log.tail_has_past) {
+                log.writer.cut()?;
             }
             Ok(())
         })
@@ -181,18 +242,37 @@ impl Log {
         result
     }
 
+    fn put(&mut self, pieces: &[impl AsRef<[u8]>]) -> Result<()> {
+        let (offset, number) = (self.writer.offset(), self.span().end);
+        self.writer.put(&frame::header(self.tail.spot(offset), number, self.span.end, pieces))?;
+        pieces.iter().try_for_each(|piece| self.writer.put(piece.as_ref()))?;
+        self.unsynced.push(offset..self.writer.offset());
+        Ok(())
+    }
+
+    /// No byte of such entries may reach the tail before their record and their values are durable.
+    fn fits_journal(&self, entry_bytes: usize, companion: Option<&Companion>) -> bool {
+        self.journal.as_ref().is_some_and(|journal| journal.has_room(entry_bytes, companion))
+            && !self.is_journal_stale
+            && self.unsynced.is_empty()
+            && u64::from(self.writer.offset()) < self.segment_bytes
+            && self.writer.can_hold(entry_bytes)
+    }
+
     fn sync_tail(&mut self) -> Result<()> {
-        if self.unsynced.is_empty() {
-            return Ok(());
-        }
         self.writer.sync()?;
+        self.show_unsynced();
+        Ok(())
+    }
+
+    /// They have become durable.
+    fn show_unsynced(&mut self) {
         self.span = self.span();
         let mut catalog = self.reader.catalog.lock();
         catalog.span.end = self.span.end;
         let tail = catalog.tail.as_mut().expect("a log has a tail");
         tail.bytes = self.writer.offset().into();
         self.unsynced.drain(..).for_each(|place| tail.opened.table.push(place));
-        Ok(())
     }
 
     /// Seals the tail, unless it is empty, and begins the next.
@@ -222,6 +302,7 @@ impl Log {
         let (serial, salt) = (self.take_serial(), Salt::draw(&*disk)?);
         self.tail = Name { first: end, end: None, serial, salt };
         self.writer.switch_to(disk.create(&self.tail.to_string(), self.segment_bytes)?);
+        self.tail_has_past = true;
         disk.sync_names()?;
         let mut catalog = self.reader.catalog.lock();
         catalog.insert(segment);

@@ -58,6 +58,7 @@ impl Found {
 impl Reader {
     /// Reads a folder as [`Log::open`](crate::Log::open) would find it, and changes nothing.
     pub fn open(disk: Arc<dyn Disk>) -> Result<Self> {
+        let disk = crate::as_replayed(disk)?;
         let recovered = Recovered::read(&*disk)?;
         Ok(Self { disk, catalog: Arc::new(Mutex::new(recovered.catalog)) })
     }

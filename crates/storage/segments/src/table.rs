@@ -117,7 +117,7 @@ impl Table {
 impl Scan {
     pub fn of(file: &dyn File, name: Name, block_bytes: usize) -> io::Result<Self> {
         let first = name.first;
-        let bytes = read_around_errors(file)?;
+        let bytes = read_around_errors(file, u32::MAX.into())?;
         let mut scan = Self { table: Table::empty_at(first), damaged: Vec::new(), synced: first };
         let mut at = 0;
         loop {
@@ -148,10 +148,10 @@ impl Scan {
     }
 }
 
-/// Reads a whole file, with zeros for any part that the device cannot read.
-fn read_around_errors(file: &dyn File) -> io::Result<Vec<u8>> {
+/// Reads a file from its start, with zeros for any part that the device cannot read.
+pub fn read_around_errors(file: &dyn File, bytes_max: u64) -> io::Result<Vec<u8>> {
     const STEP_BYTES: usize = 64 << 10;
-    let length = file.length()?.min(u32::MAX.into()) as usize;
+    let length = file.length()?.min(bytes_max) as usize;
     file.read_at(0, length).or_else(|_| {
         let mut bytes = Vec::with_capacity(length);
         for at in (0..length).step_by(STEP_BYTES) {

@@ -1,6 +1,7 @@
 //! A [`FileWriter`] adds bytes to the end of a file, in whole blocks and through one buffer.
 
-use std::io::{self, Write};
+use std::io::{self, ErrorKind, Write};
+use std::ops::Range;
 use std::sync::Arc;
 
 use crate::{Disk, File, WriteBuffer};
@@ -12,14 +13,36 @@ pub struct FileWriter {
     buffer: WriteBuffer,
     buffered_bytes: usize,
     write_bytes_max: usize,
+    /// The bytes below this are durable in the file.
+    synced_bytes: u32,
+    /// The bytes below this are durable in the file or in the journal.
+    committed_bytes: u32,
+    /// The file is known to be so long, also after a crash.
+    reserved_bytes: u64,
+    /// Of the uncommitted bytes.
+    checksum: Option<crc32fast::Hasher>,
 }
 
 impl FileWriter {
     /// Begins at the start of `file`, whatever that holds.
     pub fn new(disk: &dyn Disk, file: Arc<dyn File>) -> io::Result<Self> {
-        let (block_bytes, buffer) = (disk.block_bytes(), disk.write_buffer()?);
-        let (file, write_bytes_max) = (Some(file), usize::MAX);
-        Ok(Self { file, block_bytes, written_bytes: 0, buffer, buffered_bytes: 0, write_bytes_max })
+        Ok(Self {
+            file: Some(file),
+            block_bytes: disk.block_bytes(),
+            written_bytes: 0,
+            buffer: disk.write_buffer()?,
+            buffered_bytes: 0,
+            write_bytes_max: usize::MAX,
+            synced_bytes: 0,
+            committed_bytes: 0,
+            reserved_bytes: 0,
+            checksum: None,
+        })
+    }
+
+    /// Makes it fit to be a [`Companion`](crate::Companion). It must have no uncommitted bytes.
+    pub fn keep_checksum(&mut self) {
+        self.checksum = Some(crc32fast::Hasher::new());
     }
 
     /// From now on the disk is given no more than `bytes` at once, which must be whole blocks.
@@ -30,6 +53,8 @@ impl FileWriter {
     /// Keeps the buffer, which is slow to make, and drops what is in it.
     pub fn switch_to(&mut self, file: Arc<dyn File>) {
         (self.file, self.written_bytes, self.buffered_bytes) = (Some(file), 0, 0);
+        (self.synced_bytes, self.reserved_bytes) = (0, 0);
+        self.note_committed();
     }
 
     /// Closes the file. It must be given another before it writes again.
@@ -47,8 +72,9 @@ impl FileWriter {
     }
 
     pub fn put(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        self.checksum.iter_mut().for_each(|checksum| checksum.update(bytes));
         loop {
-            let mut room = &mut (*self.buffer).as_mut()[self.buffered_bytes..];
+            let mut room = &mut self.buffer[self.buffered_bytes..];
             let count = room.write(bytes)?;
             self.buffered_bytes += count;
             bytes = &bytes[count..];
@@ -61,16 +87,87 @@ impl FileWriter {
 
     /// Pads with zeros to a fresh block, so that a later torn write cannot reach what is synced.
     pub fn sync(&mut self) -> io::Result<()> {
-        self.write_buffer()?;
-        self.file().sync()
+        if self.offset() > self.synced_bytes {
+            self.write_buffer()?;
+            self.file().sync()?;
+            self.synced_bytes = self.offset();
+            self.note_committed();
+        }
+        Ok(())
+    }
+
+    /// Where the bytes lie that are not durable yet.
+    pub(crate) fn uncommitted(&self) -> Range<u32> {
+        self.committed_bytes..self.offset()
+    }
+
+    pub(crate) fn checksum(&self) -> u32 {
+        self.checksum.clone().expect("it keeps one").finalize()
+    }
+
+    /// Whether [`FileWriter::held`] would still return its bytes after so many more.
+    pub(crate) fn can_hold(&self, bytes: usize) -> bool {
+        self.buffered_bytes + bytes <= self.buffer.len()
+            && u64::from(self.offset()) + bytes as u64 <= self.reserved_bytes
+    }
+
+    /// The uncommitted bytes, if none has left the buffer, and the file has room reserved for all.
+    pub(crate) fn held(&self) -> Option<&[u8]> {
+        let start = self.committed_bytes.checked_sub(self.written_bytes)? as usize;
+        let is_reserved = u64::from(self.offset()) <= self.reserved_bytes;
+        is_reserved.then(|| &self.buffer[start..self.buffered_bytes])
+    }
+
+    /// The journal has the uncommitted bytes. Shows them to readers, and goes on in their last block.
+    pub(crate) fn write_through(&mut self) -> io::Result<()> {
+        let (file, padded_bytes) = (self.file().clone(), self.pad());
+        file.write_cached(self.written_bytes.into(), &self.buffer[..padded_bytes])?;
+        let whole_bytes = self.buffered_bytes / self.block_bytes * self.block_bytes;
+        self.buffer.copy_within(whole_bytes..self.buffered_bytes, 0);
+        self.written_bytes += whole_bytes as u32;
+        self.buffered_bytes -= whole_bytes;
+        self.note_committed();
+        Ok(())
+    }
+
+    /// Makes the file at least `bytes` long, if the disk can. A sync of new bytes must follow.
+    pub(crate) fn reserve(&mut self, bytes: u64) -> io::Result<bool> {
+        let block_bytes = self.block_bytes as u64;
+        let (length, wanted) = (self.file().length()?, bytes.next_multiple_of(block_bytes));
+        if length < wanted
+            && let Err(error) = self.file().extend(length.next_multiple_of(block_bytes)..wanted)
+        {
+            use ErrorKind::{QuotaExceeded, StorageFull, Unsupported};
+            let is_refusal = matches!(error.kind(), StorageFull | QuotaExceeded | Unsupported);
+            return if is_refusal { Ok(false) } else { Err(error) };
+        }
+        self.reserved_bytes = wanted.max(length / block_bytes * block_bytes);
+        Ok(true)
+    }
+
+    /// Drops whatever lies past the last block that it has written to.
+    pub(crate) fn cut(&mut self) -> io::Result<()> {
+        let end = u64::from(self.offset()).next_multiple_of(self.block_bytes as u64);
+        self.reserved_bytes = self.reserved_bytes.min(end);
+        if self.file().length()? > end { self.file().shorten(end) } else { Ok(()) }
+    }
+
+    fn note_committed(&mut self) {
+        self.committed_bytes = self.offset();
+        self.checksum.iter_mut().for_each(crc32fast::Hasher::reset);
+    }
+
+    /// Fills the buffer's last block with zeros, and returns where that ends.
+    fn pad(&mut self) -> usize {
+        let padded_bytes = self.buffered_bytes.next_multiple_of(self.block_bytes);
+        self.buffer[self.buffered_bytes..padded_bytes].fill(0);
+        padded_bytes
     }
 
     fn write_buffer(&mut self) -> io::Result<()> {
-        let padded_bytes = self.buffered_bytes.next_multiple_of(self.block_bytes);
+        let padded_bytes = self.pad();
         let file = self.file.as_ref().expect("it has a file");
-        let blocks = &mut (*self.buffer).as_mut()[..padded_bytes];
-        blocks[self.buffered_bytes..].fill(0);
-        for piece in blocks.chunks(self.write_bytes_max) {
+        for piece in self.buffer[..padded_bytes].chunks(self.write_bytes_max) {
             file.write_at(self.written_bytes.into(), piece)?;
             self.written_bytes += piece.len() as u32;
         }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
+use paxos::Slot;
 use segments::{Disk, Log};
 
 use crate::entries::Unwritten;
@@ -14,15 +15,27 @@ use crate::{Error, Result, record, value_files};
 /// A sync takes a block in any case.
 const STEP_BYTES_MIN: usize = 4096;
 
-/// The log, until the folder is opened again and takes it away.
-pub(crate) type Lease = Arc<Mutex<Option<Log>>>;
+/// The writers, until the folder is opened again and takes them away.
+pub(crate) type Lease = Arc<Mutex<Option<Writers>>>;
+
+pub(crate) struct Writers {
+    pub log: Log,
+    /// For the values of new slots.
+    pub values: values::Appender,
+}
 
 pub struct Flusher {
     pub(crate) shared: Arc<Shared>,
     pub(crate) lease: Lease,
     pub(crate) disk: Arc<dyn Disk>,
-    /// Used only while the lease is held.
-    pub(crate) values: values::Appender,
+}
+
+impl Writers {
+    /// See [`Log::begin_trim`]. The journal's copies of those entries go at once.
+    pub fn begin_trim(&mut self, below: Slot) -> segments::Result<()> {
+        self.log.begin_trim(below.0)?;
+        self.values.commit::<&[u8]>(&mut self.log, &[[]; 0])
+    }
 }
 
 impl Flusher {
@@ -36,16 +49,16 @@ impl Flusher {
     /// a quarter of a file: a backlog written all at once would take the folder past its bound.
     /// It also stops before a step that the disk has no room for.
     pub fn work(&mut self) -> Result<()> {
-        let mut log = self.lease.lock();
+        let mut writers = self.lease.lock();
         self.shared.check()?;
-        let result = log.as_mut().ok_or(Error::Replaced).and_then(|log| {
+        let result = writers.as_mut().ok_or(Error::Replaced).and_then(|Writers { log, values }| {
             let goal = self.shared.entries.end();
             loop {
                 if !find_room(&self.shared, &*self.disk)? {
                     self.shared.awaits_space.store(true, Ordering::Relaxed);
                     return Ok(());
                 }
-                write_step(&self.shared, log, &mut self.values)?;
+                write_step(&self.shared, log, values)?;
                 self.shared.note_free_space()?;
                 if self.shared.entries.synced() >= goal.min(self.shared.entries.end())
                     || self.shared.state().mark.chain.start().0 > log.span().start
@@ -89,11 +102,10 @@ fn write_step(shared: &Shared, log: &mut Log, values: &mut values::Appender) -> 
     // Durable before anything is appended, so no crash leaves old entries behind new ones.
     log.truncate(first.0)?;
     entries.values.truncate(first, values)?;
-    value_files::write(step.iter().flat_map(|entry| entry.values.iter()), values)?;
-    for entry in &step {
-        log.append(&[&record::prefix(entry, committed)[..], entry.batch.expose()])?;
-    }
-    log.sync()?;
+    value_files::append(step.iter().flat_map(|entry| entry.values.iter()), values)?;
+    let prefixes = Vec::from_iter(step.iter().map(|entry| record::prefix(entry, committed)));
+    let records = prefixes.iter().zip(&step).map(|(it, entry)| [&it[..], entry.batch.expose()]);
+    values.commit(log, &Vec::from_iter(records))?;
     entries.finish_write(options.recent_bytes);
     Ok(())
 }

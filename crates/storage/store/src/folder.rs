@@ -10,7 +10,7 @@ use segments::{Disk, Log, RealDisk};
 
 use crate::commit_file::CommitFile;
 use crate::entries::Entries;
-use crate::flusher::Lease;
+use crate::flusher::{Lease, Writers};
 use crate::index::{Checkpoint, Index, LsmIndex, Mark};
 use crate::reader::Shared;
 use crate::replay::{Replayed, replay, tag_at};
@@ -162,18 +162,13 @@ impl Folder {
             state,
             is_index_new,
         ));
-        let lease = Arc::new(Mutex::new(Some(log)));
+        let lease = Arc::new(Mutex::new(Some(Writers { log, values: appender })));
         *opened = Some(Opened { shared: shared.clone(), lease: lease.clone() });
         let (disk, index) = (self.disk.clone(), self.index.clone());
         let store = Store {
             appender: Appender { shared: shared.clone() },
             applier: Applier { shared: shared.clone() },
-            flusher: Flusher {
-                shared: shared.clone(),
-                lease: lease.clone(),
-                disk: disk.clone(),
-                values: appender,
-            },
+            flusher: Flusher { shared: shared.clone(), lease: lease.clone(), disk: disk.clone() },
             maintainer: Maintainer::new(shared.clone(), lease, disk, index, commit_file),
             reader: Reader { shared },
         };

@@ -13,10 +13,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use paxos::Slot;
-use segments::{Claim, Disk, Log, Reclaimer};
+use segments::{Claim, Disk, Reclaimer};
 
 use crate::commit_file::CommitFile;
-use crate::flusher::Lease;
+use crate::flusher::{Lease, Writers};
 use crate::gc::Collector;
 use crate::index::{Index, Mark, Memtable};
 use crate::reader::Shared;
@@ -66,7 +66,7 @@ impl Maintainer {
         commit_file: Option<CommitFile>,
     ) -> Self {
         let saved = shared.state().checkpoint.mark().chain.clone();
-        let reclaimer = lease.lock().as_ref().expect("the store is being opened").reclaimer();
+        let reclaimer = lease.lock().as_ref().expect("the store is being opened").log.reclaimer();
         Self {
             collector: Collector::new(shared.clone()),
             since_mark: Duration::ZERO,
@@ -151,7 +151,10 @@ impl Maintainer {
     }
 
     /// The flusher waits meanwhile, so `change` must be brief.
-    fn with_log<T>(&self, change: impl FnOnce(&mut Log) -> segments::Result<T>) -> Result<T> {
+    fn with_writers<T>(
+        &self,
+        change: impl FnOnce(&mut Writers) -> segments::Result<T>,
+    ) -> Result<T> {
         Ok(change(self.lease.lock().as_mut().ok_or(Error::Replaced)?)?)
     }
 
@@ -260,13 +263,13 @@ impl Maintainer {
     fn trim(&mut self) -> Result<()> {
         let below = self.trimmable(&self.shared.state());
         if below > self.trimmed {
-            self.with_log(|log| log.begin_trim(below.0))?;
+            self.with_writers(|it| it.begin_trim(below))?;
             self.reclaimer.finish_trim()?;
             (self.trimmed, self.rested) = (below, Duration::ZERO);
             self.shared.ceiling.lock().trimmed = below;
         } else if self.ticked && self.rested >= REST_BEFORE_PURGE {
             // At every tick, since one that finds nothing to do may only have lacked room.
-            self.with_log(Log::purge_tail)?;
+            self.with_writers(|it| it.log.purge_tail())?;
             self.reclaimer.purge(self.durable_end(&self.shared.state()).0)?;
         }
         Ok(())

@@ -239,10 +239,15 @@ impl ValueFiles {
 
 /// Durably appends `values`.
 pub(crate) fn write<'a>(values: impl Iterator<Item = &'a Value>, to: &mut Appender) -> Result<()> {
+    append(values, to)?;
+    Ok(to.sync()?)
+}
+
+pub(crate) fn append<'a>(values: impl Iterator<Item = &'a Value>, to: &mut Appender) -> Result<()> {
     for Value { address, body } in values {
         to.append(*address, &[body.as_bytes()])?;
     }
-    Ok(to.sync()?)
+    Ok(())
 }
 
 /// Whether a file of this name stays when the store starts over.

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use paxos::{Address, Slot};
-use segments::{FileWriter, Result, Salt};
+use segments::{Companion, FileWriter, Log, Result, Salt};
 
 use crate::Values;
 use crate::file::ValueFile;
@@ -21,6 +21,7 @@ pub struct Appender {
 /// The file that is being written.
 struct Output {
     file: Arc<ValueFile>,
+    name: String,
     cells: Vec<Cell>,
     /// How many of them readers can see.
     synced: usize,
@@ -31,6 +32,16 @@ struct Output {
 impl Values {
     pub fn appender(&self) -> Appender {
         Appender { values: self.clone(), writer: None, output: None }
+    }
+}
+
+impl Output {
+    /// All its values have become durable.
+    fn show(&mut self, writer: &FileWriter) {
+        if self.synced < self.cells.len() {
+            self.file.state.write().extend(&self.cells[self.synced..], writer.offset().into());
+            self.synced = self.cells.len();
+        }
     }
 }
 
@@ -53,23 +64,33 @@ impl Appender {
             let file = self.output.as_ref().expect("just begun").file.clone();
             self.values.0.folder.disk.sync_names()?;
             self.values.0.add_open(file);
+            self.writer.as_mut().expect("just begun").keep_checksum();
         }
         self.put(address, pieces)
     }
 
     /// Makes all values durable, and then visible to readers.
     pub fn sync(&mut self) -> Result<()> {
-        if let (Some(output), Some(writer)) = (&mut self.output, &mut self.writer)
-            && output.synced < output.cells.len()
-        {
+        if let Some((output, writer)) = self.output.as_mut().zip(self.writer.as_mut()) {
             writer.sync()?;
-            output
-                .file
-                .state
-                .write()
-                .extend(&output.cells[output.synced..], writer.offset().into());
-            output.synced = output.cells.len();
+            output.show(writer);
         }
+        Ok(())
+    }
+
+    /// Makes all values durable, together with `entries` of `log`. See [`Log::commit`].
+    pub fn commit<Piece: AsRef<[u8]>>(
+        &mut self,
+        log: &mut Log,
+        entries: &[impl AsRef<[Piece]>],
+    ) -> Result<()> {
+        let Some((output, writer)) = self.output.as_mut().zip(self.writer.as_mut()) else {
+            return log.commit(entries, None);
+        };
+        let full_bytes = self.values.0.options.file_bytes;
+        let companion = Companion { name: &output.name, writer, full_bytes };
+        log.commit(entries, Some(companion))?;
+        output.show(writer);
         Ok(())
     }
 
@@ -86,14 +107,15 @@ impl Appender {
         let shared = &self.values.0;
         let (serial, salt) = (shared.take_serial(), Salt::draw(&*shared.folder.disk)?);
         let name = Name { first, end, serial, salt, is_old: false };
-        let handle = shared.folder.disk.create(&name.to_string(), expected_bytes)?;
+        let text = name.to_string();
+        let handle = shared.folder.disk.create(&text, expected_bytes)?;
         match &mut self.writer {
             Some(writer) => writer.switch_to(handle),
             None => self.writer = Some(FileWriter::new(&*shared.folder.disk, handle)?),
         }
         let file = ValueFile::new(name, shared.options.owner, 0);
-        self.output =
-            Some(Output { file, cells: Vec::new(), synced: 0, limit: shared.next_start(first) });
+        let limit = shared.next_start(first);
+        self.output = Some(Output { file, name: text, cells: Vec::new(), synced: 0, limit });
         Ok(())
     }
 

@@ -60,6 +60,7 @@ struct Closed {
 impl Values {
     /// All that it then holds is durable.
     pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
+        segments::replay(&*disk)?;
         let (values, unfinished) = Self::list(disk, options)?;
         let folder = &values.0.folder;
         for (file, name) in &unfinished {
@@ -77,7 +78,7 @@ impl Values {
 
     /// Reads a folder as [`Values::open`] would leave it, and changes nothing.
     pub fn open_read_only(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
-        let (values, mut unfinished) = Self::list(disk, options)?;
+        let (values, mut unfinished) = Self::list(segments::as_replayed(disk)?, options)?;
         unfinished.retain(|(_, name)| name.end == End::Open);
         for (file, name) in &unfinished {
             values.0.folder.open(*name, file.id)?.map(|handle| file.load(&*handle)).transpose()?;

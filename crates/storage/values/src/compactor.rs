@@ -272,8 +272,8 @@ impl Compactor {
         let Compaction { survivors, copied, piece_bytes, .. } = compaction;
         let (disk, file_bytes) = (&self.values.0.folder.disk, self.values.0.options.file_bytes);
         let buffer = match &mut self.buffer {
-            Some(buffer) => (**buffer).as_mut(),
-            none => (**none.insert(disk.write_buffer()?)).as_mut(),
+            Some(buffer) => buffer,
+            none => none.insert(disk.write_buffer()?),
         };
         let (source, block_bytes) = (survivors[0].source.clone(), disk.block_bytes() as u64);
         let start = survivors[0].cell.frame().start / block_bytes * block_bytes;

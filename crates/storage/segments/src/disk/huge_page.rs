@@ -4,6 +4,7 @@
 //! virtual disk then takes half as much a second. See `journal/pages.md`.
 
 use std::io;
+use std::ops::{Deref, DerefMut};
 
 use memmap2::{Advice, MmapMut};
 
@@ -19,13 +20,21 @@ impl HugePage {
         // Only advice: without huge pages, writing is slower and no less safe.
         _ = page.0.advise(Advice::HugePage);
         // Finding the page can take many milliseconds, which no write should wait for.
-        page.as_mut()[0] = 0;
+        page[0] = 0;
         Ok(page)
     }
 }
 
-impl AsMut<[u8]> for HugePage {
-    fn as_mut(&mut self) -> &mut [u8] {
+impl Deref for HugePage {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0[self.0.as_ptr().align_offset(BYTES)..][..BYTES]
+    }
+}
+
+impl DerefMut for HugePage {
+    fn deref_mut(&mut self) -> &mut [u8] {
         let start = self.0.as_ptr().align_offset(BYTES);
         &mut self.0[start..start + BYTES]
     }

@@ -36,6 +36,7 @@ struct Folder {
     seed: u64,
     fail_next_sync: bool,
     changes_until_power_cut: Option<u32>,
+    syncs: u64,
 }
 
 #[derive(Clone)]
@@ -147,6 +148,11 @@ impl MemoryDisk {
 
     pub fn set_capacity(&self, capacity_bytes: u64) {
         self.0.lock().capacity_bytes = Some(capacity_bytes);
+    }
+
+    /// How often a file has been synced.
+    pub fn syncs(&self) -> u64 {
+        self.0.lock().syncs
     }
 
     fn file(&self, inode: Inode) -> Arc<dyn File> {
@@ -292,6 +298,7 @@ impl File for MemoryFile {
     fn sync(&self) -> io::Result<()> {
         let mut folder = self.folder.lock();
         folder.spend_change()?;
+        folder.syncs += 1;
         let mut contents = self.inode.lock();
         if std::mem::take(&mut folder.fail_next_sync) {
             contents.lose_unsynced();

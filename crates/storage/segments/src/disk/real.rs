@@ -6,18 +6,19 @@
 use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind};
 use std::num::NonZeroU64;
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
 use descriptors::{Use, wait_for};
-use rustix::fs::{Advice, Mode, OFlags};
+use rustix::fs::{Advice, FallocateFlags, Mode, OFlags};
 
 use super::huge_page::HugePage;
 use super::spares::{Spares, is_spare};
-use super::{Disk, File, WriteBuffer};
+use super::{Disk, File, Job, WriteBuffer};
 use crate::frame::Blocks;
 use crate::{Account, without_salt};
 
@@ -30,6 +31,8 @@ pub struct RealDisk {
     /// `None` if the disk is read-only.
     spares: Option<Spares>,
     account: Account,
+    /// To the thread that syncs beside a writer. `None` if the disk is read-only.
+    jobs: Option<mpsc::Sender<Job>>,
 }
 
 struct RealFile {
@@ -51,6 +54,10 @@ impl RealDisk {
             TryLockError::Error(error) => naming(path, error),
         })?;
         disk.spares = Some(Spares::new(path)?);
+        let (jobs, queue) = mpsc::channel::<Job>();
+        let work = move || queue.into_iter().for_each(|job| job());
+        std::thread::Builder::new().name("journal".into()).spawn(work)?;
+        disk.jobs = Some(jobs);
         Ok(disk)
     }
 
@@ -58,7 +65,13 @@ impl RealDisk {
     pub fn open_read_only(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = path.as_ref();
         let folder = wait_for(|| fs::File::open(path)).map_err(|error| naming(path, error))?;
-        Ok(Self { path: path.into(), folder, spares: None, account: Account::default() })
+        Ok(Self {
+            path: path.into(),
+            folder,
+            spares: None,
+            account: Account::default(),
+            jobs: None,
+        })
     }
 
     /// From now on it counts free inodes as the node of `account` does, and draws on those it holds.
@@ -161,6 +174,11 @@ impl Disk for RealDisk {
     fn sync_names(&self) -> io::Result<()> {
         self.folder.sync_all()
     }
+
+    fn start(&self, job: Job) {
+        let jobs = self.jobs.as_ref().expect("only a writer has jobs");
+        jobs.send(job).expect("the thread lives as long as the disk");
+    }
 }
 
 impl File for RealFile {
@@ -213,6 +231,15 @@ impl File for RealFile {
             }
             Some(direct) => direct.write_all_at(&Blocks::from_slice(BLOCK_BYTES, blocks), offset),
         }
+    }
+
+    fn write_cached(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
+        self.cached.write_all_at(blocks, offset)
+    }
+
+    fn extend(&self, place: Range<u64>) -> io::Result<()> {
+        let length = place.end - place.start;
+        Ok(rustix::fs::fallocate(&self.cached, FallocateFlags::empty(), place.start, length)?)
     }
 
     fn shorten(&self, length: u64) -> io::Result<()> {

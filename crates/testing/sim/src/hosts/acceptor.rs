@@ -37,7 +37,7 @@ pub struct AcceptorHost {
     backups: Vec<MemoryDisk>,
     /// Its disk was harmed, and has not been found whole since.
     harmed: bool,
-    /// The same for one copy of the hard state, which does no harm until the other is torn.
+    /// The same for the journal or one copy of the hard state, which do no harm until a power cut.
     hard_state_rotted: bool,
     /// A frame has rotted. It stays on the disk beside its repair, and each start finds it anew.
     has_rotten_frame: bool,
@@ -381,7 +381,7 @@ impl AcceptorHost {
         (rules.is_proven() || !is_listed && opening.rank() >= self.highest)
             && queue.is_empty()
             && storage.share_reader().damaged_slots() == 0
-            && Contents::read(self.machine.disk.clone()).is_ok_and(|contents| {
+            && Contents::read(without_journal(&self.machine.disk)).is_ok_and(|contents| {
                 // One fetch returns only a prefix of a long log.
                 let (mut next, mut shares) = (chain.start(), 0);
                 while next < chain.end() {
@@ -690,6 +690,13 @@ fn forge_fragments(fragments: &mut [Fragment], cx: &mut Context) {
         body[at] ^= cx.dice.random_range(0..4);
         fragment.body = body.into();
     }
+}
+
+/// What a running acceptor reads. Only a start would mend rot from the journal's copies.
+fn without_journal(disk: &Arc<MemoryDisk>) -> Arc<MemoryDisk> {
+    let files = disk.list().expect("reads work");
+    let journal = files.iter().find(|(name, _)| segments::is_journal(name));
+    journal.map_or_else(|| disk.clone(), |(name, _)| delete_file(disk, name).into())
 }
 
 fn has_writes((_, effect): &(KeeperId, Effect)) -> bool {

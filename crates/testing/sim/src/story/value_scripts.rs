@@ -428,7 +428,8 @@ pub(super) fn value_files(disk: &dyn Disk) -> Vec<String> {
 fn rot_the_last_frame(machine: &Machine) {
     let name = value_files(&*machine.disk).pop().unwrap();
     machine.disk.edit(&name, |bytes| {
-        let at = bytes.len() - 100;
+        // The file may end in room that is reserved for later frames.
+        let at = bytes.iter().rposition(|&byte| byte != 0).unwrap() - 90;
         bytes[at] ^= 1;
     });
 }

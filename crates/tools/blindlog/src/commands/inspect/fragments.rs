@@ -1,16 +1,13 @@
 //! [`Fragments`] sums up the fragments of values that were found in a folder.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::hash::BuildHasher;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use paxos::acceptor::Seat;
 use paxos::{AcceptorId, Fragment};
 
-use super::noise::Noise;
+use super::noise::{Noise, Seen};
 
-/// Compaction leaves copies, which would pass for bias. Beyond this many they are too few to matter.
-const REMEMBERED_MAX: usize = 1 << 20;
 /// More than the header of a frame.
 const START_BYTES: usize = 64;
 
@@ -22,7 +19,7 @@ pub struct Fragments {
     pub sizes: BTreeMap<usize, u64>,
     pub noise: Noise,
     pub last: Option<Fragment>,
-    seen: HashSet<u64>,
+    seen: Seen,
     /// The name and first bytes of each file of them.
     files: Vec<(String, Vec<u8>)>,
 }
@@ -38,9 +35,7 @@ impl Fragments {
     pub fn add(&mut self, fragment: Fragment) {
         self.bytes += fragment.body.len() as u64;
         *self.sizes.entry(fragment.body.len()).or_default() += 1;
-        if self.seen.len() >= REMEMBERED_MAX
-            || self.seen.insert(self.seen.hasher().hash_one(&fragment))
-        {
+        if !self.seen.is_copy(&fragment) {
             self.noise.add(&fragment.body);
         }
         self.last = Some(fragment);

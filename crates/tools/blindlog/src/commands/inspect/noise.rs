@@ -1,6 +1,9 @@
 //! [`Noise`] measures how much some bytes look like random ones. That proves no secrecy, but
 //! would show records that had been stored unsealed.
 
+use std::collections::HashSet;
+use std::hash::{BuildHasher, Hash};
+
 /// Random bytes have such a run of text about once in 10^20.
 pub const TEXT_RUN_SUSPECT: usize = 48;
 
@@ -15,6 +18,19 @@ pub struct Noise {
 impl Default for Noise {
     fn default() -> Self {
         Self { counts: [0; 256], longest_text_run: 0 }
+    }
+}
+
+/// The journal and compaction leave copies, which would pass for bias.
+#[derive(Default)]
+pub struct Seen(HashSet<u64>);
+
+impl Seen {
+    /// Among more than this, copies are too few to matter.
+    const REMEMBERED_MAX: usize = 1 << 20;
+
+    pub fn is_copy(&mut self, item: &impl Hash) -> bool {
+        self.0.len() < Self::REMEMBERED_MAX && !self.0.insert(self.0.hasher().hash_one(item))
     }
 }
 

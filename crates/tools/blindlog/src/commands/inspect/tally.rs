@@ -10,7 +10,7 @@ use paxos::acceptor::Seat;
 use paxos::{AcceptorId, ClusterId, DealingId, HardState, ShardId, Slot};
 
 use super::fragments::Fragments;
-use super::noise::{Noise, TEXT_RUN_SUSPECT, longest_text_run};
+use super::noise::{Noise, Seen, TEXT_RUN_SUSPECT, longest_text_run};
 
 /// A configuration, and 4 KiB for each of 1,024 shards. A larger file is not decoded.
 const DIRECTORY_BYTES_MAX: usize = 6 << 20;
@@ -28,6 +28,7 @@ pub struct Tally {
     pub scrap_bytes: u64,
     pub fragments: Fragments,
     pub shares: Noise,
+    seen_shares: Seen,
     /// How many shares have a size whose logarithm this is.
     pub sizes: BTreeMap<u32, u64>,
     pub flushes: u64,
@@ -62,6 +63,9 @@ impl Tally {
                     self.hard_state_bytes += length;
                     let holdings = self.seats.entry((seat.cluster, seat.shard, seat.number));
                     holdings.or_default().hard_state.get_or_insert(*hard_state);
+                }
+                Exhibit::Share { entry, .. } if self.seen_shares.is_copy(&entry.share) => {
+                    self.label_bytes += length;
                 }
                 Exhibit::Share { entry, synced } => {
                     self.label_bytes += length - entry.share.body.len() as u64;

@@ -9,11 +9,12 @@ use std::time::Duration;
 use dealing::{Entry, Rebuilt, Value, ValueRef};
 use paxos::{AcceptorId, Address, Ballot, Chain, Fragment, KeeperId, MemberId, Share, Slot};
 use store::gc::Scanned;
-use store::{
-    Applier, Executed, Executor, Flusher, Maintainer, Prefetched, Progress, Snapshot, ValueSearch,
-};
+use store::{Applier, Flusher, Maintainer, Progress, Ran, Snapshot, ValueSearch};
 
 use crate::messages::Ask;
+
+/// So many jobs of [`Lane::Executor`] may be out: one looks rows up, one executes and one encodes.
+pub const RUNS_MAX: usize = 3;
 
 /// Work that is too slow for the keeper's own thread. Jobs may run at once and end in any order:
 /// one that needs something exclusively owns it, and hands it back in its result.
@@ -26,6 +27,7 @@ pub struct Job {
 }
 
 /// The jobs of one lane work on the same data one after another, so they do best on one thread.
+/// The executor's overlap, and need [`RUNS_MAX`] threads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lane {
     Executor,
@@ -78,10 +80,9 @@ pub(crate) struct Rescued {
 pub(crate) enum TermResult {
     Rebuilt(usize, Run),
     Executed {
-        executor: Box<Executor>,
-        batches: Vec<Executed>,
+        job: u64,
+        ran: Ran,
     },
-    Prefetched(Prefetched),
     Warmed {
         job: u64,
         is_costly: Vec<bool>,

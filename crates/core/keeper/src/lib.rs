@@ -40,7 +40,7 @@ mod timed_window;
 mod value_fetcher;
 
 pub use held_bytes::HeldBytes;
-pub use job::{Done, Job, Lane};
+pub use job::{Done, Job, Lane, RUNS_MAX};
 pub use keeper::{Input, Keeper, restart_point};
 pub use messages::{Refusal, RequestId};
 pub use outbox::Output;

@@ -90,6 +90,10 @@ impl Busy {
         self.0.inc_by(time.as_secs_f64());
     }
 
+    pub fn total(&self) -> Duration {
+        Duration::from_secs_f64(self.0.get())
+    }
+
     pub fn during<T>(&self, work: impl FnOnce() -> T) -> T {
         let began = Instant::now();
         let result = work();

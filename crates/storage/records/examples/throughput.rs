@@ -24,7 +24,7 @@ use rand_distr::Zipf;
 use records::{Budget, Records, Request, Retention};
 use rustix::time::{ClockId, clock_gettime};
 use store::gc::Scanner;
-use store::{Applier, Executor, Folder, Options, Reader, Result, Store, Work};
+use store::{Applier, Executor, Folder, Options, Pipeline, Reader, Result, Standing, Store, Work};
 
 const RECORDS_PER_PATIENT: u64 = 10;
 /// How many runs a round trip of 25 ms holds.
@@ -55,7 +55,8 @@ struct Args {
 /// Does every job but the flusher's on one thread, and times each.
 struct Leader<'a> {
     args: &'a Args,
-    executor: Executor,
+    pipeline: Pipeline,
+    standing: Standing,
     gc_scanner: Scanner,
     applier: Applier,
     reader: Reader,
@@ -69,14 +70,19 @@ impl Leader<'_> {
         let value = Bytes::from(vec![7; self.args.value_bytes]);
         let elsewhere = || cpu(ClockId::ProcessCPUTime).saturating_sub(cpu(ClockId::ThreadCPUTime));
         let (before, mut done, mut logged) = (elsewhere(), 0, BTreeMap::<_, u64>::new());
-        let start = Instant::now();
+        let busy = meters::Busy::new(0, "executor");
+        let (start, busy_before) = (Instant::now(), busy.total());
         while done < puts {
             while self.reader.usage().unwritten_bytes > 64 << 20 {
                 thread::sleep(Duration::from_millis(1));
             }
-            let chunk = timed(&mut cleaning, || self.gc_scanner.scan(&self.executor))?;
+            self.gc_scanner.consult(&self.standing);
+            while let Some(job) = self.gc_scanner.next_job() {
+                self.gc_scanner.finish(timed(&mut cleaning, || job.run())?);
+            }
+            let chunk = self.gc_scanner.take_chunk();
             let count =
-                if self.executor.clients_must_wait(0) { 0 } else { self.args.commands_per_run };
+                if self.standing.clients_must_wait(0) { 0 } else { self.args.commands_per_run };
             let commands = (done..done + count).map(|put| {
                 let (key, value) = (key(record(put)).into(), value.clone());
                 Request::Put(PutRequest { key, value, ..Default::default() }).encode()
@@ -84,7 +90,7 @@ impl Leader<'_> {
             let commands = commands.collect();
             done += count;
 
-            let committed = self.reader.snapshot().into();
+            let committed = self.reader.snapshot();
             let work = Work {
                 committed,
                 commands,
@@ -101,8 +107,9 @@ impl Leader<'_> {
                 room: Default::default(),
             };
             let first = self.reader.applied() + self.in_flight.iter().flatten().count() as u64;
-            let executed = timed(&mut executing, || self.executor.run(work))?;
-            let entries = executed.into_iter().zip(0..).map(|(executed, n)| {
+            let ran = timed(&mut executing, || self.pipeline.job(work, u64::MAX).run())?;
+            self.standing = ran.standing;
+            let entries = ran.batches.into_iter().zip(0..).map(|(executed, n)| {
                 *logged.entry(done / BURST_PUTS).or_default() += executed.proposal.weight() as u64;
                 let tag = Tag { slot: first + n, ..Tag::default() };
                 Entry {
@@ -127,6 +134,8 @@ impl Leader<'_> {
             done as f64 / start.elapsed().as_secs_f64()
         );
         report("execute", executing, done);
+        let in_order = (busy.total() - busy_before).as_secs_f64() * 1e6 / done as f64;
+        println!("  in order {in_order:5.2} µs of that, by the wall clock");
         report("apply", applying, done);
         report("gc", cleaning, done);
         let flusher = self.flusher_micros.swap(0, Relaxed) as f64;
@@ -185,8 +194,9 @@ fn load(args: &Args, options: &Options, retention: Retention) -> Result<()> {
     );
     let (done, flusher_micros) = (AtomicBool::new(false), &AtomicU64::new(0));
     let (gc_scanner, in_flight) = (Scanner::new(&executor), VecDeque::new());
+    let (standing, pipeline) = (executor.standing(), Pipeline::new(executor));
     let mut leader =
-        Leader { args, executor, gc_scanner, applier, reader, in_flight, flusher_micros };
+        Leader { args, pipeline, standing, gc_scanner, applier, reader, in_flight, flusher_micros };
 
     let patients = Zipf::new((args.keys / RECORDS_PER_PATIENT) as f64, args.skew);
     let (patients, mut rng) = (patients.expect("at least one patient"), rand::rng());

@@ -51,8 +51,8 @@ use rows::{Counters, Latest};
 use sweep::Pace;
 use write::Writing;
 
-/// Two for each command of the longest run. A key takes 7 bytes to name and some 500 to prefetch.
-const PREFETCHED_KEYS_MAX: usize = 16_384;
+/// Two for each put of the longest run. A key takes 7 bytes to name and some 500 to prefetch.
+const PREFETCHED_KEYS_MAX: usize = 8192;
 
 /// A transaction that only reads gets the work of visiting this many keys: some five seconds'. A
 /// lone range needs no such limit, since it visits each key once.
@@ -167,6 +167,7 @@ impl StateMachine for Records {
         }
         // A transaction tends to compare the very key that it then writes.
         keys.dedup();
+        tx.prefetch(&[rows::COUNTERS, rows::CLOCK])?;
         Latest::prefetch(tx, keys.iter())
     }
 

@@ -25,7 +25,7 @@ pub const KEY_BYTES_MAX: usize = 32 << 10;
 /// About what a version takes in the log besides its key and value.
 pub const VERSION_BYTES: usize = 48;
 
-const COUNTERS: &[u8] = b"c";
+pub const COUNTERS: &[u8] = b"c";
 pub const CLOCK: &[u8] = b"t";
 const LATEST: u8 = b'k';
 const VERSION: u8 = b'v';

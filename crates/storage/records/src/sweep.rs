@@ -92,7 +92,8 @@ pub fn sweep(
                 || version.written_at_seconds < expiry)
     };
     let mut inserts = Counts::of(tx).and_then(|counts| counts.inserts_from(counters.swept));
-    let mut versions = Version::scan(tx, counters.swept);
+    let before_batch = tx.before_batch();
+    let mut versions = Version::scan(&before_batch, counters.swept);
     while left > 0
         && key_bytes <= PIECE_KEY_BYTES_MAX
         && let Some(mut found) = versions.next().transpose()?
@@ -101,7 +102,7 @@ pub fn sweep(
         left -= 1;
         // Inserts make nothing obsolete, so a run of them is passed at once if its last one is due.
         if let Some((_, last)) = inserts.take_if(|(first, _)| *first <= found.0) {
-            let mut rest = Version::scan(tx, last);
+            let mut rest = Version::scan(&before_batch, last);
             if let Some(landing) = rest.next().transpose()?
                 && landing.0 == last
                 && is_due(&counters, last, &landing.2)

@@ -186,14 +186,18 @@ pub(crate) fn write_bytes(key: &[u8], row: Option<&Row>) -> usize {
         + row.map_or(0, |it| it.head.len() + body_bytes(it))
 }
 
+/// What comes before the rows.
+pub(crate) fn opening(preamble: &Preamble, receipts: &[u8]) -> Vec<u8> {
+    postcard::to_stdvec(&(FORMAT, preamble, receipts)).expect("a Vec has room")
+}
+
 /// `writes_bytes` is the sum of [`write_bytes`], so that each body is copied only once.
 pub(crate) fn encode<'a>(
-    preamble: &Preamble,
-    receipts: &[u8],
+    opening: Vec<u8>,
     writes: impl Iterator<Item = (&'a [u8], Option<&'a Row>)>,
     writes_bytes: usize,
 ) -> Vec<u8> {
-    let mut batch = postcard::to_stdvec(&(FORMAT, preamble, receipts)).expect("a Vec has room");
+    let mut batch = opening;
     batch.reserve_exact(writes_bytes);
     for (key, row) in writes {
         batch = postcard::to_extend(&lengths(key, row), batch).expect("a Vec has room");
@@ -296,7 +300,8 @@ mod tests {
         let bytes = write_bytes(key, Some(&row));
         assert_eq!(bytes, 3 + 4 + 8192 + 10, "a row costs ten bytes beyond its own");
 
-        let batch = encode(&Preamble::default(), b"", [(key, Some(&row))].into_iter(), bytes);
+        let batch =
+            encode(opening(&Preamble::default(), b""), [(key, Some(&row))].into_iter(), bytes);
         let put = decode(Slot(0), &batch).unwrap().writes.remove(0).put.unwrap();
         assert_eq!((put.head, &batch[put.place.span()]), (&b"head"[..], &[7; 8192][..]));
         for cut in batch.len() - bytes + 1..batch.len() {

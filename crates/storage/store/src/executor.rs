@@ -8,13 +8,15 @@ use bytes::Bytes;
 use paxos::Room;
 use rand::rngs::StdRng;
 
+use crate::draft::Draft;
 use crate::gc::{Chunk, Rewriter, Run};
 use crate::meter::work_of;
 use crate::pass_budget::{PassBudget, Writer};
+use crate::prefetched::Prefetched;
 use crate::receipts::{CommandId, Receipts};
-use crate::transaction::Allowance;
+use crate::transaction::{Allowance, Leftovers};
 use crate::{
-    Error, Options, Prefetched, Progress, Proposal, Reader, Result, StateMachine, Transaction, Wait,
+    Error, Options, Progress, Proposal, Reader, Result, Snapshot, StateMachine, Transaction, Wait,
 };
 
 /// The most that one command may write, and the most that its reply may hold. With what shares its
@@ -54,7 +56,7 @@ pub struct Executor {
 pub struct Work {
     /// Taken while the term still lasted. A later one might show another leader's batches in the
     /// slots that the executor takes for its own.
-    pub committed: Prefetched,
+    pub committed: Snapshot,
     pub commands: Vec<Bytes>,
     /// By position, those that are [passed over](Executor::passed_over) if they would wait for the disk.
     pub must_not_wait: Vec<bool>,
@@ -93,6 +95,30 @@ pub enum Lack {
 pub struct Executed {
     pub proposal: Proposal,
     pub replies: Vec<Reply>,
+}
+
+/// How cleaning stood after a run.
+pub struct Standing {
+    reader: Reader,
+    is_log_full: bool,
+    is_pass_at_leisure: bool,
+    pub(crate) owed_bytes: u64,
+    pub(crate) is_in_mid_chunk: bool,
+}
+
+/// A run's batches and their replies, before they are encoded.
+pub(crate) struct Drafts {
+    batches: Vec<(Draft, Vec<Reply>)>,
+    _leftovers: Leftovers,
+}
+
+/// The batch that is being written, besides its rows.
+#[derive(Default)]
+struct OpenBatch {
+    replies: Vec<Reply>,
+    receipts: Receipts,
+    /// Of the commands that were run for it.
+    commands_bytes: usize,
 }
 
 pub type Reply = Result<Bytes, TooLarge>;
@@ -143,9 +169,15 @@ impl Executor {
     /// Each one executed gets a slot, even if it wrote nothing: it may have read what is not yet
     /// committed. After an error the store is at fault, and runs nothing more.
     pub fn run(&mut self, work: Work) -> Result<Vec<Executed>> {
+        let rows = work.look_up(&*self.machine)?;
+        Ok(self.run_in_order(work, rows)?.encode())
+    }
+
+    /// The part of a run that needs the executor. `rows` are from [`Work::look_up`].
+    pub(crate) fn run_in_order(&mut self, work: Work, rows: Prefetched) -> Result<Drafts> {
         self.reader.shared.check()?;
-        let executed = self.try_run(work);
-        self.reader.shared.watch(executed)
+        let drafts = self.try_run(work, rows);
+        self.reader.shared.watch(drafts)
     }
 
     /// The positions of the commands that the last run undid because they would have waited for the
@@ -165,25 +197,27 @@ impl Executor {
         &self.refused
     }
 
-    /// Whether the log is at its limit, so that commands must wait for garbage collection.
-    /// `unapplied_bytes` of its batches are on their way to the store.
-    pub fn clients_must_wait(&self, unapplied_bytes: usize) -> bool {
-        self.rewriter.pacer.clients_must_wait(self.tx.totals())
-            || self.reader.must_wait_for_compaction(unapplied_bytes)
-    }
-
-    /// Whether a pass is under way, and nobody needs the room that it frees.
-    pub fn pass_can_wait(&self, unapplied_bytes: usize) -> bool {
+    pub fn standing(&self) -> Standing {
         let (totals, pacer) = (self.tx.totals(), &self.rewriter.pacer);
-        totals.pass().is_some()
-            && !pacer.is_near_limit(totals)
-            && pacer.squeeze_progress().is_none()
-            && !self.clients_must_wait(unapplied_bytes)
+        Standing {
+            reader: self.reader.clone(),
+            is_log_full: pacer.clients_must_wait(totals),
+            is_pass_at_leisure: totals.pass().is_some()
+                && !pacer.is_near_limit(totals)
+                && pacer.squeeze_progress().is_none(),
+            owed_bytes: pacer.owed_bytes(),
+            is_in_mid_chunk: self.rewriter.is_busy(),
+        }
     }
 
-    fn try_run(&mut self, work: Work) -> Result<Vec<Executed>> {
+    /// See [`Standing::clients_must_wait`].
+    pub fn clients_must_wait(&self, unapplied_bytes: usize) -> bool {
+        self.standing().clients_must_wait(unapplied_bytes)
+    }
+
+    fn try_run(&mut self, work: Work, rows: Prefetched) -> Result<Drafts> {
         assert!(work.ids.is_empty() || work.ids.len() == work.commands.len());
-        self.tx.refresh(work.committed, work.now, work.low_on_space);
+        let leftovers = self.tx.refresh((work.committed, rows), work.now, work.low_on_space);
         self.tx.since_last_run = work.since_last_run;
         self.tx.drops_history = work.drops_history;
         self.passed_over.clear();
@@ -217,10 +251,8 @@ impl Executor {
         // In slots after the commands', so that no reply waits for a chunk's bytes.
         let rewritten =
             self.rewriter.rewrite(run, work.chunk, work.room.bytes > 0, &mut self.tx)?;
-        executed.extend(
-            rewritten.into_iter().map(|proposal| Executed { proposal, replies: Vec::new() }),
-        );
-        Ok(executed)
+        executed.extend(rewritten.into_iter().map(|draft| (draft, Vec::new())));
+        Ok(Drafts { batches: executed, _leftovers: leftovers })
     }
 
     fn share_out(&mut self, room: Room) {
@@ -237,19 +269,18 @@ impl Executor {
         must_not_wait: &[bool],
         costly: Range<usize>,
         bytes_max: usize,
-    ) -> Result<Vec<Executed>> {
-        let mut executed = Vec::new();
-        let (mut replies, mut receipts) = (Vec::new(), Receipts::default());
+    ) -> Result<Vec<(Draft, Vec<Reply>)>> {
+        let (mut executed, mut open) = (Vec::new(), OpenBatch::default());
         // The sealed batches, and all replies.
         let mut held_bytes = 0;
         let spent_max = self.tx.meter().spent() + work_of(self.run_keys_max);
         for (position, command) in commands.into_iter().enumerate() {
-            if replies.len() >= self.options.batch_commands_max
+            if open.replies.len() >= self.options.batch_commands_max
                 || self.tx.open_bytes() >= self.options.batch_bytes_max
             {
                 self.housekeep()?;
                 held_bytes += self.tx.open_bytes();
-                executed.push(self.seal(std::mem::take(&mut replies), &mut receipts)?);
+                executed.push(self.seal(std::mem::take(&mut open))?);
             }
             let wait = if must_not_wait.get(position) == Some(&true) {
                 Wait::Never
@@ -258,6 +289,7 @@ impl Executor {
             };
             let allowance =
                 if costly.contains(&position) { Allowance::FULL } else { Allowance::LIGHT };
+            open.commands_bytes += command.len();
             let reply = match self.execute_one(command, wait, allowance) {
                 Err(Error::Refused(lack)) => {
                     self.tx.discard();
@@ -277,10 +309,10 @@ impl Executor {
                 || self.tx.read_bytes() >= RUN_READ_BYTES_MAX
                 || self.tx.meter().spent() >= spent_max;
             if let (Some(Ok(reply)), Some(&id)) = (&reply, ids.get(position)) {
-                receipts.add(id, reply);
+                open.receipts.add(id, reply);
             }
             match reply {
-                Some(reply) => replies.push(reply),
+                Some(reply) => open.replies.push(reply),
                 None => self.passed_over.push(position),
             }
             if is_full {
@@ -288,8 +320,8 @@ impl Executor {
             }
         }
         self.housekeep()?;
-        if !replies.is_empty() || self.tx.open_bytes() > 0 {
-            executed.push(self.seal(replies, &mut receipts)?);
+        if !open.replies.is_empty() || self.tx.open_bytes() > 0 {
+            executed.push(self.seal(open)?);
         }
         Ok(executed)
     }
@@ -351,8 +383,49 @@ impl Executor {
         Ok(())
     }
 
-    fn seal(&mut self, replies: Vec<Reply>, receipts: &mut Receipts) -> Result<Executed> {
-        let proposal = self.tx.seal(&receipts.take_encoded(), self.options.block_bytes)?;
-        Ok(Executed { proposal, replies })
+    fn seal(&mut self, mut open: OpenBatch) -> Result<(Draft, Vec<Reply>)> {
+        // Bodies are slices of their commands, and only the bodies count against the window.
+        if open.commands_bytes > 2 * self.tx.open_bytes() {
+            self.tx.detach_bodies();
+        }
+        let draft = self.tx.seal(&open.receipts.take_encoded(), self.options.block_bytes)?;
+        Ok((draft, open.replies))
+    }
+}
+
+impl Work {
+    /// The committed rows that its commands will read, as far as memory has them.
+    pub(crate) fn look_up(&self, machine: &dyn StateMachine) -> Result<Prefetched> {
+        let mut tx = Transaction::new(self.committed.clone(), None);
+        tx.wait = Wait::Never;
+        machine.prepare(&self.commands, &mut tx)?;
+        Ok(tx.into_prefetched())
+    }
+}
+
+impl Drafts {
+    /// With the replies.
+    pub fn bytes(&self) -> u64 {
+        let replies =
+            self.batches.iter().flat_map(|(_, replies)| replies).flatten().map(Bytes::len);
+        self.batches.iter().map(|(draft, _)| draft.bytes()).chain(replies).sum::<usize>() as u64
+    }
+
+    pub fn encode(self) -> Vec<Executed> {
+        let batches = self.batches.into_iter();
+        batches.map(|(draft, replies)| Executed { proposal: draft.encode(), replies }).collect()
+    }
+}
+
+impl Standing {
+    /// Whether the log is at its limit, so that commands must wait for garbage collection.
+    /// `unapplied_bytes` of its batches are on their way to the store.
+    pub fn clients_must_wait(&self, unapplied_bytes: usize) -> bool {
+        self.is_log_full || self.reader.must_wait_for_compaction(unapplied_bytes)
+    }
+
+    /// Whether a pass is under way, and nobody needs the room that it frees.
+    pub fn pass_can_wait(&self, unapplied_bytes: usize) -> bool {
+        self.is_pass_at_leisure && !self.clients_must_wait(unapplied_bytes)
     }
 }

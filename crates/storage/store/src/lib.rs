@@ -27,12 +27,14 @@ mod bodies;
 mod cache;
 mod commit_file;
 mod derived;
+mod draft;
 mod entries;
 mod error;
 mod executor;
 mod flusher;
 mod folder;
 pub mod gc;
+mod in_flight;
 pub mod index;
 mod maintainer;
 mod memtable;
@@ -41,7 +43,8 @@ mod meter;
 mod options;
 mod pass_budget;
 mod payload;
-mod prefetcher;
+mod pipeline;
+mod prefetched;
 mod reader;
 mod receipts;
 mod record;
@@ -57,6 +60,7 @@ mod v8;
 mod value_files;
 mod value_search;
 mod warmer;
+mod write_set;
 
 use bytes::Bytes;
 
@@ -68,8 +72,9 @@ pub use batch::{
 };
 pub use cache::{Cache, EXPIRY_INTERVAL};
 pub use derived::{Derive, Derived, Head};
+pub use draft::Proposal;
 pub use error::{Error, Result};
-pub use executor::{COMMAND_BYTES_MAX, Executed, Executor, Lack, Reply, TooLarge, Work};
+pub use executor::{COMMAND_BYTES_MAX, Executed, Executor, Lack, Reply, Standing, TooLarge, Work};
 pub use flusher::Flusher;
 pub use folder::{Folder, Store};
 pub use index::Index;
@@ -77,7 +82,7 @@ pub use maintainer::Maintainer;
 pub use meter::{KEY_WORK, Meter, Metered, Progress};
 pub use options::Options;
 pub use payload::Payload;
-pub use prefetcher::{PrefetchJob, Prefetched, Prefetcher};
+pub use pipeline::{Pipeline, Ran, RunJob};
 pub use reader::{Reader, Usage};
 pub use receipts::{CommandId, Receipt};
 pub use row::{Footprint, Row};
@@ -85,7 +90,7 @@ pub use segments::Account;
 pub use snapshot::{InMemory, Snapshot};
 pub use space::{IndexSize, room_to_join_bytes};
 pub use totals::{Pass, PassProgress};
-pub use transaction::{Proposal, Transaction};
+pub use transaction::Transaction;
 pub use value_search::{SEARCHED_VALUES_MAX, ValueSearch};
 pub use warmer::Warmer;
 
@@ -115,7 +120,7 @@ pub trait StateMachine: Send + Sync + 'static {
         ClientId::default()
     }
 
-    /// May be shown commands while they queue, to [prefetch](Transaction::prefetch) what they
+    /// Is shown commands before they are executed, to [prefetch](Transaction::prefetch) what they
     /// will read. It is called beside `execute`, with a transaction that lacks the latest writes.
     fn prepare(&self, _commands: &[Bytes], _tx: &mut Transaction) -> Result<()> {
         Ok(())

@@ -11,12 +11,12 @@ use std::sync::Arc;
 use hashbrown::HashTable;
 use itertools::Itertools;
 use paxos::Slot;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Row;
 use crate::batch::Write;
 use crate::merge::{KeyRange, Layer};
 use crate::row::Place;
+use crate::write_set::Hashed;
 
 /// A run is merged with the newer ones once they are this many times its size.
 const MERGE_RATIO: usize = 3;
@@ -68,11 +68,6 @@ impl Memtable {
         self.runs.push(Arc::new(run));
     }
 
-    /// May keep some of those slots' writes, as long as no later write replaced them.
-    pub(crate) fn forget_below(&mut self, slot: Slot) {
-        self.runs.retain(|run| run.last >= slot);
-    }
-
     /// What was last written to `key`, if anything was: a row, or None for a delete.
     pub(crate) fn get(&self, key: &[u8]) -> Option<Option<Row>> {
         self.get_since(key, Slot(0))
@@ -80,7 +75,7 @@ impl Memtable {
 
     /// Like `get`, but may overlook what was written before `slot`.
     pub(crate) fn get_since(&self, key: &[u8], slot: Slot) -> Option<Option<Row>> {
-        let hash = xxh3_64(key);
+        let hash = Hashed::new(key).hash;
         let mut runs = self.runs.iter().rev().take_while(|run| run.last >= slot);
         runs.find_map(|run| run.get(hash, key)).map(unpack)
     }
@@ -167,7 +162,8 @@ impl Run {
         let [key_at, row, end] = [start, start + key.len(), self.bytes.len()].map(offset);
         let cell = Cell { key: key_at, row, end };
         self.sorted.push(cell);
-        self.hashed.insert_unique(xxh3_64(key), cell, |cell| xxh3_64(cell.key(&self.bytes)));
+        let hash = |key| Hashed::new(key).hash;
+        self.hashed.insert_unique(hash(key), cell, |cell| hash(cell.key(&self.bytes)));
     }
 
     fn get(&self, hash: u64, key: &[u8]) -> Option<&[u8]> {

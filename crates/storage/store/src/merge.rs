@@ -1,7 +1,5 @@
 //! Reads several sorted layers as one, in which a newer layer hides what older ones say of a key.
 
-use std::ops::Bound;
-
 use bytes::Bytes;
 
 use crate::row::Short;
@@ -15,11 +13,6 @@ pub type Layer<'a> = Box<dyn Iterator<Item = Result<Change>> + 'a>;
 
 /// The first key, and the key at which to stop if there is one.
 pub type KeyRange<'a> = (&'a [u8], Option<&'a [u8]>);
-
-/// The same for an ordered map, which would panic on a range that is backwards.
-pub(crate) fn bounds((from, to): KeyRange<'_>) -> (Bound<&[u8]>, Bound<&[u8]>) {
-    (Bound::Included(from), to.map_or(Bound::Unbounded, |to| Bound::Excluded(to.max(from))))
-}
 
 /// `layers` come newest first.
 pub(crate) fn merge(layers: Vec<Layer<'_>>) -> impl Iterator<Item = Result<Change>> {

@@ -2,28 +2,27 @@
 //! are still in flight, under the batch that is being written.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, HashMap, VecDeque, btree_map};
 use std::mem;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use dealing::{Plaintext, Value, ValueKey, ValueRef};
+use dealing::{Sealed, ValueKey, ValueRef};
 use paxos::{Address, Slot};
 use rand::rngs::StdRng;
 
 use crate::batch::{self, CONFIGURATION_KEY, KEY_BYTES_MAX, Preamble, entry_bytes, write_bytes};
+use crate::draft::Draft;
 use crate::gc::OldRow;
-use crate::memtable::Memtable;
-use crate::merge::{KeyRange, Layer, bounds, merge};
+use crate::in_flight::InFlight;
+use crate::merge::{KeyRange, Layer, merge};
 use crate::meter::{LOOKUP_WORK, Meter, Progress, work_of};
-use crate::row::{Body, Footprint, Place, Short};
+use crate::prefetched::Prefetched;
+use crate::row::{Body, Footprint};
 use crate::sparse::{SparseRanges, Surveyed};
 use crate::totals::Totals;
-use crate::{Error, Pass, Payload, Prefetched, Result, Row, Scan, Snapshot, View, Wait};
-
-/// Batches in flight are soon forgotten, so merging their runs pays only if there are more.
-const UNMERGED_BATCHES_MAX: usize = 32;
+use crate::write_set::{Hashed, WriteSet};
+use crate::{Error, Pass, Payload, Result, Row, Scan, Snapshot, View, Wait};
 
 /// Room to undo this many writes is kept from one command to the next.
 const UNDO_KEPT_MAX: usize = 4096;
@@ -32,7 +31,7 @@ const UNDO_KEPT_MAX: usize = 4096;
 const VALUES_PER_BATCH_MAX: u32 = 1 << 15;
 
 pub struct Transaction {
-    open: BTreeMap<Short, Pending>,
+    open: WriteSet,
     /// Its rows, and the values that it creates.
     open_bytes: usize,
     /// The index of its next value, and what that was before the running command.
@@ -40,8 +39,10 @@ pub struct Transaction {
     undo_index: u32,
     /// Draws the keys of values. None in a transaction that only reads.
     rng: Option<StdRng>,
-    /// What `open` held for each key before the running command wrote to it, oldest first.
-    undo: Vec<(Short, Option<Pending>)>,
+    /// How many writes `open` had before the running command,
+    undo_from: usize,
+    /// and the rows of those that it has written again, by position and oldest first.
+    undo: Vec<(usize, Option<Row>)>,
     command_bytes: usize,
     /// The bodies that this run has read.
     read_bytes: Cell<usize>,
@@ -49,12 +50,11 @@ pub struct Transaction {
     pub(crate) read_bytes_max: usize,
     meter: Meter,
     sparse: SparseRanges,
-    /// The batches in flight, which end at `slot`, and what they write.
-    in_flight: VecDeque<Proposal>,
-    ahead: Memtable,
+    /// From where `committed` ends up to `slot`.
+    in_flight: InFlight,
     committed: Snapshot,
     /// Answers from `committed` that were asked for ahead of time.
-    prefetched: HashMap<Short, Option<Row>>,
+    prefetched: Prefetched,
     /// The slot that the open batch will take, and the totals before it.
     slot: Slot,
     totals: Totals,
@@ -77,20 +77,16 @@ pub(crate) struct Allowance {
     survey_keys: Option<usize>,
 }
 
-/// What a slot holds.
-#[derive(Clone, Default)]
-pub struct Proposal {
-    pub batch: Plaintext,
-    pub values: Arc<Vec<Value>>,
+/// What a transaction no longer needs. Freeing it takes a while, and needs no order.
+pub(crate) struct Leftovers {
+    _batches: Vec<Arc<WriteSet>>,
+    _rows: Prefetched,
+    _snapshot: Snapshot,
 }
 
-/// What the open batch does to one key.
-struct Pending {
-    /// None for a delete.
-    row: Option<Row>,
-    /// Of the row that the key had before this batch. If nobody stated it, it is looked up.
-    replaced: Option<Footprint>,
-}
+/// The map as it was before the batch that is being written.
+#[derive(Clone, Copy)]
+struct BeforeBatch<'a>(&'a Transaction);
 
 impl Allowance {
     /// Some 5 ms. A command that needs more steps aside, like one that needs the disk.
@@ -139,31 +135,51 @@ impl Transaction {
     }
 
     /// Announces keys that are about to be read, so that those which must come from the disk are
-    /// fetched side by side. It changes no answer.
+    /// fetched side by side, or else left out if it must not wait. It changes no answer.
     pub fn prefetch(&mut self, keys: &[&[u8]]) -> Result<()> {
-        let rows = self.committed.get_all(keys)?;
-        self.prefetched.extend(keys.iter().map(|&key| Short::from(key)).zip(rows));
+        self.prefetched.reserve(keys.len());
+        if self.wait == Wait::ForDisk {
+            let rows = keys.iter().zip(self.committed.get_all(keys)?);
+            rows.for_each(|(key, row)| self.prefetched.insert(Hashed::new(key), row));
+            return Ok(());
+        }
+        for key in keys.iter().map(|key| Hashed::new(key)) {
+            if self.prefetched.get(key).is_none() {
+                match self.committed.row(key.key, Wait::Never) {
+                    Err(Error::WouldBlock) => {}
+                    row => self.prefetched.insert(key, row?),
+                }
+            }
+        }
         Ok(())
     }
 
     /// Like [`View::get`], for a row that the state machine keeps for itself: no client pays for it.
     pub fn get_uncharged(&self, key: &[u8]) -> Result<Option<Row>> {
-        self.open.get(key).map_or_else(|| self.under_open(key), |pending| Ok(pending.row.clone()))
+        let key = Hashed::new(key);
+        match self.open.position(key) {
+            Some(position) => Ok(self.open.writes()[position].row.clone()),
+            None => self.row_under_open(key),
+        }
     }
 
     /// Like [`View::get`], but as it was before the batch that is being written.
     pub fn under_open(&self, key: &[u8]) -> Result<Option<Row>> {
-        let known = self.ahead.get(key).or_else(|| self.prefetched.get(key).cloned());
-        known.map_or_else(|| self.committed.row(key, self.wait), Ok)
+        self.row_under_open(Hashed::new(key))
+    }
+
+    /// The map as it was before the batch that is being written. A scan of it spares sorting that.
+    pub fn before_batch(&self) -> impl View + Copy {
+        BeforeBatch(self)
     }
 
     /// Undoes all that this command has written.
     pub fn discard(&mut self) {
-        while let Some((key, before)) = self.undo.pop() {
-            let bytes = |pending: &Pending| weight(&key, pending.row.as_ref());
-            self.open_bytes += before.as_ref().map_or(0, bytes);
-            self.open_bytes -= self.open.remove(&key).as_ref().map_or(0, bytes);
-            self.open.extend(before.map(|before| (key, before)));
+        while let Some((position, before)) = self.undo.pop() {
+            self.overwrite(position, before);
+        }
+        for write in self.open.drain_from(self.undo_from) {
+            self.open_bytes -= weight(&write.key, write.row.as_ref());
         }
         (self.command_bytes, self.next_index) = (0, self.undo_index);
     }
@@ -254,17 +270,17 @@ impl Transaction {
             next_index: 0,
             undo_index: 0,
             rng,
-            open: BTreeMap::new(),
+            open: WriteSet::default(),
             open_bytes: 0,
+            undo_from: 0,
             undo: Vec::new(),
             command_bytes: 0,
             read_bytes: Cell::new(0),
             read_bytes_max: usize::MAX,
             meter: Meter::new(usize::MAX, None),
             sparse: SparseRanges::default(),
-            in_flight: VecDeque::new(),
-            ahead: Memtable::default(),
-            prefetched: HashMap::new(),
+            in_flight: InFlight::starting_at(committed.applied()),
+            prefetched: Prefetched::default(),
             slot: committed.applied(),
             totals: committed.state.mark.totals,
             committed,
@@ -287,25 +303,46 @@ impl Transaction {
         self.sparse.allow_survey(allowance.survey_keys.map(work_of));
     }
 
-    /// Moves onto a newer snapshot, and forgets the batches that it shows.
-    pub(crate) fn refresh(&mut self, prefetched: Prefetched, now: SystemTime, low_on_space: bool) {
-        let Prefetched { snapshot: committed, rows, .. } = prefetched;
-        let unapplied = (self.slot - committed.applied()) as usize;
-        self.in_flight.drain(..self.in_flight.len() - unapplied);
-        self.ahead.forget_below(committed.applied());
+    /// Moves onto `snapshot`, which `rows` are from, and forgets the batches that it shows. If it has
+    /// a newer one already, those rows may be stale.
+    pub(crate) fn refresh(
+        &mut self,
+        (mut snapshot, mut rows): (Snapshot, Prefetched),
+        now: SystemTime,
+        low_on_space: bool,
+    ) -> Leftovers {
+        if snapshot.applied() >= self.committed.applied() {
+            mem::swap(&mut self.committed, &mut snapshot);
+            mem::swap(&mut self.prefetched, &mut rows);
+        }
+        let batches = self.in_flight.forget_below(self.committed.applied());
         self.read_bytes.set(0);
         self.sparse.expire(now);
-        self.prefetched.clear();
-        self.prefetched.extend(rows);
-        (self.committed, self.now, self.low_on_space) = (committed, now, low_on_space);
+        (self.now, self.low_on_space) = (now, low_on_space);
+        Leftovers { _batches: batches, _rows: rows, _snapshot: snapshot }
     }
 
-    pub(crate) fn into_prefetched(self) -> impl Iterator<Item = (Short, Option<Row>)> {
-        self.prefetched.into_iter()
+    pub(crate) fn into_prefetched(self) -> Prefetched {
+        self.prefetched
+    }
+
+    /// Copies the open batch's bodies, so that they keep no larger buffers in memory.
+    pub(crate) fn detach_bodies(&mut self) {
+        for position in 0..self.open.writes().len() {
+            match self.open.row_mut(position).as_mut().map(|row| &mut row.body) {
+                Some(Body::InMemory(body)) => *body = Bytes::copy_from_slice(body),
+                Some(Body::Separate(_, Some(body))) => {
+                    *body = Sealed::parse(Bytes::copy_from_slice(body.as_bytes()))
+                        .expect("it parsed before");
+                }
+                _ => {}
+            }
+        }
     }
 
     /// Puts what has been written so far beyond the reach of `discard`.
     pub(crate) fn end_command(&mut self) {
+        self.undo_from = self.open.writes().len();
         self.undo.clear();
         self.undo.shrink_to(UNDO_KEPT_MAX);
         (self.command_bytes, self.undo_index) = (0, self.next_index);
@@ -345,11 +382,12 @@ impl Transaction {
     /// flight must not be undone. If `is_redealt`, its value gets a new key and address.
     pub(crate) fn rewrite(&mut self, old: OldRow, is_redealt: bool) -> Result<()> {
         let OldRow { slot, key, mut row, judged_at } = old;
-        let is_alive = match self.ahead.get(&key) {
-            Some(last) => last.is_some_and(|last| last.is_from(slot)),
+        let hashed = Hashed::new(&key);
+        let is_alive = match self.in_flight.get(hashed) {
+            Some((last, _)) => last == slot,
             None => self.committed.still_holds(&key, slot, judged_at)?,
         };
-        if !is_alive || self.open.contains_key(&key) {
+        if !is_alive || self.open.position(hashed).is_some() {
             return Ok(());
         }
         let replaced = Some(row.footprint(&key));
@@ -363,53 +401,51 @@ impl Transaction {
             self.totals.note_kept(address.slot);
         }
         self.open_bytes += weight(&key, Some(&row));
-        self.open.insert(key, Pending { row: Some(row), replaced });
+        self.open.push(hashed, Some(row), replaced);
         Ok(())
     }
 
     /// Closes the open batch, which is in flight from now on.
-    pub(crate) fn seal(&mut self, receipts: &[u8], block_bytes: u32) -> Result<Proposal> {
+    pub(crate) fn seal(&mut self, receipts: &[u8], block_bytes: u32) -> Result<Draft> {
+        let next = WriteSet::with_capacity(self.open.writes().len().min(UNDO_KEPT_MAX));
+        let open = mem::replace(&mut self.open, next);
         self.next_index = 0;
         self.end_command();
-        self.open_bytes = 0;
-        let open = mem::take(&mut self.open);
-        let (mut died, mut writes_bytes) = (Vec::new(), 0);
-        for (key, Pending { row, replaced }) in &open {
-            let footprint =
-                |row: &Option<Row>| row.as_ref().map(|it| it.footprint(key)).unwrap_or_default();
+        let (mut died, mut writes_bytes, mut values) = (Vec::new(), 0, 0);
+        for write in open.writes() {
+            let (key, row) = (&write.key, write.row.as_ref());
+            let footprint = |row: Option<&Row>| row.map(|it| it.footprint(key)).unwrap_or_default();
             // A value that has been dealt afresh is no longer where its footprint says.
-            let old = match replaced.filter(|it| !self.totals.may_be_redealt(it)) {
+            let old = match write.replaced.filter(|it| !self.totals.may_be_redealt(it)) {
                 Some(old) => old,
-                None => footprint(&self.under_open(key)?),
+                None => footprint(self.row_under_open(write.hashed())?.as_ref()),
             };
             died.extend(self.totals.replace(old, footprint(row)));
-            writes_bytes += write_bytes(key, row.as_ref());
+            writes_bytes += write_bytes(key, row);
+            values += usize::from(created(row).is_some());
             self.sparse.note(key, row.is_some());
         }
         died.sort_unstable();
         died.dedup();
 
-        let values = created_values(open.values().filter_map(|pending| pending.row.as_ref()));
         let unpadded = entry_bytes(receipts.len() + writes_bytes);
         let padding = unpadded.next_multiple_of(block_bytes.into()) - unpadded;
         let preamble = Preamble {
             totals: self.totals,
             padding: padding as u32,
-            created: values.len(),
+            created: values,
             died: died.into_iter().collect(),
         };
-        let writes = open.iter().map(|(key, pending)| (&key[..], pending.row.as_ref()));
-        let batch = Bytes::from(batch::encode(&preamble, receipts, writes, writes_bytes));
-        self.totals.log_bytes += entry_bytes(batch.len()) + padding;
-
-        self.ahead.add(self.slot, &batch::decode(self.slot, &batch)?.writes);
-        if self.in_flight.len() >= UNMERGED_BATCHES_MAX {
-            self.ahead.merge_small();
-        }
-        let proposal = Proposal { batch: Plaintext::new(batch), values: Arc::new(values) };
-        self.in_flight.push_back(proposal.clone());
+        let draft = Draft {
+            opening: batch::opening(&preamble, receipts),
+            writes: Arc::new(open),
+            writes_bytes,
+            values_bytes: mem::take(&mut self.open_bytes) - writes_bytes,
+        };
+        self.totals.log_bytes += entry_bytes(draft.batch_bytes()) + padding;
+        self.in_flight.push(draft.writes.clone());
         self.slot = self.slot + 1;
-        Ok(proposal)
+        Ok(draft)
     }
 
     /// Has the disk begin on the value of a row that is about to be rewritten.
@@ -427,22 +463,21 @@ impl Transaction {
         row.body_or_place().map_or_else(|place| bodies.read_once(place), |body| body.open())
     }
 
-    /// The body, if it is in the open batch or one in flight, or else where it lies.
-    fn uncommitted_body(&self, row: &Row) -> Result<Payload, Place> {
-        let place = match row.body_or_place() {
-            Ok(body) => return Ok(body),
-            Err(place) if place.origin() < self.committed.applied() => return Err(place),
-            Err(place) => place,
-        };
-        let Proposal { batch, values } =
-            &self.in_flight[self.in_flight.len() - (self.slot - place.origin()) as usize];
-        Ok(match place.value_ref() {
-            Some(ValueRef { address, key, .. }) => {
-                let value = &values[values.partition_point(|it| it.address < address)];
-                Payload::Sealed(key, value.body.clone())
-            }
-            None => batch.expose().slice(place.span()).into(),
-        })
+    fn row_under_open(&self, key: Hashed) -> Result<Option<Row>> {
+        let in_flight = self.in_flight.get(key).map(|(_, write)| &write.row);
+        match in_flight.or_else(|| self.prefetched.get(key)) {
+            Some(row) => Ok(row.clone()),
+            None => self.committed.row(key.key, self.wait),
+        }
+    }
+
+    /// Scans `layers`, and under them the map as it was before the open batch.
+    fn scan_under<'a>(&'a self, mut layers: Vec<Layer<'a>>, range: KeyRange) -> Scan<'a> {
+        if let Err(error) = self.meter.charge(LOOKUP_WORK + range.0.len() as u64) {
+            return Box::new(std::iter::once(Err(error)));
+        }
+        layers.push(self.sparse.scan(self, range));
+        self.meter.charge_returned(self.committed.rows_of(layers))
     }
 
     /// A sealed or large body becomes a value.
@@ -470,18 +505,21 @@ impl Transaction {
         assert!(key.len() <= KEY_BYTES_MAX, "a key of {} bytes", key.len());
         let bytes = weight(key, row.as_ref());
         self.command_bytes += bytes;
-        self.open_bytes += bytes;
-        let before = match self.open.entry(key.into()) {
-            btree_map::Entry::Vacant(untouched) => {
-                untouched.insert(Pending { row, replaced });
-                None
-            }
-            btree_map::Entry::Occupied(mut earlier) => {
-                self.open_bytes -= weight(key, earlier.get().row.as_ref());
-                Some(earlier.insert(Pending { row, replaced: earlier.get().replaced }))
-            }
+        let key = Hashed::new(key);
+        let Some(position) = self.open.position(key) else {
+            self.open_bytes += bytes;
+            return self.open.push(key, row, replaced);
         };
-        self.undo.push((key.into(), before));
+        let before = self.overwrite(position, row);
+        self.undo.push((position, before));
+    }
+
+    /// Returns the row that the open batch had there.
+    fn overwrite(&mut self, position: usize, row: Option<Row>) -> Option<Row> {
+        let earlier = &self.open.writes()[position];
+        self.open_bytes += weight(&earlier.key, row.as_ref());
+        self.open_bytes -= weight(&earlier.key, earlier.row.as_ref());
+        mem::replace(self.open.row_mut(position), row)
     }
 }
 
@@ -500,23 +538,32 @@ impl View for Transaction {
 
     fn scan(&self, from: &[u8], to: Option<&[u8]>) -> Scan<'_> {
         let range = (from, to);
-        let open = self.open.range::<[u8], _>(bounds(range));
-        let open = open.map(|(key, pending)| Ok((key.clone(), pending.row.clone())));
-        if let Err(error) = self.meter.charge(LOOKUP_WORK + from.len() as u64) {
-            return Box::new(std::iter::once(Err(error)));
-        }
-        let layers = vec![self.meter.charge_layer(Box::new(open)), self.sparse.scan(self, range)];
-        self.meter.charge_returned(self.committed.rows_of(layers))
+        let open = self.open.range(range).map(|it| Ok((it.key.clone(), it.row.clone())));
+        self.scan_under(vec![self.meter.charge_layer(Box::new(open))], range)
     }
 
     fn bodies(&self, rows: &[Row]) -> Result<Vec<Bytes>> {
         self.count_read(rows.iter().map(Row::body_len).sum())?;
         self.meter.charge_bodies(rows)?;
-        let bodies = Vec::from_iter(rows.iter().map(|row| self.uncommitted_body(row)));
+        let bodies = Vec::from_iter(rows.iter().map(|row| row.body_or_place()));
         let places = Vec::from_iter(bodies.iter().filter_map(|body| body.as_ref().err().copied()));
         let mut committed = self.committed.bodies_at(&places, self.wait)?.into_iter();
-        let open = |body: Result<Payload, Place>| body.ok().map(|it| it.open());
+        let open = |body: Result<Payload, _>| body.ok().map(|it| it.open());
         bodies.into_iter().filter_map(|it| open(it).or_else(|| committed.next().map(Ok))).collect()
+    }
+}
+
+impl View for BeforeBatch<'_> {
+    fn get(&self, key: &[u8]) -> Result<Option<Row>> {
+        self.0.row(key)
+    }
+
+    fn scan(&self, from: &[u8], to: Option<&[u8]>) -> Scan<'_> {
+        self.0.scan_under(Vec::new(), (from, to))
+    }
+
+    fn bodies(&self, rows: &[Row]) -> Result<Vec<Bytes>> {
+        self.0.bodies(rows)
     }
 }
 
@@ -527,32 +574,17 @@ impl Surveyed for Transaction {
 
     fn changes(&self, range: KeyRange) -> Layer<'_> {
         let mut layers = self.committed.layers(range, self.wait);
-        layers.insert(0, self.ahead.layer(range));
+        layers.insert(0, self.in_flight.layer(range));
         Box::new(merge(self.meter.charge_layers(range, layers)))
-    }
-}
-
-impl Proposal {
-    pub fn weight(&self) -> usize {
-        self.batch.len() + self.values.iter().map(Value::weight).sum::<usize>()
     }
 }
 
 /// What writing `row` adds to a slot.
 fn weight(key: &[u8], row: Option<&Row>) -> usize {
-    let created = row.filter(|row| matches!(row.body, Body::Separate(_, Some(_))));
-    write_bytes(key, row) + created.map_or(0, Row::body_len)
+    write_bytes(key, row) + created(row).map_or(0, Row::body_len)
 }
 
-/// Ascending.
-fn created_values<'a>(rows: impl Iterator<Item = &'a Row>) -> Vec<Value> {
-    let created = rows.filter_map(|row| match &row.body {
-        Body::Separate(value, Some(body)) => {
-            Some(Value { address: value.address, body: body.clone() })
-        }
-        _ => None,
-    });
-    let mut created = Vec::from_iter(created);
-    created.sort_unstable_by_key(|value| value.address);
-    created
+/// `row`, if it creates a value.
+fn created(row: Option<&Row>) -> Option<&Row> {
+    row.filter(|row| matches!(row.body, Body::Separate(_, Some(_))))
 }

@@ -172,7 +172,7 @@ impl Store {
         commands: Vec<Bytes>,
         chunk: Option<store::gc::Chunk>,
     ) -> store::Result<Vec<Bytes>> {
-        let (now, committed) = (SystemTime::UNIX_EPOCH, self.reader.snapshot().into());
+        let (now, committed) = (SystemTime::UNIX_EPOCH, self.reader.snapshot());
         let work = Work {
             commands,
             must_not_wait: Vec::new(),

@@ -7,7 +7,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
 use store::ClientId;
 
 use super::write_queue::{Queued, WriteQueue};
@@ -64,15 +63,6 @@ impl FairQueue {
         }
     }
 
-    /// The next commands, as far as they fit.
-    pub fn peek(&self, count_max: usize, bytes_max: usize) -> impl Iterator<Item = &Bytes> {
-        let mut bytes = 0;
-        self.in_turn(self.turns()).take(count_max).map_while(move |Queued { write, .. }| {
-            bytes += write.weight();
-            (bytes <= bytes_max).then_some(&write.command)
-        })
-    }
-
     /// At least one, if there is one and `count_max` allows. [Charge](Self::charge) for them afterwards.
     pub fn take(&mut self, count_max: usize, bytes_max: usize) -> Vec<Queued> {
         let turns = self.turns();
@@ -126,6 +116,8 @@ impl FairQueue {
 
 #[cfg(test)]
 mod tests {
+    use bytes::Bytes;
+
     use super::*;
     use crate::messages::{RequestId, Write};
     use crate::term::write_queue::Stage;

@@ -17,6 +17,7 @@ mod rebuilder;
 mod releases;
 mod replicator;
 mod replies;
+mod runs;
 mod shortage;
 mod taken;
 mod throttle;
@@ -393,13 +394,13 @@ impl Term {
                 self.leader.learn_commit(self.leader.committed_before());
                 self.leader.rebuild_failed(&failed);
             }
-            (TermResult::Executed { executor, batches }, Stage::Serving { proposer, .. }) => {
-                let batches =
-                    proposer.finish_executing(self.leader.ballot(), executor, batches, cx);
-                self.propose(batches, cx);
-            }
-            (TermResult::Prefetched(found), Stage::Serving { proposer, .. }) => {
-                proposer.finish_prefetching(found);
+            (TermResult::Executed { job, ran }, Stage::Serving { proposer, .. }) => {
+                proposer.finish_executing(job, ran);
+                while let Stage::Serving { proposer, .. } = &mut self.stage
+                    && let Some(batches) = proposer.take_executed(self.leader.ballot(), cx)
+                {
+                    self.propose(batches, cx);
+                }
             }
             (TermResult::Warmed { job, is_costly }, Stage::Serving { proposer, .. }) => {
                 proposer.finish_warming(job, &is_costly);

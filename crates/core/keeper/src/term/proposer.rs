@@ -1,7 +1,7 @@
 //! The leader's [`Proposer`] decides when the executor runs, and on how many of the queued writes.
 //!
 //! ```text
-//!   FairQueue ──▶ Executor ──▶ Window ──▶ Replies
+//!   FairQueue ──▶ Runs ──▶ Window ──▶ Replies
 //! ```
 //!
 //! Whatever is slow further on, be it a disk, a link or garbage collection, has one effect here:
@@ -14,7 +14,7 @@ use paxos::{Ballot, KeeperId, Leader, Slot};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use store::gc::{Scanned, Scanner};
-use store::{Executed, Executor, Lack, Prefetched, Prefetcher, Proposal, Work};
+use store::{Executed, Executor, Lack, Proposal, Ran, Standing, Work};
 
 use super::cold_writes::ColdWrites;
 use super::context::Context;
@@ -22,13 +22,14 @@ use super::fair_queue::FairQueue;
 use super::pass_limit::PassLimit;
 use super::ration::Ration;
 use super::replies::{Replies, tell};
+use super::runs::{Run, Runs};
 use super::shortage::Shortage;
 use super::taken::Taken;
 use super::throttle::{CatchUpThrottle, Laggards};
 use super::window::Window;
 use super::write_queue::{Queued, Stage};
 use crate::held_bytes::is_full;
-use crate::job::{Lane, TermResult};
+use crate::job::{Lane, RUNS_MAX, TermResult};
 use crate::log::ENTRY_BYTES;
 use crate::messages::{MESSAGE_BYTES, Outcome, Refusal, Write};
 use crate::outbox::Outbox;
@@ -45,8 +46,9 @@ const GATHERING_PER_COMMAND: Duration = Duration::from_micros(500);
 /// However few commands fitted in the last run, this many are offered to the next.
 const RUN_COMMANDS_MIN: usize = 64;
 
-/// Some 40 ms of work, or 12,000 puts. That long, one client's flood can keep another's write waiting.
-const RUN_KEYS: usize = 128 << 10;
+/// All the runs that are out take some 40 ms, or 12,000 puts. That long, one client's flood can keep
+/// another's write waiting.
+const RUN_KEYS: usize = (128 << 10) / RUNS_MAX;
 
 pub(super) struct Proposer {
     queue: FairQueue,
@@ -56,10 +58,9 @@ pub(super) struct Proposer {
     had_quorum_at: Duration,
     /// A large write has lately waited in vain, or would have.
     overloaded_until: Duration,
-    /// None while a job has it.
-    executor: Option<Box<Executor>>,
-    /// The executor may leave some of these for a later run.
-    executing: Vec<Queued>,
+    runs: Runs,
+    /// After the last run that has come back.
+    standing: Standing,
     /// Follows how many commands fit in a run, so that the rest are not prefetched over and over.
     run_commands_max: usize,
     executed_at: Duration,
@@ -68,7 +69,6 @@ pub(super) struct Proposer {
     last_batch_commands: u32,
     /// The last run made slots, so housekeeping may have more to do.
     was_productive: bool,
-    prefetcher: Prefetcher,
     gc_scanner: Scanner,
     pass_limit: PassLimit,
     window: Window,
@@ -84,7 +84,7 @@ impl Proposer {
         let (machine, options) = (cx.settings.machine.clone(), cx.settings.store.clone());
         let executor =
             Executor::new(cx.log.reader().clone(), machine, options, StdRng::from_rng(cx.rng));
-        let executor = Box::new(executor.with_runs_of(RUN_KEYS));
+        let executor = executor.with_runs_of(RUN_KEYS);
         Self {
             queue: FairQueue::default(),
             cold: ColdWrites::new(&executor),
@@ -92,11 +92,10 @@ impl Proposer {
             closed: false,
             had_quorum_at: cx.now,
             overloaded_until: Duration::ZERO,
-            prefetcher: Prefetcher::new(&executor),
             gc_scanner: Scanner::new(&executor),
             pass_limit: PassLimit::default(),
-            executor: Some(executor),
-            executing: Vec::new(),
+            standing: executor.standing(),
+            runs: Runs::new(executor),
             run_commands_max: usize::MAX,
             executed_at: Duration::ZERO,
             last_run: cx.peers.unserved_for_by_any(cx.now).map(|before| (cx.now, before)),
@@ -153,7 +152,7 @@ impl Proposer {
 
     /// Whether every command that was executed has been answered.
     pub fn is_idle(&self) -> bool {
-        self.executor.is_some()
+        self.runs.is_empty()
             && self.replies.is_empty()
             && self.queue.is_empty()
             && self.cold.bytes() == 0
@@ -166,7 +165,7 @@ impl Proposer {
         is_link_full: bool,
         now: Duration,
     ) {
-        let writes_held = self.queue.len() + self.executing.len() + self.replies.len();
+        let writes_held = self.queue.len() + self.runs.writes_len() + self.replies.len();
         self.window.observe(leader.committed(), is_link_full, now);
         self.throttle.observe(leader.committed(), writes_held, laggards, now);
     }
@@ -205,45 +204,50 @@ impl Proposer {
             self.scan_for_gc(leader.ballot(), cx);
             let awaited = self.execute(leader, wall_clock, cx);
             self.waits.note(awaited, cx.now);
-            self.prefetch(leader.ballot(), cx);
-            let has_costly =
-                || self.queue.warmed().chain(&self.executing).any(|it| it.stage == Stage::Costly);
+            let has_costly = || {
+                self.queue.warmed().chain(self.runs.writes()).any(|it| it.stage == Stage::Costly)
+            };
             self.cold.start_jobs(leader.ballot(), has_costly, cx);
         } else {
             self.waits.note(Awaited::Quorum, cx.now);
         }
     }
 
-    /// Returns the batches to propose.
-    pub fn finish_executing(
-        &mut self,
-        ballot: Ballot,
-        executor: Box<Executor>,
-        batches: Vec<Executed>,
-        cx: &mut Context,
-    ) -> Vec<Proposal> {
-        let first = cx.log.end();
-        self.gc_scanner.consult(&executor);
-        self.queue.charge(&self.executing, executor.work_done().iter().copied());
-        self.cold.take_from(&mut self.executing, executor.passed_over());
-        self.answer_refused(ballot, executor.refused(), cx.out);
-        self.executor = Some(executor);
+    pub fn finish_executing(&mut self, job: u64, ran: Ran) {
+        self.runs.finish(job, ran);
+    }
+
+    /// The batches of the next run, if that has come back. Propose them before asking again.
+    pub fn take_executed(&mut self, ballot: Ballot, cx: &mut Context) -> Option<Vec<Proposal>> {
+        let (Run { mut writes, began_at, .. }, ran) = self.runs.take_next()?;
+        let (first, batches) = (cx.log.end(), ran.batches);
+        self.standing = ran.standing;
+        // What is owed would still include a chunk that is out.
+        if !self.runs.has_chunk() {
+            self.gc_scanner.consult(&self.standing);
+        }
+        self.queue.charge(&writes, ran.work_done);
+        self.cold.take_from(&mut writes, &ran.passed_over);
+        answer_refused(&mut writes, &ran.refused, ballot, cx.out);
         self.was_productive = !batches.is_empty();
-        self.requeue_after(batches.iter().map(|executed| executed.replies.len()).sum());
+        self.requeue_after(
+            &mut writes,
+            batches.iter().map(|executed| executed.replies.len()).sum(),
+        );
         if !batches.is_empty() {
             let bytes =
                 batches.iter().map(|executed| executed.proposal.weight() + ENTRY_BYTES).sum();
             let end = first + batches.len() as u64;
-            let bytes_per_write = bytes / self.executing.len().max(1);
+            let bytes_per_write = bytes / writes.len().max(1);
             self.window.count_run(
                 end,
                 (cx.log.uncommitted_bytes(), bytes),
                 bytes_per_write,
                 cx.now,
             );
-            self.throttle.count_run(self.executed_at, end, self.executing.len(), bytes);
+            self.throttle.count_run(began_at, end, writes.len(), bytes);
         }
-        let mut clients = self.executing.drain(..).map(|queued| queued.client());
+        let mut clients = writes.into_iter().map(|queued| queued.client());
         let mut proposals = Vec::with_capacity(batches.len());
         for Executed { proposal, replies } in batches {
             let slot = first + proposals.len() as u64;
@@ -252,11 +256,7 @@ impl Proposer {
             }
             proposals.push(proposal);
         }
-        proposals
-    }
-
-    pub fn finish_prefetching(&mut self, found: Prefetched) {
-        self.prefetcher.finish(found);
+        Some(proposals)
     }
 
     pub fn finish_warming(&mut self, job: u64, is_costly: &[bool]) {
@@ -277,36 +277,11 @@ impl Proposer {
         self.cold.take_all().into_iter().chain(self.queue.take_all()).collect()
     }
 
-    /// They changed nothing and their answers show nothing, so they need not wait for a slot.
-    fn answer_refused(&mut self, ballot: Ballot, refused: &[(usize, Lack)], out: &mut Outbox) {
-        let (mut outcomes, mut positions) = (Vec::new(), 0..);
-        let mut refused = refused.iter().peekable();
-        self.executing.retain(|queued| {
-            let position = positions.next();
-            let refusal = match refused.next_if(|it| Some(it.0) == position) {
-                Some((_, Lack::Space)) => Refusal::NoSpace,
-                Some((_, Lack::Cleaning)) => Refusal::Busy,
-                None => return true,
-            };
-            outcomes.push((queued.client(), Outcome::Refused(refusal)));
-            false
-        });
-        tell(ballot, outcomes, out);
-    }
-
     /// Puts the commands that the run did not reach back at the front of the queue, in order.
-    fn requeue_after(&mut self, executed: usize) {
-        let fitting =
-            if executed < self.executing.len() { executed } else { self.run_commands_max };
+    fn requeue_after(&mut self, run: &mut Vec<Queued>, executed: usize) {
+        let fitting = if executed < run.len() { executed } else { self.run_commands_max };
         self.run_commands_max = fitting.saturating_mul(2).max(RUN_COMMANDS_MIN);
-        self.queue.requeue(self.executing.drain(executed..));
-    }
-
-    fn prefetch(&mut self, ballot: Ballot, cx: &mut Context) {
-        let next_run = self.queue.peek(self.run_commands_max, MESSAGE_BYTES);
-        if let Some(job) = self.prefetcher.next_job(next_run) {
-            cx.run(Lane::Any, ballot, move || Ok(TermResult::Prefetched(job.run()?)));
-        }
+        self.queue.requeue(run.drain(executed..));
     }
 
     fn scan_for_gc(&mut self, ballot: Ballot, cx: &mut Context) {
@@ -319,32 +294,39 @@ impl Proposer {
     fn execute(&mut self, leader: &Leader, wall_clock: SystemTime, cx: &mut Context) -> Awaited {
         self.window.observe_sync(cx.log.synced(), cx.now);
         let tuning = &cx.settings.tuning;
-        let Some(executor) = &self.executor else { return Awaited::Executor };
+        // The throttle sets its pause by the run before.
+        if self.runs.is_full() || !self.runs.is_empty() && self.throttle.is_on() {
+            return Awaited::Executor;
+        }
         let (slots_free, bytes_free) = self.window.room(cx.log, self.replies.bytes(), cx.settings);
         if slots_free == 0 || bytes_free == 0 {
             return Awaited::Window;
         }
         // Without room a run only refuses commands, and is not rationed.
         let room = Ration::room(leader, cx);
-        let bytes_free = match room.bytes {
+        let credit_bytes = match room.bytes {
             0 => bytes_free,
             _ => bytes_free.min(self.ration.bytes_left(room, cx)),
         };
-        if bytes_free == 0 {
+        if credit_bytes == 0 {
             return Awaited::Space;
+        }
+        if credit_bytes <= self.runs.bytes() || slots_free <= self.runs.len() {
+            return Awaited::Executor;
         }
         let (committed, silence) = (cx.log.committed().end(), cx.settings.timing().silence);
         let standbys = cx.peers.heard_within(silence, cx.now).map(|(it, _)| it.committed);
         let slowest = standbys.min().unwrap_or(committed);
         let end = self.pass_limit.end(committed, slowest, silence, cx.now);
-        let can_wait = !room.is_critical && executor.pass_can_wait(cx.log.tail_bytes());
+        let can_wait = !room.is_critical && self.standing.pass_can_wait(cx.log.tail_bytes());
         self.gc_scanner.stop_at(if can_wait { end } else { Slot::LIMIT });
-        let has_chunk = room.bytes > 0 && self.gc_scanner.has_chunk();
+        let has_chunk = room.bytes > 0 && !self.runs.has_chunk() && self.gc_scanner.has_chunk();
         let turn = self.throttle.next_turn(self.queue.len());
-        let admissible = if executor.clients_must_wait(cx.log.tail_bytes()) && room.bytes > 0 {
+        let admissible = if self.standing.clients_must_wait(cx.log.tail_bytes()) && room.bytes > 0 {
             0
         } else {
-            slots_free.saturating_mul(tuning.batch_commands_max).min(turn.writes_max)
+            let commands_max = slots_free.saturating_mul(tuning.batch_commands_max);
+            commands_max.saturating_sub(self.runs.writes_len()).min(turn.writes_max)
         };
 
         // A lone write goes at once. Under load, a batch gathers for one interval, or until it is full.
@@ -363,7 +345,8 @@ impl Proposer {
         } else {
             HOUSEKEEPING_INTERVAL
         };
-        if !cx.out.is_due(turn.at.max(self.executed_at + pause), cx.now) {
+        let is_wanted = has_work || self.runs.is_empty();
+        if !is_wanted || !cx.out.is_due(turn.at.max(self.executed_at + pause), cx.now) {
             return match () {
                 () if self.queue.is_empty() => Awaited::Clients,
                 () if admissible == 0 => Awaited::Cleaning,
@@ -372,22 +355,22 @@ impl Proposer {
             };
         }
 
-        let bytes_max = bytes_free.min(MESSAGE_BYTES);
-        self.executing = self.queue.take(admissible.min(self.run_commands_max), bytes_max);
-        self.taken.report(&self.executing, leader.ballot(), cx.out);
-        let commands = self.executing.iter().map(|queued| queued.write.command.clone()).collect();
+        let bytes_max = (credit_bytes - self.runs.bytes()).min(MESSAGE_BYTES);
+        let writes = self.queue.take(admissible.min(self.run_commands_max), bytes_max);
+        self.taken.report(&writes, leader.ballot(), cx.out);
+        let commands = writes.iter().map(|queued| queued.write.command.clone()).collect();
         self.executed_at = cx.now;
-        self.last_batch_commands = self.executing.len().max(1) as u32;
+        self.last_batch_commands = writes.len().max(1) as u32;
         let chunk = if has_chunk { self.gc_scanner.take_chunk() } else { None };
         let low_on_space = leader.is_low_on_space() || cx.log.reader().usage().low_on_space;
         let standby_low_on_space = cx.peers.any_is_low_on_space(cx.now);
-        let costly = self.executing.iter().position(|queued| queued.stage == Stage::Costly);
+        let costly = writes.iter().position(|queued| queued.stage == Stage::Costly);
         let work = Work {
-            committed: self.prefetcher.take(),
+            committed: cx.log.reader().snapshot(),
             commands,
-            must_not_wait: self.executing.iter().map(|it| it.stage == Stage::Untried).collect(),
+            must_not_wait: writes.iter().map(|it| it.stage == Stage::Untried).collect(),
             costly: costly.map_or(0..0, |at| at..at + 1),
-            ids: self.executing.iter().map(Queued::id).collect(),
+            ids: writes.iter().map(Queued::id).collect(),
             bytes_max,
             chunk,
             now: wall_clock,
@@ -398,11 +381,33 @@ impl Proposer {
             standby_low_on_space,
             room,
         };
-        let mut executor = self.executor.take().expect("checked above");
-        cx.run_long(Lane::Executor, leader.ballot(), executor.progress(), move || {
-            let batches = executor.run(work)?;
-            Ok(TermResult::Executed { executor, batches })
-        });
-        if admissible == 0 { Awaited::Cleaning } else { Awaited::Executor }
+        self.runs.start((writes, work), credit_bytes, leader.ballot(), cx);
+        match () {
+            () if self.queue.is_empty() => Awaited::Clients,
+            () if admissible == 0 => Awaited::Cleaning,
+            () => Awaited::Executor,
+        }
     }
+}
+
+/// They changed nothing and their answers show nothing, so they need not wait for a slot.
+fn answer_refused(
+    run: &mut Vec<Queued>,
+    refused: &[(usize, Lack)],
+    ballot: Ballot,
+    out: &mut Outbox,
+) {
+    let (mut outcomes, mut positions) = (Vec::new(), 0..);
+    let mut refused = refused.iter().peekable();
+    run.retain(|queued| {
+        let position = positions.next();
+        let refusal = match refused.next_if(|it| Some(it.0) == position) {
+            Some((_, Lack::Space)) => Refusal::NoSpace,
+            Some((_, Lack::Cleaning)) => Refusal::Busy,
+            None => return true,
+        };
+        outcomes.push((queued.client(), Outcome::Refused(refusal)));
+        false
+    });
+    tell(ballot, outcomes, out);
 }

@@ -108,7 +108,7 @@ impl Rig {
 
     pub fn replies(&mut self, commands: Vec<Bytes>) -> Vec<Bytes> {
         let chunk = self.gc_scanner.scan(&self.executor).unwrap();
-        let committed = self.reader.snapshot().into();
+        let committed = self.reader.snapshot();
         let work = Work {
             committed,
             commands,

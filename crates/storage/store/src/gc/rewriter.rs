@@ -6,8 +6,9 @@ use std::time::SystemTime;
 
 use super::job::Chunk;
 use super::pacer::{Pacer, Run};
+use crate::draft::Draft;
 use crate::totals::Totals;
-use crate::{Options, Proposal, Result, Transaction};
+use crate::{Options, Result, Transaction};
 
 /// What a pause saves up for dealing values afresh, in batches.
 const CREDIT_BATCHES_MAX: i64 = 2;
@@ -42,7 +43,7 @@ impl Rewriter {
         chunk: Option<Chunk>,
         has_room: bool,
         tx: &mut Transaction,
-    ) -> Result<Vec<Proposal>> {
+    ) -> Result<Vec<Draft>> {
         assert!(chunk.is_none() || !self.is_busy());
         self.pacer.count(run);
         self.earn_credit(run.now);
@@ -51,7 +52,7 @@ impl Rewriter {
         if let Some(chunk) = chunk.or(self.unfinished.take_if(|_| has_room)) {
             self.rewrite_chunk(chunk, tx, &mut batches)?;
             meters::cleaned_bytes(self.options.shard.0)
-                .inc_by(batches.iter().map(|it| it.weight() as u64).sum());
+                .inc_by(batches.iter().map(|it| it.bytes() as u64).sum());
         }
         self.pacer.squeeze(run, tx.totals(), tx.slot());
         Ok(batches)
@@ -69,7 +70,7 @@ impl Rewriter {
         &mut self,
         mut chunk: Chunk,
         tx: &mut Transaction,
-        batches: &mut Vec<Proposal>,
+        batches: &mut Vec<Draft>,
     ) -> Result<()> {
         let (before, block_bytes) = (tx.totals(), self.options.block_bytes);
         // In smaller batches the entries' own overhead would be garbage enough to clean for ever.

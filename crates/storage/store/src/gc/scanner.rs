@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use paxos::Slot;
 
 use super::job::{CHUNK_ROWS_MAX, Chunk, ScanJob, Scanned, Task};
-use crate::{Executor, Reader};
+use crate::{Executor, Reader, Standing};
 
 /// A job that finds much owed reads up to this many times the least.
 const JOB_GROWTH: u64 = 4;
@@ -52,9 +52,9 @@ impl Scanner {
     }
 
     /// Learns how much cleaning is owed after a run.
-    pub fn consult(&mut self, executor: &Executor) {
-        self.owed_bytes = executor.rewriter.pacer.owed_bytes();
-        self.is_executor_busy = executor.rewriter.is_busy();
+    pub fn consult(&mut self, standing: &Standing) {
+        self.owed_bytes = standing.owed_bytes;
+        self.is_executor_busy = standing.is_in_mid_chunk;
     }
 
     /// A job that is due. One of each kind may be out at a time.
@@ -106,7 +106,7 @@ impl Scanner {
 
     /// The next chunk, for a caller that has no other thread to run jobs on.
     pub fn scan(&mut self, executor: &Executor) -> crate::Result<Option<Chunk>> {
-        self.consult(executor);
+        self.consult(&executor.standing());
         for _kind in 0..2 {
             if let Some(job) = self.next_job() {
                 self.finish(job.run()?);

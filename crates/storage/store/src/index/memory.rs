@@ -1,5 +1,6 @@
 //! An index without files or threads, for the simulator and for tests.
 
+use std::ops::Bound;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -7,7 +8,7 @@ use parking_lot::Mutex;
 use paxos::Slot;
 
 use super::{Checkpoint, Index, Mark, Memtable};
-use crate::merge::{KeyRange, Layer, bounds};
+use crate::merge::{KeyRange, Layer};
 use crate::row::{Body, Short};
 use crate::{Error, Result, Row, Wait};
 
@@ -103,7 +104,9 @@ impl Checkpoint for Saved {
     }
 
     fn layers(&self, range: KeyRange<'_>, _: Wait) -> Vec<Layer<'_>> {
-        let rows = self.rows.range::<_, [u8]>(bounds(range));
+        // The map would panic on a range that is backwards.
+        let end = range.1.map_or(Bound::Unbounded, |to| Bound::Excluded(to.max(range.0)));
+        let rows = self.rows.range::<_, [u8]>((Bound::Included(range.0), end));
         vec![Box::new(rows.map(|(key, row)| Ok((key.clone(), Some(row.clone())))))]
     }
 }

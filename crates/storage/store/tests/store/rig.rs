@@ -150,13 +150,13 @@ impl Rig {
             self.propose(executed.proposal, batched);
             replies.extend(executed.replies);
         }
-        self.gc_scanner.consult(&self.executor);
+        self.gc_scanner.consult(&self.executor.standing());
         replies
     }
 
     pub fn work(&self, commands: Vec<Bytes>) -> Work {
         Work {
-            committed: self.reader.snapshot().into(),
+            committed: self.reader.snapshot(),
             commands,
             must_not_wait: Vec::new(),
             costly: 0..usize::MAX,

@@ -130,7 +130,7 @@ impl<'a> NewStore<'a> {
                 queue.push(command?);
             }
             let executed = executor.run(Work {
-                committed: self.reader().snapshot().into(),
+                committed: self.reader().snapshot(),
                 commands: queue.clone(),
                 must_not_wait: Vec::new(),
                 costly: 0..usize::MAX,

@@ -127,10 +127,9 @@ impl Api {
         loop {
             let command = Command::new(quota.client, permit.version, |body| {
                 records::guard(&is_unmarked, body);
-                request.encode_within(limit, body);
+                // It is seldom needed again, and so is not kept in memory twice.
+                request.seal_within(limit, self.sealing, body);
             });
-            // It is seldom needed again, and so is not kept in memory twice.
-            drop(request);
             let written = loop {
                 let written = self.host.execute(shard, &command).await;
                 let slow_start = &quota.slow_starts[usize::from(shard.0)];

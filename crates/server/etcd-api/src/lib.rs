@@ -56,6 +56,7 @@ struct Api {
     /// As it was at the start, for what never changes.
     cluster: Arc<Cluster>,
     shard_map: ShardMap,
+    sealing: records::Sealing,
     host: keeper_server::Host,
     branches: Branches,
     gate: Gate,
@@ -82,6 +83,7 @@ pub async fn serve(
     let api = Arc::new(Api {
         quota: KeeperQuota::new(cluster.shards().len(), cluster.tuning.request_timeout),
         tails: watch::Tails::new(cluster.shards().len()),
+        sealing: records::Sealing::of(&cluster, &cluster.tuning_of(host.identity().node())),
         cluster,
         shard_map,
         host,

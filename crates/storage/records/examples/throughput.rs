@@ -21,7 +21,7 @@ use etcd_proto::{PutRequest, RangeRequest};
 use paxos::{ClusterId, ShardId, Tag};
 use rand::RngExt;
 use rand_distr::Zipf;
-use records::{Budget, Records, Request, Retention};
+use records::{Budget, Records, Request, ResponseLimit, Retention, Sealing};
 use rustix::time::{ClockId, clock_gettime};
 use store::gc::Scanner;
 use store::{Applier, Executor, Folder, Options, Pipeline, Reader, Result, Standing, Store, Work};
@@ -68,6 +68,8 @@ impl Leader<'_> {
     fn write(&mut self, name: &str, puts: u64, mut record: impl FnMut(u64) -> u64) -> Result<()> {
         let [mut cleaning, mut executing, mut applying] = [const { Vec::new() }; 3];
         let value = Bytes::from(vec![7; self.args.value_bytes]);
+        let value_bytes_min = Tuning::default().separate_value_bytes;
+        let sealing = Sealing { sealer: Default::default(), value_bytes_min };
         let elsewhere = || cpu(ClockId::ProcessCPUTime).saturating_sub(cpu(ClockId::ThreadCPUTime));
         let (before, mut done, mut logged) = (elsewhere(), 0, BTreeMap::<_, u64>::new());
         let busy = meters::Busy::new(0, "executor");
@@ -85,7 +87,10 @@ impl Leader<'_> {
                 if self.standing.clients_must_wait(0) { 0 } else { self.args.commands_per_run };
             let commands = (done..done + count).map(|put| {
                 let (key, value) = (key(record(put)).into(), value.clone());
-                Request::Put(PutRequest { key, value, ..Default::default() }).encode()
+                let (put, mut command) =
+                    (PutRequest { key, value, ..Default::default() }, Vec::new());
+                Request::Put(put).seal_within(ResponseLimit::Full, sealing, &mut command);
+                command.into()
             });
             let commands = commands.collect();
             done += count;

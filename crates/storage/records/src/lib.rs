@@ -19,6 +19,7 @@ mod rejection;
 mod request;
 mod response;
 mod rows;
+mod sealing;
 mod shard_key;
 mod sweep;
 mod txn;
@@ -43,6 +44,7 @@ pub use range::{Budget, is_filtered, is_in_order, names_a_revision};
 pub use rejection::{Failure, Rejection, decode_reply};
 pub use request::{Request, ResponseLimit, Span, WRITE_RESPONSE_BYTES_MAX};
 pub use rows::KEY_BYTES_MAX;
+pub use sealing::Sealing;
 pub use shard_key::shard_key;
 pub use sweep::Retention;
 
@@ -101,7 +103,7 @@ impl Records {
         }
         let is_unmarked = branch::take_guard(&mut command)?;
         let response_bytes = ResponseLimit::of(&command)?.bytes();
-        let request = Request::decode(command)?;
+        let (request, sealed_from) = Request::parse(command)?;
         if tx.is_held() {
             let lack = if request.put_keys().is_empty() { Lack::Cleaning } else { Lack::Space };
             return Err(store::Error::Refused(lack).into());
@@ -111,6 +113,7 @@ impl Records {
             request.check_branches(tx)?;
         }
         let mut writing = Writing::begin(tx, response_bytes, (self.retention)().age)?;
+        writing.sealed_from = sealed_from;
         writing.put_keys = is_unmarked.as_ref().map(|_| Default::default());
         let reply = match &request {
             Request::Range(range) => rejection::accept_encoded(&writing.range(range)?),
@@ -155,7 +158,7 @@ impl StateMachine for Records {
 
     fn prepare(&self, commands: &[Bytes], tx: &mut Transaction) -> Result<(), store::Error> {
         let mut keys = Vec::new();
-        for request in commands.iter().cloned().flat_map(Request::decode) {
+        for (request, _) in commands.iter().cloned().flat_map(Request::parse) {
             request.visit_spans(&mut |span| {
                 if keys.len() < PREFETCHED_KEYS_MAX {
                     keys.push(span.key.clone());

@@ -8,6 +8,7 @@ use etcd_proto::{CompactionRequest, DeleteRangeRequest, PutRequest, RangeRequest
 use prost::Message;
 
 use crate::Rejection;
+use crate::sealing::SealedFrom;
 use crate::validate::WRITE_BYTES_MAX;
 
 /// The most bytes of records that a write may return.
@@ -112,20 +113,34 @@ impl Request {
 
     /// Appends the command to `to`.
     pub fn encode_within(&self, limit: ResponseLimit, to: &mut Vec<u8>) {
+        to.reserve_exact(2 + self.encoded_len());
+        to.push(limit as u8);
+        self.append(to);
+    }
+
+    /// Appends its kind, and etcd's encoding.
+    pub(crate) fn append(&self, to: &mut Vec<u8>) {
         match self {
-            Self::Range(range) => append_command(limit, b'r', range, to),
-            Self::Put(put) => append_command(limit, b'p', put, to),
-            Self::DeleteRange(delete) => append_command(limit, b'd', delete, to),
-            Self::Txn(txn) => append_command(limit, b't', txn, to),
-            Self::Compact(compact) => append_command(limit, b'c', compact, to),
+            Self::Range(range) => append_kind(b'r', range, to),
+            Self::Put(put) => append_kind(b'p', put, to),
+            Self::DeleteRange(delete) => append_kind(b'd', delete, to),
+            Self::Txn(txn) => append_kind(b't', txn, to),
+            Self::Compact(compact) => append_kind(b'c', compact, to),
         }
     }
 
-    /// Keys and values are slices of `command`.
-    pub fn decode(mut command: Bytes) -> Result<Self, Rejection> {
+    /// Gives back the request that was encoded or [sealed](Self::seal_within).
+    pub fn decode(command: Bytes) -> Result<Self, Rejection> {
+        let (mut request, sealed_from) = Self::parse(command)?;
+        request.open_values(sealed_from).map(|()| request)
+    }
+
+    /// Keys and values are slices of `command`, so sealed ones stay sealed.
+    pub(crate) fn parse(mut command: Bytes) -> Result<(Self, SealedFrom), Rejection> {
         crate::branch::take_guard(&mut command)?;
         ResponseLimit::of(&command)?;
         command.advance(1);
+        let sealed_from = SealedFrom::take(&mut command)?;
         let request = match command.try_get_u8() {
             Ok(b'r') => Message::decode(command).map(Self::Range),
             Ok(b'p') => Message::decode(command).map(Self::Put),
@@ -134,7 +149,7 @@ impl Request {
             Ok(b'c') => Message::decode(command).map(Self::Compact),
             _ => return Err(Rejection::Malformed),
         };
-        request.map_err(|_| Rejection::Malformed)
+        Ok((request.map_err(|_| Rejection::Malformed)?, sealed_from))
     }
 }
 
@@ -183,9 +198,8 @@ impl ResponseLimit {
     }
 }
 
-fn append_command(limit: ResponseLimit, kind: u8, request: &impl Message, to: &mut Vec<u8>) {
-    to.reserve_exact(2 + request.encoded_len());
-    to.extend([limit as u8, kind]);
+fn append_kind(kind: u8, request: &impl Message, to: &mut Vec<u8>) {
+    to.push(kind);
     request.encode_raw(to);
 }
 

@@ -17,7 +17,7 @@ use bytes::{Buf, Bytes};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use store::{Error, Footprint, Head, Row, Transaction, View};
+use store::{Error, Footprint, Head, Payload, Row, Transaction, View};
 
 /// Keys live in the index, which cannot hold long ones.
 pub const KEY_BYTES_MAX: usize = 32 << 10;
@@ -363,8 +363,8 @@ impl Version {
     }
 
     /// `stamp` must be new.
-    pub fn save(&self, tx: &mut Transaction, stamp: Stamp, value: Bytes) -> Footprint {
-        tx.replace(&stamp.row_key(), Footprint::default(), &encode(self), value)
+    pub fn save(&self, tx: &mut Transaction, stamp: Stamp, value: Payload) -> Footprint {
+        tx.replace_with(&stamp.row_key(), Footprint::default(), &encode(self), value)
     }
 
     pub fn delete(tx: &mut Transaction, stamp: Stamp, footprint: Footprint) {

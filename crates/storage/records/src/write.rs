@@ -6,12 +6,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use etcd_proto::{CompactionRequest, CompactionResponse, DeleteRangeRequest, DeleteRangeResponse};
 use etcd_proto::{PutRequest, PutResponse, RangeRequest, TxnRequest};
-use store::{Footprint, KEY_WORK, Transaction};
+use store::{Footprint, KEY_WORK, Payload, Transaction};
 
 use crate::clock::Clock;
 use crate::range::{Budget, Reading};
 use crate::response::{Response, TxnResponse, header};
 use crate::rows::{Counters, Facts, KEY_BYTES_MAX, Latest, Stamp, VERSION_BYTES, Version};
+use crate::sealing::SealedFrom;
 use crate::txn::Action;
 use crate::{Failure, Rejection};
 
@@ -35,6 +36,7 @@ pub struct Writing<'a> {
     date_seconds: Option<u64>,
     /// The keys that were put, if anyone wants to know.
     pub put_keys: Option<HashSet<Bytes>>,
+    pub sealed_from: SealedFrom,
 }
 
 impl<'a> Writing<'a> {
@@ -56,6 +58,7 @@ impl<'a> Writing<'a> {
             history_age,
             date_seconds: None,
             put_keys: None,
+            sealed_from: SealedFrom::default(),
         })
     }
 
@@ -82,9 +85,12 @@ impl<'a> Writing<'a> {
         let previous = latest.record();
         let value = match previous {
             None if needs_record(put) => return Err(Rejection::KeyNotFound.into()),
-            Some(record) if put.ignore_value => record.value(self.tx)?,
-            _ => put.value.clone(),
+            Some(record) if put.ignore_value => record.value(self.tx)?.into(),
+            _ => self.sealed_from.value_of(put)?,
         };
+        if !self.tx.takes(&value) {
+            return Err(Rejection::Malformed.into());
+        }
         let prev_kv = match previous.filter(|_| put.prev_kv) {
             Some(record) => Some(self.reading().fetch(put.key.clone(), &record)?),
             None => None,
@@ -125,7 +131,7 @@ impl<'a> Writing<'a> {
         let returned = returned.map(|(key, _, record)| (key.clone(), *record));
         let response = self.reading().with_previous(&response, returned)?;
         for (key, latest, _) in doomed {
-            self.add_version(key, latest, None, Bytes::new())?;
+            self.add_version(key, latest, None, Bytes::new().into())?;
         }
         Ok(response)
     }
@@ -185,7 +191,7 @@ impl<'a> Writing<'a> {
         key: Bytes,
         mut latest: Latest,
         facts: Option<Facts>,
-        value: Bytes,
+        value: Payload,
     ) -> Result<(), Failure> {
         self.tx.meter().charge(2 * (KEY_WORK + key.len() as u64))?;
         let replaced = latest.facts.map_or(Footprint::default(), |_| latest.newest);

@@ -123,10 +123,30 @@ impl Transaction {
     /// Like `put`, for a caller that knows what the key holds now, which spares a lookup.
     /// `old` must be a footprint of this very key: it names the value that the write frees.
     pub fn replace(&mut self, key: &[u8], old: Footprint, head: &[u8], body: Bytes) -> Footprint {
-        let row = self.new_row(head, body.into());
+        self.replace_with(key, old, head, body.into())
+    }
+
+    /// Like `replace`, for a body that may be sealed already. It must be one that this [takes](Self::takes).
+    pub fn replace_with(
+        &mut self,
+        key: &[u8],
+        old: Footprint,
+        head: &[u8],
+        body: Payload,
+    ) -> Footprint {
+        let row = self.new_row(head, body);
         let footprint = row.footprint(key);
         self.write(key, Some(row), Some(old));
         footprint
+    }
+
+    /// False for a body that was sealed for another kind of cluster, or under another key.
+    pub fn takes(&self, body: &Payload) -> bool {
+        let (Payload::Sealed(key, sealed), options) = (body, &self.committed.shared.options) else {
+            return true;
+        };
+        sealed.claims(options.sealer, key)
+            && (sealed.len() >= options.separate_value_bytes || sealed.open(key).is_some())
     }
 
     /// Deletes `key`; `old` saves a size lookup.
@@ -484,6 +504,10 @@ impl Transaction {
     fn new_row(&mut self, head: &[u8], body: Payload) -> Row {
         let options = &self.committed.shared.options;
         let (key, sealed) = match (body, &mut self.rng) {
+            // Which sizes providers may see is for the leader to say, whoever sealed the body.
+            (body @ Payload::Sealed(..), _) if body.len() < options.separate_value_bytes => {
+                return Row::in_memory(head, body.open().expect("the transaction takes it"));
+            }
             (body, _) if self.next_index >= VALUES_PER_BATCH_MAX => {
                 return Row::in_memory(head, body.open().expect("a keeper sealed it"));
             }

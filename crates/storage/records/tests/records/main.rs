@@ -7,5 +7,6 @@ mod history;
 mod limits;
 mod model;
 mod rig;
+mod sealing;
 mod watch;
 mod work;

@@ -85,6 +85,9 @@ impl Leader<'_> {
             let chunk = self.gc_scanner.take_chunk();
             let count =
                 if self.standing.clients_must_wait(0) { 0 } else { self.args.commands_per_run };
+            if count == 0 && chunk.is_none() {
+                thread::sleep(Duration::from_millis(1));
+            }
             let commands = (done..done + count).map(|put| {
                 let (key, value) = (key(record(put)).into(), value.clone());
                 let (put, mut command) =

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use paxos::Room;
+use paxos::{Room, Slot};
 use rand::rngs::StdRng;
 
 use crate::draft::Draft;
@@ -103,6 +103,7 @@ pub struct Standing {
     is_log_full: bool,
     is_pass_at_leisure: bool,
     pub(crate) owed_bytes: u64,
+    pub(crate) wanted_below: Slot,
     pub(crate) is_in_mid_chunk: bool,
 }
 
@@ -206,6 +207,7 @@ impl Executor {
                 && !pacer.is_near_limit(totals)
                 && pacer.squeeze_progress().is_none(),
             owed_bytes: pacer.owed_bytes(),
+            wanted_below: pacer.wanted_below(),
             is_in_mid_chunk: self.rewriter.is_busy(),
         }
     }

@@ -21,7 +21,7 @@ pub struct ScanJob {
 }
 
 pub(crate) enum Task {
-    Read { from: Slot, bytes_max: usize },
+    Read { slots: Range<Slot>, bytes_max: usize },
     Judge(Vec<Chunk>),
 }
 
@@ -50,15 +50,17 @@ pub(crate) struct OldRow {
 impl ScanJob {
     pub fn run(self) -> Result<Scanned> {
         match self.task {
-            Task::Read { from, bytes_max } => read(&self.pin, from, bytes_max).map(Scanned::Read),
+            Task::Read { slots, bytes_max } => read(&self.pin, slots, bytes_max).map(Scanned::Read),
             Task::Judge(chunks) => judge(&self.pin, chunks).map(Scanned::Judged),
         }
     }
 }
 
-fn read(pin: &Snapshot, from: Slot, bytes_max: usize) -> Result<Vec<Chunk>> {
+fn read(pin: &Snapshot, slots: Range<Slot>, bytes_max: usize) -> Result<Vec<Chunk>> {
     let (mut chunks, mut bytes, mut row_count) = (Vec::new(), 0, 0);
-    for entry in pin.headers(from, bytes_max)? {
+    for entry in
+        pin.headers(slots.start, bytes_max)?.iter().take_while(|it| it.tag.slot < slots.end)
+    {
         let (slot, contents) = (entry.tag.slot, entry.batch.expose());
         let batch = batch::decode(slot, contents)?;
         // A delete is never rewritten: the put that it undid is trimmed no later than it.

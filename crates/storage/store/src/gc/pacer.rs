@@ -53,6 +53,8 @@ pub(crate) struct Pacer {
     cleaned_bytes: u64,
     /// How much should be cleaned to keep pace. Inserts, or a large entry, can overdraw it.
     owed_bytes: i64,
+    /// That is owed only on the slots below this.
+    wanted_below: Slot,
     /// The limit that clients are held to. Deletes can drop the true one far below the log's size,
     /// and stopping clients would win no space back, so this follows as cleaning goes on.
     ceiling: u64,
@@ -99,6 +101,7 @@ impl Pacer {
             cursor: totals.trim,
             cleaned_bytes: 0,
             owed_bytes: 0,
+            wanted_below: Slot::LIMIT,
             ceiling: 0,
             history_bytes: 0,
             last_run: None,
@@ -131,6 +134,10 @@ impl Pacer {
         self.forecast.append(written, garbage, limit);
 
         let elapsed = elapsed.unwrap_or_default();
+        // Beyond its end, a pass for space would only find what it wrote itself.
+        let is_for_space = self.is_squeezing() && !is_over_aim;
+        self.wanted_below =
+            if is_for_space { self.squeeze_to.max(self.pass_to) } else { Slot::LIMIT };
         self.owed_bytes = if is_over_aim || self.is_squeezing() {
             let rate = self.options.idle_cleaning_bytes_per_second;
             let least = if log_bytes > limit { PACE_OVER_LIMIT } else { PACE_OVER_AIM };
@@ -171,6 +178,10 @@ impl Pacer {
         self.cursor
     }
 
+    pub fn wanted_below(&self) -> Slot {
+        self.wanted_below
+    }
+
     pub fn owed_bytes(&self) -> u64 {
         self.owed_bytes.max(0) as u64
     }
@@ -199,7 +210,9 @@ impl Pacer {
         self.ceiling = self.ceiling.saturating_sub(chunk.bytes / CLEANED_PER_LOWERING);
         self.forecast.drop_oldest(chunk.bytes);
         let ends_step = chunk.slots.start < self.pass_to && self.pass_step_to <= self.cursor;
-        (self.cleaned_bytes >= self.options.segment_bytes || ends_step)
+        // What is cleaned and not trimmed, the next leader would take for garbage and go over again.
+        let ends_squeeze = chunk.slots.start < self.squeeze_to && self.squeeze_to <= self.cursor;
+        (self.cleaned_bytes >= self.options.segment_bytes || ends_step || ends_squeeze)
             .then(|| (self.cursor, std::mem::take(&mut self.cleaned_bytes)))
     }
 

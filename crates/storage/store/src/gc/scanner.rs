@@ -24,6 +24,7 @@ pub struct Scanner {
     next: Option<Slot>,
     /// As the executor last said, less the chunks taken since.
     owed_bytes: u64,
+    wanted_below: Slot,
     /// All that was read and not yet taken.
     read_bytes: u64,
     unjudged: VecDeque<Vec<Chunk>>,
@@ -42,6 +43,7 @@ impl Scanner {
             gc_job_bytes: executor.options.gc_job_bytes as u64,
             next: Some(executor.rewriter.pacer.cursor()),
             owed_bytes: 0,
+            wanted_below: Slot::LIMIT,
             read_bytes: 0,
             unjudged: VecDeque::new(),
             is_judging: false,
@@ -54,6 +56,7 @@ impl Scanner {
     /// Learns how much cleaning is owed after a run.
     pub fn consult(&mut self, standing: &Standing) {
         self.owed_bytes = standing.owed_bytes;
+        self.wanted_below = standing.wanted_below;
         self.is_executor_busy = standing.is_in_mid_chunk;
     }
 
@@ -126,8 +129,9 @@ impl Scanner {
         let is_due = unread_bytes >= self.gc_job_bytes
             && self.read_bytes < READY_JOBS_MAX * self.gc_job_bytes
             && self.reader.is_index_checked();
-        let from = self.next.take_if(|next| is_due && *next < self.reader.applied())?;
+        let end = self.wanted_below;
+        let from = self.next.take_if(|next| is_due && *next < end.min(self.reader.applied()))?;
         let bytes_max = unread_bytes.min(JOB_GROWTH * self.gc_job_bytes) as usize;
-        Some(Task::Read { from, bytes_max })
+        Some(Task::Read { slots: from..end, bytes_max })
     }
 }

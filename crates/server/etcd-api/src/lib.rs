@@ -25,6 +25,7 @@ mod not_grpc;
 mod operations;
 mod pool;
 mod quota;
+mod range_stream;
 mod readers;
 mod receipt;
 mod remote;
@@ -57,6 +58,7 @@ struct Api {
     /// As it was at the start, for what never changes.
     cluster: Arc<Cluster>,
     shard_map: ShardMap,
+    sealing: records::Sealing,
     host: keeper_server::Host,
     branches: Branches,
     gate: Gate,
@@ -83,6 +85,7 @@ pub async fn serve(
     let api = Arc::new(Api {
         quota: KeeperQuota::new(cluster.shards().len(), cluster.tuning.request_timeout),
         tails: watch::Tails::new(cluster.shards().len()),
+        sealing: records::Sealing::of(&cluster, &cluster.tuning_of(host.identity().node())),
         cluster,
         shard_map,
         host,

@@ -9,7 +9,9 @@
 
 mod branch;
 mod choice;
+mod chunk;
 mod clock;
+mod counts;
 mod history;
 mod ids;
 mod lost;
@@ -19,6 +21,7 @@ mod rejection;
 mod request;
 mod response;
 mod rows;
+mod sealing;
 mod shard_key;
 mod sweep;
 mod txn;
@@ -35,14 +38,17 @@ pub use branch::{
     SEPARATORS_MAX, check_range, find_below, guard, is_found_below, is_marked, keys_with_history,
     mark_branch, puts_to_mark,
 };
+pub use chunk::{Chunk, last_chunk, read_chunk};
+pub use counts::derive;
 pub use history::History;
 pub use ids::{ID_BYTES_MAX, IdLimits, RequestId};
 pub use lost::{LostVersion, lost_versions};
 pub use merge::Merge;
-pub use range::{Budget, names_a_revision};
+pub use range::{Budget, is_filtered, is_in_order, names_a_revision};
 pub use rejection::{Failure, Rejection, decode_reply};
 pub use request::{Request, ResponseLimit, Span, WRITE_RESPONSE_BYTES_MAX};
 pub use rows::KEY_BYTES_MAX;
+pub use sealing::Sealing;
 pub use shard_key::shard_key;
 pub use sweep::Retention;
 
@@ -52,8 +58,8 @@ use rows::{Counters, Latest};
 use sweep::Pace;
 use write::Writing;
 
-/// Two for each command of the longest run. A key takes 7 bytes to name and some 500 to prefetch.
-const PREFETCHED_KEYS_MAX: usize = 16_384;
+/// Two for each put of the longest run. A key takes 7 bytes to name and some 500 to prefetch.
+const PREFETCHED_KEYS_MAX: usize = 8192;
 
 /// A transaction that only reads gets the work of visiting this many keys: some five seconds'. A
 /// lone range needs no such limit, since it visits each key once.
@@ -112,7 +118,7 @@ impl Records {
         }
         let is_unmarked = branch::take_guard(&mut command)?;
         let response_bytes = ResponseLimit::of(&command)?.bytes();
-        let request = Request::decode(command)?;
+        let (request, sealed_from) = Request::parse(command)?;
         if tx.is_held() {
             let lack = if request.put_keys().is_empty() { Lack::Cleaning } else { Lack::Space };
             return Err(store::Error::Refused(lack).into());
@@ -122,6 +128,7 @@ impl Records {
             request.check_branches(tx)?;
         }
         let mut writing = Writing::begin(tx, response_bytes, (self.retention)().age)?;
+        writing.sealed_from = sealed_from;
         writing.put_keys = is_unmarked.as_ref().map(|_| Default::default());
         let reply = match &request {
             Request::Range(range) => rejection::accept_encoded(&writing.range(range)?),
@@ -162,7 +169,7 @@ impl StateMachine for Records {
 
     fn prepare(&self, commands: &[Bytes], tx: &mut Transaction) -> Result<(), store::Error> {
         let mut keys = Vec::new();
-        for request in commands.iter().cloned().flat_map(Request::decode) {
+        for (request, _) in commands.iter().cloned().flat_map(Request::parse) {
             request.visit_spans(&mut |span| {
                 if keys.len() < PREFETCHED_KEYS_MAX {
                     keys.push(span.key.clone());
@@ -174,6 +181,7 @@ impl StateMachine for Records {
         }
         // A transaction tends to compare the very key that it then writes.
         keys.dedup();
+        tx.prefetch(&[rows::COUNTERS, rows::CLOCK])?;
         Latest::prefetch(tx, keys.iter())
     }
 
@@ -191,6 +199,10 @@ impl StateMachine for Records {
 
     fn history_bytes(&self, tx: &Transaction) -> Result<u64, store::Error> {
         Ok(Counters::load(tx)?.history_bytes)
+    }
+
+    fn derive(&self) -> Option<store::Derive> {
+        Some(derive)
     }
 }
 

@@ -10,8 +10,8 @@
 //!
 //! Only the leader runs a [`StateMachine`]. Its [`Executor`] turns what that writes into batches
 //! of rows, so every other keeper needs nothing but an [`Applier`]. A small body lies inside its
-//! batch. A large one is a *value*: it lies in files of its own, and the batch holds its address
-//! and its key. The [`Index`] says where each is. [`gc`] frees the space of both kinds.
+//! batch. A large one is a *value*: it lies sealed in files of its own, and the batch and the
+//! index hold its address and its key. The [`Index`] says where each is. [`gc`] frees the space of both kinds.
 //!
 //! The log may end in entries that are not committed yet. They are written like any other, and can
 //! be truncated; no reader, checkpoint or trim rests on them.
@@ -26,12 +26,15 @@ mod batch;
 mod bodies;
 mod cache;
 mod commit_file;
+mod derived;
+mod draft;
 mod entries;
 mod error;
 mod executor;
 mod flusher;
 mod folder;
 pub mod gc;
+mod in_flight;
 pub mod index;
 mod maintainer;
 mod memtable;
@@ -39,7 +42,9 @@ mod merge;
 mod meter;
 mod options;
 mod pass_budget;
-mod prefetcher;
+mod payload;
+mod pipeline;
+mod prefetched;
 mod reader;
 mod receipts;
 mod record;
@@ -52,9 +57,11 @@ mod sparse;
 mod tenure;
 mod totals;
 mod transaction;
+mod v8;
 mod value_files;
 mod value_search;
 mod warmer;
+mod write_set;
 
 use bytes::Bytes;
 
@@ -65,15 +72,18 @@ pub use batch::{
     Written, created_values, has_all_values, references, rekey_values, trim_point, writes,
 };
 pub use cache::{Cache, EXPIRY_INTERVAL};
+pub use derived::{Derive, Derived, Head};
+pub use draft::Proposal;
 pub use error::{Error, Result};
-pub use executor::{COMMAND_BYTES_MAX, Executed, Executor, Lack, Reply, TooLarge, Work};
+pub use executor::{COMMAND_BYTES_MAX, Executed, Executor, Lack, Reply, Standing, TooLarge, Work};
 pub use flusher::Flusher;
 pub use folder::{Folder, Store};
 pub use index::Index;
 pub use maintainer::Maintainer;
 pub use meter::{KEY_WORK, Meter, Metered, Progress};
 pub use options::Options;
-pub use prefetcher::{PrefetchJob, Prefetched, Prefetcher};
+pub use payload::Payload;
+pub use pipeline::{Pipeline, Ran, RunJob};
 pub use reader::{Reader, Usage};
 pub use receipts::{CommandId, Receipt};
 pub use row::{Footprint, Row};
@@ -82,7 +92,7 @@ pub use snapshot::{InMemory, Snapshot};
 pub use space::{IndexSize, room_to_join_bytes};
 pub use tenure::Tenure;
 pub use totals::{Pass, PassProgress};
-pub use transaction::{Proposal, Transaction};
+pub use transaction::Transaction;
 pub use value_search::{SEARCHED_VALUES_MAX, ValueSearch};
 pub use warmer::Warmer;
 
@@ -112,7 +122,7 @@ pub trait StateMachine: Send + Sync + 'static {
         ClientId::default()
     }
 
-    /// May be shown commands while they queue, to [prefetch](Transaction::prefetch) what they
+    /// Is shown commands before they are executed, to [prefetch](Transaction::prefetch) what they
     /// will read. It is called beside `execute`, with a transaction that lacks the latest writes.
     fn prepare(&self, _commands: &[Bytes], _tx: &mut Transaction) -> Result<()> {
         Ok(())
@@ -134,6 +144,11 @@ pub trait StateMachine: Send + Sync + 'static {
     fn history_bytes(&self, _tx: &Transaction) -> Result<u64> {
         Ok(0)
     }
+
+    /// For [`Options::derive`].
+    fn derive(&self) -> Option<Derive> {
+        None
+    }
 }
 
 /// One state of the ordered map.
@@ -153,6 +168,16 @@ pub trait View {
 
     fn body(&self, row: &Row) -> Result<Bytes> {
         Ok(self.bodies(std::slice::from_ref(row))?.remove(0))
+    }
+
+    /// It covers committed rows only, and may have gone on beyond this view.
+    fn derived(&self) -> Option<&dyn Derived> {
+        None
+    }
+
+    /// Counts work other than reading rows, if the view has a [`Meter`].
+    fn charge(&self, _work: u64) -> Result<()> {
+        Ok(())
     }
 }
 

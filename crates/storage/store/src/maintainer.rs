@@ -11,18 +11,19 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use bytes::Bytes;
 use paxos::Slot;
-use segments::{Claim, Disk, Log, Reclaimer};
+use segments::{Claim, Disk, Reclaimer};
 
 use crate::commit_file::CommitFile;
-use crate::flusher::Lease;
+use crate::flusher::{Lease, Writers};
 use crate::gc::Collector;
 use crate::index::{Index, Mark, Memtable};
 use crate::reader::Shared;
 use crate::scrubber::Scrubber;
 use crate::snapshot::State;
 use crate::space::Space;
-use crate::{EXPIRY_INTERVAL, Error, Result, trim_point, value_files};
+use crate::{Derived, EXPIRY_INTERVAL, Error, Reader, Result, Snapshot, trim_point, value_files};
 
 /// Opening the store reads again the values that were written since their mark was last moved.
 const MARK_INTERVAL: Duration = Duration::from_millis(500);
@@ -42,7 +43,7 @@ pub struct Maintainer {
     /// The end of the checkpoint that is on its way, or was saved last.
     saving_to: Slot,
     /// That checkpoint, while it waits for its entries to be synced.
-    unsynced_mark: Option<Mark>,
+    unsynced_mark: Option<(Mark, Bytes)>,
     commit_file: Option<CommitFile>,
     /// The trim point that opening the store again would find, whatever is truncated.
     recorded_trim: Slot,
@@ -65,7 +66,7 @@ impl Maintainer {
         commit_file: Option<CommitFile>,
     ) -> Self {
         let saved = shared.state().checkpoint.mark().chain.clone();
-        let reclaimer = lease.lock().as_ref().expect("the store is being opened").reclaimer();
+        let reclaimer = lease.lock().as_ref().expect("the store is being opened").log.reclaimer();
         Self {
             collector: Collector::new(shared.clone()),
             since_mark: Duration::ZERO,
@@ -91,6 +92,7 @@ impl Maintainer {
     /// Says that time has passed, which paces the scrub and the watch on free space.
     pub fn tick(&mut self, elapsed: Duration) {
         self.scrubber.earn(elapsed, self.shared.options.scrub_bytes_per_second);
+        self.collector.tick(elapsed);
         self.rested += elapsed;
         self.since_mark += elapsed;
         self.since_expiry += elapsed;
@@ -107,6 +109,7 @@ impl Maintainer {
                 || self.collector.has_work(self.durable_end(&state))
                 || self.checkpoint_is_due(&state)
                 || state.recent.large_merge_is_due()
+                || state.ready_derived().is_some_and(Derived::has_work)
                 || self.scrubber.has_work())
     }
 
@@ -137,6 +140,7 @@ impl Maintainer {
         self.trim()?;
         self.merge_recent()?;
         self.expire_recent();
+        self.derive()?;
         self.scrub()?;
         self.watch_space()
     }
@@ -147,7 +151,10 @@ impl Maintainer {
     }
 
     /// The flusher waits meanwhile, so `change` must be brief.
-    fn with_log<T>(&self, change: impl FnOnce(&mut Log) -> segments::Result<T>) -> Result<T> {
+    fn with_writers<T>(
+        &self,
+        change: impl FnOnce(&mut Writers) -> segments::Result<T>,
+    ) -> Result<T> {
         Ok(change(self.lease.lock().as_mut().ok_or(Error::Replaced)?)?)
     }
 
@@ -180,11 +187,15 @@ impl Maintainer {
                 Ok(())
             })?;
             self.saving_to = state.mark.chain.end();
-            self.unsynced_mark = Some(state.mark.clone());
+            let snapshot = Snapshot { state: state.clone(), shared: self.shared.clone() };
+            let derived = state.ready_derived().map(|it| it.save(&snapshot)).transpose()?;
+            self.unsynced_mark = Some((state.mark.clone(), derived.unwrap_or_default()));
         }
         let synced = self.shared.entries.synced();
-        if let Some(mark) = self.unsynced_mark.take_if(|mark| mark.chain.end() <= synced) {
-            self.index.save(self.shared.state().saving.clone(), mark);
+        if let Some((mark, derived)) =
+            self.unsynced_mark.take_if(|(mark, _)| mark.chain.end() <= synced)
+        {
+            self.index.save(self.shared.state().saving.clone(), mark, derived);
         }
         Ok(())
     }
@@ -230,6 +241,11 @@ impl Maintainer {
         self.shared.update(adopt).map(drop)
     }
 
+    fn derive(&self) -> Result<()> {
+        let store = Reader { shared: self.shared.clone() };
+        self.shared.state().ready_derived().map_or(Ok(()), |derived| derived.work(&store))
+    }
+
     fn expire_recent(&mut self) {
         if self.since_expiry >= EXPIRY_INTERVAL {
             self.since_expiry = Duration::ZERO;
@@ -247,13 +263,13 @@ impl Maintainer {
     fn trim(&mut self) -> Result<()> {
         let below = self.trimmable(&self.shared.state());
         if below > self.trimmed {
-            self.with_log(|log| log.begin_trim(below.0))?;
+            self.with_writers(|it| it.begin_trim(below))?;
             self.reclaimer.finish_trim()?;
             (self.trimmed, self.rested) = (below, Duration::ZERO);
             self.shared.ceiling.lock().trimmed = below;
         } else if self.ticked && self.rested >= REST_BEFORE_PURGE {
             // At every tick, since one that finds nothing to do may only have lacked room.
-            self.with_log(Log::purge_tail)?;
+            self.with_writers(|it| it.log.purge_tail())?;
             self.reclaimer.purge(self.durable_end(&self.shared.state()).0)?;
         }
         Ok(())

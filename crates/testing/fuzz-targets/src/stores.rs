@@ -59,7 +59,7 @@ pub const KEEPER_FOLDER: Target = Target {
         static USED: LazyLock<Arc<MemoryIndex>> = LazyLock::new(|| Store::used().index);
         let (pieces, index) = (split(input), Arc::new(USED.fork()));
         let Ok(mark) = postcard::from_bytes(&pieces[0]) else { return false };
-        index.save(Default::default(), mark);
+        index.save(Default::default(), mark, Default::default());
         Store::open(disk_with_log(&pieces[1..]), index, store_options())
             .and_then(Store::exercise)
             .is_ok()
@@ -172,7 +172,7 @@ impl Store {
         commands: Vec<Bytes>,
         chunk: Option<store::gc::Chunk>,
     ) -> store::Result<Vec<Bytes>> {
-        let (now, committed) = (SystemTime::UNIX_EPOCH, self.reader.snapshot().into());
+        let (now, committed) = (SystemTime::UNIX_EPOCH, self.reader.snapshot());
         let work = Work {
             commands,
             must_not_wait: Vec::new(),

@@ -99,6 +99,7 @@ impl Scenario {
         let store = store::Options {
             gc_job_bytes,
             checkpoint_bytes,
+            derive: Some(records::derive),
             recent_bytes: dice.pick(&[0, 1000, 100_000]),
             // Room for none, a few or most of the values. All keepers and shards share it.
             cache: store::Cache::new(checkpoint_bytes / 2),
@@ -142,6 +143,14 @@ impl Scenario {
     pub fn neighbour(&self) -> Self {
         let shard = ShardId(self.shard.0 + 1);
         Self { shard, store: store::Options { shard, ..self.store.clone() }, ..self.clone() }
+    }
+
+    /// Stories set `sharing` and `quorums` without touching `store`.
+    pub fn store_options(&self) -> store::Options {
+        store::Options {
+            sealer: dealing::Sealer::new(self.sharing, self.quorums),
+            ..self.store.clone()
+        }
     }
 
     /// How many machines can be keepers, and how many acceptors. The founders come first. Every

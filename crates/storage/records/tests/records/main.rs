@@ -2,10 +2,12 @@
 
 mod branches;
 mod costs;
+mod counts;
 mod history;
 mod ids;
 mod limits;
 mod model;
 mod rig;
+mod sealing;
 mod watch;
 mod work;

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use paxos::Slot;
 
 use super::job::{CHUNK_ROWS_MAX, Chunk, ScanJob, Scanned, Task};
-use crate::{Executor, Reader};
+use crate::{Executor, Reader, Standing};
 
 /// A job that finds much owed reads up to this many times the least.
 const JOB_GROWTH: u64 = 4;
@@ -24,6 +24,7 @@ pub struct Scanner {
     next: Option<Slot>,
     /// As the executor last said, less the chunks taken since.
     owed_bytes: u64,
+    wanted_below: Slot,
     /// All that was read and not yet taken.
     read_bytes: u64,
     unjudged: VecDeque<Vec<Chunk>>,
@@ -42,6 +43,7 @@ impl Scanner {
             gc_job_bytes: executor.options.gc_job_bytes as u64,
             next: Some(executor.rewriter.pacer.cursor()),
             owed_bytes: 0,
+            wanted_below: Slot::LIMIT,
             read_bytes: 0,
             unjudged: VecDeque::new(),
             is_judging: false,
@@ -52,9 +54,10 @@ impl Scanner {
     }
 
     /// Learns how much cleaning is owed after a run.
-    pub fn consult(&mut self, executor: &Executor) {
-        self.owed_bytes = executor.rewriter.pacer.owed_bytes();
-        self.is_executor_busy = executor.rewriter.is_busy();
+    pub fn consult(&mut self, standing: &Standing) {
+        self.owed_bytes = standing.owed_bytes;
+        self.wanted_below = standing.wanted_below;
+        self.is_executor_busy = standing.is_in_mid_chunk;
     }
 
     /// A job that is due. One of each kind may be out at a time.
@@ -92,9 +95,10 @@ impl Scanner {
         let bytes_max = (self.read_bytes / 2).max(self.gc_job_bytes);
         let is_due = |chunk: &mut Chunk| !self.is_executor_busy && chunk.slots.end <= self.end;
         let mut chunk = self.ready.pop_front_if(is_due)?;
-        while chunk.bytes < bytes_max
-            && chunk.rows.len() < CHUNK_ROWS_MAX
-            && let Some(next) = self.ready.pop_front_if(is_due)
+        // A chunk frees nothing until all of it is written, so on a full disk it must not overshoot.
+        while chunk.rows.len() < CHUNK_ROWS_MAX
+            && let Some(next) =
+                self.ready.pop_front_if(|it| is_due(it) && chunk.bytes + it.bytes <= bytes_max)
         {
             chunk.extend(next);
         }
@@ -105,7 +109,7 @@ impl Scanner {
 
     /// The next chunk, for a caller that has no other thread to run jobs on.
     pub fn scan(&mut self, executor: &Executor) -> crate::Result<Option<Chunk>> {
-        self.consult(executor);
+        self.consult(&executor.standing());
         for _kind in 0..2 {
             if let Some(job) = self.next_job() {
                 self.finish(job.run()?);
@@ -125,8 +129,9 @@ impl Scanner {
         let is_due = unread_bytes >= self.gc_job_bytes
             && self.read_bytes < READY_JOBS_MAX * self.gc_job_bytes
             && self.reader.is_index_checked();
-        let from = self.next.take_if(|next| is_due && *next < self.reader.applied())?;
+        let end = self.wanted_below;
+        let from = self.next.take_if(|next| is_due && *next < end.min(self.reader.applied()))?;
         let bytes_max = unread_bytes.min(JOB_GROWTH * self.gc_job_bytes) as usize;
-        Some(Task::Read { from, bytes_max })
+        Some(Task::Read { slots: from..end, bytes_max })
     }
 }

@@ -1,13 +1,15 @@
 //! An index without files or threads, for the simulator and for tests.
 
+use std::ops::Bound;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use paxos::Slot;
 
 use super::{Checkpoint, Index, Mark, Memtable};
-use crate::merge::{KeyRange, Layer, bounds};
-use crate::row::Short;
+use crate::merge::{KeyRange, Layer};
+use crate::row::{Body, Short};
 use crate::{Error, Result, Row, Wait};
 
 /// Holds nothing but its last checkpoint, so opening the store again is all that a crash takes.
@@ -19,11 +21,27 @@ pub struct MemoryIndex {
 struct Saved {
     rows: imbl::OrdMap<Short, Row>,
     mark: Mark,
+    derived: Bytes,
 }
 
 impl MemoryIndex {
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// Leaves the rows as format v8 wrote them. Returns how many had a value's key.
+    pub fn drop_keys(&self) -> usize {
+        let (mut last, mut count) = (self.last.lock(), 0);
+        let Some(saved) = &mut *last else { return 0 };
+        let without_key = |(key, mut row): (Short, Row)| {
+            if let Body::Logged(place) = &mut row.body {
+                count += usize::from(place.key.take().is_some());
+            }
+            (key, row)
+        };
+        let rows = saved.rows.clone().into_iter().map(without_key).collect();
+        *saved = Arc::new(Saved { rows, mark: saved.mark.clone(), derived: saved.derived.clone() });
+        count
     }
 
     /// A copy that goes its own way from here.
@@ -43,11 +61,11 @@ impl Index for MemoryIndex {
     }
 
     fn create(&self, mark: Mark) -> Result<Arc<dyn Checkpoint>> {
-        self.save(Memtable::default(), mark);
+        self.save(Memtable::default(), mark, Bytes::new());
         self.latest()
     }
 
-    fn save(&self, memtable: Memtable, mark: Mark) {
+    fn save(&self, memtable: Memtable, mark: Mark, derived: Bytes) {
         let mut last = self.last.lock();
         let mut rows = last.as_ref().map(|saved| saved.rows.clone()).unwrap_or_default();
         for change in memtable.layer((&[], None)) {
@@ -56,7 +74,7 @@ impl Index for MemoryIndex {
                 (key, None) => rows.remove(&key),
             };
         }
-        *last = Some(Arc::new(Saved { rows, mark }));
+        *last = Some(Arc::new(Saved { rows, mark, derived }));
     }
 
     fn latest(&self) -> Result<Arc<dyn Checkpoint>> {
@@ -73,6 +91,10 @@ impl Checkpoint for Saved {
         self.mark.chain.end()
     }
 
+    fn derived(&self) -> Result<Bytes> {
+        Ok(self.derived.clone())
+    }
+
     fn size(&self) -> crate::IndexSize {
         Default::default()
     }
@@ -82,7 +104,9 @@ impl Checkpoint for Saved {
     }
 
     fn layers(&self, range: KeyRange<'_>, _: Wait) -> Vec<Layer<'_>> {
-        let rows = self.rows.range::<_, [u8]>(bounds(range));
+        // The map would panic on a range that is backwards.
+        let end = range.1.map_or(Bound::Unbounded, |to| Bound::Excluded(to.max(range.0)));
+        let rows = self.rows.range::<_, [u8]>((Bound::Included(range.0), end));
         vec![Box::new(rows.map(|(key, row)| Ok((key.clone(), Some(row.clone())))))]
     }
 }

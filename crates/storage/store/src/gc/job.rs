@@ -1,6 +1,6 @@
 //! A [`ScanJob`] is the slow part of cleaning, and runs apart from the executor, which has clients
 //! to serve. One kind reads the oldest entries, and the other drops those of their rows that are
-//! already dead. Together they fill a core not far above the peak, so they run side by side.
+//! already dead. That takes a lookup of some 3 µs for each row, so several of those run side by side.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -12,7 +12,9 @@ use crate::row::Short;
 use crate::{Error, Result, Row, Snapshot};
 
 /// The executor looks at each row of a chunk once more; this keeps that to a few milliseconds.
-pub(crate) const CHUNK_ROWS_MAX: usize = 2048;
+pub(crate) const CHUNK_ROWS_MAX: usize = 4096;
+/// A row takes 250 bytes while it waits, however small it is in the log.
+const READ_ROWS_MAX: usize = 8 * CHUNK_ROWS_MAX;
 
 pub struct ScanJob {
     /// Keeps the entries readable: the term may end, and the next trim them, before this runs.
@@ -76,7 +78,7 @@ fn read(pin: &Snapshot, slots: Range<Slot>, bytes_max: usize) -> Result<Vec<Chun
         }));
         (bytes, row_count) = (bytes + batch.log_bytes, row_count + rows.len());
         chunks.push(Chunk { slots: slot..slot + 1, bytes: batch.log_bytes, rows });
-        if row_count >= CHUNK_ROWS_MAX || bytes >= bytes_max as u64 {
+        if row_count >= READ_ROWS_MAX || bytes >= bytes_max as u64 {
             break;
         }
     }

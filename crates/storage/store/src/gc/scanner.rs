@@ -3,7 +3,7 @@
 //! One job follows another for as long as cleaning is owed. What they find queues here, and is
 //! handed out in even chunks, which go along with clients' commands and need no turn of their own.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use paxos::Slot;
 
@@ -16,6 +16,11 @@ const JOB_GROWTH: u64 = 4;
 /// No more is read while this many jobs' worth waits for the executor.
 const READY_JOBS_MAX: u64 = 12;
 
+/// A million rows a second take three or four, and more where the index is on the disk.
+const JUDGING_JOBS_MAX: usize = 8;
+/// What was read is judged in jobs of about this many rows.
+const JUDGED_ROWS: usize = CHUNK_ROWS_MAX / 2;
+
 /// Belongs to one executor, which must be given every chunk that is taken, in order.
 pub struct Scanner {
     reader: Reader,
@@ -27,8 +32,9 @@ pub struct Scanner {
     wanted_below: Slot,
     /// All that was read and not yet taken.
     read_bytes: u64,
-    unjudged: VecDeque<Vec<Chunk>>,
-    is_judging: bool,
+    unjudged: VecDeque<Chunk>,
+    /// What is being judged, or has been while something earlier has not, by its first slot.
+    judging: BTreeMap<Slot, Option<Vec<Chunk>>>,
     /// The executor is part of the way through a chunk, and takes no other.
     is_executor_busy: bool,
     ready: VecDeque<Chunk>,
@@ -46,7 +52,7 @@ impl Scanner {
             wanted_below: Slot::LIMIT,
             read_bytes: 0,
             unjudged: VecDeque::new(),
-            is_judging: false,
+            judging: BTreeMap::new(),
             is_executor_busy: false,
             ready: VecDeque::new(),
             end: Slot::LIMIT,
@@ -60,7 +66,7 @@ impl Scanner {
         self.is_executor_busy = standing.is_in_mid_chunk;
     }
 
-    /// A job that is due. One of each kind may be out at a time.
+    /// A job that is due. One may be reading at a time, and several judging.
     pub fn next_job(&mut self) -> Option<ScanJob> {
         let task = self.next_judging().or_else(|| self.next_reading())?;
         Some(ScanJob { pin: self.reader.snapshot(), task })
@@ -72,11 +78,13 @@ impl Scanner {
             Scanned::Read(chunks) => {
                 self.next = Some(chunks.last().expect("at least one entry is read").slots.end);
                 self.read_bytes += chunks.iter().map(|chunk| chunk.bytes).sum::<u64>();
-                self.unjudged.push_back(chunks);
+                self.unjudged.extend(chunks);
             }
             Scanned::Judged(chunks) => {
-                self.is_judging = false;
-                self.ready.extend(chunks);
+                self.judging.insert(chunks[0].slots.start, Some(chunks));
+                while let Some(first) = self.judging.first_entry().filter(|it| it.get().is_some()) {
+                    self.ready.extend(first.remove().into_iter().flatten());
+                }
             }
         }
     }
@@ -111,7 +119,7 @@ impl Scanner {
     pub fn scan(&mut self, executor: &Executor) -> crate::Result<Option<Chunk>> {
         self.consult(&executor.standing());
         for _kind in 0..2 {
-            if let Some(job) = self.next_job() {
+            for job in Vec::from_iter(std::iter::from_fn(|| self.next_job())) {
                 self.finish(job.run()?);
             }
         }
@@ -119,8 +127,13 @@ impl Scanner {
     }
 
     fn next_judging(&mut self) -> Option<Task> {
-        let chunks = self.unjudged.pop_front_if(|_| !self.is_judging)?;
-        self.is_judging = true;
+        let first = self.unjudged.pop_front_if(|_| self.judging.len() < JUDGING_JOBS_MAX)?;
+        self.judging.insert(first.slots.start, None);
+        let (mut rows, mut chunks) = (first.rows.len(), vec![first]);
+        while let Some(next) = self.unjudged.pop_front_if(|_| rows < JUDGED_ROWS) {
+            rows += next.rows.len();
+            chunks.push(next);
+        }
         Some(Task::Judge(chunks))
     }
 

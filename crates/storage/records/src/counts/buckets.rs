@@ -1,4 +1,4 @@
-//! [`Buckets`] divide the keys at fences, a few thousand rows apart, and keep a [`Timeline`] of each part.
+//! [`Buckets`] divide the keys at fences, hundreds or thousands of rows apart, and keep a [`Timeline`] of each part.
 //!
 //! The applier only adds changes. Fences move on the maintainer's thread alone.
 
@@ -12,13 +12,15 @@ use super::timeline::Timeline;
 /// A timeline holds this many changes for each row that a bucket may have. More come only from keys that
 /// are created and deleted over and over, and then the bucket is scanned for its older revisions.
 const CHANGES_PER_ROW_MAX: usize = 4;
+const BUCKETS_PER_ROW: usize = 5;
+const ROWS_MAX_AT_FIRST: usize = 512;
 /// The applier waits while so many buckets are added up: a tenth of a millisecond at most.
 pub const BUCKETS_AT_ONCE: usize = 256;
 
 pub struct Buckets {
     /// By the least key that each may hold. The first fence is empty, and any other is a key with a row.
     by_fence: BTreeMap<Bytes, Bucket>,
-    pub rows_max: usize,
+    rows_limit: usize,
     /// The fences of buckets that are too large, or lack counts that their rows could give.
     due: BTreeSet<Bytes>,
     /// Fences whose rows are gone. They must go too, so that a deleted key leaves no trace.
@@ -56,17 +58,24 @@ pub struct Stretch {
 pub type Saved<'a> = (&'a [u8], usize, Option<(i64, i64)>);
 
 impl Buckets {
-    pub fn new(rows_max: usize, saved: &[Saved]) -> Self {
+    pub fn new(rows_limit: usize, saved: &[Saved]) -> Self {
         let (by_fence, due, stale) = Default::default();
-        let mut buckets = Self { by_fence, rows_max, due, stale };
+        let mut buckets = Self { by_fence, rows_limit, due, stale };
         if saved.is_empty() {
             buckets.insert(Bytes::new(), Bucket::default());
         }
         for &(fence, rows, point) in saved {
             let timeline = point.map(|(since, count)| Timeline::new(since, count, []));
-            buckets.insert(Bytes::copy_from_slice(fence), Bucket { rows, timeline });
+            buckets.due.extend(timeline.is_none().then(|| Bytes::copy_from_slice(fence)));
+            buckets.by_fence.insert(Bytes::copy_from_slice(fence), Bucket { rows, timeline });
         }
         buckets
+    }
+
+    /// The most rows in a bucket. A count scans two buckets and adds up the others, so it is cheapest
+    /// if this grows with their number. It reaches 8,192 at some 200 million keys.
+    pub fn rows_max(&self) -> usize {
+        (self.by_fence.len() / BUCKETS_PER_ROW).max(ROWS_MAX_AT_FIRST).min(self.rows_limit)
     }
 
     /// Some buckets from the fence `from` on, as they stood at `revision`, and the fence after them.
@@ -81,14 +90,17 @@ impl Buckets {
     }
 
     pub fn apply(&mut self, key: &[u8], change: Change) {
+        let rows_max = self.rows_max();
         let mut up_to_key = self.by_fence.range_mut::<[u8], _>((Unbounded, Included(key)));
         let (fence, bucket) = up_to_key.next_back().expect("the first fence is empty");
-        bucket.apply(change, self.rows_max);
+        bucket.apply(change, rows_max);
         match change {
             Change::RowGone if fence == key && !key.is_empty() => {
                 _ = self.stale.insert(fence.clone())
             }
-            Change::Record { adds_row: true, .. } if bucket.rows == self.rows_max + 1 => {
+            Change::Record { adds_row: true, .. }
+                if bucket.rows > rows_max && !self.due.contains(fence) =>
+            {
                 self.due.insert(fence.clone());
             }
             _ => {}
@@ -205,10 +217,10 @@ impl Buckets {
     }
 
     fn insert(&mut self, fence: Bytes, mut bucket: Bucket) {
-        if bucket.rows > self.rows_max || bucket.timeline.is_none() {
+        if bucket.rows > self.rows_max() || bucket.timeline.is_none() {
             self.due.insert(fence.clone());
         }
-        bucket.limit_changes(self.rows_max);
+        bucket.limit_changes(self.rows_max());
         self.by_fence.insert(fence, bucket);
     }
 

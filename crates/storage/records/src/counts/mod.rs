@@ -26,13 +26,14 @@ use recount::{Recount, recount};
 
 /// Opens what is saved. Anything else is ignored, and counted again.
 const FORMAT: u8 = 1;
-/// One turn of the maintainer does the work of about this many full buckets.
+/// One turn of the maintainer does the work of about this many of the largest buckets.
 const BUCKETS_PER_TURN: u64 = 8;
-/// A run of inserts is noted once it is this part of a full bucket.
+/// A run of inserts is noted once it is this part of the largest bucket.
 const INSERT_RUN_DIVISOR: usize = 8;
 
 pub struct Counts {
     state: Mutex<State>,
+    turn_work: u64,
 }
 
 struct State {
@@ -66,7 +67,8 @@ pub fn derive(options: &Options, saved: &[u8]) -> Arc<dyn Derived> {
         recounting: None,
         forget_from: Bytes::new(),
     };
-    Arc::new(Counts { state: Mutex::new(state) })
+    let turn_work = BUCKETS_PER_TURN * KEY_WORK * options.counted_rows_max as u64;
+    Arc::new(Counts { state: Mutex::new(state), turn_work })
 }
 
 type Parsed<'a> = (Option<i64>, Vec<(Stamp, Stamp)>, Vec<Saved<'a>>);
@@ -114,8 +116,8 @@ impl Counts {
             return Ok(None);
         };
         let (from, bucket, to) = state.buckets.around(&key);
-        let is_split = bucket.timeline.is_none() || bucket.rows > state.buckets.rows_max;
-        let rows_max = state.buckets.rows_max / if is_split { 2 } else { 1 };
+        let is_split = bucket.timeline.is_none() || bucket.rows > state.buckets.rows_max();
+        let rows_max = state.buckets.rows_max() / if is_split { 2 } else { 1 };
         state.recounting =
             Some(Recounting { from: from.clone(), to: to.clone(), changes: Vec::new() });
         drop(state);
@@ -174,13 +176,13 @@ impl Derived for Counts {
 
     fn work(&self, store: &Reader) -> Result<(), Error> {
         let Counters { compacted, swept, .. } = Counters::load(&store.snapshot())?;
-        let mut work_left = {
+        {
             let state = &mut *self.state.lock();
             state.forget_from = state.buckets.forget_before(compacted, &state.forget_from);
             state.inserts.forget_before(swept);
-            BUCKETS_PER_TURN * KEY_WORK * state.buckets.rows_max as u64
-        };
+        }
         self.drop_stale_fences();
+        let mut work_left = self.turn_work;
         while work_left > 0
             && let Some(work) = self.recount_next(store)?
         {
@@ -209,7 +211,7 @@ impl State {
                 Change::Record { revision: at, .. } if at <= revision => {}
                 Change::RowGone if cut.as_ref() == Some(&key) => is_cut_gone = true,
                 _ if cut.as_ref().is_none_or(|cut| key < cut) => {
-                    bucket.apply(change, self.buckets.rows_max)
+                    bucket.apply(change, self.buckets.rows_max())
                 }
                 _ => {}
             }

@@ -38,9 +38,12 @@ pub struct Tuning {
     /// Bytes of commands that may wait for a slot before more are refused.
     #[serde(deserialize_with = "units::size")]
     pub queue_bytes: usize,
-    /// The pace at which a node that fell behind is sent old slots.
+    /// The most that a node that fell behind may gain on the log. It takes less while that slows writes,
     #[serde(deserialize_with = "units::size")]
     pub catch_up_bytes_per_second: u64,
+    /// but never less than what copies all records in this time.
+    #[serde(deserialize_with = "units::duration")]
+    pub repair_time: Duration,
     /// The pace at which `blindlog redeal` sends values again. It also paces any pass over headers
     /// that was asked for.
     #[serde(deserialize_with = "units::size")]
@@ -104,7 +107,8 @@ impl Default for Tuning {
             window_slots: 4096,
             window_bytes: 64 * MIB,
             queue_bytes: 64 * MIB,
-            catch_up_bytes_per_second: 200 * MIB as u64,
+            catch_up_bytes_per_second: 4096 * MIB as u64,
+            repair_time: Duration::from_hours(2),
             redeal_bytes_per_second: 64 * MIB as u64,
             separate_value_bytes: 1024,
             segment_bytes: 64 * MIB as u64,

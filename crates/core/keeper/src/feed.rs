@@ -25,8 +25,8 @@ use crate::job::{Finished, Lane, Loaded, Rescued};
 use crate::log::{Excerpt, Log, weight, without_values};
 use crate::messages::{Feed, Follow, MESSAGE_BYTES, Message};
 use crate::outbox::{Outbox, Output};
-use crate::pace::{Allowance, Pace};
 use crate::peers::Peers;
+use crate::repair::{CatchUpRate, Pace};
 use crate::retained_log::RetainedLog;
 use crate::settings::Settings;
 
@@ -134,7 +134,7 @@ impl Followers {
     pub fn poll(
         &mut self,
         log: &Log,
-        allowance: Allowance,
+        rate: &CatchUpRate,
         settings: &Settings,
         now: Duration,
         out: &mut Outbox,
@@ -172,7 +172,7 @@ impl Followers {
                         follower.send(id, without_values(entries), trim, now, out);
                     }
                     Excerpt::InMemory(entries) => follower.send(id, entries, trim, now, out),
-                    _ if !follower.pace.permits(allowance) => break,
+                    _ if !follower.pace.permits(rate) => break,
                     stored @ Excerpt::Stored { first, .. } => {
                         follower.loading = true;
                         let older =
@@ -201,7 +201,7 @@ impl Followers {
         &mut self,
         loaded: Loaded,
         log: &Log,
-        allowance: Allowance,
+        rate: &CatchUpRate,
         now: Duration,
         out: &mut Outbox,
     ) {
@@ -212,7 +212,7 @@ impl Followers {
             return;
         };
         follower.loading = false;
-        follower.pace.spend(entries.iter().map(weight).sum(), allowance);
+        follower.pace.spend(entries.iter().map(weight).sum(), rate);
         if entries.first().is_some_and(|entry| entry.tag.slot == follower.inflights.next()) {
             follower.send(id, entries, trim, now, out);
         }

@@ -6,10 +6,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use dealing::{Entry, Rebuilt, Value, ValueRef};
+use dealing::{Entry, Rebuilt, Value};
 use paxos::{AcceptorId, Address, Ballot, Chain, Fragment, KeeperId, MemberId, Share, Slot};
 use store::gc::Scanned;
-use store::{Applier, Flusher, Maintainer, Progress, Ran, Snapshot, ValueSearch};
+use store::{Applier, Flusher, FoundValues, Maintainer, Progress, Ran, Snapshot, ValueSearch};
 
 use crate::messages::Ask;
 
@@ -105,9 +105,9 @@ pub(crate) enum Pick {
 pub(crate) enum ValueResult {
     /// It has taken a step, and has more to take.
     Searching(ValueSearch),
-    /// What the headers say about values that are missing.
-    Found(Vec<ValueRef>),
+    Found(FoundValues),
     Rebuilt {
+        page: Address,
         values: Vec<Value>,
         forgers: Vec<MemberId>,
     },
@@ -137,7 +137,10 @@ pub(crate) enum ReplicatorResult {
     Redealt {
         to: MemberId,
         purpose: Purpose,
-        redealt: Redealt,
+        /// The job has dealt a prefix of these.
+        slots: Range<Slot>,
+        /// Where that ends. None if the slots have been trimmed since, or this keeper lacks a value.
+        redealt: Option<(Slot, Redealt)>,
         bytes_read: usize,
         /// About how many values the acceptor's gap has, if the job counted them.
         values_in_gap: Option<u64>,
@@ -147,15 +150,14 @@ pub(crate) enum ReplicatorResult {
 pub(crate) enum Redealt {
     Shares(Vec<Share>),
     /// Of the live values of slots that have been trimmed.
-    Fragments(Range<Slot>, AcceptorId, Vec<Fragment>),
-    /// The slots have been trimmed since, or this keeper lacks one of their values.
-    Nothing,
+    Fragments(AcceptorId, Vec<Fragment>),
 }
 
 /// Why shares were dealt again.
 #[derive(Clone, Copy)]
 pub(crate) enum Purpose {
     CatchUp,
+    Backfill,
     Repair,
 }
 

@@ -29,15 +29,14 @@ use crate::lost_acceptors::{Lease, LostAcceptors};
 use crate::members::Members;
 use crate::messages::{Heartbeat, Lead, Message, RequestId};
 use crate::outbox::{Outbox, Output};
-use crate::pace::CatchUpRate;
 use crate::peers::Peers;
 use crate::pending::{Reads, Refusals, Writes};
 use crate::progress::Progress;
+use crate::repair::{CatchUpRate, ValueFetcher, ValueServer};
 use crate::settings::Settings;
 use crate::status::Offence;
 use crate::streak::Streak;
 use crate::term::{self, Context, Term};
-use crate::value_fetcher::{ValueFetcher, ValueServer};
 use backoff::Backoff;
 pub use parts::Keeper;
 use parts::{Fitness, context};
@@ -112,7 +111,7 @@ impl Keeper {
             reads: Reads::new(rng.next_u64()),
             peers: Peers::new(&settings),
             followers: Followers::default(),
-            catch_up_rate: CatchUpRate::new(settings.tuning.catch_up_bytes_per_second, now),
+            catch_up_rate: CatchUpRate::new(&settings.tuning, now),
             subscription: Subscription::new(rng.next_u64(), now),
             value_fetcher: ValueFetcher::default(),
             value_server: ValueServer::default(),
@@ -332,13 +331,12 @@ impl Keeper {
                 self.copies.keep(entries);
             }
             (Message::AskValues(ask, bytes_max, addresses), _) => {
-                self.value_server.handle_ask(from, ask, (bytes_max, addresses), &mut self.out);
+                self.value_server.handle_ask(from, (ask, bytes_max, addresses), &mut self.out);
             }
             (Message::Values(ask, range, values), _) => {
                 let timing = self.settings.timing();
                 self.value_fetcher.handle_values(
-                    from,
-                    ask,
+                    (from, ask),
                     (range, values),
                     &self.log,
                     timing,
@@ -381,16 +379,14 @@ impl Keeper {
         match (finished, &mut self.term) {
             (Finished::Log(finished), _) => self.log.finish(finished, now),
             (Finished::Feed(loaded), _) => {
-                let allowance = self.catch_up_rate.allowance();
-                self.followers.finish(loaded, &self.log, allowance, now, &mut self.out);
+                self.followers.finish(loaded, &self.log, &self.catch_up_rate, now, &mut self.out);
             }
             (Finished::Rescued(rescued), _) => self.followers.keep(rescued),
             (Finished::Copies(to, ask, entries), _) => {
                 self.copies.finish_loading(to, ask, entries, &mut self.out);
             }
             (Finished::Values(to, ask, range, values), _) => {
-                let allowance = self.catch_up_rate.allowance();
-                self.value_server.finish(to, ask, (range, values), allowance, &mut self.out);
+                self.value_server.finish(to, ask, (range, values), &mut self.out);
             }
             (Finished::Term(ballot, finished), Some(term)) if term.lead().ballot == ballot => {
                 term.finish(finished, context!(self, now));
@@ -422,7 +418,8 @@ impl Keeper {
         self.assess_fitness(now);
         self.give_way_if_due(now);
         let is_congested = self.peers.alive(now).any(|(_, heartbeat)| heartbeat.congested);
-        self.catch_up_rate.observe(self.log.committed_bytes(), is_congested, now);
+        let live_bytes = || self.log.reader().usage().live_bytes;
+        self.catch_up_rate.observe(self.log.committed_bytes(), live_bytes, is_congested, now);
         self.resign_if_due(now);
         self.campaign_if_due(now);
         self.reconfigure(now);
@@ -505,10 +502,10 @@ impl Keeper {
         }
         self.copies.release(log);
         self.copies.report_sync(log, out);
-        self.followers.poll(log, self.catch_up_rate.allowance(), settings, now, out);
+        self.followers.poll(log, &self.catch_up_rate, settings, now, out);
         self.subscription.poll(log, peers, settings, now, out);
-        self.value_fetcher.poll(log, peers, settings, now, out);
-        self.value_server.poll(log, peers, self.catch_up_rate.allowance(), now, out);
+        self.value_fetcher.poll(log, peers, &self.catch_up_rate, settings, now, out);
+        self.value_server.poll(log, out);
         log.poll(&settings.machine, now, out);
         self.announce(now);
     }

@@ -27,17 +27,16 @@ mod lost_acceptors;
 mod members;
 pub mod messages;
 mod outbox;
-mod pace;
 mod peers;
 mod pending;
 mod progress;
+mod repair;
 mod retained_log;
 mod settings;
 mod status;
 mod streak;
 mod term;
 mod timed_window;
-mod value_fetcher;
 
 pub use held_bytes::HeldBytes;
 pub use job::{Done, Job, Lane, RUNS_MAX};

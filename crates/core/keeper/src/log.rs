@@ -360,9 +360,9 @@ impl Excerpt {
         self
     }
 
-    /// Like [`Excerpt::load`], but only up to the first entry that lacks a live value. Whoever is
-    /// sent an entry's share takes its fragments for all that there are.
-    pub fn load_complete(self) -> Result<Vec<Entry>, store::Error> {
+    /// Like [`Excerpt::load`], but only up to `end` or the first entry that lacks a live value. Whoever
+    /// is sent an entry's share takes its fragments for all that there are.
+    pub fn load_complete(self, end: Slot) -> Result<Vec<Entry>, store::Error> {
         let snapshot =
             if let Self::Stored { snapshot, .. } = &self { Some(snapshot.clone()) } else { None };
         let is_complete = |entry: &Entry| {
@@ -370,7 +370,7 @@ impl Excerpt {
                 .as_ref()
                 .map_or_else(|| store::has_all_values(entry), |it| it.has_live_values(entry))
         };
-        Ok(self.load()?.into_iter().take_while(is_complete).collect())
+        Ok(self.load_below(end)?.into_iter().take_while(is_complete).collect())
     }
 
     /// Like [`Excerpt::load`], without any values.
@@ -388,13 +388,18 @@ impl Excerpt {
 
     /// Gives nothing if the entries have been trimmed.
     pub fn load(self) -> Result<Vec<Entry>, store::Error> {
+        self.load_below(Slot::LIMIT)
+    }
+
+    fn load_below(self, end: Slot) -> Result<Vec<Entry>, store::Error> {
         match self {
             Self::InMemory(entries) => Ok(entries),
-            Self::Stored { snapshot, first, bytes_max } => match snapshot.entries(first, bytes_max)
-            {
-                Err(store::Error::Trimmed) => Ok(Vec::new()),
-                entries => entries,
-            },
+            Self::Stored { snapshot, first, bytes_max } => {
+                match snapshot.entries_in(first..end, bytes_max) {
+                    Err(store::Error::Trimmed) => Ok(Vec::new()),
+                    entries => entries,
+                }
+            }
         }
     }
 }

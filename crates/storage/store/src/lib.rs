@@ -93,7 +93,7 @@ pub use space::{IndexSize, room_to_join_bytes};
 pub use tenure::Tenure;
 pub use totals::{Pass, PassProgress};
 pub use transaction::Transaction;
-pub use value_search::{SEARCHED_VALUES_MAX, ValueSearch};
+pub use value_search::{FoundValues, ValueSearch};
 pub use warmer::Warmer;
 
 /// Stands for a client's name, by which time and memory are shared. Keepers' own commands have the default.

@@ -116,10 +116,16 @@ impl Snapshot {
     /// Consecutive entries of about `bytes_max` in all, and at least one if `from` was applied.
     /// They come with those of their values that are here and may still live.
     pub fn entries(&self, from: Slot, bytes_max: usize) -> Result<Vec<Entry>> {
+        self.entries_in(from..Slot::LIMIT, bytes_max)
+    }
+
+    /// The same, of `slots` only.
+    pub fn entries_in(&self, slots: Range<Slot>, bytes_max: usize) -> Result<Vec<Entry>> {
         let (mut entries, mut bytes) = (Vec::new(), 0);
         loop {
             // Headers may be a small part of the bytes, and those that do not fit are read in vain.
-            let mut headers = self.headers(from + entries.len() as u64, bytes_max / 8)?;
+            let rest = slots.start + entries.len() as u64..slots.end;
+            let mut headers = self.headers_in(rest, bytes_max / 8)?;
             let mut wanted = Vec::new();
             let count = headers.len();
             for (index, entry) in headers.iter().enumerate() {
@@ -193,11 +199,16 @@ impl Snapshot {
 
     /// Like [`Snapshot::entries`], but it reads no value.
     pub fn headers(&self, from: Slot, bytes_max: usize) -> Result<Vec<Entry>> {
-        if from < self.trim() {
+        self.headers_in(from..Slot::LIMIT, bytes_max)
+    }
+
+    pub(crate) fn headers_in(&self, slots: Range<Slot>, bytes_max: usize) -> Result<Vec<Entry>> {
+        if slots.start < self.trim() {
             return Err(Error::Trimmed);
         }
         let now = self.shared.state();
-        let headers = self.shared.entries.headers(from..now.mark.chain.end(), bytes_max);
+        let slots = slots.start..slots.end.min(now.mark.chain.end());
+        let headers = self.shared.entries.headers(slots, bytes_max);
         let headers = self.shared.watch(headers)?;
         for Entry { tag, .. } in &headers {
             let state = if tag.slot < self.applied() { &self.state } else { &now };

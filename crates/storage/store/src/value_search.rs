@@ -1,54 +1,78 @@
-//! A [`ValueSearch`] finds what the headers say about values that the store lacks.
+//! A [`ValueSearch`] finds the keys of values that the store lacks, in the order of their addresses.
 //!
-//! It may have to read the whole log, so it goes in short steps and keeps no snapshot between them.
+//! Fragments are read and values are written in that order, but the index is in another. So a search
+//! goes through all rows, in short steps, and keeps no snapshot between them.
 
-use std::collections::BTreeMap;
-
+use bytes::Bytes;
 use dealing::ValueRef;
-use paxos::{Address, Slot};
+use paxos::Address;
 
-use crate::batch::referred_values;
-use crate::{Result, Snapshot};
+use crate::{Reader, Result, View};
 
-/// Values' keys are in the headers, in no useful order. So each search of those should find this
-/// many, which takes about 200 MB.
-pub const SEARCHED_VALUES_MAX: usize = 1 << 22;
+/// One search is for this part of the live values, so that however many those are, all take this many.
+/// It needs 72 bytes for each, which is 1.1 GB among 250 million.
+const SEARCHES_MAX: usize = 16;
+const VALUES_MIN: usize = 1 << 21;
 
-/// A step only reads, so it takes this many times the bytes of a job of garbage collection.
-const STEP_GC_JOBS: usize = 4;
-
+#[derive(Default)]
 pub struct ValueSearch {
+    from: Address,
+    /// Ascending. Empty before the first step.
     addresses: Vec<Address>,
-    found: BTreeMap<Address, ValueRef>,
-    next: Slot,
+    found: Vec<Option<ValueRef>>,
+    found_count: usize,
+    next_key: Bytes,
+}
+
+/// The missing values from where the search began, up to `end`, that still live.
+pub struct FoundValues {
+    /// Ascending.
+    pub values: Vec<ValueRef>,
+    pub end: Address,
 }
 
 impl ValueSearch {
-    /// `addresses` must ascend.
-    pub fn new(addresses: Vec<Address>) -> Self {
-        let next = addresses.first().map_or(Slot::LIMIT, |first| first.slot);
-        Self { addresses, found: BTreeMap::new(), next }
+    pub fn new(from: Address) -> Self {
+        Self { from, ..Self::default() }
     }
 
-    /// Reads on. At the end it returns those of the values that still live, and perhaps others.
-    pub fn step(&mut self, snapshot: &Snapshot) -> Result<Option<Vec<ValueRef>>> {
-        // A live row that was trimmed since the last step has been written again further on.
-        self.next = self.next.max(snapshot.trim());
-        let bytes_max = snapshot.shared.options.gc_job_bytes * STEP_GC_JOBS;
-        for entry in snapshot.headers(self.next, bytes_max)? {
-            self.next = self.next + 1;
-            let values = snapshot.shared.watch(referred_values(&entry))?.into_iter();
-            let wanted = values.filter(|it| self.addresses.binary_search(&it.address).is_ok());
-            self.found.extend(wanted.map(|value| (value.address, value)));
+    pub fn step(&mut self, reader: &Reader) -> Result<Option<FoundValues>> {
+        let snapshot = reader.snapshot();
+        if self.addresses.is_empty() {
+            let count = snapshot.live().map_or(0, |it| it.count()) / SEARCHES_MAX;
+            self.addresses = reader.missing(self.from, count.max(VALUES_MIN));
+            self.found = vec![None; self.addresses.len()];
         }
-        let is_over = self.next >= snapshot.applied() || self.found.len() == self.addresses.len();
-        Ok(is_over.then(|| std::mem::take(&mut self.found).into_values().collect()))
+        let (Some(&first), Some(&last)) = (self.addresses.first(), self.addresses.last()) else {
+            return Ok(Some(FoundValues { values: Vec::new(), end: self.from }));
+        };
+        let (mut rows, mut wanted) = (snapshot.scan(&self.next_key, None), Vec::new());
+        let mut positions = Vec::new();
+        for found in rows.by_ref().take(snapshot.shared.options.census_step_rows) {
+            let (_, row) = found?;
+            let address = row.address().filter(|it| (first..=last).contains(it));
+            if let Some(position) = address.and_then(|it| self.addresses.binary_search(&it).ok()) {
+                wanted.push(row);
+                positions.push(position);
+            }
+        }
+        for (position, value) in positions.into_iter().zip(snapshot.value_refs(&wanted)?) {
+            self.found_count += usize::from(self.found[position].replace(value).is_none());
+        }
+        match rows.next().transpose()?.filter(|_| self.found_count < self.addresses.len()) {
+            Some((key, _)) => self.next_key = key,
+            None => {
+                let values = std::mem::take(&mut self.found).into_iter().flatten().collect();
+                return Ok(Some(FoundValues { values, end: last.next() }));
+            }
+        }
+        Ok(None)
     }
 
     /// Takes all the steps.
-    pub fn run(mut self, snapshot: &Snapshot) -> Result<Vec<ValueRef>> {
+    pub fn run(mut self, reader: &Reader) -> Result<FoundValues> {
         loop {
-            if let Some(found) = self.step(snapshot)? {
+            if let Some(found) = self.step(reader)? {
                 return Ok(found);
             }
         }

@@ -14,14 +14,13 @@ use crate::log::Log;
 use crate::lost_acceptors::LostAcceptors;
 use crate::members::Members;
 use crate::outbox::Outbox;
-use crate::pace::CatchUpRate;
 use crate::peers::Peers;
 use crate::pending::{Reads, Refusals, Writes};
 use crate::progress::Progress;
+use crate::repair::{CatchUpRate, ValueFetcher, ValueServer};
 use crate::settings::Settings;
 use crate::streak::Streak;
 use crate::term::Term;
-use crate::value_fetcher::{ValueFetcher, ValueServer};
 
 pub struct Keeper {
     pub(super) settings: Settings,

@@ -11,8 +11,8 @@ use crate::job::{Finished, Job, Lane, TermResult};
 use crate::liars::Liars;
 use crate::log::Log;
 use crate::outbox::{Outbox, Output};
-use crate::pace::CatchUpRate;
 use crate::peers::Peers;
+use crate::repair::CatchUpRate;
 use crate::settings::Settings;
 
 /// The parts of the keeper that a term works on.

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use dealing::{Entry, Value};
+use dealing::{Dealer, Entry, Value};
 use paxos::leader::{AcceptorView, Standing};
 use paxos::{AcceptorId, Ballot, Fragment, Inflights, Leader, Quorums, Session, Share, Slot};
 
@@ -21,8 +21,8 @@ use super::throttle::Node;
 use crate::job::{Lane, Purpose, Redealt, ReplicatorResult, TermResult};
 use crate::log::weight;
 use crate::messages::{MESSAGE_BYTES, fill};
-use crate::pace::Pace;
 use crate::progress::{Backlog, Progress};
+use crate::repair::{Pace, ReadAhead};
 use crate::status::{AcceptorState, AcceptorStatus};
 
 /// Shares kept for acceptors that lag: about 80 ms of the peak in `ssms`.
@@ -52,11 +52,15 @@ pub(super) enum NewShares {
 
 #[derive(Default)]
 struct Route {
-    redealing: bool,
+    /// What has been read ahead for it in this session, of the log and of its gap.
+    session: Option<Session>,
+    shares: ReadAhead<Redealt>,
+    fragments: ReadAhead<Redealt>,
+    is_repairing: bool,
     /// The last job found nothing to send, so the next waits until then.
     retry_at: Duration,
     /// What has been sent of its gap, in this session.
-    backfill: Option<(Session, Inflights)>,
+    backfill: Option<Inflights>,
     last_backfill: Delivery,
     backfilled_bytes: u64,
     pace: Pace,
@@ -105,42 +109,11 @@ impl Replicator {
             }
             leader.announce_secured(id, cx.now);
             let route = &mut self.routes[id.index()];
-            let Some(view) = leader.acceptor(id) else {
-                (route.progress, route.backlog) = Default::default();
-                continue;
-            };
-            route.progress.observe(view.matched, leader.committed(), cx.now);
-            if view.gap.is_empty() {
-                route.backlog.observe(0, cx.now);
-            }
-            needed_from = needed_from.min(view.next.unwrap_or(needed_from));
-            let wanted = leader
-                .wanted_by(id)
-                .filter(|slot| *slot < released && !self.dealt.contains_key(slot));
-            // The trim point may overtake one that lags, whereas its gap can wait.
-            let backfill = route.next_backfill(&view, cx);
-            let errand =
-                route.next_repair(&view, cx).map(|slots| (Purpose::Repair, slots)).or(wanted
-                    .map(|first| first..released)
-                    .or(backfill)
-                    .map(|it| (Purpose::CatchUp, it)));
-            // Pacing protects clients, so it is off when they are waiting for this very work.
-            if let Some((purpose, slots)) = errand
-                && !route.redealing
-                && cx.out.is_due(route.retry_at, cx.now)
-                && (route.pace.permits(cx.catch_up_rate.allowance())
-                    || slots.start >= leader.committed()
-                    || !leader.has_current_quorum())
-            {
-                route.redealing = true;
-                if let Purpose::Repair = purpose {
-                    let trim = leader.chain().start();
-                    route.repairing_to = if slots.start < trim { trim } else { slots.end };
-                }
-                let gap =
-                    Some(view.gap).filter(|gap| !gap.is_empty() && route.backlog.is_stale(cx.now));
-                redeal(id, purpose, slots, gap, leader, cx);
-            }
+            // The slots from here on need not be dealt again.
+            let end = self.dealt.first_key_value().map_or(released, |(&it, _)| it.min(released));
+            route.catch_up(id, end, leader, cx);
+            needed_from =
+                needed_from.min(leader.acceptor(id).and_then(|it| it.next).unwrap_or(needed_from));
         }
 
         while let Some(oldest) = self.dealt.first_entry()
@@ -160,13 +133,30 @@ impl Replicator {
                     self.dealt.insert(shares[0].tag.slot, shares);
                 }
             }
-            ReplicatorResult::Redealt { to, purpose, redealt, bytes_read, values_in_gap } => {
+            ReplicatorResult::Redealt {
+                to,
+                purpose,
+                slots,
+                redealt,
+                bytes_read,
+                values_in_gap,
+            } => {
                 let Some(to) = leader.membership().position_of(to) else { return };
                 let route = &mut self.routes[to.index()];
-                route.redealing = false;
-                route.pace.spend(bytes_read, cx.catch_up_rate.allowance());
+                route.pace.spend(bytes_read, cx.catch_up_rate);
                 values_in_gap.into_iter().for_each(|values| route.backlog.observe(values, cx.now));
-                route.send(to, purpose, redealt, leader, cx);
+                if redealt.is_none() {
+                    route.retry_at = cx.now + cx.settings.timing().heartbeat / 5;
+                }
+                let full = |bytes_max| bytes_read as f64 / bytes_max as f64;
+                match purpose {
+                    Purpose::CatchUp => route.shares.finish(slots, redealt, full(MESSAGE_BYTES)),
+                    Purpose::Backfill => {
+                        let full = full(backfill_bytes(&cx.settings.dealer));
+                        route.fragments.finish(slots, redealt, full);
+                    }
+                    Purpose::Repair => route.repair(to, slots, redealt, leader),
+                }
             }
         }
     }
@@ -231,6 +221,67 @@ impl Replicator {
 }
 
 impl Route {
+    /// Sends what has been read for the acceptor, and has more read: of the log, the slots below `end`.
+    fn catch_up(&mut self, id: AcceptorId, end: Slot, leader: &mut Leader, cx: &mut Context) {
+        let session = leader.acceptor(id).map(|it| it.session);
+        if std::mem::replace(&mut self.session, session) != session {
+            self.backfill = None;
+            [&mut self.shares, &mut self.fragments].into_iter().for_each(ReadAhead::clear);
+        }
+        self.send_what_was_read(id, leader, cx.now);
+        let Some(view) = leader.acceptor(id) else {
+            return (self.progress, self.backlog) = Default::default();
+        };
+        self.progress.observe(view.matched, leader.committed(), cx.now);
+        if view.gap.is_empty() {
+            self.backlog.observe(0, cx.now);
+        }
+        let (trim, backfill) = (leader.chain().start(), self.next_backfill(&view, cx));
+        let wanted = leader.wanted_by(id).map(|first| first..end).filter(|it| !it.is_empty());
+        let mut repair = self.next_repair(&view, cx).filter(|_| !self.is_repairing);
+        // The trim point may overtake one that lags, whereas its gap can wait.
+        while let Some(first) = repair.as_ref().or(wanted.as_ref()).or(backfill.as_ref())
+            && cx.out.is_due(self.retry_at, cx.now)
+            // Pacing protects clients, so it is off when they are waiting for this very work.
+            && (first.start >= leader.committed()
+                || !leader.has_current_quorum()
+                || self.pace.permits(cx.catch_up_rate))
+        {
+            let errand = if let Some(slots) = repair.take() {
+                self.is_repairing = true;
+                self.repairing_to = if slots.start < trim { trim } else { slots.end };
+                Some((Purpose::Repair, slots))
+            } else if let Some(slots) = wanted.clone() {
+                self.shares.begin(slots).map(|it| (Purpose::CatchUp, it))
+            } else {
+                backfill
+                    .clone()
+                    .and_then(|it| self.fragments.begin(it))
+                    .map(|it| (Purpose::Backfill, it))
+            };
+            let Some((purpose, slots)) = errand else { break };
+            let gap = Some(view.gap.clone())
+                .filter(|gap| !gap.is_empty() && self.backlog.is_stale(cx.now));
+            redeal(id, purpose, slots, gap, leader, cx);
+        }
+    }
+
+    fn send_what_was_read(&mut self, id: AcceptorId, leader: &mut Leader, now: Duration) {
+        while let Some(next) = leader.wanted_by(id)
+            && let Some((end, page)) = self.shares.take(next)
+        {
+            page.send(id, next..end, leader, now);
+        }
+        while let Some(inflights) = self.backfill.as_mut().filter(|it| it.has_room())
+            && let Some((end, page)) = self.fragments.take(inflights.next())
+        {
+            let slots = inflights.next()..end;
+            inflights.sent(end, page.weight(), now);
+            self.last_backfill = Delivery::new(leader);
+            page.send(id, slots, leader, now);
+        }
+    }
+
     fn next_repair(&mut self, view: &AcceptorView, cx: &Context) -> Option<Range<Slot>> {
         if cx.now - self.last_repair.observe(view, cx.now)? > cx.settings.timing().silence {
             // Whatever is still reported by now did not arrive, or has rotted anew.
@@ -243,59 +294,60 @@ impl Route {
     }
 
     fn next_backfill(&mut self, view: &AcceptorView, cx: &Context) -> Option<Range<Slot>> {
-        if let Some((_, inflights)) = &mut self.backfill {
+        if let Some(inflights) = &mut self.backfill {
             let before = inflights.acknowledged_bytes();
             inflights.acknowledge(view.gap.start, cx.now);
             inflights.resume_if_idle(view.gap.start);
             self.backfilled_bytes += inflights.acknowledged_bytes() - before;
         }
         let delivered_for = cx.now - self.last_backfill.observe(view, cx.now).unwrap_or(cx.now);
-        self.backfill.take_if(|(session, inflights)| {
-            *session != view.session
-                || view.gap.is_empty()
+        self.backfill.take_if(|inflights| {
+            view.gap.is_empty()
                 || inflights.stalled_for(cx.now).min(delivered_for) > cx.settings.timing().stall
         });
         let gap = Some(&view.gap).filter(|gap| !gap.is_empty() && view.has_opening)?;
-        let (_, inflights) = self.backfill.get_or_insert((view.session, Inflights::new(gap.start)));
+        let inflights = self.backfill.get_or_insert(Inflights::new(gap.start));
         Some(inflights.next()..gap.end).filter(|slots| !slots.is_empty() && inflights.has_room())
     }
 
-    fn send(
+    fn repair(
         &mut self,
         to: AcceptorId,
-        purpose: Purpose,
-        redealt: Redealt,
+        slots: Range<Slot>,
+        redealt: Option<(Slot, Redealt)>,
         leader: &mut Leader,
-        cx: &Context,
     ) {
-        let slots = match &redealt {
-            Redealt::Shares(shares) => shares[0].tag.slot..shares[0].tag.slot + shares.len() as u64,
-            Redealt::Fragments(slots, ..) => slots.clone(),
-            Redealt::Nothing => {
-                // That may last for a whole census, and must not hold up the acceptor's other needs.
-                if let Purpose::Repair = purpose {
-                    (self.repaired_to, self.last_repair) = (self.repairing_to, Delivery::default());
-                }
-                return self.retry_at = cx.now + cx.settings.timing().heartbeat / 5;
-            }
+        self.is_repairing = false;
+        let Some((end, redealt)) = redealt else {
+            // That may last for a whole census, and must not hold up the acceptor's other needs.
+            (self.repaired_to, self.last_repair) = (self.repairing_to, Delivery::default());
+            return;
         };
-        if let Purpose::Repair = purpose {
-            tracing::info!(acceptor = %to, first = %slots.start, slots = slots.end - slots.start, "repairing");
-            (self.repaired_to, self.last_repair) = (slots.end, Delivery::new(leader));
-        }
-        match (redealt, purpose) {
-            (Redealt::Shares(shares), Purpose::CatchUp) => leader.send_shares(to, shares, cx.now),
-            (Redealt::Shares(shares), Purpose::Repair) => leader.send_repair(to, shares),
-            (Redealt::Fragments(_, number, fragments), _) => {
-                if let (Some((_, inflights)), Purpose::CatchUp) = (&mut self.backfill, purpose)
-                    && inflights.next() == slots.start
-                {
-                    inflights.sent(slots.end, fragments.iter().map(Fragment::weight).sum(), cx.now);
-                    self.last_backfill = Delivery::new(leader);
-                }
-                leader.send_backfill(to, number, slots, fragments);
+        tracing::info!(acceptor = %to, first = %slots.start, slots = end - slots.start, "repairing");
+        (self.repaired_to, self.last_repair) = (end, Delivery::new(leader));
+        match redealt {
+            Redealt::Shares(shares) => leader.send_repair(to, shares),
+            Redealt::Fragments(number, it) => {
+                leader.send_backfill(to, number, slots.start..end, it)
             }
-            (Redealt::Nothing, _) => {}
+        }
+    }
+}
+
+impl Redealt {
+    fn weight(&self) -> usize {
+        match self {
+            Self::Shares(shares) => size(shares),
+            Self::Fragments(_, fragments) => fragments.iter().map(Fragment::weight).sum(),
+        }
+    }
+
+    fn send(self, to: AcceptorId, slots: Range<Slot>, leader: &mut Leader, now: Duration) {
+        match self {
+            Self::Shares(shares) => leader.send_shares(to, shares, now),
+            Self::Fragments(number, fragments) => {
+                leader.send_backfill(to, number, slots, fragments)
+            }
         }
     }
 }
@@ -312,25 +364,26 @@ fn redeal(
     let (to, number) = leader.membership().holder(id).expect("it has a session");
     let (dealer, trim) = (cx.settings.dealer.clone(), leader.chain().start());
     let gap = gap.and_then(|gap| Some((cx.log.reader().snapshot().live()?.clone(), gap)));
+    let asked = slots.clone();
     let done = move |redealt, bytes_read| {
         let values_in_gap = gap.map(|(live, gap)| live.estimate(gap) as u64);
         Ok(TermResult::Replicator(ReplicatorResult::Redealt {
             to,
             purpose,
+            slots: asked,
             redealt,
             bytes_read,
             values_in_gap,
         }))
     };
     if slots.start >= trim {
-        let excerpt = cx.log.excerpt(slots.start, cx.log.end());
+        let excerpt = cx.log.excerpt(slots.start, slots.end);
         return cx.run(Lane::Any, leader.ballot(), move || {
-            let entries = excerpt.load_complete()?;
-            let wanted =
-                entries.iter().take_while(|it| it.tag.slot < slots.end && dealer.can_deal(it));
+            let entries = excerpt.load_complete(slots.end)?;
+            let wanted = entries.iter().take_while(|it| dealer.can_deal(it));
             let shares = Vec::from_iter(wanted.map(|entry| dealer.deal_one(entry, number)));
             let redealt =
-                if shares.is_empty() { Redealt::Nothing } else { Redealt::Shares(shares) };
+                shares.last().map(|it| it.tag.slot + 1).zip(Some(Redealt::Shares(shares)));
             done(redealt, entries.iter().map(weight).sum())
         });
     }
@@ -338,20 +391,25 @@ fn redeal(
     cx.run(Lane::Any, leader.ballot(), move || {
         // An older store may not know that its values have been dealt afresh, for other holders.
         if snapshot.trim() < trim {
-            return done(Redealt::Nothing, 0);
+            return done(None, 0);
         }
-        let bytes_max = BACKFILL_BYTES * dealer.batch_to_share_ratio() as usize;
+        let bytes_max = backfill_bytes(&dealer);
         let (values, end) = match snapshot.live_values(slots.start..slots.end.min(trim), bytes_max)
         {
-            Err(store::Error::Missing) => return done(Redealt::Nothing, 0),
+            Err(store::Error::Missing) => return done(None, 0),
             result => result?,
         };
         let fragments = dealer.deal_values(&values, &[number]).remove(0);
         done(
-            Redealt::Fragments(slots.start..end, number, fragments),
+            Some((end, Redealt::Fragments(number, fragments))),
             values.iter().map(Value::weight).sum(),
         )
     });
+}
+
+/// The values for one message of fragments.
+fn backfill_bytes(dealer: &Dealer) -> usize {
+    BACKFILL_BYTES * dealer.batch_to_share_ratio() as usize
 }
 
 fn size(shares: &[Share]) -> usize {

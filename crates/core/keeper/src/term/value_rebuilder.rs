@@ -2,246 +2,237 @@
 //! acceptors' fragments. Each such value is committed, so three honest acceptors have one.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use dealing::{Dealer, RebuiltValue, ValueRef};
-use paxos::leader::{AcceptorView, Timing};
 use paxos::messages::Fragments;
-use paxos::{AcceptorId, Address, Fragment, Leader, MemberId, PageSize};
-use store::ValueSearch;
+use paxos::{AcceptorId, Address, Fragment, Leader, MemberId};
+use store::{FoundValues, Reader, ValueSearch};
 
 use super::context::Context;
 use super::delivery::Delivery;
 use crate::job::{Lane, TermResult, ValueResult};
-use crate::messages::{MESSAGE_BYTES, fill};
+use crate::repair::{Kind, Offer, Plan, Pull, Ripe};
 use crate::status::Offence;
 
 /// In heartbeats: how long other keepers get to supply the first missing value.
 const PATIENCE: u32 = 4;
-/// In stalls: the longest that an acceptor's disk gets before a request is taken for lost.
-const DISK_STALLS_MAX: u32 = 4;
+/// A job rebuilds about 600 MB/s.
+const JOBS_MAX: usize = 8;
+/// So many values are looked at for one page, which takes some milliseconds.
+const LOOKS_MAX: usize = 16_384;
 
 #[derive(Default)]
 pub(super) struct ValueRebuilder {
-    /// The first missing value, and since when it has been that.
+    /// The first missing value, and when to begin a sweep if it still is that.
     first: Option<(Address, Duration)>,
+    /// Where the next search of this sweep begins.
+    cursor: Option<Address>,
     /// Between its steps.
     search: Option<ValueSearch>,
-    queue: VecDeque<ValueRef>,
-    /// Those that are being fetched.
-    wanted: Vec<ValueRef>,
-    sources: BTreeMap<AcceptorId, Source>,
-    has_news: bool,
-    is_job_out: bool,
-    checked_at: Duration,
+    is_searching: bool,
+    /// What two searches have found at most, so that the next runs while the last is rebuilt.
+    found: VecDeque<std::vec::IntoIter<ValueRef>>,
+    /// Taken from those, and not yet asked for.
+    next_page: Vec<ValueRef>,
+    pull: Pull<FragmentsOfValues>,
+    /// Of the last new request to each acceptor.
+    deliveries: BTreeMap<AcceptorId, Delivery>,
+    jobs: usize,
 }
 
-#[derive(Default)]
-struct Source {
-    ask: Option<Ask>,
-    /// What it last answered for, and when.
-    answered: Option<(RangeInclusive<Address>, Duration)>,
-    fragments: Vec<Fragment>,
-    page: PageSize,
-    /// Twice what its last answer took, and twice that for each request that it has left unanswered.
-    patience: Duration,
-}
+struct FragmentsOfValues;
 
-struct Ask {
-    addresses: RangeInclusive<Address>,
-    first_made_at: Duration,
-    delivery: Delivery,
+impl Kind for FragmentsOfValues {
+    type Node = AcceptorId;
+    type Wanted = ValueRef;
+    type Piece = Fragment;
+    /// A keeper's inbox takes four large replies of an acceptor, and one may be for the auditor.
+    const REQUESTS_MAX: usize = 3;
+    const ARE_KEEPERS: bool = false;
+
+    fn address(wanted: &ValueRef) -> Address {
+        wanted.address
+    }
+
+    fn weight(piece: &Fragment) -> usize {
+        piece.weight()
+    }
 }
 
 impl ValueRebuilder {
     pub fn poll(&mut self, leader: &mut Leader, cx: &mut Context) {
-        let (reader, timing) = (cx.log.reader(), cx.settings.timing());
-        if self.is_job_out || reader.supplied_bytes() > cx.settings.tuning.window_bytes / 2 {
-            return;
-        } else if reader.is_whole() {
-            return *self = Self::default();
+        if cx.log.reader().is_whole() {
+            return *self =
+                Self { is_searching: self.is_searching, jobs: self.jobs, ..Self::default() };
         }
-        // They may have died, or come from another keeper.
-        if cx.now - self.checked_at > timing.heartbeat {
-            self.checked_at = cx.now;
-            self.wanted.retain(|it| reader.missing(it.address, 1) == [it.address]);
-        }
-        if self.wanted.is_empty() {
-            self.take_next(&cx.settings.dealer);
-        }
-        if self.wanted.is_empty() {
-            return self.search(leader, cx);
-        } else if !reader.can_take_values(self.wanted_bytes()) {
-            // A write that failed would close this store, and those of the disk's other shards.
-            return;
-        }
-        for id in cx.settings.quorums.acceptor_ids() {
-            let source = self.sources.entry(id).or_default();
-            let first = self.wanted[0].address;
-            if leader.acceptor(id).is_some_and(|view| source.is_due(first, &view, timing, cx.now)) {
-                let count =
-                    fitting(&self.wanted, source.page.bytes() as usize, &cx.settings.dealer);
-                let page = &self.wanted[..count];
-                leader.fetch_fragments(id, page.iter().map(|it| it.address).collect());
-                source.note_asked(first..=page[count - 1].address, leader, timing, cx.now);
-            }
-        }
+        self.search(leader, cx);
+        self.fetch(leader, cx);
         self.rebuild(leader, cx);
+        // A write that failed would close this store, and those of the disk's other shards.
+        let (values, reader) = (self.pull.take_values(), cx.log.reader());
+        if reader.can_take_values(values.iter().map(|it| it.body.len() as u64).sum()) {
+            reader.supply(values);
+        }
     }
 
     /// The size of the values that it rebuilds next, if it has found any.
     pub fn wanted_bytes(&self) -> u64 {
-        self.wanted.iter().map(|it| u64::from(it.len)).sum()
+        self.next_page.iter().map(|it| u64::from(it.len)).sum()
     }
 
     pub fn handle_fragments(&mut self, from: AcceptorId, answer: Fragments, cx: &Context) {
-        let Fragments { range, fragments } = answer;
-        let Some(source) = self.sources.get_mut(&from) else { return };
-        let Some(ask) = source.ask.take_if(|it| *it.addresses.start() == range.start) else {
-            return;
-        };
-        let took = cx.now - ask.first_made_at;
-        source.page.observe(
-            fragments.iter().map(Fragment::weight).sum(),
-            took,
-            cx.settings.timing(),
-        );
-        (source.answered, source.patience) = (Some((ask.addresses, cx.now)), took * 2);
-        if is_of_use(&fragments, &self.wanted) {
-            (source.fragments, self.has_news) = (fragments, true);
-        }
+        let Some(ask) = self.pull.find(from, answer.range.start) else { return };
+        // An honest acceptor has looked for all of a page, and a liar must not be asked again.
+        let answer = (Address::END, answer.fragments);
+        self.pull.handle_answer((from, ask), answer, cx.settings.timing(), cx.now);
     }
 
     /// Another acceptor has this position now.
     pub fn forget(&mut self, id: AcceptorId) {
-        self.sources.remove(&id);
+        self.pull.forget(id);
     }
 
     pub fn finish(&mut self, result: ValueResult, leader: &Leader, cx: &mut Context) {
-        self.is_job_out = false;
         match result {
-            ValueResult::Searching(search) => self.search = Some(search),
-            ValueResult::Found(values) => self.queue = values.into(),
-            ValueResult::Rebuilt { values, forgers } => {
+            ValueResult::Searching(search) => {
+                (self.search, self.is_searching) = (Some(search), false)
+            }
+            ValueResult::Found(FoundValues { values, end }) => {
+                (self.is_searching, self.cursor) = (false, self.cursor.map(|_| end));
+                self.found.push_back(values.into_iter());
+            }
+            ValueResult::Rebuilt { page, values, forgers } => {
+                self.jobs -= 1;
                 let forgers =
                     forgers.into_iter().filter_map(|it| leader.membership().position_of(it));
                 forgers.for_each(|id| cx.liars.accuse(id, Offence::ForgedShare));
-                self.wanted.retain(|it| {
-                    values.binary_search_by_key(&it.address, |it| it.address).is_err()
-                });
-                cx.log.reader().supply(values);
+                self.pull.finish(page, values);
             }
-        }
-    }
-
-    /// As many as fit in one reply on a fast link.
-    fn take_next(&mut self, dealer: &Dealer) {
-        let count = fitting(&self.queue, MESSAGE_BYTES / 2, dealer);
-        self.wanted = self.queue.drain(..count).collect();
-        for source in self.sources.values_mut() {
-            (source.answered, source.fragments) = (None, Vec::new());
         }
     }
 
     /// Takes one step, since a job that took them all would pass for a hung disk.
     fn search(&mut self, leader: &Leader, cx: &mut Context) {
-        if self.search.is_none() && !self.is_search_due(cx) {
+        if self.is_searching || self.found.len() > 1 {
             return;
         }
-        (self.first, self.is_job_out) = (None, true);
-        let (reader, search) = (cx.log.reader().clone(), self.search.take());
+        let Some(mut search) = self.search.take().or_else(|| self.next_search(cx)) else { return };
+        self.is_searching = true;
+        let reader = cx.log.reader().clone();
         cx.run(Lane::Any, leader.ballot(), move || {
-            let mut search = search.unwrap_or_else(|| {
-                ValueSearch::new(reader.missing(Address::default(), store::SEARCHED_VALUES_MAX))
-            });
-            let found = search.step(&reader.snapshot())?;
+            let found = search.step(&reader)?;
             Ok(TermResult::Values(found.map_or(ValueResult::Searching(search), ValueResult::Found)))
         });
     }
 
-    fn is_search_due(&mut self, cx: &Context) -> bool {
-        let reader = cx.log.reader();
+    fn next_search(&mut self, cx: &Context) -> Option<ValueSearch> {
+        let (reader, timing) = (cx.log.reader(), cx.settings.timing());
+        let is_busy = !self.found.is_empty() || !self.next_page.is_empty() || !self.pull.is_idle();
+        if let Some(cursor) = self.cursor {
+            let has_more = !reader.missing(cursor, 1).is_empty();
+            self.cursor = (has_more || is_busy).then_some(cursor);
+            // If the first is still missing now, no acceptor has it. One may be sent it later.
+            self.first = self.first.map(|(address, _)| (address, cx.now + timing.silence));
+            return has_more.then(|| ValueSearch::new(cursor));
+        }
         let first = reader.missing(Address::default(), 1).pop();
         self.first.take_if(|(address, _)| Some(*address) != first);
-        let Some((_, since)) = first.map(|first| *self.first.get_or_insert((first, cx.now))) else {
-            return false;
-        };
         let is_alone = cx.peers.others(cx.now).next().is_none();
-        let patience = cx.settings.timing().heartbeat * if is_alone { 1 } else { PATIENCE };
-        cx.now - since >= patience && reader.supplied_bytes() == 0
+        let patience = timing.heartbeat * if is_alone { 1 } else { PATIENCE };
+        let (_, due_at) = *self.first.get_or_insert((first?, cx.now + patience));
+        if cx.now < due_at || reader.supplied_bytes() > 0 {
+            return None;
+        }
+        self.cursor = Some(Address::default());
+        self.cursor.map(ValueSearch::new)
+    }
+
+    fn fetch(&mut self, leader: &mut Leader, cx: &Context) {
+        let (reader, dealer) = (cx.log.reader(), &cx.settings.dealer);
+        let offers = Vec::from_iter(cx.settings.quorums.acceptor_ids().filter_map(|node| {
+            let view = leader.acceptor(node)?;
+            // An answer that is on its way holds up all that the acceptor says after it.
+            let delivered_at = self.deliveries.entry(node).or_default().observe(&view, cx.now);
+            let idle_max =
+                delivered_at.map_or(Duration::ZERO, |at| view.heard_at.saturating_sub(at));
+            Some(Offer {
+                node,
+                is_last_resort: cx.liars.contains(node) || !view.gap.is_empty(),
+                idle_max,
+            })
+        }));
+        let window_bytes = cx.settings.tuning.window_bytes;
+        let plan = Plan {
+            threshold: cx.settings.quorums.threshold(),
+            bytes_max: if reader.supplied_bytes() > window_bytes / 2 { 0 } else { window_bytes },
+            timing: cx.settings.timing(),
+            now: cx.now,
+        };
+        let mut coming_bytes = self.pull.bytes() as u64 * dealer.batch_to_share_ratio();
+        let requests = self.pull.poll(&offers, &plan, |bytes_max| {
+            let bytes = fill_page(&mut self.next_page, &mut self.found, bytes_max, reader, dealer);
+            coming_bytes += self.next_page.iter().map(|it| u64::from(it.len)).sum::<u64>();
+            let fits = bytes > 0 && reader.can_take_values(coming_bytes);
+            fits.then(|| (std::mem::take(&mut self.next_page), bytes))
+        });
+        for (id, request, is_new) in requests {
+            leader.fetch_fragments(id, request.addresses);
+            if is_new {
+                self.deliveries.insert(id, Delivery::new(leader));
+            }
+        }
     }
 
     fn rebuild(&mut self, leader: &Leader, cx: &mut Context) {
-        let answered =
-            || self.sources.iter().filter(|(_, it)| is_of_use(&it.fragments, &self.wanted));
-        if !self.has_news || answered().count() < cx.settings.quorums.threshold() {
-            return;
+        while self.jobs < JOBS_MAX
+            && let Some(Ripe { page, wanted, answers }) =
+                self.pull.take_ripe(cx.settings.quorums.threshold())
+        {
+            let holder = |id| leader.membership().holder(id).expect("each number has one").0;
+            let mut answers =
+                Vec::from_iter(answers.into_iter().map(|(id, it)| (id, holder(id), it)));
+            answers.sort_by_key(|&(id, ..)| cx.liars.contains(id));
+            self.jobs += 1;
+            let dealer = cx.settings.dealer.clone();
+            cx.run(Lane::Any, leader.ballot(), move || {
+                Ok(TermResult::Values(rebuild(&dealer, page, &wanted, &answers)))
+            });
         }
-        let holder = |id| leader.membership().holder(id).expect("each number has one").0;
-        let mut answers =
-            Vec::from_iter(answered().map(|(&id, it)| (id, holder(id), it.fragments.clone())));
-        answers.sort_by_key(|&(id, ..)| cx.liars.contains(id));
-        (self.has_news, self.is_job_out) = (false, true);
-        let (dealer, wanted) = (cx.settings.dealer.clone(), self.wanted.clone());
-        cx.run(Lane::Any, leader.ballot(), move || {
-            Ok(TermResult::Values(rebuild(&dealer, &wanted, &answers)))
-        });
     }
 }
 
-impl Source {
-    /// Whether to ask it for the values from `first` on.
-    fn is_due(
-        &mut self,
-        first: Address,
-        view: &AcceptorView,
-        timing: Timing,
-        now: Duration,
-    ) -> bool {
-        let patience = self.patience.clamp(timing.silence, timing.stall * DISK_STALLS_MAX);
-        match (&mut self.ask, &self.answered) {
-            // An answer that is on its way holds up all that the acceptor says after it.
-            (Some(ask), _) => {
-                ask.delivery.observe(view, now).is_some_and(|at| view.heard_at > at + patience)
-            }
-            // It may since have been sent what it lacked.
-            (None, Some((addresses, at))) if addresses.contains(&first) => now - *at > patience,
-            (None, _) => true,
-        }
-    }
-
-    fn note_asked(
-        &mut self,
-        addresses: RangeInclusive<Address>,
-        leader: &Leader,
-        timing: Timing,
-        now: Duration,
-    ) {
-        if self.ask.is_some() {
-            self.patience = self.patience.max(timing.silence).saturating_mul(2);
-        }
-        let first_made_at = self.ask.as_ref().map_or(now, |it| it.first_made_at);
-        self.ask = Some(Ask { addresses, first_made_at, delivery: Delivery::new(leader) });
-    }
-}
-
-/// How many of `values` have fragments of about `bytes_max`.
-fn fitting<'a>(
-    values: impl IntoIterator<Item = &'a ValueRef>,
+/// Adds to `page` what was `found` and is still missing, until it has fragments of about `bytes_max`.
+/// Returns their size.
+fn fill_page(
+    page: &mut Vec<ValueRef>,
+    found: &mut VecDeque<std::vec::IntoIter<ValueRef>>,
     bytes_max: usize,
+    reader: &Reader,
     dealer: &Dealer,
 ) -> usize {
+    // They may have died, or come from another keeper.
+    let is_missing = |it: &ValueRef| reader.missing(it.address, 1) == [it.address];
     let weight = |it: &ValueRef| dealer.fragment_bytes(it.len as usize) + Fragment::OVERHEAD_BYTES;
-    fill(values.into_iter().map(weight), bytes_max)
-}
-
-fn is_of_use(fragments: &[Fragment], wanted: &[ValueRef]) -> bool {
-    wanted.first().zip(fragments.last()).is_some_and(|(a, b)| a.address <= b.address)
+    page.retain(is_missing);
+    let mut bytes = page.iter().map(weight).sum();
+    for _ in 0..LOOKS_MAX {
+        let Some(values) = found.front_mut().filter(|_| bytes < bytes_max) else { break };
+        match values.next() {
+            Some(value) if is_missing(&value) => {
+                bytes += weight(&value);
+                page.push(value);
+            }
+            Some(_) => {}
+            None => drop(found.pop_front()),
+        }
+    }
+    bytes
 }
 
 fn rebuild(
     dealer: &Dealer,
+    page: Address,
     wanted: &[ValueRef],
     answers: &[(AcceptorId, MemberId, Vec<Fragment>)],
 ) -> ValueResult {
@@ -257,5 +248,5 @@ fn rebuild(
         let members = Vec::from_iter(members.map(|&(_, member, _)| member));
         forgers.extend(members);
     }
-    ValueResult::Rebuilt { values, forgers }
+    ValueResult::Rebuilt { page, values, forgers }
 }

@@ -180,6 +180,7 @@ impl Collector {
             self.stage = Stage::Counting(Box::new(Census::new(snapshot)));
         }
         let Stage::Counting(census) = &mut self.stage else { return Ok(()) };
+        census.move_on()?;
         if !census.step()? {
             return Ok(());
         }

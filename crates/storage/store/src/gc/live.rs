@@ -70,6 +70,10 @@ impl Live {
         self.garbage_bytes_max
     }
 
+    pub fn count(&self) -> usize {
+        self.set.len()
+    }
+
     pub fn iter_from(&self, from: Address) -> impl Iterator<Item = Address> {
         self.set.iter_from(from)
     }

@@ -2,6 +2,7 @@
 
 mod bounds;
 mod cache;
+mod census;
 mod cleaning;
 mod damage;
 mod erasure;

@@ -123,25 +123,30 @@ fn a_store_that_starts_over_keeps_its_values_and_lacks_only_what_it_missed() {
 
 #[test]
 fn a_search_for_values_goes_in_steps_and_outlasts_a_trim() {
-    let options = Options { gc_job_bytes: 4096, ..scaled() };
-    let mut rig = Rig::new(in_memory(&options).0, options);
-    overwrite(&mut rig, 0..1000);
-    let snapshot = rig.reader.snapshot();
-    let entries = snapshot.entries(Slot(0), usize::MAX).unwrap();
-    let mut addresses =
-        Vec::from_iter(entries.iter().flat_map(|it| it.values.iter()).map(|it| it.address));
-    addresses.sort();
-    let mut search = ValueSearch::new(addresses.clone());
-    assert!(search.step(&snapshot).unwrap().is_none());
+    let options = Options { census_step_rows: 100, ..scaled() };
+    let mut leader = Rig::new(in_memory(&options).0, options.clone());
+    overwrite(&mut leader, 0..1000);
+    let entries = leader.reader.entries(Slot(0), usize::MAX).unwrap();
+    let created = entries.iter().flat_map(|it| store::created_values(it).unwrap());
+    let created = Vec::from_iter(created.map(|it| (it.address, it.key, it.len)));
+    let mut standby = in_memory(&options).0.open().unwrap();
+    let headers = entries.into_iter().map(|it| Entry { values: Arc::default(), ..it });
+    standby.applier.apply(headers.collect()).unwrap();
+    standby.settle().unwrap();
+    let mut search = ValueSearch::new(created[10].0);
+    assert!(search.step(&standby.reader).unwrap().is_none());
 
-    let end = snapshot.applied();
-    drop(snapshot);
-    while rig.reader.chain().start() < end {
-        overwrite(&mut rig, 1000..1008);
+    let end = standby.reader.applied();
+    while standby.reader.chain().start() < end {
+        overwrite(&mut leader, 1000..1008);
+        let new = leader.log.iter().filter(|it| it.tag.slot >= standby.reader.applied());
+        standby.applier.apply(new.cloned().collect()).unwrap();
+        standby.settle().unwrap();
     }
-    let found = search.run(&rig.reader.snapshot()).unwrap();
-    assert_eq!(found.len(), 1000);
-    assert!(found.iter().map(|it| it.address).eq(addresses));
+    let found = search.run(&standby.reader).unwrap();
+    assert_eq!((created.len(), found.end), (1000, created[999].0.next()));
+    let found = Vec::from_iter(found.values.into_iter().map(|it| (it.address, it.key, it.len)));
+    assert!(found == created[10..]);
 }
 
 #[test]

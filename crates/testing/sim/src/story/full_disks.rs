@@ -180,7 +180,7 @@ fn a_leader_with_no_room_for_its_log_gives_way_for_good() {
     assert_eq!((story.last_ballot(), story.is_served()), (ballot, true));
 }
 
-/// The others restart with larger disks. They lack values, and so take it that they have had their turn.
+/// The others restart with larger disks.
 #[test]
 fn a_leader_with_no_room_that_hears_no_keeper_is_replaced() {
     let mut story = with_new_keepers([CRAMPED_BYTES; 3], 100);

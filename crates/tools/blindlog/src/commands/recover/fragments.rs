@@ -1,14 +1,19 @@
 //! A [`FragmentPass`] rebuilds values from the folders' fragments, and notes which folders let it down.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use anyhow::Result;
 use dealing::{Dealer, Value, ValueRef};
 use paxos::{Address, Fragment};
+use rayon::prelude::*;
 
 use super::complaints::Complaints;
 use super::source::{Fragments, Source};
 use crate::output::counted;
 
-/// It is asked for ascending addresses.
+const VALUES_PER_TASK: usize = 32;
+
+/// It is asked for ascending addresses, reads all folders at once, and rebuilds on every core.
 pub struct FragmentPass<'a> {
     dealer: &'a Dealer,
     readers: Vec<SourceReader<'a>>,
@@ -18,8 +23,8 @@ struct SourceReader<'a> {
     source: &'a Source,
     /// After an error it yields no more.
     fragments: Result<Fragments>,
-    forged: usize,
-    lacking: usize,
+    forged: AtomicUsize,
+    lacking: AtomicUsize,
 }
 
 impl<'a> FragmentPass<'a> {
@@ -27,8 +32,8 @@ impl<'a> FragmentPass<'a> {
         let reader = |source: &'a Source| SourceReader {
             source,
             fragments: source.fragments(),
-            forged: 0,
-            lacking: 0,
+            forged: 0.into(),
+            lacking: 0.into(),
         };
         Self { dealer, readers: sources.iter().filter(|it| it.has_shares).map(reader).collect() }
     }
@@ -40,22 +45,26 @@ impl<'a> FragmentPass<'a> {
             let value = &wanted[addresses.partition_point(|&it| it < address)];
             dealer.fragment_bytes(value.len as usize)
         };
-        let held = Vec::from_iter(self.readers.iter_mut().map(|it| it.read(&addresses, length)));
+        let held: Vec<_> =
+            self.readers.par_iter_mut().map(|it| it.read(&addresses, length)).collect();
         let numbers = Vec::from_iter(self.readers.iter().map(|it| it.source.seat.number));
         let sources = Vec::from_iter(numbers.iter().copied().zip(held.iter().map(Vec::as_slice)));
-        let rebuilt = wanted.iter().filter_map(|it| dealer.rebuild_value(it, &sources));
-        let values = Vec::from_iter(rebuilt.map(|it| it.value));
-
-        // Two folders may claim one number, and a spare fragment may be forged as well.
-        let dealt = dealer.deal_values(&values, &numbers);
-        for ((reader, held), dealt) in self.readers.iter_mut().zip(&held).zip(&dealt) {
-            reader.judge(&addresses, held, dealt);
-        }
-        values
+        let rebuild = |wanted: &[ValueRef]| {
+            let rebuilt = wanted.iter().filter_map(|it| dealer.rebuild_value(it, &sources));
+            let values = Vec::from_iter(rebuilt.map(|it| it.value));
+            // Two folders may claim one number, and a spare fragment may be forged as well.
+            let dealt = dealer.deal_values(&values, &numbers);
+            for ((reader, held), dealt) in self.readers.iter().zip(&held).zip(&dealt) {
+                reader.judge(wanted, held, dealt);
+            }
+            values
+        };
+        wanted.par_chunks(VALUES_PER_TASK).flat_map_iter(rebuild).collect()
     }
 
     pub fn complain(self, complaints: &mut Complaints) {
         for SourceReader { source, fragments, forged, lacking } in self.readers {
+            let (forged, lacking) = (forged.into_inner(), lacking.into_inner());
             if forged > 0 {
                 let fragments = counted(forged, "forged fragment");
                 complaints.add(&source.path, format!("it lies: it holds {fragments}"));
@@ -84,19 +93,17 @@ impl SourceReader<'_> {
     }
 
     /// A folder that is merely behind has been blamed for its shares already.
-    fn judge(&mut self, addresses: &[Address], held: &[Fragment], dealt: &[Fragment]) {
-        for &address in addresses {
+    fn judge(&self, wanted: &[ValueRef], held: &[Fragment], dealt: &[Fragment]) {
+        for &ValueRef { address, .. } in wanted {
             let is_vouched_for = self.source.vouches_for(address.slot);
-            match (find(held, address), find(dealt, address)) {
-                (Some(held), Some(dealt)) => {
-                    self.forged += usize::from(is_vouched_for && held != dealt)
+            let count = match (find(held, address), find(dealt, address)) {
+                (Some(held), Some(dealt)) if is_vouched_for && held != dealt => &self.forged,
+                (None, _) if is_vouched_for || self.source.gap.contains(&address.slot) => {
+                    &self.lacking
                 }
-                (Some(_), None) => {}
-                (None, _) => {
-                    self.lacking +=
-                        usize::from(is_vouched_for || self.source.gap.contains(&address.slot));
-                }
-            }
+                _ => continue,
+            };
+            count.fetch_add(1, Ordering::Relaxed);
         }
     }
 }

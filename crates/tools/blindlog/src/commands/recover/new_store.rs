@@ -1,24 +1,28 @@
 //! A [`NewStore`] is the first keeper's store of one shard, while it is filled from the remains.
 
 use std::sync::Arc;
+use std::sync::mpsc::sync_channel;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use config::Cluster;
-use dealing::{Entry, Rekeying, Sealer, Seed, ValueRef};
+use dealing::{Entry, Rekeying, Sealer, Seed, Value, ValueRef};
 use indicatif::ProgressBar;
 use paxos::{Address, DealingId, ShardId, Slot, Tag};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rayon::prelude::*;
 use records::{Records, Retention};
-use store::{Executor, Folder, Options, Proposal, Reader, Store, Work};
+use store::{Executor, Folder, Options, Proposal, Reader, Store, ValueSearch, Work};
 
 use super::fragments::FragmentPass;
 
 /// How much is applied between two syncs.
 const UNWRITTEN_BYTES_MAX: u64 = 32 << 20;
-/// How many bytes of values are rebuilt at a time, and how many commands are executed.
+/// How many bytes of values are rebuilt at a time.
+const REBUILT_BYTES: usize = 16 << 20;
+/// How much is executed at a time.
 const STEP_BYTES: usize = 8 << 20;
 const STEP_COMMANDS: usize = 1024;
 
@@ -83,35 +87,37 @@ impl<'a> NewStore<'a> {
         rekeying: &Rekeying,
     ) -> Result<()> {
         self.settle()?;
-        let (reader, mut from) = (self.reader().clone(), Address::default());
-        let progress = ProgressBar::new(reader.usage().live_bytes);
-        loop {
-            let missing = reader.missing(from, store::SEARCHED_VALUES_MAX);
-            let Some(last) = missing.last() else { break };
-            from = last.next();
-            let mut found = store::ValueSearch::new(missing).run(&reader.snapshot())?.into_iter();
-            while found.len() > 0 {
-                let mut bytes = 0;
-                let step = std::iter::from_fn(|| {
-                    let value = (bytes < STEP_BYTES).then(|| found.next())??;
-                    bytes += value.len as usize + paxos::Fragment::OVERHEAD_BYTES;
-                    Some(ValueRef { key: rekeying.switch(value.address, &value.key), ..value })
-                });
-                let wanted = Vec::from_iter(step);
-                let mut values = fragments.rebuild(&wanted);
-                for value in &mut values {
-                    let old = &wanted[wanted.partition_point(|it| it.address < value.address)].key;
-                    let opened = value.body.open(old).expect("it was rebuilt under this key");
-                    let new = rekeying.switch(value.address, old);
-                    value.body = sealer(self.cluster).seal(&new, &opened);
+        let (reader, sealer) = (&self.reader().clone(), sealer(self.cluster));
+        let progress = ProgressBar::new(reader.missing_count() as u64);
+        // Three stages work side by side. Each ends when the one before or after it has.
+        let ((to_rebuild, searches), (to_write, steps)) = (sync_channel(0), sync_channel(1));
+        std::thread::scope(|scope| {
+            let searcher = scope.spawn(move || {
+                let mut from = Address::default();
+                while !reader.missing(from, 1).is_empty() {
+                    let found = ValueSearch::new(from).run(reader)?;
+                    from = if to_rebuild.send(found.values).is_ok() { found.end } else { break };
                 }
+                Ok(())
+            });
+            scope.spawn(move || {
+                searches.into_iter().try_for_each(|found| {
+                    let mut rest = &found[..];
+                    while !rest.is_empty() {
+                        let step = rest.split_off(..step_length(rest)).expect("it is a prefix");
+                        to_write.send(rebuild_anew(step, fragments, rekeying, sealer)).ok()?;
+                    }
+                    Some(())
+                })
+            });
+            for values in steps {
+                progress.inc(values.len() as u64);
                 reader.supply(values);
                 self.store.settle()?;
-                progress.inc(bytes as u64);
             }
-        }
-        progress.finish_and_clear();
-        Ok(())
+            progress.finish_and_clear();
+            searcher.join().expect("it does not panic")
+        })
     }
 
     /// Executes `commands` as a leader would that keeps so much history.
@@ -187,4 +193,34 @@ impl<'a> NewStore<'a> {
         self.store.maintainer.tick(Duration::from_secs(1));
         Ok(self.store.settle()?)
     }
+}
+
+/// How many of `values` to rebuild at a time.
+fn step_length(values: &[ValueRef]) -> usize {
+    let mut bytes = 0;
+    let fits = |value: &&ValueRef| {
+        let had_room = bytes < REBUILT_BYTES;
+        bytes += value.len as usize + paxos::Fragment::OVERHEAD_BYTES;
+        had_room
+    };
+    values.iter().take_while(fits).count()
+}
+
+/// `wanted` have their new keys. Each is rebuilt under its old one, and sealed again.
+fn rebuild_anew(
+    wanted: &[ValueRef],
+    fragments: &mut FragmentPass,
+    rekeying: &Rekeying,
+    sealer: Sealer,
+) -> Vec<Value> {
+    let with_old_key =
+        |it: &ValueRef| ValueRef { key: rekeying.switch(it.address, &it.key), ..*it };
+    let old: Vec<_> = wanted.par_iter().map(with_old_key).collect();
+    let mut values = fragments.rebuild(&old);
+    values.par_iter_mut().for_each(|value| {
+        let at = wanted.partition_point(|it| it.address < value.address);
+        let opened = value.body.open(&old[at].key).expect("it was rebuilt under this key");
+        value.body = sealer.seal(&wanted[at].key, &opened);
+    });
+    values
 }

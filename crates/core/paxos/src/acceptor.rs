@@ -176,8 +176,9 @@ impl Acceptor {
             }
             Request::Confirm(_, confirm) => self.handle_confirm(confirm, now),
             Request::Accept(_, accept) => self.handle_accept(accept),
-            Request::Fetch(session, slots, bytes_max) => {
-                let read = Read::Shares { slots, bytes_max, with_fragments: !self.has_opening() };
+            Request::Fetch(session, slots, bytes_max, with_fragments) => {
+                let with_fragments = with_fragments && !self.has_opening();
+                let read = Read::Shares { slots, bytes_max, with_fragments };
                 Effect::ReadThenSend { session, read }
             }
             Request::FetchFragments(session, addresses) => {

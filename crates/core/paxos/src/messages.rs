@@ -34,8 +34,9 @@ pub enum Request {
     Confirm(Session, Confirm),
     Accept(Session, Accept),
     /// Asks for the shares of as many of these slots as fit in about so many bytes: to recover them,
-    /// or to check that the acceptor still has them. They come with fragments only during recovery.
-    Fetch(Session, Range<Slot>, u32),
+    /// or to check that the acceptor still has them. They come with fragments if the flag is set, and
+    /// only during recovery.
+    Fetch(Session, Range<Slot>, u32, bool),
     /// Replaces shares that the acceptor reported as damaged.
     Repair(Session, Vec<Share>),
     /// Measures the link. The padding is zeros, and is dropped.

@@ -100,7 +100,7 @@ async fn lead(cluster: &Cluster) {
 
     let mut next = Slot(0);
     while next < Slot(SLOTS) {
-        link.send(Request::Fetch(session, next..Slot(SLOTS), u32::MAX));
+        link.send(Request::Fetch(session, next..Slot(SLOTS), u32::MAX, true));
         let Reply::Fetched(_, fetched) = reply().await else { panic!("nothing fetched") };
         assert!((1..=43).contains(&fetched.shares.len()));
         assert_eq!(fetched.shares, Vec::from_iter((next.0..fetched.slots.end.0).map(share)));

@@ -145,7 +145,7 @@ fn script() -> Vec<Request> {
         Request::Confirm(session(1), confirm),
         Request::Probe(Default::default()),
         prepare(2),
-        Request::Fetch(session(2), Slot(0)..Slot(4), u32::MAX),
+        Request::Fetch(session(2), Slot(0)..Slot(4), u32::MAX, true),
         Request::Accept(session(2), later.clone()),
         Request::Repair(session(2), later.shares),
     ]
@@ -185,6 +185,6 @@ fn script_with_values() -> Vec<Request> {
         Request::Repair(session, with_values(6..7).shares),
         Request::FetchFragments(session, live),
         prepare(2),
-        Request::Fetch(self::session(2), Slot(0)..Slot(7), u32::MAX),
+        Request::Fetch(self::session(2), Slot(0)..Slot(7), u32::MAX, true),
     ]
 }

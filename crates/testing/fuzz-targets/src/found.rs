@@ -134,7 +134,7 @@ fn a_release_or_a_fetch_that_reaches_past_the_last_slot_ends() {
         Release { watermarks, as_of: Slot(1), range, live: Vec::new(), garbage_bytes_max: 0 };
     node.ask(Request::Release(session(1), release));
     node.ask(prepare(2));
-    let reply = node.ask(Request::Fetch(session(2), Slot(0)..Slot(u64::MAX), u32::MAX));
+    let reply = node.ask(Request::Fetch(session(2), Slot(0)..Slot(u64::MAX), u32::MAX, true));
     assert!(matches!(reply, Some(Reply::Fetched(_, it)) if it.shares.len() == 1));
 }
 

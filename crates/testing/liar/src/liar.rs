@@ -206,7 +206,7 @@ impl Liar {
                     if is_probe || matches!(request, Request::Confirm(..) | Request::Fetch(..)) =>
                 {
                     let first = match request {
-                        Request::Fetch(_, slots, _) => slots.start,
+                        Request::Fetch(_, slots, ..) => slots.start,
                         _ => self.memory.end,
                     };
                     let fetched = forgery::bloat(self.seat, &self.claimed, first);
@@ -223,7 +223,7 @@ impl Liar {
     fn answer(&mut self, request: &Request, lies: &[Lie], rng: &mut impl Rng) -> Option<Reply> {
         Some(match request {
             Request::Fetch(..) if lies.contains(&IgnoreFetches) => return None,
-            Request::Fetch(session, slots, _) => {
+            Request::Fetch(session, slots, ..) => {
                 let (seat, claimed, flood) = (self.seat, &self.claimed, self.stage.plot.flood);
                 let mut stolen = || self.loot.piles().shares.pick(rng).map(|share| share.body);
                 let fetched = if lies.contains(&EmptyShares) {
@@ -420,7 +420,7 @@ impl Liar {
             (Reply::Promise(promise), Request::Prepare(prepare)) => {
                 (promise.session.ballot, promise.attempt) = (self.session.ballot, prepare.attempt);
             }
-            (Reply::Fetched(session, fetched), Request::Fetch(_, slots, _)) => {
+            (Reply::Fetched(session, fetched), Request::Fetch(_, slots, ..)) => {
                 (*session, fetched.slots.start) = (self.session, slots.start);
             }
             (Reply::Fragments(session, fetched), Request::FetchFragments(_, addresses)) => {

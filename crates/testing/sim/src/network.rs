@@ -351,7 +351,7 @@ fn describe_request(request: &Request, f: &mut fmt::Formatter<'_>) -> fmt::Resul
             describe_watermarks(watermarks, f)?;
             opening.iter().try_for_each(|opening| describe_opening(opening, f))
         }
-        Request::Fetch(_, slots, _) => write!(f, "fetch {}..{}", slots.start, slots.end),
+        Request::Fetch(_, slots, ..) => write!(f, "fetch {}..{}", slots.start, slots.end),
         Request::Repair(_, shares) => write!(f, "repair {shares:?}"),
         Request::FetchFragments(_, addresses) => write!(f, "fetch fragments of {addresses:?}"),
         Request::Backfill(_, it) => {

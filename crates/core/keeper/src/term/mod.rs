@@ -452,6 +452,13 @@ impl Term {
             // The batch that set our trim point was committed, and is still to come.
             self.leader.hear_of_commit(end + 1);
         }
+        // Values then come from three acceptors each and not from all, and only those that live. But
+        // their keys take a pass over the index, so a keeper that is whole and has one goes without.
+        let is_far =
+            self.leader.committed_before() - end > cx.settings.tuning.window_slots as u64 / 16;
+        if is_far && (end == Slot(0) || !cx.log.reader().is_whole()) {
+            self.leader.fetch_values_later();
+        }
         let since = stuck.take().map_or(cx.now, |(_, since)| since);
         match self.leader.recover(rebuilder::SLOTS_MAX, cx.now) {
             Recovery::Rebuild(slots) => rebuilder.begin(slots, &self.leader, cx),

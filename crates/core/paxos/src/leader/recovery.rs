@@ -61,6 +61,8 @@ pub(super) struct Notes {
     /// The highest [`Watermarks::secured`] of that opening's term. Another term's is about other slots.
     secured: Option<Slot>,
     declared_lost: AcceptorSet,
+    /// See [`Leader::fetch_values_later`].
+    fetches_values_later: bool,
     /// Those that have forged a signature during this recovery.
     pub forgers: AcceptorSet,
     /// Groups of acceptors whose shares of the next slot did not combine.
@@ -171,6 +173,14 @@ impl Leader {
             && lost.len() <= self.quorums.losses_tolerated()
         {
             notes.declared_lost = lost;
+        }
+    }
+
+    /// Slots that are [known to be committed](Self::committed_before) come without their fragments from
+    /// now on. Any other may be proposed again, and so still needs them.
+    pub fn fetch_values_later(&mut self) {
+        if let Phase::Recovering(notes) = &mut self.phase {
+            notes.fetches_values_later = true;
         }
     }
 
@@ -296,11 +306,17 @@ impl Leader {
 
     /// Asks everyone, so that the fastest threshold sets the pace and a bad share has a spare.
     fn fetch(&mut self, now: Duration) {
+        let is_bare = matches!(&self.phase, Phase::Recovering(it) if it.fetches_values_later);
+        let bare_end = if is_bare { self.committed_before() } else { Slot(0) };
         let holders = &mut self.peers[..self.quorums.acceptors()];
         for link in holders.iter_mut().filter_map(|peer| peer.link.as_mut()) {
             let wanted = self.chain.end().max(link.held.start())..link.held.end();
             if let Some(slots) = link.inflow.next_fetch(wanted, now) {
-                let fetch = Request::Fetch(link.session, slots, link.inflow.page.bytes());
+                let with_fragments = slots.start >= bare_end;
+                let end = if with_fragments { slots.end } else { slots.end.min(bare_end) };
+                let bytes_max = link.inflow.page.bytes();
+                let fetch =
+                    Request::Fetch(link.session, slots.start..end, bytes_max, with_fragments);
                 self.outbox.push((link.id, fetch));
             }
         }
@@ -401,6 +417,7 @@ impl Notes {
             forgers,
             failed,
             secured,
+            fetches_values_later: _,
         } = self;
         // Under the founders, no watermarks say less than their opening.
         let secured =

@@ -72,7 +72,7 @@ impl Leader {
     pub fn challenge(&mut self, id: AcceptorId, slot: Slot) -> Option<Session> {
         self.acceptor(id).filter(|view| slot < view.matched && !view.lacks(slot))?;
         let session = self.peers[id.index()].link.as_ref()?.session;
-        self.outbox.push((id, Request::Fetch(session, slot..slot + 1, PageSize::BYTES_MAX)));
+        self.outbox.push((id, Request::Fetch(session, slot..slot + 1, PageSize::BYTES_MAX, false)));
         Some(session)
     }
 

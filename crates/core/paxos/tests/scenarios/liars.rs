@@ -177,7 +177,7 @@ fn yes(request: &Request, machine: &Machine) -> Option<Reply> {
                 veterans: paxos::AcceptorSet::ALL,
             })
         }
-        Request::Fetch(session, slots, _) => {
+        Request::Fetch(session, slots, ..) => {
             Some(Reply::Fetched(*session, machine.fetch(slots.clone())))
         }
         Request::Probe(_)

@@ -167,7 +167,7 @@ fn request(request: &Request) -> String {
                 _ => format!("Accept {}{trim}", shares(&it.shares)),
             }
         }
-        Request::Fetch(_, wanted, _) => format!("Fetch {}", slots(wanted)),
+        Request::Fetch(_, wanted, ..) => format!("Fetch {}", slots(wanted)),
         Request::Repair(_, repaired) => format!("Repair {}", shares(repaired)),
         Request::FetchFragments(_, wanted) => {
             format!("FetchFragments {}", addresses(wanted.iter()))

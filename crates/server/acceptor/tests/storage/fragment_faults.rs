@@ -132,7 +132,7 @@ fn shares_come_with_their_fragments_only_during_recovery() {
         if is_recovering {
             history.leader.succeed(END.0 as usize);
         }
-        let fetch = Request::Fetch(history.leader.session(), Slot(0)..END, u32::MAX);
+        let fetch = Request::Fetch(history.leader.session(), Slot(0)..END, u32::MAX, true);
         let replies = history.node.handle([history.leader.prepare(), fetch]).unwrap();
         let Reply::Fetched(_, fetched) = &replies[1] else { panic!("nothing fetched") };
         let mut due = history.leader.shares[history.leader.trim.0 as usize..].to_vec();

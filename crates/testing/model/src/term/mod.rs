@@ -367,7 +367,7 @@ impl Term {
             }
             let shown = self.shown.clone();
             self.promise_as(liar, (*shown).clone(), Signed::default(), lie.end(history));
-            if let Some(Request::Fetch(session, slots, _)) = self.next_fetch(liar)
+            if let Some(Request::Fetch(session, slots, ..)) = self.next_fetch(liar)
                 && let Some(fetched) = lie.fetched(position, slots, shown.unverified(), history)
             {
                 self.hear(liar, Reply::Fetched(session, fetched));

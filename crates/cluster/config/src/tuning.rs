@@ -45,9 +45,11 @@ pub struct Tuning {
     #[serde(deserialize_with = "units::duration")]
     pub repair_time: Duration,
     /// The pace at which `blindlog redeal` sends values again. It also paces any pass over headers
-    /// that was asked for.
-    #[serde(deserialize_with = "units::size")]
-    pub redeal_bytes_per_second: u64,
+    /// that was asked for. Unless it is set, it is what ends a pass in `redeal_time`.
+    #[serde(deserialize_with = "units::some_size")]
+    pub redeal_bytes_per_second: Option<u64>,
+    #[serde(deserialize_with = "units::duration")]
+    pub redeal_time: Duration,
     /// A value of this size or more is dealt by itself, and sent only once. A smaller one stays in
     /// its slot's header, which hides its size, and is sent again with every pass over the headers.
     #[serde(deserialize_with = "units::size")]
@@ -79,9 +81,15 @@ pub struct Tuning {
     /// index. All its shards share it.
     #[serde(deserialize_with = "units::size")]
     pub cache_bytes: u64,
-    /// The pace at which a node reads its log over and over, to find rot.
-    #[serde(deserialize_with = "units::size")]
-    pub scrub_bytes_per_second: u64,
+    /// The pace at which a node reads its log over and over, to find rot. Unless it is set, it is
+    /// what ends a pass in `scrub_time`.
+    #[serde(deserialize_with = "units::some_size")]
+    pub scrub_bytes_per_second: Option<u64>,
+    #[serde(deserialize_with = "units::duration")]
+    pub scrub_time: Duration,
+    /// How many shards share the machine's scrub.
+    #[serde(skip)]
+    pub scrubbed_shards: u64,
     /// The pause between two such passes of an acceptor.
     #[serde(deserialize_with = "units::duration")]
     pub scrub_interval: Duration,
@@ -94,6 +102,23 @@ pub struct Tuning {
     /// The same happens once a node's logs together take more than this. A `[[node]]` may set its own.
     #[serde(deserialize_with = "units::some_size")]
     pub quota_bytes: Option<u64>,
+}
+
+/// How fast a pass over some data goes: so that it ends in time, and at least so many bytes a second.
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    least: u64,
+    time: Duration,
+}
+
+impl Pace {
+    pub fn fixed(bytes_per_second: u64) -> Self {
+        Self { least: bytes_per_second, time: Duration::MAX }
+    }
+
+    pub fn bytes_per_second(self, total_bytes: u64) -> u64 {
+        self.least.max((total_bytes as f64 / self.time.as_secs_f64()) as u64)
+    }
 }
 
 impl Default for Tuning {
@@ -109,7 +134,8 @@ impl Default for Tuning {
             queue_bytes: 64 * MIB,
             catch_up_bytes_per_second: 4096 * MIB as u64,
             repair_time: Duration::from_hours(2),
-            redeal_bytes_per_second: 64 * MIB as u64,
+            redeal_bytes_per_second: None,
+            redeal_time: Duration::from_hours(4),
             separate_value_bytes: 1024,
             segment_bytes: 64 * MIB as u64,
             streams_per_link: 1,
@@ -118,7 +144,9 @@ impl Default for Tuning {
             history_bytes: None,
             history_age: Duration::from_hours(7 * 24),
             cache_bytes: 1024 * MIB as u64,
-            scrub_bytes_per_second: 8 * MIB as u64,
+            scrub_bytes_per_second: None,
+            scrub_time: Duration::from_hours(24),
+            scrubbed_shards: 1,
             scrub_interval: Duration::from_secs(30),
             reserve_bytes: 1024 * MIB as u64,
             quota_bytes: None,
@@ -127,6 +155,18 @@ impl Default for Tuning {
 }
 
 impl Tuning {
+    pub fn redeal_pace(&self) -> Pace {
+        let timely = Pace { least: 64 * MIB as u64, time: self.redeal_time };
+        self.redeal_bytes_per_second.map_or(timely, Pace::fixed)
+    }
+
+    /// For one shard.
+    pub fn scrub_pace(&self) -> Pace {
+        let timely = Pace { least: 8 * MIB as u64, time: self.scrub_time };
+        let pace = self.scrub_bytes_per_second.map_or(timely, Pace::fixed);
+        Pace { least: pace.least.div_ceil(self.scrubbed_shards), ..pace }
+    }
+
     /// The size of the log's files. Headers may be a fiftieth of the data, and get as little room.
     pub fn header_segment_bytes(&self) -> u64 {
         (self.segment_bytes / 8).max(self.segment_bytes.min(MIB as u64))
@@ -143,14 +183,30 @@ impl Tuning {
     /// The budgets above are a machine's. Each shard gets a fixed part, so that one that is stuck
     /// cannot fill the others' room. The quota is shared, like the disk that it stands for.
     pub(crate) fn divided_among(self, shards: usize) -> Self {
-        let part = |bytes: u64| bytes.div_ceil(shards as u64);
         // Less than a few batches would stall the pipeline.
         let buffer = |bytes: usize| (bytes / shards).max(bytes.min(4 * self.batch_bytes_max));
         Self {
             window_bytes: buffer(self.window_bytes),
             queue_bytes: buffer(self.queue_bytes),
-            scrub_bytes_per_second: part(self.scrub_bytes_per_second),
+            scrubbed_shards: shards as u64,
             ..self
         }
+    }
+}
+
+#[cfg(test)]
+mod pace_tests {
+    use super::*;
+
+    #[test]
+    fn a_pass_ends_in_time_unless_its_pace_is_set() {
+        let rates = |tuning: Tuning, bytes| {
+            [tuning.scrub_pace(), tuning.redeal_pace()].map(|it| it.bytes_per_second(bytes) >> 20)
+        };
+        assert_eq!(rates(Tuning::default(), 1 << 30), [8, 64]);
+        assert_eq!(rates(Tuning::default(), 4 << 40), [48, 291]);
+        assert_eq!(rates(Tuning::default().divided_among(4), 1 << 30), [2, 64]);
+        let set = "scrub_bytes_per_second = '2MiB'\nredeal_bytes_per_second = '3MiB'";
+        assert_eq!(rates(toml::from_str(set).unwrap(), 4 << 40), [2, 3]);
     }
 }

@@ -172,7 +172,8 @@ pub fn scrub(
         }
         // The time that a step takes counts toward the pace.
         let now = Instant::now();
-        let interval = Duration::from_secs_f64(bytes as f64 / tuning.scrub_bytes_per_second as f64);
+        let rate = tuning.scrub_pace().bytes_per_second(share_reader.bytes_on_disk());
+        let interval = Duration::from_secs_f64(bytes as f64 / rate as f64);
         let rested_at = began_at + pace.count_step(now - began_at, share_reader.span().end.0);
         due_at = match address {
             Some(_) => due_at.max(now - SCRUB_LAG_MAX) + interval,

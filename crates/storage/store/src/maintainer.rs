@@ -91,7 +91,8 @@ impl Maintainer {
 
     /// Says that time has passed, which paces the scrub and the watch on free space.
     pub fn tick(&mut self, elapsed: Duration) {
-        self.scrubber.earn(elapsed, self.shared.options.scrub_bytes_per_second);
+        let bytes = self.shared.entries.bytes_on_disk();
+        self.scrubber.earn(elapsed, self.shared.options.scrub_pace.bytes_per_second(bytes));
         self.collector.tick(elapsed);
         self.rested += elapsed;
         self.since_mark += elapsed;

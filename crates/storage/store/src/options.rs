@@ -1,6 +1,6 @@
 //! The store's knobs. None bears on what it answers, and keepers need not agree on them.
 
-use config::Tuning;
+use config::{Pace, Tuning};
 use dealing::Sealer;
 use paxos::{ClusterId, ShardId};
 
@@ -42,13 +42,13 @@ pub struct Options {
     pub gc_job_bytes: usize,
     /// How fast cleaning goes on top of the pace that clients set.
     pub idle_cleaning_bytes_per_second: u64,
-    pub redeal_bytes_per_second: u64,
+    pub redeal_pace: Pace,
     /// How much log gathers before the index saves it. A restart replays up to three times this.
     pub checkpoint_bytes: u64,
     /// How much of the log's end stays in memory, for standbys and for reads of what was just saved.
     pub recent_bytes: u64,
     pub cache: Cache,
-    pub scrub_bytes_per_second: u64,
+    pub scrub_pace: Pace,
     pub reserve_bytes: u64,
     pub quota_bytes: Option<u64>,
     /// The same for all stores on one disk.
@@ -72,7 +72,7 @@ impl Options {
             separate_value_bytes: tuning.separate_value_bytes.max(1),
             segment_bytes: tuning.header_segment_bytes(),
             value_file_bytes: tuning.segment_bytes,
-            redeal_bytes_per_second: tuning.redeal_bytes_per_second,
+            redeal_pace: tuning.redeal_pace(),
             block_bytes: (tuning.segment_bytes / 1024).clamp(1, 4096) as u32,
             log_bytes_floor: tuning.log_bytes_floor,
             log_to_live_ratio: tuning.log_to_live_ratio,
@@ -89,7 +89,7 @@ impl Options {
                 _ => cache.recent_bytes(),
             },
             cache,
-            scrub_bytes_per_second: tuning.scrub_bytes_per_second,
+            scrub_pace: tuning.scrub_pace(),
             reserve_bytes: tuning.reserve_bytes,
             quota_bytes: tuning.quota_bytes,
             account: Account::default(),

@@ -227,7 +227,7 @@ fn tuning(value_bytes_max: usize, dice: &mut Dice) -> Tuning {
             17 + value_bytes_max / 2,
             1024,
         ]),
-        redeal_bytes_per_second: dice.pick(&[5000, 1 << 26]),
+        redeal_bytes_per_second: Some(dice.pick(&[5000, 1 << 26])),
         segment_bytes: dice.pick(&[600, 2000, 6000]),
         log_bytes_floor: dice.pick(&[0, 0, 20_000, 1 << 30]),
         log_to_live_ratio: dice.pick(&[2.0, 4.0]),

@@ -100,14 +100,13 @@ pub fn write(cluster: &Cluster, load: Load, f: &mut Formatter) -> fmt::Result {
         )?;
     }
     writeln!(f, "  Long keys, history and the index come on top.")?;
-    let time = |bytes_per_second: u64| {
-        hours(live_bytes as f64 / shards.len() as f64 / bytes_per_second as f64)
-    };
-    let (refill, redeal) =
-        (time(tuning.catch_up_bytes_per_second), time(tuning.redeal_bytes_per_second));
+    let bytes = live_bytes as f64 / shards.len() as f64;
+    let soonest = bytes / tuning.catch_up_bytes_per_second as f64;
+    let refill = hours(soonest.max(tuning.repair_time.as_secs_f64()));
+    let redeal = hours(bytes / tuning.redeal_pace().bytes_per_second(bytes as u64) as f64);
     writeln!(
         f,
-        "  At the tuning's paces, filling an empty node takes {refill}, and `redeal` {redeal}."
+        "  At the tuning's paces, filling an empty node takes at most {refill}, and `redeal` {redeal}."
     )
 }
 

@@ -26,11 +26,14 @@ const fn millis(from: u64, to: u64) -> RangeInclusive<Duration> {
 }
 
 /// Wide enough for any network, and too narrow for a default's number with another unit.
-const TIMES: [(&str, RangeInclusive<Duration>); 4] = [
+const TIMES: [(&str, RangeInclusive<Duration>); 7] = [
     ("election_timeout", millis(10, 300_000)),
     ("request_timeout", millis(100, 3_600_000)),
     ("batch_interval", millis(0, 1000)),
     ("history_age", Duration::from_secs(1)..=Duration::MAX),
+    ("repair_time", Duration::from_mins(1)..=Duration::MAX),
+    ("redeal_time", Duration::from_mins(1)..=Duration::MAX),
+    ("scrub_time", Duration::from_mins(1)..=Duration::MAX),
 ];
 
 /// `text` has been read as `layout`, in which units and the like are no longer seen.

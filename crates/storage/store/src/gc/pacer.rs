@@ -143,7 +143,8 @@ impl Pacer {
             let least = if log_bytes > limit { PACE_OVER_LIMIT } else { PACE_OVER_AIM };
             self.owed_in_haste(after, rate, elapsed, self.pace(after).max(least) * written as f64)
         } else if self.cursor < self.pass_to {
-            let rate = self.options.redeal_bytes_per_second;
+            let rate =
+                self.options.redeal_pace.bytes_per_second(after.value_bytes + after.log_bytes);
             self.owed_in_haste(after, rate, elapsed, self.pace(after) * written as f64)
         } else if self.garbage_bytes(after) > room / 4 {
             // An insert moves the aim away by about as much as an overwrite nears it.

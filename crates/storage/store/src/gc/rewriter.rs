@@ -46,7 +46,7 @@ impl Rewriter {
     ) -> Result<Vec<Draft>> {
         assert!(chunk.is_none() || !self.is_busy());
         self.pacer.count(run);
-        self.earn_credit(run.now);
+        self.earn_credit(run.now, run.after.value_bytes + run.after.log_bytes);
         tx.allow_garbage(self.pacer.budget(run.after).garbage_bytes_max);
         let mut batches = Vec::new();
         if let Some(chunk) = chunk.or(self.unfinished.take_if(|_| has_room)) {
@@ -58,10 +58,10 @@ impl Rewriter {
         Ok(batches)
     }
 
-    fn earn_credit(&mut self, now: SystemTime) {
+    fn earn_credit(&mut self, now: SystemTime, total_bytes: u64) {
         let elapsed = self.last_run.replace(now).and_then(|last| now.duration_since(last).ok());
-        let earned =
-            self.options.redeal_bytes_per_second as f64 * elapsed.unwrap_or_default().as_secs_f64();
+        let rate = self.options.redeal_pace.bytes_per_second(total_bytes);
+        let earned = rate as f64 * elapsed.unwrap_or_default().as_secs_f64();
         let most = CREDIT_BATCHES_MAX * self.options.batch_bytes_max as i64;
         self.redeal_credit_bytes = self.redeal_credit_bytes.saturating_add(earned as i64).min(most);
     }

@@ -103,7 +103,7 @@ fn the_scrub_comes_round_however_fast_the_log_grows() {
     for (extension, separate_value_bytes) in [(".values", 1000), (".segment", usize::MAX)] {
         let options = Options {
             separate_value_bytes,
-            scrub_bytes_per_second: 1 << 20,
+            scrub_pace: config::Pace::fixed(1 << 20),
             ..options(256 << 10, 100_000)
         };
         let (folder, disk, _) = in_memory(&options);
@@ -299,7 +299,7 @@ fn the_scrub_comes_round_however_often_the_store_is_opened() {
         let options = Options {
             separate_value_bytes,
             checkpoint_bytes: 1,
-            scrub_bytes_per_second: (1 << 20) / 60 + 1,
+            scrub_pace: config::Pace::fixed((1 << 20) / 60 + 1),
             ..options(1 << 20, 100_000)
         };
         let (folder, disk, _) = in_memory(&options);

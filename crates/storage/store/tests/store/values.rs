@@ -309,8 +309,11 @@ fn a_snapshot_keeps_its_values_until_it_is_dropped() {
 
 #[test]
 fn a_pass_deals_every_value_afresh_at_its_pace_and_outlasts_a_leader() {
-    let options =
-        Options { redeal_bytes_per_second: 1 << 20, batch_bytes_max: 128 << 10, ..scaled() };
+    let options = Options {
+        redeal_pace: config::Pace::fixed(1 << 20),
+        batch_bytes_max: 128 << 10,
+        ..scaled()
+    };
     let mut rig = Rig::new(in_memory(&options).0, options);
     overwrite(&mut rig, 0..600);
     rig.write(vec![Step::BeginPass(Pass::Values)]);

@@ -199,7 +199,8 @@ fn a_leader_that_needs_the_votes_of_acceptors_with_gaps_can_fill_them() {
 #[test]
 fn a_leader_whose_store_is_behind_sends_a_newcomer_no_old_value() {
     let mut story = with_values(|scenario| {
-        (scenario.seating, scenario.store.redeal_bytes_per_second) = (Seating::Moving, 5000);
+        (scenario.seating, scenario.store.redeal_pace) =
+            (Seating::Moving, config::Pace::fixed(5000));
         scenario.store.gc_job_bytes = 200;
     });
     (0..16).for_each(|key| story.put(key));
@@ -246,7 +247,8 @@ fn a_paced_wait_excuses_no_event_while_no_client_calls() {
 
 fn wait_for_a_slow_pass_with_few_events_left(pacing: Duration) {
     let mut story = with_values(|scenario| {
-        (scenario.store.redeal_bytes_per_second, scenario.store.gc_job_bytes) = (5000, 200);
+        (scenario.store.redeal_pace, scenario.store.gc_job_bytes) =
+            (config::Pace::fixed(5000), 200);
         (scenario.store.log_bytes_floor, scenario.workload.pause_max) = (1 << 30, 14 * MS);
     });
     story.wait(500 * MS);

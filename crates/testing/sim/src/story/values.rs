@@ -51,7 +51,7 @@ impl Story {
     fn lap(&self) -> Duration {
         let log_bytes =
             self.world.seated_keepers().filter_map(|host| Some(host.usage()?.log_bytes));
-        let pace = self.world.cx.scenario.store.redeal_bytes_per_second;
+        let pace = self.world.cx.scenario.store.redeal_pace.bytes_per_second(0);
         Duration::from_secs_f64(log_bytes.max().unwrap_or(0) as f64 / pace as f64)
     }
 

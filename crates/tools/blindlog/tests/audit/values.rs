@@ -148,7 +148,9 @@ pub fn no_key_seals_two_values(evidence: &Evidence) -> Result<()> {
 pub fn each_leak_is_caught(clean: &Evidence) {
     let entries = clean.pool(&clean.recordings);
     let created = |(entry, _): &(Entry, _)| {
-        let twin = opened_values(entry).into_iter().find(|(_, it)| it == clean.twin.as_bytes());
+        let mut own =
+            opened_values(entry).into_iter().filter(|it| it.0.address.slot == entry.tag.slot);
+        let twin = own.find(|(_, it)| it == clean.twin.as_bytes());
         Some((entry.clone(), twin?))
     };
     let (entry, (reference, plain)) = entries.iter().find_map(created).unwrap();

@@ -2,7 +2,8 @@
 //!
 //! That rate takes what clients leave, as LEDBAT (RFC 6817) does: it rises while it holds a repair
 //! back, until some keeper's writes meet a queue, and then falls. It never falls below what copies
-//! all records within `repair_time`. See `journal/after-a-partition.md`.
+//! all records within `repair_time`. A peer that keeps asking, as a liar may, soon gets only the
+//! resting rate or that floor. See `journal/after-a-partition.md`.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -32,9 +33,15 @@ const PART_OF_LOAD: f64 = 0.5;
 /// How long after a queue it still counts as yielding to clients.
 const YIELDING_PERIODS: u32 = 30;
 
+/// So many copies of all records may go to one peer at the full rate, before it is held to a steady one.
+const QUICK_COPIES: u64 = 4;
+const QUICK_BYTES_MIN: u64 = 4 * BURST_BYTES;
+
 #[derive(Default)]
 pub(crate) struct Pace {
     spent: u64,
+    /// The same, against the steady rate.
+    spent_steadily: u64,
 }
 
 /// How much faster than the log grows a node may be sent it.
@@ -43,6 +50,9 @@ pub(crate) struct CatchUpRate {
     repair_time: Duration,
     bytes_per_second: f64,
     extra_bytes: f64,
+    /// What the steady rate has allowed, and how far a peer may be ahead of that.
+    steady_bytes: u64,
+    quick_bytes: u64,
     committed_bytes: u64,
     observed_at: Duration,
     /// When the rate last changed, and the bytes committed by then.
@@ -60,6 +70,8 @@ impl CatchUpRate {
             repair_time: tuning.repair_time,
             bytes_per_second: maximum.min(RESTING_BYTES_PER_SECOND),
             extra_bytes: 0.0,
+            steady_bytes: 0,
+            quick_bytes: QUICK_BYTES_MIN,
             committed_bytes: 0,
             observed_at: now,
             period: (now, 0),
@@ -92,9 +104,12 @@ impl CatchUpRate {
             (false, true) => rate * GROWTH,
             (false, false) => resting.clamp(rate / GROWTH, rate * GROWTH),
         };
-        let in_time = live_bytes() as f64 / self.repair_time.as_secs_f64();
+        let live_bytes = live_bytes();
+        let in_time = live_bytes as f64 / self.repair_time.as_secs_f64();
         let minimum = (resting * PART_OF_RESTING).max(load * PART_OF_LOAD).max(in_time);
         self.bytes_per_second = next.max(minimum).min(self.maximum);
+        self.steady_bytes += ((load + resting.max(minimum)) * (now - began).as_secs_f64()) as u64;
+        self.quick_bytes = (live_bytes * QUICK_COPIES).max(QUICK_BYTES_MIN);
         self.yielding_periods =
             if is_congested { YIELDING_PERIODS } else { self.yielding_periods.saturating_sub(1) };
     }
@@ -113,6 +128,9 @@ impl CatchUpRate {
 impl Pace {
     /// Ask only if there is something to send, since a refusal makes the rate grow.
     pub fn permits(&self, rate: &CatchUpRate) -> bool {
+        if self.spent_steadily >= rate.steady_bytes + rate.quick_bytes {
+            return false;
+        }
         let permits = self.spent < rate.allowance();
         rate.is_binding.set(rate.is_binding.get() || !permits);
         permits
@@ -124,6 +142,8 @@ impl Pace {
         let debt_max = DEBT_BYTES_MAX.min(rate.bytes_per_second as u64);
         let spent = self.spent.clamp(allowance - BURST_BYTES, allowance.saturating_add(debt_max));
         self.spent = spent.saturating_add(bytes as u64);
+        let (least, most) = (rate.steady_bytes, rate.steady_bytes + rate.quick_bytes + debt_max);
+        self.spent_steadily = self.spent_steadily.clamp(least, most) + bytes as u64;
     }
 }
 
@@ -154,5 +174,20 @@ mod tests {
         assert_eq!(gain(100 * MIB, 0, true, true), 50);
         assert_eq!(gain(10 * MIB, 300 * MIB * tuning.repair_time.as_secs(), true, true), 300);
         assert_eq!(gain(10_000 * MIB, 0, true, true), 2000);
+    }
+
+    #[test]
+    fn a_peer_that_keeps_asking_gets_a_few_copies_quickly_and_then_the_resting_rate() {
+        let (mut rate, mut pace) =
+            (CatchUpRate::new(&Tuning::default(), Duration::ZERO), Pace::default());
+        let mut mebibytes = [0; 30];
+        for millis in (0..30_000).step_by(5) {
+            rate.observe(0, || 4000 * MIB, false, Duration::from_millis(millis));
+            while pace.permits(&rate) {
+                pace.spend(MIB as usize, &rate);
+                mebibytes[millis as usize / 1000] += 1;
+            }
+        }
+        assert_eq!((mebibytes[2], mebibytes[29]), (4096, 200));
     }
 }

@@ -11,7 +11,8 @@ use dealing::Value;
 use paxos::leader::Timing;
 use paxos::{Address, KeeperId};
 
-use super::{CatchUpRate, Kind, Offer, Pace, Plan, Pull, Ripe};
+use super::pace::{CatchUpRate, Pace};
+use super::pull::{Kind, Offer, Plan, Pull, Ripe};
 use crate::log::Log;
 use crate::messages::{Ask, MESSAGE_BYTES, Message};
 use crate::outbox::Outbox;

@@ -45,7 +45,6 @@ pub fn read_chunk(
     let (mut chosen, mut bytes, mut next) = (Vec::new(), 0, None);
     while let Some((key, latest)) = rows.next()? {
         let Some(record) = latest.record_at(view, revision)? else { continue };
-        rows.note_record();
         let more_bytes = record_bytes(&key, &record, !range.keys_only);
         let is_full =
             chosen.len() == limit(range).min(RECORDS_MAX) || bytes + more_bytes > bytes_max;

@@ -164,7 +164,6 @@ impl<V: View> Reading<'_, V> {
         while let Some((key, latest)) = rows.next()? {
             if found.admitted <= considered_max {
                 if let Some(record) = latest.record_at(self.view, revision)? {
-                    rows.note_record();
                     admit(&key, record, &mut found)?;
                 }
                 continue;

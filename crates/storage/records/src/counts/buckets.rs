@@ -12,18 +12,20 @@ use super::timeline::Timeline;
 /// A timeline holds this many changes for each row that a bucket may have. More come only from keys that
 /// are created and deleted over and over, and then the bucket is scanned for its older revisions.
 const CHANGES_PER_ROW_MAX: usize = 4;
+const BUCKETS_PER_SCAN: usize = 16;
 const BUCKETS_PER_ROW: usize = 5;
 const ROWS_MAX_AT_FIRST: usize = 512;
 /// The applier waits while so many buckets are added up: a tenth of a millisecond at most.
 pub const BUCKETS_AT_ONCE: usize = 256;
 
 pub struct Buckets {
-    /// By the least key that each may hold. The first fence is empty, and any other is a key with a row.
+    /// By the least key that each may hold. The first fence is empty, and any other is a key with a row, or the
+    /// least key after one.
     by_fence: BTreeMap<Bytes, Bucket>,
     rows_limit: usize,
     /// The fences of buckets that are too large, or lack counts that their rows could give.
     due: BTreeSet<Bytes>,
-    /// Fences whose rows are gone. They must go too, so that a deleted key leaves no trace.
+    /// Fences whose rows are gone. They are to be moved.
     stale: BTreeSet<Bytes>,
 }
 
@@ -95,9 +97,7 @@ impl Buckets {
         let (fence, bucket) = up_to_key.next_back().expect("the first fence is empty");
         bucket.apply(change, rows_max);
         match change {
-            Change::RowGone if fence == key && !key.is_empty() => {
-                _ = self.stale.insert(fence.clone())
-            }
+            Change::RowGone => self.note_gone(key),
             Change::Record { adds_row: true, .. }
                 if bucket.rows > rows_max && !self.due.contains(fence) =>
             {
@@ -134,6 +134,17 @@ impl Buckets {
             }
         }
         Stretch { end: summed_to.cloned(), count: Some(sum), buckets }
+    }
+
+    /// Where a scan from `from` should stop: at the next bucket that is empty, or after some that are not.
+    pub fn scan_end(&self, (from, to): (&[u8], Option<&[u8]>), revision: i64) -> Option<Bytes> {
+        let later = self.by_fence.range::<[u8], _>((Excluded(from), Unbounded));
+        let mut within =
+            later.take_while(|(fence, _)| to.is_none_or(|to| ***fence < *to)).enumerate();
+        let stops = |(passed, (_, bucket)): &(usize, (&Bytes, &Bucket))| {
+            *passed == BUCKETS_PER_SCAN || bucket.count_at(revision) == Some(0)
+        };
+        within.find(stops).map(|(_, (fence, _))| fence.clone())
     }
 
     /// Goes back from `to` over some buckets, until they are known to hold `wanted` records. Returns
@@ -191,16 +202,46 @@ impl Buckets {
         agrees
     }
 
-    /// Joins one bucket whose fence is stale to the one before. Returns false if there is none.
-    pub fn drop_stale_fence(&mut self) -> bool {
-        let Some(stale) = self.stale.pop_first() else { return false };
-        let is_due = self.due.contains(&stale);
-        let (later, fence) = (self.remove(&stale), self.holding(&stale).0.clone());
+    /// A fence that was made from this key is stale now.
+    pub fn note_gone(&mut self, key: &[u8]) {
+        let near = self.by_fence.range::<[u8], _>((Included(key), Unbounded)).take(2);
+        let is_its = |fence: &&Bytes| matches!(fence.strip_prefix(key), Some([] | [0]));
+        self.stale.extend(near.map(|(fence, _)| fence).filter(is_its).cloned());
+    }
+
+    pub fn take_stale(&mut self) -> BTreeSet<Bytes> {
+        std::mem::take(&mut self.stale)
+    }
+
+    /// The bucket that ends at `fence`, with its own fence. None if there is no such fence any more.
+    pub fn before(&self, fence: &[u8]) -> Option<(Bytes, &Bucket)> {
+        let (from, bucket) =
+            self.by_fence.range::<[u8], _>((Unbounded, Excluded(fence))).next_back()?;
+        self.by_fence.contains_key(fence).then(|| (from.clone(), bucket))
+    }
+
+    /// No key between the two places may have had a record at `since` or later.
+    pub fn move_fence(&mut self, fence: &[u8], place: Bytes, since: i64) {
+        self.due.extend(self.due.contains(fence).then(|| place.clone()));
+        let mut later = self.by_fence.remove(fence).expect("only the caller moves fences");
+        let mut earlier = self.by_fence.range_mut::<[u8], _>((Unbounded, Excluded(fence)));
+        let (_, earlier) = earlier.next_back().expect("the first fence stays");
+        let timelines = earlier.timeline.iter_mut().chain(&mut later.timeline);
+        timelines.for_each(|timeline| timeline.void_before(since));
+        if place != fence {
+            self.due.remove(fence);
+        }
+        self.by_fence.insert(place, later);
+    }
+
+    /// Joins its two buckets.
+    pub fn remove_fence(&mut self, stale: &[u8]) {
+        let is_due = self.due.contains(stale);
+        let (later, fence) = (self.remove(stale), self.holding(stale).0.clone());
         let earlier = self.by_fence.remove(&fence).expect("it holds the key");
         let timeline = earlier.timeline.zip(later.timeline).map(|(a, b)| a.plus(1, &b));
         self.due.extend(is_due.then(|| fence.clone()));
         self.insert(fence, Bucket { rows: earlier.rows + later.rows, timeline });
-        true
     }
 
     /// Has some buckets from `from` on forget the revisions before `revision`. Returns where to go on.

@@ -8,10 +8,8 @@ use store::{Error, KEY_WORK, View};
 
 use super::Counts;
 use super::buckets::{BUCKETS_AT_ONCE, Buckets, Stretch, ends_by};
-use crate::rows::{Counters, Latest, Stamp, Version, successor};
+use crate::rows::{Counters, Latest, Stamp, Version};
 
-/// After this many rows without a record, a scan asks whether it can jump.
-const IDLE_ROWS_MAX: usize = 32;
 /// Adding a bucket costs about this much at the newest revision, and a key's work at a past one.
 const BUCKET_WORK: u64 = KEY_WORK / 32;
 
@@ -21,12 +19,15 @@ pub struct Counter<'a, V> {
     revision: i64,
 }
 
-/// The rows of a range, less most of those that have no record at the revision.
+type Scan<'a> = Box<dyn Iterator<Item = Result<(Bytes, Latest), Error>> + 'a>;
+
+/// The rows of a range, less those of the buckets that have no record at the revision.
 pub struct Rows<'a, V> {
     counter: &'a Counter<'a, V>,
     to: Option<&'a [u8]>,
-    scan: Box<dyn Iterator<Item = Result<(Bytes, Latest), Error>> + 'a>,
-    idle_rows: usize,
+    scan: Option<Scan<'a>>,
+    /// Where the next scan begins.
+    rest: Option<Bytes>,
 }
 
 impl<'a, V: View> Counter<'a, V> {
@@ -86,12 +87,7 @@ impl<'a, V: View> Counter<'a, V> {
     }
 
     pub fn rows(&'a self, from: Bytes, to: Option<&'a [u8]>) -> Rows<'a, V> {
-        Rows {
-            counter: self,
-            to,
-            scan: Box::new(Latest::between(self.view, &from, to)),
-            idle_rows: 0,
-        }
+        Rows { counter: self, to, scan: None, rest: Some(from) }
     }
 
     /// With the revision to ask them about. A transaction is ahead of them by what is not yet committed.
@@ -123,19 +119,26 @@ impl<'a, V: View> Counter<'a, V> {
         Ok(gains)
     }
 
-    /// Where the buckets from `from` on that have no record end. None if they reach the last key.
-    fn skip_empty(&self, mut from: Bytes, to: Option<&[u8]>) -> Result<Option<Bytes>, Error> {
+    /// The next keys from `from` on that may have records, with an end if that is before `to`.
+    fn occupied(
+        &self,
+        mut from: Bytes,
+        to: Option<&[u8]>,
+    ) -> Result<Option<(Bytes, Option<Bytes>)>, Error> {
         let Some((counts, _)) = self.counts().filter(|it| it.1 == self.revision) else {
-            return Ok(Some(from));
+            return Ok(Some((from, None)));
         };
         while to.is_none_or(|to| *from < *to) {
             match self.stretch(counts, (&from, to), self.revision, |count| count == 0)? {
-                Stretch { count: None, .. } => break,
-                Stretch { end: None, .. } => return Ok(None),
+                Stretch { count: None, .. } => {
+                    let end = with_buckets(counts, |it| it.scan_end((&from, to), self.revision));
+                    return Ok(Some((from, end)));
+                }
+                Stretch { end: None, .. } => break,
                 Stretch { end: Some(end), .. } => from = end,
             }
         }
-        Ok(Some(from))
+        Ok(None)
     }
 
     fn stretch(
@@ -162,23 +165,19 @@ impl<'a, V: View> Counter<'a, V> {
 
 impl<V: View> Rows<'_, V> {
     pub fn next(&mut self) -> Result<Option<(Bytes, Latest)>, Error> {
-        let found = self.scan.next().transpose()?;
-        self.idle_rows += 1;
-        if let Some((key, _)) = found.as_ref().filter(|_| self.idle_rows > IDLE_ROWS_MAX) {
-            let (view, next) = (self.counter.view, successor(key));
-            match self.counter.skip_empty(next.clone(), self.to)? {
-                Some(from) if from == next => {}
-                Some(from) => self.scan = Box::new(Latest::between(view, &from, self.to)),
-                None => self.scan = Box::new(std::iter::empty()),
+        loop {
+            if let Some(found) = self.scan.as_mut().and_then(Iterator::next) {
+                return found.map(Some);
             }
-            self.idle_rows = 0;
+            let rest = self.rest.take().map(|from| self.counter.occupied(from, self.to));
+            let Some((from, end)) = rest.transpose()?.flatten() else { return Ok(None) };
+            self.scan = Some(Box::new(Latest::between(
+                self.counter.view,
+                &from,
+                end.as_deref().or(self.to),
+            )));
+            self.rest = end;
         }
-        Ok(found)
-    }
-
-    /// Says that the last row had a record.
-    pub fn note_record(&mut self) {
-        self.idle_rows = 0;
     }
 }
 

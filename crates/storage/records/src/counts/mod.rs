@@ -7,6 +7,7 @@
 
 mod buckets;
 mod counter;
+mod fences;
 mod inserts;
 mod recount;
 mod timeline;
@@ -28,6 +29,7 @@ use recount::{Recount, recount};
 const FORMAT: u8 = 1;
 /// One turn of the maintainer does the work of about this many of the largest buckets.
 const BUCKETS_PER_TURN: u64 = 8;
+const WRITES_AT_ONCE: usize = 256;
 /// A run of inserts is noted once it is this part of the largest bucket.
 const INSERT_RUN_DIVISOR: usize = 8;
 
@@ -43,7 +45,7 @@ struct State {
     inserts: InsertRuns,
     /// The buckets from this fence on have not been counted since the start.
     unchecked_from: Option<Bytes>,
-    /// The bucket that is being counted.
+    /// The keys whose rows the maintainer is reading.
     recounting: Option<Recounting>,
     /// The next bucket to forget what has been compacted.
     forget_from: Bytes,
@@ -99,16 +101,6 @@ impl Counts {
         self.state.lock().revision
     }
 
-    fn drop_stale_fences(&self) {
-        loop {
-            let mut state = self.state.lock();
-            if !state.buckets.drop_stale_fence() {
-                return;
-            }
-            MutexGuard::unlock_fair(state);
-        }
-    }
-
     /// Counts one bucket or its first part, if any is due. Returns the work that it took.
     fn recount_next(&self, store: &Reader) -> Result<Option<u64>, Error> {
         let mut state = self.state.lock();
@@ -132,31 +124,23 @@ impl Counts {
 impl Derived for Counts {
     fn follow(&self, writes: &mut dyn Iterator<Item = Head<'_>>) {
         let mut state = self.state.lock();
-        let before = state.revision;
-        for write in writes.filter_map(Write::of) {
+        let mut revision = None;
+        for (number, write) in writes.filter_map(Write::of).enumerate() {
             match write {
-                Write::Revision(revision) => state.revision = before.max(Some(revision)),
+                Write::Revision(after) => revision = Some(after),
                 Write::Forgotten(key) => state.change(key, Change::RowGone),
-                // An older one is a row that cleaning has moved.
-                Write::Version { stamp, key, effect } if Some(stamp.revision) > before => {
-                    if before.is_some() {
-                        state.inserts.note(stamp, effect.gain() > 0);
-                    }
-                    if effect != Effect::Overwrite {
-                        let (gain, adds_row) = (effect.gain(), effect == Effect::Insert);
-                        state.change(
-                            key,
-                            Change::Record { revision: stamp.revision, gain, adds_row },
-                        );
-                    }
-                }
-                Write::Version { .. } => {}
+                Write::Version { stamp, key, effect } => state.note_version(stamp, key, effect),
+            }
+            // One batch may delete 200,000 keys, and reads must not wait for all of that.
+            if (number + 1).is_multiple_of(WRITES_AT_ONCE) {
+                MutexGuard::bump(&mut state);
             }
         }
+        state.revision = state.revision.max(revision);
     }
 
     fn save(&self, checkpoint: &Snapshot) -> Result<Bytes, Error> {
-        self.drop_stale_fences();
+        self.move_stale_fences(&checkpoint.clone().into_reader())?;
         let revision = Counters::load(checkpoint)?.revision;
         let inserts = self.state.lock().inserts.up_to(revision);
         let mut saved = postcard::to_stdvec(&(FORMAT, revision, inserts)).expect("a Vec has room");
@@ -181,7 +165,7 @@ impl Derived for Counts {
             state.forget_from = state.buckets.forget_before(compacted, &state.forget_from);
             state.inserts.forget_before(swept);
         }
-        self.drop_stale_fences();
+        self.move_stale_fences(store)?;
         let mut work_left = self.turn_work;
         while work_left > 0
             && let Some(work) = self.recount_next(store)?
@@ -193,6 +177,20 @@ impl Derived for Counts {
 }
 
 impl State {
+    fn note_version(&mut self, stamp: Stamp, key: &[u8], effect: Effect) {
+        // Cleaning has moved an old row.
+        if Some(stamp.revision) <= self.revision {
+            return;
+        }
+        if self.revision.is_some() {
+            self.inserts.note(stamp, effect.gain() > 0);
+        }
+        if effect != Effect::Overwrite {
+            let (gain, adds_row) = (effect.gain(), effect == Effect::Insert);
+            self.change(key, Change::Record { revision: stamp.revision, gain, adds_row });
+        }
+    }
+
     fn change(&mut self, key: &[u8], change: Change) {
         self.buckets.apply(key, change);
         if let Some(Recounting { from, to, changes }) = &mut self.recounting
@@ -228,7 +226,7 @@ impl State {
             tracing::error!("a count of records was wrong, and has been corrected");
         }
         if let Some(cut) = cut.filter(|_| is_cut_gone) {
-            self.buckets.apply(&cut, Change::RowGone);
+            self.buckets.note_gone(&cut);
         }
     }
 }

@@ -9,7 +9,8 @@ const CHANGES_BETWEEN_MARKS: usize = 64;
 
 #[derive(Clone)]
 pub struct Timeline {
-    /// Nothing is known of the revisions before this one's.
+    /// Nothing is known of the revisions before this.
+    since: i64,
     first: Point,
     last: Point,
     /// For each change: its distance from the one before, times two, plus one for a delete.
@@ -32,13 +33,13 @@ impl Timeline {
     pub fn new(since: i64, count: i64, changes: impl IntoIterator<Item = (i64, i64)>) -> Self {
         let first = Point { revision: since, count: count as i32, offset: 0 };
         let mut timeline =
-            Self { first, last: first, changes: Vec::new(), marks: Vec::new(), len: 0 };
+            Self { since, first, last: first, changes: Vec::new(), marks: Vec::new(), len: 0 };
         changes.into_iter().for_each(|(revision, gain)| timeline.push(revision, gain));
         timeline
     }
 
     pub fn since(&self) -> i64 {
-        self.first.revision
+        self.since
     }
 
     /// `revision` must not be before that of the last change.
@@ -66,22 +67,27 @@ impl Timeline {
 
     /// The count at `revision`, and the revision since which it has not changed.
     pub fn point_at(&self, revision: i64) -> Option<(i64, i64)> {
-        let point = if revision >= self.last.revision {
+        let point = if revision >= self.last.revision.max(self.since) {
             self.last
         } else {
             let mark = self.mark_at(revision)?;
             self.points_after(mark).take_while(|it| it.revision <= revision).last().unwrap_or(mark)
         };
-        Some((point.revision, point.count.into()))
+        Some((point.revision.max(self.since), point.count.into()))
     }
 
     /// Frees most of what only the revisions before `revision` need.
     pub fn forget_before(&mut self, revision: i64) {
         if revision >= self.last.revision {
-            *self = Self::new(self.last.revision, self.last.count.into(), []);
+            *self = Self::new(self.last.revision.max(self.since), self.last.count.into(), []);
         } else {
             self.drop_marks(self.marks.partition_point(|mark| mark.revision <= revision));
         }
+    }
+
+    /// For a span whose bounds have moved, and whose earlier counts are no longer its own.
+    pub fn void_before(&mut self, revision: i64) {
+        self.since = self.since.max(revision);
     }
 
     /// Forgets the older half of the changes if there are too many.
@@ -129,7 +135,7 @@ impl Timeline {
     fn drop_marks(&mut self, marks: usize) {
         let Some(first) = self.marks.drain(..marks).next_back() else { return };
         self.changes = self.changes[first.offset as usize..].to_vec();
-        self.first = first;
+        (self.first, self.since) = (first, self.since.max(first.revision));
         for point in self.marks.iter_mut().chain([&mut self.first, &mut self.last]) {
             point.offset -= first.offset;
         }

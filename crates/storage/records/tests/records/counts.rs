@@ -106,6 +106,7 @@ fn answers_match_the_model_through_splits_compaction_cleaning_and_restarts() {
             ([4, 40][seed as usize % 2], [0.01, 0.001][seed as usize / 2 % 2]);
         let (mut rig, mut model) = (open(options(rows_max)), Model::new());
         let mut random = Generator { rng: StdRng::seed_from_u64(seed), revision: 1 };
+        let mut old: Option<(store::Snapshot, Vec<_>)> = None;
         for round in 0..500 {
             let commands = Vec::from_iter((0..round % 12).map(|_| random.command(compactions)));
             let outcomes = rig.execute(commands.iter().map(Request::encode).collect());
@@ -116,11 +117,28 @@ fn answers_match_the_model_through_splits_compaction_cleaning_and_restarts() {
                 0..40 => continue,
                 40..70 => rig.maintain(),
                 70..75 => rig.save(),
-                75 => rig = rig.restart(FOREVER, Options { derive: None, ..options(rows_max) }),
-                76..80 => rig = rig.restart(FOREVER, options(rows_max)),
+                dice @ 75..80 => {
+                    let derive = options(rows_max).derive.filter(|_| dice > 75);
+                    old = None;
+                    rig = rig.restart(FOREVER, Options { derive, ..options(rows_max) });
+                }
                 _ => {}
             }
             rig.commit();
+            // Fences have moved since this was taken, and its revisions may have been compacted.
+            if let Some((snapshot, reads)) = old.take_if(|_| random.rng.random_bool(0.2)) {
+                for (read, expected) in reads {
+                    let found = records::read(&snapshot, &read, UNLIMITED).ok();
+                    assert!(found == expected, "seed {seed}, round {round}");
+                }
+            }
+            old.get_or_insert_with(|| {
+                let reads = (0..20).map(|_| random.range());
+                (
+                    rig.reader.snapshot(),
+                    Vec::from_iter(reads.map(|it| (it.clone(), model.answer(&it).ok()))),
+                )
+            });
             for read in (0..10).map(|_| random.range()) {
                 assert!(
                     rig.read(&read, UNLIMITED) == model.answer(&read),
@@ -195,6 +213,24 @@ fn a_page_visits_few_keys_at_any_revision_and_from_either_end() {
 
     let rig = loaded(options(256), |n| n * 7919 % LOADED);
     assert_eq!(page(&rig, 201, SortOrder::None), Ok((LOADED / 2, bytes("00000"))));
+}
+
+/// As in a queue, or after a purge. The rows are swept, but their marks are still in the index.
+#[test]
+fn a_page_skips_the_rows_of_keys_that_were_deleted_together() {
+    for (from, to, first) in [("00000", "30000", "30000"), ("00002", "30002", "00000")] {
+        let mut rig = loaded(
+            Options { checkpoint_bytes: 1 << 40, log_bytes_floor: 1 << 30, ..options(256) },
+            |n| n,
+        );
+        rig.write_all([delete(from, to), compact(LOADED / 100 + 2)]);
+        for _ in 0..20 {
+            assert_eq!(page(&rig, 0, SortOrder::None), Ok((LOADED - 30_000, bytes(first))));
+            rig.write_all([]);
+            rig.save();
+        }
+        assert_eq!(rig.rows() as i64, 1 + 2 * (LOADED - 30_000));
+    }
 }
 
 #[test]

@@ -262,6 +262,50 @@ fn saved_counts_serve_at_once_after_a_start_and_missing_ones_are_built() {
 }
 
 #[test]
+fn rot_in_the_saved_counts_is_damage() {
+    let eager = Options { checkpoint_bytes: 1, log_bytes_floor: 1 << 30, ..options(8) };
+    let folder = TempDir::new().unwrap();
+    let index = folder.path().join("index");
+    let mut rig = Rig::in_folder(folder, FOREVER, eager.clone());
+    rig.write_all((0..100).map(|n| put(n, "")));
+    rig.await_checkpoint();
+    rig.write_all([put("last", "")]);
+    rig.await_checkpoint();
+    let snapshot = rig.reader.snapshot();
+    let saved = store::View::derived(&snapshot).unwrap().save(&snapshot).unwrap();
+    drop(snapshot);
+    let folder = rig.close();
+
+    let mut rotted = 0;
+    for table in std::fs::read_dir(index.join("0/tables")).unwrap().map(|it| it.unwrap().path()) {
+        let mut bytes = std::fs::read(&table).unwrap();
+        if let Some(at) = bytes.windows(saved.len()).position(|it| it == saved) {
+            bytes[at + saved.len() - 1] ^= 2;
+            std::fs::write(table, bytes).unwrap();
+            rotted += 1;
+        }
+    }
+    let opened = store::Folder::lock(folder.path(), eager).unwrap().open();
+    assert!(rotted > 0 && matches!(opened, Err(store::Error::Damaged(_))));
+}
+
+#[test]
+fn a_saved_count_that_is_wrong_is_found_after_the_start() {
+    let rig = loaded(options(256), |n| n);
+    let snapshot = rig.reader.snapshot();
+    let right = store::View::derived(&snapshot).unwrap().save(&snapshot).unwrap();
+    let mut wrong = right.to_vec();
+    *wrong.last_mut().unwrap() ^= 2;
+    let counts = records::derive(&options(256), &wrong);
+    let last_count = || counts.save(&snapshot).unwrap().last().copied();
+    assert_ne!(last_count(), right.last().copied());
+    while counts.has_work() {
+        counts.work(&rig.reader).unwrap();
+    }
+    assert_eq!(last_count(), right.last().copied());
+}
+
+#[test]
 fn the_saved_counts_keep_no_deleted_key() {
     let mut rig = open(options(4));
     rig.write_all((0..200).map(|n| put(format!("secret-{n}"), "")));

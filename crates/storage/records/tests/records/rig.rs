@@ -53,12 +53,14 @@ impl Rig {
     }
 
     /// Saves what is committed, and opens the store again.
-    pub fn restart(mut self, retention: Retention, options: Options) -> Self {
+    pub fn restart(self, retention: Retention, options: Options) -> Self {
+        Self::in_folder(self.close(), retention, options)
+    }
+
+    pub fn close(mut self) -> TempDir {
         self.commit();
         self.save();
-        let folder = std::mem::replace(&mut self._folder, TempDir::new().unwrap());
-        drop(self);
-        Self::in_folder(folder, retention, options)
+        self._folder
     }
 
     pub fn in_folder(folder: TempDir, retention: Retention, options: Options) -> Self {

@@ -138,10 +138,18 @@ impl Storage {
         let a_file_ago = self.appended_bytes.saturating_sub(self.options.value_file_bytes);
         while self.collector.is_behind(a_file_ago) && self.collector.step()? {}
         let mut replies = Vec::new();
-        for (to, effect) in effects {
+        let mut effects = effects.into_iter().peekable();
+        while let Some((to, effect)) = effects.next() {
             let reply = match effect {
                 Effect::Send(reply) => reply,
-                Effect::SyncThenSend { writes, reply } => {
+                Effect::SyncThenSend { mut writes, reply } => {
+                    // The next one's hard state says as much, so a run of them shares its syncs.
+                    if let Some((_, Effect::SyncThenSend { writes: next, .. })) = effects.peek()
+                        && self.only_fills_gap(&writes)
+                        && self.only_fills_gap(next)
+                    {
+                        writes.pop();
+                    }
                     writes.into_iter().try_for_each(|write| self.write(write))?;
                     reply
                 }
@@ -230,7 +238,7 @@ impl Storage {
         self.unsynced_bytes = 0;
         self.new_fragments.commit(&mut self.log, &self.unwritten)?;
         self.unwritten.clear();
-        Ok(())
+        Ok(self.old_fragments.sync()?)
     }
 
     fn truncate_fragments(&mut self, from: Slot) -> Result<()> {
@@ -254,7 +262,11 @@ impl Storage {
                 self.old_fragments.append(*address, &[body])?;
             }
         }
-        Ok(self.old_fragments.sync()?)
+        Ok(())
+    }
+
+    fn only_fills_gap(&self, writes: &[Write]) -> bool {
+        matches!(writes, [Write::Backfill { .. }, Write::HardState(it)] if !it.gap_exceeds(&self.gap))
     }
 
     fn repair(&mut self, mut shares: Vec<Share>, watermarks: Signed<Watermarks>) -> Result<()> {

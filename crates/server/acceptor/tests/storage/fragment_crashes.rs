@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use acceptor::{Contents, Result};
+use acceptor::{Contents, Options, Result};
 use paxos::{HardState, Slot};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -79,6 +79,27 @@ fn no_crash_parts_a_displaced_share_from_its_fragments() {
         assert_eq!(history.node.rules.hard_state().end, Slot(6), "after {changes} changes");
         assert_eq!(history.node.damaged(), [0; 0]);
         history.check(Slot(2));
+    }
+}
+
+#[test]
+fn backfills_that_come_together_share_their_syncs_and_no_crash_shrinks_the_gap_too_soon() {
+    for changes in 0.. {
+        let mut history = History::new(Options { value_file_bytes: 1 << 20, ..OPTIONS });
+        history.deal(12);
+        (history.leader.committed, history.leader.trim) = (Slot(12), Slot(9));
+        history.send(12).unwrap();
+        let backfills = [0, 2, 4, 6].map(|it| history.backfill_of(Slot(it)..Slot(it + 2)));
+        let syncs = history.disk.syncs();
+        history.disk.cut_power_after(changes);
+        let is_done = history.node.handle(backfills).is_ok();
+        // The fragments, and two copies of the hard state.
+        assert!(!is_done || history.disk.syncs() == syncs + 3);
+        history.node = restart(&history.disk, &mut SmallRng::seed_from_u64(changes.into()));
+        history.check(Slot(12));
+        if is_done {
+            return assert_eq!(history.node.rules.hard_state().gap, Slot(8)..Slot(9));
+        }
     }
 }
 

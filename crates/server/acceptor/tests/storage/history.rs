@@ -52,9 +52,13 @@ impl History {
     }
 
     pub fn backfill(&mut self, slots: Range<Slot>) -> Result<Vec<Reply>> {
+        self.node.handle([self.backfill_of(slots)])
+    }
+
+    pub fn backfill_of(&self, slots: Range<Slot>) -> Request {
         let (watermarks, fragments) = (self.leader.watermarks(), self.live(slots.clone()));
         let backfill = Backfill { watermarks, slots, number: SEAT.number, fragments };
-        self.node.handle([Request::Backfill(self.leader.session(), backfill)])
+        Request::Backfill(self.leader.session(), backfill)
     }
 
     /// Tells the node which values live, and allows it no garbage.

@@ -11,6 +11,7 @@ mod files;
 mod fixture;
 #[cfg(test)]
 mod found;
+mod journal;
 mod links;
 mod shares;
 mod stores;
@@ -42,7 +43,7 @@ pub struct Target {
     pub feed: fn(&[u8]) -> bool,
 }
 
-pub const TARGETS: [Target; 22] = [
+pub const TARGETS: [Target; 23] = [
     links::FRAMES,
     links::HELLO,
     links::BADGE,
@@ -55,6 +56,7 @@ pub const TARGETS: [Target; 22] = [
     shares::REBUILD,
     shares::FRAGMENTS,
     files::SEGMENTS,
+    journal::JOURNAL,
     values::VALUE_FILES,
     values::ADDRESSES,
     acceptors::FOLDER,

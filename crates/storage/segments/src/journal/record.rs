@@ -79,10 +79,11 @@ impl Record {
     }
 
     /// The intact records of a whole journal, each with its entries and any copied values.
-    pub fn scan(journal: &Bytes, salt: Salt) -> Vec<(Self, [Bytes; 2])> {
+    pub fn scan(journal: &Bytes, salt: Salt, block_bytes: usize) -> Vec<(Self, [Bytes; 2])> {
         let (mut records, mut end) = (Vec::new(), 0);
-        for at in memchr::memmem::find_iter(journal, &MAGIC) {
-            let header = journal.get(at..at + HEADER_BYTES).filter(|_| at >= end);
+        for at in (0..journal.len()).step_by(block_bytes) {
+            let header =
+                journal.get(at..at + HEADER_BYTES).filter(|it| at >= end && it.starts_with(&MAGIC));
             let Some(record) = header.and_then(|it| Self::parse(salt.verify(&[at as u64], it)?))
             else {
                 continue;
@@ -102,7 +103,7 @@ impl Record {
     }
 
     fn parse(header: &[u8]) -> Option<Self> {
-        let mut fields = header.strip_prefix(&MAGIC)?;
+        let mut fields = &header[MAGIC.len()..];
         let number = fields.get_u64_le();
         let (entries, values) = (Part::parse(&mut fields)?, Part::parse(&mut fields)?);
         let values = Some(values).filter(|it| !it.place.is_empty());

@@ -26,7 +26,7 @@ pub fn replay(disk: &dyn Disk) -> Result<()> {
     names.iter().try_for_each(|name| crate::check_name(name))?;
     // Opening them to write syncs what a killed process left, which a power loss could still take back.
     disk.sync_names()?;
-    for (name, patches) in find_patches(&names, |name| disk.open_to_write(name))? {
+    for (name, patches) in find_patches(disk, &names, Disk::open_to_write)? {
         let file = disk.open_to_write(&name)?;
         for patch in patches {
             write_patch(&*file, &patch, disk.block_bytes() as u64)?;
@@ -41,17 +41,18 @@ pub fn replay(disk: &dyn Disk) -> Result<()> {
 /// The folder as [`replay`] would leave it, for reading only.
 pub fn as_replayed(disk: Arc<dyn Disk>) -> Result<Arc<dyn Disk>> {
     let names = Vec::from_iter(disk.list()?.into_iter().map(|(name, _)| name));
-    let patches = find_patches(&names, |name| disk.open(name))?;
+    let patches = find_patches(&*disk, &names, Disk::open)?;
     let patches = BTreeMap::from_iter(patches.into_iter().map(|(name, it)| (name, it.into())));
     Ok(if patches.is_empty() { disk } else { Arc::new(PatchedDisk { disk, patches }) })
 }
 
-fn find_patches(
+fn find_patches<D: Disk + ?Sized>(
+    disk: &D,
     names: &[String],
-    open: impl Fn(&str) -> io::Result<Arc<dyn File>>,
+    open: fn(&D, &str) -> io::Result<Arc<dyn File>>,
 ) -> io::Result<BTreeMap<String, Patches>> {
     // A node that is running may rename or delete a file at any moment.
-    let open = |name: &str| match open(name) {
+    let open = |name: &str| match open(disk, name) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         file => file.map(Some),
     };
@@ -59,7 +60,8 @@ fn find_patches(
     let journals = names.iter().filter_map(|name| Some((name, record::salt_of(name)?)));
     for (journal, salt) in journals.take(JOURNALS_MAX) {
         let Some(file) = open(journal)? else { continue };
-        let mut records = Record::scan(&read_around_errors(&*file, BYTES_MAX)?.into(), salt);
+        let bytes = read_around_errors(&*file, BYTES_MAX)?.into();
+        let mut records = Record::scan(&bytes, salt, disk.block_bytes());
         records.sort_by_key(|(record, _)| record.number);
         let files = BTreeMap::from_iter(names.iter().map(|it| (record::file_id(salt, it), it)));
 

@@ -1,6 +1,7 @@
 //! The calling end: a keeper's link to another node, and an administrator's single request.
 
 use std::collections::HashSet;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +24,7 @@ use crate::hello::{self, Part, Purpose, Topic};
 use crate::link::{self, End, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Stream};
 use crate::node_verifier::no_name;
 use crate::outbox::Outbox;
+use crate::resolver::Name;
 use crate::tls::Credentials;
 use crate::{Error, Identity, Peer, Result, Sender, hedge, lives, pki, silence};
 
@@ -230,16 +232,15 @@ async fn call(
     peer: &Member,
     purpose: Purpose,
 ) -> Result<(Stream, Value)> {
-    let handshake = async {
-        let socket = link::socket(hedge::connect(peer.address.as_str()).await?)?;
-        silence::note_answer();
-        let mut stream = TlsConnector::from(tls).connect(no_name(), socket).await?;
-        let (_, session) = stream.get_mut();
-        session.set_buffer_limit(Some(SOCKET_CALL_BYTES));
-        CertIdentity::of_peer(session)?.expect(view, role, peer)?;
-        Result::<_>::Ok(Stream::from(stream))
-    };
+    let name = Name::of(&peer.address);
+    let addresses = silence::excused(name.addresses()).await?;
     let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
+    // What takes a connection at one address of several need not be the node.
+    let handshake = hedge::first_success(addresses.into_iter().map(async |address| {
+        let stream = shake_hands(tls.clone(), address, view, role, peer).await?;
+        name.prefer(address);
+        Ok(stream)
+    }));
     let mut stream = timeout_at(deadline, handshake).await.unwrap_or(Err(Error::Silent))?;
     silence::note_answer();
     let may_take_long = matches!(purpose, Purpose::Request(_));
@@ -249,4 +250,20 @@ async fn call(
         false => timeout_at(deadline, greeting).await.unwrap_or(Err(Error::Silent)),
     }?;
     Ok((stream, answer))
+}
+
+async fn shake_hands(
+    tls: Arc<ClientConfig>,
+    address: SocketAddr,
+    view: &View,
+    role: Role,
+    peer: &Member,
+) -> Result<Stream> {
+    let socket = link::socket(hedge::connect(address).await?)?;
+    silence::note_answer();
+    let mut stream = TlsConnector::from(tls).connect(no_name(), socket).await?;
+    let (_, session) = stream.get_mut();
+    session.set_buffer_limit(Some(SOCKET_CALL_BYTES));
+    CertIdentity::of_peer(session)?.expect(view, role, peer)?;
+    Ok(Stream::from(stream))
 }

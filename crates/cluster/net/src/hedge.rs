@@ -12,7 +12,8 @@ use std::task::Poll;
 use std::time::Duration;
 
 use descriptors::Use;
-use tokio::net::{TcpStream, lookup_host};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use tokio::net::TcpStream;
 
 /// The delay between attempts that RFC 8305 (Happy Eyeballs) recommends.
 const SYN_INTERVAL: Duration = Duration::from_millis(250);
@@ -64,9 +65,27 @@ impl Drop for Sockets {
 }
 
 /// The caller limits how long this takes.
-pub async fn connect(address: &str) -> io::Result<TcpStream> {
-    let addresses: Vec<SocketAddr> = lookup_host(address).await?.collect();
-    first_of(SYN_INTERVAL, 1, || TcpStream::connect(&addresses[..])).await
+pub async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
+    first_of(SYN_INTERVAL, 1, || TcpStream::connect(address)).await
+}
+
+/// Begins each of `attempts` once one has failed, or the one before has had its interval. If all
+/// fail, so does this, with the last error. There must be at least one.
+pub async fn first_success<T, E>(
+    attempts: impl IntoIterator<Item: Future<Output = Result<T, E>>>,
+) -> Result<T, E> {
+    let (mut waiting, mut begun) = (VecDeque::from_iter(attempts), FuturesUnordered::new());
+    loop {
+        begun.extend(waiting.pop_front());
+        tokio::select! {
+            outcome = begun.select_next_some() => {
+                if outcome.is_ok() || begun.is_empty() && waiting.is_empty() {
+                    return outcome;
+                }
+            }
+            () = tokio::time::sleep(SYN_INTERVAL), if !waiting.is_empty() => {}
+        }
+    }
 }
 
 #[cfg(test)]
@@ -81,15 +100,15 @@ mod tests {
         let socket = TcpSocket::new_v4().unwrap();
         socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
         let listener = socket.listen(0).unwrap();
-        let address = listener.local_addr().unwrap().to_string();
-        let _filler = TcpStream::connect(&address).await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let _filler = TcpStream::connect(address).await.unwrap();
         let heal = async {
             tokio::time::sleep(SYN_INTERVAL / 2).await;
             listener.accept().await.unwrap()
         };
         let before_the_kernel_repeats = Duration::from_millis(950);
         let (connected, _) =
-            tokio::join!(tokio::time::timeout(before_the_kernel_repeats, connect(&address)), heal);
+            tokio::join!(tokio::time::timeout(before_the_kernel_repeats, connect(address)), heal);
         connected.unwrap().unwrap();
     }
 }

@@ -22,7 +22,8 @@ pub async fn unless_silent<T>(
     let watch = async {
         let (mut call, deadline) = (std::pin::pin!(call), || LAST_HEARD.with(Cell::get) + patience);
         loop {
-            match timeout_at(deadline(), &mut call).await {
+            // The deadline comes nearer again when an excused wait ends.
+            match timeout_at(deadline().min(Instant::now() + patience), &mut call).await {
                 Ok(outcome) => return outcome,
                 Err(_) if Instant::now() >= deadline() => return Err(Error::Silent),
                 Err(_) => {}
@@ -35,4 +36,13 @@ pub async fn unless_silent<T>(
 /// A round trip of this call has ended.
 pub(crate) fn note_answer() {
     _ = LAST_HEARD.try_with(|it| it.set(Instant::now()));
+}
+
+/// The time that `wait` takes is not the node's silence.
+pub(crate) async fn excused<T>(wait: impl Future<Output = T>) -> T {
+    const FAR_OFF: Duration = Duration::from_hours(1);
+    _ = LAST_HEARD.try_with(|it| it.set(Instant::now() + FAR_OFF));
+    let result = wait.await;
+    note_answer();
+    result
 }

@@ -60,7 +60,9 @@ impl Arrivals {
         let address = node.client_listen_address().expect("every keeper has one");
         let ((arrive, arrivals), connections) = (mpsc::unbounded_channel(), Room::default());
         let (room, admitting) = (connections.clone(), api.clone());
-        let port = Port::open(address, RULES, move |tcp, visit| {
+        let failure = || format!("cannot listen for clients on {address}");
+        let addresses = net::own_addresses(&api.cluster, address).await.with_context(failure)?;
+        let port = Port::open(&addresses, RULES, move |tcp, visit| {
             let (api, room, arrive) = (admitting.clone(), room.clone(), arrive.clone());
             async move {
                 match admit(&api, &room, tcp, visit).await {
@@ -69,7 +71,7 @@ impl Arrivals {
                 }
             }
         });
-        let port = port.await.with_context(|| format!("cannot listen for clients on {address}"))?;
+        let port = port.await.with_context(failure)?;
         let mut recount = interval(RECOUNT_INTERVAL);
         recount.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Ok(Self { api, _port: port, arrivals, connections, recount })

@@ -94,7 +94,8 @@ impl Server {
     /// Dropping the set ends the connections that the port has passed on.
     pub async fn open(self: Arc<Self>, address: &str) -> io::Result<(Port, JoinSet<()>)> {
         let ((arrive, mut arrivals), server) = (mpsc::unbounded_channel(), self.clone());
-        let port = Port::open(address, RULES, move |tcp, visit| {
+        let addresses = crate::own_addresses(self.identity.view().file(), address).await?;
+        let port = Port::open(&addresses, RULES, move |tcp, visit| {
             let (server, arrive, from) = (server.clone(), arrive.clone(), visit.from);
             async move {
                 match server.handshake(tcp, visit).await {

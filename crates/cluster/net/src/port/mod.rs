@@ -5,6 +5,7 @@
 //! its own connections, and waits behind them. Those that have been answered count apart from those
 //! that have not, so that idle connections displace no handshake that is under way.
 
+mod addresses;
 mod handshake;
 mod room;
 
@@ -23,6 +24,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::backlog::waiting_connections;
+pub use addresses::own_addresses;
 pub use handshake::{Buffered, accept_tls};
 pub use room::{Occupant, Room};
 
@@ -37,7 +39,7 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(60);
 /// Dropping it closes the port, and the connections that it still has.
 #[must_use = "the port closes when this is dropped"]
 pub struct Port {
-    listener: Arc<TcpListener>,
+    listeners: Arc<[TcpListener]>,
     task: JoinSet<()>,
     _thread: Reactors,
 }
@@ -68,21 +70,22 @@ impl Port {
     /// Runs `serve` for each connection that has sent something. It may be dropped at any time,
     /// so it should pass on a connection that is to last.
     pub async fn open<F: Future<Output = ()> + Send + 'static>(
-        address: &str,
+        addresses: &[SocketAddr],
         rules: PortRules,
         serve: impl Fn(TcpStream, Visit) -> F + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        let listener = TcpListener::bind(address).await?.into_std()?;
-        // As long a queue as the kernel allows.
-        rustix::net::listen(&listener, i32::MAX)?;
+        let bound = addresses::bind(addresses).await?;
         let (thread, mut task) = (Reactors::start(rules.thread, 1, || ())?, JoinSet::new());
         let place = thread.next_place();
-        let listener = {
+        let move_there = |listener: TcpListener| {
+            // As long a queue as the kernel allows.
+            rustix::net::listen(&listener, i32::MAX)?;
             let _there = place.own_thread().enter();
-            Arc::new(TcpListener::from_std(listener)?)
+            TcpListener::from_std(listener.into_std()?)
         };
-        task.spawn_on(accept(listener.clone(), rules, Arc::new(serve)), place.own_thread());
-        Ok(Self { listener, task, _thread: thread })
+        let listeners = bound.into_iter().map(move_there).collect::<io::Result<Arc<_>>>()?;
+        task.spawn_on(accept(listeners.clone(), rules, Arc::new(serve)), place.own_thread());
+        Ok(Self { listeners, task, _thread: thread })
     }
 }
 
@@ -90,7 +93,9 @@ impl Port {
 impl Drop for Port {
     fn drop(&mut self) {
         self.task.abort_all();
-        _ = rustix::net::shutdown(&*self.listener, rustix::net::Shutdown::Read);
+        for listener in &*self.listeners {
+            _ = rustix::net::shutdown(listener, rustix::net::Shutdown::Read);
+        }
     }
 }
 
@@ -133,16 +138,16 @@ impl Source {
 }
 
 async fn accept<F: Future<Output = ()> + Send + 'static>(
-    listener: Arc<TcpListener>,
+    listeners: Arc<[TcpListener]>,
     rules: PortRules,
     serve: Arc<impl Fn(TcpStream, Visit) -> F + Send + Sync + 'static>,
 ) {
     let (room, mut visits) = (Room::default(), JoinSet::new());
-    let (mut pace, mut quiet_until) = (Pace::new(), Instant::now());
+    let (mut pace, mut quiet_until, mut turn) = (Pace::new(), Instant::now(), 0);
     let mut complain = |what: std::fmt::Arguments| {
         if Instant::now() >= quiet_until {
             quiet_until = Instant::now() + COMPLAINT_INTERVAL;
-            let port = listener.local_addr().map_or(0, |it| it.port());
+            let port = listeners[0].local_addr().map_or(0, |it| it.port());
             tracing::warn!("port {port} {what}");
         }
     };
@@ -160,7 +165,15 @@ async fn accept<F: Future<Output = ()> + Send + 'static>(
             }
             continue;
         }
-        let (tcp, from) = match listener.accept().await {
+        // The one that was last served comes last, so that a flood at one starves no other.
+        let accepted = poll_fn(|cx| {
+            let mut polls = listeners.iter().map(|_| {
+                turn = (turn + 1) % listeners.len();
+                listeners[turn].poll_accept(cx)
+            });
+            polls.find(Poll::is_ready).unwrap_or(Poll::Pending)
+        });
+        let (tcp, from) = match accepted.await {
             Ok(accepted) => accepted,
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => continue,
             Err(error) => {
@@ -174,7 +187,7 @@ async fn accept<F: Future<Output = ()> + Send + 'static>(
         }
         // A place that came free by itself counts too, so nobody is evicted while the line moves.
         if room.occupants() + 1 >= places {
-            pace.note_accepted(&listener);
+            pace.note_accepted(&listeners[turn]);
         }
         let visit = Visit { from, occupant: Arc::new(room.enter(Source::of(from), places)) };
         let serve = serve.clone();

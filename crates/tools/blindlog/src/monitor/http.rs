@@ -1,6 +1,7 @@
 //! A small HTTP server for a port that anyone may call, and that must not be able to hurt the node.
 
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,7 +39,18 @@ pub async fn serve(address: String, monitor: Arc<Monitor>) {
     let _port = loop {
         let monitor = monitor.clone();
         let serve = move |tcp, visit| converse(tcp, visit, monitor.clone());
-        match Port::open(&address, RULES, serve).await {
+        let opening = async {
+            let addresses = Vec::from_iter(tokio::net::lookup_host(&address).await?);
+            // It asks for no certificate, so unlike the other ports it is not opened more widely.
+            let is_name = address.parse::<SocketAddr>().is_err();
+            if is_name && !has_complained && addresses.iter().all(|it| it.ip().is_loopback()) {
+                tracing::warn!(
+                    "{address} is a loopback address here, so only this machine gets metrics"
+                );
+            }
+            Port::open(&addresses, RULES, serve).await
+        };
+        match opening.await {
             Ok(port) => break port,
             Err(_) if has_complained => {}
             Err(error) => tracing::warn!("no metrics until {address} can be had: {error}"),

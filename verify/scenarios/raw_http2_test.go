@@ -112,6 +112,10 @@ func h2Attacks() []h2Attack {
 			next: func(stream ids) []byte {
 				return h2Call(stream(), h2EndHeaders, "KV/Range", bytes.Repeat([]byte{0xbe}, 480)...)
 			}},
+		{name: "as many small fields as HTTP/2 takes", first: func(stream ids) []byte { return h2Call(stream(), h2EndHeaders, "KV/Range", 0x40, 1, 'x', 0) },
+			next: func(stream ids) []byte {
+				return h2Call(stream(), h2EndHeaders, "KV/Range", bytes.Repeat([]byte{0xbe}, 1970)...)
+			}},
 		{name: "long paths whose answers are not read", deaf: true, next: func(stream ids) []byte {
 			return h2Call(stream(), h2EndHeaders|h2EndStream, strings.Repeat("{", 15000))
 		}},

@@ -32,6 +32,7 @@ pub fn limit_backlog(tcp: &impl AsFd, bytes_max: usize) -> io::Result<()> {
 /// A closed socket is reset if it has unread bytes or is sent any, such as a window update. So a
 /// filter cuts what arrives from now on down to its TCP header, which leaves only the acknowledgement.
 pub fn leave_to_kernel(mut tcp: std::net::TcpStream) -> io::Result<()> {
+    crate::backoff::restore_backoff(&tcp)?;
     // TCP never lets a filter keep less than the header.
     let keep_one_byte = SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 1);
     SockRef::from(&tcp).attach_filter(&[keep_one_byte])?;

@@ -19,6 +19,7 @@ use tokio::io::AsyncBufReadExt;
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
+use tokio_rustls::rustls::ProtocolVersion;
 use tokio_rustls::server::TlsStream;
 use tonic::{Code, Status};
 
@@ -28,6 +29,7 @@ use crate::cork::{Cork, Progress};
 use crate::grpc::{self, Incoming, Responder, decode};
 use crate::inflow::Inflow;
 use crate::keepalive::{self, Keepalive, Stalled};
+use crate::key_life::KeyLife;
 use crate::metadata::{Metadata, Terms};
 use crate::metering;
 use crate::not_grpc::{self, Fault};
@@ -44,7 +46,13 @@ const BACKLOG_BYTES_MAX: usize = 256 << 10;
 
 /// Room for every call's window, so that calls waiting for memory cannot hold up the others.
 const CONNECTION_WINDOW_BYTES: usize = 2 * CONNECTION_CALLS * CALL_WINDOW_BYTES;
-const HEADER_BYTES_MAX: u32 = 16 << 10;
+/// Room for a large token. As HTTP/2 counts them, with 32 bytes for each field.
+const METADATA_BYTES_MAX: usize = 32 << 10;
+/// Up to this, a call that has too much is told so. Clients learn it when they connect, and
+/// beyond it get only HTTP's 431.
+const HEADER_BYTES_MAX: u32 = 64 << 10;
+/// However short, each takes memory before the call has been charged for any.
+const METADATA_FIELDS_MAX: usize = 512;
 
 /// A call that its client gives up may still be in the keeper's queues, so it goes on taking room.
 /// A name can thus give up some 16,000 calls at once, and twice as many each second.
@@ -93,7 +101,10 @@ pub async fn serve(
     net::limit_backlog(&tls.get_ref().0, BACKLOG_BYTES_MAX)?;
     let (sending, receiving) = (Progress::default(), Progress::default());
     let backlog = Arc::<Backlog>::default();
-    let cork = Cork::new(tls, sending.clone(), receiving.clone(), backlog.clone());
+    let key_life = Arc::<KeyLife>::default();
+    let keeps_its_key = tls.get_ref().1.protocol_version() == Some(ProtocolVersion::TLSv1_2);
+    let counted = keeps_its_key.then(|| key_life.clone());
+    let cork = Cork::new(tls, sending.clone(), receiving.clone(), backlog.clone(), counted);
     let tls = cork.stream();
     let socket = || MutexGuard::map(tls.lock(), |tls| tls.get_mut().get_mut().0);
     let http = h2::server::Builder::new()
@@ -128,6 +139,7 @@ pub async fn serve(
             () = connection.api.until_closing() => {}
             () = keepalive.until_stalled() => {}
             () = connection.tables.until_large() => {}
+            () = key_life.until_ending() => {}
         }
     };
     let calls = async {
@@ -153,6 +165,13 @@ pub async fn serve(
             if poll_fn(|context| responder.poll_reset(context)).now_or_never().is_some() {
                 continue;
             }
+            if let Err(refusal) = check_metadata(&request) {
+                match Fault::of(&request) {
+                    Some(fault) => fault.answer(responder, None, None, &connection.tables),
+                    None => grpc::fail(responder, refusal),
+                }
+                continue;
+            }
             // Waiting counts against the task's budget even when there is no need to.
             let place = match unstarted.clone().try_acquire_owned() {
                 Ok(place) => place,
@@ -170,7 +189,9 @@ pub async fn serve(
     let sample_loss = || drop(loss.sample(&*socket()));
     let is_in_the_way = || {
         !is_open.load(Relaxed)
-            && (connection.tables.are_large() || connection.api.is_crowded.load(Relaxed))
+            && (connection.tables.are_large()
+                || key_life.is_ending()
+                || connection.api.is_crowded.load(Relaxed))
     };
     let watching = keepalive.watch(
         Pinger::new(pings, &connection.receipts, &is_open),
@@ -386,6 +407,17 @@ impl Connection {
             }
         }
     }
+}
+
+fn check_metadata(call: &http::Request<RecvStream>) -> Result<(), Status> {
+    let (bytes, fields) = (header_bytes(call), call.headers().len());
+    if bytes <= METADATA_BYTES_MAX && fields <= METADATA_FIELDS_MAX {
+        return Ok(());
+    }
+    Err(Status::invalid_argument(format!(
+        "blindlog: the call's metadata has {bytes} bytes in {fields} fields, and may have \
+         {METADATA_BYTES_MAX} in {METADATA_FIELDS_MAX}"
+    )))
 }
 
 /// As HTTP/2 counts them.

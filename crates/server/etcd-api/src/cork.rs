@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, BufWriter, ReadBuf};
 
 use crate::backlog::Backlog;
+use crate::key_life::KeyLife;
 
 const BUFFER_BYTES: usize = 32 << 10;
 
@@ -27,6 +28,9 @@ pub struct Cork<S> {
     stream: Arc<Mutex<BufWriter<S>>>,
     expects_more: bool,
     backlog: Arc<Backlog>,
+    /// Only if TLS cannot change its keys.
+    key_life: Option<Arc<KeyLife>>,
+    has_unflushed: bool,
     sent: Tally,
     received: Tally,
 }
@@ -58,11 +62,19 @@ impl Tally {
 }
 
 impl<S: AsyncWrite> Cork<S> {
-    pub fn new(stream: S, sending: Progress, receiving: Progress, backlog: Arc<Backlog>) -> Self {
+    pub fn new(
+        stream: S,
+        sending: Progress,
+        receiving: Progress,
+        backlog: Arc<Backlog>,
+        key_life: Option<Arc<KeyLife>>,
+    ) -> Self {
         Self {
             stream: Arc::new(Mutex::new(BufWriter::with_capacity(BUFFER_BYTES, stream))),
             expects_more: false,
             backlog,
+            key_life,
+            has_unflushed: false,
             sent: Tally { progress: sending, bytes_since_progress: 0 },
             received: Tally { progress: receiving, bytes_since_progress: 0 },
         }
@@ -107,6 +119,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Cork<S> {
         let written = ready!(self.backlog.note_write(written))?;
         self.expects_more = written >= LARGE_BYTES;
         self.sent.add(written);
+        self.has_unflushed = true;
+        self.key_life.iter().for_each(|it| it.note_bytes(written));
         Poll::Ready(Ok(written))
     }
 
@@ -119,6 +133,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Cork<S> {
         if std::mem::take(&mut self.expects_more) {
             cx.waker().wake_by_ref();
             return Poll::Ready(Ok(()));
+        }
+        if std::mem::take(&mut self.has_unflushed) {
+            self.key_life.iter().for_each(|it| it.note_flush());
         }
         let flushed = Pin::new(&mut *self.stream.lock()).poll_flush(cx);
         self.backlog.note_write(flushed)

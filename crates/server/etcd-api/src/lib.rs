@@ -18,6 +18,7 @@ mod errors;
 mod grpc;
 mod inflow;
 mod keepalive;
+mod key_life;
 mod kv;
 mod metadata;
 mod metering;

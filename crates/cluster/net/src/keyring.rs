@@ -123,13 +123,20 @@ fn read_files(cluster: &Cluster, name: &str) -> Files {
     pki::files_of(cluster, name).map(|path| std::fs::read(path).ok())
 }
 
-fn poll(publisher: &watch::Sender<Arc<Keys>>, view: &SharedView, node: &Node, mut seen: Files) {
-    let (name, mut remind_at) = (&node.name, Instant::now());
+/// Files that are refused are tried again and again, since they may be valid a moment later.
+fn poll(publisher: &watch::Sender<Arc<Keys>>, view: &SharedView, node: &Node, mut loaded: Files) {
+    let (name, mut remind_at, mut refused) = (&node.name, Instant::now(), None);
     while !publisher.is_closed() {
         let files = read_files(view.now().file(), name);
-        if files != seen {
-            seen = files;
-            reload(publisher, &view.now(), node);
+        if files != loaded {
+            match reload(publisher, &view.now(), node) {
+                Ok(()) => (loaded, refused) = (files, None),
+                Err(_) if refused.as_ref() == Some(&files) => {}
+                Err(error) => {
+                    tracing::warn!("keeping the certificates as they were: {error}");
+                    refused = Some(files);
+                }
+            }
         }
         let summary = publisher.borrow().credentials.summary.clone();
         if summary.expires_soon() && Instant::now() >= remind_at {
@@ -141,13 +148,10 @@ fn poll(publisher: &watch::Sender<Arc<Keys>>, view: &SharedView, node: &Node, mu
     }
 }
 
-fn reload(publisher: &watch::Sender<Arc<Keys>>, view: &View, node: &Node) {
-    match Keys::load(view, node) {
-        Ok(keys) => {
-            let pki::Summary { key, trusts, .. } = &keys.credentials.summary;
-            tracing::info!(%key, authorities = trusts.len(), "reloaded the certificates");
-            publisher.send_replace(Arc::new(keys));
-        }
-        Err(error) => tracing::warn!("keeping the certificates as they were: {error}"),
-    }
+fn reload(publisher: &watch::Sender<Arc<Keys>>, view: &View, node: &Node) -> Result<()> {
+    let keys = Keys::load(view, node)?;
+    let pki::Summary { key, trusts, .. } = &keys.credentials.summary;
+    tracing::info!(%key, authorities = trusts.len(), "reloaded the certificates");
+    publisher.send_replace(Arc::new(keys));
+    Ok(())
 }

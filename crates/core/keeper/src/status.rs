@@ -73,6 +73,9 @@ pub struct Status {
     /// If it had to lead now, it could commit no write for some time. So it is no spare.
     #[serde(default)]
     pub unfit: bool,
+    /// One of its jobs has made no progress for two election timeouts.
+    #[serde(skip)]
+    pub is_hung: bool,
     /// The acceptors that this keeper has caught lying. None of them is a spare.
     pub liars: Vec<Liar>,
     /// Those that it or another keeper has proved to lie. That counts in their other shards too.

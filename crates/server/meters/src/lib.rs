@@ -3,6 +3,7 @@
 //!
 //! Labels are shard numbers and words from the source code, so nothing of a record can get in.
 
+mod disk_calls;
 mod slot_times;
 mod stages;
 mod traffic;
@@ -10,10 +11,11 @@ mod traffic;
 use std::sync::LazyLock;
 use std::time::Instant;
 
-use prometheus::{Histogram, HistogramVec, IntCounter, IntCounterVec, exponential_buckets};
-use prometheus::{IntGauge, IntGaugeVec, register_int_counter, register_int_gauge_vec};
-use prometheus::{register_histogram, register_histogram_vec, register_int_counter_vec};
+use prometheus::{HistogramVec, IntCounter, IntCounterVec, IntGauge, IntGaugeVec};
+use prometheus::{register_histogram_vec, register_int_counter};
+use prometheus::{register_int_counter_vec, register_int_gauge_vec};
 
+pub use disk_calls::{DiskSeconds, longest_disk_call};
 pub use slot_times::{Frontiers, SlotTimes};
 pub use stages::{Awaited, Busy, LeaderWaits};
 pub use traffic::Traffic;
@@ -27,17 +29,18 @@ pub const LATENCY_BOUNDS: [f64; 20] = [
 const UNIQUE: &str = "each name is registered once";
 
 /// Of every log on the node's disk.
-pub static SYNC_SECONDS: LazyLock<Histogram> = LazyLock::new(|| {
-    let bounds = exponential_buckets(0.000_125, 2.0, 16).expect("they rise");
-    register_histogram!("blindlog_fsync_seconds", "How long a sync of a file takes.", bounds)
-        .expect(UNIQUE)
+pub static SYNC_SECONDS: LazyLock<DiskSeconds> = LazyLock::new(|| {
+    DiskSeconds::register("blindlog_fsync_seconds", "How long a sync of a file takes.")
 });
 
 /// Writes bypass the cache, so a slow disk often shows here and not in the sync that follows.
-pub static WRITE_SECONDS: LazyLock<Histogram> = LazyLock::new(|| {
-    let bounds = exponential_buckets(0.000_125, 2.0, 16).expect("they rise");
-    register_histogram!("blindlog_disk_write_seconds", "How long a write to a file takes.", bounds)
-        .expect(UNIQUE)
+pub static WRITE_SECONDS: LazyLock<DiskSeconds> = LazyLock::new(|| {
+    DiskSeconds::register("blindlog_disk_write_seconds", "How long a write to a file takes.")
+});
+
+pub static DROPPED_LOG_LINES: LazyLock<IntCounter> = LazyLock::new(|| {
+    let help = "Lines of the log that were dropped, because nothing read the node's stderr.";
+    register_int_counter!("blindlog_dropped_log_lines_total", help).expect(UNIQUE)
 });
 
 pub static COMPACTED_BYTES: LazyLock<IntCounter> = LazyLock::new(|| {

@@ -14,17 +14,21 @@ mod width;
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 pub use socket::Socket;
 use width::{SAMPLE_INTERVAL, Width};
+
+/// All that the process has started.
+static STARTED: Mutex<Vec<Weak<Shared>>> = Mutex::new(Vec::new());
 
 thread_local! {
     /// When this thread last reported its load, and how long it has slept since.
@@ -49,6 +53,18 @@ struct Shared {
 pub struct Place {
     shared: Arc<Shared>,
     number: usize,
+}
+
+/// Returns once every reactor's thread has run a task, and so never if one is stuck.
+pub async fn ask_all() {
+    let all = Vec::from_iter(STARTED.lock().iter().filter_map(Weak::upgrade));
+    let threads = all.iter().flat_map(|it| &it.threads);
+    let answers = Vec::from_iter(threads.map(|thread| thread.spawn(async {})));
+    drop(all);
+    for answer in answers {
+        // A thread that has ended is not stuck.
+        _ = answer.await;
+    }
 }
 
 impl Reactors {
@@ -82,7 +98,10 @@ impl Reactors {
             Ok((handle, stop))
         };
         let (threads, running) = (0..count).map(start).collect::<io::Result<_>>()?;
-        Ok(Self::of(threads, running))
+        let (own, mut started) = (Self::of(threads, running), STARTED.lock());
+        started.retain(|it| it.strong_count() > 0);
+        started.push(Arc::downgrade(&own.0));
+        Ok(own)
     }
 
     /// Runs everything on the caller's runtime.

@@ -16,7 +16,8 @@ use crate::commands::{
     apply, cert, declare_lost, dev, fetch, init, inspect, plan, rebalance, recover, redeal,
     replace, serve, site_key, status,
 };
-use crate::process::{allow_many_open_files, logging, run_on};
+use crate::process::logging::Log;
+use crate::process::{allow_many_open_files, run_on};
 
 /// glibc hands large buffers back to the kernel at once, and faults them in again for the next
 /// batch. See `journal/allocator.md`.
@@ -75,8 +76,8 @@ fn version() -> &'static str {
 fn main() -> ExitCode {
     let command = Command::parse();
     let log = match &command {
-        Command::Serve(args) => args.log_format.start(&args.node),
-        _ => logging::Format::Text.start(""),
+        Command::Serve(args) => Log::of_node(&args.node, args.log_format),
+        _ => Log::of_command(),
     };
     allow_many_open_files();
     let outcome = match command {

@@ -69,6 +69,24 @@ pub fn create(cluster: &Cluster) -> Result<()> {
     authority.take_over(cluster)
 }
 
+/// Returns once the holder's certificate has begun to be valid, if that is soon: the clock of its
+/// authority may be ahead of ours. Whatever else is wrong with it, loading it will say.
+pub fn await_validity(cluster: &Cluster, holder: &str) {
+    const SOON_SECONDS: i64 = 600;
+    let seconds_left = || {
+        let chain = read_certificates(&certificate_path(cluster, holder)).ok()?;
+        let starts = chain.iter().filter_map(|it| Some(parse(it).ok()?.validity().not_before));
+        let left = starts.max()?.timestamp() - time::OffsetDateTime::now_utc().unix_timestamp();
+        (1..=SOON_SECONDS).contains(&left).then_some(left)
+    };
+    if let Some(left) = seconds_left() {
+        tracing::warn!("waiting {left} s for the certificate of {holder} to become valid");
+    }
+    while seconds_left().is_some() {
+        std::thread::sleep(std::time::Duration::from_millis(250));
+    }
+}
+
 /// What the certificate that is filed under `holder` says. In a bundle, it may name another.
 pub fn identity_of(cluster: &Cluster, holder: &str) -> Result<CertIdentity> {
     CertIdentity::read(&read_certificates(&certificate_path(cluster, holder))?[0])

@@ -63,6 +63,7 @@ impl Keeper {
             out_of_reach: (self.settings.quorums.acceptor_ids())
                 .filter(|&id| self.term.is_none() && !self.health.is_answering(id))
                 .collect(),
+            is_hung: self.health.vitals().is_hung,
             unfit: state != State::Leader && (!self.is_fit() || is_far_behind),
             liars: self.liars.list(),
             known_liars: self.liars.proven_by_any().iter().collect(),

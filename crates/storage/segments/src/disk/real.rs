@@ -172,6 +172,7 @@ impl Disk for RealDisk {
     }
 
     fn sync_names(&self) -> io::Result<()> {
+        let _timer = meters::SYNC_SECONDS.start_timer();
         self.folder.sync_all()
     }
 

@@ -54,6 +54,7 @@ pub fn run(args: Args) -> Result<()> {
     for slip in cluster.slips() {
         tracing::warn!("{}: {slip}", cluster.path().display());
     }
+    net::pki::await_validity(&cluster, &node.name);
     crate::stamp::claim(&cluster.data_dir(&node.name), &cluster, node.role)?;
     let threads = threads.min(std::thread::available_parallelism()?.get());
     open_files::plan(net::load_view(&cluster, &node.name).latest(), &node, threads)?;
@@ -71,6 +72,7 @@ fn absolute(file: &Path) -> Result<PathBuf> {
 
 async fn play_role(cluster: Cluster, node: &Node, threads: usize) -> Result<()> {
     let mut stop_request = std::pin::pin!(crate::process::signals::stop_request()?);
+    crate::process::signals::survive_reload_requests()?;
     match node.role {
         Role::Acceptor => tokio::select! {
             outcome = run_acceptor(cluster, node, threads) => outcome,
@@ -108,8 +110,9 @@ async fn play_role(cluster: Cluster, node: &Node, threads: usize) -> Result<()> 
                     return Ok(());
                 }
             }
-            let watched = keeper.clone();
-            monitor::start(keeper.identity(), move || watched.status());
+            let (watched, asked) = (keeper.clone(), keeper.clone());
+            let ask_shards = move || monitor::ask_keeper(asked.clone());
+            monitor::start(keeper.identity(), move || watched.status(), ask_shards);
             open_files::follow(keeper.identity(), threads);
             tokio::select! {
                 outcome = etcd_api::serve(keeper.clone(), shard_map, retired) => outcome,
@@ -122,7 +125,7 @@ async fn play_role(cluster: Cluster, node: &Node, threads: usize) -> Result<()> 
 async fn run_acceptor(cluster: Cluster, node: &Node, threads: usize) -> Result<()> {
     let acceptor = acceptor::start(cluster, &node.name).await?;
     open_files::follow(acceptor.identity(), threads);
-    monitor::start(acceptor.identity(), acceptor.status_source());
+    monitor::start(acceptor.identity(), acceptor.status_source(), async || ());
     Err(acceptor.stopped().await)
 }
 

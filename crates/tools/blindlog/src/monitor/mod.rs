@@ -5,6 +5,7 @@
 
 mod gauges;
 mod http;
+mod pulse;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,6 +22,8 @@ use serde_json::{Value, json};
 use tokio::sync::Mutex;
 
 use self::http::{TEXT, reply};
+use self::pulse::Pulse;
+pub use self::pulse::ask_keeper;
 use crate::health::census::Census;
 use crate::health::report::Report;
 
@@ -40,6 +43,7 @@ struct Monitor {
     identity: Identity,
     own_status: Box<dyn Fn() -> Value + Send + Sync>,
     latest: Arc<Mutex<Option<Latest>>>,
+    pulse: Pulse,
 }
 
 /// A picture, and until when it will do.
@@ -58,11 +62,16 @@ struct Picture {
     traffic: BTreeMap<String, Traffic>,
 }
 
-/// Serves until the process ends, if the node has a `monitor` address.
-pub fn start(identity: &Identity, own_status: impl Fn() -> Value + Send + Sync + 'static) {
+/// Serves until the process ends, if the node has a `monitor` address. For `ask_own`, see [`Pulse`].
+pub fn start<F: Future + Send>(
+    identity: &Identity,
+    own_status: impl Fn() -> Value + Send + Sync + 'static,
+    ask_own: impl Fn() -> F + Send + 'static,
+) {
     let Some(address) = identity.node().monitor.clone() else { return };
     let (identity, own_status) = (identity.clone(), Box::new(own_status));
-    let monitor = Monitor { identity, own_status, latest: Arc::default() };
+    let monitor =
+        Monitor { identity, own_status, latest: Arc::default(), pulse: Pulse::start(ask_own) };
     tokio::spawn(http::serve(address, Arc::new(monitor)));
 }
 
@@ -70,11 +79,10 @@ impl Monitor {
     async fn answer(self: &Arc<Self>, path: &str) -> Response<String> {
         let is_keeper = self.identity.node().role == Role::Keeper;
         match path {
-            "/health" => reply(StatusCode::OK, TEXT, "alive\n"),
-            "/ready" => match self.unreadiness() {
-                None => reply(StatusCode::OK, TEXT, "ready\n"),
-                Some(reason) => reply(StatusCode::SERVICE_UNAVAILABLE, TEXT, reason + "\n"),
-            },
+            "/health" => verdict("alive\n", self.pulse.fault(&self.identity)),
+            "/ready" => {
+                verdict("ready\n", self.pulse.fault(&self.identity).or_else(|| self.unreadiness()))
+            }
             "/metrics" => reply(StatusCode::OK, prometheus::TEXT_FORMAT, self.metrics().await),
             "/status.json" if is_keeper => {
                 let picture = serde_json::to_string(&*self.picture().await);
@@ -163,6 +171,13 @@ impl Monitor {
             latency_bounds: &meters::LATENCY_BOUNDS,
             traffic: traffic.collect(),
         }
+    }
+}
+
+fn verdict(if_well: &str, fault: Option<String>) -> Response<String> {
+    match fault {
+        None => reply(StatusCode::OK, TEXT, if_well),
+        Some(reason) => reply(StatusCode::SERVICE_UNAVAILABLE, TEXT, reason + "\n"),
     }
 }
 

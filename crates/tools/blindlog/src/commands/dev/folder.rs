@@ -148,7 +148,7 @@ fn template(args: &Args, id: ClusterId) -> String {
 
 fn check_ports(cluster: &Cluster, advice: &str) -> Result<()> {
     for node in cluster.nodes() {
-        for address in node.client.iter().chain([&node.address]) {
+        for address in node.client_listen_address().into_iter().chain([node.listen_address()]) {
             if let Err(error) = TcpListener::bind(address) {
                 bail!("{} cannot listen on {address}: {error}; {advice}", node.name);
             }

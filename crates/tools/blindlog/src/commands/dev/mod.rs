@@ -66,11 +66,13 @@ enum WanProfile {
 pub async fn run(args: Args) -> Result<()> {
     // Caught from before the first child exists, so that none is ever left behind.
     let stop_request = crate::process::signals::stop_request()?;
+    let hangup = crate::process::signals::hangup()?;
     let folder = Folder::open(&args)?;
     let mut processes = Processes::default();
     let outcome = tokio::select! {
         biased;
         () = stop_request => Ok(()),
+        () = hangup => Ok(()),
         Err(error) = start_and_watch(&args, &folder, &mut processes) => Err(error),
     };
     processes.stop().await;

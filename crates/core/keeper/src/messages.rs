@@ -195,6 +195,8 @@ pub struct Write {
     /// not do, since two keepers may disagree on who has which.
     pub origin: u64,
     pub request_id: RequestId,
+    /// A former leader may have dealt its values, in a slot that was lost.
+    pub is_resent: bool,
     #[serde(skip)]
     pub command: Bytes,
 }

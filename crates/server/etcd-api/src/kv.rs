@@ -129,7 +129,7 @@ impl Api {
                 terms.id.inspect(|id| id.encode(body));
                 records::guard(&is_unmarked, body);
                 // It is seldom needed again, and so is not kept in memory twice.
-                request.seal_within(limit, self.sealing, body);
+                request.seal_within(limit, self.sealing, &mut rand::rng(), body);
             });
             let written = loop {
                 let written = self.host.execute(shard, &command).await;

@@ -92,7 +92,12 @@ impl Leader<'_> {
                 let (key, value) = (key(record(put)).into(), value.clone());
                 let (put, mut command) =
                     (PutRequest { key, value, ..Default::default() }, Vec::new());
-                Request::Put(put).seal_within(ResponseLimit::Full, sealing, &mut command);
+                Request::Put(put).seal_within(
+                    ResponseLimit::Full,
+                    sealing,
+                    &mut rand::rng(),
+                    &mut command,
+                );
                 command.into()
             });
             let commands = commands.collect();
@@ -103,6 +108,7 @@ impl Leader<'_> {
                 committed,
                 commands,
                 must_not_wait: Vec::new(),
+                resent: Vec::new(),
                 costly: 0..usize::MAX,
                 ids: Vec::new(),
                 bytes_max: usize::MAX,

@@ -14,6 +14,7 @@ use dealing::{Sealed, Sealer, ValueKey};
 use etcd_proto::request_op::Request as Operation;
 use etcd_proto::{PutRequest, TxnRequest};
 use prost::encoding::{WireType, encode_key, encode_varint};
+use rand::CryptoRng;
 use store::Payload;
 
 use crate::{Rejection, Request, ResponseLimit};
@@ -43,12 +44,18 @@ impl Sealing {
 
 impl Request {
     /// Like [`Request::encode_within`], but it seals each large value under a fresh key.
-    pub fn seal_within(mut self, limit: ResponseLimit, sealing: Sealing, to: &mut Vec<u8>) {
+    pub fn seal_within(
+        mut self,
+        limit: ResponseLimit,
+        sealing: Sealing,
+        rng: &mut impl CryptoRng,
+        to: &mut Vec<u8>,
+    ) {
         let from = u32::try_from(sealing.value_bytes_min.max(1)).unwrap_or(u32::MAX);
         let (sealed_from, sealer) = (SealedFrom(Some(from)), sealing.sealer);
         let sealed_bytes = |value: &Bytes| ValueKey::BYTES + sealer.sealed_bytes(value.len());
-        let seal = |value: &Bytes, to: &mut Vec<u8>| {
-            let key = ValueKey::random(&mut rand::rng());
+        let mut seal = |value: &Bytes, to: &mut Vec<u8>| {
+            let key = ValueKey::random(rng);
             to.put_slice(key.expose());
             sealer.seal_into(&key, value, to);
         };

@@ -60,6 +60,8 @@ pub struct Work {
     pub commands: Vec<Bytes>,
     /// By position, those that are [passed over](Executor::passed_over) if they would wait for the disk.
     pub must_not_wait: Vec<bool>,
+    /// By position, those whose values a former leader may have dealt. They are sealed afresh.
+    pub resent: Vec<bool>,
     /// The positions of those that may keep the executor busy. Any other that would is passed over too.
     pub costly: Range<usize>,
     /// One for each command, to go in its batch's receipts. None at all if nobody will ask.
@@ -232,6 +234,7 @@ impl Executor {
             work.commands,
             &work.ids,
             &work.must_not_wait,
+            &work.resent,
             work.costly,
             work.bytes_max,
         )?;
@@ -270,6 +273,7 @@ impl Executor {
         commands: Vec<Bytes>,
         ids: &[CommandId],
         must_not_wait: &[bool],
+        resent: &[bool],
         costly: Range<usize>,
         bytes_max: usize,
     ) -> Result<Vec<(Draft, Vec<Reply>)>> {
@@ -292,6 +296,7 @@ impl Executor {
             };
             let allowance =
                 if costly.contains(&position) { Allowance::FULL } else { Allowance::LIGHT };
+            self.tx.seals_afresh = resent.get(position) == Some(&true);
             open.commands_bytes += command.len();
             let reply = match self.execute_one(command, wait, allowance) {
                 Err(Error::Refused(lack)) => {

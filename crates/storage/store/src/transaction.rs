@@ -64,6 +64,9 @@ pub struct Transaction {
     low_on_space: bool,
     pub(crate) drops_history: bool,
     pub(crate) is_held: bool,
+    /// Whether the running command's sealed bodies get new keys. Providers would otherwise see the
+    /// same fragments at two addresses, perhaps under different memberships.
+    pub(crate) seals_afresh: bool,
     pub(crate) fitting_bytes: usize,
     pub(crate) wait: Wait,
 }
@@ -141,13 +144,12 @@ impl Transaction {
         footprint
     }
 
-    /// False for a body that was sealed for another kind of cluster, or under another key.
+    /// False for a body that was sealed for another kind of cluster, or under another key, and for
+    /// one that would have to be opened and does not.
     pub fn takes(&self, body: &Payload) -> bool {
-        let (Payload::Sealed(key, sealed), options) = (body, &self.committed.shared.options) else {
-            return true;
-        };
-        sealed.claims(options.sealer, key)
-            && (sealed.len() >= options.separate_value_bytes || sealed.open(key).is_some())
+        let Payload::Sealed(key, sealed) = body else { return true };
+        sealed.claims(self.committed.shared.options.sealer, key)
+            && (self.is_value(body) && !self.seals_afresh || sealed.open(key).is_some())
     }
 
     /// Deletes `key`; `old` saves a size lookup.
@@ -321,6 +323,7 @@ impl Transaction {
             low_on_space: false,
             drops_history: false,
             is_held: false,
+            seals_afresh: false,
             fitting_bytes: usize::MAX,
             wait: Wait::ForDisk,
         }
@@ -512,24 +515,26 @@ impl Transaction {
         self.meter.charge_returned(self.committed.rows_of(layers))
     }
 
-    /// A sealed or large body becomes a value.
+    /// Which sizes providers may see is for the leader to say, whoever sealed the body.
+    fn is_value(&self, body: &Payload) -> bool {
+        body.len() >= self.committed.shared.options.separate_value_bytes
+            && self.next_index < VALUES_PER_BATCH_MAX
+    }
+
+    /// A large body becomes a value.
     fn new_row(&mut self, head: &[u8], body: Payload) -> Row {
-        let options = &self.committed.shared.options;
-        let (key, sealed) = match (body, &mut self.rng) {
-            // Which sizes providers may see is for the leader to say, whoever sealed the body.
-            (body @ Payload::Sealed(..), _) if body.len() < options.separate_value_bytes => {
-                return Row::in_memory(head, body.open().expect("the transaction takes it"));
-            }
-            (body, _) if self.next_index >= VALUES_PER_BATCH_MAX => {
-                return Row::in_memory(head, body.open().expect("a keeper sealed it"));
-            }
-            (Payload::Sealed(key, sealed), _) => (key, sealed),
-            (Payload::Plain(body), Some(rng)) if body.len() >= options.separate_value_bytes => {
+        let is_value = self.is_value(&body);
+        let (key, sealed) = match body {
+            Payload::Sealed(key, sealed) if is_value && !self.seals_afresh => (key, sealed),
+            body => {
+                let body = body.open().expect("the transaction takes it");
+                let Some(rng) = self.rng.as_mut().filter(|_| is_value) else {
+                    return Row::in_memory(head, body);
+                };
                 let key = ValueKey::random(rng);
-                let sealed = options.sealer.seal(&key, &body);
+                let sealed = self.committed.shared.options.sealer.seal(&key, &body);
                 (key, sealed)
             }
-            (Payload::Plain(body), _) => return Row::in_memory(head, body),
         };
         let address = Address { slot: self.slot, index: self.next_index };
         self.next_index += 1;

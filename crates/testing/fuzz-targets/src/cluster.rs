@@ -84,7 +84,7 @@ pub const KEEPER_MESSAGES: Target = Target {
         ];
         let submit = Message::Submit {
             ballot,
-            writes: vec![Write { origin: 1, request_id, command: command() }],
+            writes: vec![Write { origin: 1, request_id, is_resent: true, command: command() }],
         };
         let of_values = [
             script[0].clone(),

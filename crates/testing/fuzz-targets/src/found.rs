@@ -74,7 +74,12 @@ fn an_acceptor_refuses_a_slot_that_it_could_not_start_from() {
 fn a_write_submitted_to_a_candidate_does_not_stop_it() {
     let mut scene = Scene::new();
     scene.play(Some);
-    let writes = vec![Write { origin: 1, request_id: RequestId(1), command: Default::default() }];
+    let writes = vec![Write {
+        origin: 1,
+        request_id: RequestId(1),
+        is_resent: false,
+        command: Default::default(),
+    }];
     let submit = Message::Submit { ballot: scene.ballot, writes };
     let mut scene = Scene::new();
     scene.mail = vec![submit; STEPS].into();

@@ -176,6 +176,7 @@ impl Store {
         let work = Work {
             commands,
             must_not_wait: Vec::new(),
+            resent: Vec::new(),
             costly: 0..usize::MAX,
             ids: Vec::new(),
             bytes_max: usize::MAX,

@@ -145,12 +145,14 @@ impl Scenario {
         Self { shard, store: store::Options { shard, ..self.store.clone() }, ..self.clone() }
     }
 
+    pub fn sealing(&self) -> records::Sealing {
+        let sealer = dealing::Sealer::new(self.sharing, self.quorums);
+        records::Sealing { sealer, value_bytes_min: self.store.separate_value_bytes }
+    }
+
     /// Stories set `sharing` and `quorums` without touching `store`.
     pub fn store_options(&self) -> store::Options {
-        store::Options {
-            sealer: dealing::Sealer::new(self.sharing, self.quorums),
-            ..self.store.clone()
-        }
+        store::Options { sealer: self.sealing().sealer, ..self.store.clone() }
     }
 
     /// How many machines can be keepers, and how many acceptors. The founders come first. Every

@@ -113,7 +113,7 @@ impl Writes {
             }
             return out.push(Output::Wrote(request_id, Err(Refusal::Busy)));
         }
-        let write = Write { origin: self.origin, request_id, command };
+        let write = Write { origin: self.origin, request_id, is_resent: false, command };
         self.bytes.add(client, write.weight());
         let deadline = now + settings.tuning.request_timeout;
         self.unsent.insert(Waiting { write, client, arrived_at: now, deadline });
@@ -302,7 +302,8 @@ impl Writes {
         let unsent_before = self.unsent.len();
         for (id, to, may_be_applied) in sent {
             if is_complete(to) && !may_be_applied {
-                let waiting = self.take_sent(id);
+                let mut waiting = self.take_sent(id);
+                waiting.write.is_resent = true;
                 self.unsent.insert(waiting);
             } else if may_be_applied && (is_complete(to) || to < self.latest.ballot) {
                 self.give_up(id, out);

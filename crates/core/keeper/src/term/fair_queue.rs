@@ -126,7 +126,12 @@ mod tests {
         for _ in 0..count {
             queue.push(Queued {
                 from: Default::default(),
-                write: Write { origin: 0, request_id: RequestId(0), command: Bytes::new() },
+                write: Write {
+                    origin: 0,
+                    request_id: RequestId(0),
+                    is_resent: false,
+                    command: Bytes::new(),
+                },
                 client_id: ClientId(client),
                 deadline: Duration::ZERO,
                 stage: Stage::Untried,

@@ -369,6 +369,7 @@ impl Proposer {
             committed: cx.log.reader().snapshot(),
             commands,
             must_not_wait: writes.iter().map(|it| it.stage == Stage::Untried).collect(),
+            resent: writes.iter().map(|it| it.write.is_resent).collect(),
             costly: costly.map_or(0..0, |at| at..at + 1),
             ids: writes.iter().map(Queued::id).collect(),
             bytes_max,

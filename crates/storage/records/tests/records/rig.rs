@@ -113,6 +113,7 @@ impl Rig {
             committed,
             commands,
             must_not_wait: Vec::new(),
+            resent: Vec::new(),
             costly: if self.is_first_try { 0..0 } else { 0..usize::MAX },
             ids: Vec::new(),
             bytes_max: usize::MAX,

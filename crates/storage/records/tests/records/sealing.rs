@@ -11,7 +11,7 @@ use crate::rig::*;
 fn seal(request: &Request, sealer: Sealer, value_bytes_min: usize) -> Bytes {
     let mut command = Vec::new();
     let sealing = Sealing { sealer, value_bytes_min };
-    request.clone().seal_within(ResponseLimit::Full, sealing, &mut command);
+    request.clone().seal_within(ResponseLimit::Full, sealing, &mut rand::rng(), &mut command);
     command.into()
 }
 

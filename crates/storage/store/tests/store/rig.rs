@@ -159,6 +159,7 @@ impl Rig {
             committed: self.reader.snapshot(),
             commands,
             must_not_wait: Vec::new(),
+            resent: Vec::new(),
             costly: 0..usize::MAX,
             ids: Vec::new(),
             bytes_max: self.run_bytes_max,

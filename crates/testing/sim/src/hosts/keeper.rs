@@ -173,7 +173,7 @@ impl KeeperHost {
         let (request_id, history) = (process.last_request_id, &mut cx.oracle.history);
         let (call, input) = match operation {
             Some(operation) => {
-                let (call, command) = history.begin_write(operation);
+                let (call, command) = history.begin_write(operation, cx.scenario.sealing());
                 (call, Input::Write(request_id, command))
             }
             None => (history.begin_read(), Input::Read(request_id)),

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use keeper::Refusal;
 use parking_lot::Mutex;
-use records::{Records, Retention};
+use records::{Records, Retention, Sealing};
 use store::{Pass, Snapshot, StateMachine, Transaction, View};
 
 use super::model::{CONFIGURE, Model, Operation, REDEAL};
@@ -76,10 +76,10 @@ impl History {
         &self.path[self.path.len() - 1].1
     }
 
-    pub fn begin_write(&mut self, operation: Operation) -> (Call, Bytes) {
+    pub fn begin_write(&mut self, operation: Operation, sealing: Sealing) -> (Call, Bytes) {
         let number = self.writes.len();
         tracing::debug!("write {number} begins: {operation:?}");
-        let command = numbered(number, &operation.command(number));
+        let command = numbered(number, &operation.command(number, sealing));
         self.writes.push(Write { operation, is_refused: false, is_applied: false });
         (Call::Write(number), command)
     }

@@ -10,7 +10,9 @@ use etcd_proto::{CompactionRequest, Compare, DeleteRangeRequest, DeleteRangeResp
 use etcd_proto::{PutRequest, PutResponse, RangeRequest, RangeResponse, RequestOp, ResponseHeader};
 use etcd_proto::{TxnRequest, TxnResponse, request_op, response_op};
 use prost::Message;
-use records::{Budget, Failure, Request};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use records::{Budget, Failure, Request, ResponseLimit, Sealing};
 use store::{Pass, Snapshot};
 
 use super::look_alikes::look_alike;
@@ -53,8 +55,8 @@ pub fn shows_a_record(bytes: &[u8]) -> bool {
 }
 
 impl Operation {
-    /// No two writes have the same `number`, and so no two values are the same.
-    pub fn command(&self, number: usize) -> Bytes {
+    /// No two writes have the same `number`, and so no two values or keys are the same.
+    pub fn command(&self, number: usize, sealing: Sealing) -> Bytes {
         let put = |key, bytes| PutRequest {
             key: key_bytes(key),
             value: value_bytes((number, bytes)),
@@ -95,7 +97,9 @@ impl Operation {
             }),
             Self::Compact { revision } => Request::Compact(CompactionRequest { revision }),
         };
-        request.encode()
+        let (mut command, mut rng) = (Vec::new(), StdRng::seed_from_u64(number as u64));
+        request.seal_within(ResponseLimit::Full, sealing, &mut rng, &mut command);
+        command.into()
     }
 }
 

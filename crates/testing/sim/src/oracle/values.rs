@@ -1,9 +1,10 @@
 //! [`Values`] knows every fragment that was ever sent, and when each committed value was born and
 //! died. It follows the rows of the committed headers, and ignores what they say has died.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
+use bytes::Bytes;
 use dealing::{Dealer, Entry, Sealed};
 use paxos::messages::{Backfill, Release};
 use paxos::{AcceptorId, Address, Addresses, DealingId, Fragment, Share, Slot};
@@ -14,6 +15,8 @@ use super::shows_a_record;
 pub struct Values {
     /// For each dealing, the fragments of each share number.
     sent: BTreeMap<(Slot, DealingId), BTreeMap<AcceptorId, Vec<Fragment>>>,
+    /// Where each fragment was first dealt.
+    dealt_at: HashMap<Bytes, Address>,
     /// The dealing in each committed slot.
     log: Vec<DealingId>,
     committed: BTreeMap<Address, Life>,
@@ -125,6 +128,8 @@ impl Values {
         }
         for fragment in fragments {
             assert!(!shows_a_record(&fragment.body), "P3: a fragment shows a record");
+            let first = *self.dealt_at.entry(fragment.body.clone()).or_insert(fragment.address);
+            assert!(first == fragment.address, "P3: {fragment:?} has the key of the value {first}");
             let is_anothers = known.values().any(|it| it.contains(fragment));
             assert!(!is_anothers, "P3: acceptor {number} was sent another's {fragment:?}");
         }

@@ -79,8 +79,15 @@ fn inspect_accounts_for_every_byte_and_notices_what_is_planted() {
         inspect_with(&name, &fs::read(&path).unwrap())
     };
     assert_refused(inspect_with_file_of("acceptor-4"), "numbered 3, 4");
+    assert_refused(inspect_with_file_of("keeper-a1"), "whole values from a keeper's disk");
     // Well-formed frames, with values in the clear where fragments should be.
-    assert_refused(inspect_with_file_of("keeper-a1"), "fragments do not look random");
+    let disk =
+        std::sync::Arc::new(segments::RealDisk::open(site.path("data/clear/shard-0")).unwrap());
+    let clear = values::Values::open(disk, values::Options { file_bytes: 1 << 20, owner: 0 });
+    let mut appender = clear.unwrap().appender();
+    appender.append(Default::default(), &[record.repeat(10).as_bytes()]).unwrap();
+    appender.close().unwrap();
+    assert_refused(inspect_with_file_of("clear"), "fragments do not look random");
     let keepers_directory = fs::read(site.path("data/keeper-a1/directory")).unwrap();
     assert_refused(inspect_with("../directory.new", &keepers_directory), "readable text");
     assert_refused(inspect_with("core", &[1, 2, 3]), "not a file that an acceptor makes");

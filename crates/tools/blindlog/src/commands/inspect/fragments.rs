@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
+use dealing::Sealed;
 use paxos::acceptor::Seat;
 use paxos::{AcceptorId, Fragment};
 
@@ -17,6 +18,8 @@ pub struct Fragments {
     pub bytes: u64,
     /// How many have each length.
     pub sizes: BTreeMap<usize, u64>,
+    /// How many are no fragments, but whole values as a keeper stores them.
+    pub whole_values: usize,
     pub noise: Noise,
     pub last: Option<Fragment>,
     seen: Seen,
@@ -35,6 +38,7 @@ impl Fragments {
     pub fn add(&mut self, fragment: Fragment) {
         self.bytes += fragment.body.len() as u64;
         *self.sizes.entry(fragment.body.len()).or_default() += 1;
+        self.whole_values += usize::from(Sealed::is_well_formed(&fragment.body));
         if !self.seen.is_copy(&fragment) {
             self.noise.add(&fragment.body);
         }

@@ -82,7 +82,7 @@ pub fn run(args: Args) -> Result<()> {
     ensure!(
         !tally.seats.is_empty(),
         "{} holds no hard state and no share, so it is not an acceptor's folder. If it is a keeper's, \
-         it holds the records themselves, unencrypted",
+         it holds all that it takes to read the records",
         args.folder.display()
     );
     tally.conclude();

@@ -122,6 +122,9 @@ impl Tally {
         if self.fragments.noise.is_suspect() {
             self.alarms.push("The fragments do not look random.".to_owned());
         }
+        if self.fragments.whole_values > 0 {
+            self.alarms.push("It holds whole values from a keeper's disk.".to_owned());
+        }
     }
 
     fn add_share(&mut self, entry: Entry) {

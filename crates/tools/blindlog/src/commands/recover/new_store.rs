@@ -139,6 +139,7 @@ impl<'a> NewStore<'a> {
                 committed: self.reader().snapshot(),
                 commands: queue.clone(),
                 must_not_wait: Vec::new(),
+                resent: Vec::new(),
                 costly: 0..usize::MAX,
                 ids: Vec::new(),
                 bytes_max: STEP_BYTES,

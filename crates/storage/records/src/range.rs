@@ -257,10 +257,11 @@ impl<V: View> Reading<'_, V> {
                 keys.push(key);
                 records.push(record);
             }
-            let values = Record::values(self.view, &records)?;
-            for ((key, record), value) in keys.into_iter().zip(&records).zip(values) {
-                response::append(encoded, field, &key_value(key, record, value));
-            }
+            let mut heads = keys.into_iter().zip(&records);
+            Record::visit_values(self.view, &records, &mut |value| {
+                let (key, record) = heads.next().expect("one value for each record");
+                response::append_record(encoded, field, key, record, &value)
+            })?;
         }
         Ok(())
     }

@@ -3,7 +3,9 @@
 
 use bytes::{Buf, Bytes};
 use etcd_proto::{KeyValue, PutResponse, RangeResponse, ResponseHeader};
+use prost::encoding::encode_varint;
 use prost::{Message, length_delimiter_len};
+use store::Payload;
 
 use crate::Rejection;
 use crate::rows::Record;
@@ -13,6 +15,8 @@ const HEADER: u8 = 1 << 3 | 2;
 pub const KVS: u8 = 2 << 3 | 2;
 pub const PREV_KVS: u8 = 3 << 3 | 2;
 pub const EVENTS: u8 = 11 << 3 | 2;
+/// And the last field of a record.
+const VALUE: u8 = 5 << 3 | 2;
 
 /// Encoded like etcd's `TxnResponse`.
 #[derive(Message)]
@@ -75,7 +79,8 @@ pub fn field_bytes(bytes: usize) -> usize {
 /// Begins a response with the fields that come before `records_bytes` of records.
 pub fn open(before: &impl Message, records_bytes: usize) -> Vec<u8> {
     // A range's `more` and `count` come after them.
-    let mut response = Vec::with_capacity(before.encoded_len() + records_bytes + 2 + 11);
+    let spare_bytes = Payload::scratch_bytes(records_bytes).max(2 + 11);
+    let mut response = Vec::with_capacity(before.encoded_len() + records_bytes + spare_bytes);
     before.encode_raw(&mut response);
     response
 }
@@ -83,6 +88,25 @@ pub fn open(before: &impl Message, records_bytes: usize) -> Vec<u8> {
 pub fn append(response: &mut Vec<u8>, field: u8, message: &impl Message) {
     response.push(field);
     message.encode_length_delimited(response).expect("a Vec has room");
+}
+
+/// Like [`append`] for a record, whose value it opens in its place.
+pub fn append_record(
+    response: &mut Vec<u8>,
+    field: u8,
+    key: Bytes,
+    record: &Record,
+    value: &Payload,
+) -> store::Result<()> {
+    let rest = key_value(key, record, Bytes::new());
+    response.push(field);
+    encode_varint((rest.encoded_len() + field_bytes(value.len())) as u64, response);
+    rest.encode_raw(response);
+    if !value.is_empty() {
+        response.push(VALUE);
+        encode_varint(value.len() as u64, response);
+    }
+    value.append_to(response)
 }
 
 pub fn close_range(mut response: Vec<u8>, more: bool, count: i64) -> Bytes {

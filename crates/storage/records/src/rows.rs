@@ -390,9 +390,14 @@ impl Record {
         view.body(&self.row(view)?)
     }
 
-    /// Like `value` for each, but those on the disk are read side by side.
-    pub fn values(view: &impl View, records: &[Self]) -> Result<Vec<Bytes>, Error> {
-        view.bodies(&records.iter().map(|it| it.row(view)).collect::<Result<Vec<_>, _>>()?)
+    /// Like `value` for each, but those on the disk are read side by side, and `visit` opens them.
+    pub fn visit_values(
+        view: &impl View,
+        records: &[Self],
+        visit: store::Visit,
+    ) -> Result<(), Error> {
+        let rows = records.iter().map(|it| it.row(view)).collect::<Result<Vec<_>, _>>()?;
+        view.visit_payloads(&rows, visit)
     }
 
     fn row(&self, view: &impl View) -> Result<Row, Error> {

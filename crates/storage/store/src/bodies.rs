@@ -10,7 +10,7 @@ use crate::cache::BodyCache;
 use crate::entries::Entries;
 use crate::record::PREFIX_BYTES;
 use crate::row::Place;
-use crate::{Error, Payload, Result, Wait};
+use crate::{Error, Result, Visit, Wait};
 
 /// A read of more than this, which no single record is, is a scan. It leaves no trace in the cache.
 const CACHED_READ_BYTES_MAX: u64 = 2 << 20;
@@ -33,8 +33,12 @@ type Cold = (Place, usize);
 impl Bodies<'_> {
     /// `places` must all be applied.
     pub fn read(self, places: &[Place], wait: Wait) -> Result<Vec<Bytes>> {
-        let bytes: u64 = places.iter().map(|place| u64::from(place.len)).sum();
-        self.open(places, wait, bytes <= CACHED_READ_BYTES_MAX)
+        self.open(places, wait, is_worth_caching(places))
+    }
+
+    /// See [`View::visit_payloads`](crate::View::visit_payloads).
+    pub fn visit(self, places: &[Place], wait: Wait, visit: Visit) -> Result<()> {
+        self.visit_each(places, wait, is_worth_caching(places), visit)
     }
 
     /// For a body that is not likely to be read again.
@@ -61,12 +65,30 @@ impl Bodies<'_> {
     }
 
     fn open(self, places: &[Place], wait: Wait, should_cache: bool) -> Result<Vec<Bytes>> {
+        let mut bodies = Vec::with_capacity(places.len());
+        self.visit_each(places, wait, should_cache, &mut |it| {
+            it.open().map(|body| bodies.push(body))
+        })?;
+        Ok(bodies)
+    }
+
+    fn visit_each(
+        self,
+        places: &[Place],
+        wait: Wait,
+        should_cache: bool,
+        visit: Visit,
+    ) -> Result<()> {
         let places = self.with_keys(places, wait, should_cache)?;
-        let open = |(place, stored): (&Place, Bytes)| {
-            let opened = place.payload(stored).and_then(|it| Payload::open(&it).ok());
-            opened.ok_or_else(|| self.entries.values.disown(place.value.expect("it is a value")))
-        };
-        places.iter().zip(self.gather(&places, wait, should_cache)?).map(open).collect()
+        for (place, stored) in places.iter().zip(self.gather(&places, wait, should_cache)?) {
+            if place.payload(stored).is_none_or(|payload| visit(payload).is_err()) {
+                return Err(self
+                    .entries
+                    .values
+                    .disown(place.value.expect("only a value is opened")));
+            }
+        }
+        Ok(())
     }
 
     /// The bodies as they are stored.
@@ -133,4 +155,8 @@ impl Bodies<'_> {
         cold.iter().zip(values).for_each(|((_, position), value)| bodies[*position] = value);
         Ok(())
     }
+}
+
+fn is_worth_caching(places: &[Place]) -> bool {
+    places.iter().map(|place| u64::from(place.len)).sum::<u64>() <= CACHED_READ_BYTES_MAX
 }

@@ -82,7 +82,7 @@ pub use index::Index;
 pub use maintainer::Maintainer;
 pub use meter::{KEY_WORK, Meter, Metered, Progress};
 pub use options::Options;
-pub use payload::Payload;
+pub use payload::{Payload, Visit};
 pub use pipeline::{Pipeline, Ran, RunJob};
 pub use reader::{Reader, Usage};
 pub use receipts::{CommandId, Receipt};
@@ -165,6 +165,12 @@ pub trait View {
 
     /// The bodies of rows that this view returned. Those on the disk are read side by side.
     fn bodies(&self, rows: &[Row]) -> Result<Vec<Bytes>>;
+
+    /// The same bodies in turn, for a caller that [opens](Payload::append_to) each where it needs it.
+    /// `visit` may fail only if one does not open.
+    fn visit_payloads(&self, rows: &[Row], visit: Visit) -> Result<()> {
+        self.bodies(rows)?.into_iter().map(Payload::Plain).try_for_each(visit)
+    }
 
     fn body(&self, row: &Row) -> Result<Bytes> {
         Ok(self.bodies(std::slice::from_ref(row))?.remove(0))

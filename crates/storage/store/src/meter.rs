@@ -163,6 +163,11 @@ impl<V: View> View for Metered<'_, V> {
         self.view.bodies(rows)
     }
 
+    fn visit_payloads(&self, rows: &[Row], visit: crate::Visit) -> Result<()> {
+        self.meter.charge_bodies(rows)?;
+        self.view.visit_payloads(rows, visit)
+    }
+
     fn derived(&self) -> Option<&dyn Derived> {
         self.view.derived()
     }

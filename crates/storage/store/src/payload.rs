@@ -15,6 +15,8 @@ pub enum Payload {
     Sealed(ValueKey, Sealed),
 }
 
+pub type Visit<'a> = &'a mut dyn FnMut(Payload) -> Result<()>;
+
 impl Payload {
     /// Of the body itself.
     pub fn len(&self) -> usize {
@@ -33,6 +35,20 @@ impl Payload {
             Self::Plain(bytes) => Ok(bytes.clone()),
             Self::Sealed(key, sealed) => sealed.open(key).map(Bytes::from).ok_or_else(unopenable),
         }
+    }
+
+    /// Opens it straight into `out`, where it needs [room](Self::scratch_bytes) for its padding too.
+    pub fn append_to(&self, out: &mut Vec<u8>) -> Result<()> {
+        match self {
+            Self::Plain(bytes) => out.extend_from_slice(bytes),
+            Self::Sealed(key, sealed) => sealed.open_into(key, out).ok_or_else(unopenable)?,
+        }
+        Ok(())
+    }
+
+    /// A buffer with this much to spare need not grow when bodies of `bytes` in all are appended.
+    pub fn scratch_bytes(bytes: usize) -> usize {
+        (bytes / 16).min(64 << 10) + 16
     }
 }
 

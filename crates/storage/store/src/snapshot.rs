@@ -15,7 +15,7 @@ use crate::memtable::Memtable;
 use crate::merge::{KeyRange, Layer, merge_rows};
 use crate::reader::Shared;
 use crate::row::{Body, Place};
-use crate::{Derived, Error, Footprint, Meter, Reader, Result, Row, Scan, View, Wait};
+use crate::{Derived, Error, Footprint, Meter, Reader, Result, Row, Scan, View, Visit, Wait};
 
 /// Cheap to take and to clone. While it lives, the segments and values that it may read stay on disk.
 #[derive(Clone)]
@@ -319,6 +319,10 @@ impl View for Snapshot {
         self.bodies_at(&places_of(rows), Wait::ForDisk)
     }
 
+    fn visit_payloads(&self, rows: &[Row], visit: Visit) -> Result<()> {
+        self.shared.watch(self.shared.bodies().visit(&places_of(rows), Wait::ForDisk, visit))
+    }
+
     fn derived(&self) -> Option<&dyn Derived> {
         self.state.derived.as_deref()
     }
@@ -343,6 +347,10 @@ impl View for InMemory<'_> {
 
     fn bodies(&self, rows: &[Row]) -> Result<Vec<Bytes>> {
         self.0.bodies_at(&places_of(rows), Wait::Never)
+    }
+
+    fn visit_payloads(&self, rows: &[Row], visit: Visit) -> Result<()> {
+        self.0.shared.watch(self.0.shared.bodies().visit(&places_of(rows), Wait::Never, visit))
     }
 }
 

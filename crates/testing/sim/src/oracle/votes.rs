@@ -120,6 +120,11 @@ impl Votes {
         Slot(self.log.len() as u64)
     }
 
+    #[cfg(test)]
+    pub fn has_secured_an_uncommitted_slot(&self) -> bool {
+        self.voters.iter().any(|voter| voter.secured.1 > self.end())
+    }
+
     pub fn dealing(&self, slot: Slot) -> Option<DealingId> {
         self.log.get(slot.0 as usize).map(|&(dealing, _)| dealing)
     }

@@ -124,7 +124,11 @@ fn an_opening_waits_for_a_standby_on_a_slow_link() {
     let [leader, standbys @ ..] = story.keepers().map(Node::Keeper);
     story.afflict(standbys, Delay(300 * MS));
     story.wait(3 * SECOND);
-    // The acceptors get a slot that no keeper knows to be committed.
+    // The acceptors get a slot that no keeper knows to be committed. Recovery would drop it unless
+    // they also have the word that it is secured.
+    while !story.world.cx.oracle.votes.has_secured_an_uncommitted_slot() {
+        story.world.step();
+    }
     let cut = Cut { until: story.world.cx.now + 100 * MS, holds: false };
     acceptors(1..=7).for_each(|from| story.world.cx.cut(from, leader, cut));
     let (index, ballot) = (usize::from(story.leader().0), story.highest_ballot());

@@ -43,6 +43,10 @@ const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(200);
 /// and soon the whole `batch_interval` when they come more often.
 const GATHERING_PER_COMMAND: Duration = Duration::from_micros(500);
 
+/// Under any load, a batch also gathers for this part of the quickest commit. Across a WAN that adds
+/// a sixteenth to the usual write's time, and halves the slots of 1,000 writes a second.
+const BATCHES_PER_COMMIT: u32 = 8;
+
 /// However few commands fitted in the last run, this many are offered to the next.
 const RUN_COMMANDS_MIN: usize = 64;
 
@@ -61,7 +65,7 @@ pub(super) struct Proposer {
     runs: Runs,
     /// After the last run that has come back.
     standing: Standing,
-    /// Follows how many commands fit in a run, so that the rest are not prefetched over and over.
+    /// Follows how many commands fit in a run, so that the rest are not looked up over and over.
     run_commands_max: usize,
     executed_at: Duration,
     /// A moment, and how long before it the last run was: of this term, or else of any leader.
@@ -337,7 +341,10 @@ impl Proposer {
         {
             Duration::ZERO
         } else if has_work {
-            tuning.batch_interval.min(GATHERING_PER_COMMAND * self.last_batch_commands)
+            let for_load = GATHERING_PER_COMMAND * self.last_batch_commands;
+            tuning
+                .batch_interval
+                .min(for_load.max(self.window.quickest_commit() / BATCHES_PER_COMMIT))
         } else if has_chunk {
             tuning.batch_interval
         } else if self.was_productive {

@@ -174,6 +174,11 @@ impl Window {
         }
     }
 
+    /// The least time that a run has taken to commit in this term.
+    pub fn quickest_commit(&self) -> Duration {
+        self.quickest_ever
+    }
+
     /// About how many bytes commit in `time`.
     pub fn bytes_in(&self, time: Duration) -> usize {
         (self.uncommitted.bytes() as f64 * time.div_duration_f64(self.aim())) as usize

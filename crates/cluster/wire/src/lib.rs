@@ -17,6 +17,10 @@ use serde::{Deserialize, Serialize};
 
 pub use bounded::at_most;
 
+/// Room for most heads, so that they need not grow while they are written.
+const HEAD_BYTES_USUAL: usize = 256;
+const BULK_HEAD_BYTES_USUAL: usize = 24;
+
 /// A value that can cross the network or rest on a disk.
 pub trait Message: Serialize + DeserializeOwned {
     /// A head can take 24 times its size once decoded, and twice that while its lists grow. So one
@@ -45,10 +49,14 @@ pub struct Malformed;
 
 /// Returns the pieces whose concatenation [`decode`] accepts.
 pub fn encode(mut message: impl Message) -> Vec<Bytes> {
-    let mut pieces = vec![Bytes::new()];
+    let mut count = 1;
+    message.visit_bulk(&mut |_| count += 1);
+    let mut pieces = Vec::with_capacity(count);
+    pieces.push(Bytes::new());
     message.visit_bulk(&mut |bulk| pieces.push(std::mem::take(bulk)));
     let lengths: Vec<usize> = pieces[1..].iter().map(Bytes::len).collect();
-    pieces[0] = postcard::to_stdvec(&(message, lengths)).expect("a Vec has room").into();
+    let head = Vec::with_capacity(HEAD_BYTES_USUAL + count * BULK_HEAD_BYTES_USUAL);
+    pieces[0] = postcard::to_extend(&(message, lengths), head).expect("a Vec has room").into();
     pieces
 }
 

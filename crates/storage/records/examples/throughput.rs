@@ -26,6 +26,10 @@ use rustix::time::{ClockId, clock_gettime};
 use store::gc::Scanner;
 use store::{Applier, Executor, Folder, Options, Pipeline, Reader, Result, Standing, Store, Work};
 
+/// As in the server.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 const RECORDS_PER_PATIENT: u64 = 10;
 /// How many runs a round trip of 25 ms holds.
 const RUNS_IN_FLIGHT: usize = 8;

@@ -29,8 +29,11 @@ mod validate;
 pub mod watch;
 mod write;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use dealing::ShardKey;
+use parking_lot::Mutex;
 use prost::Message;
 use store::{KEY_WORK, Lack, Meter, Metered, Progress, StateMachine, Transaction, View};
 
@@ -68,6 +71,8 @@ const READ_TXN_KEYS_MAX: usize = 16 << 20;
 /// The record store's state machine. All that bears on its answers is in the store's rows.
 pub struct Records {
     retention: Box<dyn Fn() -> Retention + Send + Sync>,
+    /// The age that it last asked for. Asking takes a tenth of a put's time.
+    history_age: Mutex<Duration>,
     pace: Pace,
     ids: Ids,
     has_branches: bool,
@@ -79,11 +84,18 @@ impl Records {
         Self::following(move || retention)
     }
 
-    /// Asks for the retention each time that it is needed.
+    /// Asks for the retention once for each batch.
     pub fn following(retention: impl Fn() -> Retention + Send + Sync + 'static) -> Self {
-        let retention = Box::new(retention);
+        let (history_age, retention) = (Mutex::new(retention().age), Box::new(retention));
         let ids = Ids::new(IdLimits::default());
-        Self { retention, pace: Pace::default(), ids, has_branches: true, shard_key: None }
+        Self {
+            retention,
+            history_age,
+            pace: Pace::default(),
+            ids,
+            has_branches: true,
+            shard_key: None,
+        }
     }
 
     /// In a cluster that never [marks a branch](mark_branch), commands need not look for one.
@@ -127,7 +139,8 @@ impl Records {
         if self.has_branches {
             request.check_branches(tx)?;
         }
-        let mut writing = Writing::begin(tx, response_bytes, (self.retention)().age)?;
+        let history_age = *self.history_age.lock();
+        let mut writing = Writing::begin(tx, response_bytes, history_age)?;
         writing.sealed_from = sealed_from;
         writing.put_keys = is_unmarked.as_ref().map(|_| Default::default());
         let reply = match &request {
@@ -188,6 +201,7 @@ impl StateMachine for Records {
     fn housekeep(&self, tx: &mut Transaction) -> Result<(), store::Error> {
         self.ids.housekeep(tx)?;
         let retention = (self.retention)().at(tx.live_bytes());
+        *self.history_age.lock() = retention.age;
         let date_seconds = clock::Clock::tick(tx, retention.age)?;
         let piece = self.pace.next_piece(self.history_bytes(tx)?, retention);
         piece.map_or(Ok(()), |piece| sweep::sweep(tx, retention, date_seconds, piece))

@@ -8,7 +8,7 @@
 //! A step is the distance from the number before, so a put's receipt takes about eleven bytes.
 //! Replies are not compressed: a header's length would then tell how alike two of them are.
 
-use bytes::Bytes;
+use std::ops::Range;
 
 /// Enough for a transaction of five puts. A longer reply is left out.
 const REPLY_BYTES_MAX: usize = 64;
@@ -28,26 +28,34 @@ pub struct Receipt<'a> {
 
 /// Those of the open batch.
 #[derive(Default)]
-pub(crate) struct Receipts(Vec<(CommandId, Bytes)>);
+pub(crate) struct Receipts {
+    /// Each with where its reply lies.
+    commands: Vec<(CommandId, Range<usize>)>,
+    replies: Vec<u8>,
+}
 
 impl Receipts {
-    pub fn add(&mut self, id: CommandId, reply: &Bytes) {
-        self.0
-            .push((id, if reply.len() <= REPLY_BYTES_MAX { reply.clone() } else { Bytes::new() }));
+    pub fn add(&mut self, id: CommandId, reply: &[u8]) {
+        let start = self.replies.len();
+        if reply.len() <= REPLY_BYTES_MAX {
+            self.replies.extend_from_slice(reply);
+        }
+        self.commands.push((id, start..self.replies.len()));
     }
 
     pub fn take_encoded(&mut self) -> Vec<u8> {
-        self.0.sort_by_key(|&(id, _)| id);
-        let mut encoded = Vec::new();
-        for of_origin in self.0.chunk_by(|(one, _), (other, _)| one.origin == other.origin) {
-            let (mut section, mut last) = (Vec::new(), 0);
+        let Self { mut commands, replies } = std::mem::take(self);
+        commands.sort_by_key(|&(id, _)| id);
+        let (mut encoded, mut section) = (Vec::new(), Vec::new());
+        for of_origin in commands.chunk_by(|(one, _), (other, _)| one.origin == other.origin) {
+            let mut last = 0;
+            section.clear();
             for (id, reply) in of_origin {
-                section = append(section, &(id.number - last, &reply[..]));
+                section = append(section, id.number - last, &replies[reply.clone()]);
                 last = id.number;
             }
-            encoded = append(encoded, &(of_origin[0].0.origin, section));
+            encoded = append(encoded, of_origin[0].0.origin, &section);
         }
-        self.0.clear();
         encoded
     }
 }
@@ -69,12 +77,17 @@ pub(crate) fn decode(mut receipts: &[u8], origin: u64) -> Option<Vec<Receipt<'_>
     Some(found)
 }
 
-fn append(bytes: Vec<u8>, value: &impl serde::Serialize) -> Vec<u8> {
-    postcard::to_extend(value, bytes).expect("a Vec has room")
+/// As postcard spells the pair, without going byte by byte.
+fn append(to: Vec<u8>, number: u64, bytes: &[u8]) -> Vec<u8> {
+    let mut to = postcard::to_extend(&(number, bytes.len()), to).expect("a Vec has room");
+    to.extend_from_slice(bytes);
+    to
 }
 
 #[cfg(test)]
 mod tests {
+    use bytes::Bytes;
+
     use super::*;
 
     fn encode<'a>(executed: impl Iterator<Item = (CommandId, &'a Bytes)>) -> Vec<u8> {

@@ -27,11 +27,15 @@ use crate::{Error, Pass, Payload, Result, Row, Scan, Snapshot, View, Wait};
 /// Room to undo this many writes is kept from one command to the next.
 const UNDO_KEPT_MAX: usize = 4096;
 
+/// A batch begins with room for no more than this, which takes about 2 MB.
+const EXPECTED_WRITES_MAX: usize = 8192;
+
 /// Later bodies of the batch stay in its header, so that a share lists a bounded number.
 const VALUES_PER_BATCH_MAX: u32 = 1 << 15;
 
 pub struct Transaction {
     open: WriteSet,
+    expected_writes: usize,
     /// Its rows, and the values that it creates.
     open_bytes: usize,
     /// The index of its next value, and what that was before the running command.
@@ -304,6 +308,7 @@ impl Transaction {
             undo_index: 0,
             rng,
             open: WriteSet::default(),
+            expected_writes: 0,
             open_bytes: 0,
             undo_from: 0,
             undo: Vec::new(),
@@ -442,8 +447,10 @@ impl Transaction {
 
     /// Closes the open batch, which is in flight from now on.
     pub(crate) fn seal(&mut self, receipts: &[u8], block_bytes: u32) -> Result<Draft> {
-        let next = WriteSet::with_capacity(self.open.writes().len().min(UNDO_KEPT_MAX));
-        let open = mem::replace(&mut self.open, next);
+        // Growing would copy every write, and batches of clients and of cleaning come in turns.
+        let writes = self.open.writes().len() * 5 / 4;
+        self.expected_writes = writes.max(self.expected_writes * 7 / 8).min(EXPECTED_WRITES_MAX);
+        let open = mem::replace(&mut self.open, WriteSet::with_capacity(self.expected_writes));
         self.next_index = 0;
         self.end_command();
         let (mut died, mut writes_bytes, mut values) = (Vec::new(), 0, 0);

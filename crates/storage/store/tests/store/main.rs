@@ -10,6 +10,7 @@ mod false_values;
 mod index;
 mod long_keys;
 mod model;
+mod pipeline;
 mod planted;
 mod rig;
 mod script;

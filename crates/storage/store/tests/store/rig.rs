@@ -226,7 +226,7 @@ impl Rig {
         jobs
     }
 
-    fn propose(&mut self, Proposal { batch, values }: Proposal, commands: Vec<Vec<Step>>) {
+    pub fn propose(&mut self, Proposal { batch, values }: Proposal, commands: Vec<Vec<Step>>) {
         let last = self.in_flight.back().map(|(entry, _)| entry).or(self.log.last());
         let tag = Tag {
             cluster: self.options.cluster,

@@ -1,0 +1,90 @@
+//! Runs that take their turns in another order than they were made in.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use store::{Error, Executor, Pipeline, Ran, Result, StateMachine, Transaction, Work};
+
+use crate::rig::{Rig, in_memory, options};
+use crate::script::{Map, Script, Step, delete, encode, follow, put};
+
+/// Replies with the time, and fails if it is given an empty command.
+struct Timekeeper;
+
+impl StateMachine for Timekeeper {
+    fn execute(&self, command: Bytes, tx: &mut Transaction) -> Result<Bytes> {
+        tx.put(b"half done", b"", Bytes::new());
+        if command.is_empty() {
+            return Err(Error::Missing);
+        }
+        Ok(encode(&(tx.now(), tx.since_last_run())))
+    }
+}
+
+fn start(machine: impl StateMachine) -> (Rig, Pipeline) {
+    let options = options(1 << 20, 1000);
+    let rig = Rig::new(in_memory(&options).0, options.clone());
+    let executor = Executor::new(rig.reader.clone(), Arc::new(machine), options, rand::make_rng());
+    (rig, Pipeline::new(executor))
+}
+
+fn replies(ran: &Ran) -> Vec<Bytes> {
+    ran.batches.iter().flat_map(|it| it.replies.clone()).map(Result::unwrap).collect()
+}
+
+#[test]
+fn a_run_sees_all_earlier_turns_whatever_snapshot_it_looked_its_rows_up_in() {
+    let ((mut rig, mut pipeline), mut rng) = (start(Script), StdRng::seed_from_u64(0));
+    let (mut out, mut model) = (VecDeque::new(), Map::new());
+    for turn in 0..2000 {
+        while out.len() < 3 {
+            let [read, written] = [(); 2].map(|()| rng.random_range(0..6).to_string());
+            let write = if rng.random_bool(0.8) { put(written, turn) } else { delete(written) };
+            let steps = vec![Step::Get(read.into()), write, Step::Scan(b"2".into(), None)];
+            out.push_back((pipeline.job(rig.work(vec![encode(&steps)]), u64::MAX), steps));
+        }
+        let (job, steps) = out.remove(rng.random_range(0..3)).unwrap();
+        let mut ran = job.run().unwrap();
+        assert_eq!(ran.turn, turn as u64);
+        assert!(replies(&ran) == [follow(&mut model, &steps)], "turn {turn} read wrongly");
+        rig.propose(ran.batches.remove(0).proposal, vec![steps]);
+        rig.commit(rng.random_range(0..3));
+    }
+    rig.commit(usize::MAX);
+    rig.check();
+}
+
+#[test]
+fn runs_that_are_out_together_share_one_credit() {
+    let (rig, mut pipeline) = start(Script);
+    let work =
+        |first| rig.work((first..first + 4).map(|key| encode(&vec![put(key, 1000)])).collect());
+    let jobs = [0, 4, 8].map(|first| pipeline.job(work(first), 5500));
+    assert_eq!(jobs.map(|job| replies(&job.run().unwrap()).len()), [4, 2, 0]);
+}
+
+#[test]
+fn an_overtaken_run_neither_turns_the_clock_back_nor_counts_time_twice() {
+    let (rig, mut pipeline) = start(Timekeeper);
+    let (seconds, epoch) = (Duration::from_secs, SystemTime::UNIX_EPOCH);
+    let times = [(10, None), (12, Some(2)), (15, Some(3)), (19, Some(4))];
+    let [a, b, c, d] = times.map(|(at, since)| {
+        let (now, since_last_run) = (epoch + seconds(at), since.map(seconds));
+        pipeline.job(Work { now, since_last_run, ..rig.work(vec!["time".into()]) }, u64::MAX)
+    });
+    for (job, at, since) in [(b, 12, None), (a, 12, Some(0)), (d, 19, Some(7)), (c, 19, Some(0))] {
+        let expected = encode(&(epoch + seconds(at), since.map(seconds)));
+        assert_eq!(replies(&job.run().unwrap()), [expected]);
+    }
+}
+
+#[test]
+fn no_run_follows_one_that_failed() {
+    let (rig, mut pipeline) = start(Timekeeper);
+    let jobs = ["", "time"].map(|it| pipeline.job(rig.work(vec![it.into()]), u64::MAX));
+    assert_eq!(jobs.map(|job| matches!(job.run(), Err(Error::Missing))), [true; 2]);
+}

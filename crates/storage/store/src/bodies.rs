@@ -99,7 +99,7 @@ impl Bodies<'_> {
             let body = self.entries.recent_body(place)?.inspect(|_| recent += 1);
             match body.or_else(|| look_up(self.cache, place)) {
                 Some(body) => bodies.push(body),
-                None if wait == Wait::Never => return Err(Error::WouldBlock),
+                None if wait != Wait::ForDisk => return Err(Error::WouldBlock),
                 None => {
                     cold.push((*place, bodies.len()));
                     bodies.push(Bytes::new());

@@ -193,6 +193,8 @@ pub enum Wait {
     ForDisk,
     /// It fails with [`Error::WouldBlock`].
     Never,
+    /// The same, but the disk is asked for the block of the index that was missing.
+    Later,
 }
 
 /// Keys and their rows. Ends after the first error.

@@ -16,7 +16,7 @@ use crate::draft::Draft;
 use crate::gc::OldRow;
 use crate::in_flight::InFlight;
 use crate::merge::{KeyRange, Layer, merge};
-use crate::meter::{LOOKUP_WORK, Meter, Progress, work_of};
+use crate::meter::{KEY_WORK, LOOKUP_WORK, Meter, Progress, work_of};
 use crate::prefetched::Prefetched;
 use crate::row::{Body, Footprint};
 use crate::sparse::{SparseRanges, Surveyed};
@@ -170,11 +170,15 @@ impl Transaction {
             rows.for_each(|(key, row)| self.prefetched.insert(Hashed::new(key), row));
             return Ok(());
         }
-        for key in keys.iter().map(|key| Hashed::new(key)) {
-            if self.prefetched.get(key).is_none() {
-                match self.committed.row(key.key, Wait::Never) {
-                    Err(Error::WouldBlock) => {}
-                    row => self.prefetched.insert(key, row?),
+        // By the time the disk has been asked for the last block, it may have brought the first.
+        let mut missing = Vec::from_iter(keys.iter().map(|key| Hashed::new(key)));
+        for wait in [Wait::Later, Wait::Never] {
+            for key in mem::take(&mut missing) {
+                if self.prefetched.get(key).is_none() {
+                    match self.committed.row(key.key, wait) {
+                        Err(Error::WouldBlock) => missing.push(key),
+                        row => self.prefetched.insert(key, row?),
+                    }
                 }
             }
         }
@@ -623,6 +627,8 @@ impl Surveyed for Transaction {
     fn changes(&self, range: KeyRange) -> Layer<'_> {
         let mut layers = self.committed.layers(range, self.wait);
         layers.insert(0, self.in_flight.layer(range));
+        // Each batch in flight is searched. If that is too much, the next charge fails too.
+        _ = self.meter.charge((self.slot - self.committed.applied()) * KEY_WORK / 4);
         Box::new(merge(self.meter.charge_layers(range, layers)))
     }
 }

@@ -153,8 +153,14 @@ impl TableReader {
         }
         let block = if wait == Wait::ForDisk || self.is_in_memory {
             read_block(&self.file, handle)?
+        } else if let Some(block) = self.block_from_page_cache(handle) {
+            block
         } else {
-            self.block_from_page_cache(handle).ok_or(Error::WouldBlock)?
+            if wait == Wait::Later {
+                let bytes = NonZeroU64::new(handle.size().into());
+                _ = rustix::fs::fadvise(&self.file, *handle.offset(), bytes, Advice::WillNeed);
+            }
+            return Err(Error::WouldBlock);
         };
         let block = DataBlock::new(self.digests.check(handle, block)?);
         meters::INDEX_READS.file.inc();

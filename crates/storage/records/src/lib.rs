@@ -25,6 +25,7 @@ mod sealing;
 mod shard_key;
 mod sweep;
 mod txn;
+mod upcoming;
 mod validate;
 pub mod watch;
 mod write;
@@ -59,6 +60,7 @@ use ids::Ids;
 use range::Reading;
 use rows::{Counters, Latest};
 use sweep::Pace;
+use upcoming::Upcoming;
 use write::Writing;
 
 /// Two for each put of the longest run. A key takes 7 bytes to name and some 500 to prefetch.
@@ -74,6 +76,7 @@ pub struct Records {
     /// The age that it last asked for. Asking takes a tenth of a put's time.
     history_age: Mutex<Duration>,
     pace: Pace,
+    upcoming: Upcoming,
     ids: Ids,
     has_branches: bool,
     shard_key: Option<ShardKey>,
@@ -92,6 +95,7 @@ impl Records {
             retention,
             history_age,
             pace: Pace::default(),
+            upcoming: Upcoming::default(),
             ids,
             has_branches: true,
             shard_key: None,
@@ -195,7 +199,8 @@ impl StateMachine for Records {
         // A transaction tends to compare the very key that it then writes.
         keys.dedup();
         tx.prefetch(&[rows::COUNTERS, rows::CLOCK])?;
-        Latest::prefetch(tx, keys.iter())
+        Latest::prefetch(tx, keys.iter())?;
+        self.upcoming.read_ahead(tx)
     }
 
     fn housekeep(&self, tx: &mut Transaction) -> Result<(), store::Error> {
@@ -204,10 +209,13 @@ impl StateMachine for Records {
         *self.history_age.lock() = retention.age;
         let date_seconds = clock::Clock::tick(tx, retention.age)?;
         let piece = self.pace.next_piece(self.history_bytes(tx)?, retention);
-        piece.map_or(Ok(()), |piece| sweep::sweep(tx, retention, date_seconds, piece))
+        piece.map_or(Ok(()), |piece| {
+            sweep::sweep(tx, retention, date_seconds, piece, &self.upcoming)
+        })
     }
 
     fn follow(&self, committed: &store::Snapshot) -> Result<(), store::Error> {
+        self.upcoming.follow(committed)?;
         self.ids.follow(committed)
     }
 

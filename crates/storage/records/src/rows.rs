@@ -35,7 +35,8 @@ const VERSION: u8 = b'v';
 const LEVEL_BITS: u32 = 3;
 
 /// Holds most keys and heads without allocating.
-pub type Buffer = SmallVec<[u8; 96]>;
+pub type Buffer = SmallVec<[u8; BUFFER_BYTES]>;
+const BUFFER_BYTES: usize = 128;
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Counters {
@@ -78,7 +79,7 @@ pub struct Latest {
     loaded: Footprint,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Version {
     pub key: Bytes,
     /// `None` marks a delete.
@@ -423,9 +424,11 @@ fn latest_key(key: &[u8]) -> Buffer {
 }
 
 pub fn encode(head: &impl Serialize) -> Buffer {
-    let mut buffer = Buffer::new();
-    postcard::to_io(head, &mut buffer).expect("a buffer grows");
-    buffer
+    let mut bytes = [0; BUFFER_BYTES];
+    match postcard::to_slice(head, &mut bytes).map(|used| used.len()) {
+        Ok(len) => Buffer::from_buf_and_len(bytes, len),
+        Err(_) => postcard::to_stdvec(head).expect("a Vec has room").into(),
+    }
 }
 
 pub fn decode<T: DeserializeOwned>(row: &Row) -> Result<T, Error> {

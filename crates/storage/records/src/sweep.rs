@@ -10,6 +10,7 @@ use store::{Error, Footprint, Transaction};
 
 use crate::counts::Counts;
 use crate::rows::{Counters, Latest, Stamp, Version};
+use crate::upcoming::Upcoming;
 
 /// A piece passes twice the versions written since the last one, so the sweep gains on any load,
 /// plus this many. At a microsecond each, they hardly delay a batch.
@@ -95,6 +96,7 @@ pub fn sweep(
     retention: Retention,
     date_seconds: u64,
     piece: usize,
+    upcoming: &Upcoming,
 ) -> Result<(), Error> {
     let mut counters = Counters::load(tx)?;
     let bytes_max = if tx.drops_history() { 0 } else { retention.bytes };
@@ -102,6 +104,7 @@ pub fn sweep(
     // Watchers read the log, so every version must get there before it is deleted.
     let logged = Counters::before_batch(tx)?.revision;
 
+    let known = upcoming.for_piece(counters.swept);
     let mut passed = Vec::new();
     let (mut key_bytes, mut left) = (0, piece);
     let is_due = |counters: &Counters, stamp: Stamp, version: &Version| {
@@ -112,7 +115,7 @@ pub fn sweep(
     };
     let mut inserts = Counts::of(tx).and_then(|counts| counts.inserts_from(counters.swept));
     let before_batch = tx.before_batch();
-    let mut versions = Version::scan(&before_batch, counters.swept);
+    let mut versions = known.scan(&before_batch, counters.swept);
     while left > 0
         && key_bytes <= PIECE_KEY_BYTES_MAX
         && let Some(mut found) = versions.next().transpose()?
@@ -121,7 +124,7 @@ pub fn sweep(
         left -= 1;
         // Inserts make nothing obsolete, so a run of them is passed at once if its last one is due.
         if let Some((_, last)) = inserts.take_if(|(first, _)| *first <= found.0) {
-            let mut rest = Version::scan(&before_batch, last);
+            let mut rest = known.scan(&before_batch, last);
             if let Some(landing) = rest.next().transpose()?
                 && landing.0 == last
                 && is_due(&counters, last, &landing.2)

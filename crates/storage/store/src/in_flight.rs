@@ -58,9 +58,9 @@ impl InFlight {
     pub fn forget_below(&mut self, end: Slot) -> Vec<Arc<WriteSet>> {
         let forgotten = Vec::from_iter(self.batches.drain(..(end - self.start) as usize));
         self.start = end;
-        for write in forgotten.iter().flat_map(|batch| batch.writes()) {
-            let is_old = |it: &LastWrite| it.hash == write.hash && it.slot < end;
-            _ = self.last_writes.find_entry(write.hash, is_old).map(|it| it.remove());
+        for &hash in forgotten.iter().flat_map(|batch| batch.hashes()) {
+            let is_old = |it: &LastWrite| it.hash == hash && it.slot < end;
+            _ = self.last_writes.find_entry(hash, is_old).map(|it| it.remove());
         }
         if self.batches.is_empty() {
             self.last_writes.shrink_to(IDLE_CAPACITY_MAX, |it| it.hash);

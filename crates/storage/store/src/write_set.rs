@@ -24,6 +24,8 @@ pub(crate) struct Hashed<'a> {
 #[derive(Default)]
 pub(crate) struct WriteSet {
     writes: Vec<Pending>,
+    /// Theirs again, close together, for those who need no more.
+    hashes: Vec<u64>,
     positions: HashTable<u32>,
     /// The positions of the first so many writes, in the order of their keys.
     order: Mutex<Arc<Vec<u32>>>,
@@ -56,13 +58,17 @@ impl Pending {
 
 impl WriteSet {
     pub fn with_capacity(writes: usize) -> Self {
-        let (writes, positions) = (Vec::with_capacity(writes), HashTable::with_capacity(writes));
-        Self { writes, positions, ..Self::default() }
+        let (hashes, positions) = (Vec::with_capacity(writes), HashTable::with_capacity(writes));
+        Self { writes: Vec::with_capacity(writes), hashes, positions, order: Mutex::default() }
     }
 
     /// By position.
     pub fn writes(&self) -> &[Pending] {
         &self.writes
+    }
+
+    pub fn hashes(&self) -> &[u64] {
+        &self.hashes
     }
 
     pub fn position(&self, key: Hashed) -> Option<usize> {
@@ -77,7 +83,8 @@ impl WriteSet {
     /// `key` must not be here yet.
     pub fn push(&mut self, key: Hashed, row: Option<Row>, replaced: Option<Footprint>) {
         let position = u32::try_from(self.writes.len()).expect("a batch is far below 4 GiB");
-        self.positions.insert_unique(key.hash, position, |&at| self.writes[at as usize].hash);
+        self.positions.insert_unique(key.hash, position, |&at| self.hashes[at as usize]);
+        self.hashes.push(key.hash);
         self.writes.push(Pending { key: key.key.into(), hash: key.hash, row, replaced });
     }
 
@@ -91,6 +98,7 @@ impl WriteSet {
         if order.len() > position {
             Arc::make_mut(order).retain(|&at| (at as usize) < position);
         }
+        self.hashes.truncate(position);
         self.writes.drain(position..)
     }
 

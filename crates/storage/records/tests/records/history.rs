@@ -34,6 +34,22 @@ fn history_expires_by_age_and_an_idle_store_writes_nothing() {
     assert_eq!((rig.logged_bytes, rig.rows()), (logged_bytes, 3));
 }
 
+/// The versions that are read ahead for a sweep outlive the term that began it.
+#[test]
+fn a_sweep_that_is_lost_with_its_term_is_done_again_in_full() {
+    for lost_runs in 1..5 {
+        let mut rig = Rig::new(FOREVER);
+        for round in 0..80 {
+            rig.write_all((0..100).map(|key| put(key, bytes(round))));
+        }
+        rig.write_all([compact(rig.revision())]);
+        (0..lost_runs).for_each(|_| drop(rig.execute(Vec::new())));
+        rig.lead_again();
+        rig.settle();
+        assert_eq!(rig.rows(), 1 + 2 * 100);
+    }
+}
+
 const MINUTE: Duration = Duration::from_secs(60);
 
 fn wait_minutes(rig: &mut Rig, minutes: usize) {

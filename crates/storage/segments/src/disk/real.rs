@@ -235,11 +235,12 @@ impl File for RealFile {
     }
 
     fn write_cached(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
+        let _timer = meters::WRITE_SECONDS.start_timer();
         self.cached.write_all_at(blocks, offset)
     }
 
     fn extend(&self, place: Range<u64>) -> io::Result<()> {
-        let length = place.end - place.start;
+        let (_timer, length) = (meters::WRITE_SECONDS.start_timer(), place.end - place.start);
         Ok(rustix::fs::fallocate(&self.cached, FallocateFlags::empty(), place.start, length)?)
     }
 

@@ -39,7 +39,7 @@ It takes the wildcard, unless every node's name is loopback: such a cluster is o
 
 ## Ends of connections
 
-- **TLS 1.2** cannot change keys, and rustls closes after 2^24 records. It does not tell its count, so the keeper counts flushes and bytes, and sends GOAWAY at half.
+- **TLS 1.2** cannot change keys, and rustls closes after 2^24 records. It does not tell its count, so the keeper counts flushes and bytes, and sends GOAWAY at half. A client that sent pings got it after 8,353,898 answers.
 - **An answer left to the kernel** was dropped, because the kernel gives up on a closed socket once its pauses reach their limit, and we had set that to 1 s. It is put back before closing.
 - **Metadata.** The `h2` crate answers an oversized header block with 431 by itself. Its limit is now 64 KiB, and ours 32, so the band between gets a reason. A higher one
   would multiply what HPACK can make a keeper hold before a call is charged.

@@ -43,6 +43,9 @@ It asks whenever a limit gets tighter, and not only if the limit bites today: th
 That is the plain meaning of the edit, it is often urgent, and it discards nothing. Wrong addresses can stop writes too, and are not asked about, since
 nothing tells them from right ones.
 
+Still open: a node takes its quota and reserve from its own file when it starts, committed or not, and a node that is low on space can cost the history.
+The fault tests set one node's quota that way. So `"500MB"` in a file that was never applied is not asked about.
+
 ## How much history
 
 A quarter of `live_bytes`, which counts history too, so a third of the current records. Counting only current records would make a large mistaken

@@ -2,6 +2,9 @@
 
 use std::net::{IpAddr, Ipv4Addr};
 
+use unicode_normalization::UnicodeNormalization;
+use unicode_normalization::char::is_combining_mark;
+
 use crate::units;
 
 const LEGAL_FORMS: [&str; 14] = [
@@ -56,12 +59,14 @@ impl Spelling {
         }
     }
 
-    /// Leaves out case, punctuation, spaces and a legal form such as "Inc.".
+    /// Leaves out case, accents, punctuation, spaces and a legal form such as "Inc.".
     pub fn company(self, company: &str) -> String {
         if self == Self::AsWritten {
             return company.to_owned();
         }
-        let company = company.to_lowercase().replace('.', "");
+        let company =
+            String::from_iter(company.nfkd().filter(|&it| it != '.' && !is_combining_mark(it)));
+        let company = company.to_lowercase();
         let words = company.split(|it: char| !it.is_alphanumeric()).filter(|it| !it.is_empty());
         let mut words = Vec::from_iter(words);
         while matches!(words[..], [_, .., last] if LEGAL_FORMS.contains(&last)) {

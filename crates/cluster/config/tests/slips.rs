@@ -78,7 +78,12 @@ fn a_right_that_looks_like_a_pattern() {
 #[test]
 fn one_company_or_host_in_two_spellings() {
     let run_by = |zone: &str, company: &str| format!("{zone}\nprovider = '{company}'");
-    for (one, other) in [("aws", "AWS"), ("Big Cloud", "big-cloud"), ("OVH S.A.S.", "ovh")] {
+    for (one, other) in [
+        ("aws", "AWS"),
+        ("Big Cloud", "big-cloud"),
+        ("OVH S.A.S.", "ovh"),
+        ("Telefónica", "Ｔelefonica"),
+    ] {
         let edits = [(ZONE_B, &*run_by(ZONE_B, one)), (ZONE_C, &run_by(ZONE_C, other))];
         assert_slip(&edits, "could read records");
     }

@@ -141,7 +141,12 @@ impl<'a> Survey<'a> {
     }
 
     pub fn is_serving(&self) -> bool {
-        self.serving_leader().is_some() && self.spares().is_some()
+        self.serving_leader().is_some() && self.spares().is_some() && self.is_configured()
+    }
+
+    /// Until then requests wait, and the next leader would commit its own file instead.
+    fn is_configured(&self) -> bool {
+        self.census.version_in(self.shard.id).is_some()
     }
 
     /// Why writes are refused though the shard has all it needs, and where. A keeper that is cut off
@@ -226,6 +231,8 @@ impl<'a> Survey<'a> {
         } else if let Some(reason) = by_authority.find_map(|(_, said)| self.awaited_by(said)) {
             let objection = self.objection_to_declaring(&self.stalled_on());
             reason + &objection.map(|it| format!("; {it}")).unwrap_or_default()
+        } else if self.serving_leader().is_some() && !self.is_configured() {
+            "the leader to commit its cluster.toml, as the first version".to_owned()
         } else if self.leader().is_some() {
             format!("{} acceptors to be fit to vote", self.votes_needed())
         } else {

@@ -283,3 +283,15 @@ fn whether_a_shard_has_arrived_rests_on_its_leader_and_on_no_acceptor() {
         answers[0]["membership"]["acceptors"][6] = json!(Member::new("old", 0, "old:1"))
     }));
 }
+
+#[test]
+fn a_cluster_serves_only_once_its_first_configuration_is_committed() {
+    let cluster = cluster(1);
+    let mut census = census(&cluster, |_| ());
+    assert!(Report::of(&census).serving);
+    for said in census.answers.iter_mut().flat_map(|it| &mut it.said) {
+        said["shards"]["0"]["configuration_version"] = Value::Null;
+    }
+    let report = Report::of(&census);
+    assert!(!report.serving && report.verdict.contains("the first version"), "{}", report.verdict);
+}

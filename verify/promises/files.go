@@ -78,7 +78,7 @@ func misplacedFiles(r *run) {
 		sleep(0.5 + 2*random.Float64())
 		r.backUp(others[0])
 		r.kill(victim)
-		victim.tampered = true
+		victim.tampered.Store(true)
 		faults[i].apply(victim.folder(), victim.dir+"/backup/"+victim.name, others[0].dir+"/backup/"+others[0].name)
 		r.kill(others...)
 		r.start(victim)

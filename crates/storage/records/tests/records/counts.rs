@@ -163,7 +163,10 @@ fn counts_are_exact_while_the_maintainer_runs_beside_writes() {
             }
         });
         let writing = scope.spawn(|| {
+            let mut model = std::collections::BTreeSet::new();
             for round in 1..600 {
+                model.extend((0..20).map(|n| key(20 * round + n).to_string()));
+                (0..10).for_each(|n| _ = model.remove(&key(20 * round - 20 + n).to_string()));
                 let before = rig.reader.snapshot();
                 let puts = (0..20).map(|n| put(key(20 * round + n), ""));
                 let deletes = (0..10).map(|n| delete(key(20 * round - 20 + n), ""));
@@ -174,6 +177,11 @@ fn counts_are_exact_while_the_maintainer_runs_beside_writes() {
                         RangeResponse::decode(records::read(&view, &count, UNLIMITED).unwrap());
                     assert_eq!(found.unwrap().count, i64::from(10 * round + 10 * round.min(1)));
                 }
+                let end = key(round).to_string();
+                assert_eq!(
+                    count_below(&rig.reader.snapshot(), &end),
+                    model.range(..end).count() as i64
+                );
             }
         });
         let outcome = writing.join();
@@ -316,9 +324,66 @@ fn the_saved_counts_keep_no_deleted_key() {
         saved.windows(6).filter(|it| it == b"secret").count()
     };
     assert!(saved_secrets(&rig) > 20);
-    rig.write_all([delete("s", "t"), compact(202)]);
-    rig.settle();
+    // The first leaves a fence just after the last key that it spares.
+    for from in ["secret-5", "s"] {
+        rig.write_all([delete(from, "t"), compact(rig.revision() + 1)]);
+        rig.settle();
+        rig.save();
+    }
     assert_eq!(saved_secrets(&rig), 0);
+}
+
+fn count_below(view: &impl store::View, end: impl ToString) -> i64 {
+    let range = RangeRequest { range_end: bytes(end), count_only: true, ..everything() };
+    RangeResponse::decode(records::read(view, &Request::Range(range), UNLIMITED).unwrap())
+        .unwrap()
+        .count
+}
+
+fn hundred_keys() -> Rig {
+    let mut rig = open(options(8));
+    rig.write_all((100..200).map(|n| put(n, "")));
+    rig.save();
+    rig
+}
+
+#[test]
+fn a_checkpoint_saves_no_later_change() {
+    let mut rig = hundred_keys();
+    let snapshot = rig.reader.snapshot();
+    let save = || store::View::derived(&snapshot).unwrap().save(&snapshot).unwrap();
+    let before = save();
+    rig.write_all([delete(150, "")]);
+    assert_eq!(save(), before);
+}
+
+#[test]
+fn an_old_snapshot_keeps_its_counts_when_fences_move() {
+    let mut rig = hundred_keys();
+    let old = rig.reader.snapshot();
+    rig.write_all((100..200).step_by(8).map(|n| delete(n, "")));
+    rig.write_all([compact(rig.revision())]);
+    rig.settle();
+    rig.save();
+    assert!((101..200).all(|end| count_below(&old, end) == end - 100));
+}
+
+#[test]
+fn a_transaction_counts_a_delete_that_was_swept_before_it_was_committed() {
+    let mut rig = hundred_keys();
+    rig.execute(vec![delete(150, "").encode(), compact(102).encode()]);
+    rig.execute(Vec::new());
+    let count = Request::Range(RangeRequest { count_only: true, ..everything() });
+    assert_eq!(RangeResponse::decode(rig.write(count).unwrap()).unwrap().count, 99);
+}
+
+#[test]
+fn the_sweep_jumps_over_no_overwrite() {
+    let mut rig = hundred_keys();
+    rig.write_all((150..250).map(|n| put(n, "")));
+    rig.write_all([compact(rig.revision())]);
+    rig.settle();
+    assert_eq!(rig.rows(), 1 + 2 * 150);
 }
 
 #[test]

@@ -9,12 +9,11 @@ import (
 	"errors"
 	"fmt"
 	"log"
-	"os"
-	"strings"
 	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"blindlog/example/keepers"
 )
 
 // Allergy is the part of FHIR's AllergyIntolerance that this example needs.
@@ -29,7 +28,7 @@ type Allergy struct {
 var errConflict = errors.New("someone else has changed the resource")
 
 func main() {
-	client := connect()
+	client := must(keepers.Connect())
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
@@ -62,7 +61,7 @@ func main() {
 }
 
 // save writes the resource if it is still at version ifMatch, or absent if that is 0, and returns
-// the new version. After any other error it is safe to call again: it cannot succeed twice.
+// the new version. Thanks to its request id, a retry is never taken for someone else's change.
 func save(ctx context.Context, kv clientv3.KV, key string, resource any, ifMatch int64) (int64, error) {
 	response, err := kv.Txn(ctx).
 		If(clientv3.Compare(clientv3.ModRevision(key), "=", ifMatch)).
@@ -75,18 +74,6 @@ func save(ctx context.Context, kv clientv3.KV, key string, resource any, ifMatch
 		return 0, errConflict
 	}
 	return response.Header.Revision, nil
-}
-
-func connect() *clientv3.Client {
-	files := transport.TLSInfo{
-		TrustedCAFile: os.Getenv("ETCDCTL_CACERT"),
-		CertFile:      os.Getenv("ETCDCTL_CERT"),
-		KeyFile:       os.Getenv("ETCDCTL_KEY"),
-	}
-	return must(clientv3.New(clientv3.Config{
-		Endpoints: strings.Split(os.Getenv("ETCDCTL_ENDPOINTS"), ","),
-		TLS:       must(files.ClientConfig()),
-	}))
 }
 
 func must[T any](value T, err error) T {

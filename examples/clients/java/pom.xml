@@ -7,6 +7,7 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <example>Medications</example>
   </properties>
 
   <dependencies>
@@ -34,10 +35,11 @@
         <version>3.5.0</version>
         <configuration>
           <executable>java</executable>
+          <inheritIo>true</inheritIo>
           <arguments>
             <argument>-classpath</argument>
             <classpath/>
-            <argument>Medications</argument>
+            <argument>${example}</argument>
           </arguments>
         </configuration>
       </plugin>

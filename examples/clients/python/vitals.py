@@ -1,25 +1,10 @@
 """Saves, lists and watches a patient's observations, with the etcd3 package."""
 
 import json
-import os
-from urllib.parse import urlsplit
 
-import etcd3
+from keepers import connect
 
 FOLDER = "patient/7/Observation."
-
-
-def connect():
-    # This library talks to one server. Any keeper takes any request.
-    keeper = urlsplit(os.environ["ETCDCTL_ENDPOINTS"].split(",")[0])
-    return etcd3.client(
-        host=keeper.hostname,
-        port=keeper.port,
-        ca_cert=os.environ["ETCDCTL_CACERT"],
-        cert_cert=os.environ["ETCDCTL_CERT"],
-        cert_key=os.environ["ETCDCTL_KEY"],
-        timeout=60,
-    )
 
 
 def observation(name, value, unit):

@@ -12,7 +12,6 @@ import io.etcd.jetcd.options.PutOption;
 import io.etcd.jetcd.options.WatchOption;
 import io.etcd.jetcd.watch.WatchEvent;
 import io.etcd.jetcd.watch.WatchResponse;
-import java.io.File;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -26,7 +25,7 @@ public class Medications {
   static final String FOLDER = "patient/7/MedicationRequest.";
 
   public static void main(String[] arguments) throws Exception {
-    try (Client client = connect()) {
+    try (Client client = Keepers.connect()) {
       KV kv = client.getKVClient();
       kv.put(bytes(FOLDER + "1"), bytes("amoxicillin")).get();
 
@@ -61,26 +60,11 @@ public class Medications {
     }
   }
 
-  static Client connect() throws Exception {
-    String[] keepers = System.getenv("ETCDCTL_ENDPOINTS").split(",");
-    return Client.builder()
-        .endpoints(keepers)
-        .sslContext(
-            tls ->
-                tls.trustManager(file("ETCDCTL_CACERT"))
-                    .keyManager(file("ETCDCTL_CERT"), file("ETCDCTL_KEY")))
-        .build();
-  }
-
   static void keep(Map<String, String> copy, KeyValue record) {
     copy.put(record.getKey().toString(UTF_8), record.getValue().toString(UTF_8));
   }
 
   static ByteSequence bytes(String text) {
     return ByteSequence.from(text, UTF_8);
-  }
-
-  static File file(String variable) {
-    return new File(System.getenv(variable));
   }
 }

@@ -1,0 +1,52 @@
+// Connects the etcd3 package to blindlog, so that each write is applied once.
+
+import { AsyncLocalStorage } from "node:async_hooks";
+import { randomUUID } from "node:crypto";
+import { readFileSync } from "node:fs";
+
+import { InterceptingCall } from "@grpc/grpc-js";
+import { ExponentialBackoff, handleWhen, noop, retry } from "cockatiel";
+import { Etcd3, GRPCResourceExhastedError, isRecoverableError } from "etcd3";
+
+// An id is remembered for ten minutes, so the tries must end well before that.
+const PATIENCE_MS = 300_000;
+const TRY_MS = 10_000;
+
+// The id of the call that is being tried, and when to give up on it.
+const current = new AsyncLocalStorage();
+
+const isPassing = (error) =>
+  error instanceof GRPCResourceExhastedError ? error.message.includes("too many request") : isRecoverableError(error);
+
+const retries = retry(
+  handleWhen((error) => isPassing(error) && Date.now() < current.getStore().end),
+  { backoff: new ExponentialBackoff({ initialDelay: 50, maxDelay: 2000 }) },
+);
+
+function optionsOfTry({ isStream }) {
+  if (isStream) return {};
+  const { id } = current.getStore();
+  const start = (metadata, listener, next) => {
+    metadata.set("blindlog-request-id", id);
+    next(metadata, listener);
+  };
+  const addId = (options, nextCall) => new InterceptingCall(nextCall(options), { start });
+  return { deadline: Date.now() + TRY_MS, interceptors: [addId] };
+}
+
+// Reads the variables that etcdctl does.
+export function connect() {
+  const file = (name) => readFileSync(process.env[`ETCDCTL_${name}`]);
+  return new Etcd3({
+    hosts: process.env.ETCDCTL_ENDPOINTS.split(","),
+    credentials: { rootCertificate: file("CACERT"), privateKey: file("KEY"), certChain: file("CERT") },
+    defaultCallOptions: optionsOfTry,
+    faultHandling: {
+      global: {
+        execute: (call) => current.run({ id: randomUUID(), end: Date.now() + PATIENCE_MS }, () => retries.execute(call)),
+      },
+      // The library's circuit breakers would end the tries during a failover.
+      host: () => noop,
+    },
+  });
+}

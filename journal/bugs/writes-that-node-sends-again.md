@@ -15,6 +15,6 @@
 ## What is still open
 
 When a connection breaks, the error is the client's own, and the write is still sent again. No server can cure that. etcd's requests carry no id, so the second is byte for byte what a program would send that meant to write twice.
-`TestANodeWriteWhoseKeeperDiesIsAppliedOnce` shows it, and is expected to fail. Turn the retries off, with `faultHandling: { global: noop }` (`noop` is cockatiel's).
+`TestANodeWriteWhoseKeeperDiesIsAppliedOnce` shows it, and is expected to fail. A [request id](../request-ids.md) cures it. Without one, turn the retries off, with `faultHandling: { global: noop }` (`noop` is cockatiel's).
 
 An independent check saw Python's `etcd3aio` apply a put twice too, after a broken connection and after a timeout. `rpc_max_attempts=1` cures both. It shares its user agent with `aetcd`, which goes by etcd's codes, so it gets no other code.

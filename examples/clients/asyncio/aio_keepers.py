@@ -10,8 +10,8 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
-import grpc  # type: ignore[import-untyped]
-from etcd3aio.kv import KVService  # type: ignore[import-not-found]
+import grpc
+from etcd3aio.kv import KVService
 
 # An id is remembered for ten minutes, so the tries must end well before that.
 PATIENCE_SECONDS, TRY_SECONDS = 300, 10

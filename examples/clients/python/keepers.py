@@ -8,8 +8,8 @@ from collections.abc import Callable
 from typing import Any
 from urllib.parse import urlsplit
 
-import etcd3  # type: ignore[import-not-found]
-import grpc  # type: ignore[import-untyped]
+import etcd3
+import grpc
 
 # An id is remembered for ten minutes, so the tries must end well before that.
 PATIENCE_SECONDS, TRY_SECONDS = 300, 10

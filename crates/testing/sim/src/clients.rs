@@ -3,7 +3,7 @@
 use rand::RngExt;
 
 use crate::context::Event;
-use crate::oracle::Operation;
+use crate::oracle::{Operation, Try};
 use crate::world::World;
 
 /// No delete reaches this far.
@@ -20,7 +20,25 @@ impl World {
         for _ in 0..self.cx.dice.random_range(1..=workload.burst_max) {
             let keeper = self.cx.dice.random_range(0..self.keepers.len());
             let is_write = !self.cx.dice.random_bool(workload.read_share);
-            self.call(keeper, is_write);
+            if is_write && self.cx.scenario.ids && self.calls.is_multiple_of(2) {
+                self.write_with_id(keeper);
+            } else {
+                self.call(keeper, is_write);
+            }
+        }
+    }
+
+    /// Half the time, the next keeper also gets a try of this write or of an earlier one, whatever
+    /// has become of that. Recent ones are the likeliest.
+    fn write_with_id(&mut self, keeper: usize) {
+        self.calls += 1;
+        let operation = self.draw_operation();
+        self.keepers[keeper].call_with_id(Try::First(operation), &mut self.cx);
+        let reach = 1 << self.cx.dice.random_range(0..12);
+        let earlier = self.cx.oracle.history.ids.earlier(self.cx.dice.random_range(0..reach));
+        if let Some(first) = earlier.filter(|_| self.cx.dice.random_bool(0.5)) {
+            let next = (keeper + 1) % self.keepers.len();
+            self.keepers[next].call_with_id(Try::Later(first), &mut self.cx);
         }
     }
 

@@ -39,7 +39,7 @@ struct Recorder;
 
 thread_local! {
     static RUN: Cell<Option<(u64, Detail)>> = const { Cell::new(None) };
-    static MODE: Cell<Mode> = const { Cell::new(Mode { seating: Seating::Fixed, liars: false, second_life: false }) };
+    static MODE: Cell<Mode> = const { Cell::new(Mode { seating: Seating::Fixed, liars: false, second_life: false, ids: false }) };
     static SCENE: Cell<(Duration, Option<Node>)> = const { Cell::new((Duration::ZERO, None)) };
     static COVERAGE: RefCell<Coverage> = RefCell::default();
 }
@@ -133,8 +133,9 @@ fn install() {
         let seating = format!("{:?}", MODE.get().seating).to_lowercase();
         let liars = if MODE.get().liars { " --liars" } else { "" };
         let life = if MODE.get().second_life { " --second-life" } else { "" };
+        let ids = if MODE.get().ids { " --ids" } else { "" };
         let replay = format!(
-            "cargo run --release -p sim -- --seed {seed} --seating {seating}{liars}{life} --trace"
+            "cargo run --release -p sim -- --seed {seed} --seating {seating}{liars}{life}{ids} --trace"
         );
         let scene = scene();
         eprintln!(

@@ -34,11 +34,14 @@ pub struct Mode {
     /// Let them also show what was signed before all disks were wiped and the log began again.
     #[arg(long, requires = "liars")]
     pub second_life: bool,
+    /// Give half the clients' writes request ids, and send those again at other keepers.
+    #[arg(long)]
+    pub ids: bool,
 }
 
 impl From<Seating> for Mode {
     fn from(seating: Seating) -> Self {
-        Self { seating, liars: false, second_life: false }
+        Self { seating, liars: false, second_life: false, ids: false }
     }
 }
 
@@ -51,6 +54,7 @@ pub struct Scenario {
     pub site: Vec<KeeperId>,
     pub seating: Seating,
     pub second_life: bool,
+    pub ids: bool,
     pub quorums: Quorums,
     pub keepers: usize,
     pub sharing: Sharing,
@@ -113,6 +117,7 @@ impl Scenario {
             site: Vec::new(),
             seating,
             second_life: mode.second_life,
+            ids: mode.ids,
             quorums: quorums(mode, dice),
             keepers: dice.pick(&[2, 3, 3, 3]),
             sharing: dice.pick(&[Sharing::Shamir, Sharing::Ssms]),

@@ -53,7 +53,7 @@ fn the_membership_changes_and_every_promise_is_kept() {
 #[test]
 fn acceptors_lie_and_every_promise_is_kept() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    let lying = |seating| Mode { seating, liars: true, second_life: false };
+    let lying = |seating| Mode { liars: true, ..Mode::from(seating) };
     let mut coverage = sim::run_many(0..610, lying(Seating::Fixed), threads, drop);
     coverage.add(sim::run_many(0..40, lying(Seating::Moving), threads, drop));
     for path in [
@@ -72,10 +72,26 @@ fn acceptors_lie_and_every_promise_is_kept() {
 #[test]
 fn liars_remember_an_earlier_life_and_every_promise_is_kept() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    let reliving = |seating| Mode { seating, liars: true, second_life: true };
+    let reliving = |seating| Mode { liars: true, second_life: true, ..Mode::from(seating) };
     let mut coverage = sim::run_many(0..40, reliving(Seating::Fixed), threads, drop);
     coverage.add(sim::run_many(0..10, reliving(Seating::Moving), threads, drop));
     assert!(coverage.has_reached("sim: a liar promised with what was signed in an earlier life"));
+}
+
+#[test]
+fn writes_with_ids_are_sent_again_and_every_promise_is_kept() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let with_ids = |seating| Mode { ids: true, ..Mode::from(seating) };
+    let mut coverage = sim::run_many(0..150, with_ids(Seating::Fixed), threads, drop);
+    coverage.add(sim::run_many(0..20, with_ids(Seating::Moving), threads, drop));
+    for path in [
+        "sim: a write with an id got its first answer again",
+        "sim: a write's first answer had been compacted",
+        "sim: a write's id was too old",
+        "sim: a keeper started over behind the trim point",
+    ] {
+        assert!(coverage.has_reached(path), "no seed reached \"{path}\":\n{coverage}");
+    }
 }
 
 #[test]

@@ -22,7 +22,7 @@ use store::{Error, Lack, Row, Snapshot, Tenure, Transaction, View};
 
 pub use id::{ID_BYTES_MAX, RequestId};
 
-use crate::rejection::reject;
+use crate::rejection::{into_reply, reject};
 use crate::rows::inconsistent;
 use crate::{Rejection, ResponseLimit};
 use hints::Hints;
@@ -38,6 +38,9 @@ const PAGES_FORGOTTEN_AT_ONCE: usize = 256;
 /// The last eighth of the room is shared out, so that no one client can keep the others from writing.
 const RESERVE_DIVISOR: u64 = 8;
 const RESERVE_SHARES: u64 = 64;
+/// For the ids of writes that change nothing, while disks are nearly full: some 7,000. No cleaning
+/// frees an id, so more would take the room that cleaning needs.
+const LOW_ON_SPACE_BYTES: u64 = 256 << 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct IdLimits {
@@ -72,9 +75,16 @@ struct Leading {
     hinted: u64,
     /// The ledger's time and the tenure's, at one moment.
     began: (u64, Duration),
-    /// What each client has taken of the reserve, and since when.
-    reserve_taken: HashMap<u64, u64>,
-    reserve_since_ms: u64,
+    /// The bytes that have been asked for. They are renewed as often as ids are.
+    rations: HashMap<Ration, u64>,
+    rations_since_ms: u64,
+}
+
+#[derive(PartialEq, Eq, Hash)]
+enum Ration {
+    /// One client's share.
+    Reserve(u64),
+    LowOnSpace,
 }
 
 impl Ids {
@@ -111,9 +121,9 @@ impl Ids {
         let reply = execute(command, tx)?;
         let Some(answer) = answer::to_keep(id, &reply) else { return Ok(reply) };
         let entry = Entry { digest: id.digest, request_hash: id.request_hash, answer: &answer };
-        if !self.take_room(id, &entry, &ledger, tx) {
+        if let Err(lack) = self.take_room(id, &entry, &ledger, tx) {
             tx.discard();
-            return Ok(reject(Rejection::TooManyIds));
+            return into_reply(Err(lack.into()));
         }
         ledger.dates.made_ms = ledger.dates.made_ms.max(made_ms.unwrap_or(0));
         ledger.add(tx, open, &entry);
@@ -214,7 +224,7 @@ impl Ids {
                 let response_bytes = ResponseLimit::after_guard(command.clone())?.bytes();
                 answer::repeat(id, Bytes::copy_from_slice(entry.answer), response_bytes, tx)
             };
-            crate::rejection::into_reply(repeat()).map(Some)
+            into_reply(repeat()).map(Some)
         };
         let hinted = self.memory.lock().hints.pages(&id.digest, ledger.first);
         for number in hinted.into_iter().filter(|&number| number < ledger.end) {
@@ -238,23 +248,35 @@ impl Ids {
         made_ms.is_some_and(|it| it <= ledger.forgotten_ms && it + self.kept_ms() / 2 <= now_ms(tx))
     }
 
-    fn take_room(&self, id: &RequestId, entry: &Entry, ledger: &Ledger, tx: &Transaction) -> bool {
-        let reserve = self.limits.bytes / RESERVE_DIVISOR;
-        let Some(tenure) = tx.tenure().filter(|_| ledger.bytes >= self.limits.bytes - reserve)
-        else {
-            return true;
-        };
-        let mut memory = self.memory.lock();
-        let (leading, served_ms) = (memory.leading(ledger, tenure), ledger.dates.served_ms);
-        if served_ms >= leading.reserve_since_ms + self.kept_ms() {
-            (leading.reserve_taken, leading.reserve_since_ms) = (HashMap::new(), served_ms);
-        }
-        let taken = leading.reserve_taken.entry(id.client).or_default();
-        let has_room = ledger.bytes < self.limits.bytes && *taken < reserve / RESERVE_SHARES;
-        if has_room {
+    fn take_room(
+        &self,
+        id: &RequestId,
+        entry: &Entry,
+        ledger: &Ledger,
+        tx: &Transaction,
+    ) -> Result<(), Rejection> {
+        let Some(tenure) = tx.tenure() else { return Ok(()) };
+        let take = |ration: Ration, bytes_max: u64| {
+            let mut memory = self.memory.lock();
+            let (leading, served_ms) = (memory.leading(ledger, tenure), ledger.dates.served_ms);
+            if served_ms >= leading.rations_since_ms + self.kept_ms() {
+                (leading.rations, leading.rations_since_ms) = (HashMap::new(), served_ms);
+            }
+            let taken = leading.rations.entry(ration).or_default();
             *taken += postcard::experimental::serialized_size(entry).expect("it is plain") as u64;
+            *taken <= bytes_max
+        };
+        let frees_nothing = tx.low_on_space() && tx.written_bytes() == 0;
+        if frees_nothing && !take(Ration::LowOnSpace, LOW_ON_SPACE_BYTES) {
+            return Err(Rejection::NoSpace);
         }
-        has_room
+        let reserve = self.limits.bytes / RESERVE_DIVISOR;
+        let is_in_reserve = ledger.bytes >= self.limits.bytes - reserve;
+        let has_share = || take(Ration::Reserve(id.client), reserve / RESERVE_SHARES);
+        if is_in_reserve && (ledger.bytes >= self.limits.bytes || !has_share()) {
+            return Err(Rejection::TooManyIds);
+        }
+        Ok(())
     }
 
     fn served_ms(&self, ledger: &Ledger, tenure: Tenure) -> u64 {
@@ -274,8 +296,8 @@ impl Memory {
             tenure: tenure.number,
             hinted: 0,
             began: (ledger.dates.served_ms, tenure.served),
-            reserve_taken: HashMap::new(),
-            reserve_since_ms: ledger.dates.served_ms,
+            rations: HashMap::new(),
+            rations_since_ms: ledger.dates.served_ms,
         })
     }
 }

@@ -279,6 +279,18 @@ fn a_store_that_is_full_of_ids_refuses_new_ones_first_of_whoever_filled_it() {
 }
 
 #[test]
+fn on_a_full_disk_ids_take_little_room_unless_their_writes_free_some() {
+    let mut rig = Rig::new(FOREVER);
+    rig.write(put("a", "1")).unwrap();
+    rig.low_on_space = true;
+    let outcomes = rig.execute((0..10_000).map(|id| with_id(id, &delete("b", ""))).collect());
+    assert!(outcomes[..5000].iter().all(Result::is_ok));
+    assert_eq!(outcomes[9999], Err(Rejection::NoSpace));
+    assert_eq!(rig.send(with_id(0, &delete("b", ""))), outcomes[0]);
+    assert!(rig.send(with_id("x", &delete("a", ""))).is_ok());
+}
+
+#[test]
 fn a_leader_that_has_just_started_executes_no_id_until_it_knows_them_all() {
     let (mut rig, request) = (Rig::new(FOREVER), put("a", "1"));
     for thousand in 0..20 {

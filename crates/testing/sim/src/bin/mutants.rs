@@ -46,6 +46,9 @@ struct Mutant {
     /// Whether it matters only if acceptors lie.
     #[serde(default)]
     liars: bool,
+    /// Whether it matters only to writes with request ids.
+    #[serde(default)]
+    ids: bool,
     /// For a rule that lives in a driver, which the simulator replaces: the crate that tests it.
     tested_in: Option<String>,
 }
@@ -139,7 +142,7 @@ impl Scratch {
         self.build(&["build", "--release", "--package", "sim", "--bin", "sim"])?;
         let mut sim = Command::new(self.copy.join("target/release/sim"));
         sim.arg(format!("--count={}", self.args.seeds)).args(["--seating", seating]);
-        sim.args(mutant.liars.then_some("--liars"));
+        sim.args(mutant.liars.then_some("--liars")).args(mutant.ids.then_some("--ids"));
         let output = sim.args(self.args.threads.map(|it| format!("--threads={it}"))).output()?;
         if output.status.success() {
             return Ok(None);

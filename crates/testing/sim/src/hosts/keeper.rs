@@ -21,7 +21,7 @@ use crate::context::{Context, Event, KeeperTask, Node, acceptor_machine, keeper_
 use crate::nemesis::Moment;
 use crate::network::Packet;
 use crate::oracle::Keyring;
-use crate::oracle::{Call, Operation};
+use crate::oracle::{Call, Operation, Try};
 use crate::scenario::CLUSTER;
 
 const SLOW_STEP_BYTES: u64 = 16 << 10;
@@ -168,16 +168,34 @@ impl KeeperHost {
 
     /// A client calls, with an operation to write or else to read.
     pub fn call(&mut self, operation: Option<Operation>, cx: &mut Context) {
+        self.take_call(cx, |cx| match operation {
+            Some(operation) => {
+                let (call, command) =
+                    cx.oracle.history.begin_write(operation, cx.scenario.sealing());
+                (call, Some(command))
+            }
+            None => (cx.oracle.history.begin_read(), None),
+        });
+    }
+
+    pub fn call_with_id(&mut self, attempt: Try, cx: &mut Context) {
+        self.take_call(cx, |cx| {
+            let (call, command) =
+                cx.oracle.history.begin_try(attempt, cx.scenario.sealing(), cx.now);
+            (call, Some(command))
+        });
+    }
+
+    /// `begin` also gives the command, if the call is a write.
+    fn take_call(
+        &mut self,
+        cx: &mut Context,
+        begin: impl FnOnce(&mut Context) -> (Call, Option<bytes::Bytes>),
+    ) {
         let Some(process) = &mut self.process else { return };
         process.last_request_id.0 += 1;
-        let (request_id, history) = (process.last_request_id, &mut cx.oracle.history);
-        let (call, input) = match operation {
-            Some(operation) => {
-                let (call, command) = history.begin_write(operation, cx.scenario.sealing());
-                (call, Input::Write(request_id, command))
-            }
-            None => (history.begin_read(), Input::Read(request_id)),
-        };
+        let (request_id, (call, command)) = (process.last_request_id, begin(cx));
+        let input = command.map_or(Input::Read(request_id), |it| Input::Write(request_id, it));
         process.waiting.insert(request_id, Waiting { call, called_at: cx.now, deadline: None });
         self.deliver(input, cx);
     }

@@ -59,6 +59,9 @@ pub enum Doom {
     FailedSync,
 }
 
+/// Since 1970.
+pub const WALL_CLOCK_AT_FIRST: Duration = Duration::from_secs(1_800_000_000);
+
 pub struct Clock {
     started: Duration,
     /// Thousandths of true time.
@@ -71,7 +74,7 @@ pub struct Clock {
 impl Machine {
     fn new(node: Node, cx: &mut Context) -> Self {
         let rate = cx.dice.pick(&[700, 1000, 1000, 1000, 1400]);
-        let wall = SystemTime::UNIX_EPOCH + Duration::from_secs(1_800_000_000);
+        let wall = SystemTime::UNIX_EPOCH + WALL_CLOCK_AT_FIRST;
         Self {
             node,
             disk: Arc::default(),

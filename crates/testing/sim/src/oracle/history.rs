@@ -6,6 +6,7 @@
 //! the [`Model`] must give the same answers; and no read may see less than was known when it began.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use keeper::Refusal;
@@ -14,12 +15,14 @@ use records::{Records, Retention, Sealing};
 use store::{Pass, Snapshot, StateMachine, Transaction, View};
 
 use super::model::{CONFIGURE, Model, Operation, REDEAL};
+use super::request_ids::{ID_LIMITS, RequestIds};
 
 /// Outside the prefixes that the record store uses.
 const SIGNATURE_KEY: &[u8] = b"signature";
 
 pub struct History {
     writes: Vec<Write>,
+    pub ids: RequestIds,
     /// The first stands for the empty state.
     executions: Arc<Mutex<Vec<Execution>>>,
     /// The executions known to be committed, in order, and the state after each.
@@ -37,8 +40,17 @@ pub enum Call {
     },
 }
 
+/// Of a write that has an id.
+pub enum Try {
+    First(Operation),
+    /// It names the first.
+    Later(usize),
+}
+
 struct Write {
     operation: Operation,
+    /// The number of its first try, if it has an id.
+    first: Option<usize>,
     is_refused: bool,
     is_applied: bool,
 }
@@ -62,6 +74,7 @@ impl History {
         let executions = Arc::new(Mutex::new(vec![Execution::default()]));
         Self {
             writes: Vec::new(),
+            ids: RequestIds::default(),
             executions,
             path: vec![(0, Model::new())],
             may_lack_space: false,
@@ -69,7 +82,8 @@ impl History {
     }
 
     pub fn state_machine(&self, retention: Retention) -> Arc<dyn StateMachine> {
-        Arc::new(Signing { records: Records::new(retention), executions: self.executions.clone() })
+        let records = Records::new(retention).with_id_limits(ID_LIMITS);
+        Arc::new(Signing { records, executions: self.executions.clone() })
     }
 
     pub fn latest(&self) -> &Model {
@@ -80,8 +94,23 @@ impl History {
         let number = self.writes.len();
         tracing::debug!("write {number} begins: {operation:?}");
         let command = numbered(number, &operation.command(number, sealing));
-        self.writes.push(Write { operation, is_refused: false, is_applied: false });
+        self.writes.push(Write { operation, first: None, is_refused: false, is_applied: false });
         (Call::Write(number), command)
+    }
+
+    pub fn begin_try(&mut self, attempt: Try, sealing: Sealing, now: Duration) -> (Call, Bytes) {
+        let number = self.writes.len();
+        let (first, operation) = match attempt {
+            Try::First(operation) => {
+                self.ids.begin(number, operation.command(number, sealing), now);
+                (number, operation)
+            }
+            Try::Later(first) => (first, self.writes[first].operation.clone()),
+        };
+        tracing::debug!("write {number} begins, with the id of {first}: {operation:?}");
+        let write = Write { operation, first: Some(first), is_refused: false, is_applied: false };
+        self.writes.push(write);
+        (Call::Write(number), numbered(number, self.ids.command(first)))
     }
 
     pub fn begin_read(&self) -> Call {
@@ -147,7 +176,9 @@ impl History {
             assert!(!write.is_refused, "P4: write {number} was refused, yet took effect");
             assert!(!write.is_applied, "P4: write {number} took effect twice");
             write.is_applied = true;
-            model.check_reply(&write.operation, number, reply.clone());
+            if write.first.is_none_or(|first| self.ids.check(first, reply)) {
+                model.check_reply(&write.operation, write.first.unwrap_or(number), reply.clone());
+            }
             self.path.push((execution, model));
         }
         executions[execution].depth
@@ -184,6 +215,10 @@ impl StateMachine for Signing {
 
     fn housekeep(&self, tx: &mut Transaction) -> store::Result<()> {
         self.records.housekeep(tx)
+    }
+
+    fn follow(&self, committed: &Snapshot) -> store::Result<()> {
+        self.records.follow(committed)
     }
 }
 

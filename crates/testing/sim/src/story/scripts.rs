@@ -487,6 +487,7 @@ fn trim_while_a_keeper_is_down() -> (Story, Node, Slot) {
 pub(super) fn calm(tuning: Tuning, adjust: impl FnOnce(&mut Scenario)) -> Story {
     let mut scenario = Scenario {
         second_life: false,
+        ids: false,
         shard: SHARD,
         is_only_shard: false,
         site: Vec::new(),

@@ -21,10 +21,11 @@ use etcd_proto::{PutRequest, RangeRequest};
 use paxos::{ClusterId, ShardId, Tag};
 use rand::RngExt;
 use rand_distr::Zipf;
-use records::{Budget, Records, Request, ResponseLimit, Retention, Sealing};
+use records::{Budget, Records, Request, RequestId, ResponseLimit, Retention, Sealing};
 use rustix::time::{ClockId, clock_gettime};
 use store::gc::Scanner;
 use store::{Applier, Executor, Folder, Options, Pipeline, Reader, Result, Standing, Store, Work};
+use store::{ClientId, StateMachine};
 
 /// As in the server.
 #[global_allocator]
@@ -54,11 +55,15 @@ struct Args {
     commands_per_run: u64,
     #[arg(long, default_value_t = Tuning::default().cache_bytes)]
     cache_bytes: u64,
+    /// Gives each put a request id. They age as at 40,000 puts a second, so 26 million are kept.
+    #[arg(long)]
+    request_ids: bool,
 }
 
 /// Does every job but the flusher's on one thread, and times each.
 struct Leader<'a> {
     args: &'a Args,
+    machine: Arc<Records>,
     pipeline: Pipeline,
     standing: Standing,
     gc_scanner: Scanner,
@@ -96,12 +101,13 @@ impl Leader<'_> {
                 let (key, value) = (key(record(put)).into(), value.clone());
                 let (put, mut command) =
                     (PutRequest { key, value, ..Default::default() }, Vec::new());
-                Request::Put(put).seal_within(
-                    ResponseLimit::Full,
-                    sealing,
-                    &mut rand::rng(),
-                    &mut command,
-                );
+                let put = Request::Put(put);
+                if self.args.request_ids {
+                    let id = rand::random::<[u8; 16]>();
+                    let id = RequestId::new(("clinic", ClientId(0)), &id, &put, &[]);
+                    id.expect("it is short").encode(&mut command);
+                }
+                put.seal_within(ResponseLimit::Full, sealing, &mut rand::rng(), &mut command);
                 command.into()
             });
             let commands = commands.collect();
@@ -118,7 +124,7 @@ impl Leader<'_> {
                 bytes_max: usize::MAX,
                 chunk,
                 now: SystemTime::now(),
-                since_last_run: None,
+                since_last_run: Some(Duration::from_secs(count) / 40_000),
                 low_on_space: false,
                 drops_history: false,
                 standby_low_on_space: false,
@@ -140,7 +146,10 @@ impl Leader<'_> {
             self.in_flight.push_back(entries.collect());
             if self.in_flight.len() > RUNS_IN_FLIGHT {
                 let committed = self.in_flight.pop_front().expect("it is not empty");
-                timed(&mut applying, || self.applier.apply(committed))?;
+                timed(&mut applying, || {
+                    self.applier.apply(committed)?;
+                    self.machine.follow(&self.reader.snapshot())
+                })?;
             }
         }
 
@@ -193,28 +202,43 @@ fn main() -> Result<()> {
     let options = Options::new(ClusterId::default(), ShardId::default(), &tuning);
     load(&args, &options, Retention::from(&tuning))?;
 
-    let start = Instant::now();
-    let _store = Folder::lock(&args.dir, options)?.open()?;
-    println!("opened again in {:.2?}", start.elapsed());
     let status = std::fs::read_to_string("/proc/self/status")?;
     status.lines().filter(|line| line.starts_with("VmHWM")).for_each(|line| println!("{line}"));
+
+    let start = Instant::now();
+    let store = Folder::lock(&args.dir, options)?.open()?;
+    println!("opened again in {:.2?}", start.elapsed());
+    if args.request_ids {
+        let (machine, snapshot) = (Records::new(Retention::from(&tuning)), store.reader.snapshot());
+        // Each call takes in 512 pages, of at least 16 ids.
+        let calls = (args.keys + args.puts).div_ceil(512 * 16);
+        let start = cpu(ClockId::ThreadCPUTime);
+        (0..calls).try_for_each(|_| machine.follow(&snapshot))?;
+        println!("ids loaded in {:.2?} of CPU", cpu(ClockId::ThreadCPUTime) - start);
+    }
     Ok(())
 }
 
 fn load(args: &Args, options: &Options, retention: Retention) -> Result<()> {
     let folder = Folder::lock(&args.dir, options.clone())?;
     let Store { applier, mut flusher, mut maintainer, reader, .. } = folder.open()?;
-    let executor = Executor::new(
-        reader.clone(),
-        Arc::new(Records::new(retention)),
-        options.clone(),
-        rand::make_rng(),
-    );
+    let machine = Arc::new(Records::new(retention));
+    let executor =
+        Executor::new(reader.clone(), machine.clone(), options.clone(), rand::make_rng());
     let (done, flusher_micros) = (AtomicBool::new(false), &AtomicU64::new(0));
     let (gc_scanner, in_flight) = (Scanner::new(&executor), VecDeque::new());
     let (standing, pipeline) = (executor.standing(), Pipeline::new(executor));
-    let mut leader =
-        Leader { args, pipeline, standing, gc_scanner, applier, reader, in_flight, flusher_micros };
+    let mut leader = Leader {
+        args,
+        machine,
+        pipeline,
+        standing,
+        gc_scanner,
+        applier,
+        reader,
+        in_flight,
+        flusher_micros,
+    };
 
     let patients = Zipf::new((args.keys / RECORDS_PER_PATIENT) as f64, args.skew);
     let (patients, mut rng) = (patients.expect("at least one patient"), rand::rng());

@@ -93,7 +93,7 @@ impl History {
     pub fn begin_write(&mut self, operation: Operation, sealing: Sealing) -> (Call, Bytes) {
         let number = self.writes.len();
         tracing::debug!("write {number} begins: {operation:?}");
-        let command = numbered(number, &operation.command(number, sealing));
+        let command = numbered(number, &operation.command(number, number, sealing));
         self.writes.push(Write { operation, first: None, is_refused: false, is_applied: false });
         (Call::Write(number), command)
     }
@@ -101,16 +101,14 @@ impl History {
     pub fn begin_try(&mut self, attempt: Try, sealing: Sealing, now: Duration) -> (Call, Bytes) {
         let number = self.writes.len();
         let (first, operation) = match attempt {
-            Try::First(operation) => {
-                self.ids.begin(number, operation.command(number, sealing), now);
-                (number, operation)
-            }
+            Try::First(operation) => (number, operation),
             Try::Later(first) => (first, self.writes[first].operation.clone()),
         };
+        let command = self.ids.with_id(first, operation.command(first, number, sealing), now);
         tracing::debug!("write {number} begins, with the id of {first}: {operation:?}");
         let write = Write { operation, first: Some(first), is_refused: false, is_applied: false };
         self.writes.push(write);
-        (Call::Write(number), numbered(number, self.ids.command(first)))
+        (Call::Write(number), numbered(number, &command))
     }
 
     pub fn begin_read(&self) -> Call {

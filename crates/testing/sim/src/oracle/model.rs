@@ -56,7 +56,8 @@ pub fn shows_a_record(bytes: &[u8]) -> bool {
 
 impl Operation {
     /// No two writes have the same `number`, and so no two values or keys are the same.
-    pub fn command(&self, number: usize, sealing: Sealing) -> Bytes {
+    /// Each `attempt` at it is sealed under keys of its own.
+    pub fn command(&self, number: usize, attempt: usize, sealing: Sealing) -> Bytes {
         let put = |key, bytes| PutRequest {
             key: key_bytes(key),
             value: value_bytes((number, bytes)),
@@ -97,7 +98,7 @@ impl Operation {
             }),
             Self::Compact { revision } => Request::Compact(CompactionRequest { revision }),
         };
-        let (mut command, mut rng) = (Vec::new(), StdRng::seed_from_u64(number as u64));
+        let (mut command, mut rng) = (Vec::new(), StdRng::seed_from_u64(attempt as u64));
         request.seal_within(ResponseLimit::Full, sealing, &mut rng, &mut command);
         command.into()
     }

@@ -21,27 +21,25 @@ pub const ID_LIMITS: IdLimits = IdLimits { kept_for: Duration::from_secs(12), by
 pub struct RequestIds(BTreeMap<usize, Write>);
 
 struct Write {
-    command: Bytes,
+    id: RequestId,
     /// Of the try that took effect.
     reply: Option<Bytes>,
 }
 
 impl RequestIds {
-    /// Puts an id in front of `command`.
-    pub fn begin(&mut self, first: usize, command: Bytes, now: Duration) {
-        let made_ms = (WALL_CLOCK_AT_FIRST + now).as_millis();
-        let (high, low) = (made_ms >> 16, made_ms as u16);
-        let id = format!("{high:08x}-{low:04x}-7000-8000-{first:012x}");
-        let request = Request::decode(command.clone()).expect("it is for the record store");
-        let id = RequestId::new(("clinic", ClientId(0)), id.as_bytes(), &request, &command);
+    /// Puts the write's id in front of `command`. Its first try makes the id.
+    pub fn with_id(&mut self, first: usize, command: Bytes, now: Duration) -> Vec<u8> {
+        let write = self.0.entry(first).or_insert_with(|| {
+            let made_ms = (WALL_CLOCK_AT_FIRST + now).as_millis();
+            let id = format!("{:08x}-{:04x}-7000-8000-{first:012x}", made_ms >> 16, made_ms as u16);
+            let request = Request::decode(command.clone()).expect("it is for the record store");
+            let id = RequestId::new(("clinic", ClientId(0)), id.as_bytes(), &request, &command);
+            Write { id: id.expect("it is short"), reply: None }
+        });
         let mut with_id = Vec::new();
-        id.expect("it is short").encode(&mut with_id);
+        write.id.encode(&mut with_id);
         with_id.extend_from_slice(&command);
-        self.0.insert(first, Write { command: with_id.into(), reply: None });
-    }
-
-    pub fn command(&self, first: usize) -> &Bytes {
-        &self.0[&first].command
+        with_id
     }
 
     /// The write that began so many before the last, going round.

@@ -218,9 +218,10 @@ fn an_answer_that_is_too_large_to_keep_is_given_once_and_then_summed_up() {
 #[test]
 fn ids_last_for_ten_minutes_of_service_whatever_the_clock_does_and_then_leave_no_rows() {
     let (mut rig, command) = (Rig::new(FOREVER), with_id("x", &put("a", "1")));
-    rig.serve_for(5 * MINUTE);
-    rig.send(with_id("early", &put("a", "0"))).unwrap();
-    rig.serve_for(5 * MINUTE);
+    let early = with_id("early", &put("a", "0"));
+    let first = rig.send(early.clone());
+    rig.serve_for(10 * MINUTE);
+    assert_eq!(rig.send(early), first);
     let first = rig.send(command.clone());
     rig.serve_for(5 * MINUTE);
     // An outage, and then a leader whose clock is a day ahead.

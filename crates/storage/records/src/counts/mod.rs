@@ -230,3 +230,33 @@ impl State {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::buckets::Bucket;
+    use super::timeline::Timeline;
+    use super::*;
+
+    #[test]
+    fn what_is_applied_during_a_split_goes_to_its_own_side_once() {
+        let mut state = State {
+            revision: Some(5),
+            buckets: Buckets::new(100, &[(b"", 10, Some((5, 10)))]),
+            inserts: InsertRuns::new(1, Vec::new()),
+            unchecked_from: None,
+            recounting: Some(Recounting { from: Bytes::new(), to: None, changes: Vec::new() }),
+            forget_from: Bytes::new(),
+        };
+        for (revision, key) in [(6, b"a"), (7, b"b"), (8, b"x")] {
+            state.note_version(Stamp { revision, change: 0 }, key, Effect::Insert);
+        }
+        // Its snapshot showed the first of them.
+        let bucket = Bucket { rows: 5, timeline: Some(Timeline::new(5, 4, [(6, 1)])) };
+        state.finish_recount(Recount { bucket, cut: Some("m".into()), revision: 6, work: 0 });
+
+        let count =
+            |range, revision| state.buckets.stretch(range, revision, |_| true).count.unwrap();
+        assert_eq!([5, 6, 7, 8].map(|it| count((b"", Some(b"m")), it)), [4, 5, 6, 6]);
+        assert_eq!([5, 6, 7, 8].map(|it| count((b"m", None), it)), [6, 6, 6, 7]);
+    }
+}

@@ -163,6 +163,9 @@ pub struct Lag {
     pub values: u64,
     #[serde(default)]
     pub values_at_worst: u64,
+    /// A keeper lacks values and has yet to count them, so nothing here covers them all.
+    #[serde(default)]
+    pub is_uncounted: bool,
     /// Present while it is catching up and gaining.
     pub seconds_left: Option<u64>,
 }

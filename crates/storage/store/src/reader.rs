@@ -93,6 +93,12 @@ impl Reader {
         missing.iter_from(from).take(count).collect()
     }
 
+    /// Tells whether a value is missing now, and soonest for addresses that ascend.
+    pub fn missing_filter(&self) -> impl FnMut(Address) -> bool + use<> {
+        let mut missing = self.shared.requests.lock().missing.lookup();
+        move |address| missing.contains(address)
+    }
+
     pub fn missing_count(&self) -> usize {
         self.shared.requests.lock().missing.len()
     }

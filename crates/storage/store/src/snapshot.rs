@@ -222,11 +222,13 @@ impl Snapshot {
     pub(crate) fn checked(&self, found: Vec<Value>) -> Result<Vec<Value>> {
         let files = &self.shared.entries.values;
         self.live().map_or(Ok(()), |live| files.check_keys(&found, live))?;
-        let is_listed = |it: &Value| self.live().and_then(|l| l.fingerprint(it.address)).is_some();
+        let mut live = self.live().map(Live::fingerprints);
+        let mut is_listed =
+            |it: &Value| live.as_mut().is_some_and(|live| live.contains(it.address));
         let mut checked = Vec::with_capacity(found.len());
         for own in found.chunk_by(|a, b| a.address.slot == b.address.slot) {
             let slot = own[0].address.slot;
-            if slot < self.trim() || own.iter().all(is_listed) {
+            if slot < self.trim() || own.iter().all(&mut is_listed) {
                 checked.extend(own.iter().filter(|it| is_listed(it)).cloned());
             } else if let Some(entry) = self.headers(slot, 0)?.first() {
                 match batch::decode(slot, entry.batch.expose())?.stranger_among(slot, own) {

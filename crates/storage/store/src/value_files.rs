@@ -175,8 +175,8 @@ impl ValueFiles {
 
     /// Fails if `live` lists one of the `found` values with another key.
     pub fn check_keys(&self, found: &[Value], live: &Live) -> Result<()> {
-        let is_stranger =
-            |value: &&Value| live.fingerprint(value.address).is_some() && !live.vouches_for(value);
+        let mut live = live.fingerprints();
+        let is_stranger = |value: &&Value| live.contains(value.address) && !live.vouches_for(value);
         found.iter().find(is_stranger).map_or(Ok(()), |it| Err(self.disown(it.address)))
     }
 

@@ -7,7 +7,7 @@ use paxos::{AcceptorId, Slot};
 
 use super::parts::Keeper;
 use crate::messages::MESSAGE_BYTES;
-use crate::status::{AcceptorState, State, Status, Trouble};
+use crate::status::{AcceptorState, Lag, State, Status, Trouble};
 use crate::term::Term;
 
 impl Keeper {
@@ -44,7 +44,10 @@ impl Keeper {
             pass: usage.pass,
             dealt_from: usage.dealt_from,
             in_flight: self.log.end() - self.log.committed().end(),
-            lag: self.value_fetcher.backlog.add_to(self.progress.lag()),
+            lag: Lag {
+                is_uncounted: !is_whole && self.log.reader().known_missing_count().is_none(),
+                ..self.value_fetcher.backlog.add_to(self.progress.lag())
+            },
             delayed: self.term.is_none()
                 && leader.is_some()
                 && (self.progress.is_delayed() || !is_whole),

@@ -212,14 +212,14 @@ fn fill_page(
     dealer: &Dealer,
 ) -> usize {
     // They may have died, or come from another keeper.
-    let is_missing = |it: &ValueRef| reader.missing(it.address, 1) == [it.address];
+    let mut is_missing = reader.missing_filter();
     let weight = |it: &ValueRef| dealer.fragment_bytes(it.len as usize) + Fragment::OVERHEAD_BYTES;
-    page.retain(is_missing);
+    page.retain(|it| is_missing(it.address));
     let mut bytes = page.iter().map(weight).sum();
     for _ in 0..LOOKS_MAX {
         let Some(values) = found.front_mut().filter(|_| bytes < bytes_max) else { break };
         match values.next() {
-            Some(value) if is_missing(&value) => {
+            Some(value) if is_missing(value.address) => {
                 bytes += weight(&value);
                 page.push(value);
             }

@@ -33,6 +33,29 @@ struct Block<T> {
     notes: Arc<[T]>,
 }
 
+/// Looks up many addresses that lie near each other, and decodes each block once for all of them.
+pub(crate) struct Lookup<T = ()> {
+    set: AddressSet<T>,
+    covers: Range<Address>,
+    block: Vec<(Address, T)>,
+}
+
+impl<T: Copy> Lookup<T> {
+    pub fn note(&mut self, address: Address) -> Option<T> {
+        if !self.covers.contains(&address) {
+            let (&first, block) = self.set.blocks.get_prev(&address)?;
+            let next = self.set.blocks.range((Excluded(first), Unbounded)).next();
+            self.covers = first..next.map_or(Address::END, |(&next, _)| next);
+            self.block = block.iter().collect();
+        }
+        self.block.binary_search_by_key(&address, |it| it.0).ok().map(|at| self.block[at].1)
+    }
+
+    pub fn contains(&mut self, address: Address) -> bool {
+        self.note(address).is_some()
+    }
+}
+
 impl AddressSet {
     /// `addresses` are ascending.
     pub fn insert(&mut self, addresses: &[Address]) {
@@ -66,9 +89,8 @@ impl<T: Copy + Default> AddressSet<T> {
         self.iter_from(address).next() == Some(address)
     }
 
-    pub fn note(&self, address: Address) -> Option<T> {
-        let (found, note) = self.blocks.get_prev(&address)?.1.iter().find(|it| it.0 >= address)?;
-        (found == address).then_some(note)
+    pub fn lookup(&self) -> Lookup<T> {
+        Lookup { set: self.clone(), covers: Range::default(), block: Vec::new() }
     }
 
     pub fn iter_from(&self, from: Address) -> impl Iterator<Item = Address> {
@@ -190,7 +212,12 @@ mod tests {
                 (set.estimate(probe..Address::END), model.range(probe..).count());
             assert!(estimate.abs_diff(count) <= count / 5, "{estimate} for {count}");
             assert_eq!(set.contains(probe), model.contains(&probe));
-            assert_eq!(set.note(probe), model.get(&probe).copied());
+            let mut lookup = set.lookup();
+            for probe in
+                [probe, probe.next(), Address::first_of(probe.slot + 1), Address::default()]
+            {
+                assert_eq!(lookup.note(probe), model.get(&probe).copied());
+            }
             assert!(set.block_count() <= 8 + 2 * model.len() / BLOCK_ADDRESSES_MIN);
         }
     }

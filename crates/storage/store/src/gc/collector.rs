@@ -20,6 +20,7 @@ use crate::{Result, Snapshot, batch, v8, value_files};
 
 /// Some tens of milliseconds.
 const FOLLOW_STEP_BYTES: usize = 16 << 20;
+const CHECK_STEP_ABSENT: usize = 1 << 19;
 
 /// What others ask of the collector, and what it asks of them.
 #[derive(Default)]
@@ -296,13 +297,22 @@ impl Inventory {
         Ok(!self.missing.is_empty() && self.missing.remove(&died))
     }
 
-    /// Compares a part of the census with the files.
+    /// Compares a part of the census with the files. Where values are absent that reads little, and it
+    /// goes further, so that their number is soon known.
     fn check(&mut self, shared: &Shared) -> Result<Vec<Address>> {
-        let Some(from) = self.unchecked else { return Ok(Vec::new()) };
-        let ((range, _), is_last) = self.live.statement(from);
-        self.unchecked = (!is_last).then_some(range.end);
-        let addresses = self.live.iter_from(from).take_while(|&address| address < range.end);
-        Ok(shared.entries.values.files.absent(&Vec::from_iter(addresses))?)
+        let mut absent = Vec::new();
+        while let Some(from) = self.unchecked {
+            let ((range, _), is_last) = self.live.statement(from);
+            self.unchecked = (!is_last).then_some(range.end);
+            let addresses = self.live.iter_from(from).take_while(|&address| address < range.end);
+            let addresses = Vec::from_iter(addresses);
+            let more = shared.entries.values.files.absent(&addresses)?;
+            absent.extend(&more);
+            if more.len() < addresses.len() / 2 || absent.len() >= CHECK_STEP_ABSENT {
+                break;
+            }
+        }
+        Ok(absent)
     }
 
     fn release(&mut self) {
@@ -324,7 +334,8 @@ impl Inventory {
         addresses.sort_unstable();
         addresses.dedup();
         let unfollowed = addresses.last().map(|it| it.slot).filter(|&slot| slot >= self.live.end);
-        addresses.retain(|&address| self.live.set.contains(address));
+        let mut live = self.live.fingerprints();
+        addresses.retain(|&address| live.contains(address));
         self.missing.insert(&shared.entries.values.files.absent(&addresses)?);
         Ok(unfollowed)
     }
@@ -332,9 +343,10 @@ impl Inventory {
     fn take_supplied(&mut self, shared: &Shared, appender: &mut values::Appender) -> Result<()> {
         let mut values = std::mem::take(&mut shared.requests.lock().supplied);
         let bytes: usize = values.iter().map(Value::weight).sum();
-        values.retain(|value| self.missing.contains(value.address));
+        let (mut missing, mut live) = (self.missing.lookup(), self.live.fingerprints());
+        values.retain(|value| missing.contains(value.address));
         let count = values.len();
-        values.retain(|it| self.live.vouches_for(it));
+        values.retain(|it| live.vouches_for(it));
         if values.len() < count {
             tracing::warn!("some values that were supplied are another log's, and stay missing");
         }

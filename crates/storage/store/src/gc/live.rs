@@ -9,7 +9,7 @@ use std::time::Duration;
 use dealing::Value;
 use paxos::{Address, Addresses, Slot};
 
-use super::address_set::AddressSet;
+use super::address_set::{AddressSet, Lookup};
 use crate::Options;
 
 /// A node is told of every live value this many times while as many bytes die as live. Each time
@@ -96,14 +96,8 @@ impl Live {
         address.slot >= self.end || self.set.contains(address)
     }
 
-    /// None unless it lists the value.
-    pub(crate) fn fingerprint(&self, address: Address) -> Option<u32> {
-        self.set.note(address)
-    }
-
-    /// Whether it lists `value`, with the same key.
-    pub(crate) fn vouches_for(&self, value: &Value) -> bool {
-        self.fingerprint(value.address).is_some_and(|it| Some(it) == value.body.fingerprint())
+    pub(crate) fn fingerprints(&self) -> Lookup<u32> {
+        self.set.lookup()
     }
 
     /// The statement that begins at `from`, and whether it is the last.
@@ -112,6 +106,13 @@ impl Live {
         let lists = blocks.by_ref().take(STATEMENT_BLOCKS_MAX).map(|(_, it)| it.clone()).collect();
         let next = blocks.next().map(|(&first, _)| first);
         ((from..next.unwrap_or(Address::first_of(self.end)), lists), next.is_none())
+    }
+}
+
+impl Lookup<u32> {
+    /// Whether the value is listed, with the key that it is sealed under.
+    pub fn vouches_for(&mut self, value: &Value) -> bool {
+        self.note(value.address).is_some_and(|it| Some(it) == value.body.fingerprint())
     }
 }
 

@@ -182,6 +182,7 @@ impl ShardReport {
 pub struct Progress {
     percent: u64,
     values: u64,
+    is_uncounted: bool,
     left: Option<Duration>,
 }
 
@@ -196,6 +197,7 @@ impl Progress {
             Some((lag(place)?, leader.committed - leader.trim))
         }));
         let values = sum(lags.iter().map(|(lag, _)| lag.values))?;
+        let is_uncounted = lags.iter().any(|(lag, _)| lag.is_uncounted);
         let (mut done, mut whole) = (0, 0);
         for &(lag, slots) in &lags {
             let (left, all) =
@@ -205,11 +207,18 @@ impl Progress {
         }
         let percent = (done * 100).checked_div(whole)? as u64;
         let left = lags.iter().filter_map(|(lag, _)| lag.seconds_left).max();
-        Some(Self { percent, values, left: left.map(Duration::from_secs) })
+        Some(Self { percent, values, is_uncounted, left: left.map(Duration::from_secs) })
     }
 
     pub fn describe(&self) -> String {
         let mut text = format!("{}% done", self.percent);
+        if self.is_uncounted {
+            // The log is a small part of the whole, so its time would mislead.
+            return match self.values {
+                0 => format!("{text} with the log, and its values come next"),
+                values => format!("at least {} to go", counted(values as usize, "value")),
+            };
+        }
         if self.values > 0 {
             text += &format!(", {} to go", counted(self.values as usize, "value"));
         }

@@ -7,8 +7,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 const PERIOD: Duration = Duration::from_millis(100);
-/// A minute of writes. After that, a slower network or a heavier load counts as usual.
-const PERIODS_REMEMBERED: usize = 600;
+/// Three seconds of writes. Repairs reach their floor in one, so a delay that lasts is not theirs. It
+/// may well be the absence of the very node that they would bring back.
+const PERIODS_REMEMBERED: usize = 30;
 /// How much longer than the quickest write of all a period's quickest may take: a quarter, and
 /// the time for a batch to gather and a poll or two.
 const TOLERATED_RATIO: f64 = 1.25;
@@ -65,7 +66,7 @@ mod tests {
         assert!(!is_present_after(1000, &[25, 500, 500]));
         assert!(is_present_after(250, &[40]));
         assert!(!is_present_after(500, &[]), "clients that have left are not waiting");
-        assert!(is_present_after(50_000, &[40]));
-        assert!(!is_present_after(15_000, &[40]));
+        assert!(is_present_after(2000, &[40]));
+        assert!(!is_present_after(1500, &[40]));
     }
 }

@@ -168,7 +168,9 @@ impl<K: Kind> Pull<K> {
             return pieces;
         };
         let bytes = pieces.iter().map(K::weight).sum();
-        source.observe(&open, bytes, timing, now);
+        // An acceptor's heartbeats share the link, and a keeper's do not.
+        let queue_max = if K::ARE_KEEPERS { timing.silence } else { timing.silence / 4 };
+        source.observe(&open, bytes, queue_max, timing, now);
         let is_its = |it: &&mut Page<K>| it.first == open.page && it.stage != Stage::Done;
         let Some(page) = self.pages.iter_mut().find(is_its) else { return pieces };
         let new = Part { next: page.first, pieces: Vec::new(), bytes: 0 };

@@ -18,6 +18,9 @@ const PAGES_PER_WINDOW: usize = 3;
 const GROWTH_MAX: f64 = 4.0;
 /// In heartbeats: how long an answer may queue behind others.
 pub(super) const QUEUE_HEARTBEATS: u32 = 2;
+/// A link may have several streams, which take a quarter of a mebibyte in turn. So a window may
+/// queue for longer while it is below this.
+const STREAMS_BYTES: usize = 2 << 20;
 /// In stalls: how long a slow answer is held against a node.
 const MEMORY_STALLS: u32 = 4;
 
@@ -89,15 +92,25 @@ impl Source {
         Some(self.open.remove(index))
     }
 
-    /// `open` was answered with so many `bytes`.
-    pub fn observe(&mut self, open: &Open, bytes: usize, timing: Timing, now: Duration) {
+    /// `open` was answered with so many `bytes`. No answer should queue for more than `queue_max`.
+    pub fn observe(
+        &mut self,
+        open: &Open,
+        bytes: usize,
+        queue_max: Duration,
+        timing: Timing,
+        now: Duration,
+    ) {
         let took = now.saturating_sub(open.request.ask);
         let fastest = self.fastest.map_or(took, |it| it.min(took));
         (self.took, self.fastest) = (Some(took), Some(fastest));
-        let aim = fastest + timing.heartbeat * QUEUE_HEARTBEATS;
+        let carried = |queue| {
+            (open.bytes_ahead as f64 * (fastest + queue).div_duration_f64(took).min(GROWTH_MAX))
+                as usize
+        };
         let fitting =
-            (open.bytes_ahead as f64 * aim.div_duration_f64(took).min(GROWTH_MAX)) as usize;
-        if took > aim {
+            carried(timing.heartbeat * QUEUE_HEARTBEATS).max(carried(queue_max).min(STREAMS_BYTES));
+        if fitting < open.bytes_ahead {
             self.window_bytes = self.window_bytes.min(fitting);
         } else if bytes >= open.request.bytes_max / 4 {
             // A shorter answer shows nothing of what more the link would carry.

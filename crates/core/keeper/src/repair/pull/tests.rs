@@ -45,6 +45,8 @@ const FAST: Node = Node { bytes_per_second: 200e6, has_every: 1, loss: 0.0 };
 struct Outcome {
     slots: Vec<u64>,
     took: Duration,
+    /// The most that its pages took at once.
+    bytes_max: usize,
     /// By each node.
     pieces_sent: Vec<usize>,
 }
@@ -60,13 +62,15 @@ fn sweep<const ARE_KEEPERS: bool>(nodes: &[Node], count: u64, seed: u64) -> Outc
     let body = sealer.seal(&ValueKey::random(&mut rng), b"");
     let mut wanted = (0..count).map(|it| Address::first_of(Slot(it))).peekable();
     let (mut now, mut free_at, mut answers) = (MS, vec![Duration::ZERO; nodes.len()], Vec::new());
-    let mut outcome = Outcome { slots: Vec::new(), took: now, pieces_sent: vec![0; nodes.len()] };
+    let mut outcome =
+        Outcome { slots: Vec::new(), took: now, bytes_max: 0, pieces_sent: vec![0; nodes.len()] };
     while wanted.peek().is_some() || !pull.is_idle() {
         let plan = Plan { threshold, bytes_max: WINDOW_BYTES, timing, now };
         let requests = pull.poll(&offers, &plan, |bytes| {
             let page = Vec::from_iter(wanted.by_ref().take(bytes / PIECE_BYTES));
             (!page.is_empty()).then_some((page, bytes))
         });
+        outcome.bytes_max = outcome.bytes_max.max(pull.bytes());
         assert!(pull.bytes() * threshold <= WINDOW_BYTES + threshold);
         for (id, request, _) in requests {
             let node = nodes[id];
@@ -111,6 +115,13 @@ fn every_link_is_kept_full_and_nothing_is_sent_twice() {
     assert!(acceptors.slots.iter().copied().eq(0..50_000));
     assert_eq!(acceptors.pieces_sent.iter().sum::<usize>(), 150_000);
     assert!(megabytes_per_second(&acceptors) > 0.8 * 490.0, "{}", megabytes_per_second(&acceptors));
+}
+
+/// With less in flight, a link of three streams would use one at a time.
+#[test]
+fn a_slow_link_to_a_keeper_still_has_a_second_in_flight() {
+    let outcome = sweep::<true>(&[Node { bytes_per_second: 1.2e6, ..FAST }], 1000, 0);
+    assert!((1_000_000..1_500_000).contains(&outcome.bytes_max), "{}", outcome.bytes_max);
 }
 
 #[test]

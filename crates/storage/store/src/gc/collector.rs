@@ -21,6 +21,8 @@ use crate::{Result, Snapshot, batch, v8, value_files};
 /// Some tens of milliseconds.
 const FOLLOW_STEP_BYTES: usize = 16 << 20;
 const CHECK_STEP_ABSENT: usize = 1 << 19;
+/// So many supplied bytes gather only if one thread does not keep up, at about 1 GB/s.
+const HALVED_BYTES_MIN: usize = 24 << 20;
 
 /// What others ask of the collector, and what it asks of them.
 #[derive(Default)]
@@ -36,7 +38,7 @@ pub(crate) struct Requests {
 pub(crate) struct Collector {
     shared: Arc<Shared>,
     stage: Stage,
-    old_values: values::Appender,
+    old_values: [values::Appender; 2],
     compactor: values::Compactor,
     releaser: Releaser,
     /// The files have been told of deaths below this.
@@ -77,7 +79,7 @@ impl Collector {
         let files = &shared.entries.values.files;
         Self {
             stage: Stage::Waiting { kept_below: Some(shared.state().mark.chain.start()) },
-            old_values: files.appender(),
+            old_values: [files.appender(), files.appender()],
             compactor: shared.entries.values.compactor(),
             releaser: Releaser::default(),
             released_to: Slot(0),
@@ -340,7 +342,11 @@ impl Inventory {
         Ok(unfollowed)
     }
 
-    fn take_supplied(&mut self, shared: &Shared, appender: &mut values::Appender) -> Result<()> {
+    fn take_supplied(
+        &mut self,
+        shared: &Shared,
+        appenders: &mut [values::Appender; 2],
+    ) -> Result<()> {
         let mut values = std::mem::take(&mut shared.requests.lock().supplied);
         let bytes: usize = values.iter().map(Value::weight).sum();
         let (mut missing, mut live) = (self.missing.lookup(), self.live.fingerprints());
@@ -352,10 +358,10 @@ impl Inventory {
         }
         values.sort_by_key(|value| value.address);
         values.dedup_by_key(|value| value.address);
-        value_files::write(values.iter(), appender)?;
+        write_in_halves(&values, appenders)?;
         self.missing.remove(&Vec::from_iter(values.iter().map(|value| value.address)));
         if self.missing.is_empty() {
-            appender.close()?;
+            appenders[0].close()?;
         }
         // Before they cease to count as waiting, or their room would be given out again.
         if bytes > 0 {
@@ -392,4 +398,23 @@ impl Inventory {
         });
         updated.map(drop)
     }
+}
+
+/// Writes the ascending `values`, and leaves only the first appender open. If they are many, the second
+/// half begins a file of its own on another thread, and the next values go on in that file.
+fn write_in_halves(values: &[Value], appenders: &mut [values::Appender; 2]) -> Result<()> {
+    let [first, second] = appenders;
+    if values.iter().map(Value::weight).sum::<usize>() < HALVED_BYTES_MIN {
+        return value_files::write(values.iter(), first);
+    }
+    let middle = values[values.len() / 2].address.slot;
+    let (early, late) = values.split_at(values.partition_point(|it| it.address.slot < middle));
+    std::thread::scope(|scope| {
+        let helper = scope.spawn(|| value_files::write(late.iter(), second));
+        value_files::write(early.iter(), first)?;
+        first.close()?;
+        helper.join().expect("a panic ends the process")
+    })?;
+    appenders.swap(0, 1);
+    Ok(())
 }

@@ -21,7 +21,7 @@ use super::fragments::FragmentPass;
 /// How much is applied between two syncs.
 const UNWRITTEN_BYTES_MAX: u64 = 32 << 20;
 /// How many bytes of values are rebuilt at a time.
-const REBUILT_BYTES: usize = 16 << 20;
+const REBUILT_BYTES: usize = 48 << 20;
 /// How much is executed at a time.
 const STEP_BYTES: usize = 8 << 20;
 const STEP_COMMANDS: usize = 1024;

@@ -233,7 +233,8 @@ impl<K: Kind> Pull<K> {
                 (source.waited(plan.now).min(offer.idle_max), source.repeated_after);
             let usual = source.took(plan.timing, plan.now).unwrap_or_default();
             let pause = if K::ARE_KEEPERS { silence } else { (last + silence).max(usual * 2) };
-            if waited > last + pause.min(stall * LAST_HOPE_STALLS) {
+            // A lost request is repeated before its page is given up.
+            if waited > last + pause.min(stall * LAST_HOPE_STALLS / 3) {
                 source.repeated_after = waited;
                 requests
                     .extend(source.open.iter().map(|it| (offer.node, it.request.clone(), false)));

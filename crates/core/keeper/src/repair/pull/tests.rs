@@ -72,21 +72,23 @@ fn sweep<const ARE_KEEPERS: bool>(nodes: &[Node], count: u64, seed: u64) -> Outc
         });
         outcome.bytes_max = outcome.bytes_max.max(pull.bytes());
         assert!(pull.bytes() * threshold <= WINDOW_BYTES + threshold);
-        for (id, request, _) in requests {
+        for (id, request, is_new) in requests {
             let node = nodes[id];
             let has = |it: &Address| it.slot.0.checked_rem(node.has_every) == Some(0);
-            let pieces = Vec::from_iter(request.addresses.iter().filter(has));
+            // A keeper answers a repeated request with nothing.
+            let end = if is_new || !ARE_KEEPERS { Address::END } else { Address::default() };
+            let pieces = Vec::from_iter(request.addresses.iter().filter(|it| *it < end && has(it)));
             let crossing = (pieces.len() * PIECE_BYTES) as f64 / node.bytes_per_second;
             free_at[id] = free_at[id].max(now) + Duration::from_secs_f64(crossing);
             outcome.pieces_sent[id] += pieces.len();
             if !rng.random_bool(node.loss) {
-                answers.push((free_at[id] + ROUND_TRIP, id, request.ask, pieces));
+                answers.push((free_at[id] + ROUND_TRIP, id, request.ask, (end, pieces)));
             }
         }
         now += MS;
         assert!(now < Duration::from_secs(600), "the sweep does not end");
-        for (_, id, ask, pieces) in answers.extract_if(.., |it| it.0 <= now) {
-            pull.handle_answer((id, ask), (Address::END, pieces), timing, now);
+        for (_, id, ask, answer) in answers.extract_if(.., |it| it.0 <= now) {
+            pull.handle_answer((id, ask), answer, timing, now);
         }
         while let Some(Ripe { page, wanted, answers }) = pull.take_ripe(threshold) {
             let holders = |it: &Address| answers.iter().filter(|(_, all)| all.contains(it)).count();

@@ -6,7 +6,7 @@ use paxos::{Address, Slot};
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
 use segments::{Disk, Log, MemoryDisk, Reader, is_journal};
-use values::{Appender, Result, Values};
+use values::{Appender, Compactor, Result, Values};
 
 /// The journal then has 1,024 bytes, and copies up to 256 of values.
 const SEGMENT_BYTES: u64 = 4096;
@@ -151,6 +151,65 @@ fn run_until_an_error(
         };
         if result.is_err() {
             return durable;
+        }
+    }
+}
+
+/// Trims and compactions recycle files, a purge cuts the tail, and a repair seals it.
+#[test]
+fn no_crash_loses_a_batch_while_the_folder_is_cleaned() {
+    for seed in 0..1000 {
+        let (disk, rng) = (Arc::new(MemoryDisk::new()), &mut SmallRng::seed_from_u64(seed));
+        let (mut batches, mut start) = (Vec::new(), 0);
+        let mut node = Node::open(&disk, false).unwrap();
+        for _ in 0..3 {
+            disk.cut_power_after(rng.random_range(0..900));
+            let mut compactor = node.values.compactor();
+            compactor.allow_garbage(0);
+            let durable = loop {
+                let durable = batches.len();
+                if clean_or_commit(&mut node, &mut compactor, &mut batches, &mut start, rng)
+                    .is_err()
+                {
+                    break durable;
+                }
+            };
+            drop((node, compactor));
+            disk.crash(rng);
+            node = Node::open(&disk, rng.random()).unwrap();
+            node.log.trim(start as u64).unwrap();
+            let (span, found) = (node.log.span(), node.batches());
+            assert!(span.start == start as u64 && span.end >= durable as u64, "seed {seed}");
+            batches.truncate(span.end as usize);
+            assert!(found == batches[start..], "seed {seed}");
+        }
+    }
+}
+
+/// The batches below `start` are needed no more.
+fn clean_or_commit(
+    node: &mut Node,
+    compactor: &mut Compactor,
+    batches: &mut Vec<Batch>,
+    start: &mut usize,
+    rng: &mut SmallRng,
+) -> Result<()> {
+    let end = batches.len();
+    match rng.random_range(0..30) {
+        0 => {
+            *start = rng.random_range(*start..=end);
+            node.log.trim(*start as u64)?;
+            compactor.release(Address::all_of(Slot(0)..Slot(*start as u64)), &[]).map(drop)
+        }
+        1 => node.log.purge().map(drop),
+        2 if *start < end => {
+            let number = rng.random_range(*start..end);
+            node.log.repair(number as u64, &[vec![batches[number].entry.clone().into()]])
+        }
+        3..8 => compactor.step(),
+        _ => {
+            batches.push(Batch::random(rng));
+            node.commit(&batches[end..])
         }
     }
 }

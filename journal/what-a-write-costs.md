@@ -1,0 +1,61 @@
+# What a write costs, and where its time goes
+
+Twice the write path had been tuned from profiles, and twice the ceiling was somewhere else. Finding out why the leader did not start
+its next run took a scratch build. So before the path was changed again, it was made to say where its time goes.
+
+## What was built
+
+- `leader_wait_seconds_total` adds up the leader's time by what kept it from executing, and `busy_seconds_total` the time at work of each stage that works in order.
+- `slot_stage_seconds` times each slot from its proposal to four later stages.
+- `scripts/cost` prints those beside the kernel's counts for each write, and beside a roofline.
+
+We considered a trace that travels with each write. It would also show the time before the proposal. But it needs a field in three messages,
+and clocks that agree across machines. Each stage of a slot is already a slot number that only rises, so four queues on the leader time them all,
+with no change to the wire. What is left of `request_seconds` is then forwarding, gathering and execution, in one lump.
+
+The roofline prices only the bytes, on the same machine: AES-GCM by `openssl speed`, TCP over the loopback, and direct writes over blocks that exist.
+A record of 8 KiB crosses 4.33 links between nodes and one from its client, and is written 5.33 times. It leaves out compaction, the erasure code and all cache misses.
+
+## a8e91248
+
+A quiet 32-core VM (AMD EPYC), every folder in memory, the `larkspur` delays, 100,000 records that are being cleaned, three runs of five seconds.
+
+| | at 1,000 writes/s | at 40,000 |
+|---|--:|--:|
+| CPU, µs a write | 3,674; 4,264; 3,850 | 347; 319; 334 |
+| The roofline | | 65 to 70: AES 24, TCP 29 to 33, files 12 |
+| Slots a second | 816 to 843 | 501 to 505 |
+| Wake-ups a slot | 48 to 54 | 63 to 69 |
+| Syncs a slot | 15 to 16 | 12 to 13 |
+| System calls a slot | | 455 to 487 |
+
+At 40,000, in µs a write: the threads for clients 85 to 94, links 71 to 76, all acceptors 63 to 67, compaction on the keepers 28 to 30, the keepers' own threads 20,
+jobs 20, the executor 14, flushing 13. A slot was at a standby 6.6 ms after its proposal, and committed after 29.3. The median write took 39 ms, so 10 ms lay outside the slot.
+
+**Our wrong guess** was that the bytes need about 100 µs, and that removing copies would get near that. They need 67, and the profile of the threads for clients is flat:
+no function has 4%, and decrypting and the kernel's copy together have 7%. The rest is HTTP/2, tasks, locks and the allocator, on memory that has gone cold between turns.
+
+## The cost of a slot
+
+At 1,000 writes/s nearly every write has a slot of its own, and a slot costs 4.5 ms of CPU. System calls for each slot, from `perf trace` on a busy machine:
+
+| the leader | | an acceptor | |
+|---|--:|---|--:|
+| `futex`, on the keeper's thread | 8 | `futex` | 2 |
+| `writev`, on links | 7 | `pwrite` and `fdatasync` | 4 |
+| `epoll_wait`, on links | 9 | `fstatfs` | 2 |
+| `timerfd_settime` and `read` | 15 | `timerfd_settime` and `read` | 3 |
+| `clock_gettime` of a thread's CPU time, for acceptors' allowances | 8 | | |
+
+The timers are the injected delays, which a real cluster does not pay for. Half of their reads only learn that the timer is empty.
+
+## Link-time optimisation
+
+A flat profile suggests inlining across crates, so we tried `lto = "fat"` with one codegen unit, on the same kind of VM.
+
+| CPU, µs a write | as built | with it |
+|---|--:|--:|
+| At 1,000 writes/s | 3,258; 3,490; 3,404 | 3,030; 3,319; 3,142 |
+| At 40,000 | 293; 294; 300 | 284; 294; 292 |
+
+That is 2 to 7%, with no change in latency. The build took over six minutes instead of a minute and a half, and it is the README's first command. So it stays off.

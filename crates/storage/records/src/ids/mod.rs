@@ -28,10 +28,11 @@ use crate::{Rejection, ResponseLimit};
 use hints::Hints;
 use ledger::{Entry, LEDGER, Ledger, Page, page_key};
 
-/// Some 2 ms of work, for a command or for an applier. Seldom is more than one page new.
+/// Some 8 ms of work, for a command or for an applier. Seldom is more than one page new.
 const PAGES_AT_ONCE: u64 = 512;
-/// Some 50 ms, for a leader that has only just started. Writes with ids wait until it has all.
-const PAGES_WHILE_LOADING: u64 = 16 << 10;
+/// Some 60 ms with each batch, for a leader that has only just started. Writes with ids wait until
+/// it has all, and others go on.
+const PAGES_WHILE_LOADING: u64 = 4096;
 /// With each batch. An idle leader makes thirty a second, which still frees 200,000 ids.
 const PAGES_FORGOTTEN_AT_ONCE: usize = 256;
 
@@ -105,9 +106,12 @@ impl Ids {
         let (mut ledger, open) = Ledger::decode(row.as_ref())?;
         // A rehearsal's answer counts for nothing.
         if let Some(tenure) = tx.tenure() {
-            if !self.catch_up(&ledger, tenure, PAGES_AT_ONCE, tx)? {
+            // If each command of a run took in a piece, the run would pass for one that has hung.
+            let unhinted = self.unhinted(&ledger, tenure);
+            if unhinted.end - unhinted.start > PAGES_AT_ONCE {
                 return Err(Error::WouldBlock);
             }
+            self.catch_up(unhinted, &ledger, tenure, tx)?;
             ledger.dates.served_ms = self.served_ms(&ledger, tenure);
         }
         if let Some(reply) = self.earlier_reply(id, &command, (&ledger, open), tx)? {
@@ -136,7 +140,8 @@ impl Ids {
             return Ok(());
         };
         let (mut ledger, open) = Ledger::decode(Some(&row))?;
-        self.catch_up(&ledger, tenure, PAGES_WHILE_LOADING, tx)?;
+        let Range { start, end } = self.unhinted(&ledger, tenure);
+        self.catch_up(start..end.min(start + PAGES_WHILE_LOADING), &ledger, tenure, tx)?;
         let before = (ledger.first, ledger.end);
         ledger.dates.served_ms = self.served_ms(&ledger, tenure);
         if !open.is_empty() {
@@ -171,25 +176,26 @@ impl Ids {
         Ok(())
     }
 
-    /// Whether all pages have their hints now. Call it before the command writes: a page that is
-    /// undone afterwards would pass for the one that then takes its number.
+    fn unhinted(&self, ledger: &Ledger, tenure: Tenure) -> Range<u64> {
+        let mut memory = self.memory.lock();
+        let hinted = memory.followed.max(memory.leading(ledger, tenure).hinted);
+        hinted.max(ledger.first).min(ledger.end)..ledger.end
+    }
+
+    /// Call it before the command writes: a page that is undone afterwards would pass for the one
+    /// that then takes its number.
     fn catch_up(
         &self,
+        pages: Range<u64>,
         ledger: &Ledger,
         tenure: Tenure,
-        pages_max: u64,
         tx: &Transaction,
-    ) -> Result<bool, Error> {
-        let from = {
-            let mut memory = self.memory.lock();
-            memory.followed.max(memory.leading(ledger, tenure).hinted).max(ledger.first)
-        };
-        let to = ledger.end.min(from + pages_max);
-        if from < to {
-            self.add_hints(from..to, |key| tx.get_uncharged(key))?;
-            self.memory.lock().leading(ledger, tenure).hinted = to;
+    ) -> Result<(), Error> {
+        if !pages.is_empty() {
+            self.add_hints(pages.clone(), |key| tx.get_uncharged(key))?;
+            self.memory.lock().leading(ledger, tenure).hinted = pages.end;
         }
-        Ok(to == ledger.end)
+        Ok(())
     }
 
     fn add_hints(

@@ -300,7 +300,8 @@ fn a_leader_that_has_just_started_executes_no_id_until_it_knows_them_all() {
     }
     let last = rig.send(with_id(19_999, &request));
     rig.begin_term(FOREVER);
-    assert_eq!(rig.execute(vec![with_id(19_999, &request)]), []);
+    // No command does the loading, or a run would last for as long as that takes.
+    assert_eq!(rig.execute(vec![with_id(19_999, &request); 3]), []);
     assert_eq!(rig.send(with_id(19_999, &request)), last);
 
     // A standby has followed the log, and has nothing to wait for.

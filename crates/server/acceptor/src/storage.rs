@@ -274,6 +274,8 @@ impl Storage {
         for Share { tag, fragments, .. } in &shares {
             self.restore(tag.slot..tag.slot + 1, fragments)?;
         }
+        // A repaired share no longer shows that its slot is damaged, so its fragments go first.
+        self.sync()?;
         shares.retain(|share| self.share_reader.is_repaired_by(share));
         for run in shares.chunk_by(|a, b| a.tag.slot + 1 == b.tag.slot) {
             let first = run[0].tag.slot;

@@ -232,7 +232,8 @@ fn ids_last_for_ten_minutes_of_service_whatever_the_clock_does_and_then_leave_no
     rig.begin_term(FOREVER);
     rig.serve_for(3 * MINUTE);
     assert_eq!(rig.send(command), first);
-    rig.serve_for(3 * MINUTE);
+    // The new leader does not know for how long the last one was idle.
+    rig.serve_for(8 * MINUTE);
     assert_eq!(rig.reader.snapshot().scan(b"i", Some(b"j")).count(), 1);
     rig.rows();
 }

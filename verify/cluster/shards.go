@@ -9,11 +9,12 @@ import (
 
 // Shard is one log, and the nodes that have a seat in it now.
 type Shard struct {
-	ID     int
-	Leader string // empty if there is none
-	Moving *struct{ From, To string }
-	Pass   string // how far it has come with dealing afresh
-	Nodes  []Seat
+	ID      int
+	Leader  string // empty if there is none
+	Serving bool
+	Moving  *struct{ From, To string }
+	Pass    string // how far it has come with dealing afresh
+	Nodes   []Seat
 	// The acceptors that `declare-lost` must name for a stalled recovery to end.
 	DeclareLost []string `json:"declare_lost"`
 }

@@ -60,8 +60,9 @@ type Load struct {
 	values  atomic.Uint64
 	folders atomic.Int64
 
-	ids        bool
-	unanswered atomic.Int64
+	ids                   bool
+	senders               int
+	resending, unanswered atomic.Int64
 
 	mutex      sync.Mutex
 	operations []history.Operation
@@ -77,7 +78,7 @@ type team struct {
 // Start begins sending. A client counts as one server, however many it reaches.
 func Start(servers []clientv3.KV, options Options) *Load {
 	ctx, stop := context.WithCancel(context.Background())
-	l := &Load{servers: servers, began: time.Now(), stop: stop, ids: options.IDs, lastError: make([]error, len(servers))}
+	l := &Load{servers: servers, began: time.Now(), stop: stop, ids: options.IDs, senders: options.Teams * len(servers), lastError: make([]error, len(servers))}
 	l.operations = make([]history.Operation, 0, options.Expected)
 	for number := range options.Teams {
 		t := &team{folder: l.newFolder()}
@@ -88,7 +89,7 @@ func Start(servers []clientv3.KV, options Options) *Load {
 					l.sendSteadily(ctx, t, server, random, options.Interval)
 				}
 				for ; ctx.Err() == nil; time.Sleep(options.Pause) {
-					if !l.takeTurn(ctx, t, server, random, senderPatience) {
+					if l.isCrowded() || !l.takeTurn(ctx, t, server, random, senderPatience) {
 						time.Sleep(pauseAfterFailure)
 					}
 				}

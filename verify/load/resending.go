@@ -25,6 +25,8 @@ const (
 // resend tries one server after another, and returns the last that it tried. The history gets one
 // operation for all the tries, so a write that is applied twice breaks it.
 func (l *Load) resend(stopped context.Context, server int, request history.Request) (int, history.Answer, error) {
+	l.resending.Add(1)
+	defer l.resending.Add(-1)
 	ctx, giveUp := context.WithCancel(metadata.AppendToOutgoingContext(context.Background(), "blindlog-request-id", rand.Text()))
 	defer giveUp()
 	defer context.AfterFunc(stopped, func() { time.AfterFunc(lastWritesPatience, giveUp) })()
@@ -45,6 +47,12 @@ func (l *Load) resend(stopped context.Context, server int, request history.Reque
 		time.Sleep(pause)
 		server = (server + 1) % len(l.servers)
 	}
+}
+
+// isCrowded holds new requests back. Without ids each ends after requestTimeout, which bounds them.
+// Writes that never give up need that bound too, or an overload would feed on itself.
+func (l *Load) isCrowded() bool {
+	return l.resending.Load() >= int64(l.senders)*int64(requestTimeout/senderPatience)
 }
 
 // Unanswered is how many writes with ids were left without an outcome. It is complete only after Stop.

@@ -3,8 +3,10 @@
 package separated
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -159,11 +161,12 @@ func SpaceReturnsAfterARestart(t *trial.Trial) {
 // RedealErasesALargeValue deletes one value from the middle of a cold file, which no compaction
 // would touch for so little. It needs spares or shards, for the operator.
 func RedealErasesALargeValue(t *trial.Trial) {
-	leader, key, secret := t.Leader(), t.Partitions[0]+"erased", rand.Text()
+	leader, key, value := t.Leader(), t.Partitions[0]+"erased", load.ValueMark+strings.Repeat(rand.Text(), 100)
 	putBulk(t, leader, 1<<20)
-	t.Put(leader, key, load.ValueMark+strings.Repeat(secret, 100))
+	t.Put(leader, key, value)
+	secret := sealedBytes(t, leader, len(value))
 	t.Fill(t.Keepers(), 400)
-	t.Require(len(t.Keepers().FilesHolding([]byte(secret))) >= 3, "the value is not in each keeper's files")
+	t.Require(len(t.Keepers().FilesHolding(secret)) >= 3, "the value is not in each keeper's files")
 	t.Load.Stop()
 	remove(t, leader, key)
 	t.Insist(func(ctx context.Context) error {
@@ -176,13 +179,32 @@ func RedealErasesALargeValue(t *trial.Trial) {
 	time.Sleep(time.Second) // the sweep follows Compact
 	t.Must(t.Operate("redeal"))
 	t.Eventually(func() error {
-		if paths := t.Keepers().FilesHolding([]byte(secret)); len(paths) > 0 {
+		if paths := t.Keepers().FilesHolding(secret); len(paths) > 0 {
 			return fmt.Errorf("after `redeal` a deleted value is still in %v", paths)
 		}
 		return nil
 	})
 	t.ReadBack(t.Keepers())
 	t.Abandon()
+}
+
+// sealedBytes are some of those that every keeper stores for the one value of this length.
+func sealedBytes(t *trial.Trial, keeper *cluster.Node, length int) (sample []byte) {
+	// The magic, two bytes for the sharing, and the length. A fingerprint and perhaps a key follow.
+	const magic, prefixBytes = "sealed", 48
+	t.Eventually(func() error {
+		for _, file := range keeper.ValueFiles() {
+			content, _ := os.ReadFile(file.Path) // it may just have been renamed
+			for _, rest := range bytes.Split(content, []byte(magic))[1:] {
+				if len(rest) > length && binary.LittleEndian.Uint32(rest[2:]) == uint32(length) {
+					sample = rest[prefixBytes:][:32]
+					return nil
+				}
+			}
+		}
+		return fmt.Errorf("%v stores no value of %d bytes", keeper, length)
+	})
+	return sample
 }
 
 // SparseRepair deletes an acceptor's fragments of an archive in which no two values have

@@ -21,3 +21,4 @@
 - [client-rights](../client-rights.md): keeping rights in a file that also goes to the providers.
 - [certificates](../certificates.md): changing them under load without breaking a link.
 - [stranded-slot](../stranded-slot.md): a slot commits only once it is secured.
+- [request-ids](../request-ids.md): 24 million remembered writes, with no lookup and no row for each.

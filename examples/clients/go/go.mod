@@ -3,6 +3,7 @@ module blindlog/example
 go 1.26.8
 
 require (
+	github.com/google/uuid v1.6.0
 	go.etcd.io/etcd/client/pkg/v3 v3.6.17
 	go.etcd.io/etcd/client/v3 v3.6.17
 	google.golang.org/grpc v1.83.2

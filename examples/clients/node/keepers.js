@@ -1,12 +1,13 @@
 // Connects the etcd3 package to blindlog, so that each write is applied once.
 
 import { AsyncLocalStorage } from "node:async_hooks";
-import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
 
 import { InterceptingCall } from "@grpc/grpc-js";
 import { ExponentialBackoff, handleWhen, noop, retry } from "cockatiel";
 import { Etcd3, GRPCResourceExhastedError, isRecoverableError } from "etcd3";
+// It carries its time, so a try that comes too late is refused.
+import { v7 as uuid7 } from "uuid";
 
 // An id is remembered for ten minutes, so the tries must end well before that.
 const PATIENCE_MS = 300_000;
@@ -43,7 +44,7 @@ export function connect() {
     defaultCallOptions: optionsOfTry,
     faultHandling: {
       global: {
-        execute: (call) => current.run({ id: randomUUID(), end: Date.now() + PATIENCE_MS }, () => retries.execute(call)),
+        execute: (call) => current.run({ id: uuid7(), end: Date.now() + PATIENCE_MS }, () => retries.execute(call)),
       },
       // The library's circuit breakers would end the tries during a failover.
       host: () => noop,

@@ -16,6 +16,11 @@ PATIENCE_SECONDS, TRY_SECONDS = 300, 10
 PASSING = {"UNAVAILABLE", "DEADLINE_EXCEEDED", "CANCELLED", "INTERNAL", "UNKNOWN"}
 
 
+def uuid7() -> str:
+    """It carries its time, so a try that comes too late is refused. Python 3.14 has uuid.uuid7."""
+    return str(uuid.UUID(int=time.time_ns() // 1_000_000 << 80 | 7 << 76 | uuid.uuid4().int % (1 << 76)))
+
+
 class Once:
     """Stands in for the KV stub. It gives a call an id, and sends it to one keeper after another until it is answered."""
 
@@ -24,7 +29,7 @@ class Once:
 
     def __getattr__(self, method: str) -> Callable[..., Any]:
         def call(request: object, timeout: float | None = None, **_: object) -> Any:
-            metadata = [("blindlog-request-id", str(uuid.uuid4()))]
+            metadata = [("blindlog-request-id", uuid7())]
             end, pause = time.monotonic() + min(timeout or PATIENCE_SECONDS, PATIENCE_SECONDS), 0.05
             for turn in itertools.count(next(self.turns)):
                 send = getattr(self.stubs[turn % len(self.stubs)], method)

@@ -3,12 +3,12 @@ package keepers
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"os"
 	"strings"
 	"time"
 
+	"github.com/google/uuid"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
@@ -39,7 +39,9 @@ func Connect() (*clientv3.Client, error) {
 
 // once gives a call an id, and sends it until it is answered. Keepers ignore the id of a read.
 func once(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-	ctx, stop := context.WithTimeout(metadata.AppendToOutgoingContext(ctx, "blindlog-request-id", rand.Text()), patience)
+	// It carries its time, so a try that comes too late is refused.
+	id := uuid.Must(uuid.NewV7()).String()
+	ctx, stop := context.WithTimeout(metadata.AppendToOutgoingContext(ctx, "blindlog-request-id", id), patience)
 	defer stop()
 	for pause := 50 * time.Millisecond; ; pause = min(2*pause, 2*time.Second) {
 		try, cancel := context.WithTimeout(ctx, tryTimeout)

@@ -34,6 +34,13 @@ public class Keepers implements ClientInterceptor {
     return new File(System.getenv("ETCDCTL_" + name));
   }
 
+  /** It carries its time, so a try that comes too late is refused. */
+  static UUID uuid7() {
+    var random = UUID.randomUUID();
+    long high = System.currentTimeMillis() << 16 | 0x7000 | random.getMostSignificantBits() & 0xfff;
+    return new UUID(high, random.getLeastSignificantBits());
+  }
+
   @Override
   public <Q, A> ClientCall<Q, A> interceptCall(
       MethodDescriptor<Q, A> method, CallOptions options, Channel channel) {
@@ -61,7 +68,7 @@ public class Keepers implements ClientInterceptor {
     public void start(Listener<A> caller, Metadata headers) {
       this.caller = caller;
       this.headers = headers;
-      headers.put(ID, UUID.randomUUID().toString());
+      headers.put(ID, uuid7().toString());
     }
 
     @Override

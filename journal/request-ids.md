@@ -77,13 +77,15 @@ The store alone, on a crowded 32-core VM, in CPU time. Values are 16 bytes, so t
 The last run fills the horizon, 26 million ids, and then forgets as fast as it learns. Against the run beside it, a write costs 8 µs more on the leader and 4.4 more on each keeper: **21 µs in all, or 6 to 7% of the 330 that a write of 8 KiB costs the cluster**.
 That is a sum of parts, and an average over the run. A whole cluster was not run for eleven minutes at the peak.
 
-CLUSTER
+A whole cluster on four crowded cores, at 3,000 writes of 8 KiB a second for 8 s, took 825, 927 and 859 µs a write without ids, and 863, 931 and 943 with them: 5% more, which is within its noise.
+
+    scripts/cost --rates 3000 --empty --records 5000 --seconds 8 --brief --dir /dev/shm -- --request-ids
 
 **A wrong guess:** I expected 3 µs, the cost of the first seconds. Most of the rest is cleaning. With only 100,000 records, the 900 MB of ids are nearly all the live headers, and each pass copies them.
 A large store makes a pass far more seldom. If it matters, pages could be left out of a pass that comes within their eleven minutes.
 
 **Another:** I expected a keeper to load 26 million ids in 2 s. It takes 18.6 s of CPU, mostly cache misses in the table. In the first version each waiting command loaded a piece, so a leader
-that had just started would have made one run of that length. Now only housekeeping loads, 60 ms at a time, and writes with ids wait. Loading a table at a time would be faster. A keeper should also not be
+that had just started would have made one run of that length. Now only housekeeping loads, 60 ms at a time, and writes with ids wait. It scans, since an independent review saw that thousands of lookups on a cold disk would also pass for a hang. Loading a table at a time would be faster. A keeper should also not be
 chosen to lead while it loads.
 
 **A hole that was closed:** no cleaning frees an id, so deletes of absent keys could have used up the room that cleaning needs on a full disk. They now have a ration.

@@ -33,6 +33,8 @@ const PAGES_AT_ONCE: u64 = 512;
 /// Some 60 ms with each batch, for a leader that has only just started. Writes with ids wait until
 /// it has all, and others go on.
 const PAGES_WHILE_LOADING: u64 = 4096;
+/// More are scanned. A scan reads ahead on a cold disk, and its meter shows that the leader gets on.
+const PAGES_LOOKED_UP_MAX: u64 = 32;
 /// With each batch. An idle leader makes thirty a second, which still frees 200,000 ids.
 const PAGES_FORGOTTEN_AT_ONCE: usize = 256;
 
@@ -170,7 +172,7 @@ impl Ids {
             memory.followed.max(ledger.first)
         };
         let to = ledger.end.min(from + PAGES_AT_ONCE);
-        self.add_hints(from..to, |key| committed.get(key))?;
+        self.add_hints(from..to, committed, |key| committed.get(key))?;
         let followed = &mut self.memory.lock().followed;
         *followed = to.max(*followed);
         Ok(())
@@ -192,7 +194,7 @@ impl Ids {
         tx: &Transaction,
     ) -> Result<(), Error> {
         if !pages.is_empty() {
-            self.add_hints(pages.clone(), |key| tx.get_uncharged(key))?;
+            self.add_hints(pages.clone(), tx, |key| tx.get_uncharged(key))?;
             self.memory.lock().leading(ledger, tenure).hinted = pages.end;
         }
         Ok(())
@@ -201,11 +203,18 @@ impl Ids {
     fn add_hints(
         &self,
         pages: Range<u64>,
+        view: &impl View,
         get: impl Fn(&[u8]) -> Result<Option<Row>, Error>,
     ) -> Result<(), Error> {
+        let mut scan = (pages.end > pages.start + PAGES_LOOKED_UP_MAX)
+            .then(|| view.scan(&page_key(pages.start), Some(&page_key(pages.end))));
         for number in pages {
-            let row = get(&page_key(number))?.ok_or_else(inconsistent)?;
-            let hints = &mut self.memory.lock().hints;
+            let key = page_key(number);
+            let row = match &mut scan {
+                Some(scan) => scan.next().transpose()?.filter(|it| *it.0 == key).map(|it| it.1),
+                None => get(&key)?,
+            };
+            let (row, hints) = (row.ok_or_else(inconsistent)?, &mut self.memory.lock().hints);
             Page::decode(&row)?.1.find(|digest| {
                 hints.add(digest, number);
                 false

@@ -18,3 +18,5 @@
 - [oldest-or-emptiest](../oldest-or-emptiest.md): which part of the log to clean first.
 - [head-start](../head-start.md): keeping trimmed log for a standby that starts over, in memory and not on disk.
 - [size](../size.md): memory and restart time as the data grows.
+- [counting-ranges](../counting-ranges.md): an exact count at any revision without a scan, the sweep's jumps, and RangeStream.
+- [passes-over-headers](../passes-over-headers.md): judging old rows on several threads.

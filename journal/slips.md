@@ -37,6 +37,9 @@ on purpose, and so may a user who rehearses a full disk. What marks a slip is th
 
 A wrong guess: refusing every `m` in `history_age`. Go prints 100 s as `1m40s`, so `m` beside `h` or `s` is taken as minutes.
 
+An independent review found `"!patient/vip/"`, which looks like an exclusion and excludes nothing, and `company = "AWS us-east-1"`. So a region is left out of
+a company's name, and the large clouds' other names are known. No list can catch every disguise: the file is still trusted to tell the truth.
+
 ## When a command asks
 
 It asks whenever a limit gets tighter, and not only if the limit bites today: the quota of 500 bytes did its harm later. Taking a right away does not ask.

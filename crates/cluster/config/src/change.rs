@@ -62,8 +62,10 @@ impl Change<'_> {
         }
         let mut limits = BTreeMap::<_, Vec<_>>::new();
         for node in self.new.nodes() {
-            let Some(former) = self.old.node(&node.name) else { continue };
-            let (old, new) = (self.old.tuning_of(former), self.new.tuning_of(node));
+            // One that is added is held against what the old file would have given it.
+            let mut former = node.clone();
+            former.quota_bytes = self.old.node(&node.name).and_then(|it| it.quota_bytes);
+            let (old, new) = (self.old.tuning_of(&former), self.new.tuning_of(node));
             let quota = new.quota_bytes.filter(|&it| it < old.quota_bytes.unwrap_or(u64::MAX));
             let reserve = Some(new.reserve_bytes).filter(|&it| it > old.reserve_bytes);
             let quota = quota.map(|it| format!("above {} stored", ByteSize(it)));

@@ -48,7 +48,7 @@ pub enum Prefix {
     },
 }
 
-/// A prefix that seems to have a wildcard, a placeholder or several prefixes in it.
+/// A prefix that seems to have a wildcard, a placeholder, an exclusion or several prefixes in it.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Pattern {
     prefix: String,
@@ -150,12 +150,15 @@ impl Pattern {
             ("`[...]`", encloses('[', ']')),
             ("`/:`", it.contains("/:")),
             ("`/+/`", it.contains("/+/")),
+            ("`!` or `-` in front", it.starts_with(['!', '-'])),
+            ("`.+`", it.contains(".+")),
+            ("`\\d` or `\\w`", it.contains("\\d") || it.contains("\\w")),
             ("`^`", it.starts_with('^')),
             ("`$`", it.ends_with('$') || it.contains("/$")),
             ("`%`", it.ends_with('%') || it.contains("/%/")),
             ("`#`", it.ends_with("/#")),
             ("`...`", it.ends_with("...")),
-            ("`|`", it.contains("/|")),
+            ("`|`", it.contains("/|") || encloses('(', '|')),
             ("a comma", it.contains("/,") || it.contains(", ")),
             ("a space at one end", it.trim() != it),
         ];

@@ -7,22 +7,25 @@ use unicode_normalization::char::is_combining_mark;
 
 use crate::units;
 
-const LEGAL_FORMS: [&str; 14] = [
-    "ab",
-    "ag",
-    "bv",
-    "co",
-    "corp",
-    "corporation",
-    "gmbh",
-    "inc",
-    "limited",
-    "llc",
-    "ltd",
-    "plc",
-    "sa",
-    "sas",
+const LEGAL_FORMS: &str = "ab ag bv co corp corporation gmbh inc kg limited llc ltd plc sa sas";
+
+/// A name that begins with any word of one of these is the same company, whatever follows.
+const CLOUDS: [&str; 10] = [
+    "amazon aws",
+    "google gcp gce",
+    "microsoft azure",
+    "oracle oci",
+    "alibaba aliyun",
+    "akamai linode",
+    "ovh ovhcloud",
+    "hetzner",
+    "scaleway",
+    "vultr",
 ];
+
+/// A region, such as "eu-west-1", begins with one of these.
+const AREAS: &str = "af ap asia ca eu europe me sa uk us";
+const DIRECTIONS: [&str; 5] = ["north", "south", "east", "west", "central"];
 
 /// How names are compared.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,7 +62,7 @@ impl Spelling {
         }
     }
 
-    /// Leaves out case, accents, punctuation, spaces and a legal form such as "Inc.".
+    /// Leaves out case, accents, punctuation, spaces, a region, and a legal form such as "Inc.".
     pub fn company(self, company: &str) -> String {
         if self == Self::AsWritten {
             return company.to_owned();
@@ -69,11 +72,25 @@ impl Spelling {
         let company = company.to_lowercase();
         let words = company.split(|it: char| !it.is_alphanumeric()).filter(|it| !it.is_empty());
         let mut words = Vec::from_iter(words);
-        while matches!(words[..], [_, .., last] if LEGAL_FORMS.contains(&last)) {
+        if matches!(words[..], ["the", _, ..]) {
+            words.remove(0);
+        }
+        let is_region = |pair: &[&str]| {
+            lists(AREAS, pair[0]) && DIRECTIONS.iter().any(|it| pair[1].starts_with(it))
+        };
+        if let Some(after_first) = words.windows(2).skip(1).position(is_region) {
+            words.truncate(1 + after_first);
+        }
+        while matches!(words[..], [_, .., last] if lists(LEGAL_FORMS, last)) {
             words.pop();
         }
-        words.concat()
+        let cloud = CLOUDS.iter().find(|it| words.first().is_some_and(|word| lists(it, word)));
+        cloud.map_or_else(|| words.concat(), |&it| it.to_owned())
     }
+}
+
+fn lists(words: &str, word: &str) -> bool {
+    words.split(' ').any(|it| it == word)
 }
 
 /// Resolvers read "10.1", "012.0.0.1" and "0xa000001" as IPv4 addresses, and not all of them alike.

@@ -62,9 +62,10 @@ fn a_size_or_time_that_cannot_be_meant() {
 
 #[test]
 fn a_right_that_looks_like_a_pattern() {
-    for prefix in
-        ["*", "p/*/o/", "p/?", "p/{id}/", "p/<id>", "p/:id/", "^p/", "p/%", "p/,q/", "p/ "]
-    {
+    for prefix in [
+        "*", "p/*/o/", "p/?", "p/{id}/", "p/<id>", "p/:id/", "^p/", "p/%", "!p/vip/", "p/.+",
+        r"p/\d+", "p/(a|b)/", "p/,q/", "p/ ",
+    ] {
         let (plain, literal) = (format!("['{prefix}']"), format!("[{{ literal = '{prefix}' }}]"));
         assert_slip(&[("[\"\"]", &plain)], "one plain prefix");
         for (format, right) in [("format = 2", plain), ("format = 3", literal)] {
@@ -82,6 +83,9 @@ fn one_company_or_host_in_two_spellings() {
         ("aws", "AWS"),
         ("Big Cloud", "big-cloud"),
         ("OVH S.A.S.", "ovh"),
+        ("AWS us-east-1", "Amazon Web Services"),
+        ("nimbus-eu-west-1", "Nimbus (europe-north2)"),
+        ("The Cumulus", "Cumulus GmbH & Co. KG"),
         ("Telefónica", "Ｔelefonica"),
     ] {
         let edits = [(ZONE_B, &*run_by(ZONE_B, one)), (ZONE_C, &run_by(ZONE_C, other))];
@@ -132,6 +136,9 @@ fn a_change_is_dangerous_if_it_could_discard_history_or_refuse_writes() {
         // A fixed size may be more than the default gives.
         assert_eq!(dangers(tight, generous), usize::from(tight == "history_bytes = '1TB'"));
     }
+    let added = [("\"acceptor-7\"", "'acceptor-8'\nquota_bytes = '500MB'")];
+    let (old, new) = (with(HISTORY), parse("format = 3", &added).unwrap());
+    assert!(Change { old: &old, new: &new }.dangers()[0].contains("acceptor-8"));
     let new = parse("format = 3", &[(HISTORY, "history_bytes = '1GB'"), ("[\"\"]", "['', 'a/']")]);
     assert_eq!(
         Change { old: &with(HISTORY), new: &new.unwrap() }.lines(),

@@ -20,15 +20,18 @@ type namedDeployment struct {
 	library string
 }
 
-// The port of acceptor-7 is one that no other node has, so that it may listen on all interfaces.
-func deployWithNames(t *testing.T, sevensPort int) namedDeployment {
+// The port of acceptor-7 is reserved, so that it may listen on all interfaces.
+func deployWithNames(t *testing.T) namedDeployment {
+	sevensPort, _, release, err := cluster.ReservePorts()
+	must(t, err)
+	t.Cleanup(release)
 	d := namedDeployment{deploy(t, deploymentOptions{noStart: true}), filepath.Join(t.TempDir(), "names.so")}
 	if output, err := exec.Command("cc", "-shared", "-fPIC", "-o", d.library, "testdata/names.c", "-ldl").CombinedOutput(); err != nil {
 		t.Fatal(string(output))
 	}
 	d.edit(strings.NewReplacer(
 		d.peerAddress(16), fmt.Sprint("six.test:", d.port+1),
-		d.peerAddress(17), fmt.Sprint("seven.test:", d.port+sevensPort)).Replace)
+		d.peerAddress(17), fmt.Sprint("seven.test:", sevensPort)).Replace)
 	d.must("cert", "issue", "--all")
 	for _, node := range d.nodes() {
 		d.install(node.Name, node.Name)
@@ -76,7 +79,7 @@ func (d namedDeployment) expectBothToVote() {
 // Five seconds is what glibc takes when the first of two name servers is dead.
 func TestPeersAreFoundThoughNamesResolveSlowlyOrOnlyAtTimes(t *testing.T) {
 	t.Parallel()
-	d := deployWithNames(t, 1)
+	d := deployWithNames(t)
 	d.answer("public", "six.test", 5*time.Second, d.host(16))
 	d.startTheOthers()
 	d.startIn("public", "acceptor-6", "acceptor-7")
@@ -105,7 +108,7 @@ func TestPeersAreFoundThoughNamesResolveSlowlyOrOnlyAtTimes(t *testing.T) {
 
 func TestPeersAreFoundAtOneOfSeveralAddresses(t *testing.T) {
 	t.Parallel()
-	d := deployWithNames(t, 1)
+	d := deployWithNames(t)
 	mute, err := net.Listen("tcp", d.peerAddress(20))
 	d.check(err)
 	defer mute.Close()
@@ -123,7 +126,7 @@ func TestPeersAreFoundAtOneOfSeveralAddresses(t *testing.T) {
 // As in the /etc/hosts of Debian and Ubuntu.
 func TestANodeWhoseOwnNameIsLoopbackIsFound(t *testing.T) {
 	t.Parallel()
-	d := deployWithNames(t, 3)
+	d := deployWithNames(t)
 	d.answer("public", "six.test", 0, d.host(16))
 	d.answer("public", "seven.test", 0, d.host(17))
 	d.answer("own", "seven.test", 0, "127.0.1.1")

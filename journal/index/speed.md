@@ -16,6 +16,7 @@
 - [one-connection](../one-connection.md): 2,048 calls in bounded memory, and imports that give way.
 - [cpu](../cpu.md): which threads, and how often they wake.
 - [write-path](../write-path.md): threads that follow the load, a window that follows the link, and compaction in small pieces.
+- [executor-pipeline](../executor-pipeline.md): the executor as a lock, sealing on arrival, and fewer slots under a light load.
 - [overload](../overload.md): refusing early, and sparing the clients that ask for little.
 - [executor-memory](../executor-memory.md): small commands that write, return or read a great deal.
 - [allocator](../allocator.md): which memory allocator, measured on the whole cluster.

@@ -49,6 +49,9 @@ The host took much CPU away in the first two runs of 6a72a59f and the first of e
 | 1,000: cores | 4.4, 4.2, 3.7 | 2.8, 2.0, 2.2 |
 | 1,000: median, ms | 26.2, 26.2, 25.7 | 28.3, 26.9, 27.1 |
 
+The lock was not timed by itself on a whole cluster. Together with sealed values, counts and request ids (b8a8f5b4), on a loaded store, it saved 49,000, 51,000 and 55,000 where
+a8e91248 saved 38,000, 45,000 and 47,000, at the same CPU for a write.
+
 "The rest" is three things.
 
 - **Each put worked out the node's whole tuning**, to learn the history's age. That was 13% of the time under the lock. The example could not show it, since it has a fixed retention. Profile the server.

@@ -162,9 +162,10 @@ impl Collector {
         Ok(())
     }
 
-    /// Old files are rewritten only once the values have been counted, and while there is room.
+    /// Old files are rewritten only once the values have been counted. Sealing lengthens them, so it
+    /// stops well before the store would be low on space.
     pub fn tick(&mut self, elapsed: Duration) {
-        if matches!(self.stage, Stage::Following(_)) && !self.shared.is_low_on_space() {
+        if matches!(self.stage, Stage::Following(_)) && self.shared.space.lock().ample_bytes > 0 {
             self.compactor
                 .allow_conversion((v8::CONVERSION_BYTES_PER_SECOND * elapsed.as_secs_f64()) as u64);
         }

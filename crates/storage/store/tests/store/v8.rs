@@ -1,5 +1,6 @@
 //! A folder of format v8 has its values in the clear, and no keys in its index.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,12 +20,15 @@ use crate::values::{overwrite, scaled};
 const ROWS: usize = 100;
 
 /// A rig whose folder has been put back into the old form, and is not yet open again.
-fn written_by_v8(sharing: Sharing) -> (Rig, Arc<MemoryDisk>, Arc<MemoryIndex>) {
+fn written_by_v8(
+    sharing: Sharing,
+    overwritten: Range<usize>,
+) -> (Rig, Arc<MemoryDisk>, Arc<MemoryIndex>) {
     let sealer = Sealer::new(sharing, Quorums::new(7, 3, 5, 5).unwrap());
     let options = Options { sealer, checkpoint_bytes: 1, ..scaled() };
     let (folder, disk, index) = in_memory(&options);
     let mut rig = Rig::new(folder, options);
-    overwrite(&mut rig, (0..ROWS).chain(20..40));
+    overwrite(&mut rig, (0..ROWS).chain(overwritten));
     rig.idle();
     rig.store = rig.folder.open().unwrap();
 
@@ -87,7 +91,7 @@ fn pass_time(store: &mut Store) -> store::Result<()> {
 #[test]
 fn it_is_read_as_it_is_and_then_goes_away_by_itself() {
     for sharing in [Sharing::Ssms, Sharing::Shamir] {
-        let (mut rig, disk, index) = written_by_v8(sharing);
+        let (mut rig, disk, index) = written_by_v8(sharing, 20..40);
         rig.resume(rig.folder.open().unwrap());
         assert!(contents(&rig.reader.snapshot()).unwrap() == rig.committed);
         rig.settle();
@@ -104,9 +108,26 @@ fn it_is_read_as_it_is_and_then_goes_away_by_itself() {
     }
 }
 
+/// A store that is low on space refuses puts, and then gives up its history.
+#[test]
+fn the_padding_of_sealed_values_does_not_make_a_store_low_on_space() {
+    let (rig, disk, index) = written_by_v8(Sharing::Ssms, 0..0);
+    let open = |options| {
+        Folder::new(Arc::new(disk.fork()), Arc::new(index.fork()), options).open().unwrap()
+    };
+    let used_bytes = open(rig.options.clone()).reader.bytes_on_disk();
+    let mut store = open(Options { quota_bytes: Some(used_bytes + 100), ..rig.options.clone() });
+    for _ in 0..5 {
+        store.maintainer.tick(Duration::from_millis(1));
+        store.settle().unwrap();
+        assert!(!store.reader.usage().low_on_space);
+    }
+    assert_whole(&store, &rig);
+}
+
 #[test]
 fn a_power_cut_at_any_step_of_the_conversion_loses_nothing() {
-    let (rig, disk, index) = written_by_v8(Sharing::Ssms);
+    let (rig, disk, index) = written_by_v8(Sharing::Ssms, 20..40);
     let room_bytes = 3 * rig.options.value_file_bytes;
     let used_bytes: u64 = disk.list().unwrap().iter().map(|it| it.1).sum();
     for changes in 0.. {

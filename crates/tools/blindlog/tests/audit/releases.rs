@@ -45,10 +45,14 @@ fn deaths_are_told_in_batches_even_to_a_provider_that_asks_in_between() {
 
         overwrite(6);
         let last = stage.tap("acceptor-4").recording().fragments().last().unwrap().fragment;
-        stage.flip_bit("acceptor-4", &last.body[200..232]);
+        // It may not be on the disk yet. And a file's last block is written again from memory.
         eventually("the fragment to be repaired", || {
             let sent = stage.tap("acceptor-4").recording();
-            sent.fragments().filter(|it| it.fragment == last).count() > 1
+            let is_repaired = sent.fragments().filter(|it| it.fragment == last).count() > 1;
+            if !is_repaired {
+                stage.flip_bit("acceptor-4", &last.body[200..232]);
+            }
+            is_repaired
         });
     }
     let mut evidence = Evidence::gather(&stage, String::new());

@@ -38,6 +38,7 @@ Only the last was built. The figures for the others are arithmetic, for 250 mill
 - **Joining two buckets when the key between them is swept.** A fence is a key, so it must go with its record. But the index keeps marks of deleted rows for a while, and joining put them among live rows. A purge was quick to page
   over until it was compacted, and slow after. Now the fence moves to the next row, or to just after the one before, and the marks end up in an empty bucket.
 - **Trusting the random test.** It missed six of ten removed safeguards, among them the race between a split and the applier: a wrong split keeps the total right. Each has a small test of its own now, and all ten are caught.
+- **Tests that used a count as their costly request** became easier, and only one of them failed. Those in `verify/scenarios` now filter by revision, which still visits every key.
 
 ## The sweep
 

@@ -58,8 +58,8 @@ func TestAFloodOnManyConnectionsOfAForwardingKeeperGetsNoOtherClientRefused(t *t
 	admin := connect(t, c, keeper)
 	rogueLiveKeys(t, admin)
 	put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("r~"), Value: make([]byte, 8<<10)}}}
-	count := rogueRange(&pb.RangeRequest{Key: []byte("r/"), RangeEnd: []byte("r/150"), CountOnly: true})
-	txn := &pb.TxnRequest{Success: []*pb.RequestOp{count, put}}
+	walk := rogueRange(&pb.RangeRequest{Key: []byte("r/"), RangeEnd: []byte("r/150"), MaxCreateRevision: 1})
+	txn := &pb.TxnRequest{Success: []*pb.RequestOp{walk, put}}
 	var rogues []pb.KVClient
 	for range 300 {
 		rogues = append(rogues, pb.NewKVClient(rogueConnect(t, identity, keeper).ActiveConnection()))

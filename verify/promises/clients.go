@@ -99,7 +99,12 @@ func costlyRequests(r *run) {
 
 	counting := func(revision int64) *pb.RequestOp {
 		op := rangeOp(bare, false)
-		op.GetRequestRange().CountOnly, op.GetRequestRange().Revision = true, revision
+		// A plain count visits few keys. With a filter that no record passes, a range visits all.
+		request := op.GetRequestRange()
+		request.Revision, request.CountOnly = revision, coin()
+		if !request.CountOnly {
+			request.MaxCreateRevision = 1
+		}
 		return op
 	}
 	comparing := &pb.TxnRequest{Compare: slices.Repeat([]*pb.Compare{{

@@ -140,7 +140,9 @@ impl VisitMut for Shapes {
             Item::Macro(it) if it.mac.tokens.to_string().contains("Serialize") => {
                 self.items.insert(bare(item));
             }
-            Item::Const(it) if CONSTANTS.iter().any(|word| it.ident.to_string().contains(word)) => {
+            Item::Const(it)
+                if it.ident.to_string().split('_').any(|word| CONSTANTS.contains(&word)) =>
+            {
                 self.items.insert(bare(item));
             }
             Item::Type(it) => {

@@ -119,7 +119,9 @@ func rotAndScrub(t *testing.T, extension string, tuning table) {
 			file, at, sample := sampleOfShares(t, acceptor, extension)
 			t.FlipBit(file, int64(at))
 			t.Eventually(func() error {
-				if len(cluster.Nodes{acceptor}.FilesHolding(sample)) == 0 {
+				// The journal's copy does not count.
+				isOwnKind := func(path string) bool { return filepath.Ext(path) == extension }
+				if !slices.ContainsFunc(cluster.Nodes{acceptor}.FilesHolding(sample), isOwnKind) {
 					return fmt.Errorf("the share at %d of %s is still rotten", at, file.Path)
 				}
 				return nil

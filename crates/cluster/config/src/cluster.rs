@@ -87,7 +87,12 @@ impl Cluster {
             Err(cause) => return Err(Error::Malformed { path, cause: Box::new(cause) }),
         };
         (0..=u16::MAX).zip(&mut layout.shards).for_each(|(id, shard)| shard.id = ShardId(id));
-        let (quorums, slips) = match rules::check(&layout, text, is_earlier) {
+        // A layout takes integers beyond TOML's 63 bits. Nothing that reads the text later does.
+        let table: toml::Table = match text.parse() {
+            Ok(table) => table,
+            Err(cause) => return Err(Error::Malformed { path, cause: Box::new(cause) }),
+        };
+        let (quorums, slips) = match rules::check(&layout, &table, is_earlier) {
             Ok(checked) => checked,
             Err(violations) => {
                 return Err(Error::Refused { path, findings: locate(violations, text) });

@@ -149,3 +149,11 @@ fn a_change_is_dangerous_if_it_could_discard_history_or_refuse_writes() {
         ]
     );
 }
+
+#[test]
+fn an_integer_beyond_what_toml_allows_is_refused_at_its_line() {
+    for format in ["format = 2", "format = 3"] {
+        let error = parse(format, &[("version = 0", "version = 18446744073709551615")]);
+        assert!(error.unwrap_err().contains("line 6"));
+    }
+}

@@ -26,14 +26,14 @@ const RESERVED_NAMES: [&str; 2] = ["ca", "client"];
 /// format need keep only the rules of its time. What else it breaks comes with the quorums.
 pub fn check(
     layout: &Layout,
-    text: &str,
+    file: &toml::Table,
     is_earlier: bool,
 ) -> Result<(Quorums, Vec<Violation>), Vec<Violation>> {
     let QuorumSizes { acceptors, threshold, prepare, accept } = layout.quorums;
     let quorums = Quorums::new(acceptors.into(), threshold.into(), prepare.into(), accept.into())
         .map_err(|error| vec![Violation::Arithmetic(error)])?;
     let mut found = violations(layout, quorums, Spelling::Canonical);
-    slips::find(layout, text, &mut found);
+    slips::find(layout, file, &mut found);
     let is_excused = || is_earlier && violations(layout, quorums, Spelling::AsWritten).is_empty();
     if found.is_empty() || is_excused() { Ok((quorums, found)) } else { Err(found) }
 }

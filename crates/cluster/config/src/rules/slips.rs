@@ -36,9 +36,8 @@ const TIMES: [(&str, RangeInclusive<Duration>); 7] = [
     ("scrub_time", Duration::from_mins(1)..=Duration::MAX),
 ];
 
-/// `text` has been read as `layout`, in which units and the like are no longer seen.
-pub fn find(layout: &Layout, text: &str, found: &mut Vec<Violation>) {
-    let file: Table = text.parse().expect("it was read as a layout");
+/// `file` has been read as `layout`, in which units and the like are no longer seen.
+pub fn find(layout: &Layout, file: &Table, found: &mut Vec<Violation>) {
     let tuning = file.get("tuning").map(|table| ("[tuning]", table));
     let nodes = file.get("node").and_then(Value::as_array).into_iter().flatten();
     let nodes = layout.nodes.iter().map(|node| node.name.as_str()).zip(nodes);

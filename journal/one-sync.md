@@ -21,7 +21,8 @@ For one batch at one node. "Small" is a few records, and "large" a slot at the p
 | 4. A ring inside the open file of values | 1 / 1 | 1 / 2 in turn | Twice when small | None | In that ring |
 | **5. 3 for small batches, and 1 for large** | 1 / 1 | 1 (and 2 to the page cache) / 2 (and 1) | Twice when small | Only after large batches | Also in a ring |
 
-Only 0 and 5 were built. The rest are counted on paper, apart from the timing of 2's write below.
+Only 0 and 5 were built, and the rest are counted on paper. `cargo run --release -p values --example commit` times 0, 5 and the write of 2.
+It has not been run on a quiet disk, so this page claims no gain in time.
 
 - **2** was the plan. It fails on erasure. A header holds keys and small values, and must go when it is trimmed, but a cold file of values lives
   for years. Copying each such file once doubles the writes of an import. Punching a hole for each header costs 80 µs, and spoils recycling.
@@ -79,6 +80,10 @@ The journal and the reserved room are a fixed 1.4 MB, so a store of under 10,000
   The cost follows the number of slots, and only a leader that makes fewer can cut it by much.
 - The first version kept its journal on a disk that was filling up. That was a sixteenth of the least reserve in the simulator, and a delete no longer got through.
   It now gives the journal back. (A change to cleaning that landed at the same time also bears on that test.)
+- At first a keeper copied up to 128 KiB of values through the journal. That is also the leader's least window, so an overloaded disk could get all its
+  values twice. With keepers' disks of 1 MB/s and ten times that offered, six runs saved 69 to 97% of what the disk carries, and one in a full check 65%.
+  With 32 KiB, six runs saved 83 to 91%. The mean did not move, and builds without the journal also had bad runs, so this was at most part of the cause.
+  The table above is from before that change.
 - The simulator took a disk for whole if its journal could mend the rot. But a running acceptor reads only the files, and the journal is soon written over.
   That check now looks at the folder without its journal.
 

@@ -23,6 +23,10 @@ use crate::{Disk, Error, File, FileWriter, Result, Salt};
 /// At the peak a keeper's headers fill this in a hundred batches.
 const BYTES_MAX: u64 = 2 << 20;
 
+/// Above this, half a block of padding is under 7%. It is well below the leader's least window of
+/// 128 KiB, so the batches that an overloaded disk gets are not written twice.
+const COPIED_BYTES_MAX: u64 = 32 << 10;
+
 /// Space is taken ahead of need only on a disk that has room for so many journals.
 const ROOM_FACTOR: u64 = 32;
 
@@ -61,7 +65,7 @@ impl Sizes {
         let least_bytes = segment_bytes.min(64 * block_bytes);
         let journal_bytes =
             (segment_bytes / 4).clamp(least_bytes, BYTES_MAX).next_multiple_of(block_bytes);
-        let copied_bytes_max = (journal_bytes / 16).max((journal_bytes / 2).min(16 * block_bytes));
+        let copied_bytes_max = (journal_bytes / 2).min(16 * block_bytes).min(COPIED_BYTES_MAX);
         Self { journal_bytes, copied_bytes_max: copied_bytes_max as usize }
     }
 

@@ -120,8 +120,7 @@ impl Ids {
             // Even a reply takes a slot, and the room that is left is the cleaning's.
             return if tx.is_held() { Err(Error::Refused(Lack::Cleaning)) } else { Ok(reply) };
         }
-        let made_ms = self.made_ms(id, tx);
-        if self.may_be_forgotten(made_ms, &ledger, tx) {
+        if self.may_be_forgotten(id, &ledger, tx) {
             return Ok(reject(Rejection::IdTooOld));
         }
         let reply = execute(command, tx)?;
@@ -131,7 +130,7 @@ impl Ids {
             tx.discard();
             return into_reply(Err(lack.into()));
         }
-        ledger.dates.made_ms = ledger.dates.made_ms.max(made_ms.unwrap_or(0));
+        ledger.dates.made_ms = ledger.dates.made_ms.max(id.made_at_ms.unwrap_or(0));
         ledger.add(tx, open, &entry);
         Ok(reply)
     }
@@ -251,16 +250,11 @@ impl Ids {
         reply_in(open)
     }
 
-    /// An id from far in the future counts as one without a time. Once forgotten, it would
-    /// otherwise make every other client's ids look old.
-    fn made_ms(&self, id: &RequestId, tx: &Transaction) -> Option<u64> {
-        id.made_at_ms.filter(|&made_ms| made_ms <= now_ms(tx) + self.kept_ms() / 2)
-    }
-
-    /// With right clocks, the first test implies the second. The second keeps fresh ids working
-    /// after all clocks were ahead for a while.
-    fn may_be_forgotten(&self, made_ms: Option<u64>, ledger: &Ledger, tx: &Transaction) -> bool {
-        made_ms.is_some_and(|it| it <= ledger.forgotten_ms && it + self.kept_ms() / 2 <= now_ms(tx))
+    /// An id that is fresh by the leader's clock always passes. One that a fast clock made would
+    /// otherwise, once forgotten, make every other client's ids look old.
+    fn may_be_forgotten(&self, id: &RequestId, ledger: &Ledger, tx: &Transaction) -> bool {
+        let is_fresh = |made_ms: u64| made_ms.abs_diff(now_ms(tx)) < self.kept_ms() / 2;
+        id.made_at_ms.is_some_and(|it| it <= ledger.forgotten_ms && !is_fresh(it))
     }
 
     fn take_room(

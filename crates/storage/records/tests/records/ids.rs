@@ -239,22 +239,25 @@ fn ids_last_for_ten_minutes_of_service_whatever_the_clock_does_and_then_leave_no
 }
 
 #[test]
-fn a_uuid_v7_is_never_applied_again_and_no_wrong_clock_shuts_others_out() {
+fn a_forgotten_uuid_v7_is_refused_and_no_wrong_clock_shuts_others_out() {
     let (mut rig, request) = (Rig::new(FOREVER), put("a", "1"));
     let (old, start) = (with_id(rig.uuid_v7(0), &request), rig.now);
     rig.send(old.clone()).unwrap();
     rig.now += 60 * MINUTE;
     let ahead = with_id(rig.uuid_v7(1), &request);
     rig.now = start + MINUTE;
-    let slow = with_id(rig.uuid_v7(2), &request);
-    assert_eq!(rig.send(ahead.clone()), rig.send(ahead));
+    assert_eq!(rig.send(ahead.clone()), rig.send(ahead.clone()));
     rig.serve_for(12 * MINUTE);
+    assert_eq!(rig.send(old.clone()), Err(Rejection::IdTooOld));
+    assert_eq!(rig.send(ahead), Err(Rejection::IdTooOld));
+    assert!(rig.send(with_id(rig.uuid_v7(2), &request)).is_ok());
+    // The leader's clock is set back.
+    rig.now = start - 60 * MINUTE;
     assert_eq!(rig.send(old), Err(Rejection::IdTooOld));
-    assert!(rig.send(slow).is_ok());
     assert_eq!(rig.revision(), 4);
 
     // All clocks are a day ahead for a while.
-    rig.now += 24 * 60 * MINUTE;
+    rig.now = start + 24 * 60 * MINUTE;
     rig.send(with_id(rig.uuid_v7(3), &request)).unwrap();
     rig.serve_for(12 * MINUTE);
     rig.now = start + 30 * MINUTE;

@@ -69,7 +69,7 @@ The journal and the reserved room are a fixed 1.4 MB, so a store of under 10,000
 
 - At light loads each byte reaches the disk twice: once padded in the journal, and once packed. A count of `write` calls' bytes shows more,
   since the last block of each file is rewritten in the page cache for every batch.
-- A large batch wakes one more thread, and its values are summed once more. With folders in memory that buys nothing.
+- A large batch writes a block to the journal and one or two to the page cache, where it wrote one to the log. It wakes one more thread, and its values are summed once more. With folders in memory that buys nothing.
 - Keeping the unsynced bytes in memory for readers would save the two writes to the page cache. They are 5% of an acceptor's CPU at 1,000 writes/s,
   and they let every reader, and every tool on a running node, see plain files. They stayed.
 
@@ -83,7 +83,7 @@ The journal and the reserved room are a fixed 1.4 MB, so a store of under 10,000
 - At first a keeper copied up to 128 KiB of values through the journal. That is also the leader's least window, so an overloaded disk could get all its
   values twice. With keepers' disks of 1 MB/s and ten times that offered, six runs saved 69 to 97% of what the disk carries, and one in a full check 65%.
   With 32 KiB, six runs saved 83 to 91%. The mean did not move, and builds without the journal also had bad runs, so this was at most part of the cause.
-  The table above is from before that change.
+  The table above is from before that change. After it, and with fewer slots from the leader, 1,000 writes/s gave 1.09.
 - The simulator took a disk for whole if its journal could mend the rot. But a running acceptor reads only the files, and the journal is soon written over.
   That check now looks at the folder without its journal.
 

@@ -99,8 +99,12 @@ impl ValueRebuilder {
                 (self.search, self.is_searching) = (Some(search), false)
             }
             ValueResult::Found(FoundValues { values, end }) => {
-                (self.is_searching, self.cursor) = (false, self.cursor.map(|_| end));
-                self.found.push_back(values.into_iter());
+                self.is_searching = false;
+                // If the store has been whole since, the next sweep's values would not follow these.
+                if let Some(cursor) = &mut self.cursor {
+                    *cursor = end;
+                    self.found.push_back(values.into_iter());
+                }
             }
             ValueResult::Rebuilt { page, values, forgers } => {
                 self.jobs -= 1;

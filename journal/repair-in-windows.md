@@ -78,6 +78,7 @@ that of the node's joining. We did not separate the two.
 - **We expected the links to be the next limit.** It was the maintainer, which wrote all supplied values at 1.15 s for each GB. A large batch is now written in
   two halves. The second begins a file that the next batch goes on in, so files stay about a batch long.
 - **We checked the room twice, by two measures.** Values that fitted by their lengths were rebuilt and then dropped by their weights, for ever. A story of the simulator caught it.
+- **We expected the seeds to catch a leader that also fetches uncommitted slots without fragments.** It loses nothing: its term is stuck, and the next fetches them. That took 17 s, so a story now bounds the time.
 - **Our first script trimmed the log with `redeal`,** which puts every value into the untrimmed log again. It measured the feed, and not the fetch.
 - **`missing_values` stayed at 65,536 of 1.5 million,** and we first suspected the feed. The comparison with the files took one step for each turn of the maintainer, and
   decoded a block of the set for every address: 2 µs each, hardly faster than the values came.

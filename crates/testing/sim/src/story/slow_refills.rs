@@ -69,6 +69,42 @@ fn a_leader_is_sent_each_fragment_once() {
     });
 }
 
+/// All keepers are lost just as a write is acknowledged, so no acceptor knows it to be committed.
+#[test]
+fn a_new_keeper_gets_committed_values_from_three_acceptors_and_the_last_with_their_shares() {
+    const VALUE_BYTES: usize = 20_000;
+    let mut story = calm(Tuning { window_slots: 16, ..Tuning::default() }, |it| it.keepers = 2);
+    story.require_service("the first start");
+    let (leader, standby) = (story.leader(), story.standby(1));
+    let index = usize::from(leader.0);
+    for key in 0..ARCHIVED {
+        let (since, put) = (story.world.cx.now, Operation::Put { key, bytes: VALUE_BYTES });
+        story.world.keepers[index].call(Some(put), &mut story.world.cx);
+        let slot = story.world.cx.oracle.votes.end();
+        while story.world.keepers[index].served[0] < since {
+            story.world.step();
+            let voters = story.world.acceptors.iter().filter(|it| it.votes_to() > Some(slot));
+            if key == ARCHIVED - 1 && voters.count() >= 5 {
+                let cut = Cut { until: Duration::from_hours(1), holds: false };
+                (1..=7).for_each(|id| story.world.cx.cut(Node::Keeper(leader), acceptor(id), cut));
+            }
+        }
+    }
+    let keepers = [Node::Keeper(leader), standby];
+    story.crash_for_good(&keepers);
+    keepers.into_iter().for_each(|node| story.wipe_keeper(node));
+    story.world.condemned.pop();
+    story.world.cx.network.downlinks.insert(standby, Uplink::default());
+    story.world.start(standby);
+    let began = story.world.cx.now;
+    story.require_service("losing every keeper");
+    // A term that lacked the last slot's fragments would be stuck until it was given up.
+    assert!(story.world.cx.now - began < 5000 * MS, "it took {:?}", story.world.cx.now - began);
+    let carried_bytes = story.world.cx.network.downlinks[&standby].carried_bytes;
+    let copies = carried_bytes as f64 / (VALUE_BYTES * usize::from(ARCHIVED)) as f64;
+    assert!((1.0..1.7).contains(&copies), "each byte crossed {copies} times");
+}
+
 /// An acceptor that late keeps its session only if the quorum needs it.
 #[test]
 fn an_acceptor_is_sent_each_fragment_once() {

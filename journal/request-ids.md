@@ -97,6 +97,8 @@ chosen to lead while it loads.
 - `records/tests/records/ids.rs`: a seeded test against a twin that knows no ids, through lost terms, and one test for each limit.
 - `sim --ids` is a mode of its own. Ids in the common workload changed the course of four scripted stories, which are tuned to it.
 - Twenty mutants. `ids-forgotten-early` survived at first, because the failover in its test lengthened the id's life by more than the mutant took away.
+- Once, by hand, on a `dev` cluster whose leader was killed after 200 s: both kinds of id had their first answers at 605 and 650 s. At 675 s the UUIDv7 was refused, and the opaque id was applied again.
+- Once, with 1.6 million ids and all keepers killed: writes with and without ids resumed after 1.2 s.
 - `verify/retries`: five real libraries, eight writers each, while keepers are killed six times with writes executed and unanswered.
 
 | writes doubled, of those sent | Go | `etcd3` (Python) | `etcd3aio` | jetcd | `etcd3` (Node) |

@@ -71,6 +71,10 @@ Values are now slices of their commands, and only values count against the windo
 - `since_last_run` was first counted from the last run that had come back, which counts time twice when runs overlap. That was harmless for history, and would have aged request ids early. It is now summed under the lock.
 - Two stories of a leader that is low on space began to fail, and the executor was not at fault. A pass for space read on into its own output, and did not trim at its end, so the next leader went over it again.
   Either way it trimmed past a keeper that was cut off. The pass now ends, and trims, where the log ended when it began.
+- **A second run may take whatever credit the first left.** The overload of keepers' disks at 1 MB/s then saved 65% once, where it must save 70%. Four such clusters at once on four cores, in per cent:
+  a8e91248 85 to 97 (8 runs); the lock 79 to 90 (4); with the spacing and other work of that day, but no journal on the disks, 65 to 91 (8). We guessed at small extra slots, and runs now overlap only while a whole batch of credit is left.
+  That alone did not help (58 to 86 in 8 runs), and the slots turned out to hold some 14 writes each. Together with a lower limit on what the disks' journal copies it gave 78 to 98 (8), and that limit alone 83 to 91 (6, three at once).
+  So the rule's own gain is unproved, and so is the cause of the bad runs that had no journal. It stays because it leaves a narrow window exactly as it was tuned.
 
 ## What is left
 

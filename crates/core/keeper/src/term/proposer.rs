@@ -315,7 +315,9 @@ impl Proposer {
         if credit_bytes == 0 {
             return Awaited::Space;
         }
-        if credit_bytes <= self.runs.bytes() || slots_free <= self.runs.len() {
+        // A narrow window gets one run at a time. A second would make a slot of the few bytes left.
+        let has_credit = credit_bytes > self.runs.bytes() + tuning.batch_bytes_max;
+        if !self.runs.is_empty() && !has_credit || slots_free <= self.runs.len() {
             return Awaited::Executor;
         }
         let (committed, silence) = (cx.log.committed().end(), cx.settings.timing().silence);

@@ -101,7 +101,9 @@ Rows come in no order of address, and adding one address rewrote a block of 256.
 It still runs on one thread. No start waits for it, but cleaning and an acceptor's refill do.
 
 **It is no faster.** From a keeper's start to the end of its count took 0.56 s at 200,000 records and 3.8 s at 2 million, where a8e91248 took 1.8 s. Those were loaded in
-the order of their keys, where the heaps gain nothing. The maintainer now also checks the buckets of ranges' counts in the same turns. The index's size
+the order of their keys, where the heaps gain nothing. The maintainer now also checks the buckets of ranges' counts in the same turns, which is most of the difference:
+at 700,000 on a busy machine it took 1.6 and 1.8 s, and 0.9 and 1.0 with that check put off, against 0.8 and 1.5 at a8e91248. We left the order, since pages at past
+revisions scan until their buckets are checked. The index's size
 during a large count was not measured again; a test shows only that the snapshot moves on.
 
 ## What is left

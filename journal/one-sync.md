@@ -83,6 +83,8 @@ The journal and the reserved room are a fixed 1.4 MB, so a store of under 10,000
 - At first a keeper copied up to 128 KiB of values through the journal. That is also the leader's least window, so an overloaded disk could get all its
   values twice. With keepers' disks of 1 MB/s and ten times that offered, six runs saved 69 to 97% of what the disk carries, and one in a full check 65%.
   With 32 KiB, six runs saved 83 to 91%. The mean did not move, and builds without the journal also had bad runs, so this was at most part of the cause.
+  Six later runs, three at a time on four cores of a machine at load 120, all failed (21 to 64%); so had most runs of a8e91248 when starved of CPU.
+  Side by side on that busy machine, with the executor's change to overlapping runs, it saved 79, 73 and 82%, and a8e91248 76, 77 and 94%.
   The table above is from before that change. After it, and with fewer slots from the leader, 1,000 writes/s gave 1.09.
 - The simulator took a disk for whole if its journal could mend the rot. But a running acceptor reads only the files, and the journal is soon written over.
   That check now looks at the folder without its journal.

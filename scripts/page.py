@@ -182,7 +182,7 @@ def write(rows):
 `scripts/performance` makes this page, from [every run](performance/runs.csv). `scripts/measure` tries one load.
 [The journal](../journal/real-traffic.md) says what limits each figure, and which runs met a busy host.
 
-**The runs of 9f59fc1 and older builds are from before the fixes** for [the bugs found at 0acf3d4](../journal/README.md#the-bugs-found-at-0acf3d4), even where they are headed "today".
+**The runs of 9f59fc1 and older builds are from before the fixes** for [the bugs found at 0acf3d4](../journal/bugs/README.md), even where they are headed "today".
 Those fixes [cost some speed](../journal/cost-of-the-fixes.md).
 
 All ten nodes and the load share one 32-core VM and one disk, with TLS and fsync. Each cluster is first loaded with

@@ -59,3 +59,26 @@ A flat profile suggests inlining across crates, so we tried `lto = "fat"` with o
 | At 40,000 | 293; 294; 300 | 284; 294; 292 |
 
 That is 2 to 7%, with no change in latency. The build took over six minutes instead of a minute and a half, and it is the README's first command. So it stays off.
+
+## After the pipeline, sealing and the journal
+
+The same kind of VM, in memory, 200,000 records, the two builds in turn. Cells list each run.
+
+| offered | | a8e91248 | ffce886f |
+|--:|---|--:|--:|
+| 1,000 | cores | 3.5; 3.6; 3.6 | 2.7; 2.5; 2.6 |
+| | median, ms | 25.7; 25.8; 25.6 | 27.5; 27.3; 27.2 |
+| 20,000 | p99, ms | 46; 47; 47 | 46; 46; 44 |
+| | µs a write | 396; 412; 366 | 429; 426; 409 |
+| 30,000 | p99, ms | 53; 53; 50 | 54; 51; 51 |
+| 40,000 | p99, ms | 65; 54; 73 | 67; 53; 56 |
+| | median, ms | 39.9; 39.1; 38.9 | 40.7; 39.3; 38.0 |
+| | µs a write | 367; 355; 342 | 371; 369; 336 |
+| 60,000 | saved | 55,157; 55,840; 57,579 | 57,152; 55,362; 59,165 |
+| 80,000 | saved | 50,979; 55,019; 55,605 | 53,743; 51,140; 57,175 |
+
+**In memory the three changes together gained nothing above light load.** We expected the limit to rise once the executor stopped waiting, since its lane had been
+94 to 100% full. The lane is no longer full, and the limit is where it was. At the limit the leader now waits for cleaning a third of the time or more, and the nodes take
+20 of the 32 cores beside the load generator, so a second ceiling lay just behind the first. The executor's work was 14 of some 350 µs, so its saving does not show in the CPU.
+
+What is left, by size: the threads for clients, links and acceptors, which together are 70% of the CPU; compaction, which holds writers; and the 10 ms that a write spends outside its slot.

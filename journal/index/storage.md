@@ -20,3 +20,4 @@
 - [size](../size.md): memory and restart time as the data grows.
 - [counting-ranges](../counting-ranges.md): an exact count at any revision without a scan, the sweep's jumps, and RangeStream.
 - [passes-over-headers](../passes-over-headers.md): judging old rows on several threads.
+- [old-data-and-golden-files](../old-data-and-golden-files.md): folders of an earlier release as fixtures, and pinning formats from their source.

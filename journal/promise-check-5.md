@@ -11,7 +11,8 @@ That took 480 s on 32 shared cores. It ends in 75 held, none broken and 8 not ch
 Nothing was left `not judged`, and nothing was run again. Its three controls were noticed; the one without syncs found lost writes, and did not stop.
 Writes resumed within 1.0 s of a leader's death, and a slow leader was replaced within 2.2 s. 16,027 tries of writes with ids were repeats.
 
-One change to the program came after that build: 26c973d3, which overlaps runs only while a whole batch of credit is left.
+One change to the program came after that build: 26c973d3, which overlaps runs only while a whole batch of credit is left. With it, at c37b5588, five scenarios ran with seed 22301 on four cores:
+`chaos`, `odd-tuning`, `ids-failovers`, `overload-keepers` and `overload-syncs`. They held, with 127,777 requests. The other 73 were not repeated.
 
 ## New promises
 
@@ -72,6 +73,8 @@ Every change to an existing test, oracle or mutant from a8e91248 to c37b5588 was
 | `rotAndScrub` ignores the journal's copy | Stricter than it had become. |
 | `AcceptorFarBehindTheTrimPointCatchesUp` and `BothSitesLost` may run `declare-lost` | The first failed once. Both destroy all keepers and two acceptors under load, and a slot with only one or two survivors has always needed that command. They allow it only then. A second reader found it as strict. |
 | The new test of a forgotten UUIDv7, after the simulator applied one twice under a clock set back | It requires two more refusals. It no longer requires that a 12-minute-old id passes after one from a fast clock was forgotten. |
+| The unit test of congestion remembers 3 s, and not 60 | It follows a constant that was changed on purpose, and still tests both sides of it. **The product promises less:** repair stops yielding to a delay after 3 s. |
+| A test of layouts takes another IPv6 address than `::1` for a second machine | As strict. `::1` and `127.0.0.1` now count as one machine, which refuses more. |
 | S1's pieces, and the control above | A second reader found S1 as strict, and the control weaker in a run that stops. |
 
 ## Not checked

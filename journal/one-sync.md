@@ -65,6 +65,18 @@ A keeper's log and values went from 11,963 to 8,702 bytes a record at 100 writes
 What is left on an acceptor is the fragment's seal and frame, and 300 bytes a slot for the share, its tag and the signed watermarks.
 The journal and the reserved room are a fixed 1.4 MB, so a store of under 10,000 records is still above 1.2.
 
+The time, by itself: bfee2577 against b2ebc9d5, which still copied up to 128 KiB. A quiet 32-core VM with all ten nodes on its one disk,
+the `larkspur` delays, `scripts/cost --empty`, three runs of five seconds.
+
+| writes a second | median before, ms | with the journal | p99 before | with the journal |
+|---|--:|--:|--:|--:|
+| 300 | 27.8; 29.0; 27.7 | 25.8; 25.7; 25.8 | 32; 34; 32 | 30; 30; 30 |
+| 1,000 | 29.9; 30.0; 30.2 | 26.6; 26.4; 26.4 | 35; 35; 35 | 32; 31; 30 |
+| 10,000 | 34.0; 33.4; 32.4 | 31.6; 31.0; 31.0 | 45; 41; 38 | 37; 36; 36 |
+| 20,000 | 40.5; 41.2; 40.5 | 38.2; 38.3; 37.9 | 71; 67; 83 | 62; 86; 68 |
+
+So it takes 2 to 3.6 ms off the median. It saves a fifth of the CPU at 300 writes/s, and costs 3 to 8% more at 20,000.
+
 ## What it costs
 
 - At light loads each byte reaches the disk twice: once padded in the journal, and once packed. A count of `write` calls' bytes shows more,

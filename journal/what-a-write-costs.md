@@ -82,3 +82,25 @@ The same kind of VM, in memory, 200,000 records, the two builds in turn. Cells l
 20 of the 32 cores beside the load generator, so a second ceiling lay just behind the first. The executor's work was 14 of some 350 µs, so its saving does not show in the CPU.
 
 What is left, by size: the threads for clients, links and acceptors, which together are 70% of the CPU; compaction, which holds writers; and the 10 ms that a write spends outside its slot.
+
+With all ten nodes on the VM's one disk, and otherwise the same:
+
+| offered | | a8e91248 | c37b5588 |
+|--:|---|--:|--:|
+| 1,000 | cores | 4.3; 4.6; 4.2 | 3.1; 2.7; 3.0 |
+| | p99, ms | 68; 46; 94 | 44; 124; 191 |
+| 10,000 | median, ms | 37.4; 34.0; 41.6 | 33.6; 36.0; 34.2 |
+| | p99, ms | 68; 60; 82 | 58; 63; 60 |
+| | µs a write | 584; 562; 553 | 632; 654; 589 |
+| 15,000 | p99, ms | 110; 83; 86 | 92; 258; 408 |
+| 20,000 | saved | 15,837; 15,828; 15,984 | 14,987; 14,186; 15,028 |
+| 30,000 | saved | 15,195; 15,135; 13,598 | 14,718; 15,273; 14,009 |
+
+**Near the disk's limit the new build is worse:** it saved 5 to 11% less of 20,000, and had the longer tail at 15,000. We have not found which change costs that. The journal's extra block and sync for each
+large batch are the first suspects. The runs at 1,000 came straight after the load, and may have met its cleaning. This VM's disk was slower than the one that gave a8e91248 23,000.
+
+## Overloaded disks
+
+`TestAnOverloadIsRefusedOnArrivalAndTheRestIsSaved` had failed once, and was marginal on a crowded machine. On a quiet VM, each copy on cores of its own, the part that it saved with slow keepers' disks was
+89 to 101% at a8e91248 (18 runs) and 87 to 101% at c37b5588 (66 runs), where it needs 70. But 2 of those 66 runs failed. In the one whose output we kept, 55 puts timed out instead of being refused; the ten that it listed were all sent 0.4 s before the load ended.
+None of a8e91248's 18 did, which is too few to tell the builds apart.

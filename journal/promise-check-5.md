@@ -12,7 +12,8 @@ Nothing was left `not judged`, and nothing was run again. Its three controls wer
 Writes resumed within 1.0 s of a leader's death, and a slow leader was replaced within 2.2 s. 16,027 tries of writes with ids were repeats.
 
 One change to the program came after that build: 26c973d3, which overlaps runs only while a whole batch of credit is left. With it, at c37b5588, five scenarios ran with seed 22301 on four cores:
-`chaos`, `odd-tuning`, `ids-failovers`, `overload-keepers` and `overload-syncs`. They held, with 127,777 requests. The other 73 were not repeated.
+`chaos`, `odd-tuning`, `ids-failovers`, `overload-keepers` and `overload-syncs`. They held, with 127,777 requests.
+The whole harness was then run on that program with seed 23400, by one of its authors: again 75 held, none broken and 8 not checked, in 78 runs with 1,455,466 requests.
 
 ## New promises
 

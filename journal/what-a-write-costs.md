@@ -103,4 +103,4 @@ large batch are the first suspects. The runs at 1,000 came straight after the lo
 
 `TestAnOverloadIsRefusedOnArrivalAndTheRestIsSaved` had failed once, and was marginal on a crowded machine. On a quiet VM, each copy on cores of its own, the part that it saved with slow keepers' disks was
 89 to 101% at a8e91248 (18 runs) and 87 to 101% at c37b5588 (66 runs), where it needs 70. But 2 of those 66 runs failed. In the one whose output we kept, 55 puts timed out instead of being refused; the ten that it listed were all sent 0.4 s before the load ended.
-None of a8e91248's 18 did, which is too few to tell the builds apart.
+None of a8e91248's 18 did. With that case alone, on two cores each, both builds then passed 64 runs of 64. So the cause is open, and so is whether it is new.
